@@ -7,7 +7,7 @@ export PATH := $(ENV)/bin:$(PATH):/usr/sbin:/sbin
 export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
 
-.PHONY: build configure test test-unit test-integration lint format clean
+.PHONY: build configure test test-unit test-integration lint lint-files format clean
 
 build: configure
 	cmake --build $(BUILD) -j $(JOBS) $(if $(TARGET),--target $(TARGET))
@@ -42,13 +42,15 @@ format: $(ENV)/.installed
 	clang-format -i $(FILES)
 
 # clang-tidy needs a compile command for each file, also for one added since the last build.
-lint: configure
+lint-files: configure
 	ninja --quiet -C $(BUILD) build.ninja
 	clang-format --dry-run --Werror $(FILES)
 	printf '%s\n' $(filter %.cc,$(FILES)) | xargs -r -P $(JOBS) -n 1 clang-tidy --quiet --extra-arg=-fno-caret-diagnostics -p $(BUILD)
+
+lint: lint-files
 	ruff check .
 	ruff format --check .
-	mypy $(shell find $(wildcard bench examples packaging) -name '*.py')
+	mypy $(shell find $(wildcard bench examples harness packaging) -name '*.py')
 
 clean:
 	rm -rf build build-*

@@ -2,23 +2,24 @@
 #include <iostream>
 
 #include "base/hash.h"
-#include "cli/bench/file_model.h"
+#include "workload/file_model.h"
 
 namespace sparsefs {
 namespace {
 
 double measure_rate(size_t byte_count, const std::function<void()>& operation) {
-  const Clock::time_point start = Clock::now();
+  const SteadyClock::time_point start = SteadyClock::now();
   uint64_t total_bytes = 0;
-  for (; Clock::now() - start < std::chrono::milliseconds(500); total_bytes += byte_count) operation();
-  return total_bytes / std::chrono::duration<double>(Clock::now() - start).count();
+  for (; SteadyClock::now() - start < std::chrono::milliseconds(500); total_bytes += byte_count) operation();
+  return total_bytes / std::chrono::duration<double>(SteadyClock::now() - start).count();
 }
 
 void print_rates() {
   constexpr size_t kBlockSize = 64 * kKiB;
   const Buffer buffer = Buffer::allocate(4 * kMiB);
   uint64_t seed = 0;
-  const double generator_rate = measure_rate(buffer.size(), [&] { bench::generate_bytes(++seed, 0, buffer.span()); });
+  const double generator_rate =
+      measure_rate(buffer.size(), [&] { workload::generate_bytes(++seed, 0, buffer.span()); });
   const double hash_rate = measure_rate(buffer.size(), [&] {
     for (size_t offset = 0; offset < buffer.size(); offset += kBlockSize) {
       compute_hash({buffer.span().subspan(offset, kBlockSize)});

@@ -18,8 +18,9 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from measurements import BASE_FILE, GIB, MIB, Record, Session, Sizes
-from minio_server import ACCESS_KEY, BUCKET, REGION, SECRET_KEY, MinioServer
 from systems import Mount, SparseFs, System, wait_until
+
+from harness.minio_server import ACCESS_KEY, BUCKET, REGION, SECRET_KEY, MinioServer
 
 SYSTEM_NAMES = ("sparsefs", "s3fs", "rclone")
 SERVER_METRICS = {

@@ -4,7 +4,7 @@ S3_PEER_ENV ?= $(CURDIR)/.env-s3-peers
 
 # BENCH_ARGS takes the options of bench/run_s3.py, such as "--size 1024 --deltas 30".
 bench-s3: build $(S3_PEER_ENV)/bin/s3fs
-	PYTHONPATH=tests/integration python bench/run_s3.py --binary $(BUILD)/bin/sparsefs \
+	PYTHONPATH=. python bench/run_s3.py --binary $(BUILD)/bin/sparsefs \
 	  --peer-directory $(S3_PEER_ENV)/bin $(BENCH_ARGS)
 
 $(S3_PEER_ENV)/bin/s3fs:

@@ -5,7 +5,7 @@
 
 namespace sparsefs {
 
-bool sleep_unless_stopped(Clock::duration duration, const std::stop_token& stop_token) {
+bool sleep_unless_stopped(SteadyClock::duration duration, const std::stop_token& stop_token) {
   std::mutex mutex;
   std::condition_variable_any condition;
   std::unique_lock lock(mutex);

@@ -17,13 +17,13 @@ struct CallContext {
   Priority priority = Priority::kDemandRead;
   std::stop_token stop_token;
 
-  bool is_expired() const { return stop_token.stop_requested() || Clock::now() >= deadline; }
+  bool is_expired() const { return stop_token.stop_requested() || SteadyClock::now() >= deadline; }
   CallContext with_timeout(Duration timeout) const {
     return {std::min(deadline, make_deadline(timeout)), priority, stop_token};
   }
 };
 
 // Returns false, early, if a stop is requested.
-bool sleep_unless_stopped(Clock::duration duration, const std::stop_token& stop_token);
+bool sleep_unless_stopped(SteadyClock::duration duration, const std::stop_token& stop_token);
 
 }  // namespace sparsefs

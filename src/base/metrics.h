@@ -29,11 +29,11 @@ std::map<std::string, double> collect_metric_totals();
 class ScopedTimer {
  public:
   explicit ScopedTimer(prometheus::Histogram& histogram) : histogram_(histogram) {}
-  ~ScopedTimer() { histogram_.Observe(std::chrono::duration<double>(Clock::now() - start_).count()); }
+  ~ScopedTimer() { histogram_.Observe(std::chrono::duration<double>(SteadyClock::now() - start_).count()); }
 
  private:
   prometheus::Histogram& histogram_;
-  const Clock::time_point start_ = Clock::now();
+  const SteadyClock::time_point start_ = SteadyClock::now();
 };
 
 }  // namespace sparsefs

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <concepts>
 #include <expected>
 #include <format>
 #include <string>
@@ -35,8 +36,27 @@ struct Error {
   std::string message;
 };
 
+// A subclass and not an alias, so that discarding one is a compile error.
 template <typename T>
-using Result = std::expected<T, Error>;
+struct [[nodiscard]] Result : std::expected<T, Error> {
+  using std::expected<T, Error>::expected;
+  Result() = default;
+  // For the results of transform().
+  Result(std::expected<T, Error>&& other) : std::expected<T, Error>(std::move(other)) {}
+
+  // That of std::expected refuses a function that returns a subclass.
+  template <typename Self, typename Function>
+  auto and_then(this Self&& self, Function function) {
+    if constexpr (std::is_void_v<T>) {
+      return self ? function() : std::unexpected(std::forward<Self>(self).error());
+    } else {
+      return self ? function(*std::forward<Self>(self)) : std::unexpected(std::forward<Self>(self).error());
+    }
+  }
+
+  // The operator of std::expected is ambiguous for a subclass.
+  bool operator==(const std::same_as<T> auto& value) const { return this->has_value() && **this == value; }
+};
 using Status = Result<void>;
 
 template <typename... Args>

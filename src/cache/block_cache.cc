@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-namespace sparsefs {
+namespace sparsefs::cache {
 namespace {
 
 std::vector<std::span<const ChunkRead>> group_by_chunk(std::span<ChunkRead> reads) {
@@ -25,7 +25,7 @@ void copy_to_outputs(ByteSpan data, uint64_t offset, std::span<const ChunkRead> 
 
 uint64_t count_requested_bytes(std::span<const ChunkRead> reads, CoverageMap blocks) {
   uint64_t byte_count = 0;
-  for (const ByteRange range : blocks.get_ranges(kMaxChunkSize)) {
+  for (const ByteRange range : blocks.get_ranges(format::kMaxChunkSize)) {
     for (const ChunkRead& read : reads) byte_count += intersect_ranges(read.get_range(), range).length;
   }
   return byte_count;
@@ -51,14 +51,14 @@ Status BlockCache::read(std::vector<ChunkRead> reads, const std::shared_ptr<Bloc
   return {};
 }
 
-Result<Buffer> BlockCache::read_range(const ChunkRef& chunk, ByteRange range,
+Result<Buffer> BlockCache::read_range(const format::ChunkRef& chunk, ByteRange range,
                                       const std::shared_ptr<BlockSource>& source, const CallContext& context) {
   Buffer output = Buffer::allocate(range.length);
   const ChunkRead read{chunk, static_cast<uint32_t>(range.offset), output.span()};
   FillTable::Reader reader(fills_, context);
   start_reads({&read, 1}, 0, reader, source);
   while (reader.has_pending_fills()) {
-    const VerifiedBlocks& blocks = *TRY(reader.wait_for_next()).blocks;
+    const format::VerifiedBlocks& blocks = *TRY(reader.wait_for_next()).blocks;
     if (intersect_ranges(range, {blocks.offset(), blocks.data().size()}) == range) {
       return blocks.data().slice(range.offset - blocks.offset(), range.length);
     }
@@ -70,11 +70,11 @@ Result<Buffer> BlockCache::read_range(const ChunkRef& chunk, ByteRange range,
 // `reads` are of one chunk. Fills their outputs from disk, and attaches `reader` to fills for all other blocks.
 void BlockCache::start_reads(std::span<const ChunkRead> reads, size_t tag, FillTable::Reader& reader,
                              const std::shared_ptr<BlockSource>& source) {
-  const ChunkRef& chunk = reads.front().chunk;
+  const format::ChunkRef& chunk = reads.front().chunk;
   CoverageMap missing;
   uint64_t byte_count = 0;
   for (const ChunkRead& read : reads) {
-    CHECK(read.get_range().end() <= chunk.length && chunk.length <= kMaxChunkSize);
+    CHECK(read.get_range().end() <= chunk.length && chunk.length <= format::kMaxChunkSize);
     missing.add(CoverageMap(read.get_range()));
     byte_count += read.output.size();
   }
@@ -111,9 +111,9 @@ CoverageMap BlockCache::read_from_disk(std::span<const ChunkRead> reads, Coverag
   return blocks;
 }
 
-std::optional<ExportedBlocks> BlockCache::export_blocks(const ChunkRef& chunk, ByteRange range) {
-  std::vector<VerifiedBlocks> resident = fills_.find_resident_blocks(chunk, CoverageMap(range));
-  std::ranges::sort(resident, {}, &VerifiedBlocks::offset);
+std::optional<ExportedBlocks> BlockCache::export_blocks(const format::ChunkRef& chunk, ByteRange range) {
+  std::vector<format::VerifiedBlocks> resident = fills_.find_resident_blocks(chunk, CoverageMap(range));
+  std::ranges::sort(resident, {}, &format::VerifiedBlocks::offset);
   ExportedBlocks exported{resident.empty() ? disk_->read_block_hashes(chunk) : resident.front().block_hashes()};
   if (exported.block_hashes.empty()) return std::nullopt;
   uint64_t position = range.offset;
@@ -122,7 +122,7 @@ std::optional<ExportedBlocks> BlockCache::export_blocks(const ChunkRef& chunk, B
     exported.parts.push_back(Buffer::allocate(end - position));
     return disk_->read(chunk, position, exported.parts.back().span());
   };
-  for (const VerifiedBlocks& blocks : resident) {
+  for (const format::VerifiedBlocks& blocks : resident) {
     const ByteRange part = intersect_ranges(range, {blocks.offset(), blocks.data().size()});
     if (!append_from_disk(part.offset)) return std::nullopt;
     exported.parts.push_back(blocks.data().slice(part.offset - blocks.offset(), part.length));
@@ -132,4 +132,4 @@ std::optional<ExportedBlocks> BlockCache::export_blocks(const ChunkRef& chunk, B
   return exported;
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::cache

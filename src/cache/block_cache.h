@@ -2,11 +2,11 @@
 
 #include "cache/fill_table.h"
 
-namespace sparsefs {
+namespace sparsefs::cache {
 
 // Asks for the bytes of `chunk` from `offset` on.
 struct ChunkRead {
-  ChunkRef chunk;
+  format::ChunkRef chunk;
   uint32_t offset = 0;
   MutableByteSpan output;
 
@@ -28,11 +28,11 @@ class BlockCache {
   // Fills the output of every read. Reads of one chunk share their fetches, and all fetches run in parallel.
   Status read(std::vector<ChunkRead> reads, const std::shared_ptr<BlockSource>& source, const CallContext& context);
   // Returns `range` of the chunk, without a copy if one fill holds all of it.
-  Result<Buffer> read_range(const ChunkRef& chunk, ByteRange range, const std::shared_ptr<BlockSource>& source,
+  Result<Buffer> read_range(const format::ChunkRef& chunk, ByteRange range, const std::shared_ptr<BlockSource>& source,
                             const CallContext& context);
 
   // Returns the blocks of `range`, which is block-aligned, if they are all cached. Fetches nothing.
-  std::optional<ExportedBlocks> export_blocks(const ChunkRef& chunk, ByteRange range);
+  std::optional<ExportedBlocks> export_blocks(const format::ChunkRef& chunk, ByteRange range);
 
   FillTable& get_fills() { return fills_; }
 
@@ -47,4 +47,4 @@ class BlockCache {
   prometheus::Counter& miss_counter_;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::cache

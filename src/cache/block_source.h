@@ -4,7 +4,7 @@
 
 #include "store/chunk_store.h"
 
-namespace sparsefs {
+namespace sparsefs::cache {
 
 // Orders the fetches of one chunk on different hosts. A fetch waits only for one with a lower ticket, and an assigned
 // ticket never rises, so hosts cannot wait for each other in a cycle.
@@ -18,22 +18,22 @@ class BlockSource {
   virtual ~BlockSource() = default;
 
   // Has the contract of ChunkStore::get(). Sets `ticket`, which keeps its value between the retries of one fill.
-  virtual Result<VerifiedBlocks> fetch(const ChunkRef& chunk, ByteRange range, std::atomic<Ticket>& ticket,
-                                       const CallContext& context) = 0;
+  virtual Result<format::VerifiedBlocks> fetch(const format::ChunkRef& chunk, ByteRange range,
+                                               std::atomic<Ticket>& ticket, const CallContext& context) = 0;
 };
 
 class StoreSource : public BlockSource {
  public:
-  explicit StoreSource(ChunkStore& store) : store_(store) {}
+  explicit StoreSource(store::ChunkStore& store) : store_(store) {}
 
-  Result<VerifiedBlocks> fetch(const ChunkRef& chunk, ByteRange range, std::atomic<Ticket>& ticket,
-                               const CallContext& context) override {
+  Result<format::VerifiedBlocks> fetch(const format::ChunkRef& chunk, ByteRange range, std::atomic<Ticket>& ticket,
+                                       const CallContext& context) override {
     ticket = kStoreTicket;
     return store_.get(chunk, range, context);
   }
 
  private:
-  ChunkStore& store_;
+  store::ChunkStore& store_;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::cache

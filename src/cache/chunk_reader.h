@@ -4,9 +4,9 @@
 
 #include "base/call_context.h"
 #include "format/revision.h"
-#include "meta/inode.h"
+#include "metadata/inode.h"
 
-namespace sparsefs {
+namespace sparsefs::cache {
 
 // Reads the chunks of one open file through the host's block cache, and follows the file's access pattern to read
 // ahead. Destruction cancels its read-ahead and does not block. Thread-safe.
@@ -17,11 +17,12 @@ class FileChunkReader {
   // Fills `output`, which holds the file's bytes from `offset` on, wherever one of `extents` covers it, and leaves the
   // rest untouched. The extents are disjoint, sorted and inside `output`; they are fetched in parallel. Read-ahead
   // continues in `revision`, which is only a hint.
-  virtual Status read(const Revision& revision, std::span<const Extent> extents, uint64_t offset,
+  virtual Status read(const format::Revision& revision, std::span<const format::Extent> extents, uint64_t offset,
                       MutableByteSpan output, const CallContext& context) = 0;
 
   // Reads one extent as a whole request. The result may share the cache's memory, which saves a copy; do not modify it.
-  virtual Result<Buffer> read_extent(const Revision& revision, const Extent& extent, const CallContext& context) {
+  virtual Result<Buffer> read_extent(const format::Revision& revision, const format::Extent& extent,
+                                     const CallContext& context) {
     Buffer output = Buffer::allocate(extent.range.length);
     TRY(read(revision, {&extent, 1}, extent.range.offset, output.span(), context));
     return output;
@@ -36,7 +37,7 @@ class ChunkReader {
   virtual ~ChunkReader() = default;
 
   // Does no I/O.
-  virtual std::unique_ptr<FileChunkReader> open_file(InodeId id) = 0;
+  virtual std::unique_ptr<FileChunkReader> open_file(metadata::InodeId id) = 0;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::cache

@@ -5,7 +5,7 @@
 
 #include "format/chunk.h"
 
-namespace sparsefs {
+namespace sparsefs::cache {
 
 // A set of the blocks of one chunk.
 class CoverageMap {
@@ -14,8 +14,8 @@ class CoverageMap {
   // The blocks that `range` overlaps. `range` ends at or before kMaxChunkSize.
   explicit CoverageMap(ByteRange range) {
     if (range.length == 0) return;
-    const uint64_t first_index = range.offset / kBlockSize;
-    const uint64_t last_index = (range.end() - 1) / kBlockSize;
+    const uint64_t first_index = range.offset / format::kBlockSize;
+    const uint64_t last_index = (range.end() - 1) / format::kBlockSize;
     bits_ = (UINT64_MAX << first_index) & (UINT64_MAX >> (63 - last_index));
   }
 
@@ -32,15 +32,15 @@ class CoverageMap {
     std::vector<ByteRange> ranges;
     for (CoverageMap rest = *this; !rest.empty(); rest.remove(CoverageMap(ranges.back()))) {
       const uint64_t first_index = std::countr_zero(rest.bits_);
-      const uint64_t offset = first_index * kBlockSize;
+      const uint64_t offset = first_index * format::kBlockSize;
       const uint64_t block_count = std::countr_one(rest.bits_ >> first_index);
-      ranges.push_back({offset, std::min(block_count * kBlockSize, chunk_length - offset)});
+      ranges.push_back({offset, std::min(block_count * format::kBlockSize, chunk_length - offset)});
     }
     return ranges;
   }
 
  private:
-  static_assert(kMaxChunkSize / kBlockSize == 64);
+  static_assert(format::kMaxChunkSize / format::kBlockSize == 64);
   uint64_t bits_ = 0;
 };
 
@@ -51,7 +51,7 @@ inline ByteRange intersect_ranges(ByteRange left, ByteRange right) {
 }
 
 struct ChunkRefHasher {
-  size_t operator()(const ChunkRef& chunk) const noexcept { return std::hash<ChunkKey>{}(chunk.key); }
+  size_t operator()(const format::ChunkRef& chunk) const noexcept { return std::hash<format::ChunkKey>{}(chunk.key); }
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::cache

@@ -14,7 +14,7 @@
 #include "base/metrics.h"
 #include "base/mutex.h"
 
-namespace sparsefs {
+namespace sparsefs::cache {
 namespace {
 
 constexpr uint64_t kPageSize = 4 * kKiB;
@@ -27,7 +27,7 @@ uint64_t compute_checksum(ByteSpan bytes) { return crc64_ecma_refl(0, bytes.data
 
 // On disk: one page that starts with the chunk's block hashes, then the bytes of `range`.
 struct Record {
-  ChunkRef chunk;
+  format::ChunkRef chunk;
   ByteRange range;
   uint64_t position = 0;  // Grows without wrapping; the file offset is position % capacity.
   uint64_t hashes_checksum = 0;
@@ -41,7 +41,7 @@ class DiskCache::Log {
  public:
   Log(File file, uint64_t capacity) : file_(std::move(file)), capacity_(capacity) {}
 
-  bool append(const ChunkRef& chunk, const VerifiedBlocks& blocks) {
+  bool append(const format::ChunkRef& chunk, const format::VerifiedBlocks& blocks) {
     const ByteSpan data = blocks.data().span();
     const uint64_t length = kPageSize + (data.size() + kPageSize - 1) / kPageSize * kPageSize;
     if (length > capacity_) return false;
@@ -55,7 +55,7 @@ class DiskCache::Log {
     }
 
     MutexLock write_lock(write_mutex_);
-    if (Clock::now() < write_retry_time_) return false;
+    if (SteadyClock::now() < write_retry_time_) return false;
     if (head_ % capacity_ + length > capacity_) head_ += capacity_ - head_ % capacity_;
     record.position = head_;
     head_ += length;
@@ -72,7 +72,7 @@ class DiskCache::Log {
     return true;
   }
 
-  CoverageMap get_coverage(const ChunkRef& chunk) {
+  CoverageMap get_coverage(const format::ChunkRef& chunk) {
     CoverageMap coverage;
     MutexLock lock(mutex_);
     if (const auto entry = index_.find(chunk); entry != index_.end()) {
@@ -81,7 +81,7 @@ class DiskCache::Log {
     return coverage;
   }
 
-  bool read(const ChunkRef& chunk, uint64_t offset, MutableByteSpan output) {
+  bool read(const format::ChunkRef& chunk, uint64_t offset, MutableByteSpan output) {
     while (!output.empty()) {
       const RecordPointer record = find_record(chunk, {offset, 1});
       if (!record) return false;
@@ -94,7 +94,7 @@ class DiskCache::Log {
     return true;
   }
 
-  std::vector<Hash> read_block_hashes(const ChunkRef& chunk) {
+  std::vector<Hash> read_block_hashes(const format::ChunkRef& chunk) {
     const RecordPointer record = find_record(chunk, {0, chunk.length});
     if (!record) return {};
     std::vector<Hash> hashes(CoverageMap({0, chunk.length}).get_block_count());
@@ -105,7 +105,7 @@ class DiskCache::Log {
   }
 
  private:
-  RecordPointer find_record(const ChunkRef& chunk, ByteRange range) {
+  RecordPointer find_record(const format::ChunkRef& chunk, ByteRange range) {
     MutexLock lock(mutex_);
     const auto entry = index_.find(chunk);
     if (entry == index_.end()) return nullptr;
@@ -180,7 +180,7 @@ class DiskCache::Log {
   Mutex mutex_;
   uint64_t tail_ GUARDED_BY(mutex_) = 0;  // Positions below it may have been overwritten.
   std::deque<RecordPointer> records_ GUARDED_BY(mutex_);
-  std::unordered_map<ChunkRef, std::vector<RecordPointer>, ChunkRefHasher> index_ GUARDED_BY(mutex_);
+  std::unordered_map<format::ChunkRef, std::vector<RecordPointer>, ChunkRefHasher> index_ GUARDED_BY(mutex_);
 };
 
 DiskCache::DiskCache() = default;
@@ -196,28 +196,30 @@ Result<std::unique_ptr<DiskCache>> DiskCache::create(const std::filesystem::path
   return cache;
 }
 
-DiskCache::Log& DiskCache::get_log(const ChunkRef& chunk) { return *logs_[ChunkRefHasher{}(chunk) % logs_.size()]; }
+DiskCache::Log& DiskCache::get_log(const format::ChunkRef& chunk) {
+  return *logs_[ChunkRefHasher{}(chunk) % logs_.size()];
+}
 
-bool DiskCache::insert(const ChunkRef& chunk, const VerifiedBlocks& blocks) {
+bool DiskCache::insert(const format::ChunkRef& chunk, const format::VerifiedBlocks& blocks) {
   return get_log(chunk).append(chunk, blocks);
 }
 
-CoverageMap DiskCache::get_coverage(const ChunkRef& chunk) { return get_log(chunk).get_coverage(chunk); }
+CoverageMap DiskCache::get_coverage(const format::ChunkRef& chunk) { return get_log(chunk).get_coverage(chunk); }
 
-bool DiskCache::read(const ChunkRef& chunk, uint64_t offset, MutableByteSpan output) {
+bool DiskCache::read(const format::ChunkRef& chunk, uint64_t offset, MutableByteSpan output) {
   return get_log(chunk).read(chunk, offset, output);
 }
 
-std::vector<Hash> DiskCache::read_block_hashes(const ChunkRef& chunk) {
+std::vector<Hash> DiskCache::read_block_hashes(const format::ChunkRef& chunk) {
   return get_log(chunk).read_block_hashes(chunk);
 }
 
-std::optional<VerifiedBlocks> DiskCache::read_blocks(const ChunkRef& chunk, ByteRange range) {
+std::optional<format::VerifiedBlocks> DiskCache::read_blocks(const format::ChunkRef& chunk, ByteRange range) {
   if (!get_coverage(chunk).contains(CoverageMap(range))) return std::nullopt;
   Buffer data = Buffer::allocate(range.length);
   if (!read(chunk, range.offset, data.span())) return std::nullopt;
-  auto blocks = VerifiedBlocks::verify(chunk, read_block_hashes(chunk), range.offset, std::move(data));
+  auto blocks = format::VerifiedBlocks::verify(chunk, read_block_hashes(chunk), range.offset, std::move(data));
   return blocks ? std::optional(*std::move(blocks)) : std::nullopt;
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::cache

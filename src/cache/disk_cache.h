@@ -7,7 +7,7 @@
 
 #include "cache/coverage_map.h"
 
-namespace sparsefs {
+namespace sparsefs::cache {
 
 // The disk tier of the block cache: circular logs in unlinked sparse files, so the oldest record is evicted first and
 // nothing survives the process. The index, with a checksum of each 4 KiB page, is in memory. An I/O error or a checksum
@@ -19,21 +19,21 @@ class DiskCache {
   ~DiskCache();
 
   // Returns false if the blocks were not stored.
-  bool insert(const ChunkRef& chunk, const VerifiedBlocks& blocks);
-  CoverageMap get_coverage(const ChunkRef& chunk);
+  bool insert(const format::ChunkRef& chunk, const format::VerifiedBlocks& blocks);
+  CoverageMap get_coverage(const format::ChunkRef& chunk);
   // Fills `output` with the chunk's bytes from `offset` on. On a miss it returns false and `output` is unspecified.
-  bool read(const ChunkRef& chunk, uint64_t offset, MutableByteSpan output);
+  bool read(const format::ChunkRef& chunk, uint64_t offset, MutableByteSpan output);
   // `range` is block-aligned. Returns nothing on a miss.
-  std::optional<VerifiedBlocks> read_blocks(const ChunkRef& chunk, ByteRange range);
+  std::optional<format::VerifiedBlocks> read_blocks(const format::ChunkRef& chunk, ByteRange range);
   // Returns an empty vector on a miss.
-  std::vector<Hash> read_block_hashes(const ChunkRef& chunk);
+  std::vector<Hash> read_block_hashes(const format::ChunkRef& chunk);
 
  private:
   class Log;
   DiskCache();
-  Log& get_log(const ChunkRef& chunk);
+  Log& get_log(const format::ChunkRef& chunk);
 
   std::vector<std::unique_ptr<Log>> logs_;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::cache

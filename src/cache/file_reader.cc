@@ -2,7 +2,7 @@
 
 #include "cache/read_ahead.h"
 
-namespace sparsefs {
+namespace sparsefs::cache {
 namespace {
 
 constexpr size_t kMaxLookupCount = 256;  // Queued or running, per file.
@@ -12,16 +12,16 @@ constexpr uint64_t kMinSharedFileSize = 1 * kMiB;
 constexpr Duration kLookupTimeout = std::chrono::seconds(30);
 
 // Queues the blocks of `range` in the order of their first use, with one request for each run of a chunk's blocks.
-void prefetch_range(const FileReaderServices& services, const Revision& revision, ByteRange range,
+void prefetch_range(const FileReaderServices& services, const format::Revision& revision, ByteRange range,
                     const std::shared_ptr<BlockSource>& source, const std::stop_token& stop_token) {
   const CallContext context{make_deadline(kLookupTimeout), Priority::kReadAhead, stop_token};
   while (range.length > 0 && !context.is_expired()) {
     const auto extents = services.trees.find_extents(revision, range, context, kMaxExtentsPerLookup);
     if (!extents) return;  // The demand read reports a lasting error.
-    std::unordered_map<ChunkRef, CoverageMap, ChunkRefHasher> blocks;
-    for (const Extent& extent : *extents)
+    std::unordered_map<format::ChunkRef, CoverageMap, ChunkRefHasher> blocks;
+    for (const format::Extent& extent : *extents)
       blocks[extent.chunk].add(CoverageMap({extent.chunk_offset, extent.range.length}));
-    for (const Extent& extent : *extents) {
+    for (const format::Extent& extent : *extents) {
       if (const auto entry = blocks.extract(extent.chunk)) {
         services.cache.get_fills().prefetch(extent.chunk, entry.mapped(), source, stop_token);
       }
@@ -41,12 +41,12 @@ class CachedFileReader : public FileChunkReader {
     if (has_prefetched_) services_.cache.get_fills().cancel_stopped_prefetches();
   }
 
-  Status read(const Revision& revision, std::span<const Extent> extents, uint64_t offset, MutableByteSpan output,
-              const CallContext& context) override {
+  Status read(const format::Revision& revision, std::span<const format::Extent> extents, uint64_t offset,
+              MutableByteSpan output, const CallContext& context) override {
     const auto& source = begin_request(revision, {offset, output.size()});
     std::vector<ChunkRead> reads;
     reads.reserve(extents.size());
-    for (const Extent& extent : extents) {
+    for (const format::Extent& extent : extents) {
       CHECK(extent.range.offset >= offset && extent.range.end() <= offset + output.size());
       reads.push_back(
           {extent.chunk, extent.chunk_offset, output.subspan(extent.range.offset - offset, extent.range.length)});
@@ -54,7 +54,8 @@ class CachedFileReader : public FileChunkReader {
     return services_.cache.read(std::move(reads), source, context);
   }
 
-  Result<Buffer> read_extent(const Revision& revision, const Extent& extent, const CallContext& context) override {
+  Result<Buffer> read_extent(const format::Revision& revision, const format::Extent& extent,
+                             const CallContext& context) override {
     const auto& source = begin_request(revision, extent.range);
     return services_.cache.read_range(extent.chunk, {extent.chunk_offset, extent.range.length}, source, context);
   }
@@ -63,13 +64,13 @@ class CachedFileReader : public FileChunkReader {
 
  private:
   // Starts the read-ahead that `request` triggers, and returns the source for its own blocks.
-  const std::shared_ptr<BlockSource>& begin_request(const Revision& revision, ByteRange request) {
+  const std::shared_ptr<BlockSource>& begin_request(const format::Revision& revision, ByteRange request) {
     const ReadAheadPolicy::Decision decision = record_read(request, revision.size);
     if (decision.prefetch.length > 0) start_prefetch(revision, decision.prefetch);
     return choose_source(revision, decision.is_bulk);
   }
 
-  const std::shared_ptr<BlockSource>& choose_source(const Revision& revision, bool is_bulk) const {
+  const std::shared_ptr<BlockSource>& choose_source(const format::Revision& revision, bool is_bulk) const {
     return is_bulk && revision.size >= kMinSharedFileSize ? bulk_source_ : services_.store_source;
   }
 
@@ -78,7 +79,7 @@ class CachedFileReader : public FileChunkReader {
     return policy_.record_read(request, file_size, is_mapped_);
   }
 
-  void start_prefetch(const Revision& revision, ByteRange range) {
+  void start_prefetch(const format::Revision& revision, ByteRange range) {
     if (*lookup_count_ >= kMaxLookupCount) return;
     ++*lookup_count_;
     has_prefetched_ = true;
@@ -106,4 +107,4 @@ std::unique_ptr<FileChunkReader> create_file_reader(const FileReaderServices& se
   return std::make_unique<CachedFileReader>(services, std::move(bulk_source));
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::cache

@@ -4,12 +4,12 @@
 #include "cache/chunk_reader.h"
 #include "format/extent_tree.h"
 
-namespace sparsefs {
+namespace sparsefs::cache {
 
 // What the readers of all files share. It outlives them and their read-ahead tasks.
 struct FileReaderServices {
   BlockCache& cache;
-  ExtentTrees& trees;
+  format::ExtentTrees& trees;
   ThreadPool& read_ahead_pool;  // Looks up the extents to read ahead, which may load tree nodes.
   std::shared_ptr<BlockSource> store_source;
   uint64_t max_window = 0;
@@ -19,4 +19,4 @@ struct FileReaderServices {
 std::unique_ptr<FileChunkReader> create_file_reader(const FileReaderServices& services,
                                                     std::shared_ptr<BlockSource> bulk_source);
 
-}  // namespace sparsefs
+}  // namespace sparsefs::cache

@@ -4,7 +4,7 @@
 
 #include "net/retry.h"
 
-namespace sparsefs {
+namespace sparsefs::cache {
 namespace {
 
 using namespace std::chrono_literals;
@@ -18,7 +18,7 @@ constexpr uint64_t kFillOverheadBytes = 4 * kKiB;  // Block hashes and index ent
 
 // A prefetch that takes longer shows a saturated link or store, where more concurrency only delays demand reads.
 constexpr Duration kTargetPrefetchLatency = 250ms;
-constexpr uint64_t kMinRunningPrefetchBytes = 8 * kMaxChunkSize;
+constexpr uint64_t kMinRunningPrefetchBytes = 8 * format::kMaxChunkSize;
 // Bounds how long a demand read that joins a running prefetch stays at the low priority. Doubles with each retry.
 constexpr Duration kFirstPrefetchTimeout = 10s;
 constexpr Duration kPrefetchLifetime = 5min;
@@ -29,7 +29,7 @@ constexpr Duration kUnreadRetention = 5s;
 
 // The mutable fields are guarded by the table's mutex; `result` is immutable once set.
 struct FillTable::Fill {
-  ChunkRef chunk;
+  format::ChunkRef chunk;
   ByteRange range;
   std::shared_ptr<BlockSource> source;  // Released when the fetch ends.
   std::atomic<Ticket> ticket = kUnassignedTicket;
@@ -40,9 +40,9 @@ struct FillTable::Fill {
   FillList::iterator position;
   std::vector<Reader*> readers;
   std::vector<ConditionVariable*> observers;  // Of wait_for_blocks(); they do not keep the fill running.
-  std::optional<Result<VerifiedBlocks>> result;
-  Clock::time_point start_time;
-  Clock::time_point finish_time;
+  std::optional<Result<format::VerifiedBlocks>> result;
+  SteadyClock::time_point start_time;
+  SteadyClock::time_point finish_time;
   bool is_started_as_prefetch = false;
   bool is_speculative = false;
   bool is_write_queued = false;
@@ -61,7 +61,7 @@ FillTable::Reader::~Reader() {
   table_.start_queued_fills();
 }
 
-CoverageMap FillTable::Reader::attach(const ChunkRef& chunk, CoverageMap blocks, size_t tag,
+CoverageMap FillTable::Reader::attach(const format::ChunkRef& chunk, CoverageMap blocks, size_t tag,
                                       const std::shared_ptr<BlockSource>& source) {
   const size_t first_index = pending_.size();
   MutexLock lock(table_.mutex_);
@@ -125,7 +125,7 @@ FillTable::FillTable(DiskCache& disk, uint64_t memory_size)
       running_prefetch_limit_(memory_size / 2),
       write_pool_("cache-write", kWriteThreadCount),
       fetch_pool_("cache-fetch", kMaxRunningDemandCount + kMaxRunningPrefetchCount) {
-  CHECK(memory_size >= 4 * kMaxChunkSize);
+  CHECK(memory_size >= 4 * format::kMaxChunkSize);
 }
 
 FillTable::~FillTable() { stop_fetches(); }
@@ -137,7 +137,7 @@ void FillTable::stop_fetches() {
   while (running_demand_count_ + running_prefetch_count_ > 0) fetch_ended_.wait(mutex_);
 }
 
-void FillTable::prefetch(const ChunkRef& chunk, CoverageMap blocks, const std::shared_ptr<BlockSource>& source,
+void FillTable::prefetch(const format::ChunkRef& chunk, CoverageMap blocks, const std::shared_ptr<BlockSource>& source,
                          const std::stop_token& stop_token) {
   MutexLock lock(mutex_);
   if (stop_token.stop_requested()) return;
@@ -165,7 +165,7 @@ void FillTable::cancel_stopped_prefetches() {
   start_queued_fills();
 }
 
-FillTable::Availability FillTable::wait_for_blocks(const ChunkRef& chunk, CoverageMap blocks, Ticket ticket,
+FillTable::Availability FillTable::wait_for_blocks(const format::ChunkRef& chunk, CoverageMap blocks, Ticket ticket,
                                                    Deadline deadline) {
   ConditionVariable fill_finished;
   MutexLock lock(mutex_);
@@ -186,15 +186,15 @@ FillTable::Availability FillTable::wait_for_blocks(const ChunkRef& chunk, Covera
     }
     if (!missing.empty()) return Availability::kAbsent;
     if (!unfinished) return Availability::kPresent;
-    if (Clock::now() >= deadline) return Availability::kPending;
+    if (SteadyClock::now() >= deadline) return Availability::kPending;
     unfinished->observers.push_back(&fill_finished);
     fill_finished.wait_until(mutex_, deadline);
     std::erase(unfinished->observers, &fill_finished);
   }
 }
 
-std::vector<VerifiedBlocks> FillTable::find_resident_blocks(const ChunkRef& chunk, CoverageMap blocks) {
-  std::vector<VerifiedBlocks> resident;
+std::vector<format::VerifiedBlocks> FillTable::find_resident_blocks(const format::ChunkRef& chunk, CoverageMap blocks) {
+  std::vector<format::VerifiedBlocks> resident;
   MutexLock lock(mutex_);
   for (const FillPointer& fill : get_fills(chunk)) {
     if (fill->result && blocks.overlaps(CoverageMap(fill->range))) resident.push_back(**fill->result);
@@ -202,12 +202,12 @@ std::vector<VerifiedBlocks> FillTable::find_resident_blocks(const ChunkRef& chun
   return resident;
 }
 
-std::span<const FillTable::FillPointer> FillTable::get_fills(const ChunkRef& chunk) const {
+std::span<const FillTable::FillPointer> FillTable::get_fills(const format::ChunkRef& chunk) const {
   const auto entry = index_.find(chunk);
   return entry == index_.end() ? std::span<const FillPointer>() : entry->second;
 }
 
-FillTable::FillPointer FillTable::create_fill(const ChunkRef& chunk, ByteRange range,
+FillTable::FillPointer FillTable::create_fill(const format::ChunkRef& chunk, ByteRange range,
                                               const std::shared_ptr<BlockSource>& source, FillList& queue) {
   auto fill = std::make_shared<Fill>(chunk, range, source);
   fill->list = &queue;
@@ -262,7 +262,7 @@ bool FillTable::make_room_for_prefetch(uint64_t size) {
   while (speculative_bytes_ + size > memory_size_ / 4 * 3) {
     if (unread_.empty()) return false;
     const FillPointer& oldest = unread_.front();
-    if (!oldest->is_on_disk && oldest->is_needed() && Clock::now() < oldest->finish_time + kUnreadRetention)
+    if (!oldest->is_on_disk && oldest->is_needed() && SteadyClock::now() < oldest->finish_time + kUnreadRetention)
       return false;
     remove_fill(oldest);
   }
@@ -291,7 +291,7 @@ void FillTable::start_fill(FillPointer fill) {
   } else {
     ++running_demand_count_;
   }
-  fill->start_time = Clock::now();
+  fill->start_time = SteadyClock::now();
   move_fill(fill, &running_);
   fetch_pool_.submit([this, fill = std::move(fill)] { run_fill(fill); });
 }
@@ -299,7 +299,7 @@ void FillTable::start_fill(FillPointer fill) {
 void FillTable::run_fill(const FillPointer& fill) {
   const std::shared_ptr<BlockSource> source = std::move(fill->source);
   if (auto blocks = disk_.read_blocks(fill->chunk, fill->range)) return finish_fill(fill, *std::move(blocks));
-  Backoff backoff;
+  net::Backoff backoff;
   for (Duration timeout = kFirstPrefetchTimeout;; timeout = std::min(2 * timeout, kPrefetchLifetime)) {
     const std::optional<CallContext> context = make_fetch_context(*fill, timeout);
     if (!context) return finish_fill(fill, make_error(ErrorCode::kCancelled, "no reader needs the blocks"));
@@ -318,19 +318,19 @@ std::optional<CallContext> FillTable::make_fetch_context(const Fill& fill, Durat
     context.deadline = std::max(context.deadline, reader->context_.deadline);
     context.priority = std::min(context.priority, reader->context_.priority);
   }
-  const bool is_needed = !fill.readers.empty() || Clock::now() < fill.start_time + kPrefetchLifetime;
+  const bool is_needed = !fill.readers.empty() || SteadyClock::now() < fill.start_time + kPrefetchLifetime;
   if (is_needed && !is_stopped_) return context;
   remove_fill(*fill.position);
   return std::nullopt;
 }
 
-void FillTable::finish_fill(const FillPointer& fill, Result<VerifiedBlocks> result) {
+void FillTable::finish_fill(const FillPointer& fill, Result<format::VerifiedBlocks> result) {
   if (result && ByteRange{result->offset(), result->data().size()} != fill->range) {
     result = make_error(ErrorCode::kCorrupt, "asked for {} bytes at offset {} of a chunk, but received {} at {}",
                         fill->range.length, fill->range.offset, result->data().size(), result->offset());
   }
   MutexLock lock(mutex_);
-  fill->finish_time = Clock::now();
+  fill->finish_time = SteadyClock::now();
   if (fill->is_started_as_prefetch) {
     running_prefetch_bytes_ -= fill->range.length;
     --running_prefetch_count_;
@@ -372,4 +372,4 @@ void FillTable::write_to_disk(const std::weak_ptr<Fill>& weak_fill) {
   start_queued_fills();
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::cache

@@ -9,7 +9,7 @@
 #include "cache/block_source.h"
 #include "cache/disk_cache.h"
 
-namespace sparsefs {
+namespace sparsefs::cache {
 
 // The memory tier of the block cache. A fill is one run of blocks of a chunk that is queued, being fetched, or
 // resident. The fills of a chunk are disjoint, which makes fetches single-flight. Running and resident fills share one
@@ -28,7 +28,7 @@ class FillTable {
    public:
     struct Delivery {
       size_t tag;
-      const VerifiedBlocks* blocks;  // Valid until the next call of wait_for_next().
+      const format::VerifiedBlocks* blocks;  // Valid until the next call of wait_for_next().
     };
 
     Reader(FillTable& table, const CallContext& context) : table_(table), context_(context) {}
@@ -36,7 +36,7 @@ class FillTable {
 
     // References the fills that overlap `blocks`, and returns the blocks that none covers. With a `source`, it starts
     // fills for those.
-    CoverageMap attach(const ChunkRef& chunk, CoverageMap blocks, size_t tag,
+    CoverageMap attach(const format::ChunkRef& chunk, CoverageMap blocks, size_t tag,
                        const std::shared_ptr<BlockSource>& source);
     bool has_pending_fills() const { return !pending_.empty(); }
     // Returns the attached fills in the order of completion. A reader therefore holds no memory while it waits, and
@@ -64,7 +64,7 @@ class FillTable {
   ~FillTable();
 
   // Queues low-priority fills for the `blocks` that are not in memory. Drops them if the queue is full.
-  void prefetch(const ChunkRef& chunk, CoverageMap blocks, const std::shared_ptr<BlockSource>& source,
+  void prefetch(const format::ChunkRef& chunk, CoverageMap blocks, const std::shared_ptr<BlockSource>& source,
                 const std::stop_token& stop_token) EXCLUDES(mutex_);
   // Cancels the prefetches whose stop token is set, unless a reader waits for them.
   void cancel_stopped_prefetches() EXCLUDES(mutex_);
@@ -73,13 +73,14 @@ class FillTable {
   void stop_fetches() EXCLUDES(mutex_);
 
   // Waits until either tier has all of `blocks`, but only for fills with a ticket below `ticket`. Starts no fill.
-  Availability wait_for_blocks(const ChunkRef& chunk, CoverageMap blocks, Ticket ticket, Deadline deadline)
+  Availability wait_for_blocks(const format::ChunkRef& chunk, CoverageMap blocks, Ticket ticket, Deadline deadline)
       EXCLUDES(mutex_);
-  std::vector<VerifiedBlocks> find_resident_blocks(const ChunkRef& chunk, CoverageMap blocks) EXCLUDES(mutex_);
+  std::vector<format::VerifiedBlocks> find_resident_blocks(const format::ChunkRef& chunk, CoverageMap blocks)
+      EXCLUDES(mutex_);
 
  private:
-  std::span<const FillPointer> get_fills(const ChunkRef& chunk) const REQUIRES(mutex_);
-  FillPointer create_fill(const ChunkRef& chunk, ByteRange range, const std::shared_ptr<BlockSource>& source,
+  std::span<const FillPointer> get_fills(const format::ChunkRef& chunk) const REQUIRES(mutex_);
+  FillPointer create_fill(const format::ChunkRef& chunk, ByteRange range, const std::shared_ptr<BlockSource>& source,
                           FillList& queue) REQUIRES(mutex_);
   void move_fill(const FillPointer& fill, FillList* list) REQUIRES(mutex_);
   void remove_fill(FillPointer fill) REQUIRES(mutex_);
@@ -92,7 +93,7 @@ class FillTable {
   void start_fill(FillPointer fill) REQUIRES(mutex_);
   void run_fill(const FillPointer& fill) EXCLUDES(mutex_);
   std::optional<CallContext> make_fetch_context(const Fill& fill, Duration prefetch_timeout) EXCLUDES(mutex_);
-  void finish_fill(const FillPointer& fill, Result<VerifiedBlocks> result) EXCLUDES(mutex_);
+  void finish_fill(const FillPointer& fill, Result<format::VerifiedBlocks> result) EXCLUDES(mutex_);
   void write_to_disk(const std::weak_ptr<Fill>& weak_fill) EXCLUDES(mutex_);
 
   DiskCache& disk_;
@@ -101,7 +102,7 @@ class FillTable {
   prometheus::Counter& prefetched_counter_;
 
   Mutex mutex_;  // Acquired before the locks of the disk tier's index and of the thread pools.
-  std::unordered_map<ChunkRef, std::vector<FillPointer>, ChunkRefHasher> index_ GUARDED_BY(mutex_);
+  std::unordered_map<format::ChunkRef, std::vector<FillPointer>, ChunkRefHasher> index_ GUARDED_BY(mutex_);
   // Every indexed fill is in exactly one list, oldest first.
   FillList demand_queue_ GUARDED_BY(mutex_);
   FillList prefetch_queue_ GUARDED_BY(mutex_);
@@ -122,4 +123,4 @@ class FillTable {
   ThreadPool fetch_pool_;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::cache

@@ -1,6 +1,6 @@
 #include "cache/host_cache.h"
 
-namespace sparsefs {
+namespace sparsefs::cache {
 namespace {
 
 constexpr size_t kReadAheadThreadCount = 8;
@@ -11,7 +11,7 @@ uint64_t compute_max_window(const CacheOptions& options) { return options.memory
 
 }  // namespace
 
-HostCache::HostCache(const CacheOptions& options, std::unique_ptr<DiskCache> disk, ChunkStore& store,
+HostCache::HostCache(const CacheOptions& options, std::unique_ptr<DiskCache> disk, store::ChunkStore& store,
                      InodeHostLister list_hosts)
     : store_(store),
       list_hosts_(std::move(list_hosts)),
@@ -24,8 +24,9 @@ HostCache::HostCache(const CacheOptions& options, std::unique_ptr<DiskCache> dis
 HostCache::~HostCache() { cache_.get_fills().stop_fetches(); }
 
 Result<std::unique_ptr<HostCache>> HostCache::create(const CacheOptions& options,
-                                                     const std::filesystem::path& directory, const TlsOptions& tls,
-                                                     ChunkStore& store, HttpClient& http, InodeHostLister list_hosts) {
+                                                     const std::filesystem::path& directory, const net::TlsOptions& tls,
+                                                     store::ChunkStore& store, net::HttpClient& http,
+                                                     InodeHostLister list_hosts) {
   get_peer_received_counter();  // Reported even if the peer cache is off.
   std::error_code error;
   const uint64_t free_bytes = std::filesystem::space(directory, error).available;
@@ -37,16 +38,16 @@ Result<std::unique_ptr<HostCache>> HostCache::create(const CacheOptions& options
   return host;
 }
 
-std::unique_ptr<FileChunkReader> HostCache::open_file(InodeId id) {
+std::unique_ptr<FileChunkReader> HostCache::open_file(metadata::InodeId id) {
   return create_file_reader(
       services_, peers_ ? peers_->create_source(std::bind_front(std::cref(list_hosts_), id)) : services_.store_source);
 }
 
 // ExtentTrees caches the decoded nodes, so they pass through the block cache only to be shared with other hosts.
-Result<Buffer> HostCache::load_node(const ChunkRef& chunk, const CallContext& context) {
+Result<Buffer> HostCache::load_node(const format::ChunkRef& chunk, const CallContext& context) {
   const auto source = peers_ && context.priority != Priority::kCommit ? peers_->find_crowded_source() : nullptr;
   if (!source) return TRY(store_.get(chunk, {0, chunk.length}, context)).data();
   return cache_.read_range(chunk, {0, chunk.length}, source, context);
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::cache

@@ -1,38 +1,38 @@
 #pragma once
 
 #include "cache/file_reader.h"
-#include "cache/peer_cache.h"
+#include "cache/peer/peer_cache.h"
 #include "cache/read_path.h"
 
-namespace sparsefs {
+namespace sparsefs::cache {
 
 // The ReadPath, with peer discovery as a parameter so that it runs without etcd.
 class HostCache : public ReadPath {
  public:
   // A HostLister for any file.
-  using InodeHostLister = std::function<Result<std::vector<std::string>>(InodeId, const CallContext&)>;
+  using InodeHostLister = std::function<Result<std::vector<std::string>>(metadata::InodeId, const CallContext&)>;
 
   static Result<std::unique_ptr<HostCache>> create(const CacheOptions& options, const std::filesystem::path& directory,
-                                                   const TlsOptions& tls, ChunkStore& store, HttpClient& http,
-                                                   InodeHostLister list_hosts);
+                                                   const net::TlsOptions& tls, store::ChunkStore& store,
+                                                   net::HttpClient& http, InodeHostLister list_hosts);
   ~HostCache() override;
 
-  std::unique_ptr<FileChunkReader> open_file(InodeId id) override;
-  ExtentTrees& get_trees() override { return trees_; }
+  std::unique_ptr<FileChunkReader> open_file(metadata::InodeId id) override;
+  format::ExtentTrees& get_trees() override { return trees_; }
   std::string get_peer_address() const override { return peers_ ? peers_->get_address() : std::string(); }
 
  private:
-  HostCache(const CacheOptions& options, std::unique_ptr<DiskCache> disk, ChunkStore& store,
+  HostCache(const CacheOptions& options, std::unique_ptr<DiskCache> disk, store::ChunkStore& store,
             InodeHostLister list_hosts);
-  Result<Buffer> load_node(const ChunkRef& chunk, const CallContext& context);
+  Result<Buffer> load_node(const format::ChunkRef& chunk, const CallContext& context);
 
-  ChunkStore& store_;
+  store::ChunkStore& store_;
   const InodeHostLister list_hosts_;
   BlockCache cache_;
   std::unique_ptr<PeerCache> peers_;  // Null if the peer cache is off.
-  ExtentTrees trees_;
+  format::ExtentTrees trees_;
   const FileReaderServices services_;
   ThreadPool read_ahead_pool_;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::cache

@@ -4,7 +4,7 @@
 
 #include "format/chunk.h"
 
-namespace sparsefs {
+namespace sparsefs::cache {
 namespace {
 
 constexpr size_t kMaxStreamCount = 128;
@@ -32,12 +32,12 @@ ReadAheadPolicy::Decision ReadAheadPolicy::record_read(ByteRange request, uint64
   stream.read_bytes = std::min(stream.read_bytes + request.length, stream.end - stream.start);
   ++stream.request_count;
   stream.last_request_index = request_count_;
-  Decision decision{.is_bulk = is_mapped || stream.read_bytes > kBlockSize};
+  Decision decision{.is_bulk = is_mapped || stream.read_bytes > format::kBlockSize};
 
   uint64_t window = compute_window(stream, request, is_mapped);
-  if (window < kBlockSize) return decision;
+  if (window < format::kBlockSize) return decision;
   // Large writes are cut at multiples of the chunk size, so aligned steps fetch whole chunks.
-  const uint64_t step = std::clamp<uint64_t>(std::bit_floor(window / 2), kBlockSize, kMaxChunkSize);
+  const uint64_t step = std::clamp<uint64_t>(std::bit_floor(window / 2), format::kBlockSize, format::kMaxChunkSize);
   if (stream.end + window < stream.prefetch_end + step && stream.end + window < file_size) return decision;
   window = std::min(window, compute_fair_share());
   // Read-ahead that is never read uses up this budget, which bounds the waste of any access pattern.
@@ -53,8 +53,8 @@ ReadAheadPolicy::Decision ReadAheadPolicy::record_read(ByteRange request, uint64
 }
 
 ReadAheadPolicy::Stream& ReadAheadPolicy::find_or_create_stream(ByteRange request, bool is_mapped) {
-  const uint64_t tolerance =
-      is_mapped ? std::min(8 * request.length, kMappedTolerance) : std::min<uint64_t>(request.length, kBlockSize);
+  const uint64_t tolerance = is_mapped ? std::min(8 * request.length, kMappedTolerance)
+                                       : std::min<uint64_t>(request.length, format::kBlockSize);
   // The most recent stream that the request continues exactly, or else the longest that it is near.
   Stream* best = nullptr;
   uint64_t latest_exact_index = 0;
@@ -92,7 +92,7 @@ uint64_t ReadAheadPolicy::compute_fair_share() const {
     return stream.prefetch_end > stream.end && stream.last_request_index + kMaxStreamCount > request_count_;
   });
   return std::max(max_window_ / std::max<uint64_t>(active_count, 1),
-                  std::min<uint64_t>(2 * kMaxChunkSize, max_window_));
+                  std::min<uint64_t>(2 * format::kMaxChunkSize, max_window_));
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::cache

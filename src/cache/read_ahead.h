@@ -4,7 +4,7 @@
 
 #include "base/range_map.h"
 
-namespace sparsefs {
+namespace sparsefs::cache {
 
 // Detects the sequential streams in the reads of one file and decides what to read ahead. Does no I/O; not
 // thread-safe. journal/read-ahead.md explains the thresholds.
@@ -41,4 +41,4 @@ class ReadAheadPolicy {
   uint64_t read_bytes_ = 0;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::cache

@@ -1,10 +1,10 @@
 #include "cache/read_path.h"
 
 #include "cache/host_cache.h"
-#include "meta/etcd_session.h"
+#include "metadata/etcd_session.h"
 #include "net/socket.h"
 
-namespace sparsefs {
+namespace sparsefs::cache {
 
 CacheOptions CacheOptions::parse(ConfigReader& reader) {
   CacheOptions options;
@@ -15,19 +15,20 @@ CacheOptions CacheOptions::parse(ConfigReader& reader) {
   reader.read_string("cache.peer_listen_address", options.peers.listen_address);
   reader.read_string("cache.peer_advertise_address", options.peers.advertise_address);
   reader.read_byte_size("cache.peer_upload_rate", options.peers.upload_bytes_per_second, 0, 1024 * kGiB);
-  if (const auto address = parse_address(options.peers.listen_address); !address) {
+  if (const auto address = net::parse_address(options.peers.listen_address); !address) {
     reader.reject("cache.peer_listen_address", address.error().message);
   }
   return options;
 }
 
 Result<std::unique_ptr<ReadPath>> ReadPath::create(const CacheOptions& options, const std::filesystem::path& directory,
-                                                   const TlsOptions& tls, ChunkStore& store, HttpClient& http,
-                                                   EtcdClient& etcd) {
-  const auto list_hosts = [&etcd](InodeId id, const CallContext& context) -> Result<std::vector<std::string>> {
-    std::vector<HostInfo> hosts = TRY(list_inode_hosts(etcd, id, context, kMaxTrackerCount));
+                                                   const net::TlsOptions& tls, store::ChunkStore& store,
+                                                   net::HttpClient& http, etcd::KeyValueStore& etcd) {
+  const auto list_hosts = [&etcd](metadata::InodeId id,
+                                  const CallContext& context) -> Result<std::vector<std::string>> {
+    std::vector<metadata::HostInfo> hosts = TRY(metadata::list_inode_hosts(etcd, id, context, kMaxTrackerCount));
     std::vector<std::string> addresses;
-    for (HostInfo& host : hosts) {
+    for (metadata::HostInfo& host : hosts) {
       if (!host.peer_address.empty()) addresses.push_back(std::move(host.peer_address));
     }
     return addresses;
@@ -35,4 +36,4 @@ Result<std::unique_ptr<ReadPath>> ReadPath::create(const CacheOptions& options, 
   return HostCache::create(options, directory, tls, store, http, list_hosts);
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::cache

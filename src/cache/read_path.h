@@ -3,12 +3,12 @@
 #include <filesystem>
 
 #include "cache/chunk_reader.h"
-#include "cache/peer_options.h"
+#include "cache/peer/peer_options.h"
 #include "format/extent_tree.h"
 #include "net/http_client.h"
 #include "store/chunk_store.h"
 
-namespace sparsefs {
+namespace sparsefs::cache {
 
 // The [cache] section.
 struct CacheOptions {
@@ -27,12 +27,12 @@ class ReadPath : public ChunkReader {
   // Keeps its data in unlinked files in `directory`, which exists and is private. The result must outlive the
   // readers that it opens.
   static Result<std::unique_ptr<ReadPath>> create(const CacheOptions& options, const std::filesystem::path& directory,
-                                                  const TlsOptions& tls, ChunkStore& store, HttpClient& http,
-                                                  EtcdClient& etcd);
+                                                  const net::TlsOptions& tls, store::ChunkStore& store,
+                                                  net::HttpClient& http, etcd::KeyValueStore& etcd);
 
-  virtual ExtentTrees& get_trees() = 0;
+  virtual format::ExtentTrees& get_trees() = 0;
   // Empty if the peer cache is off.
   virtual std::string get_peer_address() const = 0;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::cache

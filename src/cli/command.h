@@ -12,10 +12,7 @@
 #include "base/result.h"
 #include "base/units.h"
 
-namespace sparsefs {
-
-// Starts the message with which a failed command ends its standard error.
-inline constexpr std::string_view kErrorPrefix = "sparsefs: ";
+namespace sparsefs::cli {
 
 // Marks an argument that takes a size such as "4GiB".
 struct ByteSizeArgument {
@@ -72,4 +69,4 @@ struct CommandRegistration {
 // Runs the subcommand that `argv` names, and returns the exit status: 0, 1 for a failure, 2 for bad arguments.
 int run_command_line(int argc, char** argv, const std::stop_token& stop_token);
 
-}  // namespace sparsefs
+}  // namespace sparsefs::cli

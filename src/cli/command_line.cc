@@ -5,10 +5,11 @@
 #include <iostream>
 #include <map>
 
-#include "base/config.h"
+#include "base/config_reader.h"
+#include "base/process.h"
 #include "cli/command.h"
 
-namespace sparsefs {
+namespace sparsefs::cli {
 namespace {
 
 constexpr int kUsageExitStatus = 2;
@@ -135,4 +136,4 @@ int run_command_line(int argc, char** argv, const std::stop_token& stop_token) {
   return 1;
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::cli

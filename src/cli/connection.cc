@@ -2,9 +2,7 @@
 
 #include <spdlog/fmt/ranges.h>
 
-#include "cli/config.h"
-
-namespace sparsefs {
+namespace sparsefs::cli {
 
 void ConfigArguments::define(Arguments& arguments) {
   arguments.add_optional("-c,--config", &path, "Config file");
@@ -20,15 +18,20 @@ Result<ConfigReader> ConfigArguments::load() const {
   return ConfigReader::load(path, overrides);
 }
 
-Result<Connection> create_clients(const Config& config) {
+Result<config::Config> load_config(const ConfigArguments& arguments) {
+  ConfigReader reader = TRY(arguments.load());
+  return config::parse_config(reader);
+}
+
+Result<Connection> create_clients(const config::Config& config) {
   if (config.etcd.endpoints.empty()) return make_error(ErrorCode::kInvalidArgument, "meta.endpoints is not set");
   Connection connection;
-  connection.http = TRY(HttpClient::create(config.tls));
-  connection.etcd = std::make_unique<EtcdClient>(*connection.http, config.etcd);
+  connection.http = TRY(net::HttpClient::create(config.tls));
+  connection.etcd = std::make_unique<etcd::EtcdClient>(*connection.http, config.etcd);
   return connection;
 }
 
-Result<Connection> connect_to_metadata(const Config& config, const std::stop_token& stop_token) {
+Result<Connection> connect_to_metadata(const config::Config& config, const std::stop_token& stop_token) {
   Connection connection = TRY(create_clients(config));
   const CallContext context{make_deadline(config.connect_timeout), Priority::kDemandRead, stop_token};
   if (const auto reply = connection.etcd->get("reachability-probe", context); !reply) {
@@ -38,11 +41,11 @@ Result<Connection> connect_to_metadata(const Config& config, const std::stop_tok
   return connection;
 }
 
-Result<Connection> connect_to_cluster(const Config& config, const std::stop_token& stop_token) {
+Result<Connection> connect_to_cluster(const config::Config& config, const std::stop_token& stop_token) {
   Connection connection = TRY(connect_to_metadata(config, stop_token));
   const CallContext context{make_deadline(config.connect_timeout), Priority::kDemandRead, stop_token};
-  connection.store = TRY(open_chunk_store(config.store, *connection.http, *connection.etcd, context));
+  connection.store = TRY(store::open_chunk_store(config.store, *connection.http, *connection.etcd, context));
   return connection;
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::cli

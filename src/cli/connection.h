@@ -1,9 +1,10 @@
 #pragma once
 
 #include "cli/command.h"
-#include "store/open_store.h"
+#include "config/config.h"
+#include "etcd/etcd_client.h"
 
-namespace sparsefs {
+namespace sparsefs::cli {
 
 // The --config and --set arguments.
 struct ConfigArguments {
@@ -14,20 +15,19 @@ struct ConfigArguments {
   Result<ConfigReader> load() const;
 };
 
-// Every section of a config file; defined in cli/config.h.
-struct Config;
+Result<config::Config> load_config(const ConfigArguments& arguments);
 
 // The clients of one cluster.
 struct Connection {
-  std::unique_ptr<HttpClient> http;
-  std::unique_ptr<EtcdClient> etcd;
-  std::unique_ptr<ChunkStore> store;  // Set only by connect_to_cluster().
+  std::unique_ptr<net::HttpClient> http;
+  std::unique_ptr<etcd::EtcdClient> etcd;
+  std::unique_ptr<store::ChunkStore> store;  // Set only by connect_to_cluster().
 };
 
 // Sends nothing, for a server that must start while etcd is down.
-Result<Connection> create_clients(const Config& config);
+Result<Connection> create_clients(const config::Config& config);
 // Both fail after meta.connect_timeout, naming the cause, if the cluster is unreachable.
-Result<Connection> connect_to_metadata(const Config& config, const std::stop_token& stop_token);
-Result<Connection> connect_to_cluster(const Config& config, const std::stop_token& stop_token);
+Result<Connection> connect_to_metadata(const config::Config& config, const std::stop_token& stop_token);
+Result<Connection> connect_to_cluster(const config::Config& config, const std::stop_token& stop_token);
 
-}  // namespace sparsefs
+}  // namespace sparsefs::cli

@@ -11,7 +11,7 @@
 #include "cli/command.h"
 #include "fuse/mount.h"
 
-namespace sparsefs {
+namespace sparsefs::cli {
 namespace {
 
 // Turns SIGTERM and SIGINT into a stop request; a second SIGINT ends the process. It uses a handler and not a signal
@@ -50,15 +50,15 @@ void raise_descriptor_limit() {
 }
 
 }  // namespace
-}  // namespace sparsefs
+}  // namespace sparsefs::cli
 
 int main(int argc, char** argv) {
-  if (argc == 2 && argv[1] == sparsefs::kBarrierHelperCommand) return sparsefs::run_barrier_helper();
+  if (argc == 2 && argv[1] == sparsefs::fuse::kBarrierHelperCommand) return sparsefs::fuse::run_barrier_helper();
   std::signal(SIGPIPE, SIG_IGN);
-  sparsefs::raise_descriptor_limit();
+  sparsefs::cli::raise_descriptor_limit();
   spdlog::set_default_logger(spdlog::stderr_color_mt("sparsefs"));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e%z %^%l%$ %v");
   spdlog::cfg::load_env_levels("SPARSEFS_LOG_LEVEL");
-  const sparsefs::StopSignalListener listener;
-  return sparsefs::run_command_line(argc, argv, listener.get_stop_token());
+  const sparsefs::cli::StopSignalListener listener;
+  return sparsefs::cli::run_command_line(argc, argv, listener.get_stop_token());
 }

@@ -1,16 +1,12 @@
 #include "cli/output.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <cctype>
 #include <format>
 #include <iostream>
 #include <nlohmann/json.hpp>
 
-namespace sparsefs {
-
-constexpr std::string_view kEraseLine = "\r\033[K";
+namespace sparsefs::cli {
 
 void print_json(const nlohmann::json& value) {
   std::cout << value.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) << '\n';
@@ -42,16 +38,4 @@ std::string format_table(const TableRows& rows) {
   return text;
 }
 
-ProgressLine::ProgressLine() : is_terminal_(::isatty(STDERR_FILENO)) {}
-
-ProgressLine::~ProgressLine() {
-  if (is_terminal_) std::cerr << kEraseLine;
-}
-
-void ProgressLine::update(std::string_view text) {
-  if (!is_terminal_ || Clock::now() < next_draw_time_) return;
-  next_draw_time_ = make_deadline(Duration(100));
-  std::cerr << std::format("{}{}", kEraseLine, text);
-}
-
-}  // namespace sparsefs
+}  // namespace sparsefs::cli

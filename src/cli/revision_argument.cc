@@ -3,20 +3,20 @@
 #include <algorithm>
 #include <map>
 
-#include "fuse/control.h"
+#include "fuse/control_client.h"
 
-namespace sparsefs {
+namespace sparsefs::cli {
 
-Result<Sequence> resolve_revision_argument(const std::filesystem::path& path, const std::string& argument) {
+Result<etcd::Sequence> resolve_revision_argument(const std::filesystem::path& path, const std::string& argument) {
   std::string name = argument;
   std::ranges::transform(name, name.begin(), [](unsigned char letter) { return std::tolower(letter); });
   // The sequence of a revision that is no longer retained must not select another one by its ID.
   const bool may_be_sequence = name.find_first_not_of("0123456789") == std::string::npos;
   const size_t min_prefix_length = may_be_sequence ? kShortRevisionLength : 4;
-  std::map<std::string, Sequence> prefix_matches;  // A restore repeats a revision ID.
+  std::map<std::string, etcd::Sequence> prefix_matches;  // A restore repeats a revision ID.
   size_t age = 0;
-  for (const nlohmann::json& entry : TRY(query_mount(path, {{"command", "log"}}))) {
-    const Sequence sequence = entry["sequence"];
+  for (const nlohmann::json& entry : TRY(fuse::query_mount(path, {{"command", "log"}}))) {
+    const etcd::Sequence sequence = entry["sequence"];
     const std::string revision = entry["revision"];
     if (name == std::to_string(sequence)) return sequence;
     if (entry["was_head"]) {
@@ -30,4 +30,4 @@ Result<Sequence> resolve_revision_argument(const std::filesystem::path& path, co
                     argument, prefix_matches.empty() ? "no" : "more than one", path.string());
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::cli

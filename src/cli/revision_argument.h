@@ -3,9 +3,9 @@
 #include <filesystem>
 #include <string>
 
-#include "meta/etcd_client.h"
+#include "etcd/key_value_store.h"
 
-namespace sparsefs {
+namespace sparsefs::cli {
 
 // The digits of a revision ID that `log` prints.
 inline constexpr size_t kShortRevisionLength = 12;
@@ -14,6 +14,6 @@ inline constexpr const char* kRevisionArgumentHelp = "a sequence, a revision ID 
 
 // Returns the sequence of the retained revision of `path` that `argument` names. "head" is the current revision and
 // "head~N" is N commits before it.
-Result<Sequence> resolve_revision_argument(const std::filesystem::path& path, const std::string& argument);
+Result<etcd::Sequence> resolve_revision_argument(const std::filesystem::path& path, const std::string& argument);
 
-}  // namespace sparsefs
+}  // namespace sparsefs::cli

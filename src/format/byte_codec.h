@@ -7,7 +7,7 @@
 
 #include "base/hash.h"
 
-namespace sparsefs {
+namespace sparsefs::format {
 
 static_assert(std::endian::native == std::endian::little, "stored integers are little-endian");
 
@@ -81,4 +81,4 @@ class ByteDecoder {
   bool is_valid_ = true;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::format

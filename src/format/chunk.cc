@@ -4,7 +4,7 @@
 
 #include "format/byte_codec.h"
 
-namespace sparsefs {
+namespace sparsefs::format {
 namespace {
 
 // Separates chunk IDs from every other hash, and versions their definition.
@@ -73,4 +73,4 @@ Result<VerifiedBlocks> VerifiedBlocks::verify(const ChunkRef& chunk, std::vector
   return VerifiedBlocks(chunk.key.id, std::move(block_hashes), offset, std::move(data));
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::format

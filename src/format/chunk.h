@@ -6,7 +6,7 @@
 #include "base/hash.h"
 #include "base/units.h"
 
-namespace sparsefs {
+namespace sparsefs::format {
 
 inline constexpr uint32_t kBlockSize = 64 * kKiB;
 inline constexpr uint32_t kMaxChunkSize = 4 * kMiB;
@@ -62,11 +62,11 @@ class VerifiedBlocks {
   Buffer data_;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::format
 
 template <>
-struct std::hash<sparsefs::ChunkKey> {
-  size_t operator()(const sparsefs::ChunkKey& key) const noexcept {
+struct std::hash<sparsefs::format::ChunkKey> {
+  size_t operator()(const sparsefs::format::ChunkKey& key) const noexcept {
     return std::hash<sparsefs::Hash>{}(key.id) ^ key.upload_id;
   }
 };

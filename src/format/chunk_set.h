@@ -6,7 +6,7 @@
 
 #include "format/chunk.h"
 
-namespace sparsefs {
+namespace sparsefs::format {
 
 // Chunks with distinct keys, in order of first insertion: a flat array under an open-addressing index. It allocates
 // nothing per chunk, which std::unordered_set does; see journal/collection.md. Not thread-safe.
@@ -47,4 +47,4 @@ class ChunkSet {
   std::vector<uint32_t> slots_;  // A position in `chunks_` plus one, or 0 if free. The size is a power of two.
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::format

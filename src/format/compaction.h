@@ -3,7 +3,7 @@
 #include "format/extent_tree.h"
 
 // Rewrites fragmented parts of a revision without changing a byte, its size or its holes. It has no I/O of its own.
-namespace sparsefs {
+namespace sparsefs::format {
 
 // The unit of compaction is a window: an aligned range of the file, which is rewritten as one chunk. The limits are
 // above the steady state of 1 to 16 MiB deltas, so those are not rewritten; see journal/compaction.md.
@@ -50,7 +50,7 @@ using BlockReader = std::function<Result<VerifiedBlocks>(const ChunkRef&, ByteRa
 
 // Copies the data in `window`, of which there must be some, to a chunk that `writer` stores under `upload_id`.
 Result<RewrittenWindow> rewrite_window(ExtentTrees& trees, const Revision& revision, ByteRange window,
-                                       const BlockReader& reader, UploadId upload_id, const NodeWriter& writer,
+                                       const BlockReader& reader, UploadId upload_id, const TreeNodeWriter& writer,
                                        const CallContext& context);
 
 // Returns the edits that point `revision` at the chunks of the sorted `windows`, wherever it still has the bytes that
@@ -64,4 +64,4 @@ Result<std::vector<RangeEdit>> list_relocation_edits(ExtentTrees& trees, const R
 Result<std::vector<RangeEdit>> list_change_edits(ExtentTrees& trees, const Revision& base, const Revision& changed,
                                                  const CallContext& context);
 
-}  // namespace sparsefs
+}  // namespace sparsefs::format

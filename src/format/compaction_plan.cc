@@ -3,7 +3,7 @@
 
 #include "format/compaction.h"
 
-namespace sparsefs {
+namespace sparsefs::format {
 namespace {
 
 struct ChunkUsage {
@@ -128,4 +128,4 @@ Result<CompactionPlan> plan_compaction(ExtentTrees& trees, const Revision& revis
   return plan;
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::format

@@ -2,7 +2,7 @@
 
 #include "format/compaction.h"
 
-namespace sparsefs {
+namespace sparsefs::format {
 namespace {
 
 // An extent of a window, and where its bytes go in the new chunk.
@@ -76,7 +76,7 @@ size_t count_extents_after_edits(const std::vector<Extent>& extents, const std::
 }  // namespace
 
 Result<RewrittenWindow> rewrite_window(ExtentTrees& trees, const Revision& revision, ByteRange window,
-                                       const BlockReader& reader, UploadId upload_id, const NodeWriter& writer,
+                                       const BlockReader& reader, UploadId upload_id, const TreeNodeWriter& writer,
                                        const CallContext& context) {
   const std::vector<Extent> extents = TRY(trees.find_extents(revision, window, context));
   RewrittenWindow result{.range = window, .pieces = std::vector<RewrittenWindow::Piece>(extents.size())};
@@ -142,4 +142,4 @@ Result<std::vector<RangeEdit>> list_change_edits(ExtentTrees& trees, const Revis
   return edits;
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::format

@@ -3,7 +3,7 @@
 #include "format/tree_builder.h"
 #include "format/tree_difference.h"
 
-namespace sparsefs {
+namespace sparsefs::format {
 namespace {
 
 // Returns the suffix of the sorted `entries` that starts with the first one that ends after `offset`.
@@ -14,7 +14,7 @@ std::span<const Entry> skip_to_offset(const std::vector<Entry>& entries, uint64_
 }
 
 struct ExtentQuery {
-  NodeCache& cache;
+  TreeNodeCache& cache;
   const CallContext& context;
   uint64_t begin;
   uint64_t end;
@@ -29,7 +29,7 @@ struct ExtentQuery {
     auto children = skip_to_offset(node.children, begin);
     while (const size_t count = count_next_batch(children)) {
       const auto nodes = TRY(cache.load_children(children.first(count), context));
-      for (const NodePointer& child : nodes) TRY(search_node(*child));
+      for (const TreeNodePointer& child : nodes) TRY(search_node(*child));
       children = children.subspan(count);
     }
     return {};
@@ -61,7 +61,7 @@ class EditWalk {
   using SubtreeVisitor = std::function<Status(const Subtree&)>;
 
   // Subtrees that `ranges`, sorted and maximal, cover entirely reach neither visitor.
-  EditWalk(NodeCache& cache, std::vector<ByteRange> ranges, LeafVisitor visit_edited_leaf,
+  EditWalk(TreeNodeCache& cache, std::vector<ByteRange> ranges, LeafVisitor visit_edited_leaf,
            SubtreeVisitor visit_unedited_subtree, const CallContext& context)
       : cache_(cache),
         ranges_(std::move(ranges)),
@@ -71,7 +71,7 @@ class EditWalk {
 
   Status walk_revision(const Revision& revision) {
     if (!revision.root || is_covered({0, revision.size})) return {};
-    const NodePointer root = TRY(cache_.load_root(revision, context_));
+    const TreeNodePointer root = TRY(cache_.load_root(revision, context_));
     return walk_node(*root, {});
   }
 
@@ -109,7 +109,7 @@ class EditWalk {
     return range != ranges_.end() && range->offset <= target.offset;
   }
 
-  NodeCache& cache_;
+  TreeNodeCache& cache_;
   const std::vector<ByteRange> ranges_;
   const LeafVisitor visit_edited_leaf_;
   const SubtreeVisitor visit_unedited_subtree_;
@@ -180,15 +180,15 @@ Status validate_edits(std::span<const RangeEdit> edits, uint64_t size) {
 }  // namespace
 
 struct ExtentTrees::State {
-  State(NodeLoader loader, uint64_t cache_size, size_t max_node_entries)
+  State(TreeNodeLoader loader, uint64_t cache_size, size_t max_node_entries)
       : max_node_entries(max_node_entries), cache(std::move(loader), cache_size, pool) {}
 
   const size_t max_node_entries;
   ThreadPool pool{"tree", kNodeConcurrency};
-  NodeCache cache;
+  TreeNodeCache cache;
 };
 
-ExtentTrees::ExtentTrees(NodeLoader loader, uint64_t cache_size, size_t max_node_entries)
+ExtentTrees::ExtentTrees(TreeNodeLoader loader, uint64_t cache_size, size_t max_node_entries)
     : state_(std::make_unique<State>(std::move(loader), cache_size, max_node_entries)) {
   CHECK(max_node_entries >= 4 && max_node_entries <= kMaxNodeEntries);
 }
@@ -199,7 +199,7 @@ Result<std::vector<Extent>> ExtentTrees::find_extents(const Revision& revision, 
                                                       const CallContext& context, size_t limit) {
   if (!revision.root || range.length == 0 || range.offset >= revision.size) return {};
   const uint64_t end = range.offset + std::min(range.length, revision.size - range.offset);
-  const NodePointer root = TRY(state_->cache.load_root(revision, context));
+  const TreeNodePointer root = TRY(state_->cache.load_root(revision, context));
   ExtentQuery query{state_->cache, context, range.offset, end, limit};
   TRY(query.search_node(*root));
   return std::move(query.extents);
@@ -214,7 +214,7 @@ Status ExtentTrees::prefetch(const Revision& revision, std::span<const ByteRange
 }
 
 Result<Revision> ExtentTrees::compose(const Revision& base, std::span<const RangeEdit> edits, uint64_t size,
-                                      UploadId upload_id, const NodeWriter& writer, const CallContext& context) {
+                                      UploadId upload_id, const TreeNodeWriter& writer, const CallContext& context) {
   TRY(validate_edits(edits, size));
   std::vector<ByteRange> ranges;
   for (const RangeEdit& edit : edits) append_range(ranges, edit.range);
@@ -235,4 +235,4 @@ Result<std::vector<ByteRange>> ExtentTrees::find_differences(const Revision& lef
   return find_tree_differences(state_->cache, left, right, context, equality);
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::format

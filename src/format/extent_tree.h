@@ -7,13 +7,13 @@
 #include "base/call_context.h"
 #include "format/tree_node.h"
 
-namespace sparsefs {
+namespace sparsefs::format {
 
 // The I/O of a tree, which has none of its own. Both are called from several threads at once.
 // Returns the verified bytes of a whole chunk.
-using NodeLoader = std::function<Result<Buffer>(const ChunkRef&, const CallContext&)>;
+using TreeNodeLoader = std::function<Result<Buffer>(const ChunkRef&, const CallContext&)>;
 // Makes a whole chunk durable under the upload ID given to compose().
-using NodeWriter = std::function<Status(const VerifiedBlocks&)>;
+using TreeNodeWriter = std::function<Status(const VerifiedBlocks&)>;
 
 // Replaces `range` with the bytes of `chunk` from `chunk_offset` on, or with zeros if `chunk` is absent.
 struct RangeEdit {
@@ -30,7 +30,7 @@ enum class ChunkEquality { kSameId, kSameKey };
 class ExtentTrees {
  public:
   // A `max_node_entries` below the default, 4 at least, makes deep trees from few extents.
-  ExtentTrees(NodeLoader loader, uint64_t cache_size, size_t max_node_entries = kMaxNodeEntries);
+  ExtentTrees(TreeNodeLoader loader, uint64_t cache_size, size_t max_node_entries = kMaxNodeEntries);
   ~ExtentTrees();
 
   // Returns the first `limit` extents that overlap `range`, clipped to it, in offset order.
@@ -44,7 +44,7 @@ class ExtentTrees {
   // sorted, disjoint and end at or before `size`. Visits only the subtrees in which an edit begins or ends. New
   // nodes are written in parallel, are durable on return, and stay in the cache.
   Result<Revision> compose(const Revision& base, std::span<const RangeEdit> edits, uint64_t size, UploadId upload_id,
-                           const NodeWriter& writer, const CallContext& context);
+                           const TreeNodeWriter& writer, const CallContext& context);
 
   // Returns the sorted, maximal ranges whose extents differ, skipping shared subtrees. Bytes that come from the same
   // offset of equal chunks are equal, and so are a hole and the bytes past the end of a revision.
@@ -57,4 +57,4 @@ class ExtentTrees {
   std::unique_ptr<State> state_;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::format

@@ -2,7 +2,7 @@
 
 #include "format/byte_codec.h"
 
-namespace sparsefs {
+namespace sparsefs::format {
 
 Hash compute_revision_id(const Revision& revision) {
   ByteEncoder encoder;
@@ -12,4 +12,4 @@ Hash compute_revision_id(const Revision& revision) {
   return compute_hash({encoder.get_bytes()});
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::format

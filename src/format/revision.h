@@ -5,7 +5,7 @@
 
 #include "format/chunk.h"
 
-namespace sparsefs {
+namespace sparsefs::format {
 
 inline constexpr uint64_t kMaxFileSize = uint64_t{1} << 50;
 
@@ -43,4 +43,4 @@ struct Revision {
 
 Hash compute_revision_id(const Revision& revision);
 
-}  // namespace sparsefs
+}  // namespace sparsefs::format

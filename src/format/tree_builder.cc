@@ -2,7 +2,7 @@
 
 #include "base/metrics.h"
 
-namespace sparsefs {
+namespace sparsefs::format {
 namespace {
 
 constexpr size_t kMaxUnwrittenNodes = 1024;
@@ -51,7 +51,7 @@ Status TreeBuilder::append_child(const Subtree& child) {
 }
 
 Status TreeBuilder::append_entries(const Subtree& subtree) {
-  const NodePointer node = TRY(cache_.load_child(subtree, context_));
+  const TreeNodePointer node = TRY(cache_.load_child(subtree, context_));
   for (const Extent& extent : node->extents) TRY(append_extent(extent));
   for (const Subtree& child : node->children) TRY(append_subtree(child));
   return {};
@@ -68,7 +68,7 @@ Status TreeBuilder::emit_node(size_t height, size_t count) {
   } else {
     entries.children = take_prefix(subtrees_by_height_[height - 1], count);
   }
-  const auto node = std::make_shared<const CachedNode>(std::move(entries));
+  const auto node = std::make_shared<const CachedTreeNode>(std::move(entries));
   const VerifiedBlocks& chunk = unwritten_nodes_.emplace_back(VerifiedBlocks::create_chunk(encode_node(*node)));
   const Subtree subtree{node->summary, {{upload_id_, chunk.chunk_id()}, static_cast<uint32_t>(chunk.data().size())}};
   cache_.insert(subtree.node.key, node);
@@ -94,7 +94,7 @@ Result<std::optional<Subtree>> TreeBuilder::emit_root() {
     // left the cache, and is not yet in the store.
     Subtree root = subtrees_by_height_[height].front();
     while (root.height > 0 && unwritten_nodes_.empty()) {
-      const NodePointer node = TRY(cache_.load_child(root, context_));
+      const TreeNodePointer node = TRY(cache_.load_child(root, context_));
       if (node->children.size() > 1) break;
       root = node->children.front();
     }
@@ -112,4 +112,4 @@ Status TreeBuilder::write_nodes() {
   return {};
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::format

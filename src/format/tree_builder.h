@@ -2,17 +2,17 @@
 
 #include <array>
 
-#include "format/node_cache.h"
+#include "format/tree_node_cache.h"
 
-namespace sparsefs {
+namespace sparsefs::format {
 
 // Builds a balanced tree from extents and whole existing subtrees, appended in offset order. It buffers at most two
 // nodes' entries per level. Every node off the tree's right edge has at least a quarter of `max_entries`, provided
 // that nothing is appended after a subtree from the right edge of another tree.
 class TreeBuilder {
  public:
-  TreeBuilder(NodeCache& cache, ThreadPool& pool, size_t max_entries, UploadId upload_id, const NodeWriter& writer,
-              const CallContext& context)
+  TreeBuilder(TreeNodeCache& cache, ThreadPool& pool, size_t max_entries, UploadId upload_id,
+              const TreeNodeWriter& writer, const CallContext& context)
       : cache_(cache),
         pool_(pool),
         max_entries_(max_entries),
@@ -38,11 +38,11 @@ class TreeBuilder {
   Result<std::optional<Subtree>> emit_root();
   Status write_nodes();
 
-  NodeCache& cache_;
+  TreeNodeCache& cache_;
   ThreadPool& pool_;
   const size_t max_entries_;
   const UploadId upload_id_;
-  const NodeWriter& writer_;
+  const TreeNodeWriter& writer_;
   const CallContext& context_;
   // Entries of a greater height precede those of a lesser one in the file; `extents_` come last.
   std::vector<Extent> extents_;
@@ -50,4 +50,4 @@ class TreeBuilder {
   std::vector<VerifiedBlocks> unwritten_nodes_;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::format

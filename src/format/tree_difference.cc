@@ -2,13 +2,13 @@
 
 #include <deque>
 
-namespace sparsefs {
+namespace sparsefs::format {
 namespace {
 
 // The subtrees of one revision, all of one height, that the other revision is not known to share.
 using Frontier = std::vector<Subtree>;
 
-Result<Frontier> load_root_frontier(NodeCache& cache, const Revision& revision, const CallContext& context) {
+Result<Frontier> load_root_frontier(TreeNodeCache& cache, const Revision& revision, const CallContext& context) {
   if (!revision.root) return {};
   return Frontier{{TRY(cache.load_root(revision, context))->summary, *revision.root}};
 }
@@ -25,17 +25,18 @@ void remove_shared_subtrees(Frontier& left, Frontier& right) {
   }
 }
 
-Status descend_one_level(NodeCache& cache, Frontier& frontier, const CallContext& context) {
+Status descend_one_level(TreeNodeCache& cache, Frontier& frontier, const CallContext& context) {
   const auto nodes = TRY(cache.load_children(frontier, context));
   frontier.clear();
-  for (const NodePointer& node : nodes) frontier.insert(frontier.end(), node->children.begin(), node->children.end());
+  for (const TreeNodePointer& node : nodes)
+    frontier.insert(frontier.end(), node->children.begin(), node->children.end());
   return {};
 }
 
 // Iterates over the extents of some leaves, and holds one batch of them at a time.
 class LeafCursor {
  public:
-  LeafCursor(NodeCache& cache, std::span<const Subtree> leaves, const CallContext& context)
+  LeafCursor(TreeNodeCache& cache, std::span<const Subtree> leaves, const CallContext& context)
       : cache_(cache), unloaded_leaves_(leaves), context_(context) {}
 
   // Returns the first extent that ends after `offset`, valid until the next call, or null. `offset` never decreases.
@@ -57,10 +58,10 @@ class LeafCursor {
   }
 
  private:
-  NodeCache& cache_;
+  TreeNodeCache& cache_;
   std::span<const Subtree> unloaded_leaves_;
   const CallContext& context_;
-  std::deque<NodePointer> nodes_;
+  std::deque<TreeNodePointer> nodes_;
   size_t index_ = 0;
 };
 
@@ -92,7 +93,7 @@ Result<std::vector<ByteRange>> compare_extents(LeafCursor left, LeafCursor right
 
 }  // namespace
 
-Result<std::vector<ByteRange>> find_tree_differences(NodeCache& cache, const Revision& left, const Revision& right,
+Result<std::vector<ByteRange>> find_tree_differences(TreeNodeCache& cache, const Revision& left, const Revision& right,
                                                      const CallContext& context, ChunkEquality equality) {
   if (left.root == right.root) return {};
   Frontier left_frontier = TRY(load_root_frontier(cache, left, context));
@@ -108,4 +109,4 @@ Result<std::vector<ByteRange>> find_tree_differences(NodeCache& cache, const Rev
   return compare_extents({cache, left_frontier, context}, {cache, right_frontier, context}, equality);
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::format

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "format/extent_tree.h"
-#include "format/node_cache.h"
+#include "format/tree_node_cache.h"
 
-namespace sparsefs {
+namespace sparsefs::format {
 
 // Appends `range` to sorted, maximal `ranges`, none of which ends after its start.
 inline void append_range(std::vector<ByteRange>& ranges, ByteRange range) {
@@ -16,7 +16,7 @@ inline void append_range(std::vector<ByteRange>& ranges, ByteRange range) {
 }
 
 // Implements ExtentTrees::find_differences().
-Result<std::vector<ByteRange>> find_tree_differences(NodeCache& cache, const Revision& left, const Revision& right,
+Result<std::vector<ByteRange>> find_tree_differences(TreeNodeCache& cache, const Revision& left, const Revision& right,
                                                      const CallContext& context, ChunkEquality equality);
 
-}  // namespace sparsefs
+}  // namespace sparsefs::format

@@ -3,7 +3,7 @@
 #include "format/byte_codec.h"
 #include "format/chunk_set.h"
 
-namespace sparsefs {
+namespace sparsefs::format {
 namespace {
 
 constexpr uint32_t kNodeMagic = 0x4e544653;  // "SFTN"
@@ -173,4 +173,4 @@ Status check_root_summary(const Revision& revision, const SubtreeSummary& actual
                     format_chunk_key(revision.root->key));
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::format

@@ -4,7 +4,7 @@
 
 #include "format/revision.h"
 
-namespace sparsefs {
+namespace sparsefs::format {
 
 // Entries per node. A full leaf of distinct chunks takes about 50 KiB; see journal/extent-tree.md.
 inline constexpr size_t kMaxNodeEntries = 1024;
@@ -43,4 +43,4 @@ Result<TreeNode> decode_node(ByteSpan bytes);
 Status check_child_summary(const Subtree& child, const SubtreeSummary& actual);
 Status check_root_summary(const Revision& revision, const SubtreeSummary& actual);
 
-}  // namespace sparsefs
+}  // namespace sparsefs::format

@@ -5,7 +5,7 @@
 #include "fuse/caller.h"
 #include "fuse/filesystem.h"
 
-namespace sparsefs {
+namespace sparsefs::fuse {
 namespace {
 
 constexpr uint32_t kPermissionBits = 07777;
@@ -26,21 +26,21 @@ Timestamp convert_to_timestamp(const timespec& time) {
                    std::chrono::nanoseconds(time.tv_nsec));
 }
 
-uint32_t get_visible_mode(const Node& node) {
+uint32_t get_visible_mode(const KernelInode& node) {
   const uint32_t read_bits = node.inode.mode & 0444;
   switch (node.kind) {
-    case NodeKind::kInode:
+    case KernelInodeKind::kInode:
       return node.inode.mode;
-    case NodeKind::kRevisionFile:
+    case KernelInodeKind::kRevisionFile:
       return S_IFREG | read_bits;
-    case NodeKind::kHistoryDirectory:
+    case KernelInodeKind::kHistoryDirectory:
       return S_IFDIR | read_bits | read_bits >> 2;
     default:
       return S_IFDIR | (node.inode.mode & 0555);
   }
 }
 
-Status reply_attributes(const Filesystem& filesystem, fuse_req_t request, const Node& node) {
+Status reply_attributes(const Filesystem& filesystem, fuse_req_t request, const KernelInode& node) {
   fuse_entry_param entry{};
   {
     MutexLock lock(filesystem.nodes.mutex);
@@ -50,11 +50,11 @@ Status reply_attributes(const Filesystem& filesystem, fuse_req_t request, const 
   return {};
 }
 
-Status fetch_attributes(Filesystem& filesystem, Node& node, const CallContext& context) {
-  const auto fetch_time = Clock::now();
+Status fetch_attributes(Filesystem& filesystem, KernelInode& node, const CallContext& context) {
+  const auto fetch_time = SteadyClock::now();
   const uint64_t change_count = filesystem.nodes.change_count;
-  Inode cached = filesystem.get_cached_inode(node);
-  const auto inode = filesystem.names.get_inode(cached.id, context);
+  metadata::Inode cached = filesystem.get_cached_inode(node);
+  const auto inode = filesystem.directory_tree.get_inode(cached.id, context);
   if (!inode && inode.error().code != ErrorCode::kNotFound) return std::unexpected(inode.error());
   cached.link_count = 0;
   MutexLock lock(filesystem.nodes.mutex);
@@ -64,20 +64,22 @@ Status fetch_attributes(Filesystem& filesystem, Node& node, const CallContext& c
 }
 
 Status handle_getattr(Filesystem& filesystem, fuse_req_t request, fuse_ino_t node_id, fuse_file_info*) {
-  const NodePointer node = filesystem.get_node(node_id);
+  const KernelInodePointer node = filesystem.get_node(node_id);
   bool is_open = false;
   {
     MutexLock lock(filesystem.nodes.mutex);
-    is_open = node->file != nullptr || node_id == kRootNodeId;
+    is_open = node->file != nullptr || node_id == kRootKernelInodeId;
   }
-  if (node->kind == NodeKind::kInode && is_open) refresh_open_node(filesystem, *node);
-  if (node->kind == NodeKind::kInode && !is_open) TRY(fetch_attributes(filesystem, *node, filesystem.make_context()));
+  if (node->kind == KernelInodeKind::kInode && is_open) refresh_open_node(filesystem, *node);
+  if (node->kind == KernelInodeKind::kInode && !is_open)
+    TRY(fetch_attributes(filesystem, *node, filesystem.make_context()));
   return reply_attributes(filesystem, request, *node);
 }
 
 // The request for O_TRUNC follows the OPEN and looks like truncate(2), but must only dirty the file. Truncating inside
 // OPEN instead would do without the inode lock, and tear running writes.
-std::shared_ptr<OpenFile> find_file_being_opened(Filesystem& filesystem, const Node& node, WriterId thread_id) {
+std::shared_ptr<overlay::OpenFile> find_file_being_opened(Filesystem& filesystem, const KernelInode& node,
+                                                          overlay::WriterId thread_id) {
   const auto is_own_handle = [&](const FileHandle* handle) { return handle->opener_thread_id == thread_id; };
   {
     MutexLock lock(filesystem.nodes.mutex);
@@ -94,9 +96,10 @@ std::shared_ptr<OpenFile> find_file_being_opened(Filesystem& filesystem, const N
 }
 
 // The kernel holds the inode lock, so the cut falls between whole writes.
-Status truncate_by_path(Filesystem& filesystem, WriterId thread_id, const NodePointer& node, uint64_t size) {
+Status truncate_by_path(Filesystem& filesystem, overlay::WriterId thread_id, const KernelInodePointer& node,
+                        uint64_t size) {
   TRY(filesystem.opener.open_node(node, thread_id, false));
-  std::shared_ptr<OpenFile> file;
+  std::shared_ptr<overlay::OpenFile> file;
   {
     MutexLock lock(filesystem.nodes.mutex);
     FileCommitter::add_writer(filesystem.nodes, *node);
@@ -111,16 +114,16 @@ Status truncate_by_path(Filesystem& filesystem, WriterId thread_id, const NodePo
   return convert_io_result(status);
 }
 
-Status change_size(Filesystem& filesystem, fuse_req_t request, const NodePointer& node, const fuse_file_info* info,
-                   uint64_t size) {
-  std::shared_ptr<OpenFile> file = info != nullptr ? get_handle<FileHandle>(info).file : nullptr;
+Status change_size(Filesystem& filesystem, fuse_req_t request, const KernelInodePointer& node,
+                   const fuse_file_info* info, uint64_t size) {
+  std::shared_ptr<overlay::OpenFile> file = info != nullptr ? get_handle<FileHandle>(info).file : nullptr;
   if (!file && size == 0) file = find_file_being_opened(filesystem, *node, get_thread_id(request));
   if (!file) return truncate_by_path(filesystem, get_thread_id(request), node, size);
   return convert_io_result(file->truncate(size));
 }
 
-AttributeChange decode_attribute_change(const struct stat& attributes, int fields) {
-  AttributeChange change;
+metadata::AttributeChange decode_attribute_change(const struct stat& attributes, int fields) {
+  metadata::AttributeChange change;
   const auto has = [fields](int field) { return (fields & field) != 0; };
   const Timestamp now = get_wall_time();
   if (has(FUSE_SET_ATTR_MODE)) change.permissions = attributes.st_mode & kPermissionBits;
@@ -138,11 +141,11 @@ AttributeChange decode_attribute_change(const struct stat& attributes, int field
 
 Status handle_setattr(Filesystem& filesystem, fuse_req_t request, fuse_ino_t node_id, struct stat* attributes,
                       int fields, fuse_file_info* info) {
-  const NodePointer node = filesystem.get_node(node_id);
-  if (node->kind != NodeKind::kInode) return make_error(ErrorCode::kReadOnly, "history is read-only");
+  const KernelInodePointer node = filesystem.get_node(node_id);
+  if (node->kind != KernelInodeKind::kInode) return make_error(ErrorCode::kReadOnly, "history is read-only");
   const bool has_size = (fields & FUSE_SET_ATTR_SIZE) != 0;
   if (has_size) TRY(change_size(filesystem, request, node, info, attributes->st_size));
-  const AttributeChange change = decode_attribute_change(*attributes, fields);
+  const metadata::AttributeChange change = decode_attribute_change(*attributes, fields);
   if (!has_size || change.permissions) TRY(change_attributes(filesystem, *node, change));
   return reply_attributes(filesystem, request, *node);
 }
@@ -161,23 +164,23 @@ Status handle_readlink(Filesystem& filesystem, fuse_req_t request, fuse_ino_t no
 }
 
 Status handle_statfs(Filesystem& filesystem, fuse_req_t request, fuse_ino_t) {
-  const StoreUsage usage = TRY(convert_io_result(filesystem.store.get_usage(filesystem.make_context())));
+  const store::StoreUsage usage = TRY(convert_io_result(filesystem.store.get_usage(filesystem.make_context())));
   struct statvfs result{};
   result.f_bsize = result.f_frsize = kStatfsBlockSize;
   result.f_blocks = usage.capacity_bytes / kStatfsBlockSize;
   result.f_bfree = result.f_bavail = usage.available_bytes / kStatfsBlockSize;
-  result.f_namemax = kMaxNameLength;
+  result.f_namemax = metadata::kMaxNameLength;
   fuse_reply_statfs(request, &result);
   return {};
 }
 
 }  // namespace
 
-fuse_entry_param describe_node(const NodeTable&, const Node& node) {
-  const Inode& inode = node.inode;
-  FileState state{inode.head.revision.size, inode.head.revision.data_bytes};
+fuse_entry_param describe_node(const InodeTable&, const KernelInode& node) {
+  const metadata::Inode& inode = node.inode;
+  overlay::FileState state{inode.head.revision.size, inode.head.revision.data_bytes};
   if (node.file) state = node.file->get_state();
-  const bool is_virtual = node.kind != NodeKind::kInode;
+  const bool is_virtual = node.kind != KernelInodeKind::kInode;
 
   fuse_entry_param entry{.ino = node.id};
   struct stat& attributes = entry.attr;
@@ -196,40 +199,41 @@ fuse_entry_param describe_node(const NodeTable&, const Node& node) {
   attributes.st_mtim = convert_to_timespec(state.is_dirty ? state.mtime : inode.mtime);
   attributes.st_ctim = convert_to_timespec(std::max(inode.ctime, state.change_time));
 
-  const std::chrono::duration<double> time_left = node.fetch_time + kCacheTimeout - Clock::now();
+  const std::chrono::duration<double> time_left = node.fetch_time + kCacheTimeout - SteadyClock::now();
   entry.entry_timeout = entry.attr_timeout = std::max(time_left.count(), 0.0);
   return entry;
 }
 
-fuse_entry_param make_entry(const NodeTable& nodes, Node& node) {
-  if (node.id != kRootNodeId) ++node.lookup_count;
+fuse_entry_param make_entry(const InodeTable& nodes, KernelInode& node) {
+  if (node.id != kRootKernelInodeId) ++node.lookup_count;
   return describe_node(nodes, node);
 }
 
-void refresh_open_node(Filesystem& filesystem, Node& node) {
+void refresh_open_node(Filesystem& filesystem, KernelInode& node) {
   {
     MutexLock lock(filesystem.nodes.mutex);
     // A local create, unlink or rename may have changed the root's mtime and link count.
-    const bool may_have_changed = node.id == kRootNodeId && node.fetch_change_count != filesystem.nodes.change_count;
-    if (!may_have_changed && Clock::now() - node.fetch_time < kCacheTimeout / 2) return;
+    const bool may_have_changed =
+        node.id == kRootKernelInodeId && node.fetch_change_count != filesystem.nodes.change_count;
+    if (!may_have_changed && SteadyClock::now() - node.fetch_time < kCacheTimeout / 2) return;
   }
   if (fetch_attributes(filesystem, node, filesystem.make_context().with_timeout(kCacheTimeout))) return;
   MutexLock lock(filesystem.nodes.mutex);
-  node.fetch_time = Clock::now();
+  node.fetch_time = SteadyClock::now();
   node.fetch_change_count = filesystem.nodes.change_count;
 }
 
-Status change_attributes(Filesystem& filesystem, Node& node, const AttributeChange& change) {
-  NodeTable& nodes = filesystem.nodes;
-  EntryName name;
+Status change_attributes(Filesystem& filesystem, KernelInode& node, const metadata::AttributeChange& change) {
+  InodeTable& nodes = filesystem.nodes;
+  metadata::EntryName name;
   {
     MutexLock lock(nodes.mutex);
     name = node.open.get_name();
   }
   // A commit in flight carries the older mtime, and must not land after this one.
   MutexLock name_lock(nodes.get_name_mutex(name));
-  Result<Inode> inode =
-      filesystem.names.set_attributes(filesystem.get_cached_inode(node).id, change, filesystem.make_context());
+  Result<metadata::Inode> inode =
+      filesystem.directory_tree.set_attributes(filesystem.get_cached_inode(node).id, change, filesystem.make_context());
   MutexLock lock(nodes.mutex);
   if (has_error_code(inode, ErrorCode::kNotFound)) {
     // ESTALE makes the kernel look the name up again. A removed file that is still open changes only here.
@@ -241,14 +245,14 @@ Status change_attributes(Filesystem& filesystem, Node& node, const AttributeChan
     inode->atime = change.atime.value_or(inode->atime);
     inode->ctime = get_wall_time();
   }
-  nodes.update_inode(node, TRY(inode), Clock::now());
+  nodes.update_inode(node, TRY(inode), SteadyClock::now());
   ++nodes.change_count;
   if (change.mtime) node.inode.mtime = *change.mtime;
   if (change.mtime && node.file) node.file->set_mtime(*change.mtime);
   return {};
 }
 
-Status clear_set_id_bits(Filesystem& filesystem, fuse_req_t request, Node& node) {
+Status clear_set_id_bits(Filesystem& filesystem, fuse_req_t request, KernelInode& node) {
   if (!node.has_set_id_bits || fuse_req_ctx(request)->uid == 0) return {};
   const uint32_t permissions = filesystem.get_cached_inode(node).mode & kPermissionBits;
   const uint32_t set_id_bits = S_ISUID | ((permissions & S_IXGRP) != 0 ? S_ISGID : 0);
@@ -266,4 +270,4 @@ void register_attribute_handlers(fuse_lowlevel_ops& operations) {
   operations.statfs = dispatch<handle_statfs>;
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::fuse

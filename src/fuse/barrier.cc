@@ -11,7 +11,7 @@
 #include "fuse/barrier_protocol.h"
 #include "fuse/mount.h"
 
-namespace sparsefs {
+namespace sparsefs::fuse {
 namespace {
 
 constexpr Duration kStopPollPeriod{100};
@@ -64,7 +64,7 @@ void Barrier::stop() {
 
 // The helper is told when the thread that started it exits, so this thread lives as long as the mount.
 void Barrier::supervise_helper(const std::stop_token& stop_token) {
-  for (Backoff backoff; true;) {
+  for (net::Backoff backoff; true;) {
     const Status status = run_helper();
     if (!backoff.wait({Deadline::max(), Priority::kCommit, stop_token})) return;
     spdlog::warn("restarting the barrier helper: {}", status ? "it exited" : status.error().message);
@@ -109,8 +109,8 @@ void Barrier::fail_request(Request& request, const std::string& reason) {
   request.completed.notify_one();
 }
 
-Result<Cut> Barrier::take_cut(NodeId node_id, std::shared_ptr<OpenFile> file, bool is_last_cut,
-                              const CallContext& context) {
+Result<overlay::Cut> Barrier::take_cut(KernelInodeId node_id, std::shared_ptr<overlay::OpenFile> file, bool is_last_cut,
+                                       const CallContext& context) {
   static auto& barrier_time = get_latency_histogram("barrier_seconds", "Time that a close waits for running writes");
   const ScopedTimer timer(barrier_time);
   const std::string token = generate_random_id();
@@ -130,14 +130,14 @@ Result<Cut> Barrier::take_cut(NodeId node_id, std::shared_ptr<OpenFile> file, bo
   return std::move(*request.result);
 }
 
-std::optional<NodeId> Barrier::parse_alias(std::string_view name) const {
+std::optional<KernelInodeId> Barrier::parse_alias(std::string_view name) const {
   if (!name.starts_with(alias_prefix_)) return std::nullopt;
-  NodeId node_id = 0;
+  KernelInodeId node_id = 0;
   std::from_chars(name.begin() + alias_prefix_.size(), name.end(), node_id);
   return node_id;
 }
 
-Status Barrier::handle_attribute(NodeId node_id, std::string_view value) {
+Status Barrier::handle_attribute(KernelInodeId node_id, std::string_view value) {
   MutexLock lock(mutex_);
   const auto found = requests_.find(value);
   if (found == requests_.end() || found->second->node_id != node_id || found->second->result) {
@@ -149,4 +149,4 @@ Status Barrier::handle_attribute(NodeId node_id, std::string_view value) {
   return {};
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::fuse

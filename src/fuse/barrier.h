@@ -6,9 +6,9 @@
 #include <thread>
 
 #include "base/file.h"
-#include "fuse/node_table.h"
+#include "fuse/inode_table.h"
 
-namespace sparsefs {
+namespace sparsefs::fuse {
 
 inline constexpr std::string_view kBarrierAttributeName = "system.sparsefs.barrier";
 
@@ -28,19 +28,19 @@ class Barrier {
   // Makes the helper abort the FUSE connection and exit.
   void stop() EXCLUDES(mutex_);
 
-  Result<Cut> take_cut(NodeId node_id, std::shared_ptr<OpenFile> file, bool is_last_cut, const CallContext& context)
-      EXCLUDES(mutex_);
+  Result<overlay::Cut> take_cut(KernelInodeId node_id, std::shared_ptr<overlay::OpenFile> file, bool is_last_cut,
+                                const CallContext& context) EXCLUDES(mutex_);
 
-  std::optional<NodeId> parse_alias(std::string_view name) const;
+  std::optional<KernelInodeId> parse_alias(std::string_view name) const;
   // Handles the helper's SETXATTR. Fails for any other caller.
-  Status handle_attribute(NodeId node_id, std::string_view value) EXCLUDES(mutex_);
+  Status handle_attribute(KernelInodeId node_id, std::string_view value) EXCLUDES(mutex_);
 
  private:
   struct Request {
-    NodeId node_id;
-    std::shared_ptr<OpenFile> file;
+    KernelInodeId node_id;
+    std::shared_ptr<overlay::OpenFile> file;
     bool is_last_cut;
-    std::optional<Result<Cut>> result;
+    std::optional<Result<overlay::Cut>> result;
     ConditionVariable completed;
   };
 
@@ -59,4 +59,4 @@ class Barrier {
   std::jthread supervisor_;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::fuse

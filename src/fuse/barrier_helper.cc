@@ -18,7 +18,7 @@
 #include "fuse/barrier_protocol.h"
 #include "fuse/mount.h"
 
-namespace sparsefs {
+namespace sparsefs::fuse {
 namespace {
 
 // Barriers wait only for running writes, never for one another, so a full pool delays but cannot deadlock.
@@ -91,4 +91,4 @@ int run_barrier_helper() {
   abort_connection_and_exit(0);
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::fuse

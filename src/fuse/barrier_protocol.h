@@ -2,7 +2,7 @@
 
 #include <climits>
 
-namespace sparsefs {
+namespace sparsefs::fuse {
 
 // The barrier helper's standard input is a SOCK_SEQPACKET socket to the daemon, and each message is one struct.
 
@@ -18,4 +18,4 @@ struct BarrierReply {
   int error_number;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::fuse

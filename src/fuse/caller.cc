@@ -5,7 +5,7 @@
 
 #include <sstream>
 
-namespace sparsefs {
+namespace sparsefs::fuse {
 namespace {
 
 struct SystemCall {
@@ -13,7 +13,7 @@ struct SystemCall {
   std::array<uint64_t, 3> arguments{};
 };
 
-SystemCall read_system_call(WriterId thread_id) {
+SystemCall read_system_call(overlay::WriterId thread_id) {
   // The file says "running" until the thread has gone to sleep after queueing its request.
   constexpr int kMaxAttemptCount = 200;
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
@@ -30,11 +30,11 @@ SystemCall read_system_call(WriterId thread_id) {
 
 }  // namespace
 
-bool is_truncating_by_path(WriterId thread_id) { return read_system_call(thread_id).number == SYS_truncate; }
+bool is_truncating_by_path(overlay::WriterId thread_id) { return read_system_call(thread_id).number == SYS_truncate; }
 
-bool may_be_creating(WriterId thread_id) {
+bool may_be_creating(overlay::WriterId thread_id) {
   const SystemCall call = read_system_call(thread_id);
   return call.number != SYS_openat || (call.arguments[2] & O_CREAT) != 0;
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::fuse

@@ -1,11 +1,11 @@
 // The queries of the command-line tools, and the read-only view of each file's history.
 
 #include "base/metrics.h"
-#include "fuse/control.h"
+#include "fuse/control_client.h"
 #include "fuse/control_protocol.h"
 #include "fuse/filesystem.h"
 
-namespace sparsefs {
+namespace sparsefs::fuse {
 namespace {
 
 using nlohmann::json;
@@ -18,10 +18,11 @@ json describe_metrics() {
   return metrics;
 }
 
-Result<json> describe_history(Filesystem& filesystem, InodeId inode_id) {
+Result<json> describe_history(Filesystem& filesystem, metadata::InodeId inode_id) {
   json history = json::array();
-  for (const HistoryEntry& entry : TRY(filesystem.names.list_history(inode_id, filesystem.make_context()))) {
-    history.push_back({{"revision", encode_hex(compute_revision_id(entry.head.revision).bytes)},
+  for (const metadata::HistoryEntry& entry :
+       TRY(filesystem.directory_tree.list_history(inode_id, filesystem.make_context()))) {
+    history.push_back({{"revision", encode_hex(format::compute_revision_id(entry.head.revision).bytes)},
                        {"sequence", entry.head.sequence},
                        {"size", entry.head.revision.size},
                        {"extent_count", entry.head.revision.extent_count},
@@ -34,15 +35,16 @@ Result<json> describe_history(Filesystem& filesystem, InodeId inode_id) {
   return history;
 }
 
-Result<json> describe_differences(Filesystem& filesystem, InodeId inode_id, const json& from, const json& to) {
+Result<json> describe_differences(Filesystem& filesystem, metadata::InodeId inode_id, const json& from,
+                                  const json& to) {
   if (!from.is_number_unsigned() || !to.is_number_unsigned()) {
     return make_error(ErrorCode::kInvalidArgument, "'from' and 'to' must be sequence numbers");
   }
   const CallContext context = filesystem.make_context();
-  const PinnedInode left = TRY(filesystem.session.pin_history(inode_id, from, context));
-  const PinnedInode right = TRY(filesystem.session.pin_history(inode_id, to, context));
-  const Revision& left_revision = left.inode.head.revision;
-  const Revision& right_revision = right.inode.head.revision;
+  const metadata::PinnedInode left = TRY(filesystem.session.pin_history(inode_id, from, context));
+  const metadata::PinnedInode right = TRY(filesystem.session.pin_history(inode_id, to, context));
+  const format::Revision& left_revision = left.inode.head.revision;
+  const format::Revision& right_revision = right.inode.head.revision;
   RangeSet changed;
   for (const ByteRange range : TRY(filesystem.trees.find_differences(left_revision, right_revision, context))) {
     changed.assign(range, {});
@@ -56,18 +58,19 @@ Result<json> describe_differences(Filesystem& filesystem, InodeId inode_id, cons
   return ranges;
 }
 
-Result<json> restore_revision(Filesystem& filesystem, const Handle& handle, InodeId inode_id, const json& sequence) {
+Result<json> restore_revision(Filesystem& filesystem, const Handle& handle, metadata::InodeId inode_id,
+                              const json& sequence) {
   const auto* file_handle = dynamic_cast<const FileHandle*>(&handle);
   if (file_handle == nullptr || !file_handle->is_writable || !sequence.is_number_unsigned()) {
     return make_error(ErrorCode::kInvalidArgument, "restore needs a writable handle and a sequence number");
   }
   const CallContext context = filesystem.make_context();
-  const PinnedInode source = TRY(filesystem.session.pin_history(inode_id, sequence, context));
-  const CommitRequest request{.commit_id = generate_random_id(),
-                              .base_pin = TRY(filesystem.session.pin_head(inode_id, {}, context)).pin,
-                              .revision = source.inode.head.revision,
-                              .mtime = get_wall_time(),
-                              .source_pins = {source.pin}};
+  const metadata::PinnedInode source = TRY(filesystem.session.pin_history(inode_id, sequence, context));
+  const metadata::CommitRequest request{.commit_id = generate_random_id(),
+                                        .base_pin = TRY(filesystem.session.pin_head(inode_id, {}, context)).pin,
+                                        .revision = source.inode.head.revision,
+                                        .mtime = get_wall_time(),
+                                        .source_pins = {source.pin}};
   return TRY(filesystem.session.commit(request, context)).sequence;
 }
 
@@ -75,7 +78,7 @@ Result<json> run_query(Filesystem& filesystem, const Handle& handle, std::string
   json query = json::parse(text, nullptr, false);
   if (!query.is_object()) return make_error(ErrorCode::kInvalidArgument, "the query is not a JSON object");
   if (query["command"] == "stats") return describe_metrics();
-  const Inode inode = filesystem.get_cached_inode(*handle.node);
+  const metadata::Inode inode = filesystem.get_cached_inode(*handle.node);
   if (!S_ISREG(inode.mode)) return make_error(ErrorCode::kInvalidArgument, "only a regular file has revisions");
   if (query["command"] == "log") return describe_history(filesystem, inode.id);
   if (query["command"] == "diff") return describe_differences(filesystem, inode.id, query["from"], query["to"]);
@@ -107,24 +110,25 @@ Status handle_ioctl(Filesystem& filesystem, fuse_req_t request, fuse_ino_t, unsi
 }
 
 // Returns the kind of the virtual entry `name`, and the inode that it describes.
-Result<std::pair<NodeKind, Inode>> find_virtual_entry(Filesystem& filesystem, const Node& parent,
-                                                      std::string_view name) {
-  Inode inode = filesystem.get_cached_inode(parent);
+Result<std::pair<KernelInodeKind, metadata::Inode>> find_virtual_entry(Filesystem& filesystem,
+                                                                       const KernelInode& parent,
+                                                                       std::string_view name) {
+  metadata::Inode inode = filesystem.get_cached_inode(parent);
   const CallContext context = filesystem.make_context();
-  if (parent.kind == NodeKind::kInode) return std::pair(NodeKind::kControlDirectory, inode);
-  if (parent.kind == NodeKind::kControlDirectory && name == kRevisionsDirectoryName) {
-    return std::pair(NodeKind::kRevisionsDirectory, inode);
+  if (parent.kind == KernelInodeKind::kInode) return std::pair(KernelInodeKind::kControlDirectory, inode);
+  if (parent.kind == KernelInodeKind::kControlDirectory && name == kRevisionsDirectoryName) {
+    return std::pair(KernelInodeKind::kRevisionsDirectory, inode);
   }
-  if (parent.kind == NodeKind::kRevisionsDirectory) {
-    inode = TRY(filesystem.names.lookup({inode.id, std::string(name)}, context));
-    if (S_ISREG(inode.mode)) return std::pair(NodeKind::kHistoryDirectory, inode);
+  if (parent.kind == KernelInodeKind::kRevisionsDirectory) {
+    inode = TRY(filesystem.directory_tree.lookup({inode.id, std::string(name)}, context));
+    if (S_ISREG(inode.mode)) return std::pair(KernelInodeKind::kHistoryDirectory, inode);
   }
-  if (parent.kind == NodeKind::kHistoryDirectory) {
-    for (const HistoryEntry& entry : TRY(filesystem.names.list_history(inode.id, context))) {
+  if (parent.kind == KernelInodeKind::kHistoryDirectory) {
+    for (const metadata::HistoryEntry& entry : TRY(filesystem.directory_tree.list_history(inode.id, context))) {
       if (std::to_string(entry.head.sequence) != name) continue;
       inode.head = entry.head;
       inode.mtime = inode.ctime = entry.time;
-      return std::pair(NodeKind::kRevisionFile, inode);
+      return std::pair(KernelInodeKind::kRevisionFile, inode);
     }
   }
   return make_error(ErrorCode::kNotFound, "no such entry");
@@ -132,7 +136,7 @@ Result<std::pair<NodeKind, Inode>> find_virtual_entry(Filesystem& filesystem, co
 
 }  // namespace
 
-Result<fuse_entry_param> lookup_virtual_node(Filesystem& filesystem, const Node& parent, std::string_view name) {
+Result<fuse_entry_param> lookup_virtual_node(Filesystem& filesystem, const KernelInode& parent, std::string_view name) {
   const auto [kind, inode] = TRY(find_virtual_entry(filesystem, parent, name));
   MutexLock lock(filesystem.nodes.mutex);
   return make_entry(filesystem.nodes, *filesystem.nodes.bind_virtual_node(kind, inode));
@@ -140,4 +144,4 @@ Result<fuse_entry_param> lookup_virtual_node(Filesystem& filesystem, const Node&
 
 void register_control_handlers(fuse_lowlevel_ops& operations) { operations.ioctl = dispatch<handle_ioctl>; }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::fuse

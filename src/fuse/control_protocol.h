@@ -4,7 +4,7 @@
 
 #include <cstdint>
 
-namespace sparsefs {
+namespace sparsefs::fuse {
 
 // The argument of both control ioctls, in both directions. An ioctl carries less than 16 KiB.
 struct ControlMessage {
@@ -18,4 +18,4 @@ inline constexpr unsigned kQueryIoctl = _IOW(0xB7, 1, ControlMessage);
 // Returns a part of that reply.
 inline constexpr unsigned kReadReplyIoctl = _IOWR(0xB7, 2, ControlMessage);
 
-}  // namespace sparsefs
+}  // namespace sparsefs::fuse

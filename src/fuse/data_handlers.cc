@@ -2,7 +2,7 @@
 
 #include "fuse/filesystem.h"
 
-namespace sparsefs {
+namespace sparsefs::fuse {
 namespace {
 
 // The kernel names a lock owner in direct reads and writes, and in no request of the page cache.
@@ -22,7 +22,7 @@ Status handle_read(Filesystem&, fuse_req_t request, fuse_ino_t, size_t size, off
 }
 
 // Applies a change that bypasses the page cache.
-Status apply_direct_change(const Filesystem& filesystem, Node& node, ByteRange range,
+Status apply_direct_change(const Filesystem& filesystem, KernelInode& node, ByteRange range,
                            const PageCacheGuard::Apply& apply) {
   if (TRY(node.page_cache.apply_direct_write(range, apply))) {
     // Before Linux 6.19 nothing else drops these pages. It waits for their reads and writeback, which other threads
@@ -33,9 +33,9 @@ Status apply_direct_change(const Filesystem& filesystem, Node& node, ByteRange r
 }
 
 Status apply_write(const Filesystem& filesystem, const FileHandle& handle, const fuse_file_info& info,
-                   const StagedRange& write, WriterId thread_id) {
+                   const overlay::StagedRange& write, overlay::WriterId thread_id) {
   const auto apply = [&](ByteRange range) {
-    StagedRange piece{range, write.bytes};
+    overlay::StagedRange piece{range, write.bytes};
     piece.bytes.offset += range.offset - write.range.offset;
     return handle.file->apply_write(piece, info.writepage ? std::nullopt : std::optional(thread_id));
   };
@@ -58,8 +58,8 @@ Status handle_write(Filesystem& filesystem, fuse_req_t request, fuse_ino_t, cons
     if (handle.node->has_unknown_kernel_size && (info->flags & O_APPEND) != 0) offset = handle.file->get_state().size;
   }
   if (size > 0) {
-    const StagedRange write{{static_cast<uint64_t>(offset), size},
-                            TRY(convert_io_result(handle.file->stage_bytes(as_byte_span({data, size}))))};
+    const overlay::StagedRange write{{static_cast<uint64_t>(offset), size},
+                                     TRY(convert_io_result(handle.file->stage_bytes(as_byte_span({data, size}))))};
     TRY(convert_io_result(apply_write(filesystem, handle, *info, write, get_thread_id(request))));
   }
   fuse_reply_write(request, size);
@@ -135,4 +135,4 @@ void register_data_handlers(fuse_lowlevel_ops& operations) {
   operations.copy_file_range = dispatch<handle_copy_file_range>;
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::fuse

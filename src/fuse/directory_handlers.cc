@@ -1,58 +1,59 @@
-#include "fuse/control.h"
+#include "fuse/control_client.h"
 #include "fuse/filesystem.h"
 
-namespace sparsefs {
+namespace sparsefs::fuse {
 namespace {
 
 constexpr uint64_t kDotEntryCount = 2;
 
 // A cursor over the pages of a directory. The offset of an entry is its position plus one.
 struct DirectoryHandle : Handle {
-  std::vector<DirectoryEntry> page GUARDED_BY(mutex);
+  std::vector<metadata::DirectoryEntry> page GUARDED_BY(mutex);
   uint64_t page_position GUARDED_BY(mutex) = 0;
   bool is_at_end GUARDED_BY(mutex) = false;
   std::string last_name GUARDED_BY(mutex);
-  Clock::time_point fetch_time GUARDED_BY(mutex);
+  SteadyClock::time_point fetch_time GUARDED_BY(mutex);
   uint64_t change_count GUARDED_BY(mutex) = 0;
 };
 
-Result<std::vector<DirectoryEntry>> list_revisions(Filesystem& filesystem, const Inode& inode) {
-  std::vector<DirectoryEntry> entries;
-  for (const HistoryEntry& entry : TRY(filesystem.names.list_history(inode.id, filesystem.make_context()))) {
+Result<std::vector<metadata::DirectoryEntry>> list_revisions(Filesystem& filesystem, const metadata::Inode& inode) {
+  std::vector<metadata::DirectoryEntry> entries;
+  for (const metadata::HistoryEntry& entry :
+       TRY(filesystem.directory_tree.list_history(inode.id, filesystem.make_context()))) {
     entries.push_back({std::to_string(entry.head.sequence), inode});
   }
   return entries;
 }
 
 Status fetch_next_page(Filesystem& filesystem, DirectoryHandle& handle) REQUIRES(handle.mutex) {
-  const Inode inode = filesystem.get_cached_inode(*handle.node);
-  const NodeKind kind = handle.node->kind;
+  const metadata::Inode inode = filesystem.get_cached_inode(*handle.node);
+  const KernelInodeKind kind = handle.node->kind;
   handle.page_position += handle.page.size();
   handle.page.clear();
-  handle.fetch_time = Clock::now();
+  handle.fetch_time = SteadyClock::now();
   handle.change_count = filesystem.nodes.change_count;
   if (handle.page_position == 0) {
-    const Inode parent{.id = std::max(inode.parent, kRootInodeId), .mode = S_IFDIR};
+    const metadata::Inode parent{.id = std::max(inode.parent, metadata::kRootInodeId), .mode = S_IFDIR};
     handle.page = {{".", {.id = inode.id, .mode = S_IFDIR}}, {"..", parent}};
-  } else if (kind == NodeKind::kControlDirectory || kind == NodeKind::kHistoryDirectory) {
-    handle.page = kind == NodeKind::kHistoryDirectory
+  } else if (kind == KernelInodeKind::kControlDirectory || kind == KernelInodeKind::kHistoryDirectory) {
+    handle.page = kind == KernelInodeKind::kHistoryDirectory
                       ? TRY(list_revisions(filesystem, inode))
-                      : std::vector<DirectoryEntry>{{std::string(kRevisionsDirectoryName), inode}};
+                      : std::vector<metadata::DirectoryEntry>{{std::string(kRevisionsDirectoryName), inode}};
     handle.is_at_end = true;
   } else {
-    handle.page = TRY(filesystem.names.list_directory(inode.id, handle.last_name, filesystem.make_context()));
+    handle.page = TRY(filesystem.directory_tree.list_directory(inode.id, handle.last_name, filesystem.make_context()));
     handle.is_at_end = handle.page.empty();
     if (!handle.is_at_end) handle.last_name = handle.page.back().name;
-    if (kind == NodeKind::kRevisionsDirectory) {
-      std::erase_if(handle.page, [](const DirectoryEntry& entry) { return !S_ISREG(entry.inode.mode); });
-      for (DirectoryEntry& entry : handle.page) entry.inode.mode = S_IFDIR;
+    if (kind == KernelInodeKind::kRevisionsDirectory) {
+      std::erase_if(handle.page, [](const metadata::DirectoryEntry& entry) { return !S_ISREG(entry.inode.mode); });
+      for (metadata::DirectoryEntry& entry : handle.page) entry.inode.mode = S_IFDIR;
     }
   }
   return {};
 }
 
 // Returns null at the end of the directory.
-Result<const DirectoryEntry*> seek_entry(Filesystem& filesystem, DirectoryHandle& handle, uint64_t position)
+Result<const metadata::DirectoryEntry*> seek_entry(Filesystem& filesystem, DirectoryHandle& handle, uint64_t position)
     REQUIRES(handle.mutex) {
   if (position == 0 || position < handle.page_position) {
     handle.page.clear();
@@ -68,10 +69,11 @@ Result<const DirectoryEntry*> seek_entry(Filesystem& filesystem, DirectoryHandle
 }
 
 // An entry with node ID 0 is only a name; the kernel looks it up when it needs more.
-fuse_entry_param describe_entry(Filesystem& filesystem, DirectoryHandle& handle, const DirectoryEntry& entry,
+fuse_entry_param describe_entry(Filesystem& filesystem, DirectoryHandle& handle, const metadata::DirectoryEntry& entry,
                                 bool counts_as_lookup) REQUIRES(handle.mutex) {
-  NodeTable& nodes = filesystem.nodes;
-  if (counts_as_lookup && handle.node->kind == NodeKind::kInode && Clock::now() - handle.fetch_time < kCacheTimeout) {
+  InodeTable& nodes = filesystem.nodes;
+  if (counts_as_lookup && handle.node->kind == KernelInodeKind::kInode &&
+      SteadyClock::now() - handle.fetch_time < kCacheTimeout) {
     MutexLock lock(nodes.mutex);
     if (handle.change_count == nodes.change_count) {
       return make_entry(nodes, *nodes.bind_name({handle.node->inode.id, entry.name}, entry.inode, handle.fetch_time));
@@ -97,7 +99,7 @@ Result<std::vector<char>> encode_entries(Filesystem& filesystem, fuse_req_t requ
   for (auto position = static_cast<uint64_t>(offset);; ++position) {
     // A reply stays within one page. The kernel may use only part of it, and asks for the rest again.
     if (length > 0 && position >= handle.page_position + handle.page.size()) break;
-    const DirectoryEntry* entry = TRY(seek_entry(filesystem, handle, position));
+    const metadata::DirectoryEntry* entry = TRY(seek_entry(filesystem, handle, position));
     if (entry == nullptr || append(entry->name.c_str(), {}, 0, 0) > size - length) break;
     const auto description = describe_entry(filesystem, handle, *entry, kWithAttributes && position >= kDotEntryCount);
     length += append(entry->name.c_str(), description, size - length, static_cast<off_t>(position + 1));
@@ -141,4 +143,4 @@ void register_directory_handlers(fuse_lowlevel_ops& operations) {
   operations.fsyncdir = dispatch<handle_fsyncdir>;
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::fuse

@@ -2,14 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
-namespace sparsefs {
+namespace sparsefs::fuse {
 namespace {
 
 constexpr size_t kCloseThreadCount = 32;
 
 }  // namespace
 
-FileCommitter::FileCommitter(NodeTable& nodes, Session& session, Duration io_timeout, std::stop_token stop_token)
+FileCommitter::FileCommitter(InodeTable& nodes, metadata::Session& session, Duration io_timeout,
+                             std::stop_token stop_token)
     : nodes_(nodes),
       session_(session),
       io_timeout_(io_timeout),
@@ -17,27 +18,27 @@ FileCommitter::FileCommitter(NodeTable& nodes, Session& session, Duration io_tim
       lost_close_count_(get_counter("lost_closes", "Closed files whose writes did not become the head")),
       close_pool_("last-close", kCloseThreadCount) {}
 
-CommitFunction FileCommitter::make_commit_function(const NodePointer& node) {
-  return [this, weak_node = std::weak_ptr(node)](CommitRequest& request, const CallContext& context) {
-    const NodePointer open_node = weak_node.lock();
+overlay::CommitFunction FileCommitter::make_commit_function(const KernelInodePointer& node) {
+  return [this, weak_node = std::weak_ptr(node)](metadata::CommitRequest& request, const CallContext& context) {
+    const KernelInodePointer open_node = weak_node.lock();
     return open_node ? commit_node(open_node, request, context) : make_error(ErrorCode::kCancelled, "file closed");
   };
 }
 
-void FileCommitter::add_writer(NodeTable&, Node& node) {
+void FileCommitter::add_writer(InodeTable&, KernelInode& node) {
   ++node.open.writer_count;
   ++node.open.adoption_count;
   node.open.is_commit_abandoned = false;
 }
 
-void FileCommitter::remove_handle(const NodePointer& node, bool is_writer) {
+void FileCommitter::remove_handle(const KernelInodePointer& node, bool is_writer) {
   MutexLock lock(nodes_.mutex);
   if (is_writer) --node->open.writer_count;
   if (--node->open.handle_count == 0) nodes_.node_closed.notify_all();
   advance_close(node);
 }
 
-void FileCommitter::advance_close(const NodePointer& node) {
+void FileCommitter::advance_close(const KernelInodePointer& node) {
   OpenState& open = node->open;
   if (open.writer_count > 0 || open.is_committing_after_close) return;
   const bool is_dirty = node->file->get_state().is_dirty;
@@ -53,10 +54,10 @@ void FileCommitter::advance_close(const NodePointer& node) {
 }
 
 // Commits stores to a mapping that outlived its descriptor, or retries a failed close, until a writer takes over.
-void FileCommitter::commit_after_close(const NodePointer& node, Backoff backoff) {
+void FileCommitter::commit_after_close(const KernelInodePointer& node, net::Backoff backoff) {
   OpenState& open = node->open;
-  std::shared_ptr<OpenFile> file;
-  std::optional<Cut> cut;
+  std::shared_ptr<overlay::OpenFile> file;
+  std::optional<overlay::Cut> cut;
   uint64_t adoption_count = 0;
   {
     MutexLock lock(nodes_.mutex);
@@ -87,7 +88,7 @@ void FileCommitter::commit_after_close(const NodePointer& node, Backoff backoff)
   advance_close(node);
 }
 
-Status FileCommitter::flush_file(Node& node, OpenFile& file, Result<Cut> cut) {
+Status FileCommitter::flush_file(KernelInode& node, overlay::OpenFile& file, Result<overlay::Cut> cut) {
   {
     MutexLock lock(nodes_.mutex);
     node.open.is_late_retry = false;
@@ -95,7 +96,7 @@ Status FileCommitter::flush_file(Node& node, OpenFile& file, Result<Cut> cut) {
   return record_flush(node, cut ? file.flush(std::move(*cut)) : std::unexpected(cut.error()));
 }
 
-Status FileCommitter::record_flush(Node& node, Status status) {
+Status FileCommitter::record_flush(KernelInode& node, Status status) {
   MutexLock lock(nodes_.mutex);
   node.open.has_failed_flush = !status;
   if (!status) spdlog::warn("flush of {:?} failed: {}", node.open.get_name().name, status.error().message);
@@ -104,8 +105,9 @@ Status FileCommitter::record_flush(Node& node, Status status) {
 
 // Holds the name's mutex, because a local rename over the file would otherwise look like a remote one, and the commit
 // would replace the file that was just moved into place.
-Result<CommitResult> FileCommitter::commit_node(const NodePointer& node, CommitRequest& request,
-                                                const CallContext& context) {
+Result<metadata::CommitResult> FileCommitter::commit_node(const KernelInodePointer& node,
+                                                          metadata::CommitRequest& request,
+                                                          const CallContext& context) {
   const auto get_name = [&] {
     MutexLock lock(nodes_.mutex);
     return node->open.get_name();
@@ -140,4 +142,4 @@ Result<CommitResult> FileCommitter::commit_node(const NodePointer& node, CommitR
   return make_error(ErrorCode::kUnavailable, "no commit within io_timeout = {}", io_timeout_);
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::fuse

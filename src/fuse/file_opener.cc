@@ -4,7 +4,7 @@
 
 #include "fuse/caller.h"
 
-namespace sparsefs {
+namespace sparsefs::fuse {
 namespace {
 
 constexpr Duration kRetryTimeout{2000};
@@ -14,11 +14,12 @@ std::unexpected<Error> make_outdated_error() { return make_error(ErrorCode::kSta
 
 }  // namespace
 
-FileOpener::FileOpener(NodeTable& nodes, FileCommitter& committer, Namespace& names, Session& session, Overlay& overlay,
-                       Duration io_timeout, std::stop_token stop_token)
+FileOpener::FileOpener(InodeTable& nodes, FileCommitter& committer, metadata::Namespace& directory_tree,
+                       metadata::Session& session, overlay::Overlay& overlay, Duration io_timeout,
+                       std::stop_token stop_token)
     : committer_(committer),
       nodes_(nodes),
-      names_(names),
+      directory_tree_(directory_tree),
       session_(session),
       overlay_(overlay),
       io_timeout_(io_timeout),
@@ -27,10 +28,10 @@ FileOpener::FileOpener(NodeTable& nodes, FileCommitter& committer, Namespace& na
 
 CallContext FileOpener::make_context() const { return {make_deadline(io_timeout_), Priority::kCommit, stop_token_}; }
 
-Status FileOpener::open_node(const NodePointer& node, WriterId thread_id, bool is_for_writing) {
+Status FileOpener::open_node(const KernelInodePointer& node, overlay::WriterId thread_id, bool is_for_writing) {
   static auto& open_time = get_latency_histogram("open_seconds", "Time to open a file");
   const ScopedTimer timer(open_time);
-  if (node->kind == NodeKind::kRevisionFile) return open_revision(node);
+  if (node->kind == KernelInodeKind::kRevisionFile) return open_revision(node);
   const std::optional<Retry> retry = take_retry(thread_id, *node);
   if (retry && retry->reserved_node == node) {
     MutexLock lock(nodes_.mutex);
@@ -54,16 +55,16 @@ Status FileOpener::open_node(const NodePointer& node, WriterId thread_id, bool i
   return status;
 }
 
-Status FileOpener::check_name_is_known(const Node& node, bool is_for_writing) {
+Status FileOpener::check_name_is_known(const KernelInode& node, bool is_for_writing) {
   MutexLock lock(nodes_.mutex);
   const bool is_other_name = node.file && !node.names.empty() && !node.names.contains(node.open.get_name());
   if ((node.names.size() > 1 || is_other_name) && (is_for_writing || !node.file)) return make_outdated_error();
   return {};
 }
 
-Status FileOpener::try_open_node(const NodePointer& node) {
-  InodeId inode_id = 0;
-  std::vector<EntryName> names;
+Status FileOpener::try_open_node(const KernelInodePointer& node) {
+  metadata::InodeId inode_id = 0;
+  std::vector<metadata::EntryName> names;
   {
     MutexLock lock(nodes_.mutex);
     if (node->file && !node->open.is_displaced) {
@@ -74,7 +75,7 @@ Status FileOpener::try_open_node(const NodePointer& node) {
     inode_id = node->inode.id;
     names = {*node->names.begin()};
   }
-  const auto fetch_time = Clock::now();
+  const auto fetch_time = SteadyClock::now();
   auto base = session_.pin_head(inode_id, names, make_context());
 
   MutexLock lock(nodes_.mutex);
@@ -90,8 +91,8 @@ Status FileOpener::try_open_node(const NodePointer& node) {
   return {};
 }
 
-Status FileOpener::open_revision(const NodePointer& node) {
-  Inode inode;
+Status FileOpener::open_revision(const KernelInodePointer& node) {
+  metadata::Inode inode;
   {
     MutexLock lock(nodes_.mutex);
     if (node->file) {
@@ -100,31 +101,32 @@ Status FileOpener::open_revision(const NodePointer& node) {
     }
     inode = node->inode;
   }
-  PinnedInode base = TRY(session_.pin_history(inode.id, inode.head.sequence, make_context()));
+  metadata::PinnedInode base = TRY(session_.pin_history(inode.id, inode.head.sequence, make_context()));
   MutexLock lock(nodes_.mutex);
   add_handle(node, std::move(base));
   return {};
 }
 
-Result<NodePointer> FileOpener::open_name(const EntryName& name, std::optional<Inode> known) {
+Result<KernelInodePointer> FileOpener::open_name(const metadata::EntryName& name,
+                                                 std::optional<metadata::Inode> known) {
   const CallContext context = make_context();
   while (!context.is_expired()) {
     {
       MutexLock lock(nodes_.mutex);
-      if (NodePointer node = nodes_.find_open_node(name)) {
+      if (KernelInodePointer node = nodes_.find_open_node(name)) {
         add_handle(node, {});
         return node;
       }
     }
-    if (!known) known = TRY(names_.lookup(name, context));
+    if (!known) known = TRY(directory_tree_.lookup(name, context));
     if (!S_ISREG(known->mode)) return make_error(ErrorCode::kIsDirectory, "not a regular file");
-    const auto fetch_time = Clock::now();
+    const auto fetch_time = SteadyClock::now();
     auto base = session_.pin_head(std::exchange(known, {})->id, {&name, 1}, context);
     if (has_error_code(base, ErrorCode::kStale)) continue;
     if (!base) return std::unexpected(base.error());
 
     MutexLock lock(nodes_.mutex);
-    NodePointer node = nodes_.bind_name(name, base->inode, fetch_time);
+    KernelInodePointer node = nodes_.bind_name(name, base->inode, fetch_time);
     if (node->file || node->inode.head.sequence == base->inode.head.sequence) {
       nodes_.add_name(node, name, true);
       add_handle(node, std::move(*base));
@@ -136,16 +138,16 @@ Result<NodePointer> FileOpener::open_name(const EntryName& name, std::optional<I
 }
 
 // close() returns before the kernel sends RELEASE, so a prompt reopen can overtake it and keep an old base for ever.
-void FileOpener::wait_for_pending_release(Node& node) {
-  EntryName name;
-  Sequence sequence = 0;
-  InodeId inode_id = 0;
+void FileOpener::wait_for_pending_release(KernelInode& node) {
+  metadata::EntryName name;
+  etcd::Sequence sequence = 0;
+  metadata::InodeId inode_id = 0;
   {
     MutexLock lock(nodes_.mutex);
     if (node.open.handle_count == 0 || node.active_handle_count > 0 || node.open.names.empty()) return;
     std::tie(name, sequence, inode_id) = std::tuple(node.open.get_name(), node.inode.head.sequence, node.inode.id);
   }
-  const auto current = names_.lookup(name, make_context().with_timeout(kRetryTimeout));
+  const auto current = directory_tree_.lookup(name, make_context().with_timeout(kRetryTimeout));
   if (current && current->id == inode_id && current->head.sequence <= sequence) return;
   Deadline deadline = make_deadline(kReleaseWait);
   MutexLock lock(nodes_.mutex);
@@ -160,19 +162,19 @@ void FileOpener::wait_for_pending_release(Node& node) {
 }
 
 // The open may have come through a name that was only looked up while the file was open, and is cached since.
-Status FileOpener::check_listed_names(Node& node) {
-  std::vector<EntryName> listed_names;
-  InodeId inode_id = 0;
+Status FileOpener::check_listed_names(KernelInode& node) {
+  std::vector<metadata::EntryName> listed_names;
+  metadata::InodeId inode_id = 0;
   {
     MutexLock lock(nodes_.mutex);
     if (!node.file) return {};
     std::ranges::copy_if(node.names, std::back_inserter(listed_names),
-                         [&](const EntryName& name) { return !node.open.has_name(name); });
+                         [&](const metadata::EntryName& name) { return !node.open.has_name(name); });
     inode_id = node.inode.id;
   }
   Status status;
-  for (const EntryName& name : listed_names) {
-    const auto inode = names_.lookup(name, make_context());
+  for (const metadata::EntryName& name : listed_names) {
+    const auto inode = directory_tree_.lookup(name, make_context());
     if (!inode && inode.error().code != ErrorCode::kNotFound) return std::unexpected(inode.error());
     if (inode && inode->id == inode_id) continue;
     MutexLock lock(nodes_.mutex);
@@ -183,9 +185,9 @@ Status FileOpener::check_listed_names(Node& node) {
 }
 
 // A name keeps resolving to an open file that another host removed, except for O_CREAT, which makes a new file.
-void FileOpener::displace_if_removed(Node& node, WriterId thread_id) {
-  EntryName name;
-  InodeId inode_id = 0;
+void FileOpener::displace_if_removed(KernelInode& node, overlay::WriterId thread_id) {
+  metadata::EntryName name;
+  metadata::InodeId inode_id = 0;
   {
     MutexLock lock(nodes_.mutex);
     if (node.open.names.empty()) return;
@@ -193,8 +195,9 @@ void FileOpener::displace_if_removed(Node& node, WriterId thread_id) {
     inode_id = node.inode.id;
   }
   const CallContext context = make_context().with_timeout(kCacheTimeout);
-  if (!has_error_code(names_.lookup(name, context), ErrorCode::kNotFound) ||
-      !has_error_code(names_.get_inode(inode_id, context), ErrorCode::kNotFound) || !may_be_creating(thread_id)) {
+  if (!has_error_code(directory_tree_.lookup(name, context), ErrorCode::kNotFound) ||
+      !has_error_code(directory_tree_.get_inode(inode_id, context), ErrorCode::kNotFound) ||
+      !may_be_creating(thread_id)) {
     return;
   }
   MutexLock lock(nodes_.mutex);
@@ -202,7 +205,7 @@ void FileOpener::displace_if_removed(Node& node, WriterId thread_id) {
   node.open.is_displaced = node.file != nullptr;
 }
 
-void FileOpener::add_handle(const NodePointer& node, PinnedInode base) {
+void FileOpener::add_handle(const KernelInodePointer& node, metadata::PinnedInode base) {
   if (!node->file) {
     node->file = overlay_.open_file(std::move(base), committer_.make_commit_function(node));
     if (node->open.names.empty()) node->open.names.assign(node->names.begin(), node->names.end());
@@ -211,11 +214,11 @@ void FileOpener::add_handle(const NodePointer& node, PinnedInode base) {
   ++node->open.handle_count;
 }
 
-FileOpener::RetryKey FileOpener::make_retry_key(WriterId thread_id, const EntryName& name) {
-  return {thread_id, thread_id == kUnknownWriter ? name : EntryName{}};
+FileOpener::RetryKey FileOpener::make_retry_key(overlay::WriterId thread_id, const metadata::EntryName& name) {
+  return {thread_id, thread_id == overlay::kUnknownWriter ? name : metadata::EntryName{}};
 }
 
-std::optional<FileOpener::Retry> FileOpener::take_retry(WriterId thread_id, const Node& node) {
+std::optional<FileOpener::Retry> FileOpener::take_retry(overlay::WriterId thread_id, const KernelInode& node) {
   MutexLock lock(nodes_.mutex);
   const auto found = retries_.find(make_retry_key(thread_id, node.last_name));
   if (found == retries_.end()) return std::nullopt;
@@ -225,12 +228,13 @@ std::optional<FileOpener::Retry> FileOpener::take_retry(WriterId thread_id, cons
   return retry;
 }
 
-bool FileOpener::is_retrying_open(WriterId thread_id, const EntryName& name) {
+bool FileOpener::is_retrying_open(overlay::WriterId thread_id, const metadata::EntryName& name) {
   MutexLock lock(nodes_.mutex);
   return retries_.contains(make_retry_key(thread_id, name));
 }
 
-void FileOpener::reserve_for_retry(WriterId thread_id, const EntryName& name, NodePointer node) {
+void FileOpener::reserve_for_retry(overlay::WriterId thread_id, const metadata::EntryName& name,
+                                   KernelInodePointer node) {
   {
     MutexLock lock(nodes_.mutex);
     if (const auto found = retries_.find(make_retry_key(thread_id, name)); found != retries_.end()) {
@@ -247,17 +251,17 @@ void FileOpener::reserve_for_retry(WriterId thread_id, const EntryName& name, No
 // A retry does not reach the open if its thread is killed, or if the new file's permissions refuse it.
 void FileOpener::expire_retries(const std::stop_token& stop_token) {
   while (sleep_unless_stopped(kRetryTimeout / 8, stop_token)) {
-    std::vector<NodePointer> released_nodes;
+    std::vector<KernelInodePointer> released_nodes;
     {
       MutexLock lock(nodes_.mutex);
       std::erase_if(retries_, [&](const auto& entry) {
-        const bool is_expired = Clock::now() >= entry.second.expiry;
+        const bool is_expired = SteadyClock::now() >= entry.second.expiry;
         if (is_expired && entry.second.reserved_node) released_nodes.push_back(entry.second.reserved_node);
         return is_expired;
       });
     }
-    for (const NodePointer& node : released_nodes) committer_.remove_handle(node, false);
+    for (const KernelInodePointer& node : released_nodes) committer_.remove_handle(node, false);
   }
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::fuse

@@ -3,18 +3,18 @@
 #include <spdlog/spdlog.h>
 
 #include "base/metrics.h"
-#include "fuse/control.h"
+#include "fuse/control_client.h"
 
-namespace sparsefs {
+namespace sparsefs::fuse {
 
-NodePointer Filesystem::get_node(NodeId id) const {
+KernelInodePointer Filesystem::get_node(KernelInodeId id) const {
   MutexLock lock(nodes.mutex);
-  NodePointer node = nodes.get_node(id);
+  KernelInodePointer node = nodes.get_node(id);
   CHECK(node != nullptr);
   return node;
 }
 
-Inode Filesystem::get_cached_inode(const Node& node) const {
+metadata::Inode Filesystem::get_cached_inode(const KernelInode& node) const {
   MutexLock lock(nodes.mutex);
   return node.inode;
 }
@@ -61,13 +61,15 @@ std::unexpected<Error> convert_to_io_error(const Error& error) {
   return std::unexpected(Error{is_meaningful ? error.code : ErrorCode::kIo, error.message});
 }
 
-Result<EntryName> make_entry_name(const Filesystem& filesystem, NodeId parent_id, std::string_view name) {
-  if (name.size() > kMaxNameLength) return make_error(ErrorCode::kNameTooLong, "name of {} bytes", name.size());
-  const NodePointer parent = filesystem.get_node(parent_id);
-  if (parent->kind != NodeKind::kInode || name == kControlDirectoryName) {
+Result<metadata::EntryName> make_entry_name(const Filesystem& filesystem, KernelInodeId parent_id,
+                                            std::string_view name) {
+  if (name.size() > metadata::kMaxNameLength)
+    return make_error(ErrorCode::kNameTooLong, "name of {} bytes", name.size());
+  const KernelInodePointer parent = filesystem.get_node(parent_id);
+  if (parent->kind != KernelInodeKind::kInode || name == kControlDirectoryName) {
     return make_error(ErrorCode::kReadOnly, "{} is read-only", kControlDirectoryName);
   }
-  return EntryName{filesystem.get_cached_inode(*parent).id, std::string(name)};
+  return metadata::EntryName{filesystem.get_cached_inode(*parent).id, std::string(name)};
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::fuse

@@ -7,24 +7,24 @@
 #include "fuse/file_opener.h"
 #include "fuse/mount.h"
 
-namespace sparsefs {
+namespace sparsefs::fuse {
 
 // An open file or directory. fuse_file_info::fh points to it. A handler must not touch it, or hold its mutex, once it
 // has replied: the kernel may release it at once.
 struct Handle {
   virtual ~Handle() = default;
 
-  NodePointer node;
+  KernelInodePointer node;
   Mutex mutex;
   std::string control_reply GUARDED_BY(mutex);
 };
 
 struct FileHandle : Handle {
-  std::shared_ptr<OpenFile> file;
-  WriterId opener_thread_id = kUnknownWriter;
+  std::shared_ptr<overlay::OpenFile> file;
+  overlay::WriterId opener_thread_id = overlay::kUnknownWriter;
   std::atomic<bool> is_writable = false;  // Counted in OpenState::writer_count.
   bool is_direct = false;
-  std::atomic<bool> is_active = false;  // Counted in Node::active_handle_count.
+  std::atomic<bool> is_active = false;  // Counted in KernelInode::active_handle_count.
 };
 
 // Owns the handles, because the kernel releases none of those that are open at an unmount. Thread-safe.
@@ -50,14 +50,14 @@ class HandleTable {
 
 // What the request handlers share. A handler may block: libfuse starts a thread whenever none is free.
 //
-// Lock order: name mutexes, NodeTable::mutex or Barrier or PageCacheGuard, Overlay, OpenFile, StagingArea.
+// Lock order: name mutexes, InodeTable::mutex or Barrier or PageCacheGuard, Overlay, OpenFile, StagingArea.
 struct Filesystem {
   const MountOptions& options;
-  Namespace& names;
-  Session& session;
-  ChunkStore& store;
-  ExtentTrees& trees;
-  NodeTable& nodes;
+  metadata::Namespace& directory_tree;
+  metadata::Session& session;
+  store::ChunkStore& store;
+  format::ExtentTrees& trees;
+  InodeTable& nodes;
   FileOpener& opener;
   FileCommitter& committer;
   Barrier& barrier;
@@ -69,8 +69,8 @@ struct Filesystem {
 
   CallContext make_context() const { return {make_deadline(options.io_timeout), Priority::kDemandRead, stop_token}; }
   // The kernel sends only node IDs that it has not forgotten.
-  NodePointer get_node(NodeId id) const;
-  Inode get_cached_inode(const Node& node) const;
+  KernelInodePointer get_node(KernelInodeId id) const;
+  metadata::Inode get_cached_inode(const KernelInode& node) const;
 };
 
 template <typename T>
@@ -78,7 +78,7 @@ T& get_handle(const fuse_file_info* info) {
   return static_cast<T&>(*std::bit_cast<Handle*>(info->fh));
 }
 
-inline WriterId get_thread_id(fuse_req_t request) { return fuse_req_ctx(request)->pid; }
+inline overlay::WriterId get_thread_id(fuse_req_t request) { return fuse_req_ctx(request)->pid; }
 
 int convert_to_errno(const Error& error);
 // For reads, writes and flushes, where a missing chunk or a refused certificate must not look like ENOENT or EACCES.
@@ -102,16 +102,17 @@ inline Status reply_success(fuse_req_t request) {
 }
 
 // The attributes of `node` as this host sees them, and how long the kernel may keep them.
-fuse_entry_param describe_node(const NodeTable& nodes, const Node& node) REQUIRES(nodes.mutex);
+fuse_entry_param describe_node(const InodeTable& nodes, const KernelInode& node) REQUIRES(nodes.mutex);
 // describe_node(), counting a lookup.
-fuse_entry_param make_entry(const NodeTable& nodes, Node& node) REQUIRES(nodes.mutex);
+fuse_entry_param make_entry(const InodeTable& nodes, KernelInode& node) REQUIRES(nodes.mutex);
 // Fetches the attributes of an open file or of the root if they are old. It keeps the old ones while the metadata is
 // unreachable.
-void refresh_open_node(Filesystem& filesystem, Node& node);
-Status change_attributes(Filesystem& filesystem, Node& node, const AttributeChange& change);
+void refresh_open_node(Filesystem& filesystem, KernelInode& node);
+Status change_attributes(Filesystem& filesystem, KernelInode& node, const metadata::AttributeChange& change);
 // Fails for a name that is too long or reserved, and in a virtual directory.
-Result<EntryName> make_entry_name(const Filesystem& filesystem, NodeId parent_id, std::string_view name);
-Result<fuse_entry_param> lookup_virtual_node(Filesystem& filesystem, const Node& parent, std::string_view name);
+Result<metadata::EntryName> make_entry_name(const Filesystem& filesystem, KernelInodeId parent_id,
+                                            std::string_view name);
+Result<fuse_entry_param> lookup_virtual_node(Filesystem& filesystem, const KernelInode& parent, std::string_view name);
 
 void register_name_handlers(fuse_lowlevel_ops& operations);
 void register_attribute_handlers(fuse_lowlevel_ops& operations);
@@ -121,10 +122,10 @@ void register_directory_handlers(fuse_lowlevel_ops& operations);
 void register_control_handlers(fuse_lowlevel_ops& operations);
 
 // Makes the close of `handle` commit, if it does not already.
-void mark_handle_writable(NodeTable& nodes, FileHandle& handle) REQUIRES(nodes.mutex);
-// Counts `handle` in Node::active_handle_count, or stops counting it.
+void mark_handle_writable(InodeTable& nodes, FileHandle& handle) REQUIRES(nodes.mutex);
+// Counts `handle` in KernelInode::active_handle_count, or stops counting it.
 void set_handle_active(FileHandle& handle, bool is_active);
 // Does what Linux does when an unprivileged caller changes the contents of a file.
-Status clear_set_id_bits(Filesystem& filesystem, fuse_req_t request, Node& node);
+Status clear_set_id_bits(Filesystem& filesystem, fuse_req_t request, KernelInode& node);
 
-}  // namespace sparsefs
+}  // namespace sparsefs::fuse

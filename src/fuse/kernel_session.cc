@@ -11,7 +11,7 @@
 
 #include "fuse/worker_limit.h"
 
-namespace sparsefs {
+namespace sparsefs::fuse {
 namespace {
 
 // A request that waits keeps its thread, and a close waits for the request of a barrier, so the threads must never run
@@ -35,7 +35,7 @@ void initialize_connection(void*, fuse_conn_info* connection) {
   }
   // A listing reads the attributes anyway, and a lookup of each entry would cost a round trip.
   fuse_unset_feature_flag(connection, FUSE_CAP_READDIRPLUS_AUTO);
-  connection->max_write = StagingArea::kSegmentSize;
+  connection->max_write = overlay::StagingArea::kSegmentSize;
   connection->max_background = kMaxBackgroundCount;
   connection->congestion_threshold = kMaxBackgroundCount;
   connection->no_interrupt = 1;  // An interrupted close cannot be repeated.
@@ -160,4 +160,4 @@ KernelSession::~KernelSession() {
   fuse_session_destroy(filesystem_.kernel_session);
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::fuse

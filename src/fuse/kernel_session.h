@@ -4,7 +4,7 @@
 
 #include "fuse/filesystem.h"
 
-namespace sparsefs {
+namespace sparsefs::fuse {
 
 // Returns the canonical path of a usable mountpoint, after detaching a mount whose daemon has died.
 Result<std::filesystem::path> prepare_mountpoint(const std::filesystem::path& mountpoint);
@@ -26,4 +26,4 @@ class KernelSession {
   std::thread loop_;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::fuse

@@ -5,9 +5,9 @@
 #include <sys/file.h>
 
 #include "fuse/kernel_session.h"
-#include "meta/etcd_session.h"
+#include "metadata/etcd_session.h"
 
-namespace sparsefs {
+namespace sparsefs::fuse {
 namespace {
 
 constexpr Duration kStartTimeout{30000};
@@ -19,17 +19,18 @@ Result<File> lock_data_directory(const std::filesystem::path& directory) {
   File file = TRY(File::open(directory, O_RDONLY | O_DIRECTORY));
   // After an unmount, the previous daemon needs a moment to exit.
   const CallContext context{make_deadline(std::chrono::seconds(5))};
-  for (Backoff backoff; flock(file.descriptor(), LOCK_EX | LOCK_NB) != 0;) {
+  for (net::Backoff backoff; flock(file.descriptor(), LOCK_EX | LOCK_NB) != 0;) {
     if (backoff.wait(context)) continue;
     return make_error(ErrorCode::kExists, "mount.data_directory {} is in use by another mount", directory.string());
   }
   return file;
 }
 
-Result<Inode> find_root(Namespace& names, const std::filesystem::path& subdirectory, const CallContext& context) {
-  Result<Inode> inode = names.get_inode(kRootInodeId, context);
+Result<metadata::Inode> find_root(metadata::Namespace& directory_tree, const std::filesystem::path& subdirectory,
+                                  const CallContext& context) {
+  Result<metadata::Inode> inode = directory_tree.get_inode(metadata::kRootInodeId, context);
   for (const auto& component : subdirectory.lexically_normal().relative_path()) {
-    if (inode && !component.empty() && component != ".") inode = names.lookup({inode->id, component}, context);
+    if (inode && !component.empty() && component != ".") inode = directory_tree.lookup({inode->id, component}, context);
     if (has_error_code(inode, ErrorCode::kNotFound) || (inode && !S_ISDIR(inode->mode))) {
       return make_error(ErrorCode::kNotFound, "mount.subdirectory {} is not a directory", subdirectory.string());
     }
@@ -37,8 +38,8 @@ Result<Inode> find_root(Namespace& names, const std::filesystem::path& subdirect
   return inode;
 }
 
-Status flush_at_shutdown(Filesystem& filesystem, const NodePointer& node, bool is_connected) {
-  std::shared_ptr<OpenFile> file;
+Status flush_at_shutdown(Filesystem& filesystem, const KernelInodePointer& node, bool is_connected) {
+  std::shared_ptr<overlay::OpenFile> file;
   bool has_writers = false;
   {
     MutexLock lock(filesystem.nodes.mutex);
@@ -54,7 +55,7 @@ Status flush_at_shutdown(Filesystem& filesystem, const NodePointer& node, bool i
   if (!has_writers) return file->flush(file->take_cut(true));  // Joins the last close, and keeps its condition.
   if (!is_connected) {
     // An abort may have cut a write() short, unless every handle had been closed; an unmount drops their RELEASE.
-    auto cut = node->active_handle_count == 0 ? file->take_cut() : file->try_take_cut(kUnknownWriter);
+    auto cut = node->active_handle_count == 0 ? file->take_cut() : file->try_take_cut(overlay::kUnknownWriter);
     if (!cut) return make_error(ErrorCode::kIo, "the FUSE connection was aborted while the file was being written");
     return file->flush(std::move(*cut));
   }
@@ -71,11 +72,11 @@ Status shut_down(Filesystem& filesystem, std::stop_source& io_stop_source, bool 
     MutexLock lock(filesystem.nodes.mutex);
     return filesystem.nodes.list_open_nodes();
   };
-  const std::vector<NodePointer> open_nodes = list_open_nodes();
+  const std::vector<KernelInodePointer> open_nodes = list_open_nodes();
   const std::jthread timer([&](const std::stop_token& token) {
     sleep_unless_stopped(filesystem.options.shutdown_timeout, token);
     io_stop_source.request_stop();
-    for (const NodePointer& node : list_open_nodes()) {
+    for (const KernelInodePointer& node : list_open_nodes()) {
       MutexLock lock(filesystem.nodes.mutex);
       if (node->file) node->file->abandon();
     }
@@ -121,26 +122,28 @@ Status run_mount(const MountOptions& options, const MountServices& services, con
   const std::filesystem::path mountpoint = TRY(prepare_mountpoint(options.mountpoint));
 
   const CallContext context{make_deadline(kStartTimeout), Priority::kCommit, stop_token};
-  const auto names = TRY(Namespace::open(services.etcd, context));
-  const Inode root = TRY(find_root(*names, options.subdirectory, context));
-  CacheOptions cache_options = services.cache;
+  const auto directory_tree = TRY(metadata::Namespace::open(services.etcd, context));
+  const metadata::Inode root = TRY(find_root(*directory_tree, options.subdirectory, context));
+  cache::CacheOptions cache_options = services.cache;
   cache_options.peers.timeouts.limit_to_fraction_of(options.io_timeout);
-  const auto read_path = TRY(ReadPath::create(cache_options, options.data_directory, services.tls, services.store,
-                                              services.http, services.etcd));
-  const auto session = TRY(start_session(services.etcd, {options.host_name, read_path->get_peer_address()}, context));
-  const OverlayOptions overlay_options{options.io_timeout, options.staging_size, options.chunk_size,
-                                       options.upload_concurrency};
-  const auto overlay = TRY(Overlay::create(
+  const auto read_path = TRY(cache::ReadPath::create(cache_options, options.data_directory, services.tls,
+                                                     services.store, services.http, services.etcd));
+  const auto session =
+      TRY(metadata::start_session(services.etcd, {options.host_name, read_path->get_peer_address()}, context));
+  const overlay::OverlayOptions overlay_options{options.io_timeout, options.staging_size, options.chunk_size,
+                                                options.upload_concurrency};
+  const auto overlay = TRY(overlay::Overlay::create(
       overlay_options, {services.store, read_path->get_trees(), *read_path, *session}, options.data_directory));
 
   std::stop_source io_stop_source;
-  NodeTable nodes(root);
+  InodeTable nodes(root);
   FileCommitter committer(nodes, *session, options.io_timeout, io_stop_source.get_token());
-  FileOpener opener(nodes, committer, *names, *session, *overlay, options.io_timeout, io_stop_source.get_token());
+  FileOpener opener(nodes, committer, *directory_tree, *session, *overlay, options.io_timeout,
+                    io_stop_source.get_token());
   Barrier barrier(mountpoint);
-  Filesystem filesystem{options, *names, *session,  services.store, read_path->get_trees(),
-                        nodes,   opener, committer, barrier,        io_stop_source.get_token()};
+  Filesystem filesystem{options, *directory_tree, *session,  services.store, read_path->get_trees(),
+                        nodes,   opener,          committer, barrier,        io_stop_source.get_token()};
   return serve(filesystem, mountpoint, io_stop_source, on_ready, stop_token);
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::fuse

@@ -3,9 +3,9 @@
 #include <filesystem>
 
 #include "cache/read_path.h"
-#include "store/open_store.h"
+#include "store/store_factory.h"
 
-namespace sparsefs {
+namespace sparsefs::fuse {
 
 // The [mount] section.
 struct MountOptions {
@@ -18,18 +18,18 @@ struct MountOptions {
   Duration io_timeout = std::chrono::minutes(5);
   Duration shutdown_timeout = std::chrono::seconds(30);
   uint64_t staging_size = kGiB;
-  uint64_t chunk_size = kMaxChunkSize;
+  uint64_t chunk_size = format::kMaxChunkSize;
   uint64_t upload_concurrency = 64;
 
   static MountOptions parse(ConfigReader& reader);
 };
 
 struct MountServices {
-  const TlsOptions& tls;
-  const CacheOptions& cache;
-  HttpClient& http;
-  EtcdClient& etcd;
-  ChunkStore& store;
+  const net::TlsOptions& tls;
+  const cache::CacheOptions& cache;
+  net::HttpClient& http;
+  etcd::KeyValueStore& etcd;
+  store::ChunkStore& store;
 };
 
 // Mounts, calls `on_ready`, and serves until an unmount or a stop request. It then commits what is dirty, and fails
@@ -45,4 +45,4 @@ Status detach_stale_mount(const std::filesystem::path& mountpoint);
 inline constexpr std::string_view kBarrierHelperCommand = "internal-barrier-helper";
 int run_barrier_helper();
 
-}  // namespace sparsefs
+}  // namespace sparsefs::fuse

@@ -1,9 +1,9 @@
 #include <cstdio>
 
-#include "fuse/control.h"
+#include "fuse/control_client.h"
 #include "fuse/filesystem.h"
 
-namespace sparsefs {
+namespace sparsefs::fuse {
 namespace {
 
 Status reply_entry(fuse_req_t request, const fuse_entry_param& entry) {
@@ -11,19 +11,19 @@ Status reply_entry(fuse_req_t request, const fuse_entry_param& entry) {
   return {};
 }
 
-fuse_entry_param make_locked_entry(const Filesystem& filesystem, Node& node) {
+fuse_entry_param make_locked_entry(const Filesystem& filesystem, KernelInode& node) {
   MutexLock lock(filesystem.nodes.mutex);
   return make_entry(filesystem.nodes, node);
 }
 
-fuse_entry_param bind_entry(const Filesystem& filesystem, const EntryName& name, const Inode& inode,
-                            Clock::time_point fetch_time) {
+fuse_entry_param bind_entry(const Filesystem& filesystem, const metadata::EntryName& name, const metadata::Inode& inode,
+                            SteadyClock::time_point fetch_time) {
   MutexLock lock(filesystem.nodes.mutex);
   return make_entry(filesystem.nodes, *filesystem.nodes.bind_name(name, inode, fetch_time));
 }
 
-std::optional<fuse_entry_param> lookup_open_node(Filesystem& filesystem, const EntryName& name) {
-  NodePointer node;
+std::optional<fuse_entry_param> lookup_open_node(Filesystem& filesystem, const metadata::EntryName& name) {
+  KernelInodePointer node;
   {
     MutexLock lock(filesystem.nodes.mutex);
     node = filesystem.nodes.find_open_node(name);
@@ -35,28 +35,31 @@ std::optional<fuse_entry_param> lookup_open_node(Filesystem& filesystem, const E
   return make_entry(filesystem.nodes, *node);
 }
 
-Result<fuse_entry_param> lookup_for_open(Filesystem& filesystem, const EntryName& name, WriterId thread_id) {
+Result<fuse_entry_param> lookup_for_open(Filesystem& filesystem, const metadata::EntryName& name,
+                                         overlay::WriterId thread_id) {
   MutexLock name_lock(filesystem.nodes.get_name_mutex(name));
-  const auto fetch_time = Clock::now();
+  const auto fetch_time = SteadyClock::now();
   const auto node = filesystem.opener.open_name(name, std::nullopt);
   if (has_error_code(node, ErrorCode::kIsDirectory)) {
-    return bind_entry(filesystem, name, TRY(filesystem.names.lookup(name, filesystem.make_context())), fetch_time);
+    return bind_entry(filesystem, name, TRY(filesystem.directory_tree.lookup(name, filesystem.make_context())),
+                      fetch_time);
   }
-  auto entry = node.transform([&](const NodePointer& opened) { return make_locked_entry(filesystem, *opened); });
+  auto entry = node.transform([&](const KernelInodePointer& opened) { return make_locked_entry(filesystem, *opened); });
   filesystem.opener.reserve_for_retry(thread_id, name, node.value_or(nullptr));
   return entry;
 }
 
-Result<fuse_entry_param> lookup_name(Filesystem& filesystem, const EntryName& name) {
+Result<fuse_entry_param> lookup_name(Filesystem& filesystem, const metadata::EntryName& name) {
   if (const auto entry = lookup_open_node(filesystem, name)) return *entry;
   MutexLock name_lock(filesystem.nodes.get_name_mutex(name));
-  const auto fetch_time = Clock::now();
-  return bind_entry(filesystem, name, TRY(filesystem.names.lookup(name, filesystem.make_context())), fetch_time);
+  const auto fetch_time = SteadyClock::now();
+  return bind_entry(filesystem, name, TRY(filesystem.directory_tree.lookup(name, filesystem.make_context())),
+                    fetch_time);
 }
 
-Result<fuse_entry_param> lookup_barrier_alias(const Filesystem& filesystem, NodeId node_id) {
+Result<fuse_entry_param> lookup_barrier_alias(const Filesystem& filesystem, KernelInodeId node_id) {
   MutexLock lock(filesystem.nodes.mutex);
-  const NodePointer node = filesystem.nodes.get_node(node_id);
+  const KernelInodePointer node = filesystem.nodes.get_node(node_id);
   if (!node || !node->file) return make_error(ErrorCode::kNotFound, "the file is not open");
   return make_entry(filesystem.nodes, *node);
 }
@@ -66,11 +69,11 @@ Status handle_lookup(Filesystem& filesystem, fuse_req_t request, fuse_ino_t pare
   if (const auto node_id = filesystem.barrier.parse_alias(name)) {
     return reply_entry(request, TRY(lookup_barrier_alias(filesystem, *node_id)));
   }
-  const NodePointer parent = filesystem.get_node(parent_id);
-  if (parent->kind != NodeKind::kInode || name == kControlDirectoryName) {
+  const KernelInodePointer parent = filesystem.get_node(parent_id);
+  if (parent->kind != KernelInodeKind::kInode || name == kControlDirectoryName) {
     return reply_entry(request, TRY(lookup_virtual_node(filesystem, *parent, name)));
   }
-  const EntryName entry_name = TRY(make_entry_name(filesystem, parent_id, name));
+  const metadata::EntryName entry_name = TRY(make_entry_name(filesystem, parent_id, name));
   if (filesystem.opener.is_retrying_open(get_thread_id(request), entry_name)) {
     return reply_entry(request, TRY(lookup_for_open(filesystem, entry_name, get_thread_id(request))));
   }
@@ -80,7 +83,7 @@ Status handle_lookup(Filesystem& filesystem, fuse_req_t request, fuse_ino_t pare
 Status handle_forget(Filesystem& filesystem, fuse_req_t request, fuse_ino_t node_id, uint64_t lookup_count) {
   {
     MutexLock lock(filesystem.nodes.mutex);
-    if (const NodePointer node = filesystem.nodes.get_node(node_id); node && node_id != kRootNodeId) {
+    if (const KernelInodePointer node = filesystem.nodes.get_node(node_id); node && node_id != kRootKernelInodeId) {
       node->lookup_count -= lookup_count;
       filesystem.nodes.remove_if_unused(*node);
     }
@@ -90,13 +93,13 @@ Status handle_forget(Filesystem& filesystem, fuse_req_t request, fuse_ino_t node
 }
 
 Status create_entry(Filesystem& filesystem, fuse_req_t request, fuse_ino_t parent_id, const char* name,
-                    Inode prototype) {
-  const EntryName entry_name = TRY(make_entry_name(filesystem, parent_id, name));
+                    metadata::Inode prototype) {
+  const metadata::EntryName entry_name = TRY(make_entry_name(filesystem, parent_id, name));
   prototype.uid = fuse_req_ctx(request)->uid;
   prototype.gid = fuse_req_ctx(request)->gid;
   MutexLock name_lock(filesystem.nodes.get_name_mutex(entry_name));
-  const auto fetch_time = Clock::now();
-  const Inode inode = TRY(filesystem.names.create(entry_name, prototype, filesystem.make_context()));
+  const auto fetch_time = SteadyClock::now();
+  const metadata::Inode inode = TRY(filesystem.directory_tree.create(entry_name, prototype, filesystem.make_context()));
   ++filesystem.nodes.change_count;
   return reply_entry(request, bind_entry(filesystem, entry_name, inode, fetch_time));
 }
@@ -117,27 +120,28 @@ Status handle_symlink(Filesystem& filesystem, fuse_req_t request, const char* ta
 
 Status handle_link(Filesystem& filesystem, fuse_req_t request, fuse_ino_t node_id, fuse_ino_t parent_id,
                    const char* name) {
-  const NodePointer node = filesystem.get_node(node_id);
-  if (node->kind != NodeKind::kInode) return make_error(ErrorCode::kReadOnly, "history is read-only");
-  const EntryName entry_name = TRY(make_entry_name(filesystem, parent_id, name));
+  const KernelInodePointer node = filesystem.get_node(node_id);
+  if (node->kind != KernelInodeKind::kInode) return make_error(ErrorCode::kReadOnly, "history is read-only");
+  const metadata::EntryName entry_name = TRY(make_entry_name(filesystem, parent_id, name));
   MutexLock name_lock(filesystem.nodes.get_name_mutex(entry_name));
   const auto inode =
-      filesystem.names.link(filesystem.get_cached_inode(*node).id, entry_name, filesystem.make_context());
+      filesystem.directory_tree.link(filesystem.get_cached_inode(*node).id, entry_name, filesystem.make_context());
   // ESTALE makes the kernel look both paths up again.
   if (has_error_code(inode, ErrorCode::kNotFound)) return make_error(ErrorCode::kStale, "the inode was removed");
   ++filesystem.nodes.change_count;
-  return reply_entry(request, bind_entry(filesystem, entry_name, TRY(inode), Clock::now()));
+  return reply_entry(request, bind_entry(filesystem, entry_name, TRY(inode), SteadyClock::now()));
 }
 
-void update_current_node(NodeTable& nodes, const Inode& inode) REQUIRES(nodes.mutex) {
-  if (const NodePointer node = nodes.find_current_node(inode.id)) nodes.update_inode(*node, inode, Clock::now());
+void update_current_node(InodeTable& nodes, const metadata::Inode& inode) REQUIRES(nodes.mutex) {
+  if (const KernelInodePointer node = nodes.find_current_node(inode.id))
+    nodes.update_inode(*node, inode, SteadyClock::now());
 }
 
 // `removed` is the inode that had `name` in the metadata. If another host replaced it, that is not the node's inode.
-void record_removal(NodeTable& nodes, const EntryName& name, const std::optional<Inode>& removed)
+void record_removal(InodeTable& nodes, const metadata::EntryName& name, const std::optional<metadata::Inode>& removed)
     REQUIRES(nodes.mutex) {
   if (removed) update_current_node(nodes, *removed);
-  const NodePointer node = nodes.remove_name(name);
+  const KernelInodePointer node = nodes.remove_name(name);
   if (!node) return;
   const bool is_own_inode = removed && removed->id == node->inode.id;
   if (is_own_inode ? removed->link_count > 0 : !node->open.names.empty()) return;
@@ -146,10 +150,10 @@ void record_removal(NodeTable& nodes, const EntryName& name, const std::optional
 }
 
 Status handle_unlink(Filesystem& filesystem, fuse_req_t request, fuse_ino_t parent_id, const char* name) {
-  NodeTable& nodes = filesystem.nodes;
-  const EntryName entry_name = TRY(make_entry_name(filesystem, parent_id, name));
+  InodeTable& nodes = filesystem.nodes;
+  const metadata::EntryName entry_name = TRY(make_entry_name(filesystem, parent_id, name));
   MutexLock name_lock(nodes.get_name_mutex(entry_name));
-  const auto removed = filesystem.names.unlink(entry_name, filesystem.make_context());
+  const auto removed = filesystem.directory_tree.unlink(entry_name, filesystem.make_context());
   MutexLock lock(nodes.mutex);
   const bool is_only_local = has_error_code(removed, ErrorCode::kNotFound) && nodes.find_open_node(entry_name);
   record_removal(nodes, entry_name, is_only_local ? std::nullopt : std::optional(TRY(removed)));
@@ -158,29 +162,33 @@ Status handle_unlink(Filesystem& filesystem, fuse_req_t request, fuse_ino_t pare
 }
 
 Status handle_rmdir(Filesystem& filesystem, fuse_req_t request, fuse_ino_t parent_id, const char* name) {
-  TRY(filesystem.names.remove_directory(TRY(make_entry_name(filesystem, parent_id, name)), filesystem.make_context()));
+  TRY(filesystem.directory_tree.remove_directory(TRY(make_entry_name(filesystem, parent_id, name)),
+                                                 filesystem.make_context()));
   ++filesystem.nodes.change_count;
   return reply_success(request);
 }
 
-Result<RenameMode> decode_rename_flags(unsigned flags) {
-  if (flags == 0) return RenameMode::kReplace;
-  if (flags == RENAME_NOREPLACE) return RenameMode::kNoReplace;
-  if (flags == RENAME_EXCHANGE) return RenameMode::kExchange;
+Result<metadata::RenameMode> decode_rename_flags(unsigned flags) {
+  if (flags == 0) return metadata::RenameMode::kReplace;
+  if (flags == RENAME_NOREPLACE) return metadata::RenameMode::kNoReplace;
+  if (flags == RENAME_EXCHANGE) return metadata::RenameMode::kExchange;
   return make_error(ErrorCode::kInvalidArgument, "rename flags {:#x}", flags);
 }
 
-Status rename_entry(Filesystem& filesystem, const EntryName& source, const EntryName& target, RenameMode mode) {
-  NodeTable& nodes = filesystem.nodes;
-  const RenameResult result = TRY(filesystem.names.rename(source, target, mode, filesystem.make_context()));
+Status rename_entry(Filesystem& filesystem, const metadata::EntryName& source, const metadata::EntryName& target,
+                    metadata::RenameMode mode) {
+  InodeTable& nodes = filesystem.nodes;
+  const metadata::RenameResult result =
+      TRY(filesystem.directory_tree.rename(source, target, mode, filesystem.make_context()));
   MutexLock lock(nodes.mutex);
   const bool is_source_open = nodes.find_open_node(source) != nullptr;
   const bool is_target_open = nodes.find_open_node(target) != nullptr;
-  const NodePointer moved_node = nodes.remove_name(source);
+  const KernelInodePointer moved_node = nodes.remove_name(source);
   update_current_node(nodes, result.moved);
-  if (mode == RenameMode::kExchange) {
+  if (mode == metadata::RenameMode::kExchange) {
     if (result.target) update_current_node(nodes, *result.target);
-    if (const NodePointer other_node = nodes.remove_name(target)) nodes.add_name(other_node, source, is_target_open);
+    if (const KernelInodePointer other_node = nodes.remove_name(target))
+      nodes.add_name(other_node, source, is_target_open);
   } else {
     record_removal(nodes, target, result.target);
   }
@@ -191,8 +199,8 @@ Status rename_entry(Filesystem& filesystem, const EntryName& source, const Entry
 
 Status handle_rename(Filesystem& filesystem, fuse_req_t request, fuse_ino_t source_parent_id, const char* source_name,
                      fuse_ino_t target_parent_id, const char* target_name, unsigned flags) {
-  const EntryName source = TRY(make_entry_name(filesystem, source_parent_id, source_name));
-  const EntryName target = TRY(make_entry_name(filesystem, target_parent_id, target_name));
+  const metadata::EntryName source = TRY(make_entry_name(filesystem, source_parent_id, source_name));
+  const metadata::EntryName target = TRY(make_entry_name(filesystem, target_parent_id, target_name));
   const auto [first, second] =
       std::minmax({&filesystem.nodes.get_name_mutex(source), &filesystem.nodes.get_name_mutex(target)});
   const std::unique_lock first_lock(*first);
@@ -215,4 +223,4 @@ void register_name_handlers(fuse_lowlevel_ops& operations) {
   operations.rename = dispatch<handle_rename>;
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::fuse

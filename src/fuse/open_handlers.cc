@@ -2,7 +2,7 @@
 
 #include "fuse/filesystem.h"
 
-namespace sparsefs {
+namespace sparsefs::fuse {
 namespace {
 
 bool is_writing(int flags) { return (flags & O_ACCMODE) != O_RDONLY || (flags & O_TRUNC) != 0; }
@@ -19,7 +19,7 @@ void destroy_handle(Filesystem& filesystem, fuse_file_info* info) {
 }
 
 // Takes over the caller's count in OpenState::handle_count, also if it fails.
-Status create_handle(Filesystem& filesystem, fuse_req_t request, const NodePointer& node, fuse_file_info* info) {
+Status create_handle(Filesystem& filesystem, fuse_req_t request, const KernelInodePointer& node, fuse_file_info* info) {
   auto* handle = filesystem.handles.create_handle<FileHandle>(info);
   handle->node = node;
   handle->opener_thread_id = get_thread_id(request);
@@ -47,8 +47,8 @@ Status create_handle(Filesystem& filesystem, fuse_req_t request, const NodePoint
 }
 
 Status handle_open(Filesystem& filesystem, fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
-  const NodePointer node = filesystem.get_node(node_id);
-  if (node->kind != NodeKind::kInode && is_writing(info->flags)) {
+  const KernelInodePointer node = filesystem.get_node(node_id);
+  if (node->kind != KernelInodeKind::kInode && is_writing(info->flags)) {
     return make_error(ErrorCode::kReadOnly, "history is read-only");
   }
   TRY(filesystem.opener.open_node(node, get_thread_id(request), is_writing(info->flags)));
@@ -58,7 +58,7 @@ Status handle_open(Filesystem& filesystem, fuse_req_t request, fuse_ino_t node_i
 }
 
 // The kernel checks nothing on a file that CREATE returns, because it takes it for new.
-bool may_open_existing(fuse_req_t request, const Inode& inode, int flags) {
+bool may_open_existing(fuse_req_t request, const metadata::Inode& inode, int flags) {
   const fuse_ctx& caller = *fuse_req_ctx(request);
   if (caller.uid == 0) return true;
   std::array<gid_t, 1024> groups{caller.gid};
@@ -70,16 +70,17 @@ bool may_open_existing(fuse_req_t request, const Inode& inode, int flags) {
 }
 
 struct CreatedNode {
-  NodePointer node;  // With a handle.
+  KernelInodePointer node;  // With a handle.
   bool is_new = false;
 };
 
 // Other hosts may create or remove the name between any two steps.
-Result<CreatedNode> create_or_open(Filesystem& filesystem, const EntryName& name, const Inode& prototype, int flags) {
+Result<CreatedNode> create_or_open(Filesystem& filesystem, const metadata::EntryName& name,
+                                   const metadata::Inode& prototype, int flags) {
   const CallContext context = filesystem.make_context();
   MutexLock name_lock(filesystem.nodes.get_name_mutex(name));
   while (true) {
-    const auto created = filesystem.names.create(name, prototype, context);
+    const auto created = filesystem.directory_tree.create(name, prototype, context);
     ++filesystem.nodes.change_count;
     if (!created && (created.error().code != ErrorCode::kExists || (flags & O_EXCL) != 0)) {
       return std::unexpected(created.error());
@@ -94,10 +95,10 @@ Result<CreatedNode> create_or_open(Filesystem& filesystem, const EntryName& name
 
 Status handle_create(Filesystem& filesystem, fuse_req_t request, fuse_ino_t parent_id, const char* name, mode_t mode,
                      fuse_file_info* info) {
-  const EntryName entry_name = TRY(make_entry_name(filesystem, parent_id, name));
-  const Inode prototype{.mode = mode, .uid = fuse_req_ctx(request)->uid, .gid = fuse_req_ctx(request)->gid};
+  const metadata::EntryName entry_name = TRY(make_entry_name(filesystem, parent_id, name));
+  const metadata::Inode prototype{.mode = mode, .uid = fuse_req_ctx(request)->uid, .gid = fuse_req_ctx(request)->gid};
   const auto [node, is_new] = TRY(create_or_open(filesystem, entry_name, prototype, info->flags));
-  const Inode inode = filesystem.get_cached_inode(*node);
+  const metadata::Inode inode = filesystem.get_cached_inode(*node);
   if (!is_new && ((info->flags & O_EXCL) != 0 || !may_open_existing(request, inode, info->flags))) {
     filesystem.committer.remove_handle(node, false);
     return make_error((info->flags & O_EXCL) != 0 ? ErrorCode::kExists : ErrorCode::kPermissionDenied, "open");
@@ -121,8 +122,8 @@ Status handle_flush(Filesystem& filesystem, fuse_req_t request, fuse_ino_t node_
     // The barrier may queue behind an FSYNC, which has its own timeout, so it waits for as long as that does.
     const CallContext context{Deadline::max(), Priority::kCommit, filesystem.stop_token};
     auto unobstructed_cut = handle.file->try_take_cut(get_thread_id(request));
-    Result<Cut> cut = unobstructed_cut ? std::move(*unobstructed_cut)
-                                       : filesystem.barrier.take_cut(node_id, handle.file, false, context);
+    Result<overlay::Cut> cut = unobstructed_cut ? std::move(*unobstructed_cut)
+                                                : filesystem.barrier.take_cut(node_id, handle.file, false, context);
     status = filesystem.committer.flush_file(*handle.node, *handle.file, std::move(cut));
   }
   set_handle_active(handle, false);
@@ -144,7 +145,7 @@ Status handle_release(Filesystem& filesystem, fuse_req_t request, fuse_ino_t, fu
 
 }  // namespace
 
-void mark_handle_writable(NodeTable& nodes, FileHandle& handle) {
+void mark_handle_writable(InodeTable& nodes, FileHandle& handle) {
   if (!handle.is_writable.exchange(true)) FileCommitter::add_writer(nodes, *handle.node);
 }
 
@@ -161,4 +162,4 @@ void register_open_handlers(fuse_lowlevel_ops& operations) {
   operations.release = dispatch<handle_release>;
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::fuse

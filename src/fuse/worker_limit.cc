@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <optional>
 
-namespace sparsefs {
+namespace sparsefs::fuse {
 namespace {
 
 constexpr int kMaxWorkerCount = 8;
@@ -44,4 +44,4 @@ void end_request_read(bool is_small_write) {
   if (!is_small_write) worker.reset();
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::fuse

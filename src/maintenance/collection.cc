@@ -3,15 +3,15 @@
 #include <spdlog/spdlog.h>
 
 #include "base/metrics.h"
-#include "meta/records.h"
+#include "metadata/records.h"
 
-namespace sparsefs {
+namespace sparsefs::maintenance {
 namespace {
 
 constexpr int kMaxAttemptCount = 5;
 
-double measure_seconds_since(Clock::time_point start) {
-  return std::chrono::duration<double>(Clock::now() - start).count();
+double measure_seconds_since(SteadyClock::time_point start) {
+  return std::chrono::duration<double>(SteadyClock::now() - start).count();
 }
 
 void record_metrics(const CollectionReport& report) {
@@ -27,11 +27,13 @@ void record_metrics(const CollectionReport& report) {
   get_latency_histogram("collection_sweep_seconds", "Time of a sweep").Observe(report.sweep_seconds);
 }
 
-std::unexpected<Error> describe_mark_failure(EtcdClient& etcd, const MarkFailure& failure, const CallContext& context) {
-  const InodeId id = failure.inode_id;
+std::unexpected<Error> describe_mark_failure(etcd::KeyValueStore& etcd, const MarkFailure& failure,
+                                             const CallContext& context) {
+  const metadata::InodeId id = failure.inode_id;
   std::string file = std::format("inode {}", id);
-  if (const auto paths = find_inode_paths(etcd, {id}, context)) {
-    file += paths->contains(id) ? std::format(" ({})", quote_name(paths->at(id))) : " (removed, but open on a host)";
+  if (const auto paths = metadata::find_inode_paths(etcd, {id}, context)) {
+    file += paths->contains(id) ? std::format(" ({})", metadata::quote_name(paths->at(id)))
+                                : " (removed, but open on a host)";
   }
   return make_error(failure.error.code,
                     "nothing was deleted, because an extent tree of {} is unreadable: {}. If the store is down in "
@@ -40,22 +42,23 @@ std::unexpected<Error> describe_mark_failure(EtcdClient& etcd, const MarkFailure
                     file, failure.error.message);
 }
 
-Result<CollectionReport> sweep_snapshot(EtcdClient& etcd, ChunkStore& store, const RootSnapshot& snapshot,
-                                        MarkedKeys marked, const MaintenanceContexts& contexts) {
+Result<CollectionReport> sweep_snapshot(etcd::KeyValueStore& etcd, store::ChunkStore& store,
+                                        const metadata::RootSnapshot& snapshot, MarkedKeys marked,
+                                        const MaintenanceContexts& contexts) {
   if (snapshot.min_upload_id != 0) {
     spdlog::warn("garbage from before sequence {} stays until a host that stopped just after an open is fenced",
                  snapshot.min_upload_id);
   }
   CollectionReport report{
       .root_count = snapshot.roots.size(), .marked_chunk_count = marked.keys.size(), .marked_bytes = marked.byte_count};
-  const SweepRequest request{
+  const store::SweepRequest request{
       .max_upload_id = snapshot.sequence,
       .pinned_upload_ids = {snapshot.pinned_upload_ids.begin(), snapshot.pinned_upload_ids.end()},
       .marked_keys = std::move(marked.keys),
       .min_upload_id = snapshot.min_upload_id};
   // A restore brings back roots that the snapshot lacks.
   TRY(etcd.check_sequence(snapshot.sequence, contexts.make_request_context()));
-  const auto start = Clock::now();
+  const auto start = SteadyClock::now();
   report.sweep = TRY(store.sweep(request, contexts.make_pass_context()));
   report.sweep_seconds = measure_seconds_since(start);
   return report;
@@ -63,12 +66,12 @@ Result<CollectionReport> sweep_snapshot(EtcdClient& etcd, ChunkStore& store, con
 
 }  // namespace
 
-Result<CollectionReport> collect_garbage(EtcdClient& etcd, ChunkStore& store, uint64_t keep_revisions,
+Result<CollectionReport> collect_garbage(etcd::KeyValueStore& etcd, store::ChunkStore& store, uint64_t keep_revisions,
                                          const MaintenanceContexts& contexts, const CollectionProgress& progress) {
-  const uint64_t trimmed_count = TRY(trim_history(etcd, keep_revisions, contexts.make_request_context()));
+  const uint64_t trimmed_count = TRY(metadata::trim_history(etcd, keep_revisions, contexts.make_request_context()));
   for (int attempt = 1;; ++attempt) {
-    const RootSnapshot snapshot = TRY(read_root_snapshot(etcd, contexts.make_request_context()));
-    const auto mark_start = Clock::now();
+    const metadata::RootSnapshot snapshot = TRY(metadata::read_root_snapshot(etcd, contexts.make_request_context()));
+    const auto mark_start = SteadyClock::now();
     auto marked = Marker(make_store_loader(store, contexts.io_timeout), contexts.make_pass_context())
                       .mark_keys(snapshot.roots, [&](uint64_t byte_count) {
                         if (progress) progress(byte_count, false);
@@ -91,4 +94,4 @@ Result<CollectionReport> collect_garbage(EtcdClient& etcd, ChunkStore& store, ui
   }
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::maintenance

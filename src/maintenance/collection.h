@@ -2,7 +2,7 @@
 
 #include "maintenance/mark.h"
 
-namespace sparsefs {
+namespace sparsefs::maintenance {
 
 struct CollectionReport {
   uint64_t trimmed_revision_count = 0;
@@ -11,7 +11,7 @@ struct CollectionReport {
   uint64_t marked_bytes = 0;  // Before redundancy. A chunk counts once for each file that references it.
   double mark_seconds = 0;
   double sweep_seconds = 0;
-  SweepResult sweep;
+  store::SweepResult sweep;
 };
 
 // Called from one thread at a time, after each file and before the sweep.
@@ -19,7 +19,7 @@ using CollectionProgress = std::function<void(uint64_t marked_bytes, bool is_swe
 
 // One full collection: trims each history to `keep_revisions`, takes a snapshot of the roots, marks and sweeps.
 // Deletes nothing unless the whole mark succeeded.
-Result<CollectionReport> collect_garbage(EtcdClient& etcd, ChunkStore& store, uint64_t keep_revisions,
+Result<CollectionReport> collect_garbage(etcd::KeyValueStore& etcd, store::ChunkStore& store, uint64_t keep_revisions,
                                          const MaintenanceContexts& contexts, const CollectionProgress& progress = {});
 
-}  // namespace sparsefs
+}  // namespace sparsefs::maintenance

@@ -6,9 +6,9 @@
 
 #include "base/metrics.h"
 #include "maintenance/mark.h"
-#include "meta/etcd_session.h"
+#include "metadata/etcd_session.h"
 
-namespace sparsefs {
+namespace sparsefs::maintenance {
 namespace {
 
 constexpr uint64_t kTreeCacheSize = 256 * kMiB;
@@ -26,7 +26,8 @@ constexpr size_t kMaxReplacementAttemptCount = 32;
 
 }  // namespace
 
-Compactor::Compactor(EtcdClient& etcd, Session& session, ChunkStore& store, MaintenanceContexts contexts)
+Compactor::Compactor(etcd::KeyValueStore& etcd, metadata::Session& session, store::ChunkStore& store,
+                     MaintenanceContexts contexts)
     : etcd_(etcd),
       session_(session),
       store_(store),
@@ -36,14 +37,14 @@ Compactor::Compactor(EtcdClient& etcd, Session& session, ChunkStore& store, Main
       file_pool_("compact-file", kFileConcurrency) {}
 
 Status Compactor::schedule_changed_files() {
-  const RootSnapshot snapshot = TRY(read_root_snapshot(etcd_, contexts_.make_request_context()));
-  if (!names_) names_ = TRY(Namespace::open(etcd_, contexts_.make_request_context()));
-  std::map<InodeId, FileProgress> files;
+  const metadata::RootSnapshot snapshot = TRY(metadata::read_root_snapshot(etcd_, contexts_.make_request_context()));
+  if (!names_) names_ = TRY(metadata::Namespace::open(etcd_, contexts_.make_request_context()));
+  std::map<metadata::InodeId, FileProgress> files;
   size_t compact_count = 0;
   size_t scheduled_count = 0;
   MutexLock lock(mutex_);
   for (const auto& [kind, id, head] : snapshot.roots) {
-    if (kind != CollectionRoot::Kind::kHead || !head.revision.root) continue;
+    if (kind != metadata::CollectionRoot::Kind::kHead || !head.revision.root) continue;
     FileProgress& file = files[id] = files_[id];
     if (file.compact_revision == head.revision) {
       ++compact_count;
@@ -60,7 +61,7 @@ Status Compactor::schedule_changed_files() {
   return {};
 }
 
-void Compactor::run_file_task(InodeId id) {
+void Compactor::run_file_task(metadata::InodeId id) {
   static auto& failure_count = get_counter("compaction_failures", "Compaction batches that ended with an error");
   if (contexts_.stop_token.stop_requested()) return;
   const Result<bool> needs_next_batch = compact_file(id);
@@ -80,10 +81,10 @@ void Compactor::run_file_task(InodeId id) {
   if (!needs_next_batch) files_[id].skipped_pass_count = kPassCountAfterFailure;
 }
 
-Result<bool> Compactor::compact_file(InodeId id) {
-  const Head head = TRY(names_->get_inode(id, contexts_.make_request_context())).head;
-  const std::optional<Sequence> branch_tip = TRY(select_branch_tip(id, head));
-  CompactionPlan plan = TRY(plan_compaction(trees_, head.revision, {}, contexts_.make_pass_context()));
+Result<bool> Compactor::compact_file(metadata::InodeId id) {
+  const metadata::Head head = TRY(names_->get_inode(id, contexts_.make_request_context())).head;
+  const std::optional<etcd::Sequence> branch_tip = TRY(select_branch_tip(id, head));
+  format::CompactionPlan plan = TRY(format::plan_compaction(trees_, head.revision, {}, contexts_.make_pass_context()));
   if (plan.windows.empty()) {
     MutexLock lock(mutex_);
     files_[id].compact_revision = head.revision;
@@ -91,10 +92,10 @@ Result<bool> Compactor::compact_file(InodeId id) {
   }
   // Only a file that needs rewriting pays for a pin, which keeps the source chunks if the file is committed meanwhile.
   const CallContext context = contexts_.make_request_context();
-  PinnedInode source =
+  metadata::PinnedInode source =
       TRY(branch_tip ? session_.pin_history(id, *branch_tip, context) : session_.pin_head(id, {}, context));
   if (source.inode.head.revision != head.revision) {
-    plan = TRY(plan_compaction(trees_, source.inode.head.revision, {}, contexts_.make_pass_context()));
+    plan = TRY(format::plan_compaction(trees_, source.inode.head.revision, {}, contexts_.make_pass_context()));
     if (plan.windows.empty()) return false;
   }
   Batch batch = TRY(rewrite_windows(id, source.inode.head.revision, plan));
@@ -106,15 +107,15 @@ Result<bool> Compactor::compact_file(InodeId id) {
   return plan.is_partial;
 }
 
-Result<std::optional<Sequence>> Compactor::select_branch_tip(InodeId id, const Head& head) {
-  const std::vector<HistoryEntry> history = TRY(names_->list_history(id, contexts_.make_request_context()));
-  std::set<Sequence> base_sequences;
-  for (const HistoryEntry& entry : history) base_sequences.insert(entry.base_sequence);
+Result<std::optional<etcd::Sequence>> Compactor::select_branch_tip(metadata::InodeId id, const metadata::Head& head) {
+  const std::vector<metadata::HistoryEntry> history = TRY(names_->list_history(id, contexts_.make_request_context()));
+  std::set<etcd::Sequence> base_sequences;
+  for (const metadata::HistoryEntry& entry : history) base_sequences.insert(entry.base_sequence);
   uint64_t extent_count = 2 * head.revision.extent_count;
-  std::optional<Sequence> tip;
+  std::optional<etcd::Sequence> tip;
   MutexLock lock(mutex_);
-  Sequence& last_branch_sequence = files_[id].last_branch_sequence;
-  for (const HistoryEntry& entry : history) {
+  etcd::Sequence& last_branch_sequence = files_[id].last_branch_sequence;
+  for (const metadata::HistoryEntry& entry : history) {
     const auto& [revision, sequence] = entry.head;
     if (sequence <= last_branch_sequence || base_sequences.contains(sequence)) continue;
     if (revision.extent_count > extent_count) std::tie(tip, extent_count) = std::pair(sequence, revision.extent_count);
@@ -123,17 +124,18 @@ Result<std::optional<Sequence>> Compactor::select_branch_tip(InodeId id, const H
   return tip;
 }
 
-Result<Compactor::Batch> Compactor::rewrite_windows(InodeId id, const Revision& revision, const CompactionPlan& plan) {
+Result<Compactor::Batch> Compactor::rewrite_windows(metadata::InodeId id, const format::Revision& revision,
+                                                    const format::CompactionPlan& plan) {
   static auto& rewritten_bytes = get_counter("compaction_rewritten_bytes", "Bytes of file data that compaction copied");
   Batch batch{id, TRY(session_.create_upload_pin(contexts_.make_request_context()))};
   batch.windows.resize(plan.windows.size());
-  const UploadId upload_id = batch.pin->get_upload_id();
-  const BlockReader reader = [this](const ChunkRef& chunk, ByteRange range) {
+  const format::UploadId upload_id = batch.pin->get_upload_id();
+  const format::BlockReader reader = [this](const format::ChunkRef& chunk, ByteRange range) {
     return store_.get(chunk, range, contexts_.make_request_context());
   };
   TRY(window_pool_.run_parallel(plan.windows.size(), kWindowConcurrency, [&](size_t index) -> Status {
-    batch.windows[index] = TRY(rewrite_window(trees_, revision, plan.windows[index], reader, upload_id,
-                                              make_writer(upload_id), contexts_.make_request_context()));
+    batch.windows[index] = TRY(format::rewrite_window(trees_, revision, plan.windows[index], reader, upload_id,
+                                                      make_writer(upload_id), contexts_.make_request_context()));
     rewritten_bytes.Increment(batch.windows[index].chunk.length);
     return {};
   }));
@@ -143,13 +145,14 @@ Result<Compactor::Batch> Compactor::rewrite_windows(InodeId id, const Revision& 
 Status Compactor::publish_batch(const Batch& batch) {
   const Deadline final_deadline = make_deadline(kMaxRetentionTime);
   Deadline idle_deadline = final_deadline;
-  std::optional<Revision> compacted;  // The last head that was seen to have the batch.
+  std::optional<format::Revision> compacted;  // The last head that was seen to have the batch.
   int inheriting_commit_count = 0;
-  while (Clock::now() < std::min(idle_deadline, final_deadline) && inheriting_commit_count < kInheritingCommitCount) {
+  while (SteadyClock::now() < std::min(idle_deadline, final_deadline) &&
+         inheriting_commit_count < kInheritingCommitCount) {
     const CallContext context = contexts_.make_request_context();
     // The hosts are listed first: if there is none, every later commit builds on the head that is read next.
-    const bool is_open = !TRY(list_inode_hosts(etcd_, batch.inode_id, context)).empty();
-    const Head head = TRY(names_->get_inode(batch.inode_id, context)).head;
+    const bool is_open = !TRY(metadata::list_inode_hosts(etcd_, batch.inode_id, context)).empty();
+    const metadata::Head head = TRY(names_->get_inode(batch.inode_id, context)).head;
     if (head.revision == compacted) {
       if (!is_open || !sleep_unless_stopped(kHeadPollInterval, contexts_.stop_token)) break;
       continue;
@@ -165,32 +168,33 @@ Status Compactor::publish_batch(const Batch& batch) {
 }
 
 Result<Compactor::AppliedBatch> Compactor::apply_batch(const Batch& batch) {
-  PinnedInode source = TRY(session_.pin_head(batch.inode_id, {}, contexts_.make_request_context()));
-  const Revision revision = source.inode.head.revision;
+  metadata::PinnedInode source = TRY(session_.pin_head(batch.inode_id, {}, contexts_.make_request_context()));
+  const format::Revision revision = source.inode.head.revision;
   const CallContext context = contexts_.make_pass_context();
-  const auto edits = TRY(list_relocation_edits(trees_, revision, batch.windows, context));
+  const auto edits = TRY(format::list_relocation_edits(trees_, revision, batch.windows, context));
   if (edits.empty()) return AppliedBatch{revision, true};
-  const UploadId upload_id = batch.pin->get_upload_id();
-  const Revision replacement =
+  const format::UploadId upload_id = batch.pin->get_upload_id();
+  const format::Revision replacement =
       TRY(trees_.compose(revision, edits, revision.size, upload_id, make_writer(upload_id), context));
   return AppliedBatch{TRY(replace_moving_head(batch, std::move(source), replacement))};
 }
 
 // A further attempt costs as much as the commits since the last one, and not as much as the batch, so it fits between
 // two frequent commits.
-Result<Revision> Compactor::replace_moving_head(const Batch& batch, PinnedInode source, Revision replacement) {
+Result<format::Revision> Compactor::replace_moving_head(const Batch& batch, metadata::PinnedInode source,
+                                                        format::Revision replacement) {
   static auto& conflict_count = get_counter("compaction_conflicts", "Head replacements that lost to a commit");
   static auto& replaced_count = get_counter("compaction_replaced_heads", "Heads that compaction replaced");
   const CallContext context = contexts_.make_pass_context();
-  const UploadId upload_id = batch.pin->get_upload_id();
+  const format::UploadId upload_id = batch.pin->get_upload_id();
   // `replacement` may reference chunks and nodes of each of these heads that the newest one does not. Their pins are
   // younger than the batch's, so a fencing that removes them also fails the condition on that one.
-  std::vector<PinnedInode> sources{std::move(source)};
+  std::vector<metadata::PinnedInode> sources{std::move(source)};
   for (;;) {
-    const Head head = sources.back().inode.head;
+    const metadata::Head head = sources.back().inode.head;
     CHECK(replacement.size == head.revision.size && replacement.data_bytes == head.revision.data_bytes);
-    const Status status = replace_head_revision(etcd_, batch.inode_id, head, replacement, {&batch.pin, 1},
-                                                contexts_.make_request_context());
+    const Status status = metadata::replace_head_revision(etcd_, batch.inode_id, head, replacement, {&batch.pin, 1},
+                                                          contexts_.make_request_context());
     if (status) break;
     if (status.error().code != ErrorCode::kConflict) return std::unexpected(status.error());
     conflict_count.Increment();
@@ -198,7 +202,7 @@ Result<Revision> Compactor::replace_moving_head(const Batch& batch, PinnedInode 
     sources.push_back(TRY(session_.pin_head(batch.inode_id, {}, contexts_.make_request_context())));
     const auto& [revision, sequence] = sources.back().inode.head;
     if (sequence == head.sequence) return std::unexpected(status.error());  // Another compactor was first.
-    const auto changes = TRY(list_change_edits(trees_, head.revision, revision, context));
+    const auto changes = TRY(format::list_change_edits(trees_, head.revision, revision, context));
     replacement = TRY(trees_.compose(replacement, changes, revision.size, upload_id, make_writer(upload_id), context));
     // The changes that lead to another branch can split the rewritten windows.
     if (replacement.extent_count > revision.extent_count) return std::unexpected(status.error());
@@ -207,10 +211,10 @@ Result<Revision> Compactor::replace_moving_head(const Batch& batch, PinnedInode 
   return replacement;
 }
 
-NodeWriter Compactor::make_writer(UploadId upload_id) {
-  return [this, upload_id](const VerifiedBlocks& chunk) {
+format::TreeNodeWriter Compactor::make_writer(format::UploadId upload_id) {
+  return [this, upload_id](const format::VerifiedBlocks& chunk) {
     return store_.put(upload_id, chunk, contexts_.make_request_context());
   };
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::maintenance

@@ -2,10 +2,10 @@
 
 #include "maintenance/mark.h"
 
-namespace sparsefs {
+namespace sparsefs::maintenance {
 
 struct DamagedRevision {
-  CollectionRoot root;
+  metadata::CollectionRoot root;
   bool is_readable = false;  // If so, it only lacks redundancy.
   std::string problem;       // The worst one.
 };
@@ -16,18 +16,18 @@ struct FsckReport {
   uint64_t chunk_count = 0;
   uint64_t chunk_bytes = 0;  // Before redundancy.
   std::vector<DamagedRevision> damaged_revisions;
-  std::map<InodeId, std::string> paths;  // Of the damaged files.
+  std::map<metadata::InodeId, std::string> paths;  // Of the damaged files.
 };
 
 // Receives the verified and the total byte count, from one thread at a time.
 using FsckProgress = std::function<void(uint64_t verified_bytes, uint64_t total_bytes)>;
 
 // Verifies the trees of `roots`, and every fragment of every chunk that they reference. Leaves `paths` empty.
-Result<FsckReport> check_roots(std::span<const CollectionRoot> roots, ChunkStore& store,
+Result<FsckReport> check_roots(std::span<const metadata::CollectionRoot> roots, store::ChunkStore& store,
                                const MaintenanceContexts& contexts, const FsckProgress& progress);
 
 // Checks every head and history entry. Safe under load: a revision that was dropped meanwhile is not reported.
-Result<FsckReport> check_filesystem(EtcdClient& etcd, ChunkStore& store, const MaintenanceContexts& contexts,
-                                    const FsckProgress& progress);
+Result<FsckReport> check_filesystem(etcd::KeyValueStore& etcd, store::ChunkStore& store,
+                                    const MaintenanceContexts& contexts, const FsckProgress& progress);
 
-}  // namespace sparsefs
+}  // namespace sparsefs::maintenance

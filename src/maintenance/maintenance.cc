@@ -8,9 +8,9 @@
 #include "maintenance/collection.h"
 #include "maintenance/compactor.h"
 #include "maintenance/fencing.h"
-#include "meta/etcd_session.h"
+#include "metadata/etcd_session.h"
 
-namespace sparsefs {
+namespace sparsefs::maintenance {
 namespace {
 
 constexpr Duration kHeartbeatPollInterval = std::chrono::seconds(1);
@@ -37,9 +37,9 @@ std::jthread start_periodic_task(const std::string& name, Duration interval, con
 }
 
 // The first mount creates the filesystem, and a new cluster usually starts maintenance before that.
-void wait_for_filesystem(EtcdClient& etcd, Duration interval, const MaintenanceContexts& contexts) {
+void wait_for_filesystem(etcd::KeyValueStore& etcd, Duration interval, const MaintenanceContexts& contexts) {
   const auto is_missing = [&] {
-    return has_error_code(read_root_snapshot(etcd, contexts.make_request_context()), ErrorCode::kNotFound);
+    return has_error_code(metadata::read_root_snapshot(etcd, contexts.make_request_context()), ErrorCode::kNotFound);
   };
   if (!is_missing()) return;
   spdlog::info("waiting for the first mount to create the filesystem");
@@ -47,7 +47,7 @@ void wait_for_filesystem(EtcdClient& etcd, Duration interval, const MaintenanceC
   }
 }
 
-Status run_collection_pass(EtcdClient& etcd, ChunkStore& store, uint64_t keep_revisions,
+Status run_collection_pass(etcd::KeyValueStore& etcd, store::ChunkStore& store, uint64_t keep_revisions,
                            const MaintenanceContexts& contexts) {
   const CollectionReport report = TRY(collect_garbage(etcd, store, keep_revisions, contexts));
   if (report.sweep.deleted_bytes > 0) {
@@ -57,8 +57,9 @@ Status run_collection_pass(EtcdClient& etcd, ChunkStore& store, uint64_t keep_re
   return {};
 }
 
-Status run_repair_pass(ChunkStore& store, const RepairOptions& options, const MaintenanceContexts& contexts) {
-  const RepairResult result = TRY(store.repair(options, contexts.make_pass_context()));
+Status run_repair_pass(store::ChunkStore& store, const store::RepairOptions& options,
+                       const MaintenanceContexts& contexts) {
+  const store::RepairResult result = TRY(store.repair(options, contexts.make_pass_context()));
   get_counter("repair_rebuilt_fragments", "Missing or damaged fragments that repair rebuilt")
       .Increment(result.rebuilt_fragment_count);
   get_counter("repair_moved_fragments", "Misplaced fragments that repair moved").Increment(result.moved_fragment_count);
@@ -76,10 +77,11 @@ Status run_repair_pass(ChunkStore& store, const RepairOptions& options, const Ma
 
 }  // namespace
 
-Status run_maintenance(const MaintenanceOptions& options, ChunkStore& store, HttpClient&, EtcdClient& etcd,
-                       const std::function<void()>& on_ready, const std::stop_token& stop_token) {
+Status run_maintenance(const MaintenanceOptions& options, store::ChunkStore& store, net::HttpClient&,
+                       etcd::KeyValueStore& etcd, const std::function<void()>& on_ready,
+                       const std::stop_token& stop_token) {
   const MaintenanceContexts contexts{options.io_timeout, stop_token};
-  const auto session = TRY(start_session(etcd, {.name = "maintenance"}, contexts.make_request_context()));
+  const auto session = TRY(metadata::start_session(etcd, {.name = "maintenance"}, contexts.make_request_context()));
   on_ready();
   wait_for_filesystem(etcd, options.interval, contexts);
   HeartbeatMonitor monitor(options.fence_timeout);
@@ -100,4 +102,4 @@ Status run_maintenance(const MaintenanceOptions& options, ChunkStore& store, Htt
   return {};
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::maintenance

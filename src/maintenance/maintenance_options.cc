@@ -1,6 +1,6 @@
 #include "maintenance/maintenance_options.h"
 
-namespace sparsefs {
+namespace sparsefs::maintenance {
 
 MaintenanceOptions MaintenanceOptions::parse(ConfigReader& reader, bool uses_s3) {
   using namespace std::chrono_literals;
@@ -18,4 +18,4 @@ MaintenanceOptions MaintenanceOptions::parse(ConfigReader& reader, bool uses_s3)
   return options;
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::maintenance

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "base/config.h"
+#include "base/config_reader.h"
 #include "store/chunk_store.h"
 
-namespace sparsefs {
+namespace sparsefs::maintenance {
 
 // The [maintenance] section.
 struct MaintenanceOptions {
@@ -15,7 +15,7 @@ struct MaintenanceOptions {
   // Bounds the retries of one request to etcd, or for one chunk.
   Duration io_timeout = std::chrono::minutes(1);
   bool compaction = true;
-  RepairOptions repair;
+  store::RepairOptions repair;
 
   static MaintenanceOptions parse(ConfigReader& reader, bool uses_s3);
 };
@@ -34,4 +34,4 @@ struct MaintenanceContexts {
   }
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::maintenance

@@ -5,7 +5,7 @@
 #include "base/metrics.h"
 #include "format/chunk_set.h"
 
-namespace sparsefs {
+namespace sparsefs::maintenance {
 namespace {
 
 constexpr size_t kThreadCount = 64;
@@ -14,62 +14,64 @@ constexpr size_t kFileConcurrency = 16;
 // The breadth-first traversal of some revisions.
 class Traversal {
  public:
-  Traversal(const NodeLoader& loader, const CallContext& context) : loader_(loader), context_(context) {}
+  Traversal(const format::TreeNodeLoader& loader, const CallContext& context) : loader_(loader), context_(context) {}
 
-  Status visit_root(const Revision& revision) {
+  Status visit_root(const format::Revision& revision) {
     if (!revision.root) return {};
-    return check_root_summary(revision, TRY(visit_node(*revision.root)));
+    return format::check_root_summary(revision, TRY(visit_node(*revision.root)));
   }
 
-  Status visit_child(const Subtree& child) { return check_child_summary(child, TRY(visit_node(child.node))); }
+  Status visit_child(const format::Subtree& child) {
+    return format::check_child_summary(child, TRY(visit_node(child.node)));
+  }
 
-  std::vector<Subtree> take_next_level() EXCLUDES(mutex_) {
+  std::vector<format::Subtree> take_next_level() EXCLUDES(mutex_) {
     MutexLock lock(mutex_);
     return std::exchange(next_level_, {});
   }
 
-  std::vector<ChunkRef> take_chunks() EXCLUDES(mutex_) {
+  std::vector<format::ChunkRef> take_chunks() EXCLUDES(mutex_) {
     MutexLock lock(mutex_);
     return chunks_.take_chunks();
   }
 
  private:
-  Result<SubtreeSummary> visit_node(const ChunkRef& chunk) EXCLUDES(mutex_) {
+  Result<format::SubtreeSummary> visit_node(const format::ChunkRef& chunk) EXCLUDES(mutex_) {
     static auto& read_bytes = get_counter("mark_read_bytes", "Bytes of tree nodes that marks have read");
-    const TreeNode node = TRY(decode_node(TRY(loader_(chunk, context_)).span()));
+    const format::TreeNode node = TRY(format::decode_node(TRY(loader_(chunk, context_)).span()));
     read_bytes.Increment(chunk.length);
-    const SubtreeSummary summary = summarize_node(node);
+    const format::SubtreeSummary summary = format::summarize_node(node);
 
     MutexLock lock(mutex_);
     chunks_.insert(chunk);
-    for (const Extent& extent : node.extents) chunks_.insert(extent.chunk);
-    for (const Subtree& child : node.children) {
+    for (const format::Extent& extent : node.extents) chunks_.insert(extent.chunk);
+    for (const format::Subtree& child : node.children) {
       if (scheduled_nodes_.insert(child.node.key).second) next_level_.push_back(child);
     }
     return summary;
   }
 
-  const NodeLoader& loader_;
+  const format::TreeNodeLoader& loader_;
   const CallContext& context_;
   Mutex mutex_;
   // Separate from `chunks_`: file data can equal a node byte for byte, and the node must still be traversed.
-  std::unordered_set<ChunkKey> scheduled_nodes_ GUARDED_BY(mutex_);
-  std::vector<Subtree> next_level_ GUARDED_BY(mutex_);
-  ChunkSet chunks_ GUARDED_BY(mutex_);
+  std::unordered_set<format::ChunkKey> scheduled_nodes_ GUARDED_BY(mutex_);
+  std::vector<format::Subtree> next_level_ GUARDED_BY(mutex_);
+  format::ChunkSet chunks_ GUARDED_BY(mutex_);
 };
 
 }  // namespace
 
-NodeLoader make_store_loader(ChunkStore& store, Duration io_timeout) {
-  return [&store, io_timeout](const ChunkRef& chunk, const CallContext& context) -> Result<Buffer> {
+format::TreeNodeLoader make_store_loader(store::ChunkStore& store, Duration io_timeout) {
+  return [&store, io_timeout](const format::ChunkRef& chunk, const CallContext& context) -> Result<Buffer> {
     return TRY(store.get(chunk, {0, chunk.length}, context.with_timeout(io_timeout))).data();
   };
 }
 
-Marker::Marker(NodeLoader loader, CallContext context)
+Marker::Marker(format::TreeNodeLoader loader, CallContext context)
     : loader_(std::move(loader)), context_(std::move(context)), pool_("mark", kThreadCount) {}
 
-Result<std::vector<ChunkRef>> Marker::mark_revisions(std::span<const Revision> revisions) {
+Result<std::vector<format::ChunkRef>> Marker::mark_revisions(std::span<const format::Revision> revisions) {
   Traversal traversal(loader_, context_);
   TRY(pool_.run_parallel(revisions.size(), kThreadCount,
                          [&](size_t index) { return traversal.visit_root(revisions[index]); }));
@@ -80,45 +82,46 @@ Result<std::vector<ChunkRef>> Marker::mark_revisions(std::span<const Revision> r
   return traversal.take_chunks();
 }
 
-Status Marker::mark_files(std::span<const CollectionRoot> roots, const FileVisitor& visitor) {
-  std::map<InodeId, std::map<ChunkRef, Revision>> revisions_by_inode;
-  for (const CollectionRoot& root : roots) {
-    const Revision& revision = root.head.revision;
+Status Marker::mark_files(std::span<const metadata::CollectionRoot> roots, const FileVisitor& visitor) {
+  std::map<metadata::InodeId, std::map<format::ChunkRef, format::Revision>> revisions_by_inode;
+  for (const metadata::CollectionRoot& root : roots) {
+    const format::Revision& revision = root.head.revision;
     if (revision.root) revisions_by_inode[root.inode_id].emplace(*revision.root, revision);
   }
-  std::vector<InodeId> inode_ids;
+  std::vector<metadata::InodeId> inode_ids;
   inode_ids.reserve(revisions_by_inode.size());
   for (const auto& entry : revisions_by_inode) inode_ids.push_back(entry.first);
   // A pool of its own: the node tasks of `pool_` would otherwise queue behind file tasks that last the whole mark.
   return ThreadPool("mark-file", kFileConcurrency).run_parallel(inode_ids.size(), kFileConcurrency, [&](size_t index) {
-    std::vector<Revision> revisions;
+    std::vector<format::Revision> revisions;
     for (const auto& entry : revisions_by_inode.at(inode_ids[index])) revisions.push_back(entry.second);
     return visitor(inode_ids[index], mark_revisions(revisions));
   });
 }
 
-std::expected<MarkedKeys, MarkFailure> Marker::mark_keys(std::span<const CollectionRoot> roots,
+std::expected<MarkedKeys, MarkFailure> Marker::mark_keys(std::span<const metadata::CollectionRoot> roots,
                                                          const std::function<void(uint64_t)>& progress) {
   Mutex mutex;
   MarkedKeys marked;
   std::optional<MarkFailure> failure;
   size_t key_count = 0;
-  std::vector<std::vector<ChunkKey>> keys_by_file;
-  const Status status = mark_files(roots, [&](InodeId id, const Result<std::vector<ChunkRef>>& chunks) -> Status {
-    if (!chunks) {
-      MutexLock lock(mutex);
-      if (!failure) failure = {id, chunks.error()};
-      return std::unexpected(chunks.error());
-    }
-    std::vector<ChunkKey> keys(chunks->size());
-    std::ranges::transform(*chunks, keys.begin(), &ChunkRef::key);
-    MutexLock lock(mutex);
-    for (const ChunkRef& chunk : *chunks) marked.byte_count += chunk.length;
-    key_count += keys.size();
-    keys_by_file.push_back(std::move(keys));
-    if (progress) progress(marked.byte_count);
-    return {};
-  });
+  std::vector<std::vector<format::ChunkKey>> keys_by_file;
+  const Status status =
+      mark_files(roots, [&](metadata::InodeId id, const Result<std::vector<format::ChunkRef>>& chunks) -> Status {
+        if (!chunks) {
+          MutexLock lock(mutex);
+          if (!failure) failure = {id, chunks.error()};
+          return std::unexpected(chunks.error());
+        }
+        std::vector<format::ChunkKey> keys(chunks->size());
+        std::ranges::transform(*chunks, keys.begin(), &format::ChunkRef::key);
+        MutexLock lock(mutex);
+        for (const format::ChunkRef& chunk : *chunks) marked.byte_count += chunk.length;
+        key_count += keys.size();
+        keys_by_file.push_back(std::move(keys));
+        if (progress) progress(marked.byte_count);
+        return {};
+      });
   if (!status) return std::unexpected(failure.value());
   // Each file's keys are freed as they are copied, so the peak stays near one copy.
   marked.keys.reserve(key_count);
@@ -128,4 +131,4 @@ std::expected<MarkedKeys, MarkFailure> Marker::mark_keys(std::span<const Collect
   return marked;
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::maintenance

@@ -6,22 +6,22 @@
 #include "base/thread_pool.h"
 #include "format/extent_tree.h"
 #include "maintenance/maintenance_options.h"
-#include "meta/collection_roots.h"
+#include "metadata/collection_roots.h"
 
-namespace sparsefs {
+namespace sparsefs::maintenance {
 
 // Reads whole chunks from `store`, each within `io_timeout`.
-NodeLoader make_store_loader(ChunkStore& store, Duration io_timeout);
+format::TreeNodeLoader make_store_loader(store::ChunkStore& store, Duration io_timeout);
 
 // A chunk appears, and counts, once for each file that references it.
 struct MarkedKeys {
-  std::vector<ChunkKey> keys;
+  std::vector<format::ChunkKey> keys;
   uint64_t byte_count = 0;
 };
 
 // The first file with a tree that could not be read.
 struct MarkFailure {
-  InodeId inode_id = 0;
+  metadata::InodeId inode_id = 0;
   Error error;
 };
 
@@ -29,22 +29,22 @@ struct MarkFailure {
 class Marker {
  public:
   // Receives the result for one file; an error that it returns ends the mark. Called from several threads at once.
-  using FileVisitor = std::function<Status(InodeId, Result<std::vector<ChunkRef>>)>;
+  using FileVisitor = std::function<Status(metadata::InodeId, Result<std::vector<format::ChunkRef>>)>;
 
-  Marker(NodeLoader loader, CallContext context);
+  Marker(format::TreeNodeLoader loader, CallContext context);
 
   // Returns each chunk once. Fails if any node is unreadable or does not match its parent.
-  Result<std::vector<ChunkRef>> mark_revisions(std::span<const Revision> revisions);
+  Result<std::vector<format::ChunkRef>> mark_revisions(std::span<const format::Revision> revisions);
   // Marks the roots of each file together, since they share most of their chunks, and several files in parallel.
-  Status mark_files(std::span<const CollectionRoot> roots, const FileVisitor& visitor);
+  Status mark_files(std::span<const metadata::CollectionRoot> roots, const FileVisitor& visitor);
   // Fails unless every file is marked. `progress` receives the byte count so far, from one thread at a time.
-  std::expected<MarkedKeys, MarkFailure> mark_keys(std::span<const CollectionRoot> roots,
+  std::expected<MarkedKeys, MarkFailure> mark_keys(std::span<const metadata::CollectionRoot> roots,
                                                    const std::function<void(uint64_t)>& progress = {});
 
  private:
-  const NodeLoader loader_;
+  const format::TreeNodeLoader loader_;
   const CallContext context_;
   ThreadPool pool_;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::maintenance

@@ -10,7 +10,7 @@
 #include "base/hash.h"
 #include "net/openssl_support.h"
 
-namespace sparsefs {
+namespace sparsefs::net {
 namespace {
 
 constexpr int kAuthorityValidityDays = 20 * 365;
@@ -146,4 +146,4 @@ Result<TlsOptions> issue_certificate(const std::filesystem::path& ca_directory, 
   return options;
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::net

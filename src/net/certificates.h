@@ -5,7 +5,7 @@
 
 #include "net/tls.h"
 
-namespace sparsefs {
+namespace sparsefs::net {
 
 // Writes ca.pem and ca.key (mode 0600) into `ca_directory`. Fails with kExists rather than replace a CA.
 Status create_certificate_authority(const std::filesystem::path& ca_directory);
@@ -16,4 +16,4 @@ Result<TlsOptions> issue_certificate(const std::filesystem::path& ca_directory, 
                                      const std::vector<std::string>& hosts,
                                      const std::filesystem::path& output_directory);
 
-}  // namespace sparsefs
+}  // namespace sparsefs::net

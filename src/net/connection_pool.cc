@@ -1,6 +1,6 @@
 #include "net/connection_pool.h"
 
-namespace sparsefs {
+namespace sparsefs::net {
 namespace {
 
 constexpr size_t kMaxEntryCountPerAddress = 256;
@@ -25,7 +25,7 @@ std::unique_ptr<Stream> ConnectionPool::take_stream(const std::string& address) 
       found->second.pop_back();
       --entry_count_;
     }
-    if (Clock::now() < entry.idle_start + kLongIdleTimeout && entry.stream->is_reusable())
+    if (SteadyClock::now() < entry.idle_start + kLongIdleTimeout && entry.stream->is_reusable())
       return std::move(entry.stream);
   }
 }
@@ -34,7 +34,7 @@ void ConnectionPool::return_stream(const std::string& address, std::unique_ptr<S
   const MutexLock lock(mutex_);
   auto& entries = entries_[address];
   if (entries.size() >= kMaxEntryCountPerAddress || entry_count_ >= kMaxEntryCount) return;
-  entries.push_back({std::move(stream), Clock::now()});
+  entries.push_back({std::move(stream), SteadyClock::now()});
   ++entry_count_;
 }
 
@@ -44,7 +44,7 @@ void ConnectionPool::close_expired_streams() {
   for (auto& [address, entries] : entries_) {
     for (; !entries.empty(); entries.pop_front()) {
       const Duration timeout = entries.size() > kLongLivedEntryCount ? kIdleTimeout : kLongIdleTimeout;
-      if (Clock::now() < entries.front().idle_start + timeout) break;
+      if (SteadyClock::now() < entries.front().idle_start + timeout) break;
       expired.push_back(std::move(entries.front()));
     }
   }
@@ -52,4 +52,4 @@ void ConnectionPool::close_expired_streams() {
   std::erase_if(entries_, [](const auto& item) { return item.second.empty(); });
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::net

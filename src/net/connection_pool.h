@@ -6,7 +6,7 @@
 #include "base/mutex.h"
 #include "net/stream.h"
 
-namespace sparsefs {
+namespace sparsefs::net {
 
 // Idle client connections by address, shared by all I/O threads. Thread-safe.
 class ConnectionPool {
@@ -20,7 +20,7 @@ class ConnectionPool {
  private:
   struct Entry {
     std::unique_ptr<Stream> stream;
-    Clock::time_point idle_start;
+    SteadyClock::time_point idle_start;
   };
 
   Mutex mutex_;
@@ -28,4 +28,4 @@ class ConnectionPool {
   size_t entry_count_ GUARDED_BY(mutex_) = 0;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::net

@@ -16,7 +16,7 @@
 
 #include "base/mutex.h"
 
-namespace sparsefs {
+namespace sparsefs::net {
 
 namespace asio = boost::asio;
 
@@ -95,7 +95,7 @@ struct Waiter::State : std::enable_shared_from_this<State> {
       if (error) return;
       self->is_timer_armed = false;
       if (!self->callback) return;
-      Clock::now() >= self->deadline ? self->complete(false) : self->arm_timer();
+      SteadyClock::now() >= self->deadline ? self->complete(false) : self->arm_timer();
     });
   }
 
@@ -125,7 +125,7 @@ void Waiter::wait_for_socket(int descriptor, IoState need, Deadline deadline, Ca
   boost::system::error_code error;
   if (!state_->socket.is_open()) error = state_->socket.assign(descriptor, error);
   // A socket that epoll refuses is reported as an immediate timeout.
-  wait_until(error ? Clock::now() : deadline, std::move(callback));
+  wait_until(error ? SteadyClock::now() : deadline, std::move(callback));
   if (error) return;
   using Socket = asio::posix::stream_descriptor;
   state_->socket.async_wait(need == IoState::kNeedsRead ? Socket::wait_read : Socket::wait_write,
@@ -140,4 +140,4 @@ void Waiter::detach_socket() {
   if (state_->socket.is_open()) state_->socket.release();
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::net

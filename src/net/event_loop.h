@@ -7,7 +7,7 @@
 #include "base/units.h"
 #include "net/socket.h"
 
-namespace sparsefs {
+namespace sparsefs::net {
 
 // The number of I/O threads of one client or server: one per usable core, at most 16.
 size_t get_io_thread_count();
@@ -53,4 +53,4 @@ class Waiter {
   std::shared_ptr<State> state_;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::net

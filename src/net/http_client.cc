@@ -10,7 +10,7 @@
 #include "net/http_codec.h"
 #include "net/tls_context.h"
 
-namespace sparsefs {
+namespace sparsefs::net {
 namespace {
 
 constexpr Duration kConnectTimeout = std::chrono::seconds(2);
@@ -275,4 +275,4 @@ void HttpClient::send_async(const std::string& address, HttpRequest request, con
   }
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::net

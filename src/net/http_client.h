@@ -7,7 +7,7 @@
 #include "net/http_message.h"
 #include "net/tls.h"
 
-namespace sparsefs {
+namespace sparsefs::net {
 
 // HTTP/1.1 over mutual TLS, with a bounded pool of idle connections per address. Thread-safe; one per process.
 // An address is "host:port". A call is one attempt: any transport failure or timeout is kUnavailable, a rejected
@@ -33,4 +33,4 @@ class HttpClient {
   std::unique_ptr<State> state_;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::net

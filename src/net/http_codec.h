@@ -6,7 +6,7 @@
 #include "net/http_message.h"
 #include "net/stream.h"
 
-namespace sparsefs {
+namespace sparsefs::net {
 
 inline constexpr size_t kMaxHttpHeaderSize = 32 * kKiB;
 
@@ -73,4 +73,4 @@ class MessageReader {
   uint64_t body_offset_ = 0;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::net

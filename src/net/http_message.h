@@ -6,7 +6,7 @@
 
 #include "base/buffer.h"
 
-namespace sparsefs {
+namespace sparsefs::net {
 
 // Header names are lower case.
 using HttpHeaders = std::map<std::string, std::string, std::less<>>;
@@ -28,4 +28,4 @@ struct HttpResponse {
   HttpBody body;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::net

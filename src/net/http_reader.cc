@@ -6,7 +6,7 @@
 
 #include "net/http_codec.h"
 
-namespace sparsefs {
+namespace sparsefs::net {
 
 namespace http = boost::beast::http;
 
@@ -173,4 +173,4 @@ Buffer MessageReader::finish_message() {
   return std::exchange(body_, {});
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::net

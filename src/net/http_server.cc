@@ -10,7 +10,7 @@
 #include "net/http_codec.h"
 #include "net/tls_context.h"
 
-namespace sparsefs {
+namespace sparsefs::net {
 namespace {
 
 constexpr Duration kShutdownTimeout = std::chrono::seconds(5);
@@ -318,4 +318,4 @@ HttpServer::~HttpServer() {
 
 uint16_t HttpServer::get_port() const { return state_->port; }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::net

@@ -8,7 +8,7 @@
 #include "net/http_message.h"
 #include "net/tls.h"
 
-namespace sparsefs {
+namespace sparsefs::net {
 
 // Completes an exchange. Call it at most once, from any thread; destroying it uncalled closes the connection.
 using HttpResponder = std::move_only_function<void(HttpResponse)>;
@@ -60,4 +60,4 @@ class HttpServer {
   std::shared_ptr<State> state_;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::net

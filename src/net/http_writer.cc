@@ -2,7 +2,7 @@
 
 #include "net/http_codec.h"
 
-namespace sparsefs {
+namespace sparsefs::net {
 namespace {
 
 bool is_control_character(unsigned char character) { return character < ' ' || character == 0x7f; }
@@ -77,4 +77,4 @@ Result<IoState> MessageWriter::advance(Stream& stream) {
   return stream.flush();
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::net

@@ -2,7 +2,7 @@
 
 #include "base/metrics.h"
 
-namespace sparsefs {
+namespace sparsefs::net {
 namespace {
 
 HttpResponse make_metrics_response(const HttpRequest& request) {
@@ -22,4 +22,4 @@ Result<std::unique_ptr<HttpServer>> start_metrics_server(const std::string& list
   });
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::net

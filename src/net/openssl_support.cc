@@ -5,7 +5,7 @@
 
 #include "base/file.h"
 
-namespace sparsefs {
+namespace sparsefs::net {
 namespace {
 
 // Replaces OpenSSL's default callback, which prompts on the terminal.
@@ -46,4 +46,4 @@ Result<PrivateKey> load_private_key(const std::filesystem::path& path) {
   return key;
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::net

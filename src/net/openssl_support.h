@@ -9,7 +9,7 @@
 
 #include "base/result.h"
 
-namespace sparsefs {
+namespace sparsefs::net {
 
 template <typename T, auto Free>
 struct OpenSslDeleter {
@@ -30,4 +30,4 @@ std::string take_openssl_error();
 Result<std::vector<Certificate>> load_certificates(const std::filesystem::path& path);
 Result<PrivateKey> load_private_key(const std::filesystem::path& path);
 
-}  // namespace sparsefs
+}  // namespace sparsefs::net

@@ -2,7 +2,7 @@
 
 #include <random>
 
-namespace sparsefs {
+namespace sparsefs::net {
 
 bool Backoff::wait(const CallContext& context) {
   constexpr std::chrono::microseconds kInitialLimit = Duration(10);
@@ -13,8 +13,9 @@ bool Backoff::wait(const CallContext& context) {
   const auto limit = kInitialLimit * (1 << attempt_count_);
   attempt_count_ = std::min(attempt_count_ + 1, kMaxDoublingCount);
   const std::chrono::microseconds delay(std::uniform_int_distribution<int64_t>(0, limit.count())(generator));
-  sleep_unless_stopped(std::min<Clock::duration>(delay, context.deadline - Clock::now()), context.stop_token);
+  sleep_unless_stopped(std::min<SteadyClock::duration>(delay, context.deadline - SteadyClock::now()),
+                       context.stop_token);
   return !context.is_expired();
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::net

@@ -3,7 +3,7 @@
 #include "base/call_context.h"
 #include "base/result.h"
 
-namespace sparsefs {
+namespace sparsefs::net {
 
 // The one retry policy: exponential backoff with full jitter, bounded by a CallContext.
 class Backoff {
@@ -24,4 +24,4 @@ auto retry_while_unavailable(const CallContext& context, Attempt attempt) -> dec
   }
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::net

@@ -8,7 +8,7 @@
 #include <charconv>
 #include <cstring>
 
-namespace sparsefs {
+namespace sparsefs::net {
 namespace {
 
 Status enable_option(const File& socket, int level, int option) {
@@ -125,4 +125,4 @@ Status check_connected(const File& socket) {
   return make_socket_error("connect");
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::net

@@ -5,10 +5,10 @@
 #include <string>
 #include <vector>
 
-#include "base/config.h"
+#include "base/config_reader.h"
 #include "base/file.h"
 
-namespace sparsefs {
+namespace sparsefs::net {
 
 // What a non-blocking operation needs before it is called again.
 enum class IoState { kDone, kNeedsRead, kNeedsWrite };
@@ -43,4 +43,4 @@ void discard_output_on_close(const File& socket);
 // Describes the current errno as kUnavailable, prefixed with `operation`.
 [[nodiscard]] std::unexpected<Error> make_socket_error(std::string_view operation);
 
-}  // namespace sparsefs
+}  // namespace sparsefs::net

@@ -8,7 +8,7 @@
 
 #include "base/units.h"
 
-namespace sparsefs {
+namespace sparsefs::net {
 namespace {
 
 // See journal/http-transport.md for the measurements behind these sizes.
@@ -227,4 +227,4 @@ bool Stream::is_reusable() const {
   return recv(socket_.descriptor(), &byte, 1, MSG_PEEK) < 0 && errno == EAGAIN;
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::net

@@ -6,7 +6,7 @@
 #include "net/openssl_support.h"
 #include "net/socket.h"
 
-namespace sparsefs {
+namespace sparsefs::net {
 
 // A non-blocking TCP connection, with or without TLS, that batches TLS records into large system calls. It holds
 // buffers only while bytes are in transit and belongs to no event loop. Not thread-safe.
@@ -63,4 +63,4 @@ class Stream {
   bool is_shut_down_ = false;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::net

@@ -1,6 +1,6 @@
 #include "net/tls.h"
 
-namespace sparsefs {
+namespace sparsefs::net {
 
 TlsOptions TlsOptions::parse(ConfigReader& reader) {
   TlsOptions options;
@@ -10,4 +10,4 @@ TlsOptions TlsOptions::parse(ConfigReader& reader) {
   return options;
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::net

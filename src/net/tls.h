@@ -3,9 +3,9 @@
 #include <filesystem>
 #include <memory>
 
-#include "base/config.h"
+#include "base/config_reader.h"
 
-namespace sparsefs {
+namespace sparsefs::net {
 
 // The [tls] section: PEM files of the cluster CA and of this process's certificate and key.
 struct TlsOptions {
@@ -16,4 +16,4 @@ struct TlsOptions {
   static TlsOptions parse(ConfigReader& reader);
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::net

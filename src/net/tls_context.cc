@@ -2,7 +2,7 @@
 
 #include <openssl/x509v3.h>
 
-namespace sparsefs {
+namespace sparsefs::net {
 namespace {
 
 template <typename Load>
@@ -85,4 +85,4 @@ Result<TlsContext> create_tls_context(const TlsOptions& options, TlsRole role) {
   return owner;
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::net

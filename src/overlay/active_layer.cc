@@ -1,6 +1,6 @@
 #include "overlay/active_layer.h"
 
-namespace sparsefs {
+namespace sparsefs::overlay {
 namespace {
 
 constexpr size_t kMaxRunCount = 32;
@@ -8,7 +8,7 @@ constexpr size_t kMaxRunCount = 32;
 }  // namespace
 
 void ActiveLayer::assign(ByteRange range, DirtyValue value) {
-  last_update_time_ = Clock::now();
+  last_update_time_ = SteadyClock::now();
   if (ranges_.empty()) first_update_time_ = last_update_time_;
   if (std::holds_alternative<StagedBytes>(value.source)) {
     staged_bytes_ += range.length;
@@ -39,4 +39,4 @@ DirtyRangeMap ActiveLayer::take_finished_ranges(uint32_t chunk_size) {
   return finished;
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::overlay

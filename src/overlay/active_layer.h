@@ -4,7 +4,7 @@
 
 #include "overlay/dirty_range_map.h"
 
-namespace sparsefs {
+namespace sparsefs::overlay {
 
 // The layer that receives a file's writes, and the statistics that decide when to seal it. Not thread-safe.
 class ActiveLayer {
@@ -19,15 +19,15 @@ class ActiveLayer {
   const DirtyRangeMap& ranges() const { return ranges_; }
   // Bytes staged since the last seal, overwritten ones included.
   uint64_t staged_bytes() const { return staged_bytes_; }
-  Clock::time_point first_update_time() const { return first_update_time_; }
-  Clock::time_point last_update_time() const { return last_update_time_; }
+  SteadyClock::time_point first_update_time() const { return first_update_time_; }
+  SteadyClock::time_point last_update_time() const { return last_update_time_; }
 
  private:
   DirtyRangeMap ranges_;
   uint64_t staged_bytes_ = 0;
   std::vector<uint64_t> run_ends_;  // Oldest first.
-  Clock::time_point first_update_time_;
-  Clock::time_point last_update_time_;
+  SteadyClock::time_point first_update_time_;
+  SteadyClock::time_point last_update_time_;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::overlay

@@ -2,7 +2,7 @@
 
 #include "format/revision.h"
 
-namespace sparsefs {
+namespace sparsefs::overlay {
 namespace {
 
 class ChunkPlanner {
@@ -70,10 +70,10 @@ Result<Buffer> ChunkPlan::read_data() const {
 
 std::vector<ChunkPlan> plan_chunks(const DirtyRangeMap& layer, uint32_t chunk_size) {
   ChunkPlanner planner(chunk_size);
-  layer.visit({0, kMaxFileSize}, [&](ByteRange range, const DirtyValue& value) {
+  layer.visit({0, format::kMaxFileSize}, [&](ByteRange range, const DirtyValue& value) {
     if (const auto* staged = std::get_if<StagedBytes>(&value.source)) planner.add_range(range, *staged);
   });
   return planner.finish();
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::overlay

@@ -4,7 +4,7 @@
 
 #include "overlay/dirty_range_map.h"
 
-namespace sparsefs {
+namespace sparsefs::overlay {
 
 // The staged ranges that make up one chunk, in offset order.
 struct ChunkPlan {
@@ -20,4 +20,4 @@ struct ChunkPlan {
 // `chunk_size`, so that data rewritten unchanged gives the chunks it had before; short ones share chunks.
 std::vector<ChunkPlan> plan_chunks(const DirtyRangeMap& layer, uint32_t chunk_size);
 
-}  // namespace sparsefs
+}  // namespace sparsefs::overlay

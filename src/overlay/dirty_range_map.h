@@ -6,7 +6,7 @@
 #include "format/chunk.h"
 #include "overlay/staging_area.h"
 
-namespace sparsefs {
+namespace sparsefs::overlay {
 
 // A punched hole, or the tail that a truncation removed.
 struct Zeros {
@@ -15,7 +15,7 @@ struct Zeros {
 
 // Bytes that are durable in the chunk store.
 struct StoredBytes {
-  ChunkRef chunk;
+  format::ChunkRef chunk;
   uint32_t offset = 0;
 
   bool operator==(const StoredBytes&) const = default;
@@ -41,4 +41,4 @@ struct StagedRange {
   StagedBytes bytes;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::overlay

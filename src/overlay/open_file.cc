@@ -4,9 +4,9 @@
 
 #include "base/metrics.h"
 
-namespace sparsefs {
+namespace sparsefs::overlay {
 
-OpenFile::OpenFile(Overlay& overlay, PinnedInode base, CommitFunction commit)
+OpenFile::OpenFile(Overlay& overlay, metadata::PinnedInode base, CommitFunction commit)
     : overlay_(overlay),
       options_(overlay.options_),
       services_(overlay.services_),
@@ -16,7 +16,7 @@ OpenFile::OpenFile(Overlay& overlay, PinnedInode base, CommitFunction commit)
       base_(base.inode.head.revision),
       base_commit_{base.inode.id, base.inode.head.sequence},
       tree_(base_),
-      epochs_{std::make_shared<Epoch>(Epoch{.size = base_.size})},
+      epochs_{std::make_shared<WriteEpoch>(WriteEpoch{.size = base_.size})},
       mtime_(base.inode.mtime) {}
 
 Result<StagedBytes> OpenFile::stage_bytes(ByteSpan bytes) {
@@ -69,7 +69,7 @@ Result<PreparedClone> OpenFile::prepare_clone(OpenFile& source, ByteRange source
     if (source.is_dirty()) return make_error(ErrorCode::kUnsupported, "the source of a clone has uncommitted changes");
     clone_source.revision = source.base_;
   }
-  const Revision revision = clone_source.revision;
+  const format::Revision revision = clone_source.revision;
   if (source_range.offset >= revision.size) return PreparedClone{};
   source_range.length = std::min(source_range.length, revision.size - source_range.offset);
   TRY(wait_for_backlog());
@@ -88,12 +88,12 @@ Status OpenFile::apply_clone(const PreparedClone& clone, uint64_t offset) {
   MutexLock lock(mutex_);
   const ByteRange range{offset, clone.range.length};
   TRY(check_change(range));
-  Epoch& epoch = *epochs_.back();
+  WriteEpoch& epoch = *epochs_.back();
   if (!std::ranges::contains(epoch.clone_sources, clone.source.pin, &CloneSource::pin)) {
     epoch.clone_sources.push_back(clone.source);
   }
   active_layer_.assign(range, {Zeros{}});
-  for (const Extent& extent : clone.extents) {
+  for (const format::Extent& extent : clone.extents) {
     active_layer_.assign({extent.range.offset - clone.range.offset + offset, extent.range.length},
                          {StoredBytes{extent.chunk, extent.chunk_offset}});
   }
@@ -149,8 +149,8 @@ CallContext OpenFile::make_context(Priority priority) const {
 Status OpenFile::check_change(ByteRange range) const {
   if (permanent_error_) return std::unexpected(*permanent_error_);
   if (refuses_changes_) return make_error(ErrorCode::kCancelled, "the mount is shutting down");
-  if (range.offset > kMaxFileSize || range.length > kMaxFileSize - range.offset) {
-    return make_error(ErrorCode::kTooLarge, "a file is limited to {} bytes", kMaxFileSize);
+  if (range.offset > format::kMaxFileSize || range.length > format::kMaxFileSize - range.offset) {
+    return make_error(ErrorCode::kTooLarge, "a file is limited to {} bytes", format::kMaxFileSize);
   }
   return {};
 }
@@ -178,7 +178,7 @@ bool OpenFile::has_backlog() const {
 }
 
 Status OpenFile::wait_for_backlog() {
-  const auto start = Clock::now();
+  const auto start = SteadyClock::now();
   MutexLock lock(mutex_);
   while (has_backlog()) {
     start_fold_if_large();
@@ -187,10 +187,10 @@ Status OpenFile::wait_for_backlog() {
   return {};
 }
 
-Status OpenFile::wait_for_progress(Clock::time_point start) {
+Status OpenFile::wait_for_progress(SteadyClock::time_point start) {
   if (permanent_error_) return std::unexpected(*permanent_error_);
   const Deadline deadline = std::max(start, last_progress_time_) + options_.io_timeout;
-  if (Clock::now() >= deadline) {
+  if (SteadyClock::now() >= deadline) {
     const Error cause = last_background_error_.value_or(Error{ErrorCode::kUnavailable, "no reply"});
     return make_error(cause.code == ErrorCode::kNoSpace ? ErrorCode::kNoSpace : ErrorCode::kUnavailable,
                       "no upload progress within io_timeout = {}: {}", options_.io_timeout, cause.message);
@@ -200,7 +200,7 @@ Status OpenFile::wait_for_progress(Clock::time_point start) {
 }
 
 void OpenFile::record_progress() {
-  last_progress_time_ = Clock::now();
+  last_progress_time_ = SteadyClock::now();
   last_background_error_.reset();
 }
 
@@ -212,4 +212,4 @@ void OpenFile::fail_permanently(const Error& error) {
   state_changed_.notify_all();
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::overlay

@@ -7,10 +7,10 @@
 #include "net/retry.h"
 #include "overlay/active_layer.h"
 #include "overlay/chunk_plan.h"
-#include "overlay/epoch.h"
 #include "overlay/overlay.h"
+#include "overlay/write_epoch.h"
 
-namespace sparsefs {
+namespace sparsefs::overlay {
 
 // The thread that issued a write. One write() may arrive as several pieces, and a cut must not fall between them.
 using WriterId = uint32_t;
@@ -24,16 +24,16 @@ class Cut {
 
  private:
   friend class OpenFile;
-  Cut(std::shared_ptr<OpenFile> file, std::shared_ptr<Epoch> epoch);
+  Cut(std::shared_ptr<OpenFile> file, std::shared_ptr<WriteEpoch> epoch);
 
   std::shared_ptr<OpenFile> file_;
-  std::shared_ptr<Epoch> epoch_;  // Null if everything before the cut is committed.
+  std::shared_ptr<WriteEpoch> epoch_;  // Null if everything before the cut is committed.
 };
 
 struct PreparedClone {
   CloneSource source;
   ByteRange range;  // In the source, clipped to its size.
-  std::vector<Extent> extents;
+  std::vector<format::Extent> extents;
 };
 
 struct FileState {
@@ -53,7 +53,7 @@ struct FileState {
 // open_file_commit.cc the path from chunks to a revision.
 class OpenFile : public std::enable_shared_from_this<OpenFile> {
  public:
-  OpenFile(Overlay& overlay, PinnedInode base, CommitFunction commit);
+  OpenFile(Overlay& overlay, metadata::PinnedInode base, CommitFunction commit);
 
   // A write is stage_bytes(), which may wait for uploads, then apply_write(), which never waits and is atomic.
   Result<StagedBytes> stage_bytes(ByteSpan bytes) EXCLUDES(mutex_);
@@ -101,10 +101,10 @@ class OpenFile : public std::enable_shared_from_this<OpenFile> {
   friend class Cut;
 
   struct Upload {
-    std::shared_ptr<Epoch> epoch;
+    std::shared_ptr<WriteEpoch> epoch;
     std::shared_ptr<SealedLayer> layer;
     ChunkPlan plan;
-    Backoff backoff;
+    net::Backoff backoff;
   };
 
   // Uploaded ranges on their way into the tree. Immutable, so that compose() can run without the lock.
@@ -114,16 +114,16 @@ class OpenFile : public std::enable_shared_from_this<OpenFile> {
   };
 
   struct RebasedTree {
-    Revision revision;
-    std::shared_ptr<BasePin> source_pin;
+    format::Revision revision;
+    std::shared_ptr<metadata::BasePin> source_pin;
   };
 
   // Where the bytes of a range are, as of one instant. What no member covers is zeros.
   struct Resolution {
     uint64_t size = 0;
-    Revision tree;
+    format::Revision tree;
     std::vector<StagedRange> staged;
-    std::vector<Extent> extents;
+    std::vector<format::Extent> extents;
     std::vector<ByteRange> tree_ranges;
   };
 
@@ -134,7 +134,7 @@ class OpenFile : public std::enable_shared_from_this<OpenFile> {
   size_t count_uploaded_ranges() const REQUIRES(mutex_);
   bool has_backlog() const REQUIRES(mutex_);
   // Waits for any change of state. Fails once io_timeout has passed since `start` and since the last progress.
-  Status wait_for_progress(Clock::time_point start) REQUIRES(mutex_);
+  Status wait_for_progress(SteadyClock::time_point start) REQUIRES(mutex_);
   void record_progress() REQUIRES(mutex_);
   void fail_permanently(const Error& error) REQUIRES(mutex_);
 
@@ -150,11 +150,12 @@ class OpenFile : public std::enable_shared_from_this<OpenFile> {
   void run_uploader() EXCLUDES(mutex_);
   // Removes from `upload` and its layer the bytes that a later layer of the same epoch has replaced.
   void drop_overwritten_bytes(Upload& upload) REQUIRES(mutex_);
-  Result<ChunkRef> store_chunk(const Upload& upload, const Buffer& data) EXCLUDES(mutex_);
-  std::optional<ChunkRef> find_in_base(const Upload& upload, const VerifiedBlocks& chunk) EXCLUDES(mutex_);
-  void finish_upload(const Upload& upload, const ChunkRef& chunk) REQUIRES(mutex_);
+  Result<format::ChunkRef> store_chunk(const Upload& upload, const Buffer& data) EXCLUDES(mutex_);
+  std::optional<format::ChunkRef> find_in_base(const Upload& upload, const format::VerifiedBlocks& chunk)
+      EXCLUDES(mutex_);
+  void finish_upload(const Upload& upload, const format::ChunkRef& chunk) REQUIRES(mutex_);
   void retire_upload(const Upload& upload) REQUIRES(mutex_);
-  Result<UploadId> get_upload_id(Epoch& epoch) EXCLUDES(mutex_);
+  Result<format::UploadId> get_upload_id(WriteEpoch& epoch) EXCLUDES(mutex_);
 
   Cut end_epoch() REQUIRES(mutex_);
   void start_fold_if_large() REQUIRES(mutex_);
@@ -164,30 +165,32 @@ class OpenFile : public std::enable_shared_from_this<OpenFile> {
   // These need is_composing_, and release the lock while they wait for the network.
   Status fold_oldest_epoch() REQUIRES(mutex_);
   Status commit_oldest_epoch() REQUIRES(mutex_);
-  Result<Revision> compose_tree(const Revision& tree, const Fold& fold, Epoch& epoch) EXCLUDES(mutex_);
-  Result<CommitResult> send_commit(CommitRequest request) EXCLUDES(mutex_);
+  Result<format::Revision> compose_tree(const format::Revision& tree, const Fold& fold, WriteEpoch& epoch)
+      EXCLUDES(mutex_);
+  Result<metadata::CommitResult> send_commit(metadata::CommitRequest request) EXCLUDES(mutex_);
   // If maintenance has compacted the base, returns the same bytes as `tree_` on top of the result, so that the commit
   // does not undo the compaction. Moves no file data. Best effort; releases the lock.
-  std::optional<RebasedTree> try_rebase_on_compaction(Epoch& epoch) REQUIRES(mutex_);
-  Result<std::optional<RebasedTree>> rebase_on_compaction(const CommitResult& base_commit, const Revision& base,
-                                                          const Revision& tree, Epoch& epoch) EXCLUDES(mutex_);
+  std::optional<RebasedTree> try_rebase_on_compaction(WriteEpoch& epoch) REQUIRES(mutex_);
+  Result<std::optional<RebasedTree>> rebase_on_compaction(const metadata::CommitResult& base_commit,
+                                                          const format::Revision& base, const format::Revision& tree,
+                                                          WriteEpoch& epoch) EXCLUDES(mutex_);
 
   Overlay& overlay_;
   const OverlayOptions& options_;
   const OverlayServices& services_;
   const CommitFunction commit_;
-  const std::shared_ptr<BasePin> base_pin_;
-  const std::unique_ptr<FileChunkReader> reader_;
+  const std::shared_ptr<metadata::BasePin> base_pin_;
+  const std::unique_ptr<cache::FileChunkReader> reader_;
   std::stop_source stop_source_;
 
   Mutex mutex_;
   ConditionVariable state_changed_;
-  Revision base_ GUARDED_BY(mutex_);
-  CommitResult base_commit_ GUARDED_BY(mutex_);  // Names the history entry of the base.
-  Clock::time_point last_compaction_check_time_ GUARDED_BY(mutex_) = Clock::now();
-  Revision tree_ GUARDED_BY(mutex_);  // The base, plus what has been folded but not committed.
+  format::Revision base_ GUARDED_BY(mutex_);
+  metadata::CommitResult base_commit_ GUARDED_BY(mutex_);  // Names the history entry of the base.
+  SteadyClock::time_point last_compaction_check_time_ GUARDED_BY(mutex_) = SteadyClock::now();
+  format::Revision tree_ GUARDED_BY(mutex_);  // The base, plus what has been folded but not committed.
   std::shared_ptr<const Fold> fold_ GUARDED_BY(mutex_);
-  std::deque<std::shared_ptr<Epoch>> epochs_ GUARDED_BY(mutex_);  // Oldest first; the last one is not cut yet.
+  std::deque<std::shared_ptr<WriteEpoch>> epochs_ GUARDED_BY(mutex_);  // Oldest first; the last one is not cut yet.
   ActiveLayer active_layer_ GUARDED_BY(mutex_);
   Timestamp mtime_ GUARDED_BY(mutex_);
   Timestamp change_time_ GUARDED_BY(mutex_);
@@ -199,13 +202,13 @@ class OpenFile : public std::enable_shared_from_this<OpenFile> {
   size_t prefetch_count_ GUARDED_BY(mutex_) = 0;
   bool is_composing_ GUARDED_BY(mutex_) = false;
   // The commit of the oldest epoch, from its first attempt on. It may have been applied, so it is repeated as it is.
-  std::optional<CommitRequest> pending_commit_ GUARDED_BY(mutex_);
+  std::optional<metadata::CommitRequest> pending_commit_ GUARDED_BY(mutex_);
 
-  Clock::time_point last_progress_time_ GUARDED_BY(mutex_);
+  SteadyClock::time_point last_progress_time_ GUARDED_BY(mutex_);
   std::optional<Error> last_background_error_ GUARDED_BY(mutex_);
   std::optional<Error> permanent_error_ GUARDED_BY(mutex_);
   bool is_unlinked_ GUARDED_BY(mutex_) = false;
   bool refuses_changes_ GUARDED_BY(mutex_) = false;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::overlay

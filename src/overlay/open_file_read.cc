@@ -3,15 +3,15 @@
 #include "base/metrics.h"
 #include "overlay/open_file.h"
 
-namespace sparsefs {
+namespace sparsefs::overlay {
 namespace {
 
 constexpr int kMaxReadAttemptCount = 8;
 
-RangeSet collect_data_ranges(const std::vector<StagedRange>& staged, const std::vector<Extent>& extents) {
+RangeSet collect_data_ranges(const std::vector<StagedRange>& staged, const std::vector<format::Extent>& extents) {
   RangeSet ranges;
   for (const StagedRange& piece : staged) ranges.assign(piece.range, {});
-  for (const Extent& extent : extents) ranges.assign(extent.range, {});
+  for (const format::Extent& extent : extents) ranges.assign(extent.range, {});
   return ranges;
 }
 
@@ -52,7 +52,7 @@ Status OpenFile::resolve_tree(Resolution& resolution, const CallContext& context
     const auto extents = TRY(services_.trees.find_extents(resolution.tree, range, context));
     std::ranges::copy(extents, std::back_inserter(resolution.extents));
   }
-  std::ranges::sort(resolution.extents, {}, [](const Extent& extent) { return extent.range.offset; });
+  std::ranges::sort(resolution.extents, {}, [](const format::Extent& extent) { return extent.range.offset; });
   return {};
 }
 
@@ -114,4 +114,4 @@ Result<uint64_t> OpenFile::find_boundary(uint64_t offset, bool is_data_expected)
   }
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::overlay

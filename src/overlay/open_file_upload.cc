@@ -3,7 +3,7 @@
 #include "base/metrics.h"
 #include "overlay/open_file.h"
 
-namespace sparsefs {
+namespace sparsefs::overlay {
 namespace {
 
 // A layer that stays small is sealed once writes pause, or at the latest at this age.
@@ -27,7 +27,7 @@ void OpenFile::seal_if_full() {
 void OpenFile::seal_if_idle(bool is_short_of_space) {
   MutexLock lock(mutex_);
   if (active_layer_.ranges().empty() || !upload_queue_.empty() || has_backlog() || permanent_error_) return;
-  const auto now = Clock::now();
+  const auto now = SteadyClock::now();
   if (is_short_of_space || now - active_layer_.last_update_time() >= kLayerIdleTime ||
       now - active_layer_.first_update_time() >= kMaxLayerAge) {
     seal_layer(active_layer_.take_ranges());
@@ -42,7 +42,7 @@ void OpenFile::seal_layer(DirtyRangeMap ranges) {
   sealed_layer_count.Increment();
   std::vector<ChunkPlan> plans = plan_chunks(ranges, options_.chunk_size);
   const auto layer = std::make_shared<SealedLayer>(std::move(ranges), plans.size());
-  const std::shared_ptr<Epoch> epoch = epochs_.back();
+  const std::shared_ptr<WriteEpoch> epoch = epochs_.back();
   epoch->sealed_layers.push_back(layer);
   for (ChunkPlan& plan : plans) upload_queue_.push_back({epoch, layer, std::move(plan)});
   start_uploaders();
@@ -90,7 +90,7 @@ void OpenFile::run_uploader() {
     }
   }
   const Result<Buffer> data = upload.plan.read_data();
-  const Result<ChunkRef> chunk = data.and_then([&](const Buffer& bytes) { return store_chunk(upload, bytes); });
+  const Result<format::ChunkRef> chunk = data.and_then([&](const Buffer& bytes) { return store_chunk(upload, bytes); });
   if (data && !chunk) upload.backoff.wait(make_context(Priority::kCommit));
 
   MutexLock lock(mutex_);
@@ -129,28 +129,28 @@ void OpenFile::drop_overwritten_bytes(Upload& upload) {
   upload.plan = std::move(remainder);
 }
 
-Result<ChunkRef> OpenFile::store_chunk(const Upload& upload, const Buffer& data) {
+Result<format::ChunkRef> OpenFile::store_chunk(const Upload& upload, const Buffer& data) {
   static auto& uploaded_bytes = get_counter("uploaded_bytes", "File bytes stored, before redundancy");
   static auto& unchanged_bytes = get_counter("unchanged_bytes", "Bytes not uploaded because the base has them");
-  const VerifiedBlocks chunk = VerifiedBlocks::create_chunk(data);
+  const format::VerifiedBlocks chunk = format::VerifiedBlocks::create_chunk(data);
   if (const auto existing = find_in_base(upload, chunk)) {
     unchanged_bytes.Increment(upload.plan.length);
     return *existing;
   }
-  const UploadId upload_id = TRY(get_upload_id(*upload.epoch));
+  const format::UploadId upload_id = TRY(get_upload_id(*upload.epoch));
   // A flush stops waiting after io_timeout, but a put that is merely slow must still be able to finish.
   CallContext context = make_context(Priority::kCommit);
   context.deadline += std::chrono::minutes(1);
   TRY(services_.store.put(upload_id, chunk, context));
   uploaded_bytes.Increment(upload.plan.length);
-  return ChunkRef{{upload_id, chunk.chunk_id()}, upload.plan.length};
+  return format::ChunkRef{{upload_id, chunk.chunk_id()}, upload.plan.length};
 }
 
-std::optional<ChunkRef> OpenFile::find_in_base(const Upload& upload, const VerifiedBlocks& chunk) {
+std::optional<format::ChunkRef> OpenFile::find_in_base(const Upload& upload, const format::VerifiedBlocks& chunk) {
   // Looking costs a tree lookup before the upload, which a short chunk does not repay.
   const auto range = upload.plan.find_contiguous_range();
   if (!range || range->length < options_.chunk_size / 8) return std::nullopt;
-  Revision base;
+  format::Revision base;
   {
     // The base stays pinned until the oldest epoch is committed, but not until a later one is.
     MutexLock lock(mutex_);
@@ -166,7 +166,7 @@ std::optional<ChunkRef> OpenFile::find_in_base(const Upload& upload, const Verif
   return extents->front().chunk;
 }
 
-void OpenFile::finish_upload(const Upload& upload, const ChunkRef& chunk) {
+void OpenFile::finish_upload(const Upload& upload, const format::ChunkRef& chunk) {
   uint32_t chunk_offset = 0;
   for (const StagedRange& piece : upload.plan.pieces) {
     upload.layer->ranges.assign(piece.range, {StoredBytes{chunk, chunk_offset}});
@@ -183,8 +183,8 @@ void OpenFile::retire_upload(const Upload& upload) {
   state_changed_.notify_all();
 }
 
-Result<UploadId> OpenFile::get_upload_id(Epoch& epoch) {
-  const auto start = Clock::now();
+Result<format::UploadId> OpenFile::get_upload_id(WriteEpoch& epoch) {
+  const auto start = SteadyClock::now();
   {
     MutexLock lock(mutex_);
     while (epoch.is_creating_upload_pin) TRY(wait_for_progress(start));
@@ -199,4 +199,4 @@ Result<UploadId> OpenFile::get_upload_id(Epoch& epoch) {
   return epoch.upload_pin->get_upload_id();
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::overlay

@@ -3,7 +3,7 @@
 #include "base/metrics.h"
 #include "overlay/open_file.h"
 
-namespace sparsefs {
+namespace sparsefs::overlay {
 namespace {
 
 constexpr Duration kSealerPeriod{50};
@@ -30,7 +30,7 @@ Overlay::~Overlay() {
   for (const auto& file : list_files()) file->abandon();
 }
 
-std::shared_ptr<OpenFile> Overlay::open_file(PinnedInode base, CommitFunction commit) {
+std::shared_ptr<OpenFile> Overlay::open_file(metadata::PinnedInode base, CommitFunction commit) {
   auto file = std::make_shared<OpenFile>(*this, std::move(base), std::move(commit));
   MutexLock lock(mutex_);
   files_.push_back(file);
@@ -57,10 +57,10 @@ Result<StagedBytes> Overlay::stage_bytes(ByteSpan bytes, const std::stop_token& 
     staged = staging_->try_write(bytes);
     if (!has_error_code(staged, ErrorCode::kNoSpace)) return staged;
     if (was_empty && staging_->get_used_bytes() == 0 && staging_->get_release_count() == release_count) return staged;
-    last_shortage_time_ = Clock::now();
+    last_shortage_time_ = SteadyClock::now();
     if (staging_->wait_for_release(release_count, make_deadline(kSealerPeriod))) {
       deadline = make_deadline(options_.io_timeout);
-    } else if (stop_token.stop_requested() || Clock::now() >= deadline) {
+    } else if (stop_token.stop_requested() || SteadyClock::now() >= deadline) {
       return make_error(ErrorCode::kUnavailable, "no upload freed staging space within io_timeout = {}",
                         options_.io_timeout);
     }
@@ -71,7 +71,7 @@ void Overlay::run_sealer(const std::stop_token& stop_token) {
   auto& staged_bytes = get_gauge("dirty_bytes", "Staging space held by writes that are not uploaded yet");
   auto& open_file_count = get_gauge("open_files", "Files with an open handle or an unfinished commit");
   while (sleep_unless_stopped(kSealerPeriod, stop_token)) {
-    const bool is_short_of_space = Clock::now() - last_shortage_time_.load() < 2 * kSealerPeriod;
+    const bool is_short_of_space = SteadyClock::now() - last_shortage_time_.load() < 2 * kSealerPeriod;
     const auto files = list_files();
     for (const auto& file : files) file->seal_if_idle(is_short_of_space);
     staging_->trim_if_idle(kStagingIdleTime);
@@ -80,4 +80,4 @@ void Overlay::run_sealer(const std::stop_token& stop_token) {
   }
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::overlay

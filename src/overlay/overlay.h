@@ -8,18 +8,18 @@
 #include "base/thread_pool.h"
 #include "cache/chunk_reader.h"
 #include "format/extent_tree.h"
-#include "meta/session.h"
+#include "metadata/session.h"
 #include "overlay/staging_area.h"
 #include "store/chunk_store.h"
 
-namespace sparsefs {
+namespace sparsefs::overlay {
 
 class OpenFile;
 
 struct OverlayOptions {
   Duration io_timeout = std::chrono::minutes(5);
   uint64_t staging_size = kGiB;
-  uint64_t chunk_size = kMaxChunkSize;
+  uint64_t chunk_size = format::kMaxChunkSize;
   uint64_t upload_concurrency = 64;
   // A layer is sealed at this size if the file's uploads have caught up, and otherwise at a quarter of staging_size.
   uint64_t min_layer_bytes = 16 * kMiB;
@@ -31,14 +31,14 @@ struct OverlayOptions {
 };
 
 struct OverlayServices {
-  ChunkStore& store;
-  ExtentTrees& trees;
-  ChunkReader& reader;
-  Session& session;
+  store::ChunkStore& store;
+  format::ExtentTrees& trees;
+  cache::ChunkReader& reader;
+  metadata::Session& session;
 };
 
 // Session::commit(), after filling in the mtime and what depends on the file's name. Called with no overlay lock held.
-using CommitFunction = std::function<Result<CommitResult>(CommitRequest&, const CallContext&)>;
+using CommitFunction = std::function<Result<metadata::CommitResult>(metadata::CommitRequest&, const CallContext&)>;
 
 // What the open files of one mount share: staging space, upload threads and the sealing of idle layers. Thread-safe.
 class Overlay {
@@ -48,7 +48,7 @@ class Overlay {
   // Every other reference to an OpenFile must be gone.
   ~Overlay();
 
-  std::shared_ptr<OpenFile> open_file(PinnedInode base, CommitFunction commit) EXCLUDES(mutex_);
+  std::shared_ptr<OpenFile> open_file(metadata::PinnedInode base, CommitFunction commit) EXCLUDES(mutex_);
 
  private:
   friend class OpenFile;
@@ -65,11 +65,11 @@ class Overlay {
   const std::unique_ptr<StagingArea> staging_;
   Mutex mutex_;
   std::vector<std::weak_ptr<OpenFile>> files_ GUARDED_BY(mutex_);
-  std::atomic<Clock::time_point> last_shortage_time_;
+  std::atomic<SteadyClock::time_point> last_shortage_time_;
   // Tree nodes have their own threads, so that a commit does not queue behind the data of later epochs.
   ThreadPool tree_pool_;
   ThreadPool upload_pool_;
   std::jthread sealer_;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::overlay

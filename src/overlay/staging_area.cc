@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <atomic>
 
-namespace sparsefs {
+namespace sparsefs::overlay {
 
 class StagingSegment {
  public:
@@ -112,7 +112,7 @@ void StagingArea::release_segment(uint32_t index, bool is_used) {
   }
   free_segments_.push_back(index);
   ++release_count_;
-  last_release_time_ = Clock::now();
+  last_release_time_ = SteadyClock::now();
   segment_released_.notify_one();
 }
 
@@ -137,11 +137,12 @@ void StagingArea::trim_if_idle(Duration idle_time) {
   // One stripe per lock hold, so that a new write waits for one truncation at most.
   for (Stripe& stripe : stripes_) {
     MutexLock lock(mutex_);
-    const bool is_idle = free_segments_.size() == segment_count_ && Clock::now() - last_release_time_ >= idle_time;
+    const bool is_idle =
+        free_segments_.size() == segment_count_ && SteadyClock::now() - last_release_time_ >= idle_time;
     if (!is_idle || release_count_ == release_count_at_trim_) return;
     if (ftruncate(stripe.file.descriptor(), 0) != 0) return;
     if (&stripe == &stripes_.back()) release_count_at_trim_ = release_count_;
   }
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::overlay

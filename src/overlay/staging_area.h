@@ -9,7 +9,7 @@
 #include "base/file.h"
 #include "base/mutex.h"
 
-namespace sparsefs {
+namespace sparsefs::overlay {
 
 class StagingSegment;
 
@@ -79,7 +79,7 @@ class StagingArea {
   size_t next_shared_lane_ GUARDED_BY(mutex_) = 0;
   uint64_t release_count_ GUARDED_BY(mutex_) = 0;
   uint64_t release_count_at_trim_ GUARDED_BY(mutex_) = 0;
-  Clock::time_point last_release_time_ GUARDED_BY(mutex_);
+  SteadyClock::time_point last_release_time_ GUARDED_BY(mutex_);
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::overlay

@@ -3,7 +3,7 @@
 #include "base/call_context.h"
 #include "format/chunk.h"
 
-namespace sparsefs {
+namespace sparsefs::store {
 
 struct StoreUsage {
   uint64_t capacity_bytes = 0;  // In file bytes, after redundancy.
@@ -12,10 +12,10 @@ struct StoreUsage {
 
 // Selects the chunks whose upload ID is within the inclusive bounds and not pinned, and whose key is not marked.
 struct SweepRequest {
-  UploadId max_upload_id = 0;  // The sequence of the snapshot, which store nodes check with their own etcd.
-  std::vector<UploadId> pinned_upload_ids;  // In any order.
-  std::vector<ChunkKey> marked_keys;        // In any order; duplicates are allowed.
-  UploadId min_upload_id = 0;
+  format::UploadId max_upload_id = 0;  // The sequence of the snapshot, which store nodes check with their own etcd.
+  std::vector<format::UploadId> pinned_upload_ids;  // In any order.
+  std::vector<format::ChunkKey> marked_keys;        // In any order; duplicates are allowed.
+  format::UploadId min_upload_id = 0;
 };
 
 // Counts stored objects: fragments on store nodes, whole chunks in a bucket.
@@ -58,15 +58,16 @@ class ChunkStore {
 
   // Stores a whole chunk under (upload_id, chunk.chunk_id()) and returns once it is durable. Idempotent.
   // Fails with kNoSpace if the store is full.
-  virtual Status put(UploadId upload_id, const VerifiedBlocks& chunk, const CallContext& context) = 0;
+  virtual Status put(format::UploadId upload_id, const format::VerifiedBlocks& chunk, const CallContext& context) = 0;
 
   // Returns align_to_blocks(range, chunk.length). Fails with kNotFound or kCorrupt only if every place that could
   // hold the chunk has answered.
-  virtual Result<VerifiedBlocks> get(const ChunkRef& chunk, ByteRange range, const CallContext& context) = 0;
+  virtual Result<format::VerifiedBlocks> get(const format::ChunkRef& chunk, ByteRange range,
+                                             const CallContext& context) = 0;
 
   // True if the store confirms that it still has the chunk, with the redundancy that a put requires and no known
   // damage. Transfers no data, and is false in case of doubt.
-  virtual bool is_stored(const ChunkRef& chunk, const CallContext& context) = 0;
+  virtual bool is_stored(const format::ChunkRef& chunk, const CallContext& context) = 0;
 
   virtual Result<StoreUsage> get_usage(const CallContext& context) = 0;
 
@@ -74,11 +75,11 @@ class ChunkStore {
   virtual Result<SweepResult> sweep(const SweepRequest& request, const CallContext& context) = 0;
 
   // Reads and checks every stored fragment of the chunk. Damage that it finds is fixed by the next repair pass.
-  virtual Result<ChunkHealth> verify(const ChunkRef& chunk, const CallContext& context) = 0;
+  virtual Result<ChunkHealth> verify(const format::ChunkRef& chunk, const CallContext& context) = 0;
 
   // Makes one pass over all stored chunks, committed or not: rebuilds missing and damaged fragments, and moves
   // misplaced ones. Concurrent and interrupted passes are safe.
   virtual Result<RepairResult> repair(const RepairOptions& options, const CallContext& context) = 0;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::store

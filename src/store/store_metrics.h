@@ -2,7 +2,7 @@
 
 #include "base/metrics.h"
 
-namespace sparsefs {
+namespace sparsefs::store {
 
 // The client's metrics, for every backend.
 struct StoreMetrics {
@@ -23,4 +23,4 @@ inline StoreMetrics& get_store_metrics() {
   return metrics;
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::store

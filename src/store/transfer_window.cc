@@ -1,6 +1,6 @@
 #include "store/transfer_window.h"
 
-namespace sparsefs {
+namespace sparsefs::store {
 namespace {
 
 constexpr uint64_t kInitialLimit = 24 * kMiB;
@@ -37,11 +37,11 @@ bool TransferWindow::acquire(uint64_t size, const CallContext& context) {
   return false;
 }
 
-void TransferWindow::release(uint64_t size, Clock::duration latency, Clock::duration target_latency) {
+void TransferWindow::release(uint64_t size, SteadyClock::duration latency, SteadyClock::duration target_latency) {
   if (size <= kMaxUnlimitedSize) return;
   MutexLock lock(mutex_);
   // Over one window of transfers, the limit halves, grows by an eighth, or doubles.
-  if (latency == Clock::duration::zero() || latency > target_latency) {
+  if (latency == SteadyClock::duration::zero() || latency > target_latency) {
     limit_bytes_ -= std::min(size / 2, limit_bytes_ - kMinLimit);
   } else if (!waiters_.empty()) {
     limit_bytes_ = std::min(kMaxLimit, limit_bytes_ + (latency > target_latency / 2 ? size / 8 : size));
@@ -64,4 +64,4 @@ void TransferWindow::admit_waiters() {
   }
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::store

@@ -6,7 +6,7 @@
 #include "base/metrics.h"
 #include "base/mutex.h"
 
-namespace sparsefs {
+namespace sparsefs::store {
 
 // Limits the bytes that one client has in flight in one direction, and admits waiters by priority. The limit follows
 // latency: past the target, more concurrency only lengthens a queue, in the client's own link or in the nodes.
@@ -18,7 +18,7 @@ class TransferWindow {
   // Returns false if `context` expired first.
   bool acquire(uint64_t size, const CallContext& context) EXCLUDES(mutex_);
   // `latency` is zero for a transfer that failed.
-  void release(uint64_t size, Clock::duration latency, Clock::duration target_latency) EXCLUDES(mutex_);
+  void release(uint64_t size, SteadyClock::duration latency, SteadyClock::duration target_latency) EXCLUDES(mutex_);
 
  private:
   struct Waiter {
@@ -37,4 +37,4 @@ class TransferWindow {
   size_t running_count_ GUARDED_BY(mutex_) = 0;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::store

@@ -1,4 +1,4 @@
-"""Command line of the history checker: PYTHONPATH=tests:tests/integration python3 -m checker --help"""
+"""Command line of the history checker: PYTHONPATH=.:tests python3 -m checker --help"""
 
 import argparse
 import re
@@ -44,7 +44,7 @@ def analyze_records(arguments: argparse.Namespace) -> None:
 
 
 def run_locally(arguments: argparse.Namespace) -> None:
-    # Only this subcommand needs tests/integration/cluster.py.
+    # Only this subcommand needs the harness.
     from checker.faults import ALL_FAULTS, PRIVATE_DISK_FAULTS, S3_FAULTS
     from checker.runner import LONG_FAULT_SECONDS, run_check
     from checker.testbed import TestbedOptions

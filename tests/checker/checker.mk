@@ -1,4 +1,4 @@
-CHECKER := PYTHONPATH=tests:tests/integration $(ENV)/bin/python -m checker
+CHECKER := PYTHONPATH=.:tests $(ENV)/bin/python -m checker
 CHECK_SECONDS ?= 900
 CHECK_SEED ?= 1
 CHECK_OUTPUT ?= $(BUILD)/history-check

@@ -10,10 +10,10 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from checker.disk import allocate_free_space
-from checker.proxy import Proxy
 from checker.testbed import Testbed
-from cluster import wait_until
+from harness.cluster import wait_until
+from harness.disk import allocate_free_space
+from harness.proxy import Proxy
 
 EVIDENCE_TIMEOUT_SECONDS = 30
 REPAIR_TIMEOUT_SECONDS = 180

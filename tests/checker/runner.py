@@ -16,7 +16,7 @@ from checker.faults import Fault, Injection, wait_for_redundancy
 from checker.records import FAULT_INJECTOR_INDEX, Recorder, get_time, load_calls
 from checker.testbed import Testbed, TestbedOptions
 from checker.worker import run_concurrently
-from cluster import wait_until
+from harness.cluster import wait_until
 
 CONCURRENT_FAULT_COUNT = 2
 LOCAL_CLOCK_SKEW_SECONDS = 0.02

@@ -9,9 +9,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from checker import layout
-from checker.disk import Disk
-from checker.proxy import EtcdProxy, Proxy, run_event_loop
-from cluster import Cluster
+from harness.cluster import Cluster
+from harness.disk import Disk
+from harness.proxy import EtcdProxy, Proxy, run_event_loop
 
 EXIT_TIMEOUT_SECONDS = 180
 

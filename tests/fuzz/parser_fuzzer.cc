@@ -5,14 +5,14 @@
 #include <functional>
 #include <vector>
 
-#include "base/config.h"
-#include "cache/peer_protocol.h"
+#include "base/config_reader.h"
+#include "cache/peer/peer_protocol.h"
 #include "format/tree_node.h"
-#include "meta/records.h"
+#include "metadata/records.h"
 #include "net/http_codec.h"
-#include "store/node_faults.h"
-#include "store/protocol.h"
-#include "store/sweep_filter.h"
+#include "store/cluster/node_faults.h"
+#include "store/cluster/protocol.h"
+#include "store/cluster/sweep_filter.h"
 
 namespace sparsefs {
 namespace {
@@ -30,57 +30,57 @@ Buffer concatenate(const std::vector<Buffer>& parts) {
   return make_buffer(bytes);
 }
 
-const VerifiedBlocks kChunk = VerifiedBlocks::create_chunk(make_buffer("the bytes of a chunk"));
-const ChunkRef kChunkRef{{7, kChunk.chunk_id()}, static_cast<uint32_t>(kChunk.data().size())};
-const FragmentId kFragmentId{{kChunkRef, {4, 2}}, 0};
+const format::VerifiedBlocks kChunk = format::VerifiedBlocks::create_chunk(make_buffer("the bytes of a chunk"));
+const format::ChunkRef kChunkRef{{7, kChunk.chunk_id()}, static_cast<uint32_t>(kChunk.data().size())};
+const store::FragmentId kFragmentId{{kChunkRef, {4, 2}}, 0};
 
 void parse_tree_node(const Buffer& input) {
-  const auto node = decode_node(input.span());
+  const auto node = format::decode_node(input.span());
   if (!node) return;
-  summarize_node(*node);
-  CHECK(std::ranges::equal(encode_node(*node).span(), input.span()));
+  format::summarize_node(*node);
+  CHECK(std::ranges::equal(format::encode_node(*node).span(), input.span()));
 }
 
 void parse_fragment_record(const Buffer& input) {
-  const auto id = read_record_id(input.span());
-  const auto record = id.and_then([&](const FragmentId& found) { return split_record(found, input); });
+  const auto id = store::read_record_id(input.span());
+  const auto record = id.and_then([&](const store::FragmentId& found) { return store::split_record(found, input); });
   if (!record) return;
-  const auto hashes = verify_record(*id, {0, id->get_payload_size()}, *record);
+  const auto hashes = store::verify_record(*id, {0, id->get_payload_size()}, *record);
   if (!hashes) return;
-  const auto blocks = VerifiedBlocks::verify(id->layout.chunk, *hashes, 0, record->payload);
+  const auto blocks = format::VerifiedBlocks::verify(id->layout.chunk, *hashes, 0, record->payload);
   CHECK(!blocks || id->layout.chunk != kChunkRef || std::ranges::equal(blocks->data().span(), kChunk.data().span()));
 }
 
 void parse_store_messages(const Buffer& input) {
-  std::ignore = decode_fragment_request(input);
-  std::ignore = decode_fragment_list(input);
-  if (const auto filter = SweepFilter::decode(input)) filter->is_garbage(kChunkRef.key);
+  std::ignore = store::decode_fragment_request(input);
+  std::ignore = store::decode_fragment_list(input);
+  if (const auto filter = store::SweepFilter::decode(input)) filter->is_garbage(kChunkRef.key);
 }
 
 void parse_json_messages(const Buffer& input) {
-  std::ignore = decode_json_message<RepairRequest>(input);
-  std::ignore = decode_json_message<GroupRange>(input);
-  std::ignore = parse_node_faults({input});
+  std::ignore = store::decode_json_message<store::RepairRequest>(input);
+  std::ignore = store::decode_json_message<store::GroupRange>(input);
+  std::ignore = store::parse_node_faults({input});
   const etcd::KeyValue record{"key", std::string(as_string_view(input.span())), 1, 1};
-  std::ignore = decode_commit(record);
-  std::ignore = decode_base_pin(record);
-  std::ignore = decode_entry(record);
-  std::ignore = decode_host(record);
+  std::ignore = metadata::decode_commit(record);
+  std::ignore = metadata::decode_base_pin(record);
+  std::ignore = metadata::decode_entry(record);
+  std::ignore = metadata::decode_host(record);
 }
 
 void parse_peer_messages(const Buffer& input) {
-  if (const auto request = decode_peer_request(input.span())) {
+  if (const auto request = cache::decode_peer_request(input.span())) {
     CHECK(request->range.end() <= request->chunk.length);
-    CHECK(decode_peer_request(encode_peer_request(*request).span()).value() == *request);
+    CHECK(cache::decode_peer_request(cache::encode_peer_request(*request).span()).value() == *request);
   }
-  std::ignore = decode_lookup_response(input.span());
+  std::ignore = cache::decode_lookup_response(input.span());
 }
 
 void parse_config(const Buffer& input) {
   const std::string_view text = as_string_view(input.span());
   std::ignore = parse_byte_size(text);
   std::ignore = parse_duration(text);
-  std::ignore = parse_address(text);
+  std::ignore = net::parse_address(text);
   auto reader = ConfigReader::parse(text, "fuzz.toml");
   if (!reader) return;
   uint64_t size = 0;
@@ -91,38 +91,41 @@ void parse_config(const Buffer& input) {
   std::ignore = reader->finish();
 }
 
-void parse_http(const Buffer& input, MessageKind kind) {
+void parse_http(const Buffer& input, net::MessageKind kind) {
   std::array<int, 2> descriptors{};
   CHECK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors.data()) == 0);
   send(File(descriptors[1]).descriptor(), input.data(), input.size(), 0);
-  Stream stream{File(descriptors[0])};
-  MessageReader reader(kind);
-  while (reader.advance_header(stream) == IoState::kDone && reader.advance_body(stream, kMiB) == IoState::kDone) {
+  net::Stream stream{File(descriptors[0])};
+  net::MessageReader reader(kind);
+  while (reader.advance_header(stream) == net::IoState::kDone &&
+         reader.advance_body(stream, kMiB) == net::IoState::kDone) {
     CHECK(reader.finish_message().size() <= input.size());
   }
 }
 
 std::vector<Parser> list_parsers() {
-  const TreeNode leaf{.extents = {{{0, 5}, kChunkRef, 0}, {{9, 3}, kChunkRef, 7}}};
-  const TreeNode parent{.children = {{summarize_node(leaf), kChunkRef}}};
+  const format::TreeNode leaf{.extents = {{{0, 5}, kChunkRef, 0}, {{9, 3}, kChunkRef, 7}}};
+  const format::TreeNode parent{.children = {{format::summarize_node(leaf), kChunkRef}}};
   const Buffer trailer =
-      build_trailer(kFragmentId, kChunk.block_hashes(), compute_block_checksums(kChunk.data().span()));
-  const StoredFragment fragment{kFragmentId};
+      store::build_trailer(kFragmentId, kChunk.block_hashes(), store::compute_block_checksums(kChunk.data().span()));
+  const store::StoredFragment fragment{kFragmentId};
   return {
-      {parse_tree_node, {encode_node(leaf), encode_node(parent)}},
+      {parse_tree_node, {format::encode_node(leaf), format::encode_node(parent)}},
       {parse_fragment_record, {concatenate({kChunk.data(), trailer})}},
       {parse_store_messages,
-       {encode_fragment_request({kFragmentId, {0, kChunkRef.length}}), encode_fragment_list({&fragment, 1}),
-        concatenate(SweepFilter({9, {3}}, 1).encode({0, 1}))}},
+       {store::encode_fragment_request({kFragmentId, {0, kChunkRef.length}}),
+        store::encode_fragment_list({&fragment, 1}), concatenate(store::SweepFilter({9, {3}}, 1).encode({0, 1}))}},
       {parse_json_messages,
-       {encode_json_message(RepairRequest{}), encode_json_message(NodeFaults{}),
-        make_buffer(encode_commit({2, "id", {{{5, 5, 1, kChunkRef}, 3}}})), make_buffer(encode_base_pin({2, Head{}}))}},
+       {store::encode_json_message(store::RepairRequest{}), store::encode_json_message(store::NodeFaults{}),
+        make_buffer(metadata::encode_commit({2, "id", {{{5, 5, 1, kChunkRef}, 3}}})),
+        make_buffer(metadata::encode_base_pin({2, metadata::Head{}}))}},
       {parse_peer_messages,
-       {encode_peer_request({"host:1", kChunkRef, {0, kChunkRef.length}}), encode_lookup_response({1, "host:1"})}},
+       {cache::encode_peer_request({"host:1", kChunkRef, {0, kChunkRef.length}}),
+        cache::encode_lookup_response({1, "host:1"})}},
       {parse_config, {make_buffer("[mount]\r\nsize = 4 mib\ntimeout = \"5m\"\n"), make_buffer("1.5GiB")}},
-      {[](const Buffer& input) { parse_http(input, MessageKind::kRequest); },
+      {[](const Buffer& input) { parse_http(input, net::MessageKind::kRequest); },
        {make_buffer("PUT /v1/put HTTP/1.1\r\nHost: a\r\nContent-Length: 3\r\n\r\nabc")}},
-      {[](const Buffer& input) { parse_http(input, MessageKind::kResponse); },
+      {[](const Buffer& input) { parse_http(input, net::MessageKind::kResponse); },
        {make_buffer("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n3\r\nabc\r\n0\r\nA: b\r\n\r\n")}},
   };
 }

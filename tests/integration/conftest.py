@@ -3,9 +3,11 @@ import threading
 from pathlib import Path
 
 import pytest
-from minio_server import install_test_credentials
 
-from cluster import Cluster
+from harness.cluster import Cluster
+from harness.minio_server import install_test_credentials
+
+pytest_plugins = ["support.live_mount_fixtures"]
 
 CLUSTERS_KEY = pytest.StashKey[list[Cluster]]()
 WATCHDOG_DELAY_SECONDS = 5

@@ -22,7 +22,7 @@ for name in "${names[@]}"; do
   git -C "$scratch/clone" reset --quiet --hard
   git -C "$scratch/clone" apply "$PWD/tests/checker/broken_builds/$name.patch"
   make -C "$scratch/clone" build TARGET=sparsefs >"$scratch/$name.build.log"
-  PYTHONPATH=tests:tests/integration .env/bin/python -m checker run --program "$scratch/clone/build/bin/sparsefs" \
+  PYTHONPATH=.:tests .env/bin/python -m checker run --program "$scratch/clone/build/bin/sparsefs" \
     --faults "${fault_patterns[$name]}" --duration 20 --output "$scratch/$name" >/dev/null || true
   echo "$name:"
   grep -E -A1 "^VIOLATION ${expected_rules[$name]}" "$scratch/$name/report.txt" || { echo "not detected"; exit 1; }

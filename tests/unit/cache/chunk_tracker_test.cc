@@ -1,4 +1,4 @@
-#include "cache/chunk_tracker.h"
+#include "cache/peer/chunk_tracker.h"
 
 #include <gtest/gtest.h>
 
@@ -6,11 +6,11 @@
 #include <random>
 #include <set>
 
-namespace sparsefs {
+namespace sparsefs::cache {
 namespace {
 
-PeerRequest make_request(std::string requester, uint8_t chunk_index = 0, ByteRange range = {0, kMaxChunkSize}) {
-  return {std::move(requester), {{1, compute_hash({{&chunk_index, 1}})}, kMaxChunkSize}, range};
+PeerRequest make_request(std::string requester, uint8_t chunk_index = 0, ByteRange range = {0, format::kMaxChunkSize}) {
+  return {std::move(requester), {{1, compute_hash({{&chunk_index, 1}})}, format::kMaxChunkSize}, range};
 }
 
 TEST(ChunkTrackerTest, BuildsShallowBalancedTreesFor600HostsInLockstep) {
@@ -79,14 +79,17 @@ TEST(ChunkTrackerTest, ForgetsTheLeastRecentlyRequestedChunks) {
 }
 
 TEST(PeerProtocolTest, RoundTripsAndRefusesMalformedRequests) {
-  PeerRequest request = make_request("host:1", 3, {kBlockSize, kMiB});
+  PeerRequest request = make_request("host:1", 3, {format::kBlockSize, kMiB});
   request.upload_backlog = 5;
   const Buffer bytes = encode_peer_request(request);
   EXPECT_EQ(decode_peer_request(bytes.span()).value(), request);
   for (size_t length = 0; length < bytes.size(); ++length)
     EXPECT_FALSE(decode_peer_request(bytes.span().first(length)));
-  for (const ByteRange range :
-       {ByteRange{0, 0}, {1, kBlockSize}, {0, 1}, {kMaxChunkSize, kBlockSize}, {kBlockSize, UINT64_MAX}}) {
+  for (const ByteRange range : {ByteRange{0, 0},
+                                {1, format::kBlockSize},
+                                {0, 1},
+                                {format::kMaxChunkSize, format::kBlockSize},
+                                {format::kBlockSize, UINT64_MAX}}) {
     EXPECT_FALSE(decode_peer_request(encode_peer_request(make_request("host:1", 3, range)).span()));
   }
   const LookupResponse response{7, "host:2"};
@@ -94,4 +97,4 @@ TEST(PeerProtocolTest, RoundTripsAndRefusesMalformedRequests) {
 }
 
 }  // namespace
-}  // namespace sparsefs
+}  // namespace sparsefs::cache

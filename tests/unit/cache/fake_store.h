@@ -11,12 +11,12 @@
 #include "store/chunk_store.h"
 #include "store/random_chunk.h"
 
-namespace sparsefs {
+namespace sparsefs::cache {
 
 inline void wait_until(const std::function<bool()>& condition) {
-  const Deadline deadline = make_test_context().deadline;
+  const Deadline deadline = net::make_test_context().deadline;
   while (!condition()) {
-    if (Clock::now() > deadline) throw std::runtime_error("timed out waiting for a condition");
+    if (SteadyClock::now() > deadline) throw std::runtime_error("timed out waiting for a condition");
     std::this_thread::sleep_for(Duration(1));
   }
 }
@@ -24,33 +24,34 @@ inline void wait_until(const std::function<bool()>& condition) {
 inline double get_metric(const std::string& name) { return collect_metric_totals()[name]; }
 
 // Chunks in memory, with counters and injected faults. Thread-safe.
-class FakeStore : public ChunkStore {
+class FakeStore : public store::ChunkStore {
  public:
-  ChunkRef add_random_chunk(size_t size) {
-    const VerifiedBlocks chunk = make_random_chunk(size, ++seed_);
-    get_value(put(1, chunk, {}));
+  format::ChunkRef add_random_chunk(size_t size) {
+    const format::VerifiedBlocks chunk = store::make_random_chunk(size, ++seed_);
+    net::get_value(put(1, chunk, {}));
     return {{1, chunk.chunk_id()}, static_cast<uint32_t>(size)};
   }
 
-  VerifiedBlocks get_blocks(const ChunkRef& chunk, ByteRange range) {
-    range = align_to_blocks(range, chunk.length);
-    const VerifiedBlocks whole = find_chunk(chunk).value();
-    return get_value(VerifiedBlocks::verify(chunk, whole.block_hashes(), range.offset,
-                                            whole.data().slice(range.offset, range.length)));
+  format::VerifiedBlocks get_blocks(const format::ChunkRef& chunk, ByteRange range) {
+    range = format::align_to_blocks(range, chunk.length);
+    const format::VerifiedBlocks whole = find_chunk(chunk).value();
+    return net::get_value(format::VerifiedBlocks::verify(chunk, whole.block_hashes(), range.offset,
+                                                         whole.data().slice(range.offset, range.length)));
   }
 
-  bool has_bytes(const ChunkRef& chunk, uint64_t offset, ByteSpan bytes) {
+  bool has_bytes(const format::ChunkRef& chunk, uint64_t offset, ByteSpan bytes) {
     return as_string_view(find_chunk(chunk).value().data().span().subspan(offset, bytes.size())) ==
            as_string_view(bytes);
   }
 
-  Status put(UploadId, const VerifiedBlocks& chunk, const CallContext&) override {
+  Status put(format::UploadId, const format::VerifiedBlocks& chunk, const CallContext&) override {
     MutexLock lock(mutex_);
     chunks_.emplace(chunk.chunk_id(), chunk);
     return {};
   }
 
-  Result<VerifiedBlocks> get(const ChunkRef& chunk, ByteRange range, const CallContext& context) override {
+  Result<format::VerifiedBlocks> get(const format::ChunkRef& chunk, ByteRange range,
+                                     const CallContext& context) override {
     ++request_count;
     ++running_count;
     running_bytes += range.length;
@@ -63,15 +64,15 @@ class FakeStore : public ChunkStore {
     if (context.stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "cancelled");
     if (context.is_expired() || failure_count-- > 0) return make_error(ErrorCode::kUnavailable, "injected failure");
     if (!find_chunk(chunk)) return make_error(ErrorCode::kNotFound, "no such chunk");
-    sent_bytes += align_to_blocks(range, chunk.length).length;
+    sent_bytes += format::align_to_blocks(range, chunk.length).length;
     return get_blocks(chunk, range);
   }
 
-  bool is_stored(const ChunkRef& chunk, const CallContext&) override { return find_chunk(chunk).has_value(); }
-  Result<StoreUsage> get_usage(const CallContext&) override { return refuse_call(); }
-  Result<SweepResult> sweep(const SweepRequest&, const CallContext&) override { return refuse_call(); }
-  Result<ChunkHealth> verify(const ChunkRef&, const CallContext&) override { return refuse_call(); }
-  Result<RepairResult> repair(const RepairOptions&, const CallContext&) override { return refuse_call(); }
+  bool is_stored(const format::ChunkRef& chunk, const CallContext&) override { return find_chunk(chunk).has_value(); }
+  Result<store::StoreUsage> get_usage(const CallContext&) override { return refuse_call(); }
+  Result<store::SweepResult> sweep(const store::SweepRequest&, const CallContext&) override { return refuse_call(); }
+  Result<store::ChunkHealth> verify(const format::ChunkRef&, const CallContext&) override { return refuse_call(); }
+  Result<store::RepairResult> repair(const store::RepairOptions&, const CallContext&) override { return refuse_call(); }
 
   std::atomic<bool> is_stalled = false;
   std::atomic<bool> is_read_ahead_stalled = false;
@@ -84,7 +85,7 @@ class FakeStore : public ChunkStore {
  private:
   static std::unexpected<Error> refuse_call() { return make_error(ErrorCode::kUnsupported, "the cache only reads"); }
 
-  std::optional<VerifiedBlocks> find_chunk(const ChunkRef& chunk) {
+  std::optional<format::VerifiedBlocks> find_chunk(const format::ChunkRef& chunk) {
     MutexLock lock(mutex_);
     const auto entry = chunks_.find(chunk.key.id);
     return entry == chunks_.end() ? std::nullopt : std::optional(entry->second);
@@ -92,7 +93,7 @@ class FakeStore : public ChunkStore {
 
   std::atomic<uint64_t> seed_ = 0;
   Mutex mutex_;
-  std::map<Hash, VerifiedBlocks> chunks_ GUARDED_BY(mutex_);
+  std::map<Hash, format::VerifiedBlocks> chunks_ GUARDED_BY(mutex_);
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::cache

@@ -3,7 +3,7 @@
 #include "cache/fake_store.h"
 #include "cache/host_cache.h"
 
-namespace sparsefs {
+namespace sparsefs::cache {
 namespace {
 
 constexpr uint64_t kChunkSize = kMiB;
@@ -11,35 +11,35 @@ constexpr uint64_t kChunkCount = 12;
 constexpr uint64_t kFileSize = kChunkCount * kChunkSize;
 
 // Hosts in one process that talk over loopback TLS and share a store with one file.
-class PeerCacheTest : public HttpFixture {
+class PeerCacheTest : public net::HttpFixture {
  protected:
   PeerCacheTest() {
     cache_options_.peers.listen_address = "127.0.0.1:0";
     cache_options_.peers.timeouts = {std::chrono::seconds(30), std::chrono::seconds(30), std::chrono::seconds(60)};
-    ExtentTrees trees([](const ChunkRef&, const CallContext&) { return make_error(ErrorCode::kNotFound, "no base"); },
-                      kMiB);
+    format::ExtentTrees trees(
+        [](const format::ChunkRef&, const CallContext&) { return make_error(ErrorCode::kNotFound, "no base"); }, kMiB);
     for (uint64_t index = 0; index < kChunkCount; ++index) {
       edits_.push_back({{index * kChunkSize, kChunkSize}, store_.add_random_chunk(kChunkSize)});
     }
-    const auto write_node = [&](const VerifiedBlocks& node) { return store_.put(1, node, {}); };
-    revision_ = get_value(trees.compose({}, edits_, kFileSize, 1, write_node, make_test_context()));
+    const auto write_node = [&](const format::VerifiedBlocks& node) { return store_.put(1, node, {}); };
+    revision_ = net::get_value(trees.compose({}, edits_, kFileSize, 1, write_node, net::make_test_context()));
   }
 
   HostCache& add_host() {
-    const auto list_hosts = [this](InodeId, const CallContext&) -> Result<std::vector<std::string>> {
+    const auto list_hosts = [this](metadata::InodeId, const CallContext&) -> Result<std::vector<std::string>> {
       ++list_count_;
       if (addresses_.empty()) return make_error(ErrorCode::kUnavailable, "etcd is down");
       return std::vector(addresses_.begin(), addresses_.begin() + std::min(addresses_.size(), kMaxTrackerCount));
     };
-    hosts_.push_back(get_value(HostCache::create(cache_options_, directory_, tls_, store_, *client_, list_hosts)));
+    hosts_.push_back(net::get_value(HostCache::create(cache_options_, directory_, tls_, store_, *client_, list_hosts)));
     addresses_.push_back(hosts_.back()->get_peer_address());
     return *hosts_.back();
   }
 
   void read_range(HostCache& host, FileChunkReader& reader, ByteRange range) {
     const Buffer output = Buffer::allocate(range.length);
-    const auto extents = get_value(host.get_trees().find_extents(revision_, range, make_test_context()));
-    get_value(reader.read(revision_, extents, range.offset, output.span(), make_test_context()));
+    const auto extents = net::get_value(host.get_trees().find_extents(revision_, range, net::make_test_context()));
+    net::get_value(reader.read(revision_, extents, range.offset, output.span(), net::make_test_context()));
     ASSERT_TRUE(store_.has_bytes(*edits_[range.offset / kChunkSize].chunk, range.offset % kChunkSize, output.span()));
   }
 
@@ -57,20 +57,20 @@ class PeerCacheTest : public HttpFixture {
 
   // Starts a server that answers every request for blocks with `response`, or never, and makes `tracker` name it as
   // the holder of the whole file.
-  void register_faulty_peer(const HostCache& tracker, const std::optional<HttpResponse>& response) {
-    start_server([this, response](std::unique_ptr<PendingRequest> pending) {
+  void register_faulty_peer(const HostCache& tracker, const std::optional<net::HttpResponse>& response) {
+    start_server([this, response](std::unique_ptr<net::PendingRequest> pending) {
       MutexLock lock(mutex_);
       ++faulty_request_count_;
       response ? pending->reject(*response) : unanswered_.push_back(std::move(pending));
     });
     PeerClient client(*client_, cache_options_.peers.timeouts);
-    for (const RangeEdit& edit : edits_) {
-      get_value(client.look_up(tracker.get_peer_address(), {address_, *edit.chunk, {0, kChunkSize}}, false,
-                               make_test_context()));
+    for (const format::RangeEdit& edit : edits_) {
+      net::get_value(client.look_up(tracker.get_peer_address(), {address_, *edit.chunk, {0, kChunkSize}}, false,
+                                    net::make_test_context()));
     }
   }
 
-  void expect_faulty_peer_is_skipped(const std::optional<HttpResponse>& response) {
+  void expect_faulty_peer_is_skipped(const std::optional<net::HttpResponse>& response) {
     HostCache& host = add_host();
     register_faulty_peer(host, response);
     const double exclusion_count = get_metric("peer_exclusions");
@@ -86,13 +86,13 @@ class PeerCacheTest : public HttpFixture {
 
   FakeStore store_;
   CacheOptions cache_options_{.size = 64 * kMiB, .memory_size = 32 * kMiB};
-  std::vector<RangeEdit> edits_;
-  Revision revision_;
+  std::vector<format::RangeEdit> edits_;
+  format::Revision revision_;
   std::vector<std::string> addresses_;  // Changed only while no host reads.
   std::atomic<int> list_count_ = 0;
   std::atomic<int> faulty_request_count_ = 0;
   Mutex mutex_;
-  std::vector<std::unique_ptr<PendingRequest>> unanswered_ GUARDED_BY(mutex_);
+  std::vector<std::unique_ptr<net::PendingRequest>> unanswered_ GUARDED_BY(mutex_);
   std::vector<std::unique_ptr<HostCache>> hosts_;
 };
 
@@ -106,7 +106,7 @@ TEST_F(PeerCacheTest, StoreSendsOneCopyToMoreHostsThanTrackers) {
 
 TEST_F(PeerCacheTest, HostsWaitForAPeerWhileTheStoreIsStalled) {
   for (int index = 0; index < 6; ++index)
-    get_value(add_host().get_trees().find_extents(revision_, {0, 1}, make_test_context()));
+    net::get_value(add_host().get_trees().find_extents(revision_, {0, 1}, net::make_test_context()));
   store_.request_count = 0;
   store_.is_stalled = true;
   auto reads = start_reads();
@@ -121,7 +121,7 @@ TEST_F(PeerCacheTest, SmallRandomReadsContactNeitherEtcdNorPeers) {
   const auto reader = host.open_file(1);
   for (const uint64_t index : {7, 2, 9}) read_range(host, *reader, {index * kChunkSize + 8192, 4096});
   EXPECT_EQ(list_count_, 0);
-  EXPECT_EQ(store_.sent_bytes, 3 * kBlockSize + revision_.root->length);
+  EXPECT_EQ(store_.sent_bytes, 3 * format::kBlockSize + revision_.root->length);
 }
 
 TEST_F(PeerCacheTest, HostsNeverCarryBlocksThatOnlyOthersRead) {
@@ -135,13 +135,13 @@ TEST_F(PeerCacheTest, HostsNeverCarryBlocksThatOnlyOthersRead) {
 }
 
 TEST_F(PeerCacheTest, LookupsAreSampledOnceTheyFindNothing) {
-  constexpr uint64_t kReadCount = kFileSize / (2 * kBlockSize) - 1;
+  constexpr uint64_t kReadCount = kFileSize / (2 * format::kBlockSize) - 1;
   add_host();
   HostCache& host = add_host();
   const auto reader = host.open_file(1);
   const double initial_count = get_metric("peer_lookups");
   for (uint64_t index = kReadCount; index > 0; --index)
-    read_range(host, *reader, {index * 2 * kBlockSize, 2 * kBlockSize});
+    read_range(host, *reader, {index * 2 * format::kBlockSize, 2 * format::kBlockSize});
   EXPECT_GT(get_metric("peer_lookups"), initial_count);
   EXPECT_LT(get_metric("peer_lookups"), initial_count + kReadCount);
 }
@@ -163,14 +163,14 @@ TEST_F(PeerCacheTest, ReadsFromTheStoreIfHostsCannotBeListed) {
 }
 
 TEST_F(PeerCacheTest, SkipsAPeerThatSendsTheWrongChunk) {
-  const VerifiedBlocks wrong = make_random_chunk(kChunkSize, 0);
-  HttpResponse response{200, {}, {wrong.data()}};
+  const format::VerifiedBlocks wrong = store::make_random_chunk(kChunkSize, 0);
+  net::HttpResponse response{200, {}, {wrong.data()}};
   for (const Hash& hash : wrong.block_hashes()) response.body.push_back(Buffer::copy_from(hash.bytes));
   expect_faulty_peer_is_skipped(response);
 }
 
 TEST_F(PeerCacheTest, SkipsAPeerThatSendsAShortBody) {
-  expect_faulty_peer_is_skipped(HttpResponse{200, {}, {make_random_buffer(100)}});
+  expect_faulty_peer_is_skipped(net::HttpResponse{200, {}, {net::make_random_buffer(100)}});
 }
 
 TEST_F(PeerCacheTest, SkipsAPeerThatNeverAnswers) {
@@ -180,20 +180,20 @@ TEST_F(PeerCacheTest, SkipsAPeerThatNeverAnswers) {
 
 TEST_F(PeerCacheTest, SkipsAPeerThatReportsAFetchForever) {
   cache_options_.peers.timeouts.pending = Duration(200);
-  expect_faulty_peer_is_skipped(HttpResponse{kStatusPending});
+  expect_faulty_peer_is_skipped(net::HttpResponse{kStatusPending});
 }
 
 TEST_F(PeerCacheTest, UsesAnExcludedPeerAgainAfterAProbeSucceeds) {
   std::atomic<bool> is_healthy = false;
-  start_server([&](std::unique_ptr<PendingRequest> pending) {
+  start_server([&](std::unique_ptr<net::PendingRequest> pending) {
     if (is_healthy) pending->reject({200, {}, {encode_lookup_response({1})}});
   });
   PeerClient client(*client_, cache_options_.peers.timeouts);
   const PeerRequest request{"host:1", *edits_.front().chunk, {0, kChunkSize}};
-  EXPECT_FALSE(client.look_up(address_, request, false, make_test_context()));
+  EXPECT_FALSE(client.look_up(address_, request, false, net::make_test_context()));
   is_healthy = true;
-  EXPECT_FALSE(client.look_up(address_, request, false, make_test_context()));
-  wait_until([&] { return client.look_up(address_, request, false, make_test_context()).has_value(); });
+  EXPECT_FALSE(client.look_up(address_, request, false, net::make_test_context()));
+  wait_until([&] { return client.look_up(address_, request, false, net::make_test_context()).has_value(); });
   server_.reset();
 }
 
@@ -215,7 +215,7 @@ TEST(UploadLimiterTest, BoundsTheSlotsInTotalAndPerRequester) {
   }
   EXPECT_FALSE(limiter.acquire_slot("c", 1, {}));
   auto waiter =
-      std::async(std::launch::async, [&] { return limiter.acquire_slot("c", 1, make_test_context().deadline); });
+      std::async(std::launch::async, [&] { return limiter.acquire_slot("c", 1, net::make_test_context().deadline); });
   limiter.release_slot("a");
   EXPECT_TRUE(waiter.get());
 }
@@ -227,4 +227,4 @@ TEST(UploadLimiterTest, DelaysTheNextUploadByTheRate) {
 }
 
 }  // namespace
-}  // namespace sparsefs
+}  // namespace sparsefs::cache

@@ -5,7 +5,7 @@
 #include <deque>
 #include <random>
 
-namespace sparsefs {
+namespace sparsefs::cache {
 namespace {
 
 constexpr uint64_t kMaxWindow = 128 * kMiB;
@@ -117,4 +117,4 @@ TEST_F(ReadAheadTest, ScanSharedByThreadsIsOneStream) {
 }
 
 }  // namespace
-}  // namespace sparsefs
+}  // namespace sparsefs::cache

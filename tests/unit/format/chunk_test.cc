@@ -5,7 +5,7 @@
 #include "format/chunk_set.h"
 #include "format/file_model.h"
 
-namespace sparsefs {
+namespace sparsefs::format {
 namespace {
 
 class ChunkVerification : public testing::Test {
@@ -79,4 +79,4 @@ TEST(Chunk, IdsAreStable) {
 }
 
 }  // namespace
-}  // namespace sparsefs
+}  // namespace sparsefs::format

@@ -6,7 +6,7 @@
 
 #include "format/file_model.h"
 
-namespace sparsefs {
+namespace sparsefs::format {
 namespace {
 
 constexpr uint64_t kMaxSize = 4096;
@@ -59,7 +59,7 @@ class Compaction : public testing::TestWithParam<int> {
   }
 
   FileModel model_{static_cast<uint64_t>(GetParam()), 8, 16 * kMiB};
-  const NodeWriter writer_ = model_.chunks.make_writer(kCompactionUploadId);
+  const TreeNodeWriter writer_ = model_.chunks.make_writer(kCompactionUploadId);
   CompactionPolicy policy_{.window_size = 256,
                            .max_chunks_per_window = 3,
                            .max_mergeable_extents_per_window = 8,
@@ -145,4 +145,4 @@ TEST_P(Compaction, PlansOnlyWindowsPastALimit) {
 INSTANTIATE_TEST_SUITE_P(Seeds, Compaction, testing::Range(0, 8));
 
 }  // namespace
-}  // namespace sparsefs
+}  // namespace sparsefs::format

@@ -2,7 +2,7 @@
 
 #include "format/file_model.h"
 
-namespace sparsefs {
+namespace sparsefs::format {
 namespace {
 
 constexpr uint64_t kMaxSize = 4096;
@@ -94,4 +94,4 @@ TEST_P(ExtentTreeProperty, DifferencesMatchByteSources) {
 INSTANTIATE_TEST_SUITE_P(Seeds, ExtentTreeProperty, testing::Range(0, 12));
 
 }  // namespace
-}  // namespace sparsefs
+}  // namespace sparsefs::format

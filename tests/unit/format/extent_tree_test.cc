@@ -7,7 +7,7 @@
 
 #include "format/memory_chunks.h"
 
-namespace sparsefs {
+namespace sparsefs::format {
 namespace {
 
 ChunkRef make_data_chunk(uint64_t number) {
@@ -78,7 +78,7 @@ TEST_F(LargeTree, ResizingAndPunchingSkipTheCoveredSubtrees) {
 
 TEST_F(LargeTree, WritesTheNodesOfAllLevelsConcurrently) {
   std::latch all_started(3);
-  const NodeWriter writer = [&](const VerifiedBlocks&) {
+  const TreeNodeWriter writer = [&](const VerifiedBlocks&) {
     all_started.arrive_and_wait();
     return Status();
   };
@@ -99,7 +99,7 @@ TEST_F(LargeTree, ConcurrentReadersLoadEachNodeOnce) {
 
 TEST_F(LargeTree, ReportsLoadAndWriteFailuresAndRecovers) {
   bool is_failing = true;
-  const NodeLoader loader = [&](const ChunkRef& chunk, const CallContext&) -> Result<Buffer> {
+  const TreeNodeLoader loader = [&](const ChunkRef& chunk, const CallContext&) -> Result<Buffer> {
     if (is_failing && chunk != base_.root) return make_error(ErrorCode::kUnavailable, "injected");
     return chunks_.get_chunk(chunk);
   };
@@ -108,7 +108,7 @@ TEST_F(LargeTree, ReportsLoadAndWriteFailuresAndRecovers) {
   EXPECT_TRUE(has_error_code(trees.find_extents(base_, {0, 1}, context_), ErrorCode::kUnavailable));
   EXPECT_FALSE(trees.compose(base_, {&edit, 1}, base_.size, 2, chunks_.make_writer(2), context_));
   is_failing = false;
-  const NodeWriter full_writer = [](const VerifiedBlocks&) -> Status {
+  const TreeNodeWriter full_writer = [](const VerifiedBlocks&) -> Status {
     return make_error(ErrorCode::kNoSpace, "full");
   };
   EXPECT_TRUE(
@@ -136,4 +136,4 @@ TEST_F(LargeTree, RefusesInvalidEdits) {
 }
 
 }  // namespace
-}  // namespace sparsefs
+}  // namespace sparsefs::format

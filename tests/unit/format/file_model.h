@@ -4,7 +4,7 @@
 
 #include "format/memory_chunks.h"
 
-namespace sparsefs {
+namespace sparsefs::format {
 
 // A revision and the plain byte array that it must equal.
 struct ModelFile {
@@ -79,4 +79,4 @@ class FileModel {
   std::optional<ChunkRef> whole_file_chunk_;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::format

@@ -6,14 +6,14 @@
 #include "base/mutex.h"
 #include "format/extent_tree.h"
 
-namespace sparsefs {
+namespace sparsefs::format {
 
 inline CallContext make_test_context() { return {make_deadline(std::chrono::minutes(5))}; }
 
 // The chunks behind a tree under test, with request counters. Thread-safe.
 class MemoryChunks {
  public:
-  NodeLoader make_loader() {
+  TreeNodeLoader make_loader() {
     return [this](const ChunkRef& chunk, const CallContext&) {
       ++read_count;
       read_bytes += chunk.length;
@@ -21,7 +21,7 @@ class MemoryChunks {
     };
   }
 
-  NodeWriter make_writer(UploadId upload_id) {
+  TreeNodeWriter make_writer(UploadId upload_id) {
     return [this, upload_id](const VerifiedBlocks& chunk) {
       ++write_count;
       written_bytes += chunk.data().size();
@@ -54,4 +54,4 @@ class MemoryChunks {
   std::map<ChunkRef, Buffer> chunks_ GUARDED_BY(mutex_);
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::format

@@ -4,7 +4,7 @@
 
 #include <random>
 
-namespace sparsefs {
+namespace sparsefs::format {
 namespace {
 
 ChunkRef make_chunk(uint8_t fill_byte, uint32_t length) {
@@ -78,4 +78,4 @@ TEST(TreeNode, MutatedInputIsRejectedOrEncodesToItself) {
 }
 
 }  // namespace
-}  // namespace sparsefs
+}  // namespace sparsefs::format

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace sparsefs {
+namespace sparsefs::fuse {
 namespace {
 
 constexpr ByteRange kPage{4096, 4096};
@@ -42,4 +42,4 @@ TEST(PageCacheGuardTest, CachedWriteMakesItsBytesCurrent) {
 }
 
 }  // namespace
-}  // namespace sparsefs
+}  // namespace sparsefs::fuse

@@ -4,46 +4,47 @@
 
 #include "format/file_model.h"
 #include "maintenance/fsck.h"
-#include "meta/backup.h"
-#include "meta/etcd_fixture.h"
+#include "metadata/backup.h"
+#include "support/etcd_fixture.h"
 
-namespace sparsefs {
+namespace sparsefs::maintenance {
 namespace {
 
 // Serves the chunks of a FileModel, with injected damage, and records sweeps.
-class RecordingStore : public ChunkStore {
+class RecordingStore : public store::ChunkStore {
  public:
-  explicit RecordingStore(MemoryChunks& chunks) : chunks_(chunks) {}
+  explicit RecordingStore(format::MemoryChunks& chunks) : chunks_(chunks) {}
 
-  Result<VerifiedBlocks> get(const ChunkRef& chunk, ByteRange, const CallContext&) override {
+  Result<format::VerifiedBlocks> get(const format::ChunkRef& chunk, ByteRange, const CallContext&) override {
     ++get_count;
     if (chunk == unreadable_chunk) return make_error(read_error, "injected");
-    return VerifiedBlocks::create_chunk(TRY(chunks_.get_chunk(chunk)));
+    return format::VerifiedBlocks::create_chunk(TRY(chunks_.get_chunk(chunk)));
   }
-  Result<ChunkHealth> verify(const ChunkRef& chunk, const CallContext&) override {
+  Result<store::ChunkHealth> verify(const format::ChunkRef& chunk, const CallContext&) override {
     ++verify_count;
-    return ChunkHealth{chunk != unreadable_chunk, chunk != unreadable_chunk && chunk != degraded_chunk, "injected"};
+    return store::ChunkHealth{chunk != unreadable_chunk, chunk != unreadable_chunk && chunk != degraded_chunk,
+                              "injected"};
   }
-  Result<SweepResult> sweep(const SweepRequest& request, const CallContext&) override {
+  Result<store::SweepResult> sweep(const store::SweepRequest& request, const CallContext&) override {
     sweeps.push_back(request);
     return {};
   }
-  Status put(UploadId, const VerifiedBlocks&, const CallContext&) override { return refuse_call(); }
-  bool is_stored(const ChunkRef& chunk, const CallContext&) override { return chunk != unreadable_chunk; }
-  Result<StoreUsage> get_usage(const CallContext&) override { return refuse_call(); }
-  Result<RepairResult> repair(const RepairOptions&, const CallContext&) override { return refuse_call(); }
+  Status put(format::UploadId, const format::VerifiedBlocks&, const CallContext&) override { return refuse_call(); }
+  bool is_stored(const format::ChunkRef& chunk, const CallContext&) override { return chunk != unreadable_chunk; }
+  Result<store::StoreUsage> get_usage(const CallContext&) override { return refuse_call(); }
+  Result<store::RepairResult> repair(const store::RepairOptions&, const CallContext&) override { return refuse_call(); }
 
-  std::optional<ChunkRef> unreadable_chunk;
-  std::optional<ChunkRef> degraded_chunk;
+  std::optional<format::ChunkRef> unreadable_chunk;
+  std::optional<format::ChunkRef> degraded_chunk;
   ErrorCode read_error = ErrorCode::kNotFound;
   std::atomic<size_t> get_count = 0;
   std::atomic<size_t> verify_count = 0;
-  std::vector<SweepRequest> sweeps;
+  std::vector<store::SweepRequest> sweeps;
 
  private:
   static std::unexpected<Error> refuse_call() { return make_error(ErrorCode::kUnsupported, "unexpected call"); }
 
-  MemoryChunks& chunks_;
+  format::MemoryChunks& chunks_;
 };
 
 // Three files with four retained revisions each, in deep trees; older revisions are garbage.
@@ -51,32 +52,33 @@ class RetainedFiles : public MetadataTest {
  protected:
   RetainedFiles() {
     for (const char* name : {"a", "b", "c"}) {
-      const InodeId id = create(kRootInodeId, name).id;
+      const metadata::InodeId id = create(metadata::kRootInodeId, name).id;
       const auto host = start_host(etcd, "writer");
-      const PinnedInode base = unwrap(host->pin_head(id, {}, context));
-      ModelFile file;
+      const metadata::PinnedInode base = unwrap(host->pin_head(id, {}, context));
+      format::ModelFile file;
       for (int number = 1; number <= 12; ++number) {
         file = model_.commit_random_edits(file, 1024);
-        CommitRequest request = make_commit(base, number);
+        metadata::CommitRequest request = make_commit(base, number);
         request.revision = file.revision;
-        const Sequence sequence = unwrap(host->commit(request, context)).sequence;
-        const auto kind = number == 12 ? CollectionRoot::Kind::kHead : CollectionRoot::Kind::kHistory;
+        const etcd::Sequence sequence = unwrap(host->commit(request, context)).sequence;
+        const auto kind =
+            number == 12 ? metadata::CollectionRoot::Kind::kHead : metadata::CollectionRoot::Kind::kHistory;
         if (number > 8) snapshot_.roots.push_back({kind, id, {file.revision, sequence}});
       }
     }
-    for (const CollectionRoot& root : snapshot_.roots) {
-      std::set<ChunkRef>& chunks = chunks_by_root_.emplace_back();
+    for (const metadata::CollectionRoot& root : snapshot_.roots) {
+      std::set<format::ChunkRef>& chunks = chunks_by_root_.emplace_back();
       if (root.head.revision.root) add_subtree(*root.head.revision.root, chunks);
       all_chunks_.insert(chunks.begin(), chunks.end());
     }
   }
 
-  void add_subtree(const ChunkRef& chunk, std::set<ChunkRef>& chunks) {
+  void add_subtree(const format::ChunkRef& chunk, std::set<format::ChunkRef>& chunks) {
     chunks.insert(chunk);
     nodes_.insert(chunk);
-    const TreeNode node = decode_node(model_.chunks.get_chunk(chunk).value().span()).value();
-    for (const Extent& extent : node.extents) chunks.insert(extent.chunk);
-    for (const Subtree& child : node.children) add_subtree(child.node, chunks);
+    const format::TreeNode node = format::decode_node(model_.chunks.get_chunk(chunk).value().span()).value();
+    for (const format::Extent& extent : node.extents) chunks.insert(extent.chunk);
+    for (const format::Subtree& child : node.children) add_subtree(child.node, chunks);
   }
 
   Result<CollectionReport> run_collection(const CollectionProgress& progress = {}) {
@@ -87,10 +89,10 @@ class RetainedFiles : public MetadataTest {
     return check_roots(snapshot_.roots, store_, contexts_, [](uint64_t, uint64_t) {});
   }
 
-  void expect_damage_where_referenced(const ChunkRef& chunk, bool is_readable) {
-    std::vector<std::tuple<InodeId, Sequence, bool>> expected;
+  void expect_damage_where_referenced(const format::ChunkRef& chunk, bool is_readable) {
+    std::vector<std::tuple<metadata::InodeId, etcd::Sequence, bool>> expected;
     for (size_t index = 0; index < snapshot_.roots.size(); ++index) {
-      const CollectionRoot& root = snapshot_.roots[index];
+      const metadata::CollectionRoot& root = snapshot_.roots[index];
       if (chunks_by_root_[index].contains(chunk)) expected.emplace_back(root.inode_id, root.head.sequence, is_readable);
     }
     const FsckReport report = run_check().value();
@@ -101,13 +103,13 @@ class RetainedFiles : public MetadataTest {
     EXPECT_EQ(actual, expected);
   }
 
-  FileModel model_{7, 4, 16 * kMiB};
+  format::FileModel model_{7, 4, 16 * kMiB};
   RecordingStore store_{model_.chunks};
   const MaintenanceContexts contexts_{std::chrono::minutes(5)};
-  RootSnapshot snapshot_;
-  std::vector<std::set<ChunkRef>> chunks_by_root_;
-  std::set<ChunkRef> all_chunks_;
-  std::set<ChunkRef> nodes_;
+  metadata::RootSnapshot snapshot_;
+  std::vector<std::set<format::ChunkRef>> chunks_by_root_;
+  std::set<format::ChunkRef> all_chunks_;
+  std::set<format::ChunkRef> nodes_;
 };
 
 TEST_F(RetainedFiles, CollectionMarksExactlyTheReachableChunksAndReadsEachNodeOnce) {
@@ -116,13 +118,13 @@ TEST_F(RetainedFiles, CollectionMarksExactlyTheReachableChunksAndReadsEachNodeOn
   const auto pin = unwrap(host->create_upload_pin(context));
   ASSERT_TRUE(run_collection());
   ASSERT_EQ(store_.sweeps.size(), 1);
-  const SweepRequest& request = store_.sweeps.front();
+  const store::SweepRequest& request = store_.sweeps.front();
   EXPECT_EQ(request.min_upload_id, 0);
   EXPECT_GT(request.max_upload_id, pin->get_upload_id());
   EXPECT_LT(request.max_upload_id, unwrap(host->create_upload_pin(context))->get_upload_id());
   EXPECT_EQ(request.pinned_upload_ids, std::vector{pin->get_upload_id()});
-  std::set<ChunkKey> expected;
-  for (const ChunkRef& chunk : all_chunks_) expected.insert(chunk.key);
+  std::set<format::ChunkKey> expected;
+  for (const format::ChunkRef& chunk : all_chunks_) expected.insert(chunk.key);
   EXPECT_EQ(std::set(request.marked_keys.begin(), request.marked_keys.end()), expected);
   // A root can also be a child in another revision.
   EXPECT_LE(store_.get_count, nodes_.size() + snapshot_.roots.size());
@@ -131,7 +133,7 @@ TEST_F(RetainedFiles, CollectionMarksExactlyTheReachableChunksAndReadsEachNodeOn
 TEST_F(RetainedFiles, CollectionSweepsNothingIfOneNodeIsUnreadable) {
   store_.read_error = ErrorCode::kUnavailable;
   size_t index = 0;
-  for (const ChunkRef& node : nodes_) {
+  for (const format::ChunkRef& node : nodes_) {
     if (++index % 8 != 0) continue;
     store_.unreadable_chunk = node;
     ASSERT_FALSE(run_collection());
@@ -141,10 +143,11 @@ TEST_F(RetainedFiles, CollectionSweepsNothingIfOneNodeIsUnreadable) {
 
 TEST_F(RetainedFiles, CollectionSweepsNothingIfTheMetadataIsRestoredDuringTheMark) {
   const std::filesystem::path path = server.directory / "backup";
-  unwrap(write_backup(etcd, path, context));
-  unwrap(names->unlink({kRootInodeId, "a"}, context));
+  unwrap(metadata::write_backup(etcd, path, context));
+  unwrap(names->unlink({metadata::kRootInodeId, "a"}, context));
   const auto restore_before_sweep = [&](uint64_t, bool is_sweeping) {
-    if (is_sweeping) unwrap(restore_backup(*server.http, {{server.options.client_address}}, path, true, context));
+    if (is_sweeping)
+      unwrap(metadata::restore_backup(*server.http, {{server.options.client_address}}, path, true, context));
   };
   EXPECT_ERROR(run_collection(restore_before_sweep), kConflict);
   EXPECT_TRUE(store_.sweeps.empty());
@@ -152,20 +155,21 @@ TEST_F(RetainedFiles, CollectionSweepsNothingIfTheMetadataIsRestoredDuringTheMar
 }
 
 TEST_F(RetainedFiles, MarkTraversesANodeThatIsAlsoFileData) {
-  const Revision target = std::ranges::max(snapshot_.roots, {}, [](const CollectionRoot& root) {
-                            return root.head.revision.extent_count;
-                          }).head.revision;
-  const ChunkRef node = decode_node(model_.chunks.get_chunk(*target.root).value().span()).value().children.at(0).node;
-  const Revision copy_of_node = model_.commit_edits({}, {{{0, node.length}, node}}, node.length).revision;
-  std::set<ChunkRef> expected{*copy_of_node.root};
+  const format::Revision target = std::ranges::max(snapshot_.roots, {}, [](const metadata::CollectionRoot& root) {
+                                    return root.head.revision.extent_count;
+                                  }).head.revision;
+  const format::ChunkRef node =
+      format::decode_node(model_.chunks.get_chunk(*target.root).value().span()).value().children.at(0).node;
+  const format::Revision copy_of_node = model_.commit_edits({}, {{{0, node.length}, node}}, node.length).revision;
+  std::set<format::ChunkRef> expected{*copy_of_node.root};
   add_subtree(*target.root, expected);
   Marker marker(model_.chunks.make_loader(), model_.context);
-  const std::vector<ChunkRef> marked = marker.mark_revisions(std::array{copy_of_node, target}).value();
+  const std::vector<format::ChunkRef> marked = marker.mark_revisions(std::array{copy_of_node, target}).value();
   EXPECT_EQ(std::set(marked.begin(), marked.end()), expected);
 }
 
 TEST_F(RetainedFiles, FsckVerifiesEachChunkOnce) {
-  snapshot_.roots.push_back({CollectionRoot::Kind::kHead, 100, snapshot_.roots.back().head});
+  snapshot_.roots.push_back({metadata::CollectionRoot::Kind::kHead, 100, snapshot_.roots.back().head});
   const FsckReport report = run_check().value();
   EXPECT_TRUE(report.damaged_revisions.empty());
   EXPECT_EQ(report.file_count, 4);
@@ -174,7 +178,7 @@ TEST_F(RetainedFiles, FsckVerifiesEachChunkOnce) {
 
 TEST_F(RetainedFiles, FsckNamesExactlyTheRevisionsThatReferenceADamagedChunk) {
   size_t index = 0;
-  for (const ChunkRef& chunk : all_chunks_) {
+  for (const format::ChunkRef& chunk : all_chunks_) {
     if (nodes_.contains(chunk) && ++index % 64 != 0) continue;
     store_.degraded_chunk = chunk;
     expect_damage_where_referenced(chunk, true);
@@ -191,4 +195,4 @@ TEST_F(RetainedFiles, FsckFailsIfTheStoreIsUnreachable) {
 }
 
 }  // namespace
-}  // namespace sparsefs
+}  // namespace sparsefs::maintenance

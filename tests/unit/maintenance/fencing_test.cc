@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace sparsefs {
+namespace sparsefs::maintenance {
 namespace {
 
 using namespace std::chrono_literals;
@@ -23,9 +23,9 @@ class Fencing : public testing::Test {
   }
 
   HeartbeatMonitor monitor_{60s};
-  Clock::time_point now_{100h};
-  HostRegistration own_host_{.session_id = "own"};
-  HostRegistration silent_host_{.session_id = "silent"};
+  SteadyClock::time_point now_{100h};
+  metadata::HostRegistration own_host_{.session_id = "own"};
+  metadata::HostRegistration silent_host_{.session_id = "silent"};
   const std::vector<std::string> silent_only_{"silent"};
 };
 
@@ -54,4 +54,4 @@ TEST_F(Fencing, TimeWithoutAnyWriteToEtcdDoesNotCount) {
 }
 
 }  // namespace
-}  // namespace sparsefs
+}  // namespace sparsefs::maintenance

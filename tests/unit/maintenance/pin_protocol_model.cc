@@ -6,7 +6,7 @@
 #include <unordered_set>
 #include <utility>
 
-namespace sparsefs::pin_protocol {
+namespace sparsefs::maintenance::pin_protocol {
 namespace {
 
 using Chunks = uint8_t;  // Bit i is the chunk of upload i. As a revision, 0 means that there is none.
@@ -263,4 +263,4 @@ Exploration explore_states(Scope scope, Safeguard removed) {
   return result;
 }
 
-}  // namespace sparsefs::pin_protocol
+}  // namespace sparsefs::maintenance::pin_protocol

@@ -13,7 +13,7 @@
 // set: a chunk that some snapshot has selected may be deleted from any node at any later time, repeatedly.
 //
 // Invariant: every chunk of a head, of a history entry and of a pinned base is on some store node.
-namespace sparsefs::pin_protocol {
+namespace sparsefs::maintenance::pin_protocol {
 
 enum class Safeguard : uint8_t {
   kNone,
@@ -48,4 +48,4 @@ struct Exploration {
 // Visits every reachable state of the protocol without the safeguard `removed`.
 Exploration explore_states(Scope scope, Safeguard removed);
 
-}  // namespace sparsefs::pin_protocol
+}  // namespace sparsefs::maintenance::pin_protocol

@@ -4,7 +4,7 @@
 
 #include "maintenance/pin_protocol_model.h"
 
-namespace sparsefs::pin_protocol {
+namespace sparsefs::maintenance::pin_protocol {
 namespace {
 
 constexpr Scope kTwoHosts{.host_count = 2, .upload_count = 2};
@@ -48,4 +48,4 @@ TEST(PinProtocol, LosesAChunkWithoutAnyOneSafeguard) {
 }
 
 }  // namespace
-}  // namespace sparsefs::pin_protocol
+}  // namespace sparsefs::maintenance::pin_protocol

@@ -15,14 +15,14 @@
 #include "format/memory_chunks.h"
 #include "maintenance/mark.h"
 
-namespace sparsefs {
+namespace sparsefs::maintenance {
 namespace {
 
 template <typename Function>
 double measure_milliseconds(Function function) {
-  const auto start = Clock::now();
+  const auto start = SteadyClock::now();
   function();
-  return std::chrono::duration<double, std::milli>(Clock::now() - start).count();
+  return std::chrono::duration<double, std::milli>(SteadyClock::now() - start).count();
 }
 
 uint64_t read_status_mib(const std::string& field) {
@@ -36,7 +36,7 @@ uint64_t read_status_mib(const std::string& field) {
 
 class DISABLED_ScaleBenchmark : public testing::Test {
  protected:
-  ChunkRef make_data_chunk(uint64_t length) {
+  format::ChunkRef make_data_chunk(uint64_t length) {
     const uint64_t number = random_();
     return {{upload_id_, compute_hash({{reinterpret_cast<const uint8_t*>(&number), sizeof number}})},
             static_cast<uint32_t>(length)};
@@ -54,56 +54,57 @@ class DISABLED_ScaleBenchmark : public testing::Test {
   }
 
   // One chunk for each piece between multiples of the chunk size.
-  std::vector<RangeEdit> make_large_edits(const std::vector<ByteRange>& ranges) {
-    std::vector<RangeEdit> edits;
+  std::vector<format::RangeEdit> make_large_edits(const std::vector<ByteRange>& ranges) {
+    std::vector<format::RangeEdit> edits;
     for (const ByteRange range : ranges) {
       for (uint64_t offset = range.offset; offset < range.end(); offset = edits.back().range.end()) {
-        const uint64_t length = std::min(range.end() - offset, kMaxChunkSize - offset % kMaxChunkSize);
+        const uint64_t length = std::min(range.end() - offset, format::kMaxChunkSize - offset % format::kMaxChunkSize);
         edits.push_back({{offset, length}, make_data_chunk(length)});
       }
     }
     return edits;
   }
 
-  std::vector<RangeEdit> make_packed_edits(const std::vector<ByteRange>& ranges) {
-    std::vector<RangeEdit> edits;
-    ChunkRef chunk;
+  std::vector<format::RangeEdit> make_packed_edits(const std::vector<ByteRange>& ranges) {
+    std::vector<format::RangeEdit> edits;
+    format::ChunkRef chunk;
     uint64_t chunk_offset = 0;
     for (const ByteRange range : ranges) {
       if (chunk_offset + range.length > chunk.length)
-        std::tie(chunk, chunk_offset) = std::pair(make_data_chunk(kMaxChunkSize), 0);
+        std::tie(chunk, chunk_offset) = std::pair(make_data_chunk(format::kMaxChunkSize), 0);
       edits.push_back({range, chunk, static_cast<uint32_t>(chunk_offset)});
       chunk_offset += range.length;
     }
     return edits;
   }
 
-  Revision commit_edits(ExtentTrees& trees, const Revision& base, const std::vector<RangeEdit>& edits, uint64_t size) {
+  format::Revision commit_edits(format::ExtentTrees& trees, const format::Revision& base,
+                                const std::vector<format::RangeEdit>& edits, uint64_t size) {
     ++upload_id_;
     return trees.compose(base, edits, size, upload_id_, chunks_.make_writer(upload_id_), context_).value();
   }
 
-  Revision publish_file(ExtentTrees& trees, uint64_t size) {
+  format::Revision publish_file(format::ExtentTrees& trees, uint64_t size) {
     return commit_edits(trees, {}, make_large_edits({{0, size}}), size);
   }
 
   // Deltas of 1 to 16 MiB that add up to `fraction` of the file.
-  Revision run_cycle(ExtentTrees& trees, const Revision& base, double fraction) {
+  format::Revision run_cycle(format::ExtentTrees& trees, const format::Revision& base, double fraction) {
     const size_t count = base.size * fraction / (8.5 * kMiB);
     return commit_edits(trees, base, make_large_edits(draw_ranges(base.size, count, kMiB, 16 * kMiB)), base.size);
   }
 
   const CallContext context_{make_deadline(std::chrono::hours(1))};
-  MemoryChunks chunks_;
+  format::MemoryChunks chunks_;
   std::mt19937_64 random_{1};  // NOLINT(bugprone-random-generator-seed): runs must be comparable.
-  UploadId upload_id_ = 100000000;
+  format::UploadId upload_id_ = 100000000;
 };
 
 TEST_F(DISABLED_ScaleBenchmark, NodeSizes) {
   constexpr uint64_t kSize = 800 * kGiB;
   for (const size_t max_entries : {1024, 256, 64}) {
-    ExtentTrees trees(chunks_.make_loader(), kGiB, max_entries);
-    Revision base = run_cycle(trees, publish_file(trees, kSize), 2);
+    format::ExtentTrees trees(chunks_.make_loader(), kGiB, max_entries);
+    format::Revision base = run_cycle(trees, publish_file(trees, kSize), 2);
     for (int cycle = 0; cycle < 40; ++cycle) base = run_cycle(trees, base, 0.03);
     for (const auto& [name, edits] :
          {std::pair("3000 deltas", make_large_edits(draw_ranges(kSize, 3000, kMiB, 16 * kMiB))),
@@ -116,7 +117,7 @@ TEST_F(DISABLED_ScaleBenchmark, NodeSizes) {
             return function(arguments...);
           };
         };
-        ExtentTrees cold_trees(add_latency(chunks_.make_loader()), kGiB, max_entries);
+        format::ExtentTrees cold_trees(add_latency(chunks_.make_loader()), kGiB, max_entries);
         chunks_.read_count = chunks_.write_count = chunks_.written_bytes = 0;
         const auto compose = [&] {
           EXPECT_TRUE(cold_trees.compose(base, edits, kSize, 1, add_latency(chunks_.make_writer(1)), context_));
@@ -132,14 +133,14 @@ TEST_F(DISABLED_ScaleBenchmark, NodeSizes) {
 }
 
 TEST_F(DISABLED_ScaleBenchmark, MarkOfAgedFiles) {
-  std::vector<CollectionRoot> roots;
+  std::vector<metadata::CollectionRoot> roots;
   uint64_t head_extent_count = 0;
-  for (InodeId id = 2; head_extent_count < 10000000; ++id) {
-    ExtentTrees trees(chunks_.make_loader(), 128 * kMiB);
-    Revision revision = run_cycle(trees, run_cycle(trees, publish_file(trees, 800 * kGiB), 1), 1);
+  for (metadata::InodeId id = 2; head_extent_count < 10000000; ++id) {
+    format::ExtentTrees trees(chunks_.make_loader(), 128 * kMiB);
+    format::Revision revision = run_cycle(trees, run_cycle(trees, publish_file(trees, 800 * kGiB), 1), 1);
     for (int cycle = 0; cycle < 8; ++cycle) {
       revision = run_cycle(trees, revision, 0.03);
-      roots.push_back({CollectionRoot::Kind::kHistory, id, {revision}});
+      roots.push_back({metadata::CollectionRoot::Kind::kHistory, id, {revision}});
     }
     head_extent_count += revision.extent_count;
   }
@@ -162,19 +163,19 @@ TEST_F(DISABLED_ScaleBenchmark, MarkOfAgedFiles) {
 TEST_F(DISABLED_ScaleBenchmark, AgingUnderDeltas) {
   for (const auto& [size, has_compaction] :
        {std::pair(2 * kGiB, false), {2 * kGiB, true}, {40 * kGiB, false}, {40 * kGiB, true}}) {
-    ExtentTrees trees(chunks_.make_loader(), kGiB);
+    format::ExtentTrees trees(chunks_.make_loader(), kGiB);
     Marker marker(chunks_.make_loader(), context_);
-    Revision revision = publish_file(trees, size);
+    format::Revision revision = publish_file(trees, size);
     double max_ratio = 0;
     uint64_t rewritten_bytes = 0;
     for (int cycle = 0; cycle < 500; ++cycle) {
       revision = run_cycle(trees, revision, 0.03);
       if (has_compaction) {
-        const CompactionPlan plan = plan_compaction(trees, revision, {}, context_).value();
+        const format::CompactionPlan plan = format::plan_compaction(trees, revision, {}, context_).value();
         revision = commit_edits(trees, revision, make_large_edits(plan.windows), size);
-        rewritten_bytes += plan.windows.size() * kMaxChunkSize;
+        rewritten_bytes += plan.windows.size() * format::kMaxChunkSize;
       }
-      const auto marked = marker.mark_keys(std::array{CollectionRoot{.head = {revision}}}).value();
+      const auto marked = marker.mark_keys(std::array{metadata::CollectionRoot{.head = {revision}}}).value();
       max_ratio = std::max(max_ratio, static_cast<double>(marked.byte_count) / size);
     }
     std::println("{} GiB, compaction {}: {} extents, stored/size at most {:.3f}, rewritten/written {:.4f}", size / kGiB,
@@ -183,4 +184,4 @@ TEST_F(DISABLED_ScaleBenchmark, AgingUnderDeltas) {
 }
 
 }  // namespace
-}  // namespace sparsefs
+}  // namespace sparsefs::maintenance

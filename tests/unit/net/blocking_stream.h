@@ -5,7 +5,7 @@
 #include "net/http_fixture.h"
 #include "net/stream.h"
 
-namespace sparsefs {
+namespace sparsefs::net {
 
 inline void wait_for_socket(const File& socket, IoState need) {
   pollfd entry{socket.descriptor(), static_cast<short>(need == IoState::kNeedsRead ? POLLIN : POLLOUT)};
@@ -50,4 +50,4 @@ class BlockingStream : public Stream {
   }
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::net

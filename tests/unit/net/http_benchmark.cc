@@ -10,11 +10,11 @@
 #include "net/blocking_stream.h"
 #include "net/tls_context.h"
 
-namespace sparsefs {
+namespace sparsefs::net {
 namespace {
 
-double get_seconds_since(Clock::time_point start) {
-  return std::chrono::duration<double>(Clock::now() - start).count();
+double get_seconds_since(SteadyClock::time_point start) {
+  return std::chrono::duration<double>(SteadyClock::now() - start).count();
 }
 
 class DISABLED_HttpBenchmark : public HttpFixture {
@@ -36,7 +36,7 @@ TEST_F(DISABLED_HttpBenchmark, Throughput) {
   const Buffer data = make_random_buffer(256 * kMiB);
   for (const size_t thread_count : {1, 8}) {
     std::atomic<uint64_t> sent_bytes = 0;
-    const auto start = Clock::now();
+    const auto start = SteadyClock::now();
     const std::clock_t cpu_start = std::clock();
     std::vector<std::jthread> threads;
     threads.reserve(thread_count);
@@ -59,7 +59,7 @@ TEST_F(DISABLED_HttpBenchmark, Latency) {
   const Buffer body = make_random_buffer(100);
   std::vector<double> microseconds(10000);
   for (double& sample : microseconds) {
-    const auto start = Clock::now();
+    const auto start = SteadyClock::now();
     upload_body(body);
     sample = get_seconds_since(start) * 1e6;
   }
@@ -74,7 +74,7 @@ TEST_F(DISABLED_HttpBenchmark, IdleConnections) {
   const TlsContext context = get_value(create_tls_context(tls_, TlsRole::kClient));
   std::vector<File> sockets;
   const int initial_heap_size = mallinfo().uordblks;
-  const auto start = Clock::now();
+  const auto start = SteadyClock::now();
   while (sockets.size() < kConnectionCount) {
     BlockingStream stream(connect_socket(address_));
     get_value(stream.start_client_tls(context.get(), "127.0.0.1"));
@@ -89,4 +89,4 @@ TEST_F(DISABLED_HttpBenchmark, IdleConnections) {
 }
 
 }  // namespace
-}  // namespace sparsefs
+}  // namespace sparsefs::net

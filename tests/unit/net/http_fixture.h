@@ -9,7 +9,7 @@
 #include "net/http_client.h"
 #include "net/http_server.h"
 
-namespace sparsefs {
+namespace sparsefs::net {
 
 inline CallContext make_test_context() { return {make_deadline(std::chrono::seconds(60))}; }
 
@@ -66,4 +66,4 @@ class HttpFixture : public testing::Test {
   std::string address_;
 };
 
-}  // namespace sparsefs
+}  // namespace sparsefs::net

@@ -5,7 +5,7 @@
 #include "net/metrics_server.h"
 #include "net/tls_context.h"
 
-namespace sparsefs {
+namespace sparsefs::net {
 namespace {
 
 class HttpServerProtocolTest : public HttpFixture {
@@ -178,4 +178,4 @@ TEST(AddressTest, ParsesHostAndPort) {
 }
 
 }  // namespace
-}  // namespace sparsefs
+}  // namespace sparsefs::net

@@ -4,7 +4,7 @@
 
 #include "net/http_fixture.h"
 
-namespace sparsefs {
+namespace sparsefs::net {
 namespace {
 
 using HttpTest = HttpFixture;
@@ -181,4 +181,4 @@ TEST_F(SuspendedHttpTest, HandlerLivesUntilResponseIsSent) {
 }
 
 }  // namespace
-}  // namespace sparsefs
+}  // namespace sparsefs::net

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace sparsefs {
+namespace sparsefs::net {
 namespace {
 
 TEST(RetryTest, RetriesOnlyUnavailable) {
@@ -32,4 +32,4 @@ TEST(RetryTest, StopRequestEndsBackoff) {
 }
 
 }  // namespace
-}  // namespace sparsefs
+}  // namespace sparsefs::net

@@ -3,7 +3,7 @@
 #include "net/blocking_stream.h"
 #include "net/tls_context.h"
 
-namespace sparsefs {
+namespace sparsefs::net {
 namespace {
 
 void fail_on_request(std::unique_ptr<PendingRequest>) { ADD_FAILURE() << "an unauthenticated request was dispatched"; }
@@ -123,4 +123,4 @@ TEST_F(TlsTest, IssueRefusesInvalidNames) {
 }
 
 }  // namespace
-}  // namespace sparsefs
+}  // namespace sparsefs::net

@@ -2,7 +2,7 @@
 
 #include "overlay/memory_backend.h"
 
-namespace sparsefs {
+namespace sparsefs::overlay {
 namespace {
 
 // Limits so small that a few hundred operations reach every one of them.
@@ -25,9 +25,9 @@ class OpenFileFixture {
   }
 
   void reopen() {
-    file = overlay->open_file(backend.pin_head(0, {}, {}).value(), [this](CommitRequest& request, const auto& context) {
-      return backend.commit(request, context);
-    });
+    file = overlay->open_file(
+        backend.pin_head(0, {}, {}).value(),
+        [this](metadata::CommitRequest& request, const auto& context) { return backend.commit(request, context); });
   }
 
   uint64_t pick_below(uint64_t limit) { return random() % limit; }
@@ -294,4 +294,4 @@ TEST(OpenFileTest, WritesMoreThanTheStagingArea) {
 }
 
 }  // namespace
-}  // namespace sparsefs
+}  // namespace sparsefs::overlay

@@ -1,14 +1,14 @@
-#include "store/erasure_code.h"
+#include "store/cluster/erasure_code.h"
 
 #include <gtest/gtest.h>
 
 #include <bit>
 #include <numeric>
 
-#include "store/protocol.h"
+#include "store/cluster/protocol.h"
 #include "store/random_chunk.h"
 
-namespace sparsefs {
+namespace sparsefs::store {
 namespace {
 
 void expect_decodable(const ChunkLayout& layout, const std::vector<FragmentRecord>& records, uint32_t input_mask) {
@@ -27,8 +27,9 @@ void expect_decodable(const ChunkLayout& layout, const std::vector<FragmentRecor
 
 TEST(ErasureCode, AnyKFragmentsRestoreTheData) {
   for (const ErasureScheme scheme : {ErasureScheme{1, 0}, {1, 2}, {2, 1}, {4, 2}, {6, 3}}) {
-    for (const uint32_t length : {1U, kBlockSize, kBlockSize + 1, 5 * kBlockSize - 7, 12 * kBlockSize + 1}) {
-      const VerifiedBlocks chunk = make_random_chunk(length, length);
+    for (const uint32_t length :
+         {1U, format::kBlockSize, format::kBlockSize + 1, 5 * format::kBlockSize - 7, 12 * format::kBlockSize + 1}) {
+      const format::VerifiedBlocks chunk = make_random_chunk(length, length);
       const ChunkLayout layout{make_chunk_ref(chunk), scheme};
       const std::vector<FragmentRecord> records = encode_chunk(layout, chunk);
       ASSERT_EQ(records.size(), layout.count_data_fragments() + scheme.parity_fragments);
@@ -40,14 +41,14 @@ TEST(ErasureCode, AnyKFragmentsRestoreTheData) {
 }
 
 TEST(ErasureCode, DataFragmentsShareTheChunkBuffer) {
-  const VerifiedBlocks chunk = make_random_chunk(kMaxChunkSize, 1);
+  const format::VerifiedBlocks chunk = make_random_chunk(format::kMaxChunkSize, 1);
   const auto records = encode_chunk({make_chunk_ref(chunk), {4, 2}}, chunk);
   for (size_t index = 0; index < 4; ++index)
     EXPECT_EQ(records[index].payload.data(), chunk.data().data() + index * kMiB);
 }
 
 TEST(ErasureCode, SingleBlockChunkIsStoredAsCopies) {
-  const VerifiedBlocks chunk = make_random_chunk(1000, 1);
+  const format::VerifiedBlocks chunk = make_random_chunk(1000, 1);
   const auto records = encode_chunk({make_chunk_ref(chunk), {4, 2}}, chunk);
   ASSERT_EQ(records.size(), 3);
   for (const FragmentRecord& record : records) EXPECT_TRUE(have_equal_bytes(record.payload, chunk.data()));
@@ -56,7 +57,7 @@ TEST(ErasureCode, SingleBlockChunkIsStoredAsCopies) {
 TEST(FragmentRecord, ChecksumIsStandardCrc32c) { EXPECT_EQ(compute_checksum(as_byte_span("123456789")), 0xe3069283); }
 
 TEST(FragmentRecord, EveryFlippedBitIsDetected) {
-  const VerifiedBlocks chunk = make_random_chunk(100, 1);
+  const format::VerifiedBlocks chunk = make_random_chunk(100, 1);
   const FragmentId id{{make_chunk_ref(chunk), {4, 2}}, 1};
   const Buffer bytes = join_record(encode_chunk(id.layout, chunk)[1]);
   const auto is_valid = [&] { return verify_record(id, {0, 100}, *split_record(id, bytes)).has_value(); };
@@ -70,10 +71,10 @@ TEST(FragmentRecord, EveryFlippedBitIsDetected) {
 }
 
 TEST(FragmentRecord, NewerFormatAndUnalignedRangeAreRefused) {
-  const FragmentId id{{{{1, {}}, kMaxChunkSize}, {4, 2}}, 5};
-  EXPECT_TRUE(decode_fragment_request(encode_fragment_request({id, {kBlockSize, kBlockSize}})));
-  EXPECT_FALSE(decode_fragment_request(encode_fragment_request({id, {1, kBlockSize - 1}})));
-  EXPECT_FALSE(decode_fragment_request(encode_fragment_request({id, {kMiB, kBlockSize}})));
+  const FragmentId id{{{{1, {}}, format::kMaxChunkSize}, {4, 2}}, 5};
+  EXPECT_TRUE(decode_fragment_request(encode_fragment_request({id, {format::kBlockSize, format::kBlockSize}})));
+  EXPECT_FALSE(decode_fragment_request(encode_fragment_request({id, {1, format::kBlockSize - 1}})));
+  EXPECT_FALSE(decode_fragment_request(encode_fragment_request({id, {kMiB, format::kBlockSize}})));
   EXPECT_FALSE(decode_fragment_request(encode_fragment_request({{id.layout, 6}})));
   const Buffer body = encode_fragment_request({id});
   ++body.data()[0];
@@ -81,4 +82,4 @@ TEST(FragmentRecord, NewerFormatAndUnalignedRangeAreRefused) {
 }
 
 }  // namespace
-}  // namespace sparsefs
+}  // namespace sparsefs::store

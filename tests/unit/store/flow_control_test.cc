@@ -2,10 +2,10 @@
 
 #include <thread>
 
-#include "store/node_health.h"
+#include "store/cluster/node_health.h"
 #include "store/transfer_window.h"
 
-namespace sparsefs {
+namespace sparsefs::store {
 namespace {
 
 using namespace std::chrono_literals;
@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 // Returns how many transfers of `size` bytes the window admits at once, and completes each with `latency`.
 size_t fill_window(TransferWindow& window, Duration latency, uint64_t size) {
   size_t count = 0;
-  while (window.acquire(size, {Clock::now()})) ++count;
+  while (window.acquire(size, {SteadyClock::now()})) ++count;
   for (size_t index = 0; index < count; ++index) window.release(size, latency, 400ms);
   return count;
 }
@@ -38,14 +38,14 @@ TEST(NodeHealth, OnlyAMinorityOfNodesIsEverSlow) {
 
 TEST(NodeHealth, ThresholdFollowsTheLatencyOfAllNodes) {
   NodeHealth health;
-  for (NodeIndex node = 0; node < 6; ++node) health.record_success(node, {}, Clock::now() - 10s);
+  for (NodeIndex node = 0; node < 6; ++node) health.record_success(node, {}, SteadyClock::now() - 10s);
   EXPECT_GT(health.get_straggler_threshold({}, 0s), 20s);
   EXPECT_GT(health.get_attempt_timeout({}), 30s);
 }
 
 TEST(NodeHealth, OneSlowSiblingDoesNotSetTheThreshold) {
   NodeHealth health;
-  const Clock::time_point start = Clock::now() - 200ms;
+  const SteadyClock::time_point start = SteadyClock::now() - 200ms;
   for (NodeIndex node = 0; node < 5; ++node) health.record_success(node, {}, start);
   std::this_thread::sleep_for(2s);
   health.record_success(5, {}, start);
@@ -63,7 +63,7 @@ TEST(NodeHealth, OneStragglerSufficesAtANodeThatReportsAQueue) {
 TEST(NodeHealth, SuccessesRefillTheRetryBudget) {
   NodeHealth health;
   while (health.try_consume_retry_token()) continue;
-  for (int count = 0; count < 15; ++count) health.record_success(0, {}, Clock::now());
+  for (int count = 0; count < 15; ++count) health.record_success(0, {}, SteadyClock::now());
   EXPECT_TRUE(health.try_consume_retry_token());
   EXPECT_FALSE(health.try_consume_retry_token());
 }
@@ -71,7 +71,7 @@ TEST(NodeHealth, SuccessesRefillTheRetryBudget) {
 TEST(NodeHealth, SustainedFailoversAreOneInTwentySuccesses) {
   NodeHealth health;
   while (health.try_consume_failover_token()) continue;
-  for (int count = 0; count < 30; ++count) health.record_success(0, {}, Clock::now());
+  for (int count = 0; count < 30; ++count) health.record_success(0, {}, SteadyClock::now());
   EXPECT_TRUE(health.try_consume_failover_token());
   EXPECT_FALSE(health.try_consume_failover_token());
 }
@@ -79,11 +79,11 @@ TEST(NodeHealth, SustainedFailoversAreOneInTwentySuccesses) {
 TEST(NodeHealth, HedgesAndRetriesShareOnePercentOfTheSuccesses) {
   NodeHealth health;
   EXPECT_FALSE(health.try_consume_hedge_token());
-  for (int count = 0; count < 250; ++count) health.record_success(0, {}, Clock::now());
+  for (int count = 0; count < 250; ++count) health.record_success(0, {}, SteadyClock::now());
   EXPECT_TRUE(health.try_consume_retry_token());
   EXPECT_TRUE(health.try_consume_hedge_token());
   EXPECT_FALSE(health.try_consume_hedge_token());
 }
 
 }  // namespace
-}  // namespace sparsefs
+}  // namespace sparsefs::store

@@ -1,13 +1,13 @@
-#include "store/placement.h"
+#include "store/cluster/placement.h"
 
 #include <gtest/gtest.h>
 
 #include <random>
 #include <set>
 
-#include "store/repair_plan.h"
+#include "store/cluster/repair_plan.h"
 
-namespace sparsefs {
+namespace sparsefs::store {
 namespace {
 
 Hash make_group_hash(uint32_t group) { return {{static_cast<uint8_t>(group >> 8), static_cast<uint8_t>(group)}}; }
@@ -30,8 +30,8 @@ TEST(Placement, OneMembershipChangeMovesOnlyThatNodesFragments) {
       const PlacementMap previous = map;
       const NodeIndex node = random() % (map.members().size() + 1);
       StoreMember member = make_member(node, rack_count);
-      if (node < map.members().size() && map.members()[node].state == MemberState::kActive) {
-        member.state = MemberState::kDraining;
+      if (node < map.members().size() && map.members()[node].state == ServerState::kActive) {
+        member.state = ServerState::kDraining;
       }
       map.update_member(member);
       for (uint32_t group = 0; group < 200; ++group) {
@@ -77,7 +77,7 @@ TEST(Placement, IsStableAcrossVersions) {
 
 TEST(Placement, MapSurvivesSerializationAndRefusesANewerFormat) {
   PlacementMap map = make_map(8, 3);
-  map.update_member({"store-1", "other:2", "rack-1", MemberState::kDraining});
+  map.update_member({"store-1", "other:2", "rack-1", ServerState::kDraining});
   std::string text = map.serialize();
   const PlacementMap parsed = PlacementMap::parse(text).value();
   EXPECT_EQ(parsed.serialize(), text);
@@ -123,4 +123,4 @@ TEST_F(RepairPlanTest, TwoFragmentsOnOneNodeCountOnce) {
 }
 
 }  // namespace
-}  // namespace sparsefs
+}  // namespace sparsefs::store

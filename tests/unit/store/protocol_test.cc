@@ -1,8 +1,8 @@
-#include "store/protocol.h"
+#include "store/cluster/protocol.h"
 
 #include <gtest/gtest.h>
 
-namespace sparsefs {
+namespace sparsefs::store {
 namespace {
 
 Result<RepairRequest> decode_repair_request(std::string_view text) {
@@ -23,4 +23,4 @@ TEST(ProtocolTest, IgnoresAFloatUnderAnUnknownKey) {
 }
 
 }  // namespace
-}  // namespace sparsefs
+}  // namespace sparsefs::store

@@ -2,22 +2,22 @@
 
 #include <random>
 
-#include "store/fragment.h"
+#include "store/cluster/fragment.h"
 
-namespace sparsefs {
+namespace sparsefs::store {
 
 // The contents depend only on `size` and `seed`.
-inline VerifiedBlocks make_random_chunk(size_t size, uint64_t seed) {
+inline format::VerifiedBlocks make_random_chunk(size_t size, uint64_t seed) {
   const Buffer data = Buffer::allocate(size);
   std::mt19937_64 random(seed);
   for (size_t offset = 0; offset < size; offset += sizeof(uint64_t)) {
     const uint64_t word = random();
     std::memcpy(data.data() + offset, &word, std::min(sizeof word, size - offset));
   }
-  return VerifiedBlocks::create_chunk(data);
+  return format::VerifiedBlocks::create_chunk(data);
 }
 
-inline ChunkRef make_chunk_ref(const VerifiedBlocks& chunk, UploadId upload_id = 1) {
+inline format::ChunkRef make_chunk_ref(const format::VerifiedBlocks& chunk, format::UploadId upload_id = 1) {
   return {{upload_id, chunk.chunk_id()}, static_cast<uint32_t>(chunk.data().size())};
 }
 
@@ -32,4 +32,4 @@ inline bool have_equal_bytes(const Buffer& left, const Buffer& right) {
   return as_string_view(left.span()) == as_string_view(right.span());
 }
 
-}  // namespace sparsefs
+}  // namespace sparsefs::store

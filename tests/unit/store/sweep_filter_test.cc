@@ -1,13 +1,13 @@
-#include "store/sweep_filter.h"
+#include "store/cluster/sweep_filter.h"
 
 #include <gtest/gtest.h>
 
 #include "store/random_chunk.h"
 
-namespace sparsefs {
+namespace sparsefs::store {
 namespace {
 
-ChunkKey make_key(uint64_t number) { return {5, compute_hash({as_byte_span(std::to_string(number))})}; }
+format::ChunkKey make_key(uint64_t number) { return {5, compute_hash({as_byte_span(std::to_string(number))})}; }
 
 Buffer encode_filter(const SweepFilter& filter) {
   const std::vector<Buffer> parts = filter.encode({});
@@ -32,7 +32,7 @@ TEST(SweepFilter, KeepsMarkedKeysAndDifferentGarbageInEachRun) {
 
 TEST(SweepFilter, KeepsPinnedOlderAndNewerUploads) {
   const SweepFilter filter = SweepFilter::decode(encode_filter(SweepFilter({10, {7, 3}, {}, 2}, 0))).value();
-  for (UploadId upload_id = 1; upload_id < 13; ++upload_id) {
+  for (format::UploadId upload_id = 1; upload_id < 13; ++upload_id) {
     EXPECT_EQ(filter.is_garbage({upload_id, {}}),
               upload_id >= 2 && upload_id <= 10 && upload_id != 3 && upload_id != 7);
   }
@@ -49,4 +49,4 @@ TEST(SweepFilter, DamagedFilterIsRefused) {
 }
 
 }  // namespace
-}  // namespace sparsefs
+}  // namespace sparsefs::store

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <string>
+
+#include "base/units.h"
+
+namespace sparsefs::cache {
+
+struct PeerTimeouts {
+  Duration lookup = std::chrono::seconds(3);
+  // For each response. A live peer answers within 5 s, if only to say that it is still fetching.
+  Duration response = std::chrono::seconds(8);
+  // For a peer that keeps reporting a live fetch. Long, because all hosts would turn to a throttled store at once.
+  Duration pending = std::chrono::seconds(60);
+
+  // Leaves a read that gives up after `io_timeout` the time to ask the store after a silent peer.
+  void limit_to_fraction_of(Duration io_timeout) {
+    lookup = std::min(lookup, io_timeout / 8);
+    response = std::min(response, io_timeout / 5);
+    pending = std::min(pending, io_timeout / 5);
+  }
+};
+
+struct PeerOptions {
+  std::string listen_address = "0.0.0.0:0";
+  // "host" or "host:port", which the certificate must name. Defaults to the host of `listen_address`, or to the
+  // machine's name if that is a wildcard.
+  std::string advertise_address;
+  uint64_t upload_bytes_per_second = 0;  // 0 is unlimited.
+  PeerTimeouts timeouts;
+};
+
+}  // namespace sparsefs::cache

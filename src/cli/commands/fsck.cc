@@ -1,0 +1,89 @@
+#include "maintenance/fsck.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/progress_line.h"
+#include "cli/connection.h"
+#include "cli/output.h"
+
+namespace sparsefs::cli {
+namespace {
+
+std::string get_path(const maintenance::FsckReport& report, metadata::InodeId id) {
+  const auto path = report.paths.find(id);
+  return path != report.paths.end() ? path->second : std::format("(inode {})", id);
+}
+
+std::string get_state(const maintenance::DamagedRevision& damage) {
+  return damage.is_readable ? "degraded" : "unreadable";
+}
+
+nlohmann::json encode_report(const maintenance::FsckReport& report) {
+  nlohmann::json damaged = nlohmann::json::array();
+  for (const maintenance::DamagedRevision& damage : report.damaged_revisions) {
+    damaged.push_back({{"path", get_path(report, damage.root.inode_id)},
+                       {"inode", damage.root.inode_id},
+                       {"sequence", damage.root.head.sequence},
+                       {"is_head", damage.root.kind == metadata::CollectionRoot::Kind::kHead},
+                       {"state", get_state(damage)},
+                       {"problem", damage.problem}});
+  }
+  return {{"files", report.file_count},
+          {"revisions", report.revision_count},
+          {"chunks", report.chunk_count},
+          {"bytes", report.chunk_bytes},
+          {"damaged", damaged}};
+}
+
+std::string describe_report(const maintenance::FsckReport& report) {
+  const std::string summary = std::format("Checked {} revisions of {} files: {} chunks, {}.\n", report.revision_count,
+                                          report.file_count, report.chunk_count, format_byte_size(report.chunk_bytes));
+  if (report.damaged_revisions.empty()) return summary + "Every revision is whole, verified and fully redundant.\n";
+  TableRows rows{{"PATH", "SEQUENCE", "STATE", "PROBLEM"}};
+  for (const maintenance::DamagedRevision& damage : report.damaged_revisions) {
+    const bool is_head = damage.root.kind == metadata::CollectionRoot::Kind::kHead;
+    rows.push_back({get_path(report, damage.root.inode_id),
+                    std::format("{}{}", damage.root.head.sequence, is_head ? " (head)" : ""), get_state(damage),
+                    damage.problem});
+  }
+  return format_table(rows) + summary;
+}
+
+Result<maintenance::FsckReport> run_check(const config::Config& config, const std::stop_token& stop_token) {
+  const Connection connection = TRY(connect_to_cluster(config, stop_token));
+  ProgressLine line;
+  return maintenance::check_filesystem(
+      *connection.etcd, *connection.store, {config.maintenance.io_timeout, stop_token},
+      [&](uint64_t verified_bytes, uint64_t total_bytes) {
+        line.update(std::format("Verified {} of {}", format_byte_size(verified_bytes), format_byte_size(total_bytes)));
+      });
+}
+
+class FsckCommand : public Command {
+ public:
+  void define_arguments(Arguments& arguments) override {
+    config_arguments_.define(arguments);
+    output_.define(arguments);
+  }
+
+  Status run(const std::stop_token& stop_token) override {
+    const maintenance::FsckReport report = TRY(run_check(TRY(load_config(config_arguments_)), stop_token));
+    output_.print(encode_report(report), describe_report(report));
+    if (report.damaged_revisions.empty()) return {};
+    const size_t degraded_count =
+        std::ranges::count(report.damaged_revisions, true, &maintenance::DamagedRevision::is_readable);
+    return make_error(
+        ErrorCode::kCorrupt,
+        "{} revisions are unreadable, and {} are degraded (readable; `sparsefs maintenance` repairs them)",
+        report.damaged_revisions.size() - degraded_count, degraded_count);
+  }
+
+ private:
+  ConfigArguments config_arguments_;
+  OutputFormat output_;
+};
+
+const CommandRegistration<FsckCommand> registration("fsck", "Verify every retained revision, and name damaged files");
+
+}  // namespace
+}  // namespace sparsefs::cli

@@ -1,0 +1,46 @@
+#include "base/config_reader.h"
+#include "cli/command.h"
+#include "cli/output.h"
+#include "cli/revision_argument.h"
+#include "fuse/control_client.h"
+
+namespace sparsefs::cli {
+namespace {
+
+std::string describe_conflict(const nlohmann::json& entry) {
+  const auto base = entry.at("base_sequence").get<uint64_t>();
+  const auto replaced = entry.at("replaced_sequence").get<uint64_t>();
+  if (!entry.at("was_head").get<bool>()) return "never the head: a late retry that lost to a newer commit";
+  if (base == replaced) return "";
+  return std::format("replaced {}, but was based on {}", replaced, base == 0 ? "the empty file" : std::to_string(base));
+}
+
+class LogCommand : public Command {
+ public:
+  void define_arguments(Arguments& arguments) override {
+    arguments.add_required("PATH", &path_, "A file in a mount");
+    output_.define(arguments);
+  }
+
+  Status run(const std::stop_token&) override {
+    const nlohmann::json history = TRY(fuse::query_mount(path_, {{"command", "log"}}));
+    TableRows rows{{"SEQUENCE", "REVISION", "SIZE", "HOST", "TIME", "CONFLICT"}};
+    for (const nlohmann::json& entry : history) {
+      rows.push_back({entry.at("sequence").dump(),
+                      entry.at("revision").get<std::string>().substr(0, kShortRevisionLength),
+                      format_byte_size(entry.at("size").get<uint64_t>()), entry.at("host").get<std::string>(),
+                      entry.at("time").get<std::string>(), describe_conflict(entry)});
+    }
+    output_.print(history, format_table(rows));
+    return {};
+  }
+
+ private:
+  std::filesystem::path path_;
+  OutputFormat output_;
+};
+
+const CommandRegistration<LogCommand> registration("log", "Print a file's revisions, newest first");
+
+}  // namespace
+}  // namespace sparsefs::cli

@@ -1,0 +1,43 @@
+#include <thread>
+
+#include "base/metrics.h"
+#include "base/process.h"
+#include "cli/server_command.h"
+#include "metadata_server/etcd_admin.h"
+
+namespace sparsefs::cli {
+namespace {
+
+// etcd's own metrics need a client certificate, so the figures that alerts need are exported here.
+void export_member_metrics(const std::stop_token& stop_token, net::HttpClient& http,
+                           const metadata_server::MetadataServerOptions& options) {
+  constexpr Duration kPollInterval = std::chrono::seconds(5);
+  auto& has_leader = get_gauge("meta_has_leader", "1 if this etcd member answers and knows a leader");
+  auto& database_size = get_gauge("meta_database_bytes", "Size of this member's database file");
+  get_gauge("meta_quota_bytes", "Database size at which etcd refuses writes").Set(options.quota);
+  const metadata_server::EtcdAdmin admin(http, options.client_address);
+  while (sleep_unless_stopped(kPollInterval, stop_token)) {
+    const auto status = admin.get_status({make_deadline(kPollInterval), Priority::kMaintenance, stop_token});
+    has_leader.Set(status && status->leader_id != 0);
+    if (status) database_size.Set(status->database_size);
+  }
+}
+
+class MetaCommand : public ServerCommand {
+ public:
+  MetaCommand() : ServerCommand("meta") {}
+
+  Status run_server(const config::Config& config, const std::function<void()>& on_ready,
+                    const std::stop_token& stop_token) override {
+    const auto http = TRY(net::HttpClient::create(config.tls));
+    const auto etcd_program = TRY(get_executable_path()).parent_path().parent_path() / "libexec/sparsefs/etcd";
+    const std::jthread exporter(export_member_metrics, std::ref(*http), std::cref(config.meta_node));
+    return metadata_server::run_metadata_server(config.meta_node, config.tls, *http, etcd_program, on_ready,
+                                                stop_token);
+  }
+};
+
+const CommandRegistration<MetaCommand> registration("meta", "Run a metadata node: one supervised etcd member");
+
+}  // namespace
+}  // namespace sparsefs::cli

@@ -1,0 +1,76 @@
+#include <fcntl.h>
+
+#include <csignal>
+
+#include "base/process.h"
+#include "cli/server_command.h"
+
+namespace sparsefs::cli {
+namespace {
+
+class MountCommand : public ServerCommand {
+ public:
+  MountCommand() : ServerCommand("mount") {}
+
+  void define_arguments(Arguments& arguments) override {
+    ServerCommand::define_arguments(arguments);
+    arguments.add_optional("MOUNTPOINT", &mountpoint_, "Directory to mount on (default: mount.mountpoint)");
+    arguments.add_optional("--io-timeout", &io_timeout_, "Time without progress before a call fails (default: 5m)");
+    arguments.add_optional("--read-only", &is_read_only_, "Refuse every change");
+    arguments.add_optional("--subdirectory", &subdirectory_, "Mount this directory instead of the root");
+    arguments.add_optional("--background-log", &background_log_,
+                           "Return once mounted, and keep running in the background with this log file");
+  }
+
+  Status run(const std::stop_token& stop_token) override {
+    std::vector<std::string>& overrides = config_arguments_.overrides;
+    std::error_code error;
+    if (!mountpoint_.empty()) overrides.push_back("mount.mountpoint=" + absolute(mountpoint_, error).string());
+    if (error) return make_error(ErrorCode::kInvalidArgument, "{}: {}", mountpoint_.string(), error.message());
+    if (!io_timeout_.empty()) overrides.push_back("mount.io_timeout=" + io_timeout_);
+    if (is_read_only_) overrides.emplace_back("mount.read_only=true");
+    if (!subdirectory_.empty()) overrides.push_back("mount.subdirectory=" + subdirectory_);
+    return background_log_.empty() ? ServerCommand::run(stop_token) : start_in_background(stop_token);
+  }
+
+ private:
+  Status run_server(const config::Config& config, const std::function<void()>& on_ready,
+                    const std::stop_token& stop_token) override {
+    if (config.mount.mountpoint.empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "give MOUNTPOINT or set mount.mountpoint");
+    }
+    if (const auto device = File::open("/dev/fuse", O_RDWR); !device) {
+      const char* remedy = device.error().code == ErrorCode::kPermissionDenied
+                               ? "run as root, or give /dev/fuse its usual mode 0666"
+                               : "run `modprobe fuse`; a container needs `--device /dev/fuse`";
+      return make_error(device.error().code, "{} ({})", device.error().message, remedy);
+    }
+    const Connection connection = TRY(connect_to_cluster(config, stop_token));
+    const fuse::MountServices services{config.tls, config.cache, *connection.http, *connection.etcd, *connection.store};
+    return fuse::run_mount(config.mount, services, on_ready, stop_token);
+  }
+
+  Status start_in_background(const std::stop_token& stop_token) const {
+    std::vector<std::string> arguments{"mount", "--config=" + config_arguments_.path.string()};
+    for (const std::string& assignment : config_arguments_.overrides) arguments.push_back("--set=" + assignment);
+    Daemon daemon = TRY(Daemon::start(arguments, background_log_));
+    while (sleep_unless_stopped(Duration(10), stop_token)) {
+      const auto is_ready = daemon.poll_readiness();
+      if (!is_ready) return make_error(is_ready.error().code, "the mount {}", is_ready.error().message);
+      if (*is_ready) return {};
+    }
+    if (const auto process = Process::open(daemon.get_identity())) process->send_signal(SIGTERM);
+    return make_error(ErrorCode::kCancelled, "interrupted");
+  }
+
+  std::filesystem::path mountpoint_;
+  std::string io_timeout_;
+  bool is_read_only_ = false;
+  std::string subdirectory_;
+  std::filesystem::path background_log_;
+};
+
+const CommandRegistration<MountCommand> registration("mount", "Mount the filesystem");
+
+}  // namespace
+}  // namespace sparsefs::cli

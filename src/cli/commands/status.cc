@@ -1,0 +1,182 @@
+#include <future>
+#include <nlohmann/json.hpp>
+
+#include "cli/connection.h"
+#include "cli/output.h"
+#include "metadata/collection_roots.h"
+#include "metadata_server/etcd_admin.h"
+#include "store/cluster/node_status.h"
+
+namespace sparsefs::cli {
+namespace {
+
+constexpr Duration kMemberTimeout = std::chrono::seconds(5);
+constexpr Duration kMaxHeartbeatAge = std::chrono::seconds(20);  // Four heartbeats.
+
+struct HealthReport {
+  nlohmann::json details = {{"meta", nlohmann::json::array()}, {"store", nlohmann::json::array()}};
+  std::vector<std::string> summary;
+  std::vector<std::string> problems;
+};
+
+// Returns whether any member has a leader.
+bool check_metadata(const config::Config& config, net::HttpClient& http, const CallContext& context,
+                    HealthReport& report) {
+  std::vector<std::future<Result<metadata_server::EtcdMemberStatus>>> replies;
+  replies.reserve(config.etcd.endpoints.size());
+  for (const std::string& address : config.etcd.endpoints) {
+    replies.push_back(std::async(std::launch::async, [&] {
+      return metadata_server::EtcdAdmin(http, address).get_status(context.with_timeout(kMemberTimeout));
+    }));
+  }
+  size_t serving_count = 0;
+  for (size_t index = 0; index < replies.size(); ++index) {
+    const std::string& address = config.etcd.endpoints[index];
+    const auto status = replies[index].get();
+    nlohmann::json& entry =
+        report.details["meta"].emplace_back(nlohmann::json{{"address", address}, {"up", status.has_value()}});
+    if (!status) {
+      report.problems.push_back(std::format("Metadata node {} is unreachable: {}", address, status.error().message));
+      continue;
+    }
+    entry["is_leader"] = status->leader_id == status->member_id;
+    entry["database_bytes"] = status->database_size;
+    if (status->leader_id != 0) ++serving_count;
+    if (status->leader_id == 0) report.problems.push_back(std::format("Metadata node {} has no leader.", address));
+  }
+  report.summary.push_back(std::format("Metadata: {} of {} nodes are serving.", serving_count, replies.size()));
+  return serving_count > 0;
+}
+
+void check_store_node(const store::NodeReport& node, HealthReport& report) {
+  const std::string& name = node.member.name;
+  nlohmann::json& entry =
+      report.details["store"].emplace_back(nlohmann::json{{"name", name},
+                                                          {"address", node.member.address},
+                                                          {"state", store::get_member_state_name(node.member.state)},
+                                                          {"up", node.status.has_value()}});
+  if (!node.status) {
+    report.problems.push_back(std::format("Store node {} is unreachable: {}", name, node.status.error().message));
+    return;
+  }
+  entry["used_bytes"] = node.status->used_bytes;
+  entry["available_bytes"] = node.status->available_bytes;
+  if (!node.status->accepts_puts && node.member.state == store::ServerState::kActive) {
+    report.problems.push_back(std::format("Store node {} refuses writes: its disk is full or has failed.", name));
+  }
+  if (node.status->damaged_fragment_count > 0) {
+    report.problems.push_back(std::format("Store node {} has {} damaged fragments that wait for repair.", name,
+                                          node.status->damaged_fragment_count));
+  }
+}
+
+Status check_bucket(const store::StoreOptions& options, const std::string& location, const Connection& connection,
+                    const CallContext& context, HealthReport& report) {
+  const auto store = store::open_chunk_store(options, *connection.http, *connection.etcd, context);
+  report.details["s3"] = {{"location", location}, {"up", store.has_value()}};
+  if (!store) return std::unexpected(store.error());
+  report.summary.push_back(std::format("Store: {} is reachable.", location));
+  return {};
+}
+
+Status check_store(const config::Config& config, const Connection& connection, const CallContext& context,
+                   HealthReport& report) {
+  if (config.store.s3)
+    return check_bucket(config.store, config.store.s3->format_location(), connection, context, report);
+  const std::vector<store::NodeReport> nodes =
+      TRY(store::query_store_nodes(*connection.http, *connection.etcd, context));
+  size_t up_count = 0;
+  size_t writable_count = 0;
+  uint64_t used_bytes = 0;
+  uint64_t available_bytes = 0;
+  for (const store::NodeReport& node : nodes) {
+    check_store_node(node, report);
+    if (!node.status) continue;
+    ++up_count;
+    writable_count += node.status->accepts_puts;
+    used_bytes += node.status->used_bytes;
+    available_bytes += node.status->available_bytes;
+  }
+  const uint64_t data_count = config.store.data_fragments;
+  const uint64_t parity_count = config.store.parity_fragments;
+  report.summary.push_back(std::format("Store: {} of {} nodes are up, with {} used and {} free. Redundancy is {}+{}.",
+                                       up_count, nodes.size(), format_byte_size(used_bytes),
+                                       format_byte_size(available_bytes), data_count, parity_count));
+  if (const uint64_t required_count = data_count + std::min<uint64_t>(parity_count, 1);
+      writable_count < required_count) {
+    report.problems.push_back(std::format("Writes are blocked: they need {} writable store nodes, and have {}.",
+                                          required_count, writable_count));
+  } else if (writable_count < data_count + parity_count) {
+    report.problems.push_back(
+        std::format("New data has reduced redundancy: only {} store nodes are writable.", writable_count));
+  }
+  if (nodes.size() - up_count > parity_count) {
+    report.problems.push_back(
+        std::format("More than {} store nodes are down, so some data may be unreadable.", parity_count));
+  }
+  return {};
+}
+
+Status check_clients(etcd::KeyValueStore& etcd, const CallContext& context, HealthReport& report) {
+  std::vector<metadata::HostRegistration> hosts = TRY(metadata::list_hosts(etcd, context));
+  // A killed process stays registered until maintenance fences it, and a killed maintenance node fences nobody.
+  const size_t silent_count = std::erase_if(hosts, [oldest_time = get_wall_time() - kMaxHeartbeatAge](
+                                                       const auto& host) { return host.heartbeat_time < oldest_time; });
+  const size_t maintenance_count = std::ranges::count(hosts, "maintenance", &metadata::HostRegistration::name);
+  report.details["mount_count"] = hosts.size() - maintenance_count;
+  report.details["maintenance_count"] = maintenance_count;
+  report.details["silent_client_count"] = silent_count;
+  std::string& summary = report.summary.emplace_back(
+      std::format("Clients: {} mount, {} maintenance.", hosts.size() - maintenance_count, maintenance_count));
+  if (silent_count > 0) {
+    summary += std::format(" {} more sent no heartbeat for {}, or have a slow clock.", silent_count,
+                           format_duration(kMaxHeartbeatAge));
+  }
+  if (maintenance_count == 0)
+    report.problems.emplace_back("No maintenance node runs, so nothing is collected or repaired.");
+  return {};
+}
+
+class StatusCommand : public Command {
+ public:
+  void define_arguments(Arguments& arguments) override {
+    config_arguments_.define(arguments);
+    output_.define(arguments);
+  }
+
+  Status run(const std::stop_token& stop_token) override {
+    const config::Config config = TRY(load_config(config_arguments_));
+    const Connection connection = TRY(create_clients(config));
+    const CallContext context{make_deadline(kMemberTimeout + config.connect_timeout), Priority::kDemandRead,
+                              stop_token};
+    HealthReport report;
+    Status status = make_error(ErrorCode::kUnavailable, "no metadata node has a leader");
+    if (check_metadata(config, *connection.http, context, report))
+      status = check_clients(*connection.etcd, context, report);
+    if (status) status = check_store(config, connection, context, report);
+    if (!status) report.problems.push_back("Files cannot be opened or committed: " + status.error().message);
+    print_report(report);
+    if (!report.problems.empty()) return make_error(ErrorCode::kUnavailable, "the cluster is not healthy");
+    return {};
+  }
+
+ private:
+  void print_report(HealthReport& report) const {
+    report.details["healthy"] = report.problems.empty();
+    report.details["problems"] = report.problems;
+    TableRows rows;
+    for (const std::string& line : report.summary) rows.push_back({line});
+    for (const std::string& problem : report.problems) rows.push_back({"Problem: " + problem});
+    if (report.problems.empty()) rows.push_back({"The cluster is healthy."});
+    output_.print(report.details, format_table(rows));
+  }
+
+  ConfigArguments config_arguments_;
+  OutputFormat output_;
+};
+
+const CommandRegistration<StatusCommand> registration("status",
+                                                      "Describe the cluster's health; exit with 1 if it has a problem");
+
+}  // namespace
+}  // namespace sparsefs::cli

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "cli/connection.h"
+
+namespace sparsefs::cli {
+
+// A subcommand that runs one node until a stop request. It loads the config, serves metrics and reports readiness.
+class ServerCommand : public Command {
+ public:
+  void define_arguments(Arguments& arguments) override { config_arguments_.define(arguments); }
+  Status run(const std::stop_token& stop_token) override;
+
+ protected:
+  // `role` is the subcommand's name.
+  explicit ServerCommand(std::string role) : role_(std::move(role)) {}
+
+  virtual Status run_server(const config::Config& config, const std::function<void()>& on_ready,
+                            const std::stop_token& stop_token) = 0;
+
+  ConfigArguments config_arguments_;
+
+ private:
+  const std::string role_;
+};
+
+}  // namespace sparsefs::cli

@@ -1,0 +1,202 @@
+#include "deploy/plan.h"
+
+#include <charconv>
+#include <set>
+
+#include "config/config.h"
+#include "net/socket.h"
+
+namespace sparsefs::deploy {
+namespace {
+
+constexpr size_t kMaxNodeCountPerRole = 10000;
+constexpr size_t kMaxInstanceCount = 100;  // Of one role on one machine; each takes two ports.
+// Offsets from deploy.base_port.
+constexpr uint64_t kMetaClientPort = 0;
+constexpr uint64_t kMetaPeerPort = 1;
+constexpr uint64_t kMetaMetricsPort = 2;
+constexpr uint64_t kMaintenanceMetricsPort = 3;
+constexpr uint64_t kFirstStorePort = 100;
+constexpr uint64_t kFirstMountPort = 300;
+constexpr uint64_t kPortCount = 500;
+
+struct HostEntry {
+  std::string host;
+  std::string rack;
+  size_t instance = 0;  // Counts the earlier entries of the same host.
+  size_t instance_count = 1;
+};
+
+struct DeployOptions {
+  std::map<std::string, std::vector<HostEntry>> hosts_by_role;
+  std::map<std::string, std::string> data_directories;  // By role: the parent of each node's own directory.
+  std::string mountpoint = "/mnt/sparsefs";
+  std::string listen_host;
+  uint64_t base_port = 7400;
+};
+
+std::optional<uint32_t> parse_range_bound(std::string_view text) {
+  uint32_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  return error == std::errc() && end == text.end() ? std::optional(number) : std::nullopt;
+}
+
+// Appends "gpu-08", "gpu-09" and "gpu-10" for "gpu-[08-10]".
+Status expand_ranges(const std::string& pattern, std::vector<std::string>& output) {
+  if (output.size() == kMaxNodeCountPerRole) {
+    return make_error(ErrorCode::kTooLarge, "more than {} entries", kMaxNodeCountPerRole);
+  }
+  const size_t open = pattern.find('[');
+  if (open == std::string::npos) {
+    output.push_back(pattern);
+    return {};
+  }
+  const size_t dash = pattern.find('-', open);
+  const size_t close = pattern.find(']', dash);
+  const auto first = parse_range_bound(pattern.substr(open + 1, dash - open - 1));
+  const auto last = parse_range_bound(pattern.substr(dash + 1, close - dash - 1));
+  if (close == std::string::npos || !first || !last || *first > *last) {
+    return make_error(ErrorCode::kInvalidArgument, "'{}' has no valid range such as [01-12]", pattern);
+  }
+  for (uint64_t number = *first; number <= *last; ++number) {
+    const std::string digits = std::format("{:0{}}", number, dash - open - 1);
+    TRY(expand_ranges(pattern.substr(0, open) + digits + pattern.substr(close + 1), output));
+  }
+  return {};
+}
+
+bool is_valid_host(const std::string& host) {
+  const auto is_name_byte = [](unsigned char byte) {
+    return std::isalnum(byte) || byte == '-' || byte == '.' || byte == '_';
+  };
+  return net::is_ip_address(host) ||
+         (std::isalnum(static_cast<unsigned char>(host[0])) && std::ranges::all_of(host, is_name_byte));
+}
+
+Result<std::vector<HostEntry>> parse_host_entries(const std::vector<std::string>& patterns, size_t max_instance_count) {
+  std::vector<std::string> names;
+  for (const std::string& pattern : patterns) TRY(expand_ranges(pattern, names));
+  std::vector<HostEntry> entries;
+  std::map<std::string, size_t> instance_counts;
+  for (const std::string& name : names) {
+    const size_t slash = name.find('/');
+    const std::string host = name.substr(slash + 1);
+    if (!is_valid_host(host))
+      return make_error(ErrorCode::kInvalidArgument, "'{}' is no host name or IP address", host);
+    entries.push_back({host, slash == std::string::npos ? "" : name.substr(0, slash), instance_counts[host]++});
+    if (instance_counts[host] > max_instance_count) {
+      return make_error(ErrorCode::kInvalidArgument, "'{}' is listed {} times; the limit is {}", host,
+                        instance_counts[host], max_instance_count);
+    }
+  }
+  for (HostEntry& entry : entries) entry.instance_count = instance_counts[entry.host];
+  return entries;
+}
+
+DeployOptions parse_deploy_options(ConfigReader& reader) {
+  DeployOptions options;
+  std::string data_directory = "/var/lib/sparsefs";
+  reader.read_string("deploy.data_directory", data_directory);
+  for (const std::string role : {"meta", "store", "maintenance", "mount"}) {
+    const std::string key = std::format("deploy.{}_hosts", role);
+    std::vector<std::string> patterns;
+    if (role == "maintenance" && !options.hosts_by_role["meta"].empty())
+      patterns = {options.hosts_by_role["meta"][0].host};
+    reader.read_string_list(key, patterns);
+    const auto entries = parse_host_entries(patterns, role == "store" || role == "mount" ? kMaxInstanceCount : 1);
+    if (!entries) reader.reject(key, entries.error().message);
+    if (role == "meta" && patterns.empty()) reader.reject(key, "expected at least one host");
+    options.hosts_by_role[role] = entries.value_or(std::vector<HostEntry>());
+    options.data_directories[role] = data_directory;
+  }
+  reader.read_string("meta_node.data_directory", options.data_directories["meta"]);
+  reader.read_string("store_node.data_directory", options.data_directories["store"]);
+  reader.read_string("mount.data_directory", options.data_directories["mount"]);
+  reader.read_string("mount.mountpoint", options.mountpoint);
+  reader.read_string("deploy.listen_host", options.listen_host);
+  reader.read_integer("deploy.base_port", options.base_port, 1, UINT16_MAX - kPortCount);
+  return options;
+}
+
+std::string format_address(const DeployOptions& options, const std::string& host, uint64_t port_offset) {
+  return std::format("{}:{}", host.contains(':') ? "[" + host + "]" : host, options.base_port + port_offset);
+}
+
+PlannedProcess plan_node(const DeployOptions& options, const std::string& role, const HostEntry& entry) {
+  PlannedProcess node{.name = std::format("{}-{}", role, entry.instance), .role = role};
+  std::string listen_host = options.listen_host;
+  if (listen_host.empty()) listen_host = net::is_ip_address(entry.host) ? entry.host : "0.0.0.0";
+  const std::string unique_name = entry.instance == 0 ? entry.host : std::format("{}_{}", entry.host, entry.instance);
+  const std::string data_directory = options.data_directories.at(role) + "/" + node.name;
+  const uint64_t port = (role == "store" ? kFirstStorePort : kFirstMountPort) + 2 * entry.instance;
+  uint64_t metrics_port = port + 1;
+  if (role == "meta") {
+    metrics_port = kMetaMetricsPort;
+    node.settings = {"meta_node.name=" + unique_name, "meta_node.data_directory=" + data_directory,
+                     "meta_node.client_address=" + format_address(options, entry.host, kMetaClientPort),
+                     "meta_node.peer_address=" + format_address(options, entry.host, kMetaPeerPort),
+                     "meta_node.listen_host=" + listen_host};
+  } else if (role == "store") {
+    // The nodes of one machine fail together.
+    node.settings = {"store_node.name=" + unique_name, "store_node.data_directory=" + data_directory,
+                     "store_node.listen_address=" + format_address(options, listen_host, port),
+                     "store_node.advertise_address=" + format_address(options, entry.host, port),
+                     "store_node.rack=" + (entry.rack.empty() ? entry.host : entry.rack)};
+  } else if (role == "mount") {
+    const std::string suffix = entry.instance_count == 1 ? "" : std::format("/{}", entry.instance);
+    node.settings = {"mount.host_name=" + unique_name, "mount.data_directory=" + data_directory,
+                     "mount.mountpoint=" + options.mountpoint + suffix,
+                     "cache.peer_listen_address=" + format_address(options, listen_host, port),
+                     "cache.peer_advertise_address=" + format_address(options, entry.host, port)};
+  } else {
+    metrics_port = kMaintenanceMetricsPort;
+  }
+  node.metrics_address = format_address(options, entry.host, metrics_port);
+  node.settings.push_back("metrics.listen_address=" + format_address(options, listen_host, metrics_port));
+  return node;
+}
+
+// Returns the settings that every node shares, without those that the input sets itself.
+std::vector<std::string> plan_shared_settings(const DeployOptions& options, ConfigReader& reader) {
+  std::vector<std::string> endpoints;
+  std::vector<std::string> members;
+  for (const HostEntry& entry : options.hosts_by_role.at("meta")) {
+    endpoints.push_back(format_address(options, entry.host, kMetaClientPort));
+    members.push_back(entry.host + "=" + format_address(options, entry.host, kMetaPeerPort));
+  }
+  std::vector<std::string> settings = local_cluster::make_cluster_settings(endpoints, members);
+  std::set<std::string> store_hosts;
+  for (const HostEntry& entry : options.hosts_by_role.at("store")) store_hosts.insert(entry.host);
+  std::string fragment_count;
+  reader.read_string("store.data_fragments", fragment_count);
+  reader.read_string("store.parity_fragments", fragment_count);
+  if (fragment_count.empty())
+    std::ranges::copy(local_cluster::choose_redundancy(store_hosts.size()), std::back_inserter(settings));
+  return settings;
+}
+
+}  // namespace
+
+Result<DeploymentPlan> plan_deployment(ConfigReader& reader) {
+  const DeployOptions options = parse_deploy_options(reader);
+  if (!TRY(config::parse_config(reader)).store.s3 && options.hosts_by_role.at("store").empty()) {
+    reader.reject("deploy.store_hosts", "expected at least one host, unless store.backend is s3");
+    TRY(reader.finish());
+  }
+  std::string connect_timeout = "5m";  // The machines start in any order.
+  reader.read_string("meta.connect_timeout", connect_timeout);
+  reader.erase_section("deploy");
+
+  DeploymentPlan plan;
+  plan.shared_config = TRY(local_cluster::merge_config(reader.format_toml(), local_cluster::kClusterConfigName,
+                                                       plan_shared_settings(options, reader)));
+  for (const auto& [role, entries] : options.hosts_by_role) {
+    for (const HostEntry& entry : entries) {
+      PlannedProcess& node = plan.nodes_by_host[entry.host].emplace_back(plan_node(options, role, entry));
+      node.settings.push_back("meta.connect_timeout=" + connect_timeout);
+    }
+  }
+  return plan;
+}
+
+}  // namespace sparsefs::deploy

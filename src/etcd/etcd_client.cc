@@ -1,0 +1,250 @@
+#include "etcd/etcd_client.h"
+
+#include <atomic>
+
+#include "base/metrics.h"
+#include "base/mutex.h"
+#include "etcd/etcd_gateway.h"
+#include "etcd/member_selector.h"
+#include "etcd/restore_generation.h"
+#include "net/retry.h"
+
+namespace sparsefs::etcd {
+namespace {
+
+// A paused member, or a proposal forwarded to a dead leader, gives no error for 7 s. The timeout of an attempt starts
+// short, and doubles after each round of timeouts so that a merely slow cluster still gets to answer. It also
+// follows the latency of the last reply, so that an overloaded cluster does not get every request three times.
+constexpr Duration kMinAttemptTimeout{1000};
+constexpr Duration kMaxAttemptTimeout{8000};
+constexpr Duration kSlowAttemptTime{100};
+
+// The generation key as this client last read it.
+struct KnownGeneration {
+  RestoreGeneration generation;
+  std::string value;  // Empty if the key is absent.
+};
+
+// Translates between transactions and the gateway's JSON, within one generation.
+class TransactionCodec {
+ public:
+  explicit TransactionCodec(KnownGeneration known) : known_(std::move(known)) {}
+
+  // Only a flat transaction is served without a Raft proposal, and only a nested one keeps the caller's failure branch
+  // from writing in the wrong generation. Either way, the last result of the outer failure branch is the generation
+  // key.
+  Json encode_request(const Transaction& transaction) const {
+    Json request = {{"compare", Json::array()},
+                    {"success", encode_operations(transaction.on_success)},
+                    {"failure", encode_operations(transaction.on_failure)}};
+    for (const Compare& condition : transaction.conditions) request["compare"].push_back(encode_compare(condition));
+    if (!std::ranges::all_of(transaction.on_failure, is_get)) {
+      request = {{"success", Json::array({{{"request_txn", std::move(request)}}})}};
+    }
+    request["compare"].push_back(encode_compare(
+        known_.value.empty()
+            ? require_absent(kRestoreGenerationKey)
+            : Compare{.key = kRestoreGenerationKey, .target = Compare::Target::kValue, .value = known_.value}));
+    request["failure"].push_back(encode_operation(Get{kRestoreGenerationKey}));
+    return request;
+  }
+
+  // Returns the result, or the current generation if the transaction was not run because that is not the known one.
+  std::variant<TransactionResult, KnownGeneration> decode_reply(const Json& reply) const {
+    const Json& responses = get_array(reply, "responses");
+    const bool is_nested = !responses.empty() && responses.front().contains("response_txn");
+    TransactionResult result = decode_branch(is_nested ? responses.front().at("response_txn") : reply);
+    result.revision = decode_sequence(reply.at("header"), "revision");
+    if (reply.value("succeeded", false)) return result;
+
+    const std::vector<KeyValue>& epoch_keys = result.results.at(result.results.size() - 1);
+    const std::string value = epoch_keys.empty() ? "" : epoch_keys.front().value;
+    if (value != known_.value) {
+      if (value.empty()) return KnownGeneration{};
+      const Json generation = parse_integer_json(value);
+      return KnownGeneration{{generation.at("sequence_offset"), generation.at("is_restoring")}, value};
+    }
+    result.results.pop_back();
+    result.counts.pop_back();
+    return result;
+  }
+
+ private:
+  static bool is_get(const Operation& operation) { return std::holds_alternative<Get>(operation); }
+
+  // A sequence of an earlier generation becomes revision 1, which no key has and which is compacted or empty.
+  uint64_t encode_sequence(Sequence sequence) const {
+    if (sequence == 0) return 0;
+    return sequence > known_.generation.sequence_offset ? sequence - known_.generation.sequence_offset : 1;
+  }
+
+  Sequence decode_sequence(const Json& object, const char* field) const {
+    return get_integer(object, field) + known_.generation.sequence_offset;
+  }
+
+  static Json encode_range(const std::string& key, const std::string& range_end) {
+    return {{"key", encode_base64(key)}, {"range_end", encode_base64(range_end)}};
+  }
+
+  Json encode_compare(const Compare& compare) const {
+    static constexpr std::array kOperators = {"EQUAL", "NOT_EQUAL", "LESS"};
+    Json json = encode_range(compare.key, compare.range_end);
+    json["result"] = kOperators.at(std::to_underlying(compare.comparison));
+    if (compare.target == Compare::Target::kValue) {
+      json.update({{"target", "VALUE"}, {"value", encode_base64(compare.value)}});
+    } else if (compare.target == Compare::Target::kModRevision) {
+      json.update({{"target", "MOD"}, {"mod_revision", encode_sequence(compare.revision)}});
+    } else {
+      json.update({{"target", "CREATE"}, {"create_revision", encode_sequence(compare.revision)}});
+    }
+    return json;
+  }
+
+  Json encode_operation(const Operation& operation) const {
+    if (const auto* put = std::get_if<Put>(&operation)) {
+      return {{"request_put", {{"key", encode_base64(put->key)}, {"value", encode_base64(put->value)}}}};
+    }
+    if (const auto* deletion = std::get_if<Delete>(&operation)) {
+      return {{"request_delete_range", encode_range(deletion->key, deletion->range_end)}};
+    }
+    const auto& get = std::get<Get>(operation);
+    Json range = encode_range(get.key, get.range_end);
+    if (get.limit != 0) range["limit"] = get.limit;
+    if (get.revision != 0) range["revision"] = encode_sequence(get.revision);
+    if (get.count_only) range["count_only"] = true;
+    if (get.oldest_first) range.update({{"sort_target", "CREATE"}, {"sort_order", "ASCEND"}});
+    return {{"request_range", std::move(range)}};
+  }
+
+  Json encode_operations(const std::vector<Operation>& operations) const {
+    Json json = Json::array();
+    for (const Operation& operation : operations) json.push_back(encode_operation(operation));
+    return json;
+  }
+
+  TransactionResult decode_branch(const Json& branch) const {
+    TransactionResult result{.succeeded = branch.value("succeeded", false)};
+    for (const Json& response : get_array(branch, "responses")) {
+      std::vector<KeyValue>& keys = result.results.emplace_back();
+      const auto range = response.find("response_range");
+      result.counts.push_back(range == response.end() ? 0 : get_integer(*range, "count"));
+      if (range == response.end()) continue;
+      for (const Json& key : get_array(*range, "kvs")) {
+        keys.push_back({decode_base64(key.value("key", "")), decode_base64(key.value("value", "")),
+                        decode_sequence(key, "create_revision"), decode_sequence(key, "mod_revision")});
+      }
+    }
+    return result;
+  }
+
+  const KnownGeneration known_;
+};
+
+}  // namespace
+
+std::string encode_restore_generation(const RestoreGeneration& generation) {
+  return Json{{"sequence_offset", generation.sequence_offset}, {"is_restoring", generation.is_restoring}}.dump();
+}
+
+EtcdOptions EtcdOptions::parse(ConfigReader& reader) {
+  EtcdOptions options;
+  reader.read_string_list("meta.endpoints", options.endpoints);
+  for (const std::string& endpoint : options.endpoints) {
+    if (!endpoint.contains(':') || endpoint.contains('/')) {
+      reader.reject("meta.endpoints", std::format("\"{}\" is not of the form host:port", endpoint));
+    }
+  }
+  return options;
+}
+
+std::string get_prefix_end(std::string_view prefix) {
+  std::string end(prefix);
+  while (end.ends_with('\xff')) end.pop_back();
+  if (end.empty()) return {'\0'};  // etcd's notation for "no upper bound".
+  end.back() = static_cast<char>(static_cast<uint8_t>(end.back()) + 1);
+  return end;
+}
+
+struct EtcdClient::State {
+  Result<TransactionResult> send_to_member(const std::string& endpoint, const Transaction& transaction,
+                                           const CallContext& context) {
+    for (;;) {
+      const TransactionCodec codec(get_generation());
+      const std::string body =
+          TRY(call_gateway(http, endpoint, "/v3/kv/txn", codec.encode_request(transaction), context));
+      auto reply = TRY(decode_json(body, "an etcd reply", [&](const Json& json) { return codec.decode_reply(json); }));
+      if (auto* result = std::get_if<TransactionResult>(&reply)) return std::move(*result);
+      auto& current = std::get<KnownGeneration>(reply);
+      if (current.generation.is_restoring && !options.is_restorer) {
+        return make_error(ErrorCode::kUnavailable,
+                          "a metadata restore is in progress, or failed and must be run again");
+      }
+      const MutexLock lock(mutex);
+      known_generation = std::move(current);
+    }
+  }
+
+  KnownGeneration get_generation() {
+    const MutexLock lock(mutex);
+    return known_generation;
+  }
+
+  net::HttpClient& http;
+  const EtcdOptions options;
+  MemberSelector selector{http, options.endpoints};
+  std::atomic<Duration> last_latency = Duration::zero();
+  Mutex mutex;
+  KnownGeneration known_generation GUARDED_BY(mutex);
+};
+
+EtcdClient::EtcdClient(net::HttpClient& http, EtcdOptions options)
+    : state_(std::make_unique<State>(http, std::move(options))) {}
+
+EtcdClient::~EtcdClient() = default;
+
+Result<TransactionResult> EtcdClient::execute(const Transaction& transaction, const CallContext& context) {
+  static auto& latency = get_latency_histogram("etcd_transaction_seconds", "Time of an etcd transaction, with retries");
+  static auto& retries = get_counter("etcd_retries", "etcd transactions sent again after a failure or a timeout");
+  const ScopedTimer timer(latency);
+  const std::vector<std::string>& endpoints = state_->options.endpoints;
+  if (endpoints.empty()) return make_error(ErrorCode::kInvalidArgument, "meta.endpoints is not set");
+
+  net::Backoff backoff;
+  size_t timeout_count = 0;
+  Duration timeout = std::clamp(4 * state_->last_latency.load(), kMinAttemptTimeout, kMaxAttemptTimeout);
+  for (size_t attempt_count = 1;; ++attempt_count) {
+    const size_t index = state_->selector.select_member();
+    const SteadyClock::time_point start_time = SteadyClock::now();
+    const CallContext attempt_context = context.with_timeout(timeout);
+    auto result = state_->send_to_member(endpoints[index], transaction, attempt_context);
+    if (result) {
+      result->was_resent = attempt_count > 1;
+      const auto attempt_latency = std::chrono::duration_cast<Duration>(SteadyClock::now() - start_time);
+      state_->last_latency = attempt_latency;
+      if (attempt_latency > kSlowAttemptTime) state_->selector.report_slow_reply(index);
+    }
+    if (!has_error_code(result, ErrorCode::kUnavailable)) return result;
+
+    state_->selector.report_failure(index);
+    if (attempt_context.is_expired() && ++timeout_count % endpoints.size() == 0) {
+      timeout = std::min(2 * timeout, kMaxAttemptTimeout);
+    }
+    if (attempt_count % endpoints.size() == 0 ? !backoff.wait(context) : context.is_expired()) {
+      return make_error(context.stop_token.stop_requested() ? ErrorCode::kCancelled : ErrorCode::kUnavailable,
+                        "no etcd member in meta.endpoints answered: {}", result.error().message);
+    }
+    retries.Increment();
+  }
+}
+
+Status EtcdClient::check_sequence(Sequence sequence, const CallContext& context) {
+  const Sequence current = TRY(execute({.on_success = {Get{kRestoreGenerationKey}}}, context)).revision;
+  if (sequence > state_->get_generation().generation.sequence_offset && sequence <= current) return {};
+  return make_error(ErrorCode::kConflict,
+                    "sequence {} is from before a metadata restore, or from another etcd cluster than that at {}",
+                    sequence, state_->options.endpoints.front());
+}
+
+Sequence EtcdClient::get_sequence_offset() { return state_->get_generation().generation.sequence_offset; }
+
+}  // namespace sparsefs::etcd

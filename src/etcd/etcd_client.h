@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "etcd/key_value_store.h"
+#include "net/http_client.h"
+
+namespace sparsefs::etcd {
+
+// The client keys of the [meta] section.
+struct EtcdOptions {
+  std::vector<std::string> endpoints;  // "host:port"
+  bool is_restorer = false;            // Other clients wait while a restore is incomplete.
+
+  static EtcdOptions parse(ConfigReader& reader);
+};
+
+// A linearizable client of etcd's JSON gateway that fails over between members. Thread-safe.
+class EtcdClient final : public KeyValueStore {
+ public:
+  EtcdClient(net::HttpClient& http, EtcdOptions options);
+  ~EtcdClient() override;
+
+  Result<TransactionResult> execute(const Transaction& transaction, const CallContext& context) override;
+  Status check_sequence(Sequence sequence, const CallContext& context) override;
+
+ private:
+  Sequence get_sequence_offset() override;
+
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace sparsefs::etcd

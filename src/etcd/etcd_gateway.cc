@@ -1,0 +1,63 @@
+#include "etcd/etcd_gateway.h"
+
+#include <openssl/evp.h>
+
+namespace sparsefs::etcd {
+
+std::string encode_base64(std::string_view bytes) {
+  std::string text((bytes.size() + 2) / 3 * 4, '\0');
+  EVP_EncodeBlock(reinterpret_cast<uint8_t*>(text.data()), as_byte_span(bytes).data(), static_cast<int>(bytes.size()));
+  return text;
+}
+
+std::string decode_base64(std::string_view text) {
+  std::string bytes((text.size() + 3) / 4 * 3, '\0');
+  const int padded_size = EVP_DecodeBlock(reinterpret_cast<uint8_t*>(bytes.data()), as_byte_span(text).data(),
+                                          static_cast<int>(text.size()));
+  const int padding_size = text.ends_with("==") ? 2 : text.ends_with('=') ? 1 : 0;
+  if (padded_size < padding_size) throw std::invalid_argument("invalid base64");
+  bytes.resize(padded_size - padding_size);
+  return bytes;
+}
+
+namespace {
+
+// gRPC status codes.
+constexpr int kInvalidArgument = 3;
+constexpr int kPermissionDenied = 7;
+constexpr int kUnauthenticated = 16;
+
+ErrorCode classify_gateway_error(int code, std::string_view message) {
+  if (message.contains("database space exceeded")) return ErrorCode::kNoSpace;
+  if (message.contains("larger than max") || message.contains("too large")) return ErrorCode::kTooLarge;
+  if (message.contains("has been compacted") || message.contains("future revision")) return ErrorCode::kConflict;
+  if (code == kInvalidArgument) return ErrorCode::kInvalidArgument;
+  if (code == kPermissionDenied || code == kUnauthenticated) return ErrorCode::kPermissionDenied;
+  return ErrorCode::kUnavailable;
+}
+
+}  // namespace
+
+uint64_t get_integer(const Json& object, const char* field) { return std::stoull(object.value(field, "0")); }
+
+const Json& get_array(const Json& object, const char* field) {
+  static const Json empty_array = Json::array();
+  return object.contains(field) ? object.at(field) : empty_array;
+}
+
+std::string get_url_address(const std::string& url) { return url.substr(url.rfind('/') + 1); }
+
+Result<std::string> call_gateway(net::HttpClient& http, const std::string& address, const std::string& target,
+                                 const Json& request, const CallContext& context) {
+  const net::HttpResponse response = TRY(http.send(
+      address, {.method = "POST", .target = target, .body = {Buffer::copy_from(as_byte_span(request.dump()))}},
+      context));
+  std::string body(response.body.empty() ? "" : as_string_view(response.body.front().span()));
+  if (response.status == 200) return body;
+  const auto [code, message] = decode_json(body, "an etcd error", [](const Json& error) {
+                                 return std::pair(error.value("code", 0), error.value("error", ""));
+                               }).value_or(std::pair(0, std::format("HTTP status {}", response.status)));
+  return make_error(classify_gateway_error(code, message), "etcd at {}: {}", address, message);
+}
+
+}  // namespace sparsefs::etcd

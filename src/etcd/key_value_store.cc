@@ -1,0 +1,55 @@
+#include "etcd/key_value_store.h"
+
+#include "etcd/request_timeout.h"
+
+namespace sparsefs::etcd {
+namespace {
+
+constexpr uint64_t kScanPageSize = 2000;
+
+}  // namespace
+
+Result<TransactionResult> KeyValueStore::execute_in_batches(std::span<const Operation> operations,
+                                                            const CallContext& context) {
+  TransactionResult total{.succeeded = true};
+  for (size_t start = 0; start < operations.size(); start += kMaxOperationCount) {
+    const auto batch = operations.subspan(start, std::min(kMaxOperationCount, operations.size() - start));
+    TransactionResult result = TRY(execute({.on_success = {batch.begin(), batch.end()}}, context));
+    total.revision = result.revision;
+    total.was_resent |= result.was_resent;
+    std::ranges::move(result.results, std::back_inserter(total.results));
+    std::ranges::copy(result.counts, std::back_inserter(total.counts));
+  }
+  return total;
+}
+
+Result<std::optional<KeyValue>> KeyValueStore::get(const std::string& key, const CallContext& context) {
+  TransactionResult result = TRY(execute({.on_success = {Get{key}}}, context));
+  if (result.results.at(0).empty()) return std::nullopt;
+  return std::move(result.results[0][0]);
+}
+
+Status KeyValueStore::scan(const std::string& prefix, Sequence revision,
+                           const std::function<Status(const KeyValue&)>& visitor, const CallContext& context) {
+  Get page = make_prefix_get(prefix, revision);
+  page.limit = kScanPageSize;
+  for (const RequestTimeout timeout(context);;) {
+    const auto result = execute({.on_success = {page}}, timeout.make_context());
+    if (has_error_code(result, ErrorCode::kTooLarge) && page.limit > 1) {
+      page.limit /= 2;
+      continue;
+    }
+    if (!result) return std::unexpected(result.error());
+    if (page.revision == 0) page.revision = result->revision;
+    // A restore between two pages would otherwise look like the end of the range.
+    if (page.revision <= get_sequence_offset()) {
+      return make_error(ErrorCode::kConflict, "sequence {} is from before a metadata restore", page.revision);
+    }
+    const std::vector<KeyValue>& keys = result->results.at(0);
+    for (const KeyValue& key : keys) TRY(visitor(key));
+    if (keys.size() < page.limit) return {};
+    page.key = keys.back().key + '\0';
+  }
+}
+
+}  // namespace sparsefs::etcd

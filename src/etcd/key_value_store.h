@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+
+#include "base/call_context.h"
+#include "base/result.h"
+#include "etcd/transaction.h"
+
+namespace sparsefs::etcd {
+
+// A linearizable store with the transactions of etcd. Thread-safe.
+class KeyValueStore {
+ public:
+  virtual ~KeyValueStore() = default;
+
+  // Resends `transaction` after a lost reply, and an earlier copy may still arrive later. An update therefore needs a
+  // condition that its own success makes false, and a failure branch from which the caller recognizes that success.
+  // Reading at a compacted revision is kConflict, a reply over 4 MiB is kTooLarge, and a full database is kNoSpace.
+  virtual Result<TransactionResult> execute(const Transaction& transaction, const CallContext& context) = 0;
+
+  // Runs `operations` unconditionally, in as many transactions as etcd's limit requires. The result has the revision
+  // of the last one.
+  Result<TransactionResult> execute_in_batches(std::span<const Operation> operations, const CallContext& context);
+
+  Result<std::optional<KeyValue>> get(const std::string& key, const CallContext& context);
+
+  // Fails with kConflict unless this cluster has issued `sequence` since its last restore.
+  virtual Status check_sequence(Sequence sequence, const CallContext& context) = 0;
+
+  // Visits every key under `prefix` in order, in pages read at `revision` (0: the revision of the first page).
+  // Each page has the whole timeout of `context`.
+  Status scan(const std::string& prefix, Sequence revision, const std::function<Status(const KeyValue&)>& visitor,
+              const CallContext& context);
+
+ private:
+  // Sequences up to this one are from before the last restore, as of the last transaction.
+  virtual Sequence get_sequence_offset() = 0;
+};
+
+}  // namespace sparsefs::etcd

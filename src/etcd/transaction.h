@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <variant>
+#include <vector>
+
+namespace sparsefs::etcd {
+
+// A position in etcd's total order of updates: etcd's revision plus the offset of the current restore generation. A
+// restore starts a new generation with a larger offset, so sequences never repeat. Every revision in this header is a
+// Sequence.
+using Sequence = uint64_t;
+
+struct KeyValue {
+  std::string key;
+  std::string value;
+  Sequence create_revision = 0;
+  Sequence mod_revision = 0;
+};
+
+// An absent key has revision 0, and fails every comparison of its value.
+struct Compare {
+  enum class Target { kModRevision, kCreateRevision, kValue };
+  enum class Operator { kEqual, kNotEqual, kLess };
+
+  std::string key;
+  Target target = Target::kModRevision;
+  Operator comparison = Operator::kEqual;
+  Sequence revision = 0;
+  std::string value;
+  std::string range_end;  // If set, the comparison must hold for every key in [key, range_end).
+};
+
+struct Get {
+  std::string key;
+  std::string range_end;
+  uint64_t limit = 0;
+  Sequence revision = 0;  // 0 is the current revision.
+  bool count_only = false;
+  bool oldest_first = false;  // Sorts by create_revision, before `limit` applies.
+};
+struct Put {
+  std::string key;
+  std::string value;
+};
+struct Delete {
+  std::string key;
+  std::string range_end;
+};
+using Operation = std::variant<Get, Put, Delete>;
+
+struct Transaction {
+  std::vector<Compare> conditions;
+  std::vector<Operation> on_success;
+  std::vector<Operation> on_failure;
+};
+
+struct TransactionResult {
+  bool succeeded = false;
+  Sequence revision = 0;
+  std::vector<std::vector<KeyValue>> results;  // One entry per operation of the branch that ran.
+  std::vector<uint64_t> counts;                // Likewise: how many keys a Get matched.
+  bool was_resent = false;                     // An earlier copy had an unknown outcome.
+};
+
+// The most conditions, and the most operations per branch, that etcd's default limit leaves to a transaction.
+inline constexpr size_t kMaxOperationCount = 127;
+
+std::string get_prefix_end(std::string_view prefix);
+
+inline Get make_prefix_get(const std::string& prefix, Sequence revision = 0) {
+  return {.key = prefix, .range_end = get_prefix_end(prefix), .revision = revision};
+}
+inline Delete make_prefix_delete(const std::string& prefix) { return {prefix, get_prefix_end(prefix)}; }
+inline Compare require_mod_revision(std::string key, Sequence revision) {
+  return {.key = std::move(key), .revision = revision};
+}
+inline Compare require_create_revision(std::string key, Sequence revision) {
+  return {.key = std::move(key), .target = Compare::Target::kCreateRevision, .revision = revision};
+}
+inline Compare require_absent(std::string key) { return require_create_revision(std::move(key), 0); }
+inline Compare require_present(std::string key) {
+  return {
+      .key = std::move(key), .target = Compare::Target::kCreateRevision, .comparison = Compare::Operator::kNotEqual};
+}
+
+}  // namespace sparsefs::etcd

@@ -1,0 +1,32 @@
+#include "fuse/control_client.h"
+
+#include <fcntl.h>
+
+#include "base/file.h"
+#include "fuse/control_protocol.h"
+
+namespace sparsefs::fuse {
+
+Result<nlohmann::json> query_mount(const std::filesystem::path& path, const nlohmann::json& request, int access_mode) {
+  const File file = TRY(File::open(path, access_mode | O_NONBLOCK));
+  ControlMessage message{};
+  message.length = request.dump().copy(message.text, sizeof message.text);
+  if (ioctl(file.descriptor(), kQueryIoctl, &message) != 0) {
+    if (errno != ENOTTY && errno != ENOSYS && errno != EINVAL)
+      return make_system_error("cannot query " + path.string());
+    return make_error(ErrorCode::kInvalidArgument, "{} is not on a sparsefs mount", path.string());
+  }
+  std::string text;
+  do {
+    message.offset = text.size();
+    if (ioctl(file.descriptor(), kReadReplyIoctl, &message) != 0) {
+      return make_system_error("cannot query " + path.string());
+    }
+    text.append(message.text, message.length);
+  } while (message.length > 0);
+  auto reply = nlohmann::json::parse(text, nullptr, false);
+  if (reply.contains("result")) return std::move(reply["result"]);
+  return make_error(ErrorCode::kIo, "{}: {}", path.string(), reply.is_object() ? reply.value("error", "") : text);
+}
+
+}  // namespace sparsefs::fuse

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <fcntl.h>
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+
+#include "base/result.h"
+
+namespace sparsefs::fuse {
+
+// Every directory has this unlisted entry. In it, revisions/NAME/SEQUENCE is a retained revision of the file NAME.
+inline constexpr std::string_view kControlDirectoryName = ".sparsefs";
+inline constexpr std::string_view kRevisionsDirectoryName = "revisions";
+
+// Sends a query to the mount that holds `path`, a file or directory, and returns the reply, which may be of any size.
+//   {"command": "stats"}  an object of every metric, as collect_metric_totals() names them
+//   {"command": "log"}    the file's history, newest first: revision, sequence, size, host, time (RFC 3339),
+//                         base_sequence, replaced_sequence, was_head
+//   {"command": "diff", "from": SEQUENCE, "to": SEQUENCE}
+//                         the ranges in which two retained revisions differ: offset, length
+//   {"command": "restore", "sequence": SEQUENCE}
+//                         commits that revision again, as another host would, and returns the new sequence; needs
+//                         an `access_mode` that can write
+Result<nlohmann::json> query_mount(const std::filesystem::path& path, const nlohmann::json& request,
+                                   int access_mode = O_RDONLY);
+
+}  // namespace sparsefs::fuse

@@ -1,0 +1,140 @@
+#include "local_cluster/supervisor.h"
+
+#include <csignal>
+#include <iostream>
+#include <map>
+#include <ranges>
+
+#include "base/progress_line.h"
+#include "fuse/mount.h"
+
+namespace sparsefs::local_cluster {
+namespace {
+
+constexpr int kPhaseCount = 3;
+constexpr Duration kExitTimeout = std::chrono::seconds(60);
+
+// A node depends on those of earlier phases.
+int get_start_phase(const ClusterProcess& node) { return node.role == "meta" ? 0 : node.role == "store" ? 1 : 2; }
+
+// Kills what is left of a node, and removes its mount.
+Status kill_node(const std::filesystem::path& directory, const ClusterProcess& node) {
+  const std::vector<Process> processes = Process::list_session_members(node.process, directory);
+  for (const Process& process : processes) process.send_signal(SIGKILL);
+  for (const Process& process : processes) {
+    if (!process.wait_for_exit(make_deadline(kExitTimeout))) {
+      return make_error(ErrorCode::kUnavailable, "{} (pid {}) did not exit after SIGKILL", node.name, node.process.pid);
+    }
+  }
+  return node.role == "mount" ? fuse::detach_stale_mount(get_process_details(directory, node).mountpoint) : Status();
+}
+
+Result<Daemon> start_node(const std::filesystem::path& directory, ClusterProcess& node) {
+  TRY(kill_node(directory, node));
+  const ProcessDetails details = get_process_details(directory, node);
+  TRY(create_private_directory(details.log_file.parent_path()));
+  // The node itself reports a directory that could not be created.
+  std::error_code ignored;
+  create_directories(details.mountpoint, ignored);
+  std::vector<std::string> arguments{node.role, "--config=" + (directory / node.config_file).string()};
+  for (const std::string& assignment : node.overrides) arguments.push_back("--set=" + assignment);
+  Daemon daemon = TRY(Daemon::start(arguments, details.log_file));
+  node.process = daemon.get_identity();
+  return daemon;
+}
+
+Status wait_until_ready(std::map<std::string, Daemon>& daemons, const CallContext& context) {
+  ProgressLine progress;
+  while (true) {
+    std::vector<std::string> waiting_names;
+    for (auto& [name, daemon] : daemons) {
+      const auto is_ready = daemon.poll_readiness();
+      if (!is_ready) return make_error(is_ready.error().code, "{} {}", name, is_ready.error().message);
+      if (!*is_ready) waiting_names.push_back(name);
+    }
+    if (waiting_names.empty()) return {};
+    const std::string& name = waiting_names.front();
+    progress.update(
+        std::format("Starting {} ({} of {} ready)", name, daemons.size() - waiting_names.size(), daemons.size()));
+    if (!sleep_unless_stopped(Duration(5), context.stop_token)) return make_error(ErrorCode::kCancelled, "interrupted");
+    if (context.is_expired()) {
+      return make_error(ErrorCode::kUnavailable, "{} is not ready after --timeout; {}", name,
+                        daemons.at(name).read_log_tail());
+    }
+  }
+}
+
+// The exit status of a node is not available here, but a node that fails ends its log with the error.
+void report_shutdown_failure(const ClusterProcess& node, const std::filesystem::path& log_file) {
+  const std::vector<std::string> lines = read_last_lines(log_file);
+  if (!lines.empty() && lines.back().starts_with(kErrorPrefix))
+    std::cerr << std::format("{} ({})\n", lines.back(), node.name);
+}
+
+void terminate_nodes(const std::filesystem::path& directory, const std::vector<ClusterProcess>& nodes) {
+  std::vector<std::pair<const ClusterProcess*, Process>> running;
+  for (const ClusterProcess& node : nodes) {
+    if (auto process = Process::open(node.process))
+      running.emplace_back(&node, *std::move(process)).second.send_signal(SIGTERM);
+  }
+  const SteadyClock::time_point start_time = SteadyClock::now();
+  for (const auto& [node, process] : running) {
+    const ProcessDetails details = get_process_details(directory, *node);
+    const Duration timeout = details.shutdown_timeout + std::chrono::seconds(10);
+    if (process.wait_for_exit(start_time + timeout)) {
+      report_shutdown_failure(*node, details.log_file);
+    } else {
+      std::cerr << std::format("{}{} did not exit within {} of SIGTERM; killing it\n", kErrorPrefix, node->name,
+                               format_duration(timeout));
+    }
+  }
+}
+
+}  // namespace
+
+Status start_nodes(const std::filesystem::path& directory, const std::vector<std::string>& names,
+                   const CallContext& context, std::vector<std::string>& started_names) {
+  for (int phase = 0; phase < kPhaseCount; ++phase) {
+    std::map<std::string, Daemon> daemons;
+    TRY(update_cluster_state(directory, [&](ClusterState& state) -> Status {
+      for (const std::string& name : names) {
+        ClusterProcess& node = *TRY(state.find_node(name));
+        if (get_start_phase(node) != phase || Process::open(node.process)) continue;
+        daemons.emplace(name, TRY(start_node(directory, node)));
+        started_names.push_back(name);
+      }
+      return {};
+    }));
+    TRY(wait_until_ready(daemons, context));
+  }
+  return {};
+}
+
+Status stop_nodes(const std::filesystem::path& directory, const std::vector<std::string>& names, StopMode mode) {
+  ClusterState state = TRY(load_cluster_state(directory));
+  std::array<std::vector<ClusterProcess>, kPhaseCount> phases;
+  for (const std::string& name : names) {
+    const ClusterProcess& node = *TRY(state.find_node(name));
+    phases[get_start_phase(node)].push_back(node);
+    // A paused node could neither handle SIGTERM nor serve the last flush of a mount.
+    if (mode == StopMode::kKill) continue;
+    for (const Process& process : Process::list_session_members(node.process, directory)) {
+      process.send_signal(SIGCONT);
+    }
+  }
+  Status first_failure;
+  for (const std::vector<ClusterProcess>& nodes : phases | std::views::reverse) {
+    if (mode == StopMode::kTerminate) terminate_nodes(directory, nodes);
+    for (const ClusterProcess& node : nodes) {
+      Status status = kill_node(directory, node);
+      if (first_failure) first_failure = std::move(status);
+    }
+  }
+  return first_failure;
+}
+
+std::vector<std::string> list_node_names(const ClusterState& state) {
+  return state.nodes | std::views::transform(&ClusterProcess::name) | std::ranges::to<std::vector>();
+}
+
+}  // namespace sparsefs::local_cluster

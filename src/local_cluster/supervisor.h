@@ -1,0 +1,22 @@
+#pragma once
+
+#include "base/call_context.h"
+#include "local_cluster/state.h"
+
+namespace sparsefs::local_cluster {
+
+// Starts those of `names` that are not running: metadata nodes, then store nodes, then the rest, each group in
+// parallel. Returns once they are ready. `directory` must be the working directory, which the nodes inherit. The
+// nodes that it started are appended to `started_names`, and keep running after a failure.
+Status start_nodes(const std::filesystem::path& directory, const std::vector<std::string>& names,
+                   const CallContext& context, std::vector<std::string>& started_names);
+
+enum class StopMode { kTerminate, kKill };
+
+// Stops the nodes and their child processes, clients before servers, and removes their mounts. kTerminate sends
+// SIGTERM, and SIGKILL after the node's shutdown timeout.
+Status stop_nodes(const std::filesystem::path& directory, const std::vector<std::string>& names, StopMode mode);
+
+std::vector<std::string> list_node_names(const ClusterState& state);
+
+}  // namespace sparsefs::local_cluster

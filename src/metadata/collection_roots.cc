@@ -1,0 +1,215 @@
+#include "metadata/collection_roots.h"
+
+#include "etcd/request_timeout.h"
+#include "metadata/keys.h"
+#include "metadata/pin_registry.h"
+
+namespace sparsefs::metadata {
+namespace {
+
+// A request slot that this many etcd updates have passed is taken to be of a dead process. If it is not, its owner
+// makes a new one.
+constexpr etcd::Sequence kMaxRequestSlotAge = 1000000;
+
+Status check_filesystem(etcd::KeyValueStore& etcd, const CallContext& context) {
+  const auto format = TRY(etcd.get(keys::kFormat, context));
+  if (!format) return make_error(ErrorCode::kNotFound, "the etcd cluster holds no filesystem: it was never mounted");
+  return check_format(format->value);
+}
+
+Result<uint64_t> trim_inode_history(etcd::KeyValueStore& etcd, InodeId id, uint64_t keep_count,
+                                    const etcd::RequestTimeout& timeout) {
+  StoredHistory history = TRY(read_history(etcd, id, timeout.make_context()));
+  std::vector<StoredHistoryEntry>& entries = history.entries;
+  const size_t head_index =
+      std::ranges::find(entries, true, [](const StoredHistoryEntry& stored) { return stored.entry.was_head; }) -
+      entries.begin();
+  uint64_t removed_count = 0;
+  // Oldest first, so that the retained entries are always consecutive.
+  for (size_t end = entries.size(); end > keep_count;) {
+    etcd::Transaction transaction{
+        {etcd::require_present(keys::format_head(id)),
+         etcd::require_mod_revision(keys::format_trimmed_head(id), history.trimmed_head_revision)}};
+    std::optional<etcd::Sequence> trimmed_head;
+    while (end > keep_count && transaction.on_success.size() + 1 < etcd::kMaxOperationCount) {
+      if (--end == head_index) continue;
+      transaction.on_success.emplace_back(etcd::Delete{entries[end].key});
+      if (entries[end].entry.was_head) trimmed_head = entries[end].entry.head.sequence;
+    }
+    const size_t deletion_count = transaction.on_success.size();
+    if (trimmed_head)
+      transaction.on_success.emplace_back(etcd::Put{keys::format_trimmed_head(id), encode_trimmed_head(*trimmed_head)});
+    const auto result = TRY(etcd.execute(transaction, timeout.make_context()));
+    // The file is gone, or another trimmer or a resent copy was first.
+    if (!result.succeeded) return removed_count + TRY(trim_inode_history(etcd, id, keep_count, timeout));
+    removed_count += deletion_count;
+    if (trimmed_head) history.trimmed_head_revision = result.revision;
+  }
+  return removed_count;
+}
+
+// Deletes old request slots, and reader keys whose pin is gone.
+Status prune_abandoned_keys(etcd::KeyValueStore& etcd, const etcd::RequestTimeout& timeout) {
+  const etcd::Sequence now =
+      TRY(etcd.execute({.on_success = {etcd::Get{keys::kFormat}}}, timeout.make_context())).revision;
+  std::set<std::string, std::less<>> pin_ids;
+  std::vector<etcd::Operation> deletions;
+  const auto add_pin = [&](const etcd::KeyValue& key) {
+    pin_ids.emplace(keys::get_pin_id(key.key));
+    return Status();
+  };
+  const auto check_reader = [&](const etcd::KeyValue& key) {
+    if (!pin_ids.contains(key.key.substr(keys::kReaders.size() + keys::kNumberLength + 1)))
+      deletions.emplace_back(etcd::Delete{key.key});
+    return Status();
+  };
+  const auto check_slot = [&](const etcd::KeyValue& key) -> Status {
+    if (key.mod_revision + kMaxRequestSlotAge < now) {
+      TRY(etcd.execute({{etcd::require_mod_revision(key.key, key.mod_revision)}, {etcd::Delete{key.key}}},
+                       timeout.make_context()));
+    }
+    return {};
+  };
+  TRY(etcd.scan(std::string(keys::kPins), now, add_pin, timeout.make_context()));
+  TRY(etcd.scan(std::string(keys::kReaders), now, check_reader, timeout.make_context()));
+  TRY(etcd.scan(std::string(keys::kRequestSlots), now, check_slot, timeout.make_context()));
+  TRY(etcd.execute_in_batches(deletions, timeout.make_context()));
+  return {};
+}
+
+Status add_base_pin(etcd::KeyValueStore& etcd, const etcd::KeyValue& key, RootSnapshot& snapshot,
+                    const CallContext& context) {
+  BasePinRecord pin = TRY(decode_base_pin(key));
+  if (!pin.head) {
+    const auto stored = read_inode(etcd, pin.inode_id, key.create_revision, context);
+    // The pinned head was committed before the pin's creation, and so were all its uploads.
+    if (has_error_code(stored, ErrorCode::kConflict)) {
+      snapshot.min_upload_id = std::max(snapshot.min_upload_id, key.create_revision);
+      return {};
+    }
+    if (!stored) return make_error(stored.error().code, "cannot resolve pin {}: {}", key.key, stored.error().message);
+    pin.head = stored->inode.head;
+  }
+  snapshot.roots.push_back({CollectionRoot::Kind::kBasePin, pin.inode_id, *pin.head});
+  return {};
+}
+
+}  // namespace
+
+Result<uint64_t> trim_history(etcd::KeyValueStore& etcd, uint64_t keep_count, const CallContext& context) {
+  const etcd::RequestTimeout timeout(context);
+  if (keep_count == 0) return make_error(ErrorCode::kInvalidArgument, "keep_count must be at least 1");
+  TRY(check_filesystem(etcd, timeout.make_context()));
+  std::map<InodeId, uint64_t> entry_counts;
+  const auto count_entry = [&](const etcd::KeyValue& key) -> Status {
+    if (!keys::is_trimmed_head(key.key)) ++entry_counts[TRY(keys::parse_number(key.key, keys::kHistories))];
+    return {};
+  };
+  TRY(etcd.scan(std::string(keys::kHistories), 0, count_entry, timeout.make_context()));
+  uint64_t removed_count = 0;
+  for (const auto& [id, entry_count] : entry_counts) {
+    if (entry_count > keep_count) removed_count += TRY(trim_inode_history(etcd, id, keep_count, timeout));
+  }
+  TRY(prune_abandoned_keys(etcd, timeout));
+  return removed_count;
+}
+
+Result<std::vector<HostRegistration>> list_hosts(etcd::KeyValueStore& etcd, const CallContext& context) {
+  std::vector<HostRegistration> hosts;
+  const auto add_host = [&](const etcd::KeyValue& key) -> Status {
+    const HostInfo host = TRY(decode_host(key));
+    hosts.push_back({key.key.substr(keys::kHosts.size()), host.name, host.peer_address, key.mod_revision,
+                     TRY(decode_heartbeat_time(key))});
+    return {};
+  };
+  TRY(etcd.scan(std::string(keys::kHosts), 0, add_host, context));
+  return hosts;
+}
+
+Result<bool> fence_host(etcd::KeyValueStore& etcd, const HostRegistration& host, const CallContext& context) {
+  return delete_registration(etcd, host.session_id,
+                             {etcd::require_mod_revision(keys::format_host(host.session_id), host.heartbeat)}, context);
+}
+
+Result<RootSnapshot> read_root_snapshot(etcd::KeyValueStore& etcd, const CallContext& context) {
+  const etcd::RequestTimeout timeout(context);
+  TRY(check_filesystem(etcd, timeout.make_context()));
+  RootSnapshot snapshot{
+      TRY(etcd.execute({.on_success = {etcd::Put{keys::kCollection}}}, timeout.make_context())).revision};
+  std::map<InodeId, Head> heads;
+  const auto add_head = [&](const etcd::KeyValue& key) -> Status {
+    if (!key.key.ends_with("/head")) return {};
+    const CommitRecord commit = TRY(decode_commit(key));
+    heads[commit.inode_id] = commit.entry.head;
+    snapshot.roots.push_back({CollectionRoot::Kind::kHead, commit.inode_id, commit.entry.head});
+    return {};
+  };
+  const auto add_history_entry = [&](const etcd::KeyValue& key) -> Status {
+    if (keys::is_trimmed_head(key.key)) return {};
+    const CommitRecord commit = TRY(decode_commit(key));
+    const Head& head = heads[commit.inode_id];
+    if (head.sequence != commit.entry.head.sequence || head.revision != commit.entry.head.revision) {
+      snapshot.roots.push_back({CollectionRoot::Kind::kHistory, commit.inode_id, commit.entry.head});
+    }
+    return {};
+  };
+  const auto add_pin = [&](const etcd::KeyValue& key) -> Status {
+    if (key.key.ends_with("/upload")) snapshot.pinned_upload_ids.insert(key.create_revision);
+    if (key.key.ends_with("/base")) TRY(add_base_pin(etcd, key, snapshot, timeout.make_context()));
+    return {};
+  };
+  TRY(etcd.scan(std::string(keys::kInodes), snapshot.sequence, add_head, timeout.make_context()));
+  TRY(etcd.scan(std::string(keys::kHistories), snapshot.sequence, add_history_entry, timeout.make_context()));
+  TRY(etcd.scan(std::string(keys::kPins), snapshot.sequence, add_pin, timeout.make_context()));
+  return snapshot;
+}
+
+Status replace_head_revision(etcd::KeyValueStore& etcd, InodeId id, const Head& expected,
+                             const format::Revision& replacement,
+                             std::span<const std::shared_ptr<UploadPin>> upload_pins, const CallContext& context) {
+  const std::string head_key = keys::format_head(id);
+  // The second round only classifies a failure, which may be the success of a resent copy.
+  for (const bool is_first_round : {true, false}) {
+    const auto stored = TRY(etcd.get(head_key, context));
+    if (!stored) break;
+    CommitRecord commit = TRY(decode_commit(*stored));
+    Head& head = commit.entry.head;
+    if (head.sequence == expected.sequence && head.revision == replacement) return {};
+    if (head.sequence != expected.sequence || head.revision != expected.revision || commit.commit_id.empty()) break;
+    if (!is_first_round)
+      return make_error(ErrorCode::kFenced, "an upload pin of the compaction of inode {} is invalid", id);
+
+    head.revision = replacement;
+    const std::string value = encode_commit(commit);
+    etcd::Transaction transaction{
+        {etcd::require_mod_revision(head_key, stored->mod_revision)},
+        {etcd::Put{head_key, value}, etcd::Put{keys::format_history_entry(id, commit.commit_id), value}}};
+    for (const auto& pin : upload_pins)
+      transaction.conditions.push_back(static_cast<const EtcdUploadPin&>(*pin).make_condition());
+    if (TRY(etcd.execute(transaction, context)).succeeded) return {};
+  }
+  return make_error(ErrorCode::kConflict, "the head of inode {} is no longer commit {}", id, expected.sequence);
+}
+
+Result<std::map<InodeId, std::string>> find_inode_paths(etcd::KeyValueStore& etcd, const std::set<InodeId>& ids,
+                                                        const CallContext& context) {
+  std::map<InodeId, EntryName> names;
+  const auto add_entry = [&](const etcd::KeyValue& key) -> Status {
+    const EntryRecord entry = TRY(decode_entry(key));
+    if (entry.is_directory || ids.contains(entry.id)) {
+      names[entry.id] = {TRY(keys::parse_number(key.key, keys::kEntries)),
+                         key.key.substr(keys::kEntries.size() + keys::kNumberLength + 1)};
+    }
+    return {};
+  };
+  TRY(etcd.scan(std::string(keys::kEntries), 0, add_entry, context));
+  std::map<InodeId, std::string> paths;
+  for (const InodeId id : ids) {
+    for (auto name = names.find(id); name != names.end(); name = names.find(name->second.parent)) {
+      paths[id].insert(0, "/" + name->second.name);
+    }
+  }
+  return paths;
+}
+
+}  // namespace sparsefs::metadata

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <string>
+
+#include "etcd/key_value_store.h"
+#include "format/revision.h"
+
+namespace sparsefs::metadata {
+
+// Never reused, and below 2^62.
+using InodeId = uint64_t;
+inline constexpr InodeId kRootInodeId = 1;
+inline constexpr size_t kMaxNameLength = 255;
+
+// A directory entry. `name` is any bytes but '/' and NUL.
+struct EntryName {
+  InodeId parent = 0;
+  std::string name;
+
+  auto operator<=>(const EntryName&) const = default;
+};
+
+// A committed revision of a regular file. A new file has an empty one, which is not part of its history.
+struct Head {
+  format::Revision revision;
+  etcd::Sequence sequence = 0;  // Orders the commits of a file. Compaction replaces `revision` and keeps `sequence`.
+};
+
+struct Inode {
+  InodeId id = 0;
+  uint32_t mode = 0;  // File type and permission bits, as in st_mode.
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  uint32_t link_count = 0;
+  uint64_t device = 0;
+  Timestamp atime;
+  Timestamp mtime;
+  Timestamp ctime;
+  std::string symlink_target;
+  InodeId parent = 0;  // Of a directory.
+  Head head;           // Of a regular file.
+};
+
+struct HistoryEntry {
+  Head head;
+  etcd::Sequence base_sequence = 0;      // The commit that the writer built on.
+  etcd::Sequence replaced_sequence = 0;  // The previous head; if it is not the base, its changes were dropped.
+  bool was_head = true;                  // False for the late retry of a failed close that lost to a newer commit.
+  std::string host;
+  Timestamp time;
+};
+
+}  // namespace sparsefs::metadata

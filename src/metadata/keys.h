@@ -1,0 +1,57 @@
+#pragma once
+
+#include <format>
+
+#include "metadata/inode.h"
+
+// The etcd keys of a filesystem; docs/metadata.md describes them. Numbers are 16 hex digits, so that they sort.
+namespace sparsefs::metadata::keys {
+
+inline constexpr const char* kAll = "sparsefs/";
+inline constexpr const char* kFormat = "sparsefs/format";
+inline constexpr const char* kDirectoryMove = "sparsefs/directory-move";
+inline constexpr const char* kCollection = "sparsefs/collection";
+inline constexpr std::string_view kInodes = "sparsefs/inode/";
+inline constexpr std::string_view kEntries = "sparsefs/entry/";
+inline constexpr std::string_view kSubdirectories = "sparsefs/subdirectory/";
+inline constexpr std::string_view kHistories = "sparsefs/history/";
+inline constexpr std::string_view kHosts = "sparsefs/host/";
+inline constexpr std::string_view kPins = "sparsefs/pin/";
+inline constexpr std::string_view kReaders = "sparsefs/reader/";
+inline constexpr std::string_view kRequestSlots = "sparsefs/slot/";
+inline constexpr size_t kNumberLength = 16;
+
+inline std::string format_prefix(std::string_view table, InodeId id) { return std::format("{}{:016x}/", table, id); }
+// Parses the number that follows `table` in `key`.
+Result<uint64_t> parse_number(std::string_view key, std::string_view table);
+
+inline std::string format_attributes(InodeId id) { return format_prefix(kInodes, id) + "attributes"; }
+inline std::string format_head(InodeId id) { return format_prefix(kInodes, id) + "head"; }
+inline std::string format_mtime(InodeId id) { return format_prefix(kInodes, id) + "mtime"; }
+inline std::string format_entry(const EntryName& name) { return format_prefix(kEntries, name.parent) + name.name; }
+inline std::string format_subdirectory(InodeId parent, InodeId id) {
+  return std::format("{}{:016x}", format_prefix(kSubdirectories, parent), id);
+}
+inline std::string format_history_entry(InodeId id, std::string_view commit_id) {
+  return std::format("{}commit/{}", format_prefix(kHistories, id), commit_id);
+}
+inline std::string format_trimmed_head(InodeId id) { return format_prefix(kHistories, id) + "trimmed"; }
+inline bool is_trimmed_head(std::string_view key) {
+  return key.substr(kHistories.size() + kNumberLength) == "/trimmed";
+}
+
+inline std::string format_host(std::string_view session_id) { return std::format("{}{}", kHosts, session_id); }
+inline std::string format_session_pins(std::string_view session_id) { return std::format("{}{}/", kPins, session_id); }
+// A pin ID is "<session ID>/<number>".
+inline std::string format_pin_prefix(std::string_view pin_id) { return std::format("{}{}/", kPins, pin_id); }
+inline std::string format_base_pin(std::string_view pin_id) { return format_pin_prefix(pin_id) + "base"; }
+inline std::string format_last_commit(std::string_view pin_id) { return format_pin_prefix(pin_id) + "commit"; }
+inline std::string format_upload_pin(std::string_view pin_id) { return format_pin_prefix(pin_id) + "upload"; }
+inline std::string_view get_pin_id(std::string_view pin_key) {
+  return pin_key.substr(kPins.size(), pin_key.rfind('/') - kPins.size());
+}
+inline std::string format_reader(InodeId id, std::string_view pin_id) {
+  return format_prefix(kReaders, id).append(pin_id);
+}
+
+}  // namespace sparsefs::metadata::keys

@@ -1,0 +1,317 @@
+#include "metadata/namespace.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <climits>
+#include <ranges>
+
+#include "base/metrics.h"
+#include "base/thread_pool.h"
+#include "metadata/keys.h"
+#include "metadata/namespace_transaction.h"
+#include "net/retry.h"
+
+namespace sparsefs::metadata {
+namespace {
+
+// An entry needs up to two gets, so one transaction reads the inodes of this many.
+constexpr size_t kEntriesPerTransaction = etcd::kMaxOperationCount / 2;
+constexpr uint64_t kDirectoryPageSize = 1024;
+constexpr size_t kListingConcurrency = 8;
+
+// Random IDs need no shared counter. Create also checks that the ID is not in use.
+InodeId generate_inode_id() {
+  constexpr InodeId kTopBit = InodeId{1} << 61;
+  return kTopBit | (std::stoull(generate_random_id().substr(0, keys::kNumberLength), nullptr, 16) & (kTopBit - 1));
+}
+
+Status initialize_filesystem(etcd::KeyValueStore& etcd, const CallContext& context) {
+  const Timestamp now = get_wall_time();
+  const Inode root{.id = kRootInodeId,
+                   .mode = S_IFDIR | 0755,
+                   .uid = getuid(),
+                   .gid = getgid(),
+                   .atime = now,
+                   .ctime = now,
+                   .parent = kRootInodeId};
+  const auto result = TRY(etcd.execute(
+      {{etcd::require_absent(keys::kFormat)},
+       {etcd::Put{keys::kFormat, encode_format()}, make_attributes_put(root), make_mtime_put(root.id, now, now)},
+       {etcd::Get{keys::kFormat}}},
+      context));
+  return result.succeeded ? Status() : check_format(result.results.at(0).at(0).value);
+}
+
+Result<Inode> plan_create(NamespaceTransaction& transaction, const EntryName& name, const Inode& prototype,
+                          InodeId id) {
+  const Inode parent = TRY(transaction.require_free_name(name));
+  const Timestamp now = transaction.get_time();
+  Inode inode{.id = id,
+              .mode = prototype.mode,
+              .uid = prototype.uid,
+              .gid = prototype.gid,
+              .link_count = 1,
+              .device = prototype.device,
+              .atime = now,
+              .mtime = now,
+              .symlink_target = prototype.symlink_target};
+  if ((parent.mode & S_ISGID) != 0) inode.gid = parent.gid;
+  if (S_ISDIR(inode.mode)) {
+    inode.mode |= parent.mode & S_ISGID;
+    inode.link_count = 2;
+    inode.parent = parent.id;
+    transaction.add_write(etcd::Put{keys::format_subdirectory(parent.id, id)});
+  }
+  if (S_ISREG(inode.mode)) transaction.add_write(etcd::Put{keys::format_head(id), encode_commit({.inode_id = id})});
+  transaction.add_write(make_mtime_put(id, now, now));
+  transaction.put_attributes(inode);
+  transaction.put_entry(name, inode);
+  return inode;
+}
+
+Result<Inode> plan_removal(NamespaceTransaction& transaction, const EntryName& name, bool expects_directory) {
+  Inode inode = TRY(transaction.get_named_inode(name));
+  if (S_ISDIR(inode.mode) && !expects_directory)
+    return make_error(ErrorCode::kIsDirectory, "{} is a directory", quote_name(name.name));
+  if (!S_ISDIR(inode.mode) && expects_directory)
+    return make_error(ErrorCode::kNotDirectory, "{} is not a directory", quote_name(name.name));
+  TRY(transaction.drop_link(inode));
+  transaction.delete_entry(name);
+  return inode;
+}
+
+// Gives `inode` the name `destination`. Returns true if that moves a directory to another parent.
+Result<bool> plan_move(NamespaceTransaction& transaction, Inode& inode, const EntryName& destination) {
+  const bool changes_parent = S_ISDIR(inode.mode) && inode.parent != destination.parent;
+  if (changes_parent) {
+    TRY(transaction.require_outside(inode.id, destination.parent));
+    transaction.add_write(etcd::Delete{keys::format_subdirectory(inode.parent, inode.id)});
+    transaction.add_write(etcd::Put{keys::format_subdirectory(destination.parent, inode.id)});
+    inode.parent = destination.parent;
+  }
+  transaction.put_attributes(inode);
+  transaction.put_entry(destination, inode);
+  return changes_parent;
+}
+
+Result<RenameResult> plan_rename(NamespaceTransaction& transaction, const EntryName& source, const EntryName& target,
+                                 RenameMode mode) {
+  TRY(transaction.prefetch({source, target}, {target.parent}));
+  std::vector<InodeId> ids;
+  for (const EntryName& name : {source, target}) {
+    if (const auto entry = TRY(transaction.find_entry(name))) ids.push_back(entry->id);
+  }
+  TRY(transaction.prefetch({}, ids));
+  RenameResult result{TRY(transaction.get_named_inode(source))};
+  if (mode == RenameMode::kExchange || (mode == RenameMode::kReplace && TRY(transaction.find_entry(target)))) {
+    result.target = TRY(transaction.get_named_inode(target));
+    if (result.target->id == result.moved.id) return result;
+  } else {
+    TRY(transaction.require_free_name(target));
+  }
+
+  bool moves_directory = TRY(plan_move(transaction, result.moved, target));
+  if (mode == RenameMode::kExchange) {
+    moves_directory |= TRY(plan_move(transaction, *result.target, source));
+  } else {
+    transaction.delete_entry(source);
+  }
+  if (mode == RenameMode::kReplace && result.target) {
+    if (S_ISDIR(result.moved.mode) && !S_ISDIR(result.target->mode)) {
+      return make_error(ErrorCode::kNotDirectory, "{} is not a directory", quote_name(target.name));
+    }
+    if (!S_ISDIR(result.moved.mode) && S_ISDIR(result.target->mode)) {
+      return make_error(ErrorCode::kIsDirectory, "{} is a directory", quote_name(target.name));
+    }
+    TRY(transaction.drop_link(*result.target));
+  }
+  if (moves_directory) transaction.add_write(etcd::Put{keys::kDirectoryMove});
+  return result;
+}
+
+Result<Inode> plan_attribute_change(NamespaceTransaction& transaction, InodeId id, const AttributeChange& change) {
+  Inode inode = TRY(transaction.get_inode(id));
+  if (change.permissions) inode.mode = (inode.mode & S_IFMT) | (*change.permissions & ALLPERMS);
+  inode.uid = change.uid.value_or(inode.uid);
+  inode.gid = change.gid.value_or(inode.gid);
+  inode.atime = change.atime.value_or(inode.atime);
+  transaction.put_attributes(inode);
+  if (change.mtime) transaction.add_write(make_mtime_put(id, *change.mtime, inode.ctime));
+  return inode;
+}
+
+// Reads the inodes of `entries`, which are at most kEntriesPerTransaction keys of one directory, at `revision`.
+Result<std::vector<DirectoryEntry>> read_entry_inodes(etcd::KeyValueStore& etcd,
+                                                      std::span<const etcd::KeyValue> entries, etcd::Sequence revision,
+                                                      const CallContext& context) {
+  std::vector<EntryRecord> records;
+  std::vector<etcd::Operation> gets;
+  for (const etcd::KeyValue& entry : entries) {
+    const EntryRecord& record = records.emplace_back(TRY(decode_entry(entry)));
+    gets.emplace_back(make_inode_get(record.id, revision));
+    if (record.is_directory) gets.emplace_back(make_subdirectory_count(record.id, revision));
+  }
+  const auto result = TRY(etcd.execute({.on_success = std::move(gets)}, context));
+
+  std::vector<DirectoryEntry> page;
+  size_t result_index = 0;
+  for (const EntryRecord& record : records) {
+    const std::vector<etcd::KeyValue>& inode_keys = result.results.at(result_index++);
+    const uint64_t subdirectory_count = record.is_directory ? result.counts.at(result_index++) : 0;
+    page.push_back({entries[page.size()].key.substr(keys::kEntries.size() + keys::kNumberLength + 1),
+                    TRY(decode_inode(record.id, inode_keys, subdirectory_count)).inode});
+  }
+  return page;
+}
+
+template <typename Value>
+struct Applied {
+  Value value;
+  etcd::Sequence sequence = 0;
+};
+
+}  // namespace
+
+struct Namespace::State {
+  // Plans an update and applies it, again for as long as a concurrent update invalidates what the plan read.
+  template <typename Value>
+  Result<Applied<Value>> apply_plan(const std::function<Result<Value>(NamespaceTransaction&)>& plan,
+                                    const CallContext& context, InodeId new_inode_id = 0) {
+    static auto& conflicts = get_counter("namespace_conflicts", "Namespace updates planned again after a conflict");
+    for (net::Backoff backoff;;) {
+      NamespaceTransaction transaction(etcd, hints, context);
+      Result<Value> value = plan(transaction);
+      if (value) {
+        Update update = transaction.take_update();
+        if (update.writes.empty()) return Applied<Value>{*std::move(value)};
+        if (new_inode_id != 0) update.conditions.push_back(etcd::require_absent(keys::format_attributes(new_inode_id)));
+        const auto sequence = TRY(applier.apply(std::move(update), context));
+        if (sequence) return Applied<Value>{*std::move(value), *sequence};
+      } else if (value.error().code != ErrorCode::kConflict) {
+        return std::unexpected(std::move(value).error());
+      }
+      conflicts.Increment();
+      if (!backoff.wait(context)) return make_error(ErrorCode::kUnavailable, "timeout in a contended namespace update");
+    }
+  }
+
+  etcd::KeyValueStore& etcd;
+  UpdateApplier applier{etcd};
+  ThreadPool listing_pool{"listing", kListingConcurrency};
+  EntryHints hints;
+};
+
+Namespace::Namespace(std::unique_ptr<State> state) : state_(std::move(state)) {}
+
+Namespace::~Namespace() = default;
+
+Result<std::unique_ptr<Namespace>> Namespace::open(etcd::KeyValueStore& etcd, const CallContext& context) {
+  const auto format = TRY(etcd.get(keys::kFormat, context));
+  TRY(format ? check_format(format->value) : initialize_filesystem(etcd, context));
+  return std::unique_ptr<Namespace>(new Namespace(std::make_unique<State>(etcd)));
+}
+
+Result<Inode> Namespace::lookup(const EntryName& name, const CallContext& context) {
+  TRY(validate_name(name.name));
+  const std::optional<EntryRecord> hint = state_->hints.find_hint(name);
+  etcd::Transaction read{.on_success = {etcd::Get{keys::format_entry(name)}}};
+  if (hint) read.on_success.emplace_back(make_inode_get(hint->id));
+  if (hint && hint->is_directory) read.on_success.emplace_back(make_subdirectory_count(hint->id));
+  const auto result = TRY(state_->etcd.execute(read, context));
+  const std::vector<etcd::KeyValue>& entries = result.results.at(0);
+  if (entries.empty()) return make_error(ErrorCode::kNotFound, "{} does not exist", quote_name(name.name));
+  if (hint && hint->id == TRY(decode_entry(entries.front())).id) {
+    return TRY(decode_inode(hint->id, result.results.at(1), hint->is_directory ? result.counts.at(2) : 0)).inode;
+  }
+  Inode inode = TRY(read_entry_inodes(state_->etcd, entries, result.revision, context)).front().inode;
+  state_->hints.set_hint(name, inode);
+  return inode;
+}
+
+Result<Inode> Namespace::get_inode(InodeId id, const CallContext& context) {
+  return TRY(read_inode(state_->etcd, id, 0, context)).inode;
+}
+
+Result<Inode> Namespace::create(const EntryName& name, const Inode& prototype, const CallContext& context) {
+  if (prototype.symlink_target.size() >= PATH_MAX) {
+    return make_error(ErrorCode::kNameTooLong, "a symlink target has {} bytes, and the limit is {}",
+                      prototype.symlink_target.size(), PATH_MAX - 1);
+  }
+  const InodeId id = generate_inode_id();
+  auto [inode, sequence] = TRY(state_->apply_plan<Inode>(
+      [&](NamespaceTransaction& transaction) { return plan_create(transaction, name, prototype, id); }, context, id));
+  if (S_ISREG(inode.mode)) inode.head.sequence = sequence;
+  state_->hints.set_hint(name, inode);
+  return inode;
+}
+
+Result<Inode> Namespace::link(InodeId id, const EntryName& name, const CallContext& context) {
+  const auto plan = [&](NamespaceTransaction& transaction) -> Result<Inode> {
+    TRY(transaction.prefetch({name}, {name.parent, id}));
+    TRY(transaction.require_free_name(name));
+    Inode inode = TRY(transaction.get_inode(id));
+    if (S_ISDIR(inode.mode)) return make_error(ErrorCode::kPermissionDenied, "cannot hard-link directory {}", id);
+    ++inode.link_count;
+    transaction.put_attributes(inode);
+    transaction.put_entry(name, inode);
+    return inode;
+  };
+  return TRY(state_->apply_plan<Inode>(plan, context)).value;
+}
+
+Result<Inode> Namespace::unlink(const EntryName& name, const CallContext& context) {
+  const auto plan = [&](NamespaceTransaction& transaction) { return plan_removal(transaction, name, false); };
+  return TRY(state_->apply_plan<Inode>(plan, context)).value;
+}
+
+Status Namespace::remove_directory(const EntryName& name, const CallContext& context) {
+  const auto plan = [&](NamespaceTransaction& transaction) { return plan_removal(transaction, name, true); };
+  TRY(state_->apply_plan<Inode>(plan, context));
+  return {};
+}
+
+Result<RenameResult> Namespace::rename(const EntryName& source, const EntryName& target, RenameMode mode,
+                                       const CallContext& context) {
+  const auto plan = [&](NamespaceTransaction& transaction) { return plan_rename(transaction, source, target, mode); };
+  return TRY(state_->apply_plan<RenameResult>(plan, context)).value;
+}
+
+Result<Inode> Namespace::set_attributes(InodeId id, const AttributeChange& change, const CallContext& context) {
+  const auto plan = [&](NamespaceTransaction& transaction) { return plan_attribute_change(transaction, id, change); };
+  const etcd::Sequence sequence = TRY(state_->apply_plan<Inode>(plan, context)).sequence;
+  // The plan's head, mtime and link count are not among its conditions, so they may be outdated.
+  return TRY(read_inode(state_->etcd, id, sequence, context)).inode;
+}
+
+Result<std::vector<DirectoryEntry>> Namespace::list_directory(InodeId id, const std::string& after,
+                                                              const CallContext& context) {
+  etcd::Get page = etcd::make_prefix_get(keys::format_prefix(keys::kEntries, id));
+  page.key += after + '\0';
+  page.limit = kDirectoryPageSize;
+  const auto result = TRY(state_->etcd.execute({.on_success = {make_inode_get(id), page}}, context));
+  if (!S_ISDIR(TRY(decode_inode(id, result.results.at(0), 0)).inode.mode)) {
+    return make_error(ErrorCode::kNotDirectory, "inode {} is not a directory", id);
+  }
+  // etcd's JSON gateway encodes each reply on one core, and that is most of the time of a listing.
+  const auto batches = std::span(result.results.at(1)) | std::views::chunk(kEntriesPerTransaction);
+  std::vector<DirectoryEntry> entries(result.results[1].size());
+  TRY(state_->listing_pool.run_parallel(batches.size(), kListingConcurrency, [&](size_t index) -> Status {
+    auto batch = TRY(read_entry_inodes(state_->etcd, batches[index], result.revision, context));
+    std::ranges::move(batch, entries.begin() + index * kEntriesPerTransaction);
+    return {};
+  }));
+  for (const DirectoryEntry& entry : entries) state_->hints.set_hint({id, entry.name}, entry.inode);
+  return entries;
+}
+
+Result<std::vector<HistoryEntry>> Namespace::list_history(InodeId id, const CallContext& context) {
+  StoredHistory history = TRY(read_history(state_->etcd, id, context));
+  if (history.entries.empty()) TRY(get_inode(id, context));
+  std::vector<HistoryEntry> entries;
+  entries.reserve(history.entries.size());
+  for (StoredHistoryEntry& stored : history.entries) entries.push_back(std::move(stored.entry));
+  return entries;
+}
+
+}  // namespace sparsefs::metadata

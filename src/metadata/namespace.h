@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "metadata/inode.h"
+
+namespace sparsefs::metadata {
+
+struct AttributeChange {
+  std::optional<uint32_t> permissions;
+  std::optional<uint32_t> uid;
+  std::optional<uint32_t> gid;
+  std::optional<Timestamp> atime;
+  std::optional<Timestamp> mtime;
+};
+
+struct DirectoryEntry {
+  std::string name;
+  Inode inode;
+};
+
+enum class RenameMode { kReplace, kNoReplace, kExchange };
+
+struct RenameResult {
+  Inode moved;
+  std::optional<Inode> target;  // What had the target name, as it is afterwards (link_count 0: removed).
+};
+
+// The directory tree, with POSIX results. Every call is linearizable and applies exactly once, lost replies included;
+// contention is retried and never reported. Permissions are the caller's job. Thread-safe.
+// A name or an inode that does not exist is kNotFound.
+class Namespace {
+ public:
+  // Creates the root directory on first use, and refuses metadata of a newer format version.
+  static Result<std::unique_ptr<Namespace>> open(etcd::KeyValueStore& etcd, const CallContext& context);
+  ~Namespace();
+
+  Result<Inode> lookup(const EntryName& name, const CallContext& context);
+  Result<Inode> get_inode(InodeId id, const CallContext& context);
+  // Uses the mode, uid, gid, device and symlink_target of `prototype`; applies the parent's set-group-ID bit.
+  Result<Inode> create(const EntryName& name, const Inode& prototype, const CallContext& context);
+  Result<Inode> link(InodeId id, const EntryName& name, const CallContext& context);
+  // Returns the inode as it is afterwards. The last unlink drops its head and history; pins stay.
+  Result<Inode> unlink(const EntryName& name, const CallContext& context);
+  Status remove_directory(const EntryName& name, const CallContext& context);
+  Result<RenameResult> rename(const EntryName& source, const EntryName& target, RenameMode mode,
+                              const CallContext& context);
+  // Also sets ctime.
+  Result<Inode> set_attributes(InodeId id, const AttributeChange& change, const CallContext& context);
+  // Returns the next page of entries after the name `after` in byte order; an empty page is the end.
+  Result<std::vector<DirectoryEntry>> list_directory(InodeId id, const std::string& after, const CallContext& context);
+  // Newest first.
+  Result<std::vector<HistoryEntry>> list_history(InodeId id, const CallContext& context);
+
+ private:
+  struct State;
+  explicit Namespace(std::unique_ptr<State> state);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace sparsefs::metadata

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "metadata/entry_hints.h"
+#include "metadata/update_applier.h"
+
+namespace sparsefs::metadata {
+
+Status validate_name(const std::string& name);
+
+// Plans one namespace update optimistically: all reads see one revision, and the update is conditional on the entries
+// and attributes that were read. Heads and mtimes are not among the conditions, so commits never conflict with it.
+class NamespaceTransaction {
+ public:
+  NamespaceTransaction(etcd::KeyValueStore& etcd, EntryHints& hints, const CallContext& context)
+      : etcd_(etcd), hints_(hints), context_(context) {}
+
+  // Reads the entries and the inodes, those not read yet, in one round trip. It also reads the inode of each entry
+  // whose hint is right.
+  Status prefetch(const std::vector<EntryName>& names, const std::vector<InodeId>& ids = {});
+  Result<std::optional<EntryRecord>> find_entry(const EntryName& name);
+  Result<Inode> get_inode(InodeId id);
+  Result<Inode> get_named_inode(const EntryName& name);
+  // Checks that `name` does not exist and that its parent is a directory, which it returns.
+  Result<Inode> require_free_name(const EntryName& name);
+  // Checks that `directory` is not `destination` or one of its ancestors.
+  Status require_outside(InodeId directory, InodeId destination);
+
+  Timestamp get_time() const { return time_; }
+  // Creates or replaces the entry.
+  void put_entry(const EntryName& name, const Inode& inode);
+  void delete_entry(const EntryName& name);
+  // Stores the attributes, and sets ctime.
+  void put_attributes(Inode& inode);
+  // Removes one link, and the inode with its last link. A directory must be empty.
+  Status drop_link(Inode& inode);
+  void add_write(etcd::Operation write) { writes_.push_back(std::move(write)); }
+
+  // Also updates the mtime of each directory whose entries changed.
+  Update take_update();
+
+ private:
+  Result<etcd::TransactionResult> read_snapshot(std::vector<etcd::Operation> gets);
+  Status add_inode(InodeId id, std::span<const etcd::KeyValue> inode_keys);
+
+  etcd::KeyValueStore& etcd_;
+  EntryHints& hints_;
+  const CallContext& context_;
+  const Timestamp time_ = get_wall_time();
+  etcd::Sequence revision_ = 0;
+  std::map<EntryName, std::optional<EntryRecord>> entries_;
+  std::map<InodeId, Inode> inodes_;
+  std::set<InodeId> changed_directories_;
+  std::vector<etcd::Compare> conditions_;
+  std::vector<etcd::Operation> writes_;
+};
+
+}  // namespace sparsefs::metadata

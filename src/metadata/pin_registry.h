@@ -1,0 +1,126 @@
+#pragma once
+
+#include <map>
+
+#include "base/mutex.h"
+#include "metadata/records.h"
+
+namespace sparsefs::metadata {
+
+// One registration of a host. Fencing deletes its key and all its pins in one transaction, so while the key exists,
+// so does every pin that the host has not released.
+struct Registration {
+  std::string session_id;
+  etcd::Sequence create_revision = 0;
+
+  etcd::Compare make_condition() const;
+  bool operator==(const Registration&) const = default;
+};
+
+// Deletes a registration and its pins if `conditions` hold.
+Result<bool> delete_registration(etcd::KeyValueStore& etcd, const std::string& session_id,
+                                 std::vector<etcd::Compare> conditions, const CallContext& context);
+
+// The pins that a session holds, and those that it has released but not yet deleted. Thread-safe.
+class PinRegistry {
+ public:
+  // A pin that does not name its revision yet.
+  struct UnresolvedPin {
+    std::string pin_id;
+    etcd::Sequence create_revision = 0;
+    BasePinRecord record;
+  };
+
+  // Returns a new pin ID, which counts as held. `inode_id` is 0 for an upload pin.
+  std::string add_pin(const Registration& registration, InodeId inode_id) EXCLUDES(mutex_);
+  void set_unresolved(UnresolvedPin pin) EXCLUDES(mutex_);
+  // After a commit, which also resolves the pin.
+  void set_inode(const std::string& pin_id, InodeId inode_id) EXCLUDES(mutex_);
+  void release_pin(const std::string& pin_id) EXCLUDES(mutex_);
+  // For a pin whose key is already deleted.
+  void forget_pin(const std::string& pin_id) EXCLUDES(mutex_);
+
+  Status delete_released_pins(etcd::KeyValueStore& etcd, const CallContext& context) EXCLUDES(mutex_);
+  // Stores the revision of each unresolved pin, which the collector can look up only until etcd compacts it.
+  Status resolve_pins(etcd::KeyValueStore& etcd, const CallContext& context) EXCLUDES(mutex_);
+  // Releases the stored pins that are not held: a delayed duplicate can create a pin again after its deletion.
+  Status reconcile_pins(etcd::KeyValueStore& etcd, const Registration& registration, const CallContext& context)
+      EXCLUDES(mutex_);
+
+ private:
+  Mutex mutex_;
+  uint64_t pin_count_ GUARDED_BY(mutex_) = 0;
+  std::map<std::string, InodeId> held_pins_ GUARDED_BY(mutex_);
+  std::map<std::string, InodeId> released_pins_ GUARDED_BY(mutex_);
+  std::map<std::string, UnresolvedPin> unresolved_pins_ GUARDED_BY(mutex_);
+};
+
+// Holds a pin ID in a registry, and releases it on destruction.
+class PinHandle {
+ public:
+  PinHandle(std::shared_ptr<PinRegistry> registry, Registration registration, InodeId inode_id)
+      : registry_(std::move(registry)),
+        registration_(std::move(registration)),
+        pin_id_(registry_->add_pin(registration_, inode_id)) {}
+  ~PinHandle() { registry_->release_pin(pin_id_); }
+  PinHandle(const PinHandle&) = delete;
+  PinHandle& operator=(const PinHandle&) = delete;
+
+  const Registration& get_registration() const { return registration_; }
+  const std::string& get_pin_id() const { return pin_id_; }
+
+ private:
+  const std::shared_ptr<PinRegistry> registry_;
+  const Registration registration_;
+  const std::string pin_id_;
+};
+
+struct EtcdUploadPin final : UploadPin {
+  EtcdUploadPin(std::shared_ptr<const PinHandle> pin_handle, format::UploadId id)
+      : handle(std::move(pin_handle)), upload_id(id) {}
+
+  format::UploadId get_upload_id() const override { return upload_id; }
+  etcd::Compare make_condition() const;
+
+  const std::shared_ptr<const PinHandle> handle;
+  const format::UploadId upload_id;
+};
+
+class EtcdBasePin final : public BasePin {
+ public:
+  struct State {
+    std::shared_ptr<const PinHandle> handle;
+    etcd::Sequence create_revision = 0;       // Of the pin's base key; 0 if the pin is known to be invalid.
+    etcd::Sequence last_commit_revision = 0;  // The mod_revision of its commit key.
+    bool is_lost = false;                     // Renewal has failed.
+    InodeId inode_id = 0;
+    Head head;
+    std::string last_commit_id;
+    CommitResult last_commit;
+    std::string last_attempt_id;  // The commit that was sent last, whatever its outcome.
+    InodeId last_target_id = 0;   // The inode that it was sent to.
+
+    // Hold while the pin exists and no commit that this state does not reflect has moved it.
+    std::vector<etcd::Compare> make_conditions() const;
+  };
+
+  explicit EtcdBasePin(State state) : state_(std::move(state)) {}
+
+  State get_state() const EXCLUDES(mutex_) {
+    const MutexLock lock(mutex_);
+    return state_;
+  }
+  void set_state(State state) EXCLUDES(mutex_) {
+    const MutexLock lock(mutex_);
+    state_ = std::move(state);
+  }
+
+  // Held across the etcd calls of a commit or a renewal, and ordered before every other lock of the module.
+  std::mutex update_mutex;
+
+ private:
+  mutable Mutex mutex_;  // Ordered before PinRegistry's.
+  State state_ GUARDED_BY(mutex_);
+};
+
+}  // namespace sparsefs::metadata

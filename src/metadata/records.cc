@@ -1,0 +1,230 @@
+#include "metadata/records.h"
+
+#include <spdlog/fmt/fmt.h>
+#include <sys/stat.h>
+
+#include <charconv>
+
+#include "etcd/etcd_gateway.h"
+#include "metadata/keys.h"
+
+namespace sparsefs::metadata {
+namespace {
+
+// Host names are only displayed, so invalid UTF-8 in one may be replaced.
+std::string serialize_json(const etcd::Json& json) {
+  return json.dump(-1, ' ', false, etcd::Json::error_handler_t::replace);
+}
+
+int64_t encode_time(Timestamp time) { return time.time_since_epoch().count(); }
+Timestamp decode_time(const etcd::Json& json) { return Timestamp(std::chrono::nanoseconds(json.get<int64_t>())); }
+
+etcd::Json encode_host_fields(const HostInfo& host) {
+  return {{"name", host.name}, {"peer_address", host.peer_address}};
+}
+
+etcd::Json encode_head(const Head& head) {
+  const format::Revision& revision = head.revision;
+  etcd::Json json = {
+      {"size", revision.size}, {"data_bytes", revision.data_bytes}, {"extent_count", revision.extent_count}};
+  if (revision.root) {
+    json["root"] = {{"upload_id", revision.root->key.upload_id},
+                    {"id", encode_hex(revision.root->key.id.bytes)},
+                    {"length", revision.root->length}};
+  }
+  if (head.sequence != 0) json["sequence"] = head.sequence;
+  return json;
+}
+
+Head decode_head(const etcd::Json& json, const etcd::KeyValue& key) {
+  Head head{{json.at("size"), json.at("data_bytes"), json.at("extent_count")},
+            json.value("sequence", key.mod_revision)};
+  if (const auto root = json.find("root"); root != json.end()) {
+    head.revision.root = {{root->at("upload_id"), parse_hash(root->at("id").get<std::string>()).value()},
+                          root->at("length")};
+  }
+  return head;
+}
+
+Result<Inode> decode_attributes(InodeId id, const etcd::KeyValue& key) {
+  return etcd::decode_json(key.value, key.key, [&](const etcd::Json& json) {
+    return Inode{.id = id,
+                 .mode = json.at("mode"),
+                 .uid = json.at("uid"),
+                 .gid = json.at("gid"),
+                 .link_count = json.at("link_count"),
+                 .device = json.value("device", uint64_t{0}),
+                 .atime = decode_time(json.at("atime")),
+                 .ctime = decode_time(json.at("ctime")),
+                 .symlink_target = etcd::decode_base64(json.value("symlink_target", "")),
+                 .parent = json.value("parent", InodeId{0})};
+  });
+}
+
+}  // namespace
+
+Result<uint64_t> keys::parse_number(std::string_view key, std::string_view table) {
+  const std::string_view digits = key.substr(table.size(), kNumberLength);
+  uint64_t number = 0;
+  if (digits.size() != kNumberLength || std::from_chars(digits.begin(), digits.end(), number, 16).ptr != digits.end()) {
+    return make_error(ErrorCode::kCorrupt, "etcd key {} has no number after {}", key, table);
+  }
+  return number;
+}
+
+std::string quote_name(std::string_view name) { return fmt::format("{:?}", name); }
+
+std::string encode_format() { return serialize_json({{"version", kMetadataVersion}}); }
+
+Status check_format(std::string_view value) {
+  const uint64_t version = TRY(etcd::decode_json(
+      value, keys::kFormat, [](const etcd::Json& json) { return json.at("version").get<uint64_t>(); }));
+  if (version <= kMetadataVersion) return {};
+  return make_error(ErrorCode::kUnsupported, "the metadata has format version {}, and this sparsefs supports up to {}",
+                    version, kMetadataVersion);
+}
+
+std::string encode_entry(const EntryRecord& entry) {
+  return serialize_json({{"inode", entry.id}, {"is_directory", entry.is_directory}});
+}
+
+Result<EntryRecord> decode_entry(const etcd::KeyValue& key) {
+  return etcd::decode_json(key.value, key.key, [](const etcd::Json& json) {
+    return EntryRecord{json.at("inode"), json.at("is_directory")};
+  });
+}
+
+std::string encode_commit(const CommitRecord& commit) {
+  etcd::Json json = encode_head(commit.entry.head);
+  json.update({{"inode", commit.inode_id},
+               {"commit_id", etcd::encode_base64(commit.commit_id)},
+               {"base_sequence", commit.entry.base_sequence},
+               {"was_head", commit.entry.was_head},
+               {"host", commit.entry.host},
+               {"time", encode_time(commit.entry.time)}});
+  return serialize_json(json);
+}
+
+Result<CommitRecord> decode_commit(const etcd::KeyValue& key) {
+  return etcd::decode_json(key.value, key.key, [&](const etcd::Json& json) {
+    return CommitRecord{json.at("inode"),
+                        etcd::decode_base64(json.at("commit_id").get<std::string>()),
+                        {.head = decode_head(json, key),
+                         .base_sequence = json.at("base_sequence"),
+                         .was_head = json.at("was_head"),
+                         .host = json.at("host"),
+                         .time = decode_time(json.at("time"))}};
+  });
+}
+
+std::string encode_base_pin(const BasePinRecord& pin) {
+  etcd::Json json = {{"inode", pin.inode_id}};
+  if (pin.head) json["head"] = encode_head(*pin.head);
+  return serialize_json(json);
+}
+
+Result<BasePinRecord> decode_base_pin(const etcd::KeyValue& key) {
+  return etcd::decode_json(key.value, key.key, [&](const etcd::Json& json) {
+    BasePinRecord pin{json.at("inode")};
+    if (json.contains("head")) pin.head = decode_head(json.at("head"), key);
+    return pin;
+  });
+}
+
+std::string encode_host(const HostInfo& host) { return serialize_json(encode_host_fields(host)); }
+
+std::string encode_heartbeat(const HostInfo& host) {
+  etcd::Json json = encode_host_fields(host);
+  json["time"] = encode_time(get_wall_time());
+  return serialize_json(json);
+}
+
+Result<Timestamp> decode_heartbeat_time(const etcd::KeyValue& key) {
+  return etcd::decode_json(key.value, key.key,
+                           [](const etcd::Json& json) { return decode_time(json.value("time", etcd::Json(0))); });
+}
+
+Result<HostInfo> decode_host(const etcd::KeyValue& key) {
+  return etcd::decode_json(key.value, key.key,
+                           [](const etcd::Json& json) { return HostInfo{json.at("name"), json.at("peer_address")}; });
+}
+
+etcd::Put make_attributes_put(const Inode& inode) {
+  etcd::Json json = {{"mode", inode.mode},
+                     {"uid", inode.uid},
+                     {"gid", inode.gid},
+                     {"link_count", S_ISDIR(inode.mode) ? 2 : inode.link_count},
+                     {"atime", encode_time(inode.atime)},
+                     {"ctime", encode_time(inode.ctime)}};
+  if (inode.device != 0) json["device"] = inode.device;
+  if (inode.parent != 0) json["parent"] = inode.parent;
+  if (!inode.symlink_target.empty()) json["symlink_target"] = etcd::encode_base64(inode.symlink_target);
+  return {keys::format_attributes(inode.id), serialize_json(json)};
+}
+
+etcd::Put make_mtime_put(InodeId id, Timestamp mtime, Timestamp ctime) {
+  return {keys::format_mtime(id), serialize_json({{"mtime", encode_time(mtime)}, {"ctime", encode_time(ctime)}})};
+}
+
+Result<StoredInode> decode_inode(InodeId id, std::span<const etcd::KeyValue> inode_keys, uint64_t subdirectory_count) {
+  if (inode_keys.empty()) return make_error(ErrorCode::kNotFound, "inode {} does not exist", id);
+  // In key order: the attributes, the head of a regular file, the mtime.
+  Inode inode = TRY(decode_attributes(id, inode_keys.front()));
+  if (inode_keys.size() != (S_ISREG(inode.mode) ? 3 : 2)) {
+    return make_error(ErrorCode::kCorrupt, "inode {} has {} keys", id, inode_keys.size());
+  }
+  if (S_ISREG(inode.mode)) inode.head = TRY(decode_commit(inode_keys[1])).entry.head;
+  const auto [mtime, ctime] =
+      TRY(etcd::decode_json(inode_keys.back().value, inode_keys.back().key, [](const etcd::Json& json) {
+        return std::pair(decode_time(json.at("mtime")), decode_time(json.at("ctime")));
+      }));
+  inode.mtime = mtime;
+  inode.ctime = std::max(inode.ctime, ctime);
+  inode.link_count += subdirectory_count;
+  return StoredInode{std::move(inode), inode_keys.front().mod_revision};
+}
+
+etcd::Get make_inode_get(InodeId id, etcd::Sequence revision) {
+  return etcd::make_prefix_get(keys::format_prefix(keys::kInodes, id), revision);
+}
+
+etcd::Get make_subdirectory_count(InodeId id, etcd::Sequence revision) {
+  etcd::Get get = etcd::make_prefix_get(keys::format_prefix(keys::kSubdirectories, id), revision);
+  get.count_only = true;
+  return get;
+}
+
+Result<StoredInode> read_inode(etcd::KeyValueStore& etcd, InodeId id, etcd::Sequence revision,
+                               const CallContext& context) {
+  const auto result =
+      TRY(etcd.execute({.on_success = {make_inode_get(id, revision), make_subdirectory_count(id, revision)}}, context));
+  return decode_inode(id, result.results.at(0), result.counts.at(1));
+}
+
+std::string encode_trimmed_head(etcd::Sequence sequence) { return serialize_json({{"sequence", sequence}}); }
+
+Result<StoredHistory> read_history(etcd::KeyValueStore& etcd, InodeId id, const CallContext& context) {
+  StoredHistory history;
+  std::optional<etcd::Sequence> previous_head;
+  const auto add_key = [&](const etcd::KeyValue& key) -> Status {
+    if (keys::is_trimmed_head(key.key)) {
+      history.trimmed_head_revision = key.mod_revision;
+      previous_head = TRY(etcd::decode_json(
+          key.value, key.key, [](const etcd::Json& json) { return json.at("sequence").get<etcd::Sequence>(); }));
+    } else {
+      history.entries.push_back({TRY(decode_commit(key)).entry, key.key, key.mod_revision});
+    }
+    return {};
+  };
+  TRY(etcd.scan(keys::format_prefix(keys::kHistories, id), 0, add_key, context));
+
+  std::ranges::sort(history.entries, {}, [](const StoredHistoryEntry& stored) { return stored.entry.head.sequence; });
+  for (StoredHistoryEntry& stored : history.entries) {
+    stored.entry.replaced_sequence = previous_head.value_or(stored.entry.base_sequence);
+    if (stored.entry.was_head) previous_head = stored.entry.head.sequence;
+  }
+  std::ranges::reverse(history.entries);
+  return history;
+}
+
+}  // namespace sparsefs::metadata

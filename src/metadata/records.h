@@ -1,0 +1,74 @@
+#pragma once
+
+#include "metadata/etcd_session.h"
+
+// The values stored under the keys of metadata/keys.h.
+namespace sparsefs::metadata {
+
+inline constexpr uint64_t kMetadataVersion = 1;
+
+// Escapes a file name for a message.
+std::string quote_name(std::string_view name);
+
+std::string encode_format();
+// Fails with kUnsupported if the value of keys::kFormat names a newer version.
+Status check_format(std::string_view value);
+
+struct EntryRecord {
+  InodeId id = 0;
+  bool is_directory = false;
+};
+std::string encode_entry(const EntryRecord& entry);
+Result<EntryRecord> decode_entry(const etcd::KeyValue& key);
+
+// The value of a head key, of a history entry and of a pin's last commit. A sequence of 0 is stored as absent, and is
+// decoded as the sequence of the transaction that wrote the key.
+struct CommitRecord {
+  InodeId inode_id = 0;
+  std::string commit_id;  // Empty in the head of a new file.
+  HistoryEntry entry;     // Without replaced_sequence.
+};
+std::string encode_commit(const CommitRecord& commit);
+Result<CommitRecord> decode_commit(const etcd::KeyValue& key);
+
+struct BasePinRecord {
+  InodeId inode_id = 0;
+  std::optional<Head> head;  // If absent, the pin is unresolved: it pins the head as of the key's creation.
+};
+std::string encode_base_pin(const BasePinRecord& pin);
+Result<BasePinRecord> decode_base_pin(const etcd::KeyValue& key);
+
+std::string encode_host(const HostInfo& host);
+Result<HostInfo> decode_host(const etcd::KeyValue& key);
+// A host record with the current time, which is only displayed: fencing trusts no clock.
+std::string encode_heartbeat(const HostInfo& host);
+Result<Timestamp> decode_heartbeat_time(const etcd::KeyValue& key);
+
+etcd::Put make_attributes_put(const Inode& inode);
+// Commits and directory updates write this key unconditionally, so they conflict neither with chmod nor each other.
+etcd::Put make_mtime_put(InodeId id, Timestamp mtime, Timestamp ctime);
+
+struct StoredInode {
+  Inode inode;
+  etcd::Sequence attributes_revision = 0;
+};
+// Decodes the keys under one inode's prefix; no keys is kNotFound.
+Result<StoredInode> decode_inode(InodeId id, std::span<const etcd::KeyValue> inode_keys, uint64_t subdirectory_count);
+etcd::Get make_inode_get(InodeId id, etcd::Sequence revision = 0);
+etcd::Get make_subdirectory_count(InodeId id, etcd::Sequence revision = 0);
+Result<StoredInode> read_inode(etcd::KeyValueStore& etcd, InodeId id, etcd::Sequence revision,
+                               const CallContext& context);
+
+struct StoredHistoryEntry {
+  HistoryEntry entry;
+  std::string key;
+  etcd::Sequence mod_revision = 0;
+};
+struct StoredHistory {
+  std::vector<StoredHistoryEntry> entries;   // Newest first.
+  etcd::Sequence trimmed_head_revision = 0;  // The mod_revision of keys::format_trimmed_head.
+};
+std::string encode_trimmed_head(etcd::Sequence sequence);
+Result<StoredHistory> read_history(etcd::KeyValueStore& etcd, InodeId id, const CallContext& context);
+
+}  // namespace sparsefs::metadata

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <memory>
+#include <vector>
+
+#include "base/file.h"
+
+namespace sparsefs::metadata_server {
+
+// An etcd child process. It is killed when the thread that started it ends, by SIGKILL of the process too.
+class EtcdProcess {
+ public:
+  // The child inherits `lock`, so the data directory stays locked until it has exited.
+  static Result<std::unique_ptr<EtcdProcess>> start(const std::filesystem::path& program,
+                                                    std::vector<std::string> arguments, const File& lock);
+  // Sends SIGTERM, on which a leader hands over, and SIGKILL if that takes long.
+  ~EtcdProcess();
+  EtcdProcess(const EtcdProcess&) = delete;
+  EtcdProcess& operator=(const EtcdProcess&) = delete;
+
+  // Fails with kUnavailable once the process has exited.
+  Status check_running();
+
+ private:
+  explicit EtcdProcess(pid_t pid) : pid_(pid) {}
+
+  pid_t pid_;  // 0 once the process is reaped.
+  int wait_status_ = 0;
+};
+
+}  // namespace sparsefs::metadata_server

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "net/http_client.h"
+
+namespace sparsefs::metadata_server {
+
+struct MemberAddress {
+  std::string name;
+  std::string peer_address;  // "host:port"
+};
+
+// The [meta_node] section.
+struct MetadataServerOptions {
+  std::string name;
+  std::filesystem::path data_directory;
+  std::string client_address;          // "host:port", as clients reach this member.
+  std::string peer_address;            // "host:port", as in `members`.
+  std::string listen_host;             // The IP address to bind; default: that of each address, or all for a DNS name.
+  std::vector<MemberAddress> members;  // Every member, this one included; the same on all of them.
+  Duration election_timeout{1500};
+  Duration compaction_retention = std::chrono::minutes(30);
+  Duration defragmentation_interval = std::chrono::minutes(10);
+  uint64_t defragmentation_threshold = 128 * kMiB;  // Of free space in a member's database file.
+  uint64_t quota = 8 * kGiB;
+  uint64_t snapshot_count = 10000;  // Raft log entries between snapshots.
+
+  static MetadataServerOptions parse(ConfigReader& reader);
+};
+
+// Runs one etcd member as a child process until a stop is requested, and calls `on_ready` when it first serves as a
+// voter. Unless the other members have a quorum, that takes every member's run_metadata_server to be running.
+Status run_metadata_server(const MetadataServerOptions& options, const net::TlsOptions& tls, net::HttpClient& http,
+                           const std::filesystem::path& etcd_program, const std::function<void()>& on_ready,
+                           const std::stop_token& stop_token);
+
+// An operator's decision to start a member although another member is missing.
+enum class RecoveryMode {
+  kTrustDisk,   // The disk has every write that this member acknowledged, so it may vote.
+  kNewCluster,  // A quorum is lost for good: this member's data becomes the cluster's.
+};
+
+// Leaves a request in the data directory, which run_metadata_server consumes once, now or when it next starts.
+Status request_recovery(const MetadataServerOptions& options, RecoveryMode mode);
+
+}  // namespace sparsefs::metadata_server

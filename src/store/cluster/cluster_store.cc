@@ -1,0 +1,178 @@
+#include "store/cluster/cluster_store.h"
+
+#include "net/retry.h"
+#include "store/cluster/chunk_get.h"
+#include "store/cluster/chunk_put.h"
+#include "store/store_metrics.h"
+
+namespace sparsefs::store {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Replies announce new versions, so polling only covers a client that is idle.
+constexpr Duration kPlacementPollInterval = 60s;
+constexpr Duration kQueueDelayTarget = 400ms;
+// Pings also wait on a congested link. Without a bound, congestion would raise the latency target that limits it.
+constexpr Duration kMaxRoundTripTime = 200ms;
+constexpr int kVerifyRoundCount = 3;  // Verification reports an outage instead of waiting for its end.
+constexpr int kMaxHashMismatches = 2 * (kMaxDataFragments + kMaxParityFragments);
+
+std::unexpected<Error> make_expiry_error(const CallContext& context, std::string_view message) {
+  return make_error(context.stop_token.stop_requested() ? ErrorCode::kCancelled : ErrorCode::kUnavailable, "{}",
+                    message);
+}
+
+}  // namespace
+
+ClusterStore::ClusterStore(net::HttpClient& http, etcd::KeyValueStore& etcd, PlacementMap map, ErasureScheme scheme)
+    : write_scheme_(scheme),
+      last_read_scheme_(scheme),
+      placement_(etcd, std::move(map), kPlacementPollInterval),
+      client_(http, placement_),
+      repair_coordinator_(client_) {}
+
+Status ClusterStore::run_round(TransferWindow& window, uint64_t size, int round, const CallContext& context,
+                               const std::function<Status(RequestGroup&)>& transfer) {
+  if (!window.acquire(size, context))
+    return make_error(ErrorCode::kUnavailable, "timed out behind other store requests");
+  RequestGroup group(client_, placement_.get_map(), context, round);
+  const SteadyClock::time_point start = SteadyClock::now();
+  Status status = transfer(group);
+  // In an overloaded fleet, the queues are at a minority of the nodes, so a typical fragment's latency misses them.
+  window.release(size, status ? SteadyClock::now() - start : 0s,
+                 kQueueDelayTarget +
+                     3 * std::min<SteadyClock::duration>(client_.health().get_round_trip_time(), kMaxRoundTripTime));
+  if (!status) placement_.request_refresh();
+  return status;
+}
+
+Status ClusterStore::put(format::UploadId upload_id, const format::VerifiedBlocks& chunk, const CallContext& context) {
+  const ScopedTimer timer(get_store_metrics().put_seconds);
+  const ChunkLayout layout{{{upload_id, chunk.chunk_id()}, static_cast<uint32_t>(chunk.data().size())}, write_scheme_};
+  if (placement_.get_map()->count_active_nodes() < layout.count_fragments()) {
+    // The cluster may still be starting. If the refresh fails, the cached map is the best there is.
+    std::ignore = placement_.refresh(1s, context.with_timeout(500ms));
+  }
+  const uint64_t size = layout.chunk.length + layout.scheme.parity_fragments * layout.get_payload_size(0);
+  std::optional<ChunkPut> put;  // Created inside the window, which thereby bounds the memory for parity.
+  net::Backoff backoff;
+  for (int round = 0;; ++round) {
+    const Status status = run_round(put_window_, size, round, context, [&](RequestGroup& group) {
+      if (!put) put.emplace(client_.health(), layout, chunk);
+      return put->run_round(group);
+    });
+    if (!has_error_code(status, ErrorCode::kUnavailable)) return status;
+    if (!backoff.wait(context)) return make_expiry_error(context, status.error().message);
+  }
+}
+
+Result<format::VerifiedBlocks> ClusterStore::get(const format::ChunkRef& chunk, ByteRange range,
+                                                 const CallContext& context) {
+  const ScopedTimer timer(get_store_metrics().get_seconds);
+  ChunkLayout layout{chunk, last_read_scheme_};
+  return read_chunk(layout, range, INT_MAX, context);
+}
+
+Result<format::VerifiedBlocks> ClusterStore::read_chunk(ChunkLayout& layout, ByteRange range, int max_round_count,
+                                                        const CallContext& context) {
+  const uint32_t length = layout.chunk.length;
+  if (length == 0 || length > format::kMaxChunkSize || range.length == 0 || range.offset >= length) {
+    return make_error(ErrorCode::kInvalidArgument, "invalid range {}+{} of a {}-byte chunk", range.offset, range.length,
+                      length);
+  }
+  return read_around_damage(layout.chunk, format::align_to_blocks(range, length),
+                            [&](ByteRange blocks) { return read_blocks(layout, blocks, max_round_count, context); });
+}
+
+Result<format::VerifiedBlocks> ClusterStore::read_blocks(ChunkLayout& layout, ByteRange range, int max_round_count,
+                                                         const CallContext& context) {
+  std::optional<format::VerifiedBlocks> blocks;
+  std::vector<NodeIndex> mismatch_nodes;
+  int mismatch_count = 0;
+  bool is_loss_suspected = false;
+  net::Backoff backoff;
+  for (int round = 0;; ++round) {
+    const NodeIndex excluded_node =
+        mismatch_nodes.empty() ? kNoNode : mismatch_nodes[mismatch_count % mismatch_nodes.size()];
+    Status status = run_round(get_window_, range.length, round, context, [&](RequestGroup& group) -> Status {
+      ChunkGet get(client_.health(), group, layout, range);
+      auto result = get.run(excluded_node);
+      layout.scheme = get.scheme();
+      mismatch_nodes = get.mismatch_nodes();
+      blocks = TRY(std::move(result));
+      return {};
+    });
+    if (status) {
+      last_read_scheme_ = layout.scheme;
+      return *std::move(blocks);
+    }
+    if (!mismatch_nodes.empty() || excluded_node != kNoNode) {
+      if (++mismatch_count > kMaxHashMismatches) return std::unexpected(status.error());
+      if (!context.is_expired()) continue;
+    } else if (status.error().code != ErrorCode::kUnavailable) {
+      // A stale map, or a fragment that moved between the replies of two nodes, also looks like a loss.
+      if (is_loss_suspected) return std::unexpected(status.error());
+      status = placement_.refresh(0ms, context);
+      is_loss_suspected = status.has_value();
+      if (is_loss_suspected) continue;
+    }
+    if (round + 1 >= max_round_count || !backoff.wait(context))
+      return make_expiry_error(context, status.error().message);
+  }
+}
+
+// A chunk of another scheme, or one that is far from its homes, counts as absent, which costs its caller one put.
+bool ClusterStore::is_stored(const format::ChunkRef& chunk, const CallContext& context) {
+  const ChunkLayout layout{chunk, write_scheme_};
+  const auto map = placement_.get_map();
+  std::vector<NodeIndex> homes = map->place_chunk(chunk.key.id, layout.count_fragments()).homes;
+  std::erase_if(homes, [&](NodeIndex node) { return node == kNoNode || client_.health().is_unresponsive(node); });
+  const LocatedFragments located = locate_fragments(client_, map, layout, homes, context);
+  return count_independent_fragments(located.holders) >= layout.count_required_fragments();
+}
+
+Result<StoreUsage> ClusterStore::get_usage(const CallContext& context) {
+  StoreUsage usage;
+  for (const auto& [member, status] : query_node_statuses(client_, placement_.get_map(), context)) {
+    if (!status || member.state != ServerState::kActive) continue;
+    usage.capacity_bytes += status->capacity_bytes;
+    usage.available_bytes += status->available_bytes;
+  }
+  if (usage.capacity_bytes == 0) {
+    placement_.request_refresh();
+    return make_expiry_error(context, "no active store node is reachable");
+  }
+  const uint64_t fragment_count = write_scheme_.data_fragments + write_scheme_.parity_fragments;
+  return StoreUsage{usage.capacity_bytes / fragment_count * write_scheme_.data_fragments,
+                    usage.available_bytes / fragment_count * write_scheme_.data_fragments};
+}
+
+Result<SweepResult> ClusterStore::sweep(const SweepRequest& request, const CallContext& context) {
+  return sweep_nodes(client_, request, context);
+}
+
+Result<ChunkHealth> ClusterStore::verify(const format::ChunkRef& chunk, const CallContext& context) {
+  ChunkLayout layout{chunk, last_read_scheme_};
+  const auto blocks = read_chunk(layout, {0, chunk.length}, kVerifyRoundCount, context);
+  if (!blocks && context.is_expired()) return std::unexpected(blocks.error());
+  if (!blocks) return ChunkHealth{false, false, blocks.error().message};
+
+  std::vector<NodeIndex> homes = placement_.get_map()->place_chunk(chunk.key.id, layout.count_fragments()).homes;
+  std::erase(homes, kNoNode);
+  std::string problem = check_redundancy(client_, placement_.get_map(), layout, homes, context);
+  // The second search of all nodes covers a fragment that moved during the first.
+  for (int search = 0; search < 2 && !problem.empty(); ++search) {
+    std::ignore = placement_.refresh(1s, context);  // A stale map can only understate the redundancy.
+    const auto map = placement_.get_map();
+    problem = check_redundancy(client_, map, layout, map->list_serving_nodes(), context);
+  }
+  if (!problem.empty() && context.is_expired()) return make_expiry_error(context, problem);
+  return ChunkHealth{true, problem.empty(), problem};
+}
+
+Result<RepairResult> ClusterStore::repair(const RepairOptions& options, const CallContext& context) {
+  return repair_coordinator_.run_pass(options, context);
+}
+
+}  // namespace sparsefs::store

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <atomic>
+
+#include "store/cluster/cluster_maintenance.h"
+#include "store/transfer_window.h"
+
+namespace sparsefs::store {
+
+// The ChunkStore on a cluster of store nodes.
+class ClusterStore final : public ChunkStore {
+ public:
+  // New chunks are written with `scheme`; chunks of any scheme can be read.
+  ClusterStore(net::HttpClient& http, etcd::KeyValueStore& etcd, PlacementMap map, ErasureScheme scheme);
+
+  Status put(format::UploadId upload_id, const format::VerifiedBlocks& chunk, const CallContext& context) override;
+  Result<format::VerifiedBlocks> get(const format::ChunkRef& chunk, ByteRange range,
+                                     const CallContext& context) override;
+  bool is_stored(const format::ChunkRef& chunk, const CallContext& context) override;
+  Result<StoreUsage> get_usage(const CallContext& context) override;
+  Result<SweepResult> sweep(const SweepRequest& request, const CallContext& context) override;
+  Result<ChunkHealth> verify(const format::ChunkRef& chunk, const CallContext& context) override;
+  Result<RepairResult> repair(const RepairOptions& options, const CallContext& context) override;
+
+ private:
+  // Sets layout.scheme to the scheme that the chunk was found with.
+  Result<format::VerifiedBlocks> read_chunk(ChunkLayout& layout, ByteRange range, int max_round_count,
+                                            const CallContext& context);
+  Result<format::VerifiedBlocks> read_blocks(ChunkLayout& layout, ByteRange range, int max_round_count,
+                                             const CallContext& context);
+  // Runs `transfer` on a new RequestGroup, within `window`.
+  Status run_round(TransferWindow& window, uint64_t size, int round, const CallContext& context,
+                   const std::function<Status(RequestGroup&)>& transfer);
+
+  const ErasureScheme write_scheme_;
+  std::atomic<ErasureScheme> last_read_scheme_;
+  PlacementCache placement_;
+  NodeClient client_;
+  RepairCoordinator repair_coordinator_;
+  TransferWindow put_window_{"put"};
+  TransferWindow get_window_{"get"};
+};
+
+}  // namespace sparsefs::store

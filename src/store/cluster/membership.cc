@@ -1,0 +1,106 @@
+#include "store/cluster/membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include "net/retry.h"
+
+namespace sparsefs::store {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr const char* kPlacementKey = "sparsefs/store/placement";
+constexpr size_t kMaxPlacementMapSize = kMiB;  // Below etcd's request limit.
+constexpr Duration kMinRefreshInterval = 250ms;
+constexpr Duration kRefreshTimeout = 5s;
+
+}  // namespace
+
+Result<PlacementMap> read_placement_map(etcd::KeyValueStore& etcd, const CallContext& context) {
+  const auto entry = TRY(etcd.get(kPlacementKey, context));
+  return entry ? PlacementMap::parse(entry->value) : PlacementMap();
+}
+
+Result<PlacementMap> update_placement_map(etcd::KeyValueStore& etcd, const std::function<Status(PlacementMap&)>& update,
+                                          const CallContext& context) {
+  for (net::Backoff backoff;;) {
+    const auto entry = TRY(etcd.get(kPlacementKey, context));
+    PlacementMap map = entry ? TRY(PlacementMap::parse(entry->value)) : PlacementMap(generate_random_id());
+    const uint64_t previous_version = map.version();
+    TRY(update(map));
+    if (map.version() == previous_version) return map;
+    std::string text = map.serialize();
+    if (text.size() > kMaxPlacementMapSize) {
+      return make_error(ErrorCode::kTooLarge, "the placement map would exceed {} bytes", kMaxPlacementMapSize);
+    }
+    const etcd::Transaction transaction{
+        .conditions = {{.key = kPlacementKey, .revision = entry ? entry->mod_revision : 0}},
+        .on_success = {etcd::Put{kPlacementKey, std::move(text)}}};
+    if (TRY(etcd.execute(transaction, context)).succeeded) return map;
+    if (!backoff.wait(context)) return make_error(ErrorCode::kUnavailable, "timed out updating the placement map");
+  }
+}
+
+PlacementCache::PlacementCache(etcd::KeyValueStore& etcd, PlacementMap map, Duration poll_interval)
+    : etcd_(etcd),
+      map_(std::make_shared<const PlacementMap>(std::move(map))),
+      refresh_thread_([this, poll_interval](std::stop_token token) { run_refresh_loop(poll_interval, token); }) {}
+
+std::shared_ptr<const PlacementMap> PlacementCache::get_map() const {
+  MutexLock lock(mutex_);
+  return map_;
+}
+
+Status PlacementCache::refresh(Duration max_age, const CallContext& context) {
+  const SteadyClock::time_point oldest_start = SteadyClock::now() - max_age;
+  MutexLock lock(mutex_);
+  while (is_reading_ && last_read_start_ < oldest_start) {
+    if (!changed_.wait_until(mutex_, context.deadline)) {
+      return make_error(ErrorCode::kUnavailable, "timed out reading the placement map");
+    }
+  }
+  if (last_read_start_ >= oldest_start) return last_read_status_;
+  is_reading_ = true;
+  const SteadyClock::time_point start = SteadyClock::now();
+  mutex_.unlock();
+  auto map = read_placement_map(etcd_, context.with_timeout(kRefreshTimeout));
+  mutex_.lock();
+  // Node indexes stay valid only within one cluster, and only while the list of members grows.
+  if (map && map_->version() > 0 &&
+      (map->cluster_id() != map_->cluster_id() || map->members().size() < map_->members().size())) {
+    map = make_error(ErrorCode::kConflict, "the placement map in etcd was replaced: restart this process");
+  }
+  last_read_status_ = map ? Status() : std::unexpected(map.error());
+  if (map) map_ = std::make_shared<const PlacementMap>(*std::move(map));
+  last_read_start_ = start;
+  is_reading_ = false;
+  changed_.notify_all();
+  return last_read_status_;
+}
+
+void PlacementCache::request_refresh() {
+  MutexLock lock(mutex_);
+  if (!std::exchange(is_refresh_requested_, true)) changed_.notify_all();
+}
+
+void PlacementCache::run_refresh_loop(Duration poll_interval, const std::stop_token& stop_token) {
+  const std::stop_callback wake_on_stop(stop_token, [this] { request_refresh(); });
+  bool was_successful = true;
+  while (!stop_token.stop_requested()) {
+    {
+      MutexLock lock(mutex_);
+      const Deadline next_poll = make_deadline(poll_interval);
+      while (!is_refresh_requested_ && changed_.wait_until(mutex_, next_poll)) continue;
+      is_refresh_requested_ = false;
+    }
+    if (stop_token.stop_requested()) return;
+    const Status status = refresh(0ms, {make_deadline(kRefreshTimeout), Priority::kDemandRead, stop_token});
+    if (!status && was_successful && !stop_token.stop_requested()) {
+      spdlog::warn("cannot refresh the placement map: {}", status.error().message);
+    }
+    was_successful = status.has_value();
+    sleep_unless_stopped(kMinRefreshInterval, stop_token);
+  }
+}
+
+}  // namespace sparsefs::store

@@ -1,0 +1,111 @@
+#include "store/cluster/node_client.h"
+
+#include <bit>
+
+#include "store/store_metrics.h"
+
+namespace sparsefs::store {
+namespace {
+
+constexpr Duration kPingTimeout = std::chrono::seconds(15);
+constexpr uint64_t kSmallestClassSize = 80 * kKiB;  // One block and a trailer.
+
+// Stops an attempt when either its caller or the client does.
+struct LinkedStopSource {
+  struct Forwarder {
+    std::stop_source target;
+    void operator()() const { std::stop_source(target).request_stop(); }
+  };
+
+  LinkedStopSource(const std::stop_token& first, const std::stop_token& second)
+      : first_link(first, Forwarder{source}), second_link(second, Forwarder{source}) {}
+
+  std::stop_source source;
+  std::stop_callback<Forwarder> first_link;
+  std::stop_callback<Forwarder> second_link;
+};
+
+}  // namespace
+
+RequestClass NodeRequest::get_class(Priority priority) const {
+  const bool is_put = operation == Operation::kPut;
+  if (!is_put && operation != Operation::kGet) return {false, priority, -std::to_underlying(operation)};
+  return {is_put, priority, std::bit_width((get_body_size(body) + read_size) / kSmallestClassSize)};
+}
+
+NodeClient::NodeClient(net::HttpClient& http, PlacementCache& placement) : http_(http), placement_(placement) {
+  get_store_metrics();
+}
+
+NodeClient::~NodeClient() {
+  shutdown_.request_stop();
+  MutexLock lock(mutex_);
+  while (running_attempt_count_ > 0) idle_.wait(mutex_);
+}
+
+void NodeClient::send_attempt(const PlacementMap& map, const NodeRequest& request, const CallContext& context,
+                              std::move_only_function<void(NodeReply)> callback) {
+  const StoreMember& member = map.members().at(request.node);
+  const SteadyClock::time_point start = SteadyClock::now();
+  const Duration timeout = std::max(Duration(1), std::chrono::ceil<Duration>(context.deadline - start));
+  net::HttpRequest message{"PUT",
+                           get_operation_target(request.operation),
+                           {{kNodeHeader, format_node_identity(map.cluster_id(), member.name)},
+                            {kClientHeader, client_id_},
+                            {kPriorityHeader, std::to_string(std::to_underlying(context.priority))},
+                            {kTimeoutHeader, std::to_string(timeout.count())},
+                            {kReadSizeHeader, std::to_string(request.read_size)}},
+                           request.body};
+  {
+    MutexLock lock(mutex_);
+    ++running_attempt_count_;
+  }
+  health_.record_start(request.node);
+  get_store_metrics().requests.Increment();
+  if (request.operation == Operation::kPut) get_store_metrics().sent_bytes.Increment(get_body_size(request.body));
+
+  auto stop = std::make_unique<LinkedStopSource>(context.stop_token, shutdown_.get_token());
+  const CallContext attempt_context{context.deadline, context.priority, stop->source.get_token()};
+  auto on_response = [this, stop = std::move(stop), callback = std::move(callback), node = request.node,
+                      operation = request.operation, request_class = request.get_class(context.priority), start,
+                      map_version = map.version()](const Result<net::HttpResponse>& response) mutable {
+    NodeReply reply = interpret_response(response, operation, map_version);
+    health_.record_end(node);
+    if (response && get_integer_header(response->headers, kQueueLengthHeader) > 0) health_.record_busy(node);
+    if (reply.body && operation != Operation::kPing) health_.record_success(node, request_class, start);
+    if (has_error_code(reply.body, ErrorCode::kNoSpace)) health_.record_full(node);
+    callback(std::move(reply));
+    MutexLock lock(mutex_);
+    if (--running_attempt_count_ == 0) idle_.notify_all();
+  };
+  http_.send_async(member.address, std::move(message), attempt_context, std::move(on_response));
+}
+
+NodeReply NodeClient::interpret_response(const Result<net::HttpResponse>& response, Operation operation,
+                                         uint64_t map_version) {
+  if (!response) return {std::unexpected(response.error()), NodeReply::Source::kTransport};
+  if (get_integer_header(response->headers, kPlacementHeader) > map_version) placement_.request_refresh();
+  Result<Buffer> body = parse_response(*response);
+  if (body && operation == Operation::kGet) get_store_metrics().received_bytes.Increment(body->size());
+  return {std::move(body),
+          response->status == kOverloadedStatus ? NodeReply::Source::kOverloadedNode : NodeReply::Source::kNode};
+}
+
+void NodeClient::probe_node(const PlacementMap& map, NodeIndex node) {
+  const auto send_ping = [&](NodeIndex target) {
+    if (!health_.try_start_ping(target)) return false;
+    send_attempt(map, {target, Operation::kPing}, {make_deadline(kPingTimeout)},
+                 [this, target](const NodeReply& reply) {
+                   health_.finish_ping(target, reply.source != NodeReply::Source::kTransport);
+                 });
+    return true;
+  };
+  // A comparison ping may hang too, so others follow until one is answered.
+  if (!send_ping(node) && health_.get_round_trip_time() > SteadyClock::duration::zero()) return;
+  std::vector<NodeIndex> nodes = map.list_serving_nodes();
+  std::erase_if(nodes, [&](NodeIndex other) { return other == node || !health_.can_start_ping(other); });
+  const auto next = std::ranges::upper_bound(nodes, node);
+  if (!nodes.empty()) send_ping(next == nodes.end() ? nodes.front() : *next);
+}
+
+}  // namespace sparsefs::store

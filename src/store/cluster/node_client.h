@@ -1,0 +1,57 @@
+#pragma once
+
+#include "store/cluster/membership.h"
+#include "store/cluster/node_health.h"
+#include "store/cluster/protocol.h"
+
+namespace sparsefs::store {
+
+struct NodeRequest {
+  NodeIndex node = kNoNode;
+  Operation operation = Operation::kPing;
+  net::HttpBody body;
+  uint64_t read_size = 0;
+  // Runs on the thread that waits for the request. An error counts as corruption in transit, and is retried.
+  std::function<Status(const Buffer&)> parse_reply;
+
+  RequestClass get_class(Priority priority) const;
+};
+
+// The result of one attempt.
+struct NodeReply {
+  enum class Source { kNode, kOverloadedNode, kTransport };
+
+  Result<Buffer> body;
+  Source source = Source::kNode;
+};
+
+// Sends requests to store nodes and keeps what their replies reveal: health and the placement version. Thread-safe.
+class NodeClient {
+ public:
+  NodeClient(net::HttpClient& http, PlacementCache& placement);
+  // Cancels the requests that still run, and waits for their callbacks.
+  ~NodeClient();
+
+  // Makes one attempt. `callback` runs on an I/O thread.
+  void send_attempt(const PlacementMap& map, const NodeRequest& request, const CallContext& context,
+                    std::move_only_function<void(NodeReply)> callback) EXCLUDES(mutex_);
+  // Pings `node` and one other node, for comparison, unless that happened recently.
+  void probe_node(const PlacementMap& map, NodeIndex node);
+
+  PlacementCache& placement() const { return placement_; }
+  NodeHealth& health() { return health_; }
+
+ private:
+  NodeReply interpret_response(const Result<net::HttpResponse>& response, Operation operation, uint64_t map_version);
+
+  net::HttpClient& http_;
+  PlacementCache& placement_;
+  const std::string client_id_ = generate_random_id();
+  NodeHealth health_;
+  std::stop_source shutdown_;
+  Mutex mutex_;
+  ConditionVariable idle_;
+  size_t running_attempt_count_ GUARDED_BY(mutex_) = 0;
+};
+
+}  // namespace sparsefs::store

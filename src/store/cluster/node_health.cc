@@ -1,0 +1,247 @@
+#include "store/cluster/node_health.h"
+
+#include <cmath>
+
+namespace sparsefs::store {
+namespace {
+
+using namespace std::chrono_literals;
+using Seconds = std::chrono::duration<double>;
+
+constexpr Duration kMinPenalty = 1s;
+constexpr Duration kMaxPenalty = 16s;
+constexpr Duration kMinStragglerThreshold = 100ms;
+constexpr int kStragglerFactor = 3;
+constexpr int kSuspectScore = 3;
+constexpr int kMaxScore = 6;
+constexpr size_t kNodesPerSlowNode = 5;
+constexpr Duration kMinAttemptTimeout = 15s;
+constexpr int kAttemptTimeoutFactor = 6;
+constexpr Duration kSiblingStartSkew = 5ms;
+constexpr Duration kSuspectPingAllowance = 500ms;
+constexpr Duration kUnresponsivePingAllowance = 4s;
+constexpr Duration kMinPingInterval = 1s;
+constexpr Duration kPingLifetime = 10s;
+constexpr Duration kMaxPingSample = 2s;  // The reply of a node that was paused says nothing about the load.
+constexpr double kLatencyWeight = 1.0 / 16;
+constexpr double kRetryTokensPerSuccess = 0.1;
+constexpr double kHedgeTokensPerSuccess = 0.01;
+constexpr double kMaxHedgeTokens = 8;
+constexpr double kFailoverTokensPerSuccess = 0.05;
+
+SteadyClock::duration compute_straggler_threshold(SteadyClock::duration typical_latency) {
+  return std::max<SteadyClock::duration>(kMinStragglerThreshold, kStragglerFactor * typical_latency);
+}
+
+bool try_consume_token(double& token_count) {
+  if (token_count < 1) return false;
+  token_count -= 1;
+  return true;
+}
+
+}  // namespace
+
+void NodeHealth::Penalty::impose() {
+  if (!is_active()) length = std::clamp(2 * length, kMinPenalty, kMaxPenalty);
+  end = make_deadline(length);
+}
+
+bool NodeHealth::is_suspect(NodeIndex node) const {
+  MutexLock lock(mutex_);
+  const Node& state = nodes_[node];
+  const bool is_half_open =
+      state.failure.length > 0s || (state.slowness.length > 0s && state.straggler_score >= kSuspectScore);
+  if (is_half_open && state.running_request_count > 0) return true;
+  return state.failure.is_active() || state.slowness.is_active() || is_ping_overdue(state, kSuspectPingAllowance);
+}
+
+bool NodeHealth::is_down(NodeIndex node) const {
+  MutexLock lock(mutex_);
+  const Node& state = nodes_[node];
+  return state.failure.is_active() || is_ping_overdue(state, kSuspectPingAllowance);
+}
+
+bool NodeHealth::is_unresponsive(NodeIndex node) const {
+  MutexLock lock(mutex_);
+  return is_ping_overdue(nodes_[node], kUnresponsivePingAllowance);
+}
+
+bool NodeHealth::is_busy(NodeIndex node) const {
+  MutexLock lock(mutex_);
+  return SteadyClock::now() < nodes_[node].busy_until;
+}
+
+bool NodeHealth::is_full(NodeIndex node) const {
+  MutexLock lock(mutex_);
+  return nodes_[node].fullness.is_active();
+}
+
+size_t NodeHealth::count_running_requests(NodeIndex node) const {
+  MutexLock lock(mutex_);
+  return nodes_[node].running_request_count;
+}
+
+bool NodeHealth::is_ping_overdue(const Node& node, Duration allowance) const {
+  if (!node.ping_start) return false;
+  const SteadyClock::duration silence = SteadyClock::now() - std::max(*node.ping_start, node.last_success);
+  if (silence <= allowance) return false;
+  // Until another node has answered a ping, the delay may be this client's own.
+  const SteadyClock::duration round_trip_time = find_round_trip_time();
+  return round_trip_time > 0s && silence > allowance + kStragglerFactor * std::max(round_trip_time, mean_ping_latency_);
+}
+
+SteadyClock::duration NodeHealth::get_typical_latency(const RequestClass& request_class) const {
+  const auto entry = latencies_.find(request_class);
+  if (entry == latencies_.end()) return {};
+  return std::chrono::duration_cast<SteadyClock::duration>(Seconds(std::exp(*entry->second.mean_log_seconds)));
+}
+
+SteadyClock::duration NodeHealth::get_straggler_threshold(const RequestClass& request_class,
+                                                          SteadyClock::duration sibling_latency) const {
+  MutexLock lock(mutex_);
+  const auto entry = latencies_.find(request_class);
+  const SteadyClock::duration newest_latency = entry == latencies_.end() ? 0s : entry->second.newest_latency;
+  return compute_straggler_threshold(std::max({get_typical_latency(request_class), newest_latency, sibling_latency}));
+}
+
+Duration NodeHealth::get_attempt_timeout(const RequestClass& request_class) const {
+  MutexLock lock(mutex_);
+  return std::max(kMinAttemptTimeout,
+                  std::chrono::ceil<Duration>(kAttemptTimeoutFactor * get_typical_latency(request_class)));
+}
+
+bool NodeHealth::is_overtaken(const RequestClass& request_class, SteadyClock::time_point start) const {
+  MutexLock lock(mutex_);
+  const auto entry = latencies_.find(request_class);
+  return entry != latencies_.end() && entry->second.newest_start + kSiblingStartSkew >= start;
+}
+
+SteadyClock::duration NodeHealth::find_round_trip_time() const {
+  std::optional<SteadyClock::duration> lowest;
+  const SteadyClock::time_point oldest_end = SteadyClock::now() - kPingLifetime;
+  for (const auto& [index, node] : nodes_) {
+    if (node.ping_latency && node.ping_end > oldest_end && (!lowest || node.ping_latency < lowest)) {
+      lowest = node.ping_latency;
+    }
+  }
+  return lowest.value_or(0s);
+}
+
+SteadyClock::duration NodeHealth::get_round_trip_time() const {
+  MutexLock lock(mutex_);
+  return find_round_trip_time();
+}
+
+void NodeHealth::record_start(NodeIndex node) {
+  MutexLock lock(mutex_);
+  ++nodes_[node].running_request_count;
+}
+
+void NodeHealth::record_end(NodeIndex node) {
+  MutexLock lock(mutex_);
+  --nodes_[node].running_request_count;
+}
+
+void NodeHealth::record_success(NodeIndex node, const RequestClass& request_class, SteadyClock::time_point start) {
+  const SteadyClock::duration latency = std::max<SteadyClock::duration>(SteadyClock::now() - start, 1us);
+  MutexLock lock(mutex_);
+  Node& state = nodes_[node];
+  state.failure = {};
+  state.last_success = SteadyClock::now();
+  if (request_class.is_put) state.fullness = {};
+  if (latency <= compute_straggler_threshold(get_typical_latency(request_class))) {
+    state.straggler_score = std::max(0, state.straggler_score - 1);
+    if (state.straggler_score == 0) state.slowness = {};
+  }
+  retry_tokens_ = std::min(kMaxRetryTokens, retry_tokens_ + kRetryTokensPerSuccess);
+  hedge_tokens_ = std::min(kMaxHedgeTokens, hedge_tokens_ + kHedgeTokensPerSuccess);
+  failover_tokens_ = std::min(kMaxFailoverTokens, failover_tokens_ + kFailoverTokensPerSuccess);
+
+  Latencies& latencies = latencies_[request_class];
+  const double sample = std::log(Seconds(latency).count());
+  const double mean = latencies.mean_log_seconds.value_or(sample);
+  latencies.mean_log_seconds = mean + (sample - mean) * kLatencyWeight / (state.slowness.is_active() ? 8 : 1);
+  // A straggler among the newest requests would otherwise raise the threshold of all others.
+  const bool is_newest = start > latencies.newest_start + kSiblingStartSkew ||
+                         (start + kSiblingStartSkew >= latencies.newest_start &&
+                          latency <= compute_straggler_threshold(latencies.newest_latency));
+  if (is_newest && !state.slowness.is_active()) latencies.newest_latency = latency;
+  latencies.newest_start = std::max(latencies.newest_start, start);
+}
+
+void NodeHealth::record_straggler(NodeIndex node, size_t node_count) {
+  MutexLock lock(mutex_);
+  Node& state = nodes_[node];
+  // A queue at the node confirms that the delay is the node's. In a large fleet each host sends it few requests.
+  const int increment = SteadyClock::now() < state.busy_until ? kSuspectScore : 1;
+  state.straggler_score = std::min(kMaxScore, state.straggler_score + increment);
+  if (state.straggler_score < kSuspectScore) return;
+  // If many nodes look slow, the cause is load, and avoiding them would add to it.
+  const size_t other_slow_count = std::ranges::count_if(
+      nodes_, [&](const auto& entry) { return entry.first != node && entry.second.slowness.is_active(); });
+  if (other_slow_count <= node_count / kNodesPerSlowNode) state.slowness.impose();
+}
+
+void NodeHealth::record_failure(NodeIndex node) {
+  MutexLock lock(mutex_);
+  nodes_[node].failure.impose();
+}
+
+void NodeHealth::record_busy(NodeIndex node) {
+  MutexLock lock(mutex_);
+  nodes_[node].busy_until = make_deadline(2 * kMinPingInterval);
+}
+
+void NodeHealth::record_full(NodeIndex node) {
+  MutexLock lock(mutex_);
+  nodes_[node].fullness.impose();
+}
+
+bool NodeHealth::Node::can_start_ping() const {
+  return !ping_start && SteadyClock::now() >= ping_end + kMinPingInterval;
+}
+
+bool NodeHealth::can_start_ping(NodeIndex node) const {
+  MutexLock lock(mutex_);
+  return nodes_[node].can_start_ping();
+}
+
+bool NodeHealth::try_start_ping(NodeIndex node) {
+  MutexLock lock(mutex_);
+  Node& state = nodes_[node];
+  if (!state.can_start_ping()) return false;
+  state.ping_start = SteadyClock::now();
+  return true;
+}
+
+void NodeHealth::finish_ping(NodeIndex node, bool is_answered) {
+  MutexLock lock(mutex_);
+  Node& state = nodes_[node];
+  const SteadyClock::time_point now = SteadyClock::now();
+  state.ping_end = now;
+  state.ping_latency = is_answered ? std::optional(now - *state.ping_start) : std::nullopt;
+  if (!is_answered) state.failure.impose();
+  state.ping_start.reset();
+  if (state.ping_latency) {
+    mean_ping_latency_ +=
+        (std::min<SteadyClock::duration>(*state.ping_latency, kMaxPingSample) - mean_ping_latency_) / 8;
+  }
+}
+
+bool NodeHealth::try_consume_retry_token() {
+  MutexLock lock(mutex_);
+  hedge_tokens_ = std::max(0.0, hedge_tokens_ - 1);
+  return try_consume_token(retry_tokens_);
+}
+
+bool NodeHealth::try_consume_hedge_token() {
+  MutexLock lock(mutex_);
+  return try_consume_token(hedge_tokens_);
+}
+
+bool NodeHealth::try_consume_failover_token() {
+  MutexLock lock(mutex_);
+  return try_consume_token(failover_tokens_);
+}
+
+}  // namespace sparsefs::store

@@ -1,0 +1,113 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "base/call_context.h"
+#include "base/mutex.h"
+#include "store/cluster/placement.h"
+
+namespace sparsefs::store {
+
+// Requests whose latencies are comparable.
+struct RequestClass {
+  bool is_put = false;
+  Priority priority = Priority::kDemandRead;
+  int size_exponent = 0;
+
+  auto operator<=>(const RequestClass&) const = default;
+};
+
+// One client's view of which nodes to avoid. A node is judged against the other nodes, never against a fixed latency,
+// so a saturated client link or a uniformly slow store makes no node suspect. Thread-safe.
+class NodeHealth {
+ public:
+  // A suspect node has failed, has not answered a ping, or is much slower than the others. Once its penalty
+  // expires, it gets one real request at a time until it proves healthy.
+  bool is_suspect(NodeIndex node) const;
+  // Suspect for another reason than slowness.
+  bool is_down(NodeIndex node) const;
+  // True if a ping has gone unanswered for seconds.
+  bool is_unresponsive(NodeIndex node) const;
+  // True if a recent reply said that requests wait for admission.
+  bool is_busy(NodeIndex node) const;
+  bool is_full(NodeIndex node) const;
+  size_t count_running_requests(NodeIndex node) const;
+
+  // The age past which a request of the class is a straggler. `sibling_latency` is that of a request sent with it.
+  SteadyClock::duration get_straggler_threshold(const RequestClass& request_class,
+                                                SteadyClock::duration sibling_latency) const;
+  // The age past which an attempt is abandoned.
+  Duration get_attempt_timeout(const RequestClass& request_class) const;
+  // True if a comparable request that started no earlier than `start` has succeeded.
+  bool is_overtaken(const RequestClass& request_class, SteadyClock::time_point start) const;
+  // The lowest recent ping latency: what a request costs without queueing or transfer.
+  SteadyClock::duration get_round_trip_time() const;
+
+  void record_start(NodeIndex node);
+  void record_end(NodeIndex node);
+  void record_success(NodeIndex node, const RequestClass& request_class, SteadyClock::time_point start);
+  void record_straggler(NodeIndex node, size_t node_count);
+  void record_failure(NodeIndex node);
+  void record_busy(NodeIndex node);
+  void record_full(NodeIndex node);
+  // Both return false if the node has a running or a recent ping.
+  bool can_start_ping(NodeIndex node) const;
+  bool try_start_ping(NodeIndex node);
+  void finish_ping(NodeIndex node, bool is_answered);
+
+  // The retry budget: successes earn the right to retry without a backoff.
+  bool try_consume_retry_token();
+  // The hedge budgets. Without them, hedges slow the nodes down and so cause more hedges (journal/fleet-overload.md).
+  // 100 successes earn one hedge of a straggler at a healthy node. Retries draw on the same tokens, so that together
+  // they stay within the allowance for extra traffic.
+  bool try_consume_hedge_token();
+  // 20 successes earn one hedge at a suspect node. The initial tokens cover the requests in flight when a node fails.
+  bool try_consume_failover_token();
+
+ private:
+  // Doubles each time that it is imposed again after it expired.
+  struct Penalty {
+    SteadyClock::time_point end;
+    Duration length{};
+
+    bool is_active() const { return SteadyClock::now() < end; }
+    void impose();
+  };
+  struct Node {
+    Penalty failure;
+    Penalty slowness;
+    Penalty fullness;
+    int straggler_score = 0;
+    size_t running_request_count = 0;
+    std::optional<SteadyClock::time_point> ping_start;
+    SteadyClock::time_point ping_end;
+    SteadyClock::time_point last_success;
+    Deadline busy_until;
+    std::optional<SteadyClock::duration> ping_latency;
+
+    bool can_start_ping() const;
+  };
+  struct Latencies {
+    std::optional<double> mean_log_seconds;  // A geometric mean, which one slow node moves little.
+    SteadyClock::time_point newest_start;    // Of a request that succeeded.
+    SteadyClock::duration newest_latency{};  // Of that request. It follows a growing queue sooner than the mean does.
+  };
+
+  SteadyClock::duration get_typical_latency(const RequestClass& request_class) const REQUIRES(mutex_);
+  SteadyClock::duration find_round_trip_time() const REQUIRES(mutex_);
+  bool is_ping_overdue(const Node& node, Duration allowance) const REQUIRES(mutex_);
+
+  static constexpr double kMaxRetryTokens = 100;
+  static constexpr double kMaxFailoverTokens = 64;
+
+  mutable Mutex mutex_;
+  mutable std::map<NodeIndex, Node> nodes_ GUARDED_BY(mutex_);
+  std::map<RequestClass, Latencies> latencies_ GUARDED_BY(mutex_);
+  SteadyClock::duration mean_ping_latency_ GUARDED_BY(mutex_){};
+  double retry_tokens_ GUARDED_BY(mutex_) = kMaxRetryTokens;
+  double failover_tokens_ GUARDED_BY(mutex_) = kMaxFailoverTokens;
+  double hedge_tokens_ GUARDED_BY(mutex_) = 0;
+};
+
+}  // namespace sparsefs::store

@@ -1,0 +1,79 @@
+#include "store/cluster/node_lifecycle.h"
+
+#include "net/retry.h"
+#include "store/cluster/request_group.h"
+
+namespace sparsefs::store {
+namespace {
+
+Result<NodeIndex> find_node(const PlacementMap& map, const std::string& name) {
+  if (const std::optional<NodeIndex> node = map.find_member(name)) return *node;
+  return make_error(ErrorCode::kNotFound, "no store node is named {}", name);
+}
+
+// `check_change` runs only if the node has another state.
+Status set_node_state(etcd::KeyValueStore& etcd, const std::string& name, ServerState state,
+                      const std::function<Status(const PlacementMap&, const StoreMember&)>& check_change,
+                      const CallContext& context) {
+  const auto update = [&](PlacementMap& map) -> Status {
+    StoreMember member = map.members()[TRY(find_node(map, name))];
+    if (member.state == state) return {};
+    if (check_change) TRY(check_change(map, member));
+    member.state = state;
+    map.update_member(member);
+    return {};
+  };
+  TRY(update_placement_map(etcd, update, context));
+  return {};
+}
+
+Status check_drained(net::HttpClient& http, etcd::KeyValueStore& etcd, const PlacementMap& map,
+                     const StoreMember& member, const CallContext& context) {
+  if (member.state != ServerState::kDraining) {
+    return make_error(ErrorCode::kNotEmpty, "store node {} is active: drain it first", member.name);
+  }
+  PlacementCache placement(etcd, map, std::chrono::hours(1));
+  NodeClient client(http, placement);
+  const NodeIndex node = TRY(find_node(map, member.name));
+  NodeStatus status;
+  // Until the node has seen the drain, it may still accept a fragment.
+  for (net::Backoff backoff; status.placement_version < map.version();) {
+    TRY(call_node(client, placement.get_map(), {node, Operation::kStatus, {}, 0, decode_reply_into(status)}, context));
+    if (status.fragment_count > 0) {
+      return make_error(ErrorCode::kNotEmpty, "store node {} still holds {} fragments", member.name,
+                        status.fragment_count);
+    }
+    if (status.placement_version < map.version() && !backoff.wait(context)) {
+      return make_error(ErrorCode::kUnavailable, "store node {} has not loaded placement version {}", member.name,
+                        map.version());
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Status drain_store_node(etcd::KeyValueStore& etcd, const std::string& name, size_t min_active_count,
+                        const CallContext& context) {
+  const auto check_change = [&](const PlacementMap& map, const StoreMember& member) -> Status {
+    if (member.state != ServerState::kActive || map.count_active_nodes() > min_active_count) return {};
+    return make_error(ErrorCode::kInvalidArgument,
+                      "draining {} would leave {} active store nodes, and full redundancy needs {}: add a node first",
+                      name, map.count_active_nodes() - 1, min_active_count);
+  };
+  return set_node_state(etcd, name, ServerState::kDraining, check_change, context);
+}
+
+Status activate_store_node(etcd::KeyValueStore& etcd, const std::string& name, const CallContext& context) {
+  return set_node_state(etcd, name, ServerState::kActive, nullptr, context);
+}
+
+Status remove_store_node(net::HttpClient& http, etcd::KeyValueStore& etcd, const std::string& name, bool is_forced,
+                         const CallContext& context) {
+  const auto check_change = [&](const PlacementMap& map, const StoreMember& member) {
+    return is_forced ? Status() : check_drained(http, etcd, map, member, context);
+  };
+  return set_node_state(etcd, name, ServerState::kRemoved, check_change, context);
+}
+
+}  // namespace sparsefs::store

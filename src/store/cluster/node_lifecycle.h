@@ -1,0 +1,20 @@
+#pragma once
+
+// Membership changes by an operator. Each is idempotent; repair passes then move the data.
+
+#include "etcd/etcd_client.h"
+
+namespace sparsefs::store {
+
+// Stops placing fragments on the node. Fails if fewer than `min_active_count` active nodes would remain.
+Status drain_store_node(etcd::KeyValueStore& etcd, const std::string& name, size_t min_active_count,
+                        const CallContext& context);
+
+// Returns a draining or removed node to service.
+Status activate_store_node(etcd::KeyValueStore& etcd, const std::string& name, const CallContext& context);
+
+// Makes clients forget the node. Unless `is_forced`, fails with kNotEmpty until it is draining and holds no fragment.
+Status remove_store_node(net::HttpClient& http, etcd::KeyValueStore& etcd, const std::string& name, bool is_forced,
+                         const CallContext& context);
+
+}  // namespace sparsefs::store

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "etcd/etcd_client.h"
+#include "store/cluster/placement.h"
+
+namespace sparsefs::store {
+
+struct NodeStatus {
+  uint64_t placement_version = 0;
+  uint64_t capacity_bytes = 0;
+  uint64_t used_bytes = 0;
+  uint64_t available_bytes = 0;
+  uint64_t fragment_count = 0;
+  uint64_t damaged_fragment_count = 0;
+  uint64_t active_request_count = 0;
+  uint64_t queued_request_count = 0;
+  bool accepts_puts = false;  // False if the node is full or draining, or if its disk has failed.
+  std::map<std::string, uint64_t> injected_fault_counts;  // By kind, since the node started.
+};
+
+struct NodeReport {
+  StoreMember member;
+  Result<NodeStatus> status;
+};
+
+// Queries every store node that has not been removed, in parallel and for at most 5 s.
+Result<std::vector<NodeReport>> query_store_nodes(net::HttpClient& http, etcd::KeyValueStore& etcd,
+                                                  const CallContext& context);
+
+}  // namespace sparsefs::store

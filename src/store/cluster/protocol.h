@@ -1,0 +1,83 @@
+#pragma once
+
+// The wire protocol of store nodes, as described in docs/store.md.
+
+#include <chrono>
+
+#include "net/http_message.h"
+#include "store/chunk_store.h"
+#include "store/cluster/fragment.h"
+#include "store/cluster/node_status.h"
+
+namespace sparsefs::store {
+
+enum class Operation { kPut, kGet, kLocate, kCheck, kDelete, kList, kSweep, kRepair, kStatus, kPing, kFaults };
+
+std::string get_operation_target(Operation operation);
+std::optional<Operation> parse_operation_target(std::string_view target);
+
+inline constexpr const char* kNodeHeader = "sparsefs-node";      // "CLUSTER_ID/NAME" of the intended node.
+inline constexpr const char* kClientHeader = "sparsefs-client";  // The unit of fair queueing.
+inline constexpr const char* kPriorityHeader = "sparsefs-priority";
+inline constexpr const char* kTimeoutHeader = "sparsefs-timeout-ms";
+inline constexpr const char* kReadSizeHeader = "sparsefs-read-size";  // Fragment bytes that the node will read.
+inline constexpr const char* kPlacementHeader = "sparsefs-placement-version";
+inline constexpr const char* kQueueLengthHeader = "sparsefs-queue-length";
+inline constexpr int kOverloadedStatus = 429;
+
+std::string format_node_identity(std::string_view cluster_id, std::string_view name);
+// Returns 0 if the header is absent or malformed.
+uint64_t get_integer_header(const net::HttpHeaders& headers, std::string_view name);
+uint64_t get_body_size(const net::HttpBody& body);
+// Returns the single part of a received body.
+Buffer get_received_body(const net::HttpBody& body);
+net::HttpResponse make_error_response(const Error& error);
+// Returns the body of a successful response, or the error that make_error_response encoded.
+Result<Buffer> parse_response(const net::HttpResponse& response);
+
+// The request of get, locate, check and delete. Locate uses only the chunk key.
+struct FragmentRequest {
+  FragmentId id;
+  ByteRange range;                 // For get: whole blocks of the payload.
+  uint64_t placement_version = 0;  // For check and delete.
+};
+Buffer encode_fragment_request(const FragmentRequest& request);
+Result<FragmentRequest> decode_fragment_request(const Buffer& body);
+
+// An entry of the reply to locate and list.
+struct StoredFragment {
+  FragmentId id;
+  bool is_damaged = false;
+  Duration age{};  // Since it was written; Duration::max() if that was before the node started.
+};
+Buffer encode_fragment_list(std::span<const StoredFragment> fragments);
+Result<std::vector<StoredFragment>> decode_fragment_list(const Buffer& body);
+
+struct RepairRequest {
+  GroupRange groups;
+  uint64_t placement_version = 0;
+  std::vector<NodeIndex> dead_nodes;
+  std::vector<NodeIndex> absent_nodes;  // Unreachable for less than options.dead_node_timeout.
+  std::vector<NodeIndex> full_nodes;
+  RepairOptions options;
+  bool is_rebuild_only = false;  // Leaves the chunks alone whose fragments are only misplaced or surplus.
+};
+
+// Sweep and repair return after a few seconds; the caller continues at `next_group`.
+struct RepairReply {
+  uint32_t next_group = 0;
+  RepairResult result;
+};
+struct SweepReply {
+  uint32_t next_group = 0;
+  uint64_t deleted_fragment_count = 0;
+  uint64_t deleted_bytes = 0;
+};
+
+// Defined for GroupRange, RepairRequest, RepairReply, SweepReply, NodeStatus and NodeFaults.
+template <typename Message>
+Buffer encode_json_message(const Message& message);
+template <typename Message>
+Result<Message> decode_json_message(const Buffer& body);
+
+}  // namespace sparsefs::store

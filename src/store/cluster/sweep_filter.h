@@ -1,0 +1,37 @@
+#pragma once
+
+#include "store/chunk_store.h"
+#include "store/cluster/placement.h"
+
+namespace sparsefs::store {
+
+// What a node needs to sweep a range of placement groups. The marked keys are a Bloom filter with a random seed: a
+// false positive keeps garbage, and only until a later sweep.
+class SweepFilter {
+ public:
+  static constexpr size_t kMaxKeyCount = 2'000'000;  // More keys are safe, but raise the false positive rate.
+
+  SweepFilter(const SweepRequest& request, size_t key_count);
+  static Result<SweepFilter> decode(const Buffer& body);
+  // The last part is the bit array, without a copy.
+  std::vector<Buffer> encode(GroupRange groups) const;
+
+  void mark(const format::ChunkKey& key);
+  bool is_garbage(const format::ChunkKey& key) const;
+  // The range that encode() was given.
+  GroupRange groups() const { return groups_; }
+  format::UploadId max_upload_id() const { return max_upload_id_; }
+
+ private:
+  SweepFilter() = default;
+  std::array<uint64_t, 8> compute_bit_indexes(const format::ChunkKey& key) const;
+
+  GroupRange groups_;
+  format::UploadId min_upload_id_ = 0;
+  format::UploadId max_upload_id_ = 0;
+  std::vector<format::UploadId> pinned_upload_ids_;  // Sorted.
+  uint64_t seed_ = 0;
+  Buffer bits_;
+};
+
+}  // namespace sparsefs::store

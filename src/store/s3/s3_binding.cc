@@ -1,0 +1,122 @@
+#include "store/s3/s3_binding.h"
+
+#include <nlohmann/json.hpp>
+
+#include "net/retry.h"
+#include "store/s3/s3_object.h"
+
+namespace sparsefs::store {
+namespace {
+
+constexpr const char* kClusterIdKey = "sparsefs/store/s3/cluster_id";
+constexpr const char* kBindingKey = "sparsefs/store/s3/binding";
+constexpr const char* kMarkerObjectKey = "cluster.json";
+// Outside the filesystem's prefix, so that a backup does not copy it.
+constexpr const char* kEtcdIdKey = "sparsefs-etcd-id";
+constexpr const char* kOwnerObjectKey = "owner.json";
+constexpr uint64_t kMaxMarkerSize = 4 * kKiB;
+
+// Returns the value that `key` has afterwards.
+Result<std::string> put_if_absent(etcd::KeyValueStore& etcd, const std::string& key, const std::string& value,
+                                  const CallContext& context) {
+  const auto result = TRY(etcd.execute({.conditions = {etcd::require_absent(key)},
+                                        .on_success = {etcd::Put{key, value}},
+                                        .on_failure = {etcd::Get{key}}},
+                                       context));
+  return result.succeeded ? value : result.results.at(0).at(0).value;
+}
+
+Result<std::optional<std::string>> read_marker(S3Bucket& bucket, const CallContext& context,
+                                               const char* key = kMarkerObjectKey) {
+  auto body =
+      net::retry_while_unavailable(context, [&] { return bucket.get_object(key, {0, kMaxMarkerSize}, context); });
+  if (has_error_code(body, ErrorCode::kNotFound)) return std::nullopt;
+  return std::string(as_string_view(TRY(std::move(body)).span()));
+}
+
+Result<std::string> parse_cluster_id(const std::string& marker, const std::string& location) {
+  auto document = nlohmann::json::parse(marker, nullptr, /*allow_exceptions=*/false);
+  if (document.is_object() && document["version"].is_number_unsigned() && document["version"] > kS3FormatVersion) {
+    return make_error(ErrorCode::kUnsupported, "{} has format version {}, and this program supports only {}", location,
+                      document["version"].dump(), kS3FormatVersion);
+  }
+  if (!document.is_object() || document["version"] != kS3FormatVersion || !document["cluster_id"].is_string()) {
+    return make_error(ErrorCode::kCorrupt, "{} in {} is not a sparsefs marker", kMarkerObjectKey, location);
+  }
+  return document["cluster_id"].get<std::string>();
+}
+
+// Every host of a cluster writes the same bytes, so they agree even if the server ignores the condition.
+Status create_marker(S3Bucket& bucket, const char* key, const nlohmann::json& marker, const CallContext& context) {
+  const Buffer body = Buffer::copy_from(as_byte_span(marker.dump()));
+  const Status status = net::retry_while_unavailable(
+      context, [&] { return bucket.put_object(key, body, /*only_if_absent=*/true, context); });
+  return has_error_code(status, ErrorCode::kExists) ? Status() : status;
+}
+
+// Makes this etcd cluster the one that may delete chunks, unless the prefix names another.
+Status claim_prefix(S3Bucket& bucket, etcd::KeyValueStore& etcd, const CallContext& context) {
+  const nlohmann::json claim = {{"version", kS3FormatVersion},
+                                {"etcd_id", TRY(put_if_absent(etcd, kEtcdIdKey, generate_random_id(), context))}};
+  std::optional<std::string> owner = TRY(read_marker(bucket, context, kOwnerObjectKey));
+  if (!owner) {
+    TRY(create_marker(bucket, kOwnerObjectKey, claim, context));
+    owner = TRY(read_marker(bucket, context, kOwnerObjectKey));
+  }
+  if (owner == claim.dump()) return {};
+  return make_error(ErrorCode::kConflict,
+                    "nothing was deleted, because another etcd cluster owns s3.prefix. If this restored copy has "
+                    "replaced it for good, delete the object {} under s3.prefix",
+                    kOwnerObjectKey);
+}
+
+std::unexpected<Error> make_other_prefix_error(const std::string& location, const std::string& binding) {
+  return make_error(ErrorCode::kConflict,
+                    "{} does not hold this cluster's marker {}: check s3.endpoint, s3.bucket and s3.prefix", location,
+                    binding);
+}
+
+}  // namespace
+
+Result<std::optional<std::string>> read_s3_binding(etcd::KeyValueStore& etcd, const CallContext& context) {
+  return TRY(etcd.get(kBindingKey, context)).transform([](const etcd::KeyValue& entry) { return entry.value; });
+}
+
+Result<std::string> bind_s3_prefix(S3Bucket& bucket, const std::string& location, etcd::KeyValueStore& etcd,
+                                   const CallContext& context) {
+  if (const auto binding = TRY(read_s3_binding(etcd, context))) {
+    TRY(parse_cluster_id(*binding, location));
+    if (TRY(read_marker(bucket, context)) != binding) return make_other_prefix_error(location, *binding);
+    return *binding;
+  }
+  const std::string cluster_id = TRY(put_if_absent(etcd, kClusterIdKey, generate_random_id(), context));
+  // The marker is written before any chunk, so it is read after the listing.
+  const ObjectPage page = TRY(net::retry_while_unavailable(
+      context, [&] { return bucket.list_objects(std::string(kChunkKeyPrefix), "", context); }));
+  std::optional<std::string> marker = TRY(read_marker(bucket, context));
+  if (!marker && page.objects.empty() && page.continuation_token.empty()) {
+    TRY(create_marker(bucket, kMarkerObjectKey,
+                      {{"version", kS3FormatVersion}, {"cluster_id", cluster_id}, {"origin", location}}, context));
+    marker = TRY(read_marker(bucket, context));
+  }
+  if (!marker || TRY(parse_cluster_id(*marker, location)) != cluster_id) {
+    return make_error(ErrorCode::kConflict,
+                      "{} belongs to another cluster: choose another s3.prefix, or restore that cluster's metadata",
+                      location);
+  }
+  std::string binding = TRY(put_if_absent(etcd, kBindingKey, *marker, context));
+  if (binding != *marker) return make_other_prefix_error(location, binding);
+  TRY(claim_prefix(bucket, etcd, context));
+  return binding;
+}
+
+Status check_s3_binding(S3Bucket& bucket, etcd::KeyValueStore& etcd, const std::string& marker,
+                        const CallContext& context) {
+  if (TRY(read_s3_binding(etcd, context)) != marker) {
+    return make_error(ErrorCode::kConflict, "etcd no longer holds the S3 marker {}: the metadata was replaced", marker);
+  }
+  if (TRY(read_marker(bucket, context)) != marker) return make_other_prefix_error("the bucket", marker);
+  return claim_prefix(bucket, etcd, context);
+}
+
+}  // namespace sparsefs::store

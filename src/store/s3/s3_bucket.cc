@@ -1,0 +1,233 @@
+#include "store/s3/s3_bucket.h"
+
+#include <aws/core/auth/AWSCredentialsProviderChain.h>
+#include <aws/core/client/DefaultRetryStrategy.h>
+#include <aws/core/utils/HashingUtils.h>
+#include <aws/s3/S3Client.h>
+#include <aws/s3/model/DeleteObjectsRequest.h>
+#include <aws/s3/model/GetObjectRequest.h>
+#include <aws/s3/model/ListObjectsV2Request.h>
+#include <aws/s3/model/PutObjectRequest.h>
+#include <isa-l/crc.h>
+
+#include <bit>
+#include <spanstream>
+#include <unordered_set>
+
+#include "store/s3/s3_sdk.h"
+#include "store/store_metrics.h"
+
+namespace sparsefs::store {
+namespace {
+
+using Aws::Utils::HashingUtils;
+namespace model = Aws::S3::Model;
+
+constexpr long kConnectTimeoutMs = 3000;
+constexpr long kStallTimeoutMs = 15000;
+// Connections are opened on demand. The SDK waits for a free one without a deadline, so the limit is above the number
+// of threads that call the store.
+constexpr unsigned kMaxConnectionCount = 4096;
+constexpr size_t kMinResponseCapacity = 64 * kKiB;
+
+// A response body of bounded size. The SDK reads an error document back from it, so reads end at the written bytes.
+class ResponseStream : private std::spanbuf, public Aws::IOStream {
+ public:
+  explicit ResponseStream(const Buffer& buffer)
+      : std::spanbuf({reinterpret_cast<char*>(buffer.data()), buffer.size()}), Aws::IOStream(this) {
+    setg(pbase(), pbase(), pbase());
+  }
+
+ protected:
+  std::spanbuf::int_type underflow() override {
+    setg(eback(), gptr(), pptr());
+    return gptr() < egptr() ? std::char_traits<char>::to_int_type(*gptr()) : std::char_traits<char>::eof();
+  }
+};
+
+bool is_transient_error_name(std::string_view name) {
+  constexpr std::array<std::string_view, 10> kNames = {"SlowDown",
+                                                       "InternalError",
+                                                       "ServiceUnavailable",
+                                                       "RequestTimeout",
+                                                       "OperationAborted",
+                                                       "ConditionalRequestConflict",
+                                                       "IncompleteBody",
+                                                       "BadDigest",
+                                                       "XAmzContentChecksumMismatch",
+                                                       "XAmzContentSHA256Mismatch"};
+  return std::ranges::contains(kNames, name);
+}
+
+// Returns the code of a failure, and the setting that an operator should check.
+std::pair<ErrorCode, std::string_view> classify_error(const Aws::S3::S3Error& error) {
+  const int status = static_cast<int>(error.GetResponseCode());
+  const std::string& name = error.GetExceptionName();
+  if (error.GetErrorType() == Aws::S3::S3Errors::NETWORK_CONNECTION) return {ErrorCode::kUnavailable, "s3.endpoint"};
+  if (status == 507 || name.contains("QuotaExceeded")) return {ErrorCode::kNoSpace, ""};
+  if (name == "NoSuchKey") return {ErrorCode::kNotFound, ""};
+  if (name == "NoSuchBucket") return {ErrorCode::kIo, "s3.bucket"};
+  if (status == 301 || name == "AuthorizationHeaderMalformed") return {ErrorCode::kIo, "s3.region"};
+  if (status == 412) return {ErrorCode::kExists, ""};
+  if (status == 416) return {ErrorCode::kCorrupt, ""};
+  if (status == 401 || status == 403) return {ErrorCode::kPermissionDenied, "the AWS credentials and the clock"};
+  if (error.ShouldRetry() || is_transient_error_name(name) || status == 429 || (status >= 500 && status != 501)) {
+    return {ErrorCode::kUnavailable, ""};
+  }
+  return {ErrorCode::kIo, "s3.endpoint and s3.path_style"};
+}
+
+std::string compute_crc32c_header(const Buffer& body) {
+  const uint32_t checksum = std::byteswap(~crc32_iscsi(body.data(), static_cast<int>(body.size()), UINT32_MAX));
+  return HashingUtils::Base64Encode({reinterpret_cast<const unsigned char*>(&checksum), sizeof checksum});
+}
+
+// Static keys bypass the default chain, whose other providers may contact the instance metadata service.
+std::shared_ptr<Aws::Auth::AWSCredentialsProvider> create_credentials_provider() {
+  const auto environment = std::make_shared<Aws::Auth::EnvironmentAWSCredentialsProvider>();
+  if (!environment->GetAWSCredentials().IsEmpty()) return environment;
+  const auto profile = std::make_shared<Aws::Auth::ProfileConfigFileAWSCredentialsProvider>();
+  if (!profile->GetAWSCredentials().IsEmpty()) return profile;
+  return std::make_shared<Aws::Auth::DefaultAWSCredentialsProviderChain>();
+}
+
+Aws::S3::S3ClientConfiguration create_configuration(const S3Options& options) {
+  // Otherwise the constructor asks the instance metadata service for the region.
+  Aws::S3::S3ClientConfiguration configuration(Aws::Client::ClientConfigurationInitValues{.shouldDisableIMDS = true});
+  if (!options.region.empty()) configuration.region = options.region;
+  configuration.endpointOverride = options.endpoint;
+  configuration.useVirtualAddressing = !options.path_style;
+  configuration.caFile = options.ca_file.string();
+  configuration.connectTimeoutMs = kConnectTimeoutMs;
+  configuration.requestTimeoutMs = kStallTimeoutMs;
+  configuration.maxConnections = kMaxConnectionCount;
+  configuration.disableExpectHeader = true;  // Saves a round trip in each PUT.
+  configuration.payloadSigningPolicy = Aws::Client::AWSAuthV4Signer::PayloadSigningPolicy::Never;
+  configuration.retryStrategy = std::make_shared<Aws::Client::DefaultRetryStrategy>(/*maxRetries=*/0);
+  configuration.checksumConfig.requestChecksumCalculation = Aws::Client::RequestChecksumCalculation::WHEN_REQUIRED;
+  configuration.checksumConfig.responseChecksumValidation = Aws::Client::ResponseChecksumValidation::WHEN_REQUIRED;
+  return configuration;
+}
+
+class SdkBucket : public S3Bucket {
+ public:
+  explicit SdkBucket(const S3Options& options)
+      : bucket_(options.bucket),
+        key_prefix_(options.prefix.empty() ? "" : options.prefix + "/"),
+        credentials_provider_(create_credentials_provider()),
+        client_(credentials_provider_, nullptr, create_configuration(options)) {}
+
+  bool has_credentials() const { return !credentials_provider_->GetAWSCredentials().IsEmpty(); }
+
+  Status put_object(const std::string& key, const Buffer& body, bool only_if_absent,
+                    const CallContext& context) override {
+    model::PutObjectRequest request;
+    request.WithBucket(bucket_).WithKey(key_prefix_ + key).WithChecksumCRC32C(compute_crc32c_header(body));
+    request.SetContentType("application/octet-stream");
+    request.SetBody(std::make_shared<std::spanstream>(std::span(reinterpret_cast<char*>(body.data()), body.size()),
+                                                      std::ios_base::in));
+    if (only_if_absent) request.SetIfNoneMatch("*");
+    TRY(send_request("PutObject", key, context, [&] { return client_.PutObject(request); }));
+    return {};
+  }
+
+  Result<Buffer> get_object(const std::string& key, ByteRange range, const CallContext& context) override {
+    const Buffer buffer = Buffer::allocate(std::max<size_t>(range.length, kMinResponseCapacity));
+    model::GetObjectRequest request;
+    request.WithBucket(bucket_).WithKey(key_prefix_ + key);
+    request.SetRange(std::format("bytes={}-{}", range.offset, range.end() - 1));
+    request.SetResponseStreamFactory([&buffer] { return Aws::New<ResponseStream>("sparsefs", buffer); });
+    const auto reply = TRY(send_request("GetObject", key, context, [&] { return client_.GetObject(request); }));
+    const std::streamoff size = reply.GetBody().tellp();
+    if (size < 0) return make_error(ErrorCode::kUnavailable, "S3 GetObject of {}: the reply is too long", key);
+    return buffer.slice(0, size);
+  }
+
+  Result<ObjectPage> list_objects(const std::string& key_prefix, const std::string& continuation_token,
+                                  const CallContext& context) override {
+    model::ListObjectsV2Request request;
+    request.WithBucket(bucket_).WithPrefix(key_prefix_ + key_prefix);
+    if (!continuation_token.empty()) request.SetContinuationToken(continuation_token);
+    const auto reply =
+        TRY(send_request("ListObjectsV2", key_prefix, context, [&] { return client_.ListObjectsV2(request); }));
+    // A 200 reply may hold invalid XML.
+    if (reply.GetName().empty() || (reply.GetIsTruncated() && reply.GetNextContinuationToken().empty())) {
+      return make_error(ErrorCode::kUnavailable, "S3 ListObjectsV2: the reply is not a listing (check s3.endpoint)");
+    }
+    ObjectPage page;
+    if (reply.GetIsTruncated()) page.continuation_token = reply.GetNextContinuationToken();
+    for (const model::Object& object : reply.GetContents()) {
+      if (!object.GetKey().starts_with(request.GetPrefix())) continue;
+      page.objects.push_back({object.GetKey().substr(key_prefix_.size()), static_cast<uint64_t>(object.GetSize())});
+    }
+    return page;
+  }
+
+  Status delete_objects(std::vector<std::string>& keys, const CallContext& context) override {
+    CHECK(!keys.empty() && keys.size() <= kMaxDeleteCount);
+    model::Delete deletion;
+    deletion.SetQuiet(true);
+    for (const std::string& key : keys) deletion.AddObjects(model::ObjectIdentifier().WithKey(key_prefix_ + key));
+    model::DeleteObjectsRequest request;
+    request.WithBucket(bucket_).WithDelete(std::move(deletion));
+    // The SDK sends a CRC, but many S3-compatible servers require this header.
+    request.SetAdditionalCustomHeaderValue(
+        "content-md5", HashingUtils::Base64Encode(HashingUtils::CalculateMD5(request.SerializePayload())));
+    const auto reply =
+        TRY(send_request("DeleteObjects", keys.front(), context, [&] { return client_.DeleteObjects(request); }));
+    // A 200 reply lists the keys that were not deleted.
+    const auto& errors = reply.GetErrors();
+    if (errors.empty()) return {};
+    const size_t key_count = keys.size();
+    std::unordered_set<std::string> failed_keys;
+    for (const model::Error& error : errors) failed_keys.insert(error.GetKey());
+    const auto is_deleted = [&](const std::string& key) { return !failed_keys.contains(key_prefix_ + key); };
+    if (!std::ranges::all_of(keys, is_deleted)) std::erase_if(keys, is_deleted);
+    const auto permanent = std::ranges::find_if_not(errors, is_transient_error_name, &model::Error::GetCode);
+    const model::Error& error = permanent == errors.end() ? errors.front() : *permanent;
+    return make_error(permanent == errors.end() ? ErrorCode::kUnavailable : ErrorCode::kIo,
+                      "S3 DeleteObjects failed for {} of {} keys, such as s3://{}/{}: {}: {}", errors.size(), key_count,
+                      bucket_, error.GetKey(), error.GetCode(), error.GetMessage());
+  }
+
+ private:
+  template <typename Send>
+  auto send_request(std::string_view operation, const std::string& key, const CallContext& context, const Send& send)
+      -> Result<std::remove_cvref_t<decltype(send().GetResult())>> {
+    get_store_metrics().requests.Increment();
+    const ScopedSdkContext scope(context);
+    auto outcome = send();
+    if (outcome.IsSuccess()) return outcome.GetResultWithOwnership();
+
+    const Aws::S3::S3Error& error = outcome.GetError();
+    const int status = static_cast<int>(error.GetResponseCode());
+    if (status == 503 || status == 429) throttled_requests_.Increment();
+    const auto [code, setting] = classify_error(error);
+    return make_error(code, "S3 {} of s3://{}/{}{} failed: {}{}{}", operation, bucket_, key_prefix_, key,
+                      status > 0 ? std::format("HTTP {} {}: ", status, error.GetExceptionName()) : "",
+                      error.GetMessage(), setting.empty() ? "" : std::format(" (check {})", setting));
+  }
+
+  const AwsSdk sdk_;
+  const std::string bucket_;
+  const std::string key_prefix_;
+  const std::shared_ptr<Aws::Auth::AWSCredentialsProvider> credentials_provider_;
+  const Aws::S3::S3Client client_;
+  prometheus::Counter& throttled_requests_ = get_counter("s3_throttled_requests", "S3 replies with status 503 or 429");
+};
+
+}  // namespace
+
+Result<std::unique_ptr<S3Bucket>> open_s3_bucket(const S3Options& options, const CallContext& context) {
+  const ScopedSdkContext scope(context);
+  auto bucket = std::make_unique<SdkBucket>(options);
+  if (!bucket->has_credentials()) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "no AWS credentials for {}: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, write "
+                      "~/.aws/credentials, or give the machine an IAM role",
+                      options.format_location());
+  }
+  return bucket;
+}
+
+}  // namespace sparsefs::store

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+
+#include "base/buffer.h"
+#include "base/call_context.h"
+#include "store/s3/s3_options.h"
+
+namespace sparsefs::store {
+
+struct ObjectPage {
+  struct Object {
+    std::string key;
+    uint64_t size = 0;
+  };
+
+  std::vector<Object> objects;
+  std::string continuation_token;  // Empty on the last page. An earlier page may have no objects.
+};
+
+// The S3 requests that sparsefs makes, with keys relative to s3.prefix. Each call is a single attempt that ends when
+// its context expires; kUnavailable marks a failure to retry, throttling included. Thread-safe.
+class S3Bucket {
+ public:
+  static constexpr size_t kMaxDeleteCount = 1000;
+
+  virtual ~S3Bucket() = default;
+
+  // The server checks the body against a CRC-32C. With `only_if_absent`, an existing key is kExists.
+  virtual Status put_object(const std::string& key, const Buffer& body, bool only_if_absent,
+                            const CallContext& context) = 0;
+  // Returns fewer bytes if the object ends inside `range`. A missing key is kNotFound.
+  virtual Result<Buffer> get_object(const std::string& key, ByteRange range, const CallContext& context) = 0;
+  // Returns at most 1000 objects.
+  virtual Result<ObjectPage> list_objects(const std::string& key_prefix, const std::string& continuation_token,
+                                          const CallContext& context) = 0;
+  // Fails if the deletion of any key fails; `keys` then holds those to retry. Deleting a missing key succeeds.
+  virtual Status delete_objects(std::vector<std::string>& keys, const CallContext& context) = 0;
+};
+
+// Fails if no source has credentials. Sends nothing to the bucket.
+Result<std::unique_ptr<S3Bucket>> open_s3_bucket(const S3Options& options, const CallContext& context);
+
+}  // namespace sparsefs::store

@@ -1,0 +1,101 @@
+#include "store/s3/s3_sweep.h"
+
+#include <atomic>
+
+#include "base/thread_pool.h"
+#include "net/retry.h"
+#include "store/s3/s3_object.h"
+
+namespace sparsefs::store {
+namespace {
+
+constexpr size_t kThreadCount = 31;
+constexpr size_t kDigitValueCount = 16;
+constexpr size_t kMaxShardDigitCount = 2;  // The hash digits before the slash of a key.
+// The context of a sweep may have no deadline.
+constexpr Duration kRetryTimeout = std::chrono::minutes(2);
+
+class BucketSweep {
+ public:
+  BucketSweep(S3Bucket& bucket, const SweepRequest& request, const CallContext& context)
+      : bucket_(bucket),
+        context_(context),
+        min_upload_id_(request.min_upload_id),
+        max_upload_id_(request.max_upload_id),
+        pinned_upload_ids_(request.pinned_upload_ids),
+        marked_fingerprints_(request.marked_keys.size()) {
+    std::ranges::transform(request.marked_keys, marked_fingerprints_.begin(), std::hash<format::ChunkKey>());
+    std::ranges::sort(marked_fingerprints_);
+    std::ranges::sort(pinned_upload_ids_);
+  }
+
+  // Sweeps the chunks whose ID starts with `digits`. A shard is split only if it exceeds one page, so a small store
+  // costs one request.
+  Status sweep_shard(const std::string& digits) {
+    const bool can_split = digits.size() < kMaxShardDigitCount;
+    const std::string key_prefix = std::format("{}{}{}", kChunkKeyPrefix, digits, can_split ? "" : "/");
+    std::string continuation_token;
+    do {
+      const CallContext context = context_.with_timeout(kRetryTimeout);
+      const ObjectPage page = TRY(net::retry_while_unavailable(
+          context, [&] { return bucket_.list_objects(key_prefix, continuation_token, context); }));
+      continuation_token = page.continuation_token;
+      if (can_split && !continuation_token.empty()) {
+        return pool_.run_parallel(kDigitValueCount, kDigitValueCount,
+                                  [&](size_t digit) { return sweep_shard(std::format("{}{:x}", digits, digit)); });
+      }
+      for (size_t index = 0; index < page.objects.size(); index += S3Bucket::kMaxDeleteCount) {
+        const size_t count = std::min(S3Bucket::kMaxDeleteCount, page.objects.size() - index);
+        TRY(delete_garbage(std::span(page.objects).subspan(index, count)));
+      }
+    } while (!continuation_token.empty());
+    return {};
+  }
+
+  SweepResult get_result() const { return {deleted_object_count_, deleted_bytes_}; }
+
+ private:
+  bool is_garbage(const format::ChunkKey& key) const {
+    return key.upload_id >= min_upload_id_ && key.upload_id <= max_upload_id_ &&
+           !std::ranges::binary_search(pinned_upload_ids_, key.upload_id) &&
+           !std::ranges::binary_search(marked_fingerprints_, std::hash<format::ChunkKey>()(key));
+  }
+
+  Status delete_garbage(std::span<const ObjectPage::Object> objects) {
+    std::vector<std::string> garbage_keys;
+    uint64_t garbage_bytes = 0;
+    for (const ObjectPage::Object& object : objects) {
+      const std::optional<format::ChunkKey> key = parse_object_key(object.key);
+      if (!key || !is_garbage(*key)) continue;
+      garbage_keys.push_back(object.key);
+      garbage_bytes += object.size;
+    }
+    if (garbage_keys.empty()) return {};
+    const CallContext context = context_.with_timeout(kRetryTimeout);
+    const size_t garbage_count = garbage_keys.size();
+    TRY(net::retry_while_unavailable(context, [&] { return bucket_.delete_objects(garbage_keys, context); }));
+    deleted_object_count_ += garbage_count;
+    deleted_bytes_ += garbage_bytes;
+    return {};
+  }
+
+  S3Bucket& bucket_;
+  const CallContext& context_;
+  const format::UploadId min_upload_id_;
+  const format::UploadId max_upload_id_;
+  std::vector<format::UploadId> pinned_upload_ids_;  // Sorted.
+  std::vector<size_t> marked_fingerprints_;  // Sorted. A fifth of the keys' size; a collision only keeps garbage.
+  std::atomic<uint64_t> deleted_object_count_ = 0;
+  std::atomic<uint64_t> deleted_bytes_ = 0;
+  ThreadPool pool_{"s3-sweep", kThreadCount};
+};
+
+}  // namespace
+
+Result<SweepResult> sweep_bucket(S3Bucket& bucket, const SweepRequest& request, const CallContext& context) {
+  BucketSweep sweep(bucket, request, context);
+  TRY(sweep.sweep_shard(""));
+  return sweep.get_result();
+}
+
+}  // namespace sparsefs::store

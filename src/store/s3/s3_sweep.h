@@ -1,0 +1,11 @@
+#pragma once
+
+#include "store/chunk_store.h"
+#include "store/s3/s3_bucket.h"
+
+namespace sparsefs::store {
+
+// Lists the chunk objects in parallel and deletes the selected ones in batches. Objects with other keys stay.
+Result<SweepResult> sweep_bucket(S3Bucket& bucket, const SweepRequest& request, const CallContext& context);
+
+}  // namespace sparsefs::store

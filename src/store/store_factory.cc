@@ -1,0 +1,43 @@
+#include "store/store_factory.h"
+
+#include "store/cluster/cluster_store.h"
+#include "store/s3/s3_binding.h"
+#include "store/s3/s3_store.h"
+
+namespace sparsefs::store {
+
+StoreOptions StoreOptions::parse(ConfigReader& reader) {
+  StoreOptions options;
+  reader.read_integer("store.data_fragments", options.data_fragments, 1, kMaxDataFragments);
+  reader.read_integer("store.parity_fragments", options.parity_fragments, 0, kMaxParityFragments);
+  std::string backend = "nodes";
+  reader.read_string("store.backend", backend);
+  const S3Options s3 = S3Options::parse(reader);
+  if (backend == "s3") {
+    if (s3.bucket.empty()) reader.reject("s3.bucket", "required if store.backend is s3");
+    options.s3 = s3;
+  } else if (backend != "nodes") {
+    reader.reject("store.backend", "expected nodes or s3");
+  }
+  return options;
+}
+
+Result<std::unique_ptr<ChunkStore>> open_chunk_store(const StoreOptions& options, net::HttpClient& http,
+                                                     etcd::KeyValueStore& etcd, const CallContext& context) {
+  PlacementMap map = TRY(read_placement_map(etcd, context));
+  const bool is_bound_to_s3 = TRY(read_s3_binding(etcd, context)).has_value();
+  if (options.s3) {
+    if (!is_bound_to_s3 && !map.members().empty()) {
+      return make_error(ErrorCode::kConflict, "store.backend is s3, but this cluster keeps its chunks on store nodes");
+    }
+    return open_s3_store(*options.s3, etcd, context);
+  }
+  if (is_bound_to_s3) {
+    return make_error(ErrorCode::kConflict, "store.backend is nodes, but this cluster keeps its chunks in S3");
+  }
+  const ErasureScheme scheme{static_cast<uint8_t>(options.data_fragments),
+                             static_cast<uint8_t>(options.parity_fragments)};
+  return std::make_unique<ClusterStore>(http, etcd, std::move(map), scheme);
+}
+
+}  // namespace sparsefs::store

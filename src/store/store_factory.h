@@ -1,0 +1,24 @@
+#pragma once
+
+#include <memory>
+
+#include "etcd/etcd_client.h"
+#include "store/chunk_store.h"
+#include "store/s3/s3_options.h"
+
+namespace sparsefs::store {
+
+// The [store] and [s3] sections: how clients reach and write the chunk store.
+struct StoreOptions {
+  uint64_t data_fragments = 1;
+  uint64_t parity_fragments = 2;
+  std::optional<S3Options> s3;  // Set if store.backend is "s3".
+
+  static StoreOptions parse(ConfigReader& reader);
+};
+
+// Fails with kConflict if the cluster already uses the other backend.
+Result<std::unique_ptr<ChunkStore>> open_chunk_store(const StoreOptions& options, net::HttpClient& http,
+                                                     etcd::KeyValueStore& etcd, const CallContext& context);
+
+}  // namespace sparsefs::store

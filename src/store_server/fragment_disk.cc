@@ -1,0 +1,368 @@
+#include "store_server/fragment_disk.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/statvfs.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include "base/range_map.h"
+
+namespace sparsefs::store_server {
+namespace {
+
+constexpr uint64_t kPageSize = 4 * kKiB;
+constexpr size_t kIndexEntrySize = 64;  // Divides a sector, so an entry is written whole or not at all.
+constexpr size_t kIndexReadSize = 4 * kMiB;
+constexpr std::array<uint8_t, kIndexEntrySize> kEmptyIndexEntry{};
+constexpr uint64_t kMaxDataOffset = uint64_t{1} << 60;
+constexpr uint64_t kMaxRecordSize = format::kMaxChunkSize + kPageSize;
+constexpr uint64_t kMaxRunSize = 128 * kMiB;
+constexpr uint64_t kRecordsPerRun = 256;  // A small commit must not wait for a large allocation.
+constexpr uint64_t kRunSizeDivisor = 8;   // Bounds the unused space of a small store.
+
+uint64_t round_down_to_page(uint64_t size) { return size / kPageSize * kPageSize; }
+uint64_t round_up_to_page(uint64_t size) { return round_down_to_page(size + kPageSize - 1); }
+uint64_t get_extent_size(const store::FragmentId& id) { return round_up_to_page(id.get_record_size()); }
+
+// Sorts before every fragment of the chunk.
+store::FragmentId make_lower_bound(const format::ChunkKey& key) { return {{{key, 0}, {}}, 0}; }
+
+}  // namespace
+
+Result<std::unique_ptr<FragmentDisk>> FragmentDisk::open(const std::filesystem::path& directory, uint64_t capacity) {
+  std::unique_ptr<FragmentDisk> disk(
+      new FragmentDisk(TRY(File::open(directory / "index", O_RDWR | O_CREAT)), capacity));
+  for (size_t index = 0; index < kDataFileCount; ++index) {
+    File file = TRY(File::open(directory / std::format("data.{}", index), O_RDWR | O_CREAT));
+    std::ignore = ::fcntl(file.descriptor(), F_SETFL, O_DIRECT);  // Only an optimization; old tmpfs refuses it.
+    disk->data_files_.emplace_back(std::move(file));
+  }
+  TRY(TRY(File::open(directory, O_RDONLY | O_DIRECTORY)).sync());
+  TRY(disk->load_entries(TRY(disk->read_index())));
+  return disk;
+}
+
+Result<std::vector<FragmentDisk::Entry>> FragmentDisk::read_index() {
+  const off_t file_size = ::lseek(index_file_.file().descriptor(), 0, SEEK_END);
+  if (file_size < 0) return make_system_error("cannot get the size of the fragment index");
+  const uint64_t slot_count = file_size / kIndexEntrySize;
+  std::vector<Entry> entries;
+  entries.reserve(slot_count);
+  const Buffer buffer = Buffer::allocate(kIndexReadSize);
+  MutexLock lock(mutex_);
+  slot_allocator_ = ExtentAllocator(slot_count);
+  for (uint64_t slot = 0; slot < slot_count; ++slot) {
+    const uint64_t offset = slot * kIndexEntrySize;
+    if (offset % kIndexReadSize == 0) {
+      TRY(index_file_.file().read_at(offset, buffer.span().first(std::min(kIndexReadSize, file_size - offset))));
+    }
+    const ByteSpan bytes = buffer.span().subspan(offset % kIndexReadSize, kIndexEntrySize);
+    format::ByteDecoder decoder(bytes);
+    if (std::ranges::equal(bytes, kEmptyIndexEntry)) {
+      slot_allocator_.release({slot, 1});
+      continue;
+    }
+    const Result<store::FragmentId> id = store::decode_fragment_id(decoder);
+    const auto data_offset = decoder.read_fixed<uint64_t>();
+    const auto file_index = decoder.read_fixed<uint32_t>();
+    if (id &&
+        decoder.read_fixed<uint32_t>() == store::compute_checksum(bytes.first(kIndexEntrySize - sizeof(uint32_t))) &&
+        file_index < kDataFileCount && data_offset % kPageSize == 0 && data_offset < kMaxDataOffset) {
+      entries.emplace_back(*id, Location{.offset = data_offset,
+                                         .slot = static_cast<uint32_t>(slot),
+                                         .file_index = static_cast<uint8_t>(file_index)});
+    } else {
+      spdlog::warn("entry {} of the fragment index is damaged; repair will rebuild its fragment", slot);
+      slot_allocator_.release({slot, 1});
+    }
+  }
+  return entries;
+}
+
+Status FragmentDisk::load_entries(std::vector<Entry> entries) {
+  std::ranges::sort(entries, {},
+                    [](const Entry& entry) { return std::pair(entry.second.file_index, entry.second.offset); });
+  std::array<RangeSet, kDataFileCount> used_ranges;
+  std::vector<Entry> rejected;
+  for (auto& [id, location] : entries) {
+    const ByteRange extent{location.offset, get_extent_size(id)};
+    location.is_damaged = used_ranges[location.file_index].overlaps(extent);
+    if (!location.is_damaged) used_ranges[location.file_index].assign(extent, {});
+  }
+  std::ranges::sort(entries, std::less(), &Entry::first);  // Appending to the map avoids its cache misses.
+  for (const auto& [id, location] : entries) {
+    MutexLock lock(mutex_);
+    // A crash while a fragment is being replaced leaves two entries.
+    if (location.is_damaged || (!locations_.empty() && locations_.rbegin()->first == id)) {
+      if (!location.is_damaged) used_ranges[location.file_index].erase({location.offset, get_extent_size(id)});
+      rejected.emplace_back(id, location);
+      slot_allocator_.release({location.slot, 1});
+      continue;
+    }
+    locations_.emplace_hint(locations_.end(), id, location);
+    used_bytes_ += get_extent_size(id);
+    ++allocated_record_count_;
+  }
+  // This sync also covers entries that a killed process wrote or cleared, before their space is reused.
+  TRY(clear_index_entries(rejected));
+  MutexLock lock(mutex_);
+  for (size_t index = 0; index < kDataFileCount; ++index) {
+    data_allocators_[index] = ExtentAllocator(2 * kMaxDataOffset);
+    for (const ByteRange gap : used_ranges[index].find_gaps({0, 2 * kMaxDataOffset})) {
+      data_allocators_[index].release(gap);
+      if (gap.end() < 2 * kMaxDataOffset) {
+        punch_hole(index, gap);
+      } else if (::ftruncate(data_files_[index].file().descriptor(), gap.offset) != 0) {
+        return make_system_error("cannot truncate a data file");
+      }
+    }
+  }
+  return {};
+}
+
+Result<FragmentDisk::Location> FragmentDisk::reserve_space(const store::FragmentId& id) {
+  const uint64_t size = get_extent_size(id);
+  Location location;
+  Run old_run;
+  ByteRange new_range;
+  {
+    MutexLock lock(mutex_);
+    TRY(failure_);
+    if (is_read_only_) return make_error(ErrorCode::kReadOnly, "the node is draining or removed");
+    if (capacity_ > 0 && used_bytes_ + size > capacity_) {
+      return make_error(ErrorCode::kNoSpace, "the node has reached its capacity of {} bytes", capacity_);
+    }
+    if (run_.range.length < size) {
+      const uint8_t file_index = (run_.file_index + 1) % kDataFileCount;
+      const uint64_t max_length = std::clamp(round_down_to_page(used_bytes_ / kRunSizeDivisor), size,
+                                             std::min(size * kRecordsPerRun, kMaxRunSize));
+      new_range = data_allocators_[file_index].allocate_up_to(size, max_length);
+      old_run = std::exchange(run_, {file_index, new_range});
+    }
+    used_bytes_ += size;
+    ++allocated_record_count_;
+    run_.last_write_time = SteadyClock::now();
+    location = {run_.range.offset, ++write_count_, run_.last_write_time,
+                static_cast<uint32_t>(slot_allocator_.allocate(1)), run_.file_index};
+    run_.range = {run_.range.offset + size, run_.range.length - size};
+  }
+  // Only an optimization. It changes no data, so other writes to the run may overtake it.
+  if (new_range.length > size) {
+    ::fallocate(data_files_[location.file_index].file().descriptor(), 0, new_range.offset, new_range.length);
+  }
+  discard_run(old_run);
+  return location;
+}
+
+void FragmentDisk::trim_if_idle(Duration idle_time) {
+  Run run;
+  {
+    MutexLock lock(mutex_);
+    if (SteadyClock::now() - run_.last_write_time < idle_time) return;
+    run = run_;
+    run_.range = {};
+  }
+  discard_run(run);
+}
+
+void FragmentDisk::discard_run(const Run& run) {
+  if (run.range.length == 0) return;
+  punch_hole(run.file_index, run.range);
+  MutexLock lock(mutex_);
+  data_allocators_[run.file_index].release(run.range);
+}
+
+Status FragmentDisk::write_record(const Location& location, const Buffer& record) {
+  const size_t head_size = round_down_to_page(record.size());
+  const Buffer tail = Buffer::allocate(kPageSize);
+  std::fill(std::ranges::copy(record.span().subspan(head_size), tail.data()).out, tail.data() + kPageSize, 0);
+  const size_t tail_size = round_up_to_page(record.size()) - head_size;
+  const std::array<iovec, 2> parts = {{{record.data(), head_size}, {tail.data(), tail_size}}};
+  const size_t first_part = head_size == 0 ? 1 : 0;
+  SyncedFile& file = data_files_[location.file_index];
+  const ssize_t count = TEMP_FAILURE_RETRY(
+      ::pwritev(file.file().descriptor(), &parts[first_part], parts.size() - first_part, location.offset));
+  if (count < 0) return make_system_error("cannot write a fragment");
+  if (static_cast<size_t>(count) != head_size + tail_size) return make_error(ErrorCode::kNoSpace, "the disk is full");
+  return sync_file(file);
+}
+
+Status FragmentDisk::write(const store::FragmentId& id, const Buffer& record) {
+  CHECK(record.size() == id.get_record_size());
+  const Location location = TRY(reserve_space(id));
+  format::ByteEncoder encoder;
+  store::encode_fragment_id(id, encoder);
+  encoder.write_fixed(location.offset);
+  encoder.write_fixed<uint32_t>(location.file_index);
+  encoder.write_fixed(store::compute_checksum(encoder.get_bytes()));
+  Status status = write_record(location, record);
+  if (status) status = index_file_.file().write_at(uint64_t{location.slot} * kIndexEntrySize, encoder.get_bytes());
+  if (!status) {
+    release_space({{Entry{id, location}}});
+    return status;
+  }
+  TRY(sync_file(index_file_));
+
+  std::vector<Entry> replaced;
+  {
+    MutexLock lock(mutex_);
+    const auto [entry, is_new] = locations_.try_emplace(id, location);
+    if (is_new) return {};
+    damaged_count_ -= entry->second.is_damaged;
+    replaced.emplace_back(id, std::exchange(entry->second, location));
+  }
+  TRY(clear_index_entries(replaced));
+  release_space(replaced);
+  return {};
+}
+
+Result<store::FragmentRecord> FragmentDisk::read_record(const store::FragmentId& id, const Location& location,
+                                                        ByteRange range) const {
+  const auto read_bytes = [&](uint64_t begin, uint64_t end) -> Result<Buffer> {
+    const uint64_t aligned_begin = round_down_to_page(begin);
+    const Buffer pages = Buffer::allocate(round_up_to_page(end) - aligned_begin);
+    TRY(data_files_[location.file_index].file().read_at(location.offset + aligned_begin, pages.span()));
+    return pages.slice(begin - aligned_begin, end - begin);
+  };
+  store::FragmentRecord record;
+  if (range.end() == id.get_payload_size()) {
+    record = TRY(store::split_record(id, TRY(read_bytes(range.offset, id.get_record_size()))));
+  } else {
+    record.payload = TRY(read_bytes(range.offset, range.end()));
+    record.trailer = TRY(read_bytes(id.get_payload_size(), id.get_record_size()));
+  }
+  TRY(store::verify_record(id, range, record));
+  return record;
+}
+
+Result<store::FragmentRecord> FragmentDisk::read(const store::FragmentId& id, ByteRange range) {
+  Result<store::FragmentRecord> record;
+  std::optional<Location> location;
+  while (true) {
+    {
+      MutexLock lock(mutex_);
+      const auto entry = locations_.find(id);
+      if (entry == locations_.end()) return make_error(ErrorCode::kNotFound, "no such fragment");
+      // A read that raced with a removal or a replacement proves no damage.
+      if (location && location->generation == entry->second.generation) {
+        if (!std::exchange(entry->second.is_damaged, true)) {
+          ++damaged_count_;
+          spdlog::warn("found a damaged fragment: {}", record.error().message);
+        }
+        return make_error(ErrorCode::kCorrupt, "{}", record.error().message);
+      }
+      location = entry->second;
+    }
+    record = read_record(id, *location, range);
+    if (record) return record;
+  }
+}
+
+Result<uint64_t> FragmentDisk::remove(std::span<const store::FragmentId> ids) {
+  std::vector<Entry> entries;
+  uint64_t byte_count = 0;
+  for (const store::FragmentId& id : ids) {
+    MutexLock lock(mutex_);
+    if (const auto entry = locations_.extract(id)) {
+      entries.emplace_back(id, entry.mapped());
+      damaged_count_ -= entry.mapped().is_damaged;
+      byte_count += get_extent_size(id);
+    }
+  }
+  if (entries.empty()) return 0;
+  trim_if_idle(Duration::zero());  // The run was sized for the bytes stored before this removal.
+  TRY(clear_index_entries(entries));
+  release_space(entries);
+  return byte_count;
+}
+
+Status FragmentDisk::sync_file(SyncedFile& file) {
+  const Status status = file.sync();
+  if (status) return {};
+  MutexLock lock(mutex_);
+  if (failure_) spdlog::error("refusing puts until restart: {}", status.error().message);
+  failure_ = make_error(ErrorCode::kIo, "the disk has failed: {}", status.error().message);
+  return failure_;
+}
+
+Status FragmentDisk::clear_index_entries(std::span<const Entry> entries) {
+  for (const auto& [id, location] : entries) {
+    TRY(index_file_.file().write_at(uint64_t{location.slot} * kIndexEntrySize, kEmptyIndexEntry));
+  }
+  return sync_file(index_file_);
+}
+
+void FragmentDisk::release_space(std::span<const Entry> entries) {
+  std::array<RangeSet, kDataFileCount> ranges;
+  for (const auto& [id, location] : entries)
+    ranges[location.file_index].assign({location.offset, get_extent_size(id)}, {});
+  std::ignore = punch_pool_.run_parallel(kDataFileCount, entries.size(), [&](size_t index) -> Status {
+    ranges[index].visit({0, UINT64_MAX}, [&](ByteRange range, Covered) {
+      punch_hole(index, range);
+      MutexLock lock(mutex_);
+      data_allocators_[index].release(range);
+      used_bytes_ -= range.length;
+    });
+    return {};
+  });
+  for (const auto& [id, location] : entries) {
+    MutexLock lock(mutex_);
+    slot_allocator_.release({location.slot, 1});
+    --allocated_record_count_;
+  }
+}
+
+// After a failure the range is still reused; it only is not returned to the filesystem.
+void FragmentDisk::punch_hole(size_t file_index, ByteRange range) const {
+  if (::fallocate(data_files_[file_index].file().descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, range.offset,
+                  range.length) != 0) {
+    spdlog::debug("{}", make_system_error("cannot punch a hole").error().message);
+  }
+}
+
+store::StoredFragment FragmentDisk::describe_fragment(const store::FragmentId& id, const Location& location) {
+  return {id, location.is_damaged,
+          location.generation == 0 ? Duration::max()
+                                   : std::chrono::floor<Duration>(SteadyClock::now() - location.write_time)};
+}
+
+std::vector<store::StoredFragment> FragmentDisk::locate(const format::ChunkKey& key) const {
+  std::vector<store::StoredFragment> fragments;
+  MutexLock lock(mutex_);
+  for (auto it = locations_.lower_bound(make_lower_bound(key));
+       it != locations_.end() && it->first.layout.chunk.key == key; ++it) {
+    fragments.push_back(describe_fragment(it->first, it->second));
+  }
+  return fragments;
+}
+
+std::vector<store::StoredFragment> FragmentDisk::list(store::GroupRange groups) const {
+  std::vector<store::StoredFragment> fragments;
+  if (groups.begin >= store::kGroupCount) return fragments;
+  const Hash first_id{{static_cast<uint8_t>(groups.begin >> 8), static_cast<uint8_t>(groups.begin)}};
+  MutexLock lock(mutex_);
+  for (auto it = locations_.lower_bound(make_lower_bound({0, first_id}));
+       it != locations_.end() && store::get_placement_group(it->first.layout.chunk.key.id) < groups.end; ++it) {
+    fragments.push_back(describe_fragment(it->first, it->second));
+  }
+  return fragments;
+}
+
+DiskUsage FragmentDisk::get_usage() const {
+  struct statvfs filesystem{};
+  const bool has_filesystem = ::fstatvfs(index_file_.file().descriptor(), &filesystem) == 0;
+  uint64_t available_bytes = has_filesystem ? filesystem.f_bavail * filesystem.f_frsize : 0;
+  MutexLock lock(mutex_);
+  if (capacity_ > 0) available_bytes = std::min(available_bytes, capacity_ - std::min(capacity_, used_bytes_));
+  return {
+      used_bytes_ + available_bytes, used_bytes_,    available_bytes,
+      allocated_record_count_,       damaged_count_, failure_ && !is_read_only_ && available_bytes >= kMaxRecordSize};
+}
+
+void FragmentDisk::set_read_only(bool is_read_only) {
+  MutexLock lock(mutex_);
+  is_read_only_ = is_read_only;
+}
+
+}  // namespace sparsefs::store_server

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <deque>
+
+#include "base/extent_allocator.h"
+#include "base/thread_pool.h"
+#include "store/cluster/protocol.h"
+#include "store_server/synced_file.h"
+
+namespace sparsefs::store_server {
+
+struct DiskUsage {
+  uint64_t capacity_bytes = 0;
+  uint64_t used_bytes = 0;
+  uint64_t available_bytes = 0;
+  uint64_t fragment_count = 0;  // With the writes in progress.
+  uint64_t damaged_fragment_count = 0;
+  bool is_writable = false;
+};
+
+// The fragments of one node: records in a few sparse data files, and a table of fixed-size entries that locates them.
+// A record is durable before its entry is written, and an entry is durably cleared before its space is reused, so no
+// crash leaves an entry without its record (docs/store.md). Thread-safe.
+class FragmentDisk {
+ public:
+  // `capacity` limits the stored bytes; 0 is no limit. The caller keeps other processes out of `directory`.
+  static Result<std::unique_ptr<FragmentDisk>> open(const std::filesystem::path& directory, uint64_t capacity);
+
+  // Stores a verified record durably, replacing an earlier one. `record` is 4 KiB-aligned if it has 4 KiB or more.
+  Status write(const store::FragmentId& id, const Buffer& record) EXCLUDES(mutex_);
+  // Returns the verified `range` of the payload. On kCorrupt the fragment is marked damaged, but kept for the sake of
+  // its other blocks.
+  Result<store::FragmentRecord> read(const store::FragmentId& id, ByteRange range) EXCLUDES(mutex_);
+  // Returns the bytes freed. Absent fragments are ignored.
+  Result<uint64_t> remove(std::span<const store::FragmentId> ids) EXCLUDES(mutex_);
+
+  std::vector<store::StoredFragment> locate(const format::ChunkKey& key) const EXCLUDES(mutex_);
+  // In the order of FragmentId.
+  std::vector<store::StoredFragment> list(store::GroupRange groups) const EXCLUDES(mutex_);
+  DiskUsage get_usage() const EXCLUDES(mutex_);
+  // Returns preallocated space to the filesystem if nothing was written for `idle_time`.
+  void trim_if_idle(Duration idle_time) EXCLUDES(mutex_);
+  // Writes that begin afterwards fail with kReadOnly.
+  void set_read_only(bool is_read_only) EXCLUDES(mutex_);
+
+ private:
+  static constexpr size_t kDataFileCount = 4;
+
+  struct Location {
+    uint64_t offset = 0;
+    uint64_t generation = 0;  // Tells apart two writes of one fragment; 0 for one loaded at start.
+    SteadyClock::time_point write_time;
+    uint32_t slot = 0;
+    uint8_t file_index = 0;
+    bool is_damaged = false;
+  };
+  using Entry = std::pair<store::FragmentId, Location>;
+
+  // Preallocated space for the next records. Writes into it do not lock the inode, merge in the block layer, and share
+  // their syncs (journal/store-disk-layout.md).
+  struct Run {
+    uint8_t file_index = 0;
+    ByteRange range;
+    SteadyClock::time_point last_write_time;
+  };
+
+  FragmentDisk(File index_file, uint64_t capacity) : index_file_(std::move(index_file)), capacity_(capacity) {}
+
+  Result<std::vector<Entry>> read_index() EXCLUDES(mutex_);
+  Status load_entries(std::vector<Entry> entries) EXCLUDES(mutex_);
+  Result<Location> reserve_space(const store::FragmentId& id) EXCLUDES(mutex_);
+  void discard_run(const Run& run) EXCLUDES(mutex_);
+  Status write_record(const Location& location, const Buffer& record);
+  Result<store::FragmentRecord> read_record(const store::FragmentId& id, const Location& location,
+                                            ByteRange range) const;
+  Status sync_file(SyncedFile& file) EXCLUDES(mutex_);
+  Status clear_index_entries(std::span<const Entry> entries) EXCLUDES(mutex_);
+  void release_space(std::span<const Entry> entries) EXCLUDES(mutex_);
+  void punch_hole(size_t file_index, ByteRange range) const;
+  static store::StoredFragment describe_fragment(const store::FragmentId& id, const Location& location);
+
+  SyncedFile index_file_;
+  std::deque<SyncedFile> data_files_;
+  const uint64_t capacity_;
+
+  mutable Mutex mutex_;
+  std::map<store::FragmentId, Location> locations_ GUARDED_BY(mutex_);
+  std::array<ExtentAllocator, kDataFileCount> data_allocators_ GUARDED_BY(mutex_);
+  Run run_ GUARDED_BY(mutex_);
+  ExtentAllocator slot_allocator_ GUARDED_BY(mutex_);
+  uint64_t write_count_ GUARDED_BY(mutex_) = 0;
+  uint64_t used_bytes_ GUARDED_BY(mutex_) = 0;
+  uint64_t allocated_record_count_ GUARDED_BY(mutex_) = 0;
+  uint64_t damaged_count_ GUARDED_BY(mutex_) = 0;
+  bool is_read_only_ GUARDED_BY(mutex_) = false;
+  Status failure_ GUARDED_BY(mutex_);
+  ThreadPool punch_pool_{"store-punch", kDataFileCount};
+};
+
+}  // namespace sparsefs::store_server

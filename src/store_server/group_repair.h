@@ -1,0 +1,49 @@
+#pragma once
+
+#include "base/thread_pool.h"
+#include "store/cluster/repair_plan.h"
+#include "store/cluster/request_group.h"
+#include "store_server/repair_pacer.h"
+
+namespace sparsefs::store_server {
+
+// Repairs the chunks of a range of placement groups, wherever they are stored. Thread-safe.
+class GroupRepair {
+ public:
+  GroupRepair(net::HttpClient& http, store::PlacementCache& placement) : client_(http, placement) {}
+
+  // Works for about 10 s at most.
+  Result<store::RepairReply> repair_groups(const store::RepairRequest& request, const std::stop_token& stop_token);
+
+ private:
+  struct Pass {
+    std::shared_ptr<const store::PlacementMap> map;
+    store::RepairOptions options;
+    std::stop_token stop_token;
+
+    CallContext make_context() const;
+  };
+  struct Job {
+    std::span<const store::FragmentHolder> holders;
+    store::RepairPlan plan;
+    store::RepairResult result;
+  };
+
+  std::vector<store::FragmentHolder> list_fragments(const Pass& pass, store::GroupRange groups,
+                                                    std::vector<store::NodeAvailability>& availability);
+  void run_jobs(const Pass& pass, std::vector<Job>& jobs, store::RepairResult& total);
+  Status transfer_fragments(const Pass& pass, Job& job);
+  Result<store::FragmentRecord> copy_record(const Pass& pass, const store::FragmentId& id, store::NodeIndex source);
+  Result<std::vector<store::FragmentRecord>> rebuild_records(const Pass& pass,
+                                                             std::span<const store::FragmentHolder> holders);
+  Status delete_surplus(const Pass& pass, const store::RepairPlan& plan);
+  Status transfer_record(const Pass& pass, uint64_t size, store::NodeRequest request);
+
+  static constexpr size_t kConcurrency = 4;
+
+  store::NodeClient client_;
+  RepairPacer pacer_;
+  ThreadPool pool_{"store-rebuild", kConcurrency};
+};
+
+}  // namespace sparsefs::store_server

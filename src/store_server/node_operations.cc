@@ -1,0 +1,137 @@
+#include "store_server/node_operations.h"
+
+#include "base/metrics.h"
+#include "store/cluster/sweep_filter.h"
+
+namespace sparsefs::store_server {
+namespace {
+
+constexpr Duration kEtcdTimeout = std::chrono::seconds(5);
+constexpr Duration kSweepDuration = std::chrono::seconds(5);
+constexpr uint32_t kGroupsPerListing = 16;  // Bounds how long one listing holds the index's lock.
+// Fragments that were written together are adjacent on disk, so a larger batch punches fewer, larger holes.
+constexpr size_t kSweepBatchSize = 8192;
+
+struct NodeMetrics {
+  prometheus::Counter& written_bytes = get_counter("node_written_bytes", "Fragment bytes made durable");
+  prometheus::Counter& read_bytes = get_counter("node_read_bytes", "Fragment bytes read for gets");
+  prometheus::Counter& swept_bytes = get_counter("node_swept_bytes", "Fragment bytes deleted as garbage");
+  prometheus::Histogram& write_seconds = get_latency_histogram("node_write_seconds", "Durable write of a fragment");
+};
+
+NodeMetrics& get_node_metrics() {
+  static NodeMetrics metrics;
+  return metrics;
+}
+
+Result<store::FragmentId> verify_whole_record(const Buffer& record) {
+  const store::FragmentId id = TRY(store::read_record_id(record.span()));
+  TRY(store::verify_record(id, {0, id.get_payload_size()}, TRY(store::split_record(id, record))));
+  return id;
+}
+
+}  // namespace
+
+NodeOperations::NodeOperations(std::string name, FragmentDisk& disk, net::HttpClient& http, etcd::KeyValueStore& etcd,
+                               store::PlacementCache& placement)
+    : name_(std::move(name)), disk_(disk), etcd_(etcd), placement_(placement), repair_(http, placement) {
+  get_node_metrics();
+}
+
+Result<net::HttpBody> NodeOperations::put_fragment(const Buffer& record) {
+  const Result<store::FragmentId> id = verify_whole_record(record);
+  // The record was probably damaged in transit, so the client should send it again.
+  if (!id) return make_error(ErrorCode::kUnavailable, "{}", id.error().message);
+  const ScopedTimer timer(get_node_metrics().write_seconds);
+  TRY(disk_.write(*id, record));
+  get_node_metrics().written_bytes.Increment(record.size());
+  return net::HttpBody();
+}
+
+Result<store::FragmentRecord> NodeOperations::read_fragment(const store::FragmentId& id, ByteRange range,
+                                                            uint64_t read_size) {
+  if (range.length == 0 || range.length > read_size) {
+    return make_error(ErrorCode::kInvalidArgument, "the range length {} is not between 1 and {} ({})", range.length,
+                      read_size, store::kReadSizeHeader);
+  }
+  return disk_.read(id, range);
+}
+
+Result<net::HttpBody> NodeOperations::get_fragment(const Buffer& body, uint64_t read_size) {
+  const store::FragmentRequest request = TRY(store::decode_fragment_request(body));
+  const store::FragmentRecord record = TRY(read_fragment(request.id, request.range, read_size));
+  get_node_metrics().read_bytes.Increment(record.payload.size() + record.trailer.size());
+  return net::HttpBody{record.payload, record.trailer};
+}
+
+Result<net::HttpBody> NodeOperations::check_fragment(const Buffer& body, uint64_t read_size) {
+  const store::FragmentRequest request = TRY(store::decode_fragment_request(body));
+  if (request.placement_version > 0) {
+    MutexLock lock(fence_mutex_);
+    fence_version_ = std::max(fence_version_, request.placement_version);
+  }
+  TRY(read_fragment(request.id, {0, request.id.get_payload_size()}, read_size));
+  return net::HttpBody();
+}
+
+Result<net::HttpBody> NodeOperations::delete_fragment(const Buffer& body) {
+  const store::FragmentRequest request = TRY(store::decode_fragment_request(body));
+  if (placement_.get_map()->version() < request.placement_version) {
+    TRY(placement_.refresh(Duration::zero(), {make_deadline(kEtcdTimeout), Priority::kMaintenance}));
+  }
+  MutexLock lock(fence_mutex_);
+  const auto map = placement_.get_map();
+  // Only the map of another etcd cluster, which was restored from a backup, can lead to such a request.
+  const store::ChunkLayout& layout = request.id.layout;
+  if (map->place_chunk(layout.chunk.key.id, layout.count_fragments()).homes[request.id.index] ==
+      map->find_member(name_)) {
+    return make_error(ErrorCode::kConflict, "{} is the fragment's home in placement version {}", name_, map->version());
+  }
+  fence_version_ = std::max(fence_version_, map->version());
+  if (request.placement_version < fence_version_) {
+    return make_error(ErrorCode::kConflict, "placement version {} is older than {}", request.placement_version,
+                      fence_version_);
+  }
+  TRY(disk_.remove({&request.id, 1}));
+  return net::HttpBody();
+}
+
+Result<net::HttpBody> NodeOperations::locate_fragments(const Buffer& body) const {
+  return net::HttpBody{
+      store::encode_fragment_list(disk_.locate(TRY(store::decode_fragment_request(body)).id.layout.chunk.key))};
+}
+
+Result<net::HttpBody> NodeOperations::list_fragments(const Buffer& body) const {
+  return net::HttpBody{
+      store::encode_fragment_list(disk_.list(TRY(store::decode_json_message<store::GroupRange>(body))))};
+}
+
+Result<net::HttpBody> NodeOperations::sweep_groups(const Buffer& body, const std::stop_token& stop_token) {
+  const store::SweepFilter filter = TRY(store::SweepFilter::decode(body));
+  // A backup that is restored into a second etcd cluster names this node too, and its collector knows no later commit.
+  TRY(etcd_.check_sequence(filter.max_upload_id(), {make_deadline(kEtcdTimeout), Priority::kMaintenance, stop_token}));
+  const Deadline deadline = make_deadline(kSweepDuration);
+  const uint32_t end_group = filter.groups().end;
+  store::SweepReply reply{filter.groups().begin};
+  while (reply.next_group < end_group && SteadyClock::now() < deadline && !stop_token.stop_requested()) {
+    std::vector<store::FragmentId> garbage;
+    while (reply.next_group < end_group && garbage.size() < kSweepBatchSize) {
+      const store::GroupRange groups{reply.next_group, std::min(end_group, reply.next_group + kGroupsPerListing)};
+      for (const store::StoredFragment& fragment : disk_.list(groups)) {
+        if (filter.is_garbage(fragment.id.layout.chunk.key)) garbage.push_back(fragment.id);
+      }
+      reply.next_group = groups.end;
+    }
+    reply.deleted_bytes += TRY(disk_.remove(garbage));
+    reply.deleted_fragment_count += garbage.size();
+  }
+  get_node_metrics().swept_bytes.Increment(reply.deleted_bytes);
+  return net::HttpBody{store::encode_json_message(reply)};
+}
+
+Result<net::HttpBody> NodeOperations::repair_groups(const Buffer& body, const std::stop_token& stop_token) {
+  const auto request = TRY(store::decode_json_message<store::RepairRequest>(body));
+  return net::HttpBody{store::encode_json_message(TRY(repair_.repair_groups(request, stop_token)))};
+}
+
+}  // namespace sparsefs::store_server

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "store_server/fragment_disk.h"
+#include "store_server/group_repair.h"
+
+namespace sparsefs::store_server {
+
+// What each request does to the disk. The calls block. Thread-safe.
+class NodeOperations {
+ public:
+  NodeOperations(std::string name, FragmentDisk& disk, net::HttpClient& http, etcd::KeyValueStore& etcd,
+                 store::PlacementCache& placement);
+
+  Result<net::HttpBody> put_fragment(const Buffer& record);
+  // `read_size` is what the request was admitted for.
+  Result<net::HttpBody> get_fragment(const Buffer& body, uint64_t read_size);
+  Result<net::HttpBody> check_fragment(const Buffer& body, uint64_t read_size) EXCLUDES(fence_mutex_);
+  Result<net::HttpBody> delete_fragment(const Buffer& body) EXCLUDES(fence_mutex_);
+  Result<net::HttpBody> locate_fragments(const Buffer& body) const;
+  Result<net::HttpBody> list_fragments(const Buffer& body) const;
+  Result<net::HttpBody> sweep_groups(const Buffer& body, const std::stop_token& stop_token);
+  Result<net::HttpBody> repair_groups(const Buffer& body, const std::stop_token& stop_token);
+
+ private:
+  Result<store::FragmentRecord> read_fragment(const store::FragmentId& id, ByteRange range, uint64_t read_size);
+
+  const std::string name_;
+  FragmentDisk& disk_;
+  etcd::KeyValueStore& etcd_;
+  store::PlacementCache& placement_;
+  GroupRepair repair_;
+  // Held across a deletion, so that a check either sees it or makes it fail.
+  Mutex fence_mutex_;
+  uint64_t fence_version_ GUARDED_BY(fence_mutex_) = 0;
+};
+
+}  // namespace sparsefs::store_server

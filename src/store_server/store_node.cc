@@ -1,0 +1,153 @@
+#include "store_server/store_node.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+
+#include "net/socket.h"
+#include "store_server/scrubber.h"
+#include "store_server/store_service.h"
+
+namespace sparsefs::store_server {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::string_view kIdentityPrefix = "sparsefs store format 1\n";
+constexpr Duration kRegistrationTimeout = 60s;
+constexpr Duration kPlacementPollInterval = 1s;
+constexpr Duration kStateRefreshInterval = 200ms;
+constexpr size_t kMaxLabelSize = 255;
+
+// These values go into HTTP headers and JSON unescaped.
+Status validate_label(std::string_view key, std::string_view value, bool is_required) {
+  if (value.empty() && is_required) return make_error(ErrorCode::kInvalidArgument, "store_node.{} is required", key);
+  if (value.size() > kMaxLabelSize || !std::ranges::all_of(value, [](char code) { return code > ' ' && code < 127; })) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "store_node.{} must be at most {} printable ASCII characters, without spaces", key,
+                      kMaxLabelSize);
+  }
+  return {};
+}
+
+Status validate_options(const StoreNodeOptions& options) {
+  TRY(validate_label("name", options.name, true));
+  TRY(validate_label("listen_address", options.listen_address, true));
+  TRY(validate_label("advertise_address", options.advertise_address, false));
+  TRY(validate_label("rack", options.rack, false));
+  if (options.data_directory.empty())
+    return make_error(ErrorCode::kInvalidArgument, "store_node.data_directory is required");
+  const std::string& address = options.advertise_address.empty() ? options.listen_address : options.advertise_address;
+  TRY(net::parse_address(address));
+  if (address.starts_with("0.0.0.0:") || address.starts_with("[::]:")) {
+    return make_error(ErrorCode::kInvalidArgument, "store_node.advertise_address must name a host, not {}", address);
+  }
+  return {};
+}
+
+Result<File> lock_directory(const std::filesystem::path& directory) {
+  TRY(create_private_directory(directory));
+  TRY(TRY(File::open(directory / "..", O_RDONLY | O_DIRECTORY)).sync());
+  File file = TRY(File::open(directory / "lock", O_RDWR | O_CREAT));
+  if (::flock(file.descriptor(), LOCK_EX | LOCK_NB) != 0) {
+    return make_error(ErrorCode::kConflict, "another store node is using {}", directory.string());
+  }
+  return file;
+}
+
+// Returns "CLUSTER_ID/NAME", or an empty string for a new directory.
+Result<std::string> read_identity(const std::filesystem::path& directory) {
+  const Result<std::string> text = read_file(directory / "identity");
+  if (has_error_code(text, ErrorCode::kNotFound)) return std::string();
+  if (!TRY(text).starts_with(kIdentityPrefix)) {
+    return make_error(ErrorCode::kUnsupported, "{} is damaged or has a newer format",
+                      (directory / "identity").string());
+  }
+  return text->substr(kIdentityPrefix.size());
+}
+
+Status register_node(store::PlacementMap& map, store::StoreMember member, const StoreNodeOptions& options,
+                     const std::string& identity) {
+  // Another cluster's collector would sweep every fragment on this disk.
+  const std::string expected_identity = store::format_node_identity(map.cluster_id(), member.name);
+  if (!identity.empty() && identity != expected_identity) {
+    return make_error(ErrorCode::kConflict, "{} belongs to store node {}, not to {}", options.data_directory.string(),
+                      identity, expected_identity);
+  }
+  if (const std::optional<store::NodeIndex> node = map.find_member(member.name)) {
+    const store::StoreMember& registered = map.members()[*node];
+    if (registered.rack != member.rack) {
+      return make_error(ErrorCode::kConflict, "store node {} is registered in rack \"{}\": drain it and use a new name",
+                        member.name, registered.rack);
+    }
+    if (registered.state != store::ServerState::kActive) {
+      spdlog::warn("{0} is {1}; `sparsefs nodes activate {0}` returns it to service", member.name,
+                   store::get_member_state_name(registered.state));
+    }
+    if (registered.address == member.address) return {};
+    member.state = registered.state;
+  }
+  map.update_member(member);
+  return {};
+}
+
+}  // namespace
+
+StoreNodeOptions StoreNodeOptions::parse(ConfigReader& reader) {
+  StoreNodeOptions options;
+  reader.read_string("store_node.name", options.name);
+  net::read_address(reader, "store_node.listen_address", options.listen_address);
+  net::read_address(reader, "store_node.advertise_address", options.advertise_address);
+  reader.read_path("store_node.data_directory", options.data_directory);
+  reader.read_string("store_node.rack", options.rack);
+  reader.read_boolean("store_node.allow_fault_injection", options.allow_fault_injection);
+  reader.read_byte_size("store_node.capacity", options.capacity, 0, uint64_t{1} << 60);
+  reader.read_byte_size("store_node.request_memory", options.request_memory, 16 * kMiB, 64 * kGiB);
+  reader.read_duration("store_node.scrub_interval", options.scrub_interval, std::chrono::seconds(1),
+                       std::chrono::days(365));
+  return options;
+}
+
+Status run_store_node(const StoreNodeOptions& options, const net::TlsOptions& tls, net::HttpClient& http,
+                      etcd::KeyValueStore& etcd, const std::function<void()>& on_ready,
+                      const std::stop_token& stop_token) {
+  TRY(validate_options(options));
+  const File lock = TRY(lock_directory(options.data_directory));
+  const std::string identity = TRY(read_identity(options.data_directory));
+  const auto disk = TRY(FragmentDisk::open(options.data_directory, options.capacity));
+
+  // The port is bound before the node registers, and requests are refused until the service exists.
+  std::optional<store::PlacementCache> placement;
+  std::optional<StoreService> service;
+  std::atomic<bool> is_serving = false;
+  const auto server =
+      TRY(net::HttpServer::start({options.listen_address, tls}, [&](std::unique_ptr<net::PendingRequest> request) {
+        if (is_serving) service->dispatch_request(std::move(request));
+      }));
+  store::StoreMember member{options.name, options.advertise_address, options.rack};
+  if (member.address.empty()) {
+    member.address = options.listen_address.substr(0, options.listen_address.rfind(':') + 1);
+    member.address += std::to_string(server->get_port());
+  }
+  auto map = store::update_placement_map(
+      etcd, [&](store::PlacementMap& current) { return register_node(current, member, options, identity); },
+      {make_deadline(kRegistrationTimeout), Priority::kCommit, stop_token});
+  if (stop_token.stop_requested()) return {};
+  placement.emplace(etcd, TRY(std::move(map)), kPlacementPollInterval);
+  service.emplace(options, *disk, http, etcd, *placement);
+  if (identity.empty()) {
+    TRY(write_file(
+        options.data_directory / "identity",
+        std::string(kIdentityPrefix) + store::format_node_identity(placement->get_map()->cluster_id(), options.name)));
+  }
+  is_serving = true;
+  const std::jthread scrubber(
+      [&](const std::stop_token& token) { run_scrubber(*disk, options.scrub_interval, token); });
+  spdlog::info("store node {} serves {} fragments at {}", options.name, disk->get_usage().fragment_count,
+               member.address);
+  on_ready();
+  while (sleep_unless_stopped(kStateRefreshInterval, stop_token)) service->refresh_state();
+  return {};
+}
+
+}  // namespace sparsefs::store_server

@@ -1,0 +1,204 @@
+#include "store_server/store_service.h"
+
+#include "base/metrics.h"
+
+namespace sparsefs::store_server {
+namespace {
+
+constexpr uint64_t kMaxSmallRequestSize = 160 * kKiB;
+constexpr uint64_t kSmallLaneMemory = 32 * kMiB;
+constexpr uint64_t kMaintenanceRequestSize = 8 * kMiB;
+constexpr size_t kMaintenanceConcurrency = 6;
+constexpr size_t kMaxQueueLength = 4096;
+constexpr size_t kMaxMaintenanceQueueLength = 16;
+constexpr size_t kThreadsPerLane = 32;
+constexpr Duration kDiskIdleTime = std::chrono::seconds(1);
+constexpr size_t kMaxClientIdSize = 64;
+constexpr uint64_t kMaxQueueTimeoutMs = 600'000;
+
+std::string_view get_header_value(const net::HttpHeaders& headers, std::string_view name) {
+  const auto header = headers.find(name);
+  return header == headers.end() ? std::string_view() : header->second;
+}
+
+AdmissionRequest describe_request(const net::PendingRequest& request) {
+  const net::HttpHeaders& headers = request.get_header().headers;
+  const uint64_t priority = std::min<uint64_t>(store::get_integer_header(headers, store::kPriorityHeader),
+                                               std::to_underlying(Priority::kMaintenance));
+  const uint64_t read_size =
+      std::min<uint64_t>(store::get_integer_header(headers, store::kReadSizeHeader), format::kMaxChunkSize);
+  const uint64_t timeout_ms = store::get_integer_header(headers, store::kTimeoutHeader);
+  // Work that starts just before its client gives up is wasted.
+  const Duration queue_timeout(timeout_ms == 0 ? kMaxQueueTimeoutMs : std::min(timeout_ms, kMaxQueueTimeoutMs) * 3 / 4);
+  return {std::string(get_header_value(headers, store::kClientHeader).substr(0, kMaxClientIdSize)),
+          static_cast<Priority>(priority), request.get_content_length() + read_size, make_deadline(queue_timeout)};
+}
+
+}  // namespace
+
+StoreService::StoreService(StoreNodeOptions options, FragmentDisk& disk, net::HttpClient& http,
+                           etcd::KeyValueStore& etcd, store::PlacementCache& placement)
+    : options_(std::move(options)),
+      disk_(disk),
+      placement_(placement),
+      operations_(options_.name, disk, http, etcd, placement),
+      bulk_lane_("store-bulk", options_.request_memory, kMaxQueueLength, kThreadsPerLane, true),
+      small_lane_("store-small", kSmallLaneMemory, kMaxQueueLength, kThreadsPerLane),
+      maintenance_lane_("store-maintain", kMaintenanceConcurrency * kMaintenanceRequestSize, kMaxMaintenanceQueueLength,
+                        kMaintenanceConcurrency) {
+  refresh_state();
+}
+
+StoreService::~StoreService() {
+  shutdown_.request_stop();
+  for (Lane* lane : {&bulk_lane_, &small_lane_, &maintenance_lane_}) lane->queue->close();
+  faults_.stop();
+}
+
+void StoreService::refresh_state() {
+  const auto map = placement_.get_map();
+  const std::optional<store::NodeIndex> node = map->find_member(options_.name);
+  disk_.set_read_only(!node || map->members()[*node].state != store::ServerState::kActive);
+  applied_version_ = map->version();
+  disk_.trim_if_idle(kDiskIdleTime);
+
+  const store::NodeStatus status = get_status();
+  get_gauge("node_used_bytes", "Disk space of the stored fragments").Set(status.used_bytes);
+  get_gauge("node_available_bytes", "Space left for fragments").Set(status.available_bytes);
+  get_gauge("node_fragments", "Stored fragments").Set(status.fragment_count);
+  get_gauge("node_damaged_fragments", "Damaged fragments that await repair").Set(status.damaged_fragment_count);
+  get_gauge("node_queued_requests", "Requests that wait for admission").Set(status.queued_request_count);
+}
+
+store::NodeStatus StoreService::get_status() const {
+  // The version is read first: a drain is over only if the count is from after puts were refused.
+  const uint64_t version = applied_version_;
+  const DiskUsage usage = disk_.get_usage();
+  return {version,
+          usage.capacity_bytes,
+          usage.used_bytes,
+          usage.available_bytes,
+          usage.fragment_count,
+          usage.damaged_fragment_count,
+          bulk_lane_.queue->count_running() + small_lane_.queue->count_running(),
+          bulk_lane_.queue->count_queued() + small_lane_.queue->count_queued(),
+          usage.is_writable,
+          faults_.get_fault_counts()};
+}
+
+void StoreService::dispatch_request(std::unique_ptr<net::PendingRequest> request) {
+  const auto reject = [&](std::unexpected<Error> error) { request->reject(make_response(std::move(error))); };
+  const net::HttpRequest& header = request->get_header();
+  const std::optional<store::Operation> operation = store::parse_operation_target(header.target);
+  if (!operation || header.method != "PUT") return reject(make_error(ErrorCode::kUnsupported, "unknown operation"));
+  if (operation == store::Operation::kFaults) {
+    if (!options_.allow_fault_injection) {
+      return reject(
+          make_error(ErrorCode::kPermissionDenied, "store_node.allow_fault_injection is off on {}", options_.name));
+    }
+    return request->accept([this](const net::HttpRequest& message, net::HttpResponder responder) {
+      responder(make_response(replace_faults(message.body).transform([] { return net::HttpBody(); })));
+    });
+  }
+  // Two entries of a stale map may name one address, and one node must not pass for two.
+  if (get_header_value(header.headers, store::kNodeHeader) !=
+      store::format_node_identity(placement_.get_map()->cluster_id(), options_.name)) {
+    return reject(make_error(ErrorCode::kUnavailable, "the address belongs to another node, {}", options_.name));
+  }
+  faults_.delay_request(*operation, [this, operation = *operation, request = std::move(request)]() mutable {
+    admit_request(operation, std::move(request));
+  });
+}
+
+Status StoreService::replace_faults(const net::HttpBody& body) {
+  faults_.set_faults(TRY(store::parse_node_faults(body)));
+  return {};
+}
+
+StoreService::Lane& StoreService::select_lane(store::Operation operation, uint64_t size) {
+  if (operation == store::Operation::kSweep || operation == store::Operation::kRepair) return maintenance_lane_;
+  return size <= kMaxSmallRequestSize ? small_lane_ : bulk_lane_;
+}
+
+void StoreService::admit_request(store::Operation operation, std::unique_ptr<net::PendingRequest> request) {
+  if (faults_.should_fail_request()) {
+    return request->reject(make_response(make_error(ErrorCode::kUnavailable, "injected error")));
+  }
+  // A ping skips the queues: it tells a busy node from a dead one.
+  if (operation == store::Operation::kPing) return request->reject(make_response(net::HttpBody()));
+  AdmissionRequest admission = describe_request(*request);
+  Lane& lane = select_lane(operation, admission.size);
+  if (&lane == &maintenance_lane_) admission.size = kMaintenanceRequestSize;
+  lane.queue->enqueue(std::move(admission), [this, &lane, operation,
+                                             request = std::move(request)](AdmissionQueue::Ticket ticket) mutable {
+    if (!ticket) {
+      static auto& rejections = get_counter("node_rejected_requests", "Requests refused because of overload");
+      rejections.Increment();
+      return request->reject(
+          {store::kOverloadedStatus, {}, {Buffer::copy_from(as_byte_span("the node is overloaded"))}});
+    }
+    request->accept(
+        [this, &lane, operation, ticket = std::move(ticket)](net::HttpRequest message, net::HttpResponder responder) {
+          lane.pool.submit(
+              [this, operation, ticket, message = std::move(message), responder = std::move(responder)]() mutable {
+                run_request(operation, message, std::move(responder));
+              });
+        });
+  });
+}
+
+void StoreService::run_request(store::Operation operation, const net::HttpRequest& request,
+                               net::HttpResponder responder) {
+  if (shutdown_.stop_requested()) return;
+  net::HttpResponse response = make_response(execute_operation(operation, request));
+  if (faults_.should_drop_reply()) return;
+  uint64_t transfer_size = 0;
+  if (operation == store::Operation::kPut) transfer_size = store::get_body_size(request.body);
+  if (operation == store::Operation::kGet) transfer_size = store::get_body_size(response.body);
+  faults_.throttle_transfer(
+      transfer_size,
+      [response = std::move(response), responder = std::move(responder)]() mutable { responder(std::move(response)); });
+}
+
+Result<net::HttpBody> StoreService::execute_operation(store::Operation operation, const net::HttpRequest& request) {
+  const Buffer body = store::get_received_body(request.body);
+  const uint64_t read_size = store::get_integer_header(request.headers, store::kReadSizeHeader);
+  switch (operation) {
+    case store::Operation::kPut:
+      faults_.corrupt_bytes(body.span());
+      return operations_.put_fragment(body);
+    case store::Operation::kGet: {
+      net::HttpBody reply = TRY(operations_.get_fragment(body, read_size));
+      faults_.corrupt_bytes(reply.front().span());
+      return reply;
+    }
+    case store::Operation::kLocate:
+      return operations_.locate_fragments(body);
+    case store::Operation::kCheck:
+      return operations_.check_fragment(body, read_size);
+    case store::Operation::kDelete:
+      return operations_.delete_fragment(body);
+    case store::Operation::kList:
+      return operations_.list_fragments(body);
+    case store::Operation::kSweep:
+      return operations_.sweep_groups(body, shutdown_.get_token());
+    case store::Operation::kRepair:
+      return operations_.repair_groups(body, shutdown_.get_token());
+    case store::Operation::kStatus:
+      return net::HttpBody{store::encode_json_message(get_status())};
+    case store::Operation::kPing:
+    case store::Operation::kFaults:
+      break;
+  }
+  return make_error(ErrorCode::kUnsupported, "the operation does not run on a worker thread");
+}
+
+net::HttpResponse StoreService::make_response(Result<net::HttpBody> body) const {
+  net::HttpResponse response =
+      body ? net::HttpResponse{200, {}, *std::move(body)} : store::make_error_response(body.error());
+  response.headers.emplace(store::kPlacementHeader, std::to_string(applied_version_));
+  response.headers.emplace(store::kQueueLengthHeader, std::to_string(bulk_lane_.queue->count_queued()));
+  return response;
+}
+
+}  // namespace sparsefs::store_server

@@ -1,0 +1,101 @@
+"""Data stored by a release opens, whole, in every later one.
+
+Each archive in stored_clusters/ holds the data directories and a metadata backup of one format version. Never change
+one. After a format change, add one: `python tests/integration/maintenance/test_stored_clusters.py NAME.tar.xz`.
+"""
+
+import os
+import shutil
+import stat
+import struct
+import sys
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import Cluster
+
+ARCHIVE_DIRECTORY = Path(__file__).parent / "stored_clusters"
+LAYOUT = {"stores": 6, "mounts": 1, "meta": 1, "maintenance": 0}
+FIRST_REVISION = b"".join(struct.pack("<Q56x", index + 1) for index in range(6000))
+# Enough scattered edits for a tree of two levels.
+EDIT_OFFSETS = range(10, len(FIRST_REVISION), 300)
+FAR_OFFSET = 1 << 40
+BINARY_NAME = os.fsdecode(b"\xff\n name")
+
+
+def compute_second_revision():
+    contents = bytearray(FIRST_REVISION)
+    for offset in EDIT_OFFSETS:
+        contents[offset : offset + 2] = b"ed"
+    return contents
+
+
+def write_files(root):
+    (root / "directory").mkdir(0o750)
+    model = root / "directory/model"
+    model.write_bytes(FIRST_REVISION)
+    with model.open("r+b", buffering=0) as file:
+        for offset in EDIT_OFFSETS:
+            os.pwrite(file.fileno(), b"ed", offset)
+    model.chmod(0o640)
+    os.utime(model, ns=(1, 1_700_000_000_123_456_789))
+    with (root / BINARY_NAME).open("wb", buffering=0) as file:
+        os.pwrite(file.fileno(), b"far", FAR_OFFSET)
+    (root / "empty").touch()
+    (root / "hard").hardlink_to(model)
+    (root / "symbolic").symlink_to("directory/model")
+
+
+def check_files(cluster, root):
+    assert set(os.listdir(root)) == {"directory", BINARY_NAME, "empty", "hard", "symbolic"}
+    assert (root / "symbolic").read_bytes() == compute_second_revision()
+    attributes = (root / "hard").stat()
+    assert (stat.S_IMODE(attributes.st_mode), attributes.st_nlink) == (0o640, 2)
+    assert attributes.st_mtime_ns == 1_700_000_000_123_456_789
+    _, first = cluster.get_log(root / "hard")
+    assert (root / f".sparsefs/revisions/hard/{first['sequence']}").read_bytes() == FIRST_REVISION
+    assert (root / "empty").read_bytes() == b""
+    with (root / BINARY_NAME).open("rb") as file:
+        assert os.pread(file.fileno(), 100, FAR_OFFSET - 2) == b"\0\0far"
+
+
+def write_archive(path):
+    with Cluster(**LAYOUT) as cluster:
+        write_files(cluster.mounts[0])
+        cluster.run_with_config("metadata", "backup", cluster.directory / "data/backup")
+        cluster.down()
+        with tarfile.open(path, "w:xz") as archive:
+            archive.add(cluster.directory / "data", "data")
+
+
+@pytest.mark.parametrize("metadata_source", ["etcd directory", "backup"])
+@pytest.mark.parametrize("archive_name", sorted(os.listdir(ARCHIVE_DIRECTORY)))
+def test_stored_cluster_opens_and_accepts_commits(start_cluster, archive_name, metadata_source):
+    cluster = start_cluster(**LAYOUT)
+    cluster.down()
+    shutil.rmtree(cluster.directory / "data")
+    with tarfile.open(ARCHIVE_DIRECTORY / archive_name) as archive:
+        archive.extractall(cluster.directory, filter="data")
+    if metadata_source == "backup":
+        shutil.rmtree(cluster.directory / "data/meta-0")
+        cluster.restart("meta-0")
+        cluster.run_with_config("metadata", "restore", cluster.directory / "data/backup")
+    else:
+        # The member has another address than when it was stored.
+        directory_setting = f"--set=meta_node.data_directory={cluster.directory}/data/meta-0"
+        cluster.run_with_config("metadata", "recover", directory_setting, "--new-cluster")
+    cluster.up()
+    check_files(cluster, cluster.mounts[0])
+    cluster.run_with_config("fsck")
+
+    with (cluster.mounts[0] / "hard").open("ab") as file:
+        file.write(b"appended")
+    cluster.run_with_config("gc", "--keep", "1")
+    with cluster.open_cold_mount() as mountpoint:
+        assert (mountpoint / "hard").read_bytes() == compute_second_revision() + b"appended"
+
+
+if __name__ == "__main__":
+    write_archive(ARCHIVE_DIRECTORY / sys.argv[1])

@@ -1,0 +1,1 @@
+"""Models, fixtures and writers that the integration tests share."""

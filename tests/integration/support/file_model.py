@@ -1,0 +1,210 @@
+"""Descriptors and mappings paired with a byte-array model, and calls that run in the background."""
+
+import ctypes
+import errno
+import mmap
+import os
+import re
+import threading
+from concurrent.futures import Future
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import wait_until
+
+KIB = 1 << 10
+MIB = 1 << 20
+GIB = 1 << 30
+CHUNK_SIZE = 4 * MIB
+FILE_SIZE = 4 * CHUNK_SIZE + 12345
+TIMEOUT_SECONDS = 120
+ATTRIBUTE_CACHE_SECONDS = 1
+MS_SYNC = 4
+FALLOC_FL_KEEP_SIZE = 1
+FALLOC_FL_PUNCH_HOLE = 2
+KERNEL_VERSION = tuple(int(number) for number in re.findall(r"\d+", os.uname().release)[:2])
+
+requires_shared_mappings = pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="shared mappings need Linux 6.6")
+
+libc = ctypes.CDLL(None, use_errno=True)
+libc.mmap.restype = ctypes.c_void_p
+libc.mmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_long]
+libc.msync.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
+libc.munmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t]
+libc.pread.argtypes = [ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_long]
+libc.fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_long, ctypes.c_long]
+libc.copy_file_range.argtypes = [ctypes.c_int, ctypes.c_void_p] * 2 + [ctypes.c_size_t, ctypes.c_uint]
+
+
+def check_libc_result(result):
+    if result == -1:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return result
+
+
+def copy_range(source_descriptor, target_descriptor, length, source_offset, target_offset):
+    source, target = (ctypes.byref(ctypes.c_long(offset)) for offset in (source_offset, target_offset))
+    copied_bytes = libc.copy_file_range(source_descriptor, source, target_descriptor, target, length, 0)
+    assert check_libc_result(copied_bytes) == length
+
+
+def generate_bytes(length):
+    """Returns new, incompressible bytes. None is zero, so a hole never passes for data."""
+    return os.urandom(length).replace(b"\0", b"\1")
+
+
+def apply_write(contents, offset, data):
+    contents.extend(bytes(max(0, offset - len(contents))))
+    contents[offset : offset + len(data)] = data
+
+
+def assert_same_bytes(actual, expected, description="contents"):
+    """Reports the first difference only, because pytest's own diff of megabytes takes minutes."""
+    if actual != expected:
+        offset = 0
+        for step in (MIB, KIB, 1):
+            while actual[offset : offset + step] == expected[offset : offset + step]:
+                offset += step
+        raise AssertionError(
+            f"{description}: {len(actual)} bytes, expected {len(expected)}; at offset {offset} found "
+            f"{actual[offset : offset + 8].hex()}, expected {expected[offset : offset + 8].hex()}"
+        )
+
+
+@contextmanager
+def expect_errno(*error_numbers):
+    with pytest.raises(OSError) as raised:
+        yield
+    assert raised.value.errno in error_numbers, f"{raised.value}; expected {[*map(errno.errorcode.get, error_numbers)]}"
+
+
+class BackgroundCall(Future):
+    """Runs a call on a daemon thread, so that a call that never returns fails its test and blocks nothing else."""
+
+    def __init__(self, function, *arguments):
+        super().__init__()
+        self._thread = threading.Thread(target=self._run_call, args=(function, arguments), daemon=True)
+        self._thread.start()
+
+    def _run_call(self, function, arguments):
+        try:
+            self.set_result(function(*arguments))
+        except BaseException as error:
+            self.set_exception(error)
+
+    def result(self, timeout=TIMEOUT_SECONDS):
+        return super().result(timeout)
+
+    def wait_until_blocked(self):
+        """Returns once the thread waits for the reply to a FUSE request."""
+
+        def is_blocked():
+            assert not self.done(), f"the call returned early, with exception {self.exception()!r}"
+            return "request_wait_answer" in Path(f"/proc/self/task/{self._thread.native_id}/wchan").read_text()
+
+        wait_until(is_blocked, "the call to block in the mount", interval=0.01)
+        return self
+
+
+def run_concurrently(function, items):
+    return [call.result() for call in [BackgroundCall(function, item) for item in items]]
+
+
+@contextmanager
+def repeat_in_background(*functions):
+    """Calls each function in a loop on its own thread, at least once and until the block ends."""
+    stop_event = threading.Event()
+
+    def repeat_call(function):
+        function()
+        while not stop_event.is_set():
+            function()
+
+    calls = [BackgroundCall(repeat_call, function) for function in functions]
+    try:
+        yield
+    finally:
+        stop_event.set()
+    for call in calls:
+        call.result()
+
+
+class ModelFile:
+    """A descriptor whose changes also go to `expected`, a bytearray that the handles of one file can share."""
+
+    def __init__(self, path, flags, expected):
+        self.path = path
+        self.expected = expected
+        self.descriptor = os.open(path, flags, 0o644)
+        if flags & os.O_TRUNC:
+            expected.clear()
+
+    def write(self, offset, data):
+        assert os.pwrite(self.descriptor, data, offset) == len(data)
+        apply_write(self.expected, offset, data)
+
+    def write_random(self, offset=CHUNK_SIZE - 1000, length=MIB):
+        """Returns a copy of the model after the write."""
+        self.write(offset, generate_bytes(length))
+        return bytes(self.expected)
+
+    def truncate(self, size):
+        os.ftruncate(self.descriptor, size)
+        del self.expected[size:]
+        self.expected.extend(bytes(size - len(self.expected)))
+
+    def read(self, offset, length):
+        return os.pread(self.descriptor, length, offset)
+
+    def get_size(self):
+        return os.fstat(self.descriptor).st_size
+
+    def assert_range(self, offset, length):
+        assert_same_bytes(self.read(offset, length), self.expected[offset : offset + length], f"read at {offset}")
+
+    def assert_contents(self):
+        assert self.get_size() == len(self.expected)
+        self.assert_range(0, len(self.expected) + 1)
+
+    def fsync(self):
+        os.fsync(self.descriptor)
+
+    def close_duplicate(self):
+        os.close(os.dup(self.descriptor))
+
+    def close(self):
+        descriptor, self.descriptor = self.descriptor, None
+        if descriptor is not None:
+            os.close(descriptor)
+
+
+class Mapping:
+    """Unlike mmap.mmap, keeps no descriptor open, and releases the GIL during page faults and msync."""
+
+    def __init__(self, descriptor, length, flags=mmap.MAP_SHARED, protection=mmap.PROT_READ | mmap.PROT_WRITE):
+        self.length = length
+        self.address = libc.mmap(None, length, protection, flags, descriptor, 0)
+        check_libc_result(ctypes.c_long(self.address).value)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *exception):
+        check_libc_result(libc.munmap(self.address, self.length))
+
+    def load(self, offset=0, length=None):
+        buffer = ctypes.create_string_buffer(length or self.length)
+        ctypes.memmove(buffer, self.address + offset, len(buffer))
+        return buffer.raw
+
+    def store(self, offset, data):
+        ctypes.memmove(self.address + offset, data, len(data))
+
+    def store_random(self, expected, offset, length):
+        expected[offset : offset + length] = data = generate_bytes(length)
+        self.store(offset, data)
+
+    def msync(self):
+        check_libc_result(libc.msync(self.address, self.length, MS_SYNC))

@@ -1,0 +1,63 @@
+"""Helpers for the tests of collection and compaction."""
+
+import json
+import os
+import re
+from pathlib import Path
+
+from support.cold_files import compute_digest
+
+
+def collect_garbage(cluster, *arguments):
+    return json.loads(cluster.run_with_config("gc", "--json", *arguments).stdout)
+
+
+def run_fsck(cluster):
+    """Returns the damaged revisions, after checking that the exit status agrees."""
+    result = cluster.run_with_config("fsck", "--json", check=False)
+    assert result.stdout, result.stderr
+    damaged = json.loads(result.stdout)["damaged"]
+    assert result.returncode == (1 if damaged else 0), result.stderr
+    return damaged
+
+
+def measure_stored_bytes(cluster):
+    """Returns the bytes on the store nodes' disks, per copy of a cluster with three copies."""
+    if cluster.minio:
+        return sum(cluster.minio.list_objects().values())
+    total = 0
+    for node in cluster.list_nodes("store"):
+        for directory, _, names in os.walk(node["data_dir"]):
+            for name in names:
+                try:
+                    total += (Path(directory) / name).stat().st_blocks * 512
+                except FileNotFoundError:
+                    continue
+    return total / 3
+
+
+def get_maintenance_metric(cluster, name, node="maintenance-0"):
+    """`name` includes any labels. A metric that does not exist yet is 0."""
+    match = re.search(rf"^sparsefs_{re.escape(name)} (\S+)$", cluster.get_metrics_text(node), re.MULTILINE)
+    return float(match[1]) if match else 0
+
+
+def write_deltas(descriptor, contents, generator, count, min_length, max_length):
+    """Applies random writes to both the file and the bytearray `contents`."""
+    for _ in range(count):
+        data = generator.randbytes(generator.randint(min_length, max_length))
+        offset = generator.randrange(len(contents) - len(data))
+        assert os.pwrite(descriptor, data, offset) == len(data)
+        contents[offset : offset + len(data)] = data
+
+
+def commit_deltas(path, contents, generator, count, min_length, max_length):
+    with path.open("r+b", buffering=0) as file:
+        write_deltas(file.fileno(), contents, generator, count, min_length, max_length)
+
+
+def assert_committed(cluster, name, contents):
+    """Checks the file through a mount with empty caches, and returns that mount's counters."""
+    with cluster.open_cold_mount() as mount:
+        assert compute_digest((mount / name).read_bytes()) == compute_digest(contents)
+        return cluster.get_stats(mount)
