@@ -119,6 +119,7 @@ bool OpenFile::can_defer_oldest_epoch() const {
 void OpenFile::defer_oldest_epoch() {
   const std::shared_ptr<WriteEpoch> epoch = epochs_.front();
   epochs_.pop_front();
+  epochs_.front()->is_modified = true;
   epochs_.front()->inherited_upload_pins = epoch->list_upload_pins();
   std::ranges::move(epoch->clone_sources, std::back_inserter(epochs_.front()->clone_sources));
 }

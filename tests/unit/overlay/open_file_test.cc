@@ -216,6 +216,21 @@ TEST(OpenFileTest, FailedFlushKeepsWritesForTheNextOne) {
   EXPECT_EQ(fixture.backend.get_history(), std::vector<Bytes>{fixture.model});
 }
 
+TEST(OpenFileTest, FlushCommitsChangesThatWereFoldedAfterAFailedFlush) {
+  OverlayOptions options = kSmallLimits;
+  options.max_layer_range_count = 1000;
+  OpenFileFixture fixture(2, options);
+  fixture.backend.fails_puts = true;
+  for (size_t index = 0; index < 2 * options.max_uploaded_range_count; ++index) fixture.write(2 * index, {1});
+  fixture.file->take_cut();  // As a failed flush drops its cut.
+  fixture.backend.fails_puts = false;
+  ASSERT_TRUE(fixture.file->wait_for_backlog());
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  EXPECT_TRUE(fixture.file->get_state().is_dirty);
+  ASSERT_TRUE(fixture.flush());
+  EXPECT_EQ(fixture.backend.get_history(), std::vector<Bytes>{fixture.model});
+}
+
 TEST(OpenFileTest, CommitWithLostReplyAppliesOnce) {
   OpenFileFixture fixture(3);
   fixture.write(0, fixture.generate_bytes(100));
