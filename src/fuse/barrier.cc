@@ -10,6 +10,7 @@
 #include "base/metrics.h"
 #include "fuse/barrier_protocol.h"
 #include "fuse/mount.h"
+#include "net/retry.h"
 
 namespace sparsefs::fuse {
 namespace {
@@ -109,12 +110,12 @@ void Barrier::fail_request(Request& request, const std::string& reason) {
   request.completed.notify_one();
 }
 
-Result<overlay::Cut> Barrier::take_cut(KernelInodeId node_id, std::shared_ptr<overlay::OpenFile> file, bool is_last_cut,
-                                       const CallContext& context) {
+Status Barrier::run_between_writes(vfs::KernelInodeId node_id, const std::function<void()>& action,
+                                   const CallContext& context) {
   static auto& barrier_time = get_latency_histogram("barrier_seconds", "Time that a close waits for running writes");
   const ScopedTimer timer(barrier_time);
   const std::string token = generate_random_id();
-  Request request{node_id, std::move(file), is_last_cut};
+  Request request{node_id, action};
   MutexLock lock(mutex_);
   while (!is_helper_ready_ && !context.is_expired()) helper_changed_.wait_until(mutex_, make_deadline(kStopPollPeriod));
   if (!is_helper_ready_) return make_error(ErrorCode::kIo, "the barrier helper is not running");
@@ -130,21 +131,22 @@ Result<overlay::Cut> Barrier::take_cut(KernelInodeId node_id, std::shared_ptr<ov
   return std::move(*request.result);
 }
 
-std::optional<KernelInodeId> Barrier::parse_alias(std::string_view name) const {
+std::optional<vfs::KernelInodeId> Barrier::parse_alias(std::string_view name) const {
   if (!name.starts_with(alias_prefix_)) return std::nullopt;
-  KernelInodeId node_id = 0;
+  vfs::KernelInodeId node_id = 0;
   std::from_chars(name.begin() + alias_prefix_.size(), name.end(), node_id);
   return node_id;
 }
 
-Status Barrier::handle_attribute(KernelInodeId node_id, std::string_view value) {
+Status Barrier::handle_attribute(vfs::KernelInodeId node_id, std::string_view value) {
   MutexLock lock(mutex_);
   const auto found = requests_.find(value);
   if (found == requests_.end() || found->second->node_id != node_id || found->second->result) {
     return make_error(ErrorCode::kUnsupported, "no such barrier");
   }
   Request& request = *found->second;
-  request.result.emplace(request.file->take_cut(request.is_last_cut));
+  request.action();
+  request.result.emplace();
   request.completed.notify_one();
   return {};
 }

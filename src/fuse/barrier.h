@@ -6,41 +6,37 @@
 #include <thread>
 
 #include "base/file.h"
-#include "fuse/inode_table.h"
+#include "vfs/kernel.h"
 
 namespace sparsefs::fuse {
 
 inline constexpr std::string_view kBarrierAttributeName = "system.sparsefs.barrier";
 
-// Takes a cut between whole writes for a request that does not hold the kernel's inode lock.
-//
-// The kernel splits a write() into requests, and may send FLUSH between two of them. SETXATTR holds the inode lock
-// exclusively, so a helper process sets an attribute on the file, and the handler of that request takes the cut. The
-// helper reaches the file through a secret alias in the root directory, which no rename affects. It is a process
-// because a daemon with a thread inside its own mount cannot be killed. Thread-safe.
-class Barrier {
+// SETXATTR holds the inode lock exclusively, so a helper process sets an attribute on the file, and the handler of that
+// request calls the action. The helper reaches the file through a secret alias in the root directory, which no rename
+// affects. It is a process because a daemon with a thread inside its own mount cannot be killed. Thread-safe.
+class Barrier final : public vfs::WriteBarrier {
  public:
   explicit Barrier(std::filesystem::path mountpoint);
-  ~Barrier();
+  ~Barrier() override;
 
   // Starts the helper and waits until it has reached the mount, which must be served by then.
   Status start(Deadline deadline) EXCLUDES(mutex_);
   // Makes the helper abort the FUSE connection and exit.
   void stop() EXCLUDES(mutex_);
 
-  Result<overlay::Cut> take_cut(KernelInodeId node_id, std::shared_ptr<overlay::OpenFile> file, bool is_last_cut,
-                                const CallContext& context) EXCLUDES(mutex_);
+  Status run_between_writes(vfs::KernelInodeId node_id, const std::function<void()>& action,
+                            const CallContext& context) override EXCLUDES(mutex_);
 
-  std::optional<KernelInodeId> parse_alias(std::string_view name) const;
+  std::optional<vfs::KernelInodeId> parse_alias(std::string_view name) const;
   // Handles the helper's SETXATTR. Fails for any other caller.
-  Status handle_attribute(KernelInodeId node_id, std::string_view value) EXCLUDES(mutex_);
+  Status handle_attribute(vfs::KernelInodeId node_id, std::string_view value) EXCLUDES(mutex_);
 
  private:
   struct Request {
-    KernelInodeId node_id;
-    std::shared_ptr<overlay::OpenFile> file;
-    bool is_last_cut;
-    std::optional<Result<overlay::Cut>> result;
+    vfs::KernelInodeId node_id;
+    const std::function<void()>& action;
+    std::optional<Status> result;
     ConditionVariable completed;
   };
 

@@ -9,10 +9,6 @@
 
 namespace sparsefs::fuse {
 
-// Every directory has this unlisted entry. In it, revisions/NAME/SEQUENCE is a retained revision of the file NAME.
-inline constexpr std::string_view kControlDirectoryName = ".sparsefs";
-inline constexpr std::string_view kRevisionsDirectoryName = "revisions";
-
 // Sends a query to the mount that holds `path`, a file or directory, and returns the reply, which may be of any size.
 //   {"command": "stats"}  an object of every metric, as collect_metric_totals() names them
 //   {"command": "log"}    the file's history, newest first: revision, sequence, size, host, time (RFC 3339),

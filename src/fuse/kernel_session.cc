@@ -54,7 +54,7 @@ ssize_t read_request(int descriptor, void* buffer, size_t capacity, void* user_d
   if (has_request) {
     if (opcode == kStatxOpcode) opcode = 0;
   } else if (const int error_number = errno; error_number == ENODEV || error_number == ECONNABORTED) {
-    static_cast<Filesystem*>(user_data)->disconnect_source.request_stop();
+    static_cast<Server*>(user_data)->disconnect_source.request_stop();
     errno = error_number;
   }
   return length;
@@ -115,16 +115,16 @@ Result<std::filesystem::path> prepare_mountpoint(const std::filesystem::path& mo
   return canonical;
 }
 
-Result<std::unique_ptr<KernelSession>> KernelSession::start(Filesystem& filesystem,
+Result<std::unique_ptr<KernelSession>> KernelSession::start(Server& server, KernelNotifier& notifier,
+                                                            const MountOptions& options,
                                                             const std::filesystem::path& mountpoint) {
   std::string program = "sparsefs";
-  std::string flags =
-      std::format("-ofsname=sparsefs,subtype=sparsefs,default_permissions,noatime{}{}",
-                  filesystem.options.allow_other ? ",allow_other" : "", filesystem.options.read_only ? ",ro" : "");
+  std::string flags = std::format("-ofsname=sparsefs,subtype=sparsefs,default_permissions,noatime{}{}",
+                                  options.allow_other ? ",allow_other" : "", options.read_only ? ",ro" : "");
   std::array<char*, 3> argument_values{program.data(), flags.data(), nullptr};
   fuse_args arguments = FUSE_ARGS_INIT(2, argument_values.data());
   const fuse_lowlevel_ops operations = make_operations();
-  fuse_session* kernel_session = fuse_session_new(&arguments, &operations, sizeof operations, &filesystem);
+  fuse_session* kernel_session = fuse_session_new(&arguments, &operations, sizeof operations, &server);
   fuse_opt_free_args(&arguments);
   if (kernel_session == nullptr) return make_error(ErrorCode::kIo, "libfuse refused the options {}", flags);
   if (fuse_session_mount(kernel_session, mountpoint.c_str()) != 0) {
@@ -134,30 +134,30 @@ Result<std::unique_ptr<KernelSession>> KernelSession::start(Filesystem& filesyst
   }
   const fuse_custom_io io{.writev = write_reply, .read = read_request};
   CHECK(fuse_session_custom_io(kernel_session, &io, sizeof io, fuse_session_fd(kernel_session)) == 0);
-  filesystem.kernel_session = kernel_session;
-  std::unique_ptr<KernelSession> session(new KernelSession(filesystem, mountpoint));
+  notifier.set_session(kernel_session);
+  std::unique_ptr<KernelSession> session(new KernelSession(server, kernel_session, mountpoint));
   session->device_ = get_device(mountpoint);
-  session->loop_ = std::thread([kernel_session, &filesystem] {
+  session->loop_ = std::thread([kernel_session, &server] {
     fuse_loop_config* config = fuse_loop_cfg_create();
     fuse_loop_cfg_set_max_threads(config, kMaxThreadCount);
     fuse_loop_cfg_set_idle_threads(config, kMaxIdleThreadCount);
     fuse_session_loop_mt(kernel_session, config);
     fuse_loop_cfg_destroy(config);
-    filesystem.disconnect_source.request_stop();
+    server.disconnect_source.request_stop();
   });
   return session;
 }
 
 KernelSession::~KernelSession() {
   // After an unmount from outside, the mountpoint may already hold another mount.
-  if (!filesystem_.disconnect_source.stop_requested() && get_device(mountpoint_) == device_) {
+  if (!server_.disconnect_source.stop_requested() && get_device(mountpoint_) == device_) {
     if (const Status status = detach_mount(mountpoint_, UMOUNT_NOFOLLOW); !status)
       spdlog::warn("{}", status.error().message);
   }
-  filesystem_.barrier.stop();
-  fuse_session_exit(filesystem_.kernel_session);
+  server_.barrier.stop();
+  fuse_session_exit(session_);
   loop_.join();
-  fuse_session_destroy(filesystem_.kernel_session);
+  fuse_session_destroy(session_);
 }
 
 }  // namespace sparsefs::fuse

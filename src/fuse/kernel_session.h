@@ -2,7 +2,8 @@
 
 #include <thread>
 
-#include "fuse/filesystem.h"
+#include "fuse/kernel_notifier.h"
+#include "fuse/mount.h"
 
 namespace sparsefs::fuse {
 
@@ -12,15 +13,18 @@ Result<std::filesystem::path> prepare_mountpoint(const std::filesystem::path& mo
 // The mount and the threads that serve its requests.
 class KernelSession {
  public:
-  static Result<std::unique_ptr<KernelSession>> start(Filesystem& filesystem, const std::filesystem::path& mountpoint);
+  static Result<std::unique_ptr<KernelSession>> start(Server& server, KernelNotifier& notifier,
+                                                      const MountOptions& options,
+                                                      const std::filesystem::path& mountpoint);
   // Unmounts, also while files are open, and waits for the handlers, which must have been told to stop.
   ~KernelSession();
 
  private:
-  KernelSession(Filesystem& filesystem, std::filesystem::path mountpoint)
-      : filesystem_(filesystem), mountpoint_(std::move(mountpoint)) {}
+  KernelSession(Server& server, fuse_session* session, std::filesystem::path mountpoint)
+      : server_(server), session_(session), mountpoint_(std::move(mountpoint)) {}
 
-  Filesystem& filesystem_;
+  Server& server_;
+  fuse_session* const session_;
   const std::filesystem::path mountpoint_;
   std::optional<dev_t> device_;
   std::thread loop_;

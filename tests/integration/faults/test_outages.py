@@ -1,4 +1,4 @@
-"""Outages of the store and of the staging disk, and the retry of a failed close."""
+"""Outages of the store and of the staging disk, and failed closes."""
 
 import errno
 import os
@@ -159,55 +159,12 @@ def fail_last_close(testbed):
     return base, bytes(file.expected)
 
 
-def wait_for_retries(testbed):
-    wait_until(lambda: testbed.local.get_stats()["open_files"] == 0, "the retry of the failed close")
-
-
-def test_failed_last_close_is_retried_in_the_background(testbed):
-    base, unsynced = fail_last_close(testbed)
+def test_failed_last_close_is_never_committed_later(testbed):
+    base, _ = fail_last_close(testbed)
     testbed.set_faults()
-    wait_for_retries(testbed)
-    testbed.assert_history(base, unsynced)
-
-
-@pytest.mark.parametrize("remote_change", ["commit", "replacement"])
-def test_late_retry_never_overwrites_a_newer_commit(testbed, remote_change):
-    base, unsynced = fail_last_close(testbed)
-    if remote_change == "commit":
-        os.truncate(testbed.remote / "model", 0)  # An empty revision needs no store.
-    else:
-        testbed.publish_file("tmp", 0)
-        (testbed.remote / "tmp").rename(testbed.remote / "model")
-    testbed.set_faults()
-    wait_for_retries(testbed)
-    testbed.assert_head(b"")
-    assert (testbed.local / "model").read_bytes() == b""
-    assert_same_bytes(list(testbed.read_history())[-1], unsynced)
-    assert not testbed.get_log()[-1]["was_head"]
-    assert "only in its history" in testbed.cluster.read_node_log(testbed.local.name)
-
-
-def test_reopen_adopts_the_writes_of_a_failed_close(testbed):
-    base, unsynced = fail_last_close(testbed)
-    file = testbed.open_file(testbed.local / "model", expected=unsynced)
-    file.assert_range(CHUNK_SIZE - 1000, MIB)
-    os.truncate(testbed.remote / "model", 0)
-    testbed.set_faults()
-    file.write_random(0, 100)
-    file.close()
-    testbed.assert_head(file.expected)
-    assert all(revision in (base, b"", unsynced, file.expected) for revision in testbed.read_history())
-
-
-def test_read_only_reopen_does_not_let_a_failed_close_overwrite_a_newer_commit(testbed):
-    _, unsynced = fail_last_close(testbed)
-    file = testbed.open_file(testbed.local / "model", os.O_RDONLY, unsynced)
-    os.truncate(testbed.remote / "model", 0)
-    testbed.set_faults()
-    file.assert_contents()
-    file.close()
-    wait_for_retries(testbed)
-    testbed.assert_head(b"")
+    wait_until(lambda: testbed.local.get_stats()["open_files"] == 0, "the release of the file")
+    testbed.assert_head(base)
+    assert_same_bytes((testbed.local / "model").read_bytes(), base)
 
 
 def test_metadata_outage_blocks_no_io_on_an_open_file(testbed):

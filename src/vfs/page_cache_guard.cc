@@ -1,6 +1,6 @@
-#include "fuse/page_cache_guard.h"
+#include "vfs/page_cache_guard.h"
 
-namespace sparsefs::fuse {
+namespace sparsefs::vfs {
 namespace {
 
 constexpr size_t kMaxRangeCount = 65536;
@@ -48,4 +48,4 @@ void PageCacheGuard::mark_current(ByteRange range) {
   cached_.assign(cached_.range_count() < kMaxRangeCount ? ByteRange{begin, end - begin} : ByteRange{0, INT64_MAX}, {});
 }
 
-}  // namespace sparsefs::fuse
+}  // namespace sparsefs::vfs

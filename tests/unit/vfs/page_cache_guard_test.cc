@@ -1,8 +1,8 @@
-#include "fuse/page_cache_guard.h"
+#include "vfs/page_cache_guard.h"
 
 #include <gtest/gtest.h>
 
-namespace sparsefs::fuse {
+namespace sparsefs::vfs {
 namespace {
 
 constexpr ByteRange kPage{4096, 4096};
@@ -42,4 +42,4 @@ TEST(PageCacheGuardTest, CachedWriteMakesItsBytesCurrent) {
 }
 
 }  // namespace
-}  // namespace sparsefs::fuse
+}  // namespace sparsefs::vfs

@@ -7,7 +7,7 @@
 #include "base/range_map.h"
 #include "base/result.h"
 
-namespace sparsefs::fuse {
+namespace sparsefs::vfs {
 
 // Keeps one kernel inode's page cache (mappings, O_SYNC handles) coherent with direct writes, which bypass it.
 //
@@ -38,4 +38,4 @@ class PageCacheGuard {
   RangeSet older_stale_ GUARDED_BY(mutex_);
 };
 
-}  // namespace sparsefs::fuse
+}  // namespace sparsefs::vfs

@@ -1,0 +1,73 @@
+#include "fuse/request.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/metrics.h"
+
+namespace sparsefs::fuse {
+
+void HandleTable::add_handle(std::shared_ptr<vfs::Handle> handle, fuse_file_info* info) {
+  info->fh = std::bit_cast<uint64_t>(handle.get());
+  MutexLock lock(mutex_);
+  handles_[info->fh] = std::move(handle);
+}
+
+void HandleTable::remove_handle(const fuse_file_info* info) {
+  std::shared_ptr<vfs::Handle> handle;  // Destroyed after the mutex is released.
+  MutexLock lock(mutex_);
+  handle = std::move(handles_.extract(info->fh).mapped());
+}
+
+vfs::Caller get_caller(fuse_req_t request, const fuse_file_info* info) {
+  const fuse_ctx& context = *fuse_req_ctx(request);
+  return {.thread_id = static_cast<vfs::ThreadId>(context.pid),
+          .uid = context.uid,
+          .gid = context.gid,
+          .lock_owner = info != nullptr ? info->lock_owner : 0};
+}
+
+fuse_entry_param encode_entry(const vfs::InodeDescription& description) {
+  const double timeout_seconds = std::chrono::duration<double>(description.cache_timeout).count();
+  return {.ino = description.id,
+          .attr = description.attributes,
+          .attr_timeout = timeout_seconds,
+          .entry_timeout = timeout_seconds};
+}
+
+int convert_to_errno(const Error& error) {
+  static auto& io_error_count = get_counter("io_errors", "Requests that failed with EIO");
+  switch (error.code) {
+    case ErrorCode::kInvalidArgument:
+      return EINVAL;
+    case ErrorCode::kNotFound:
+      return ENOENT;
+    case ErrorCode::kExists:
+      return EEXIST;
+    case ErrorCode::kNotDirectory:
+      return ENOTDIR;
+    case ErrorCode::kIsDirectory:
+      return EISDIR;
+    case ErrorCode::kNotEmpty:
+      return ENOTEMPTY;
+    case ErrorCode::kNameTooLong:
+      return ENAMETOOLONG;
+    case ErrorCode::kTooLarge:
+      return EFBIG;
+    case ErrorCode::kNoSpace:
+      return ENOSPC;
+    case ErrorCode::kPermissionDenied:
+      return EACCES;
+    case ErrorCode::kReadOnly:
+      return EROFS;
+    case ErrorCode::kUnsupported:
+      return EOPNOTSUPP;
+    case ErrorCode::kStale:
+      return ESTALE;
+    default:
+      io_error_count.Increment();
+      spdlog::error("returning EIO: {}", error.message);
+      return EIO;
+  }
+}
+
+}  // namespace sparsefs::fuse

@@ -1,0 +1,63 @@
+#include "vfs/attribute_operations.h"
+
+namespace sparsefs::vfs {
+
+AttributeOperations::AttributeOperations(const Environment& environment, InodeTable& inodes, NameLocks& name_locks)
+    : options_(environment.options),
+      contexts_(environment.contexts),
+      clock_(environment.services.clock),
+      directory_tree_(environment.services.directory_tree),
+      kernel_cache_(environment.services.kernel_cache),
+      inodes_(inodes),
+      name_locks_(name_locks) {}
+
+Result<InodeDescription> AttributeOperations::get_attributes(KernelInode& node) {
+  if (!node.is_virtual()) {
+    if (node.get_id() == kRootKernelInodeId || inodes_.get_file(node)) {
+      refresh_open_node(node);
+    } else {
+      TRY(fetch_attributes(node, contexts_.make_context()));
+    }
+  }
+  return inodes_.describe_node(node);
+}
+
+Status AttributeOperations::change_attributes(KernelInode& node, const metadata::AttributeChange& change) {
+  if (node.is_virtual()) return make_error(ErrorCode::kReadOnly, "history is read-only");
+  // A commit in flight carries the older mtime, and must not land after this one.
+  MutexLock name_lock(name_locks_.get_mutex(inodes_.get_state(node).open.get_name()));
+  return inodes_.record_attribute_change(
+      node, change, directory_tree_.set_attributes(inodes_.get_inode(node).id, change, contexts_.make_context()));
+}
+
+void AttributeOperations::refresh_open_node(KernelInode& node) {
+  const InodeState state = inodes_.get_state(node);
+  // A local create, unlink or rename may have changed the root's mtime and link count.
+  const bool may_have_changed =
+      node.get_id() == kRootKernelInodeId && state.fetch_change_count != inodes_.get_change_count();
+  if (!may_have_changed && clock_.now() - state.fetch_time < options_.cache_timeout / 2) return;
+  if (!fetch_attributes(node, contexts_.make_context().with_timeout(options_.cache_timeout))) {
+    inodes_.extend_attributes(node);
+  }
+}
+
+Status AttributeOperations::clear_set_id_bits(KernelInode& node, const Caller& caller) {
+  if (!node.has_set_id_bits() || caller.uid == 0) return {};
+  const uint32_t permissions = inodes_.get_inode(node).mode & kPermissionBits;
+  const uint32_t set_id_bits = S_ISUID | ((permissions & S_IXGRP) != 0 ? S_ISGID : 0);
+  if ((permissions & set_id_bits) == 0) return {};
+  TRY(change_attributes(node, {.permissions = permissions & ~set_id_bits}));
+  kernel_cache_.invalidate_attributes(node.get_id());
+  return {};
+}
+
+Status AttributeOperations::fetch_attributes(KernelInode& node, const CallContext& context) {
+  const auto fetch_time = clock_.now();
+  const uint64_t change_count = inodes_.get_change_count();
+  const auto inode = directory_tree_.get_inode(inodes_.get_inode(node).id, context);
+  if (!inode && inode.error().code != ErrorCode::kNotFound) return std::unexpected(inode.error());
+  inodes_.record_fetch(node, inode ? std::optional(*inode) : std::nullopt, fetch_time, change_count);
+  return {};
+}
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "vfs/environment.h"
+#include "vfs/inode_table.h"
+#include "vfs/name_locks.h"
+
+namespace sparsefs::vfs {
+
+// stat, chmod, chown and utimes. Thread-safe.
+class AttributeOperations {
+ public:
+  AttributeOperations(const Environment& environment, InodeTable& inodes, NameLocks& name_locks);
+
+  Result<InodeDescription> get_attributes(KernelInode& node);
+  Status change_attributes(KernelInode& node, const metadata::AttributeChange& change);
+  // Fetches the attributes of an open file or of the root if they are old. It keeps the old ones while the metadata is
+  // unreachable.
+  void refresh_open_node(KernelInode& node);
+  // Does what Linux does when an unprivileged caller changes the contents of a file.
+  Status clear_set_id_bits(KernelInode& node, const Caller& caller);
+
+ private:
+  Status fetch_attributes(KernelInode& node, const CallContext& context);
+
+  const Options& options_;
+  const ContextFactory& contexts_;
+  Clock& clock_;
+  metadata::Namespace& directory_tree_;
+  KernelCache& kernel_cache_;
+  InodeTable& inodes_;
+  NameLocks& name_locks_;
+};
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+#include <stop_token>
+
+#include "overlay/open_file.h"
+
+namespace sparsefs::vfs {
+
+// In the PID namespace of the mount. Threads outside that namespace and its descendants all have kUnknownThread.
+using ThreadId = overlay::WriterId;
+inline constexpr ThreadId kUnknownThread = overlay::kUnknownWriter;
+
+// The origin of a request.
+struct Caller {
+  ThreadId thread_id = kUnknownThread;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  // Identifies the caller's descriptor table in a close, a direct read and a direct write, and is 0 in other requests.
+  // A later process may have the same value.
+  uint64_t lock_owner = 0;
+  std::stop_token stop_token;  // Stopped when the caller no longer waits for the reply.
+};
+
+}  // namespace sparsefs::vfs

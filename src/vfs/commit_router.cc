@@ -1,0 +1,32 @@
+#include "vfs/commit_router.h"
+
+namespace sparsefs::vfs {
+
+CommitRouter::CommitRouter(const Environment& environment, InodeTable& inodes, NameLocks& name_locks)
+    : options_(environment.options), session_(environment.services.session), inodes_(inodes), name_locks_(name_locks) {}
+
+overlay::CommitFunction CommitRouter::make_commit_function(const KernelInodePointer& node) {
+  return [this, weak_node = std::weak_ptr(node)](metadata::CommitRequest& request, const CallContext& context) {
+    const KernelInodePointer open_node = weak_node.lock();
+    return open_node ? send_commit(open_node, request, context) : make_error(ErrorCode::kCancelled, "file closed");
+  };
+}
+
+// Holds the name's mutex, because a local rename over the file would otherwise look like a remote one, and the commit
+// would replace the file that was just moved into place.
+Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointer& node,
+                                                         metadata::CommitRequest& request, const CallContext& context) {
+  while (!context.is_expired()) {
+    request.fallback_name = inodes_.get_state(*node).open.get_name();
+    MutexLock name_lock(name_locks_.get_mutex(request.fallback_name));
+    const InodeState::Open open = inodes_.get_state(*node).open;
+    if (open.get_name() != request.fallback_name) continue;
+    if (open.file) request.mtime = open.file->get_state().mtime;
+    auto result = session_.commit(request, context);
+    inodes_.record_commit(node, request, result);
+    return result;
+  }
+  return make_error(ErrorCode::kUnavailable, "no commit within io_timeout = {}", options_.io_timeout);
+}
+
+}  // namespace sparsefs::vfs

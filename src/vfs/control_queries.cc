@@ -1,0 +1,100 @@
+#include "vfs/control_queries.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/metrics.h"
+
+namespace sparsefs::vfs {
+namespace {
+
+using nlohmann::json;
+
+json describe_metrics() {
+  json metrics = json::object();
+  for (const auto& [name, value] : collect_metric_totals()) {
+    metrics[name] = value == std::trunc(value) ? json(static_cast<int64_t>(value)) : json(value);
+  }
+  return metrics;
+}
+
+}  // namespace
+
+ControlQueries::ControlQueries(const Environment& environment, InodeTable& inodes)
+    : contexts_(environment.contexts),
+      directory_tree_(environment.services.directory_tree),
+      session_(environment.services.session),
+      trees_(environment.services.trees),
+      inodes_(inodes) {}
+
+std::string ControlQueries::answer_query(Handle& handle, std::string_view text) {
+  const auto result = run_query(handle, text);
+  const json reply = result ? json{{"result", *result}} : json{{"error", result.error().message}};
+  return reply.dump(-1, ' ', false, json::error_handler_t::replace);
+}
+
+Result<json> ControlQueries::describe_history(InodeId inode_id) {
+  json history = json::array();
+  for (const metadata::HistoryEntry& entry : TRY(directory_tree_.list_history(inode_id, contexts_.make_context()))) {
+    history.push_back({{"revision", encode_hex(format::compute_revision_id(entry.head.revision).bytes)},
+                       {"sequence", entry.head.sequence},
+                       {"size", entry.head.revision.size},
+                       {"extent_count", entry.head.revision.extent_count},
+                       {"host", entry.host},
+                       {"time", std::format("{:%FT%TZ}", std::chrono::floor<Duration>(entry.time))},
+                       {"base_sequence", entry.base_sequence},
+                       {"replaced_sequence", entry.replaced_sequence},
+                       {"was_head", entry.was_head}});
+  }
+  return history;
+}
+
+Result<json> ControlQueries::describe_differences(InodeId inode_id, const json& from, const json& to) {
+  if (!from.is_number_unsigned() || !to.is_number_unsigned()) {
+    return make_error(ErrorCode::kInvalidArgument, "'from' and 'to' must be sequence numbers");
+  }
+  const CallContext context = contexts_.make_context();
+  const metadata::PinnedInode left = TRY(session_.pin_history(inode_id, from, context));
+  const metadata::PinnedInode right = TRY(session_.pin_history(inode_id, to, context));
+  const format::Revision& left_revision = left.inode.head.revision;
+  const format::Revision& right_revision = right.inode.head.revision;
+  RangeSet changed;
+  for (const ByteRange range : TRY(trees_.find_differences(left_revision, right_revision, context))) {
+    changed.assign(range, {});
+  }
+  const auto [smaller_size, larger_size] = std::minmax(left_revision.size, right_revision.size);
+  changed.assign({smaller_size, larger_size - smaller_size}, {});
+  json ranges = json::array();
+  changed.visit({0, larger_size}, [&](ByteRange range, Covered) {
+    ranges.push_back({{"offset", range.offset}, {"length", range.length}});
+  });
+  return ranges;
+}
+
+Result<json> ControlQueries::restore_revision(Handle& handle, InodeId inode_id, const json& sequence) {
+  const auto* file_handle = dynamic_cast<const FileHandle*>(&handle);
+  if (file_handle == nullptr || !is_open_for_writing(file_handle->get_open_flags()) || !sequence.is_number_unsigned()) {
+    return make_error(ErrorCode::kInvalidArgument, "restore needs a writable handle and a sequence number");
+  }
+  const CallContext context = contexts_.make_context();
+  const metadata::PinnedInode source = TRY(session_.pin_history(inode_id, sequence, context));
+  const metadata::CommitRequest request{.commit_id = generate_random_id(),
+                                        .base_pin = TRY(session_.pin_head(inode_id, {}, context)).pin,
+                                        .revision = source.inode.head.revision,
+                                        .mtime = get_wall_time(),
+                                        .source_pins = {source.pin}};
+  return TRY(session_.commit(request, context)).sequence;
+}
+
+Result<json> ControlQueries::run_query(Handle& handle, std::string_view text) {
+  json query = json::parse(text, nullptr, false);
+  if (!query.is_object()) return make_error(ErrorCode::kInvalidArgument, "the query is not a JSON object");
+  if (query["command"] == "stats") return describe_metrics();
+  const Inode inode = inodes_.get_inode(*handle.get_node());
+  if (!S_ISREG(inode.mode)) return make_error(ErrorCode::kInvalidArgument, "only a regular file has revisions");
+  if (query["command"] == "log") return describe_history(inode.id);
+  if (query["command"] == "diff") return describe_differences(inode.id, query["from"], query["to"]);
+  if (query["command"] == "restore") return restore_revision(handle, inode.id, query["sequence"]);
+  return make_error(ErrorCode::kInvalidArgument, "unknown command");
+}
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "vfs/file_committer.h"
+
+namespace sparsefs::vfs {
+
+// Answers the queries of the command-line tools, which fuse/control_client.h lists. Thread-safe.
+class ControlQueries {
+ public:
+  ControlQueries(const Environment& environment, InodeTable& inodes);
+
+  // Runs the JSON query `text` on the file or directory of `handle`. Returns {"result": ...} or {"error": "..."}.
+  std::string answer_query(Handle& handle, std::string_view text);
+
+ private:
+  Result<nlohmann::json> run_query(Handle& handle, std::string_view text);
+  Result<nlohmann::json> describe_history(InodeId inode_id);
+  Result<nlohmann::json> describe_differences(InodeId inode_id, const nlohmann::json& from, const nlohmann::json& to);
+  Result<nlohmann::json> restore_revision(Handle& handle, InodeId inode_id, const nlohmann::json& sequence);
+
+  const ContextFactory& contexts_;
+  metadata::Namespace& directory_tree_;
+  metadata::Session& session_;
+  format::ExtentTrees& trees_;
+  InodeTable& inodes_;
+};
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "base/clock.h"
+#include "metadata/namespace.h"
+#include "overlay/overlay.h"
+#include "vfs/kernel.h"
+#include "vfs/options.h"
+#include "vfs/process_inspector.h"
+
+namespace sparsefs::vfs {
+
+// Everything outside this module that it calls. All of it must outlive the Filesystem.
+struct Services {
+  metadata::Namespace& directory_tree;
+  metadata::Session& session;
+  store::ChunkStore& store;
+  format::ExtentTrees& trees;
+  overlay::Overlay& overlay;
+  KernelCache& kernel_cache;
+  WriteBarrier& barrier;
+  ProcessInspector& processes;
+  Clock& clock;
+};
+
+// The argument from which each class of this module takes what it uses.
+struct Environment {
+  const Options options;
+  const Services services;
+  ContextFactory contexts{options.io_timeout};
+};
+
+}  // namespace sparsefs::vfs

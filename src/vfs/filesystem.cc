@@ -1,0 +1,113 @@
+#include "vfs/filesystem.h"
+
+#include "vfs/io_error.h"
+
+namespace sparsefs::vfs {
+
+Filesystem::Filesystem(const Options& options, const Services& services, const Inode& root)
+    : environment_{options, services},
+      inodes_(root, options, services.clock),
+      commit_router_(environment_, inodes_, name_locks_),
+      open_retries_(environment_, inodes_),
+      opener_(environment_, inodes_, open_retries_, commit_router_),
+      attributes_(environment_, inodes_, name_locks_),
+      history_(environment_, inodes_),
+      names_(environment_, inodes_, name_locks_, open_retries_, opener_, attributes_, history_),
+      committer_(environment_, inodes_),
+      data_path_(environment_, attributes_, committer_),
+      control_queries_(environment_, inodes_) {}
+
+Result<FileHandlePointer> Filesystem::open_file(KernelInodeId id, int open_flags, const Caller& caller) {
+  const KernelInodePointer node = inodes_.get_node(id);
+  if (node->is_virtual() && is_open_for_writing(open_flags))
+    return make_error(ErrorCode::kReadOnly, "history is read-only");
+  TRY(opener_.open_node(node, caller, open_flags));
+  return create_handle(node, open_flags, caller);
+}
+
+Result<Filesystem::CreatedFile> Filesystem::create_file(const EntryName& name, uint32_t mode, int open_flags,
+                                                        const Caller& caller) {
+  const auto [node, is_new] = TRY(names_.create_or_open_file(name, mode, open_flags, caller));
+  if (is_new && inodes_.get_inode(*node).head.revision.size == 0) open_flags &= ~O_TRUNC;
+  const FileHandlePointer handle = TRY(create_handle(node, open_flags, caller));
+  if ((open_flags & O_TRUNC) != 0) {
+    Status status = attributes_.clear_set_id_bits(*node, caller);
+    if (status) status = truncate_handle(*handle, 0, caller);
+    if (!status) {
+      committer_.release_handle(*handle);
+      return std::unexpected(status.error());
+    }
+  }
+  return CreatedFile{handle, inodes_.lookup_node(*node)};
+}
+
+std::shared_ptr<DirectoryHandle> Filesystem::open_directory(KernelInodeId id) {
+  return std::make_shared<DirectoryHandle>(environment_, inodes_, history_, inodes_.get_node(id));
+}
+
+Status Filesystem::truncate_file(KernelInodeId id, FileHandle* handle, uint64_t size, const Caller& caller) {
+  const KernelInodePointer node = inodes_.get_node(id);
+  if (node->is_virtual()) return make_error(ErrorCode::kReadOnly, "history is read-only");
+  if (handle != nullptr) return truncate_handle(*handle, size, caller);
+  const FileHandlePointer opened_handle = size == 0 ? find_handle_being_opened(*node, caller.thread_id) : nullptr;
+  return opened_handle ? truncate_handle(*opened_handle, size, caller) : truncate_by_path(node, size, caller);
+}
+
+Result<store::StoreUsage> Filesystem::get_store_usage() {
+  return convert_io_result(environment_.services.store.get_usage(environment_.contexts.make_context()));
+}
+
+Status Filesystem::shut_down(bool is_connected) {
+  const std::jthread timer([this](const std::stop_token& stop_token) {
+    sleep_unless_stopped(environment_.options.shutdown_timeout, stop_token);
+    environment_.contexts.cancel_calls();
+    for (const KernelInodePointer& node : inodes_.list_open_nodes()) {
+      if (const auto file = inodes_.get_file(*node)) file->abandon();
+    }
+  });
+  const size_t lost_file_count = committer_.commit_at_shutdown(is_connected);
+  if (lost_file_count == 0) return {};
+  return make_error(ErrorCode::kIo,
+                    "the unsynced writes to {} file(s) were lost at shutdown; each keeps its last revision",
+                    lost_file_count);
+}
+
+Result<FileHandlePointer> Filesystem::create_handle(const KernelInodePointer& node, int open_flags,
+                                                    const Caller& caller) {
+  auto handle = std::make_shared<FileHandle>(node, inodes_.get_file(*node), caller, open_flags,
+                                             data_path_.choose_handle_mode(*node, open_flags));
+  TRY(committer_.add_handle(handle));
+  return handle;
+}
+
+Status Filesystem::truncate_handle(FileHandle& handle, uint64_t size, const Caller& caller) {
+  TRY(committer_.begin_change(handle, caller));
+  return convert_io_result(handle.get_file()->truncate(size));
+}
+
+// The request for O_TRUNC follows the OPEN and looks like truncate(2), but must only dirty the file. Truncating inside
+// OPEN instead would do without the inode lock, and tear running writes.
+FileHandlePointer Filesystem::find_handle_being_opened(KernelInode& node, ThreadId thread_id) {
+  const std::vector<FileHandlePointer> handles = committer_.list_opened_handles(node, thread_id);
+  if (handles.empty() || environment_.services.processes.is_truncating_by_path(thread_id)) return nullptr;
+  if (!is_open_for_writing(handles.front()->get_open_flags())) {
+    for (const FileHandlePointer& handle : handles) committer_.mark_writable(*handle);
+  }
+  return handles.front();
+}
+
+Status Filesystem::truncate_by_path(const KernelInodePointer& node, uint64_t size, const Caller& caller) {
+  TRY(opener_.open_node(node, caller, O_RDONLY));
+  const auto handle =
+      std::make_shared<FileHandle>(node, inodes_.get_file(*node), caller, O_WRONLY, HandleMode::kDirect);
+  TRY(committer_.add_handle(handle));
+  Status status = truncate_handle(*handle, size, caller);
+  if (status) {
+    status = committer_.sync_file(*handle, caller);
+    if (!status) node->mark_kernel_size_unknown();
+  }
+  committer_.release_handle(*handle);
+  return status;
+}
+
+}  // namespace sparsefs::vfs

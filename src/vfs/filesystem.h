@@ -1,0 +1,62 @@
+#pragma once
+
+#include "vfs/control_queries.h"
+#include "vfs/data_path.h"
+#include "vfs/directory_handle.h"
+#include "vfs/name_operations.h"
+
+namespace sparsefs::vfs {
+
+// One mount, without the FUSE protocol. It owns the groups of operations, and has the calls that span several of them.
+// Any call may block. Thread-safe; docs/architecture.md has the lock order.
+class Filesystem {
+ public:
+  struct CreatedFile {
+    FileHandlePointer handle;
+    InodeDescription description;  // Counts as a lookup.
+  };
+
+  Filesystem(const Options& options, const Services& services, const Inode& root);
+
+  InodeTable& get_inodes() { return inodes_; }
+  AttributeOperations& get_attribute_operations() { return attributes_; }
+  NameOperations& get_name_operations() { return names_; }
+  DataPath& get_data_path() { return data_path_; }
+  FileCommitter& get_committer() { return committer_; }
+  ControlQueries& get_control_queries() { return control_queries_; }
+
+  // Each handle must be passed to FileCommitter::release_handle(). The kernel follows an open that has O_TRUNC with a
+  // truncate_file() that names no handle.
+  Result<FileHandlePointer> open_file(KernelInodeId id, int open_flags, const Caller& caller);
+  Result<CreatedFile> create_file(const EntryName& name, uint32_t mode, int open_flags, const Caller& caller);
+  std::shared_ptr<DirectoryHandle> open_directory(KernelInodeId id);
+  // `handle` is that of ftruncate(2), and otherwise null. The kernel holds the inode lock, so no write() is running.
+  Status truncate_file(KernelInodeId id, FileHandle* handle, uint64_t size, const Caller& caller);
+  Result<store::StoreUsage> get_store_usage();
+
+  // Saves the unsynced changes of every open file within shutdown_timeout, and fails if some were lost. Without
+  // `is_connected`, the kernel sends no more requests. On return, all I/O has been told to stop.
+  Status shut_down(bool is_connected);
+
+ private:
+  // Takes over the caller's reference to `node`, also if it fails.
+  Result<FileHandlePointer> create_handle(const KernelInodePointer& node, int open_flags, const Caller& caller);
+  Status truncate_handle(FileHandle& handle, uint64_t size, const Caller& caller);
+  FileHandlePointer find_handle_being_opened(KernelInode& node, ThreadId thread_id);
+  Status truncate_by_path(const KernelInodePointer& node, uint64_t size, const Caller& caller);
+
+  Environment environment_;
+  InodeTable inodes_;
+  NameLocks name_locks_;
+  CommitRouter commit_router_;
+  OpenRetryTable open_retries_;
+  FileOpener opener_;
+  AttributeOperations attributes_;
+  HistoryView history_;
+  NameOperations names_;
+  FileCommitter committer_;
+  DataPath data_path_;
+  ControlQueries control_queries_;
+};
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <fcntl.h>
+
+#include "vfs/caller.h"
+#include "vfs/kernel_inode.h"
+
+namespace sparsefs::vfs {
+
+// An open file or directory: one open file description, however many descriptors and mappings share it. Thread-safe.
+class Handle {
+ public:
+  explicit Handle(KernelInodePointer node) : node_(std::move(node)) {}
+  virtual ~Handle() = default;
+
+  const KernelInodePointer& get_node() const { return node_; }
+
+  // The reply to the last control query, which the client reads in parts.
+  void set_control_reply(std::string reply) EXCLUDES(control_mutex_);
+  std::string read_control_reply(ByteRange range) EXCLUDES(control_mutex_);
+
+ private:
+  const KernelInodePointer node_;
+  Mutex control_mutex_;
+  std::string control_reply_ GUARDED_BY(control_mutex_);
+};
+
+// Whether the reads and writes of a handle bypass the kernel's page cache.
+enum class HandleMode { kDirect, kPageCache };
+
+class FileHandle : public Handle {
+ public:
+  FileHandle(KernelInodePointer node, std::shared_ptr<overlay::OpenFile> file, const Caller& opener, int open_flags,
+             HandleMode mode);
+
+  std::shared_ptr<overlay::OpenFile> get_file() const { return file_; }
+  const Caller& get_opener() const { return opener_; }
+  int get_open_flags() const { return open_flags_; }
+  HandleMode get_mode() const { return mode_; }
+
+  // A handle is active from its open, and from each use, until its next close.
+  void mark_active() { set_active(true); }
+  void mark_inactive() { set_active(false); }
+
+  // Fails if the handle was shared with a writer whose changes were discarded. Every read must check it first.
+  Status check_usable() const;
+  void mark_revoked() { is_revoked_ = true; }
+
+ private:
+  void set_active(bool is_active);
+
+  const std::shared_ptr<overlay::OpenFile> file_;
+  const Caller opener_;
+  const int open_flags_;
+  const HandleMode mode_;
+  std::atomic<bool> is_active_ = false;
+  std::atomic<bool> is_revoked_ = false;
+};
+
+using FileHandlePointer = std::shared_ptr<FileHandle>;
+
+inline bool is_open_for_writing(int open_flags) {
+  return (open_flags & O_ACCMODE) != O_RDONLY || (open_flags & O_TRUNC) != 0;
+}
+
+}  // namespace sparsefs::vfs

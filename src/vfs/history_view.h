@@ -1,0 +1,25 @@
+#pragma once
+
+#include "vfs/control_names.h"
+#include "vfs/environment.h"
+#include "vfs/inode_table.h"
+
+namespace sparsefs::vfs {
+
+// The read-only tree under each directory's kControlDirectoryName. Thread-safe.
+class HistoryView {
+ public:
+  HistoryView(const Environment& environment, InodeTable& inodes);
+
+  // `parent` is virtual, or `name` is kControlDirectoryName.
+  Result<InodeDescription> lookup_entry(KernelInode& parent, std::string_view name);
+  // One entry for each retained revision of the regular file `inode`.
+  Result<std::vector<metadata::DirectoryEntry>> list_revisions(const Inode& inode);
+
+ private:
+  const ContextFactory& contexts_;
+  metadata::Namespace& directory_tree_;
+  InodeTable& inodes_;
+};
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include "vfs/kernel_inode.h"
+
+namespace sparsefs::vfs {
+
+// A kernel inode as this host sees it.
+struct InodeDescription {
+  KernelInodeId id = 0;  // 0 in a directory entry that is only a name; the kernel looks it up when it needs more.
+  struct stat attributes{};
+  SteadyClock::duration cache_timeout{};  // How long the kernel may keep the name and the attributes.
+};
+
+struct stat make_attributes(const KernelInode& node, const InodeState& state);
+
+}  // namespace sparsefs::vfs

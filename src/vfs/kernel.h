@@ -1,0 +1,36 @@
+#pragma once
+
+#include <functional>
+
+#include "base/call_context.h"
+#include "vfs/kernel_inode.h"
+
+namespace sparsefs::vfs {
+
+// The kernel's caches of one mount. Thread-safe.
+class KernelCache {
+ public:
+  virtual ~KernelCache() = default;
+
+  // Never blocks.
+  virtual void invalidate_attributes(KernelInodeId id) = 0;
+  // Writes back and drops the pages that overlap `range`, and invalidates the attributes. It waits for reads and
+  // writeback that other threads serve, so the caller must hold no lock.
+  virtual void invalidate_pages(KernelInodeId id, ByteRange range) = 0;
+};
+
+inline constexpr ByteRange kWholeFile{0, INT64_MAX};
+
+// The kernel splits a write() into requests, and may send a request that does not hold the inode lock, such as FLUSH,
+// between two of them. Thread-safe.
+class WriteBarrier {
+ public:
+  virtual ~WriteBarrier() = default;
+
+  // Calls `action`, which must not block, at an instant when no write() to the open inode `id` is partly applied. The
+  // caller must hold neither a lock of this module nor the kernel's inode lock. On failure, `action` was not called.
+  virtual Status run_between_writes(KernelInodeId id, const std::function<void()>& action,
+                                    const CallContext& context) = 0;
+};
+
+}  // namespace sparsefs::vfs

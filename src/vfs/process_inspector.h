@@ -1,0 +1,23 @@
+#pragma once
+
+#include <vector>
+
+#include "vfs/caller.h"
+
+namespace sparsefs::vfs {
+
+// What a request does not say about its caller. Each method names its result for a thread that cannot be inspected.
+// Thread-safe.
+class ProcessInspector {
+ public:
+  virtual ~ProcessInspector() = default;
+
+  // Tells truncate(2) from the truncation in an open with O_TRUNC. False if unknown.
+  virtual bool is_truncating_by_path(ThreadId thread_id) = 0;
+  // Whether the thread's open has O_CREAT. True if unknown.
+  virtual bool may_be_creating(ThreadId thread_id) = 0;
+  // The supplementary groups. Empty if unknown.
+  virtual std::vector<uint32_t> list_groups(ThreadId thread_id) = 0;
+};
+
+}  // namespace sparsefs::vfs
