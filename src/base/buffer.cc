@@ -13,7 +13,6 @@
 namespace sparsefs {
 namespace {
 
-constexpr size_t kPageSize = 4 * kKiB;
 constexpr size_t kHugePageSize = 2 * kMiB;
 constexpr size_t kSlabSize = 32 * kMiB;
 constexpr size_t kMinPooledSize = 32 * kKiB;

@@ -1,10 +1,12 @@
 #include "base/file.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <array>
 #include <cerrno>
+#include <thread>
 
 namespace sparsefs {
 
@@ -41,6 +43,15 @@ Status File::write_at(uint64_t offset, ByteSpan bytes) const {
 
 Status File::sync() const {
   if (::fsync(descriptor_) != 0) return make_system_error("fsync");
+  return {};
+}
+
+Status File::lock(Deadline deadline) const {
+  while (::flock(descriptor_, LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return make_system_error("flock");
+    if (SteadyClock::now() >= deadline) return make_error(ErrorCode::kUnavailable, "another process holds the lock");
+    std::this_thread::sleep_for(Duration(10));
+  }
   return {};
 }
 

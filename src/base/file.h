@@ -8,6 +8,7 @@
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "base/units.h"
 
 namespace sparsefs {
 
@@ -31,6 +32,9 @@ class File {
   Status read_at(uint64_t offset, MutableByteSpan output) const;
   Status write_at(uint64_t offset, ByteSpan bytes) const;
   Status sync() const;
+  // Takes an exclusive flock(), which lasts while the file is open. Fails with kUnavailable if another open file
+  // still holds it at `deadline`.
+  Status lock(Deadline deadline) const;
 
  private:
   int descriptor_ = -1;

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <poll.h>
-#include <spawn.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/un.h>
@@ -19,6 +18,7 @@
 #include <sstream>
 
 #include "base/hash.h"
+#include "base/spawn.h"
 
 namespace sparsefs {
 namespace {
@@ -59,35 +59,19 @@ auto call_with_socket_address(const std::string& name, Call call) {
   return call(reinterpret_cast<const sockaddr*>(&address), offsetof(sockaddr_un, sun_path) + length);
 }
 
-std::vector<char*> make_pointer_array(std::vector<std::string>& strings) {
-  std::vector<char*> pointers(strings.size() + 1);
-  std::ranges::transform(strings, pointers.begin(), [](std::string& text) { return text.data(); });
-  return pointers;
-}
-
 // Starts `command` in a new session with no input, and with `output` as its standard output and error.
-Result<pid_t> spawn_process(std::vector<std::string> command, const File& output,
-                            std::vector<std::string> environment) {
+Result<pid_t> spawn_daemon(std::vector<std::string> command, const File& output, std::vector<std::string> environment) {
   // An inherited pipe or lock would otherwise stay open for the life of the daemon.
   for (const int descriptor : list_numeric_entries("/proc/self/fd")) {
     if (descriptor > STDERR_FILENO) ::fcntl(descriptor, F_SETFD, FD_CLOEXEC);
   }
   for (char** variable = environ; *variable; ++variable) environment.emplace_back(*variable);
-  posix_spawn_file_actions_t actions;
-  ::posix_spawn_file_actions_init(&actions);
-  ::posix_spawn_file_actions_adddup2(&actions, output.descriptor(), STDOUT_FILENO);
-  ::posix_spawn_file_actions_adddup2(&actions, output.descriptor(), STDERR_FILENO);
-  ::posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawnattr_t attributes;
-  ::posix_spawnattr_init(&attributes);
-  ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
-  pid_t pid = 0;
-  const int error = ::posix_spawnp(&pid, command[0].c_str(), &actions, &attributes, make_pointer_array(command).data(),
-                                   make_pointer_array(environment).data());
-  ::posix_spawnattr_destroy(&attributes);
-  ::posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) return make_error(ErrorCode::kIo, "cannot run {}: {}", command[0], std::strerror(error));
-  return pid;
+  const File input = TRY(File::open("/dev/null", O_RDONLY));
+  return spawn_process(std::move(command), {.environment = std::move(environment),
+                                            .redirections = {{input.descriptor(), STDIN_FILENO},
+                                                             {output.descriptor(), STDOUT_FILENO},
+                                                             {output.descriptor(), STDERR_FILENO}},
+                                            .is_session_leader = true});
 }
 
 }  // namespace
@@ -143,16 +127,14 @@ Result<Daemon> Daemon::start(const std::vector<std::string>& arguments, const st
   std::vector<std::string> command{TRY(get_executable_path())};
   command.insert(command.end(), arguments.begin(), arguments.end());
   ::unsetenv("NOTIFY_SOCKET");
-  daemon.identity_.pid = TRY(spawn_process(std::move(command), log, {"NOTIFY_SOCKET=" + socket_name}));
+  daemon.identity_.pid = TRY(spawn_daemon(std::move(command), log, {"NOTIFY_SOCKET=" + socket_name}));
   daemon.identity_.start_time = read_start_time(daemon.identity_.pid);
   return daemon;
 }
 
 Result<bool> Daemon::poll_readiness() {
   if (int status = 0; ::waitpid(identity_.pid, &status, WNOHANG) != 0) {
-    const std::string cause = WIFSIGNALED(status) ? std::format("was ended by signal {}", WTERMSIG(status))
-                                                  : std::format("exited with status {}", WEXITSTATUS(status));
-    return make_error(ErrorCode::kIo, "{}; {}", cause, read_log_tail());
+    return make_error(ErrorCode::kIo, "{}; {}", describe_wait_status(status), read_log_tail());
   }
   std::array<char, 64> message{};
   const ssize_t length = ::recv(notification_socket_.descriptor(), message.data(), message.size(), 0);

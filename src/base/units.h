@@ -8,6 +8,7 @@ namespace sparsefs {
 inline constexpr uint64_t kKiB = uint64_t{1} << 10;
 inline constexpr uint64_t kMiB = uint64_t{1} << 20;
 inline constexpr uint64_t kGiB = uint64_t{1} << 30;
+inline constexpr uint64_t kPageSize = 4 * kKiB;
 
 using SteadyClock = std::chrono::steady_clock;
 using Duration = std::chrono::milliseconds;

@@ -17,13 +17,12 @@
 namespace sparsefs::cache {
 namespace {
 
-constexpr uint64_t kPageSize = 4 * kKiB;
 // The kernel serializes buffered writes to one file, so a large cache has several logs.
 constexpr uint64_t kMaxLogCount = 8;
 constexpr uint64_t kMinLogSize = 128 * kMiB;
 constexpr Duration kWriteRetryInterval = std::chrono::seconds(10);
 
-uint64_t compute_checksum(ByteSpan bytes) { return crc64_ecma_refl(0, bytes.data(), bytes.size()); }
+uint64_t compute_crc64(ByteSpan bytes) { return crc64_ecma_refl(0, bytes.data(), bytes.size()); }
 
 // On disk: one page that starts with the chunk's block hashes, then the bytes of `range`.
 struct Record {
@@ -48,10 +47,9 @@ class DiskCache::Log {
     std::array<uint8_t, kPageSize> header{};
     const size_t hashes_length = blocks.block_hashes().size() * sizeof(Hash);
     std::memcpy(header.data(), blocks.block_hashes().data(), hashes_length);
-    Record record{chunk, {blocks.offset(), data.size()}, 0, compute_checksum({header.data(), hashes_length})};
+    Record record{chunk, {blocks.offset(), data.size()}, 0, compute_crc64({header.data(), hashes_length})};
     for (uint64_t offset = 0; offset < data.size(); offset += kPageSize) {
-      record.page_checksums.push_back(
-          compute_checksum(data.subspan(offset, std::min(kPageSize, data.size() - offset))));
+      record.page_checksums.push_back(compute_crc64(data.subspan(offset, std::min(kPageSize, data.size() - offset))));
     }
 
     MutexLock write_lock(write_mutex_);
@@ -100,7 +98,7 @@ class DiskCache::Log {
     std::vector<Hash> hashes(CoverageMap({0, chunk.length}).get_block_count());
     const MutableByteSpan bytes(reinterpret_cast<uint8_t*>(hashes.data()), hashes.size() * sizeof(Hash));
     const bool is_valid =
-        file_.read_at(record->position % capacity_, bytes) && compute_checksum(bytes) == record->hashes_checksum;
+        file_.read_at(record->position % capacity_, bytes) && compute_crc64(bytes) == record->hashes_checksum;
     return finish_read(record, is_valid) ? hashes : std::vector<Hash>();
   }
 
@@ -125,7 +123,7 @@ class DiskCache::Log {
     if (!file_.read_at(record.position % capacity_ + kPageSize + begin, pages)) return false;
     for (uint64_t page_offset = begin; page_offset < end; page_offset += kPageSize) {
       const ByteSpan page = pages.subspan(page_offset - begin, std::min(kPageSize, end - page_offset));
-      if (compute_checksum(page) != record.page_checksums[page_offset / kPageSize]) return false;
+      if (compute_crc64(page) != record.page_checksums[page_offset / kPageSize]) return false;
     }
     if (!scratch.empty()) std::memcpy(output.data(), pages.data() + (offset - begin), output.size());
     return true;

@@ -1,7 +1,6 @@
 #include "local_cluster/state.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
@@ -62,9 +61,7 @@ Status save_cluster_state(const std::filesystem::path& directory, const ClusterS
 
 Result<File> lock_cluster_directory(const std::filesystem::path& directory) {
   File lock = TRY(File::open(directory, O_RDONLY | O_DIRECTORY));
-  if (TEMP_FAILURE_RETRY(::flock(lock.descriptor(), LOCK_EX)) != 0) {
-    return make_system_error("cannot lock " + directory.string());
-  }
+  TRY(lock.lock(Deadline::max()));
   return lock;
 }
 

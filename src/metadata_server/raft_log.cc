@@ -1,12 +1,11 @@
 #include "metadata_server/raft_log.h"
 
-#include <isa-l/crc.h>
-
 #include <array>
 #include <cstring>
 #include <optional>
 #include <set>
 
+#include "base/checksum.h"
 #include "base/file.h"
 
 namespace sparsefs::metadata_server {
@@ -74,8 +73,7 @@ void replay_segment(std::string_view segment, LogSummary& summary) {
   while (const auto record = consume_record(segment)) {
     const uint64_t type = record->integers[1];
     if (type == kChecksumRecord) checksum = record->integers[2];
-    auto* data = const_cast<uint8_t*>(as_byte_span(record->bytes).data());
-    checksum = ~crc32_iscsi(data, static_cast<int>(record->bytes.size()), ~checksum);
+    checksum = compute_crc32c(as_byte_span(record->bytes), checksum);
     const auto fields = parse_message(record->bytes);
     if (checksum != record->integers[2] || !fields) return;
     if (type == kMetadataRecord) summary.cluster_id = fields->integers[2];

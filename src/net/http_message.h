@@ -15,6 +15,12 @@ using HttpHeaders = std::map<std::string, std::string, std::less<>>;
 // 4 KiB-aligned if it has 4 KiB or more.
 using HttpBody = std::vector<Buffer>;
 
+inline uint64_t get_body_size(const HttpBody& body) {
+  uint64_t size = 0;
+  for (const Buffer& part : body) size += part.size();
+  return size;
+}
+
 struct HttpRequest {
   std::string method;
   std::string target;

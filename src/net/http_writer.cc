@@ -11,12 +11,6 @@ bool is_single_word(std::string_view text) {
   return !text.empty() && !text.contains(' ') && std::ranges::none_of(text, is_control_character);
 }
 
-uint64_t get_body_size(const HttpBody& body) {
-  uint64_t size = 0;
-  for (const Buffer& part : body) size += part.size();
-  return size;
-}
-
 // Appends `fields` and the empty line that ends a header.
 Status finish_header(std::string& header, const HttpHeaders& fields) {
   for (const auto& [name, value] : fields) {

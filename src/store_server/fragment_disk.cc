@@ -6,12 +6,12 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include "base/checksum.h"
 #include "base/range_map.h"
 
 namespace sparsefs::store_server {
 namespace {
 
-constexpr uint64_t kPageSize = 4 * kKiB;
 constexpr size_t kIndexEntrySize = 64;  // Divides a sector, so an entry is written whole or not at all.
 constexpr size_t kIndexReadSize = 4 * kMiB;
 constexpr std::array<uint8_t, kIndexEntrySize> kEmptyIndexEntry{};
@@ -66,8 +66,7 @@ Result<std::vector<FragmentDisk::Entry>> FragmentDisk::read_index() {
     const Result<store::FragmentId> id = store::decode_fragment_id(decoder);
     const auto data_offset = decoder.read_fixed<uint64_t>();
     const auto file_index = decoder.read_fixed<uint32_t>();
-    if (id &&
-        decoder.read_fixed<uint32_t>() == store::compute_checksum(bytes.first(kIndexEntrySize - sizeof(uint32_t))) &&
+    if (id && decoder.read_fixed<uint32_t>() == compute_crc32c(bytes.first(kIndexEntrySize - sizeof(uint32_t))) &&
         file_index < kDataFileCount && data_offset % kPageSize == 0 && data_offset < kMaxDataOffset) {
       entries.emplace_back(*id, Location{.offset = data_offset,
                                          .slot = static_cast<uint32_t>(slot),
@@ -195,7 +194,7 @@ Status FragmentDisk::write(const store::FragmentId& id, const Buffer& record) {
   store::encode_fragment_id(id, encoder);
   encoder.write_fixed(location.offset);
   encoder.write_fixed<uint32_t>(location.file_index);
-  encoder.write_fixed(store::compute_checksum(encoder.get_bytes()));
+  encoder.write_fixed(compute_crc32c(encoder.get_bytes()));
   Status status = write_record(location, record);
   if (status) status = index_file_.file().write_at(uint64_t{location.slot} * kIndexEntrySize, encoder.get_bytes());
   if (!status) {

@@ -153,8 +153,8 @@ void StoreService::run_request(store::Operation operation, const net::HttpReques
   net::HttpResponse response = make_response(execute_operation(operation, request));
   if (faults_.should_drop_reply()) return;
   uint64_t transfer_size = 0;
-  if (operation == store::Operation::kPut) transfer_size = store::get_body_size(request.body);
-  if (operation == store::Operation::kGet) transfer_size = store::get_body_size(response.body);
+  if (operation == store::Operation::kPut) transfer_size = net::get_body_size(request.body);
+  if (operation == store::Operation::kGet) transfer_size = net::get_body_size(response.body);
   faults_.throttle_transfer(
       transfer_size,
       [response = std::move(response), responder = std::move(responder)]() mutable { responder(std::move(response)); });

@@ -1,8 +1,8 @@
 #include "store/cluster/fragment.h"
 
-#include <isa-l/crc.h>
-
 #include <algorithm>
+
+#include "base/checksum.h"
 
 namespace sparsefs::store {
 namespace {
@@ -68,15 +68,11 @@ Result<FragmentId> decode_fragment_id(format::ByteDecoder& decoder) {
   return id;
 }
 
-uint32_t compute_checksum(ByteSpan bytes) {
-  return ~crc32_iscsi(const_cast<uint8_t*>(bytes.data()), static_cast<int>(bytes.size()), ~0U);
-}
-
 std::vector<uint32_t> compute_block_checksums(ByteSpan payload) {
   std::vector<uint32_t> checksums;
   for (size_t offset = 0; offset < payload.size(); offset += format::kBlockSize) {
     checksums.push_back(
-        compute_checksum(payload.subspan(offset, std::min<size_t>(format::kBlockSize, payload.size() - offset))));
+        compute_crc32c(payload.subspan(offset, std::min<size_t>(format::kBlockSize, payload.size() - offset))));
   }
   return checksums;
 }
@@ -86,7 +82,7 @@ Buffer build_trailer(const FragmentId& id, std::span<const Hash> block_hashes, s
   for (const Hash& hash : block_hashes) encoder.write_hash(hash);
   for (const uint32_t checksum : checksums) encoder.write_fixed(checksum);
   encode_fragment_id(id, encoder);
-  encoder.write_fixed(compute_checksum(encoder.get_bytes()));
+  encoder.write_fixed(compute_crc32c(encoder.get_bytes()));
   CHECK(encoder.get_bytes().size() == id.get_trailer_size());
   return Buffer::copy_from(encoder.get_bytes());
 }
@@ -114,7 +110,7 @@ Result<std::vector<Hash>> verify_record(const FragmentId& id, ByteRange range, c
   std::vector<uint32_t> checksums(count_blocks_in(id.get_payload_size()));
   for (uint32_t& checksum : checksums) checksum = decoder.read_fixed<uint32_t>();
   if (decode_fragment_id(decoder) != id ||
-      decoder.read_fixed<uint32_t>() != compute_checksum(trailer.first(trailer.size() - kChecksumSize)) ||
+      decoder.read_fixed<uint32_t>() != compute_crc32c(trailer.first(trailer.size() - kChecksumSize)) ||
       format::compute_chunk_id(id.layout.chunk.length, block_hashes) != id.layout.chunk.key.id) {
     return make_corruption_error(id, "trailer checksum mismatch");
   }

@@ -56,8 +56,6 @@ void encode_fragment_id(const FragmentId& id, format::ByteEncoder& encoder);
 // Fails with kUnsupported for a newer format, and otherwise with kInvalidArgument.
 Result<FragmentId> decode_fragment_id(format::ByteDecoder& decoder);
 
-uint32_t compute_checksum(ByteSpan bytes);
-
 // A record, on disk and on the wire, is a payload followed by a trailer. The trailer has the chunk's block hashes, a
 // CRC-32C of each block of the payload, the fragment ID and its own CRC-32C.
 struct FragmentRecord {

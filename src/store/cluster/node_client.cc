@@ -30,7 +30,7 @@ struct LinkedStopSource {
 RequestClass NodeRequest::get_class(Priority priority) const {
   const bool is_put = operation == Operation::kPut;
   if (!is_put && operation != Operation::kGet) return {false, priority, -std::to_underlying(operation)};
-  return {is_put, priority, std::bit_width((get_body_size(body) + read_size) / kSmallestClassSize)};
+  return {is_put, priority, std::bit_width((net::get_body_size(body) + read_size) / kSmallestClassSize)};
 }
 
 NodeClient::NodeClient(net::HttpClient& http, PlacementCache& placement) : http_(http), placement_(placement) {
@@ -62,7 +62,7 @@ void NodeClient::send_attempt(const PlacementMap& map, const NodeRequest& reques
   }
   health_.record_start(request.node);
   get_store_metrics().requests.Increment();
-  if (request.operation == Operation::kPut) get_store_metrics().sent_bytes.Increment(get_body_size(request.body));
+  if (request.operation == Operation::kPut) get_store_metrics().sent_bytes.Increment(net::get_body_size(request.body));
 
   auto stop = std::make_unique<LinkedStopSource>(context.stop_token, shutdown_.get_token());
   const CallContext attempt_context{context.deadline, context.priority, stop->source.get_token()};

@@ -105,12 +105,6 @@ uint64_t get_integer_header(const net::HttpHeaders& headers, std::string_view na
   return value;
 }
 
-uint64_t get_body_size(const net::HttpBody& body) {
-  uint64_t size = 0;
-  for (const Buffer& part : body) size += part.size();
-  return size;
-}
-
 Buffer get_received_body(const net::HttpBody& body) { return body.empty() ? Buffer() : body.front(); }
 
 net::HttpResponse make_error_response(const Error& error) {

@@ -28,7 +28,6 @@ inline constexpr int kOverloadedStatus = 429;
 std::string format_node_identity(std::string_view cluster_id, std::string_view name);
 // Returns 0 if the header is absent or malformed.
 uint64_t get_integer_header(const net::HttpHeaders& headers, std::string_view name);
-uint64_t get_body_size(const net::HttpBody& body);
 // Returns the single part of a received body.
 Buffer get_received_body(const net::HttpBody& body);
 net::HttpResponse make_error_response(const Error& error);

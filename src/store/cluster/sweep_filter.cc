@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <random>
 
+#include "base/checksum.h"
 #include "store/cluster/fragment.h"
 
 namespace sparsefs::store {
@@ -35,8 +36,8 @@ std::vector<Buffer> SweepFilter::encode(GroupRange groups) const {
   encoder.write_varint(seed_);
   encoder.write_varint(pinned_upload_ids_.size());
   for (const format::UploadId upload_id : pinned_upload_ids_) encoder.write_varint(upload_id);
-  encoder.write_fixed(compute_checksum(bits_.span()));
-  encoder.write_fixed(compute_checksum(encoder.get_bytes()));
+  encoder.write_fixed(compute_crc32c(bits_.span()));
+  encoder.write_fixed(compute_crc32c(encoder.get_bytes()));
   return {Buffer::copy_from(encoder.get_bytes()), bits_};
 }
 
@@ -54,8 +55,8 @@ Result<SweepFilter> SweepFilter::decode(const Buffer& body) {
   const ByteSpan header = body.span().first(body.size() - decoder.get_remaining_size());
   const auto header_checksum = decoder.read_fixed<uint32_t>();
   filter.bits_ = body.slice(body.size() - decoder.get_remaining_size(), decoder.get_remaining_size());
-  if (!decoder.is_valid() || filter.bits_.empty() || header_checksum != compute_checksum(header) ||
-      bits_checksum != compute_checksum(filter.bits_.span()) || !std::ranges::is_sorted(filter.pinned_upload_ids_)) {
+  if (!decoder.is_valid() || filter.bits_.empty() || header_checksum != compute_crc32c(header) ||
+      bits_checksum != compute_crc32c(filter.bits_.span()) || !std::ranges::is_sorted(filter.pinned_upload_ids_)) {
     return make_error(ErrorCode::kInvalidArgument, "malformed sweep filter");
   }
   return filter;

@@ -8,12 +8,12 @@
 #include <aws/s3/model/GetObjectRequest.h>
 #include <aws/s3/model/ListObjectsV2Request.h>
 #include <aws/s3/model/PutObjectRequest.h>
-#include <isa-l/crc.h>
 
 #include <bit>
 #include <spanstream>
 #include <unordered_set>
 
+#include "base/checksum.h"
 #include "store/s3/s3_sdk.h"
 #include "store/store_metrics.h"
 
@@ -78,7 +78,7 @@ std::pair<ErrorCode, std::string_view> classify_error(const Aws::S3::S3Error& er
 }
 
 std::string compute_crc32c_header(const Buffer& body) {
-  const uint32_t checksum = std::byteswap(~crc32_iscsi(body.data(), static_cast<int>(body.size()), UINT32_MAX));
+  const uint32_t checksum = std::byteswap(compute_crc32c(body.span()));
   return HashingUtils::Base64Encode({reinterpret_cast<const unsigned char*>(&checksum), sizeof checksum});
 }
 

@@ -5,6 +5,7 @@
 #include <bit>
 #include <numeric>
 
+#include "base/checksum.h"
 #include "store/cluster/protocol.h"
 #include "store/random_chunk.h"
 
@@ -54,7 +55,7 @@ TEST(ErasureCode, SingleBlockChunkIsStoredAsCopies) {
   for (const FragmentRecord& record : records) EXPECT_TRUE(have_equal_bytes(record.payload, chunk.data()));
 }
 
-TEST(FragmentRecord, ChecksumIsStandardCrc32c) { EXPECT_EQ(compute_checksum(as_byte_span("123456789")), 0xe3069283); }
+TEST(FragmentRecord, ChecksumIsStandardCrc32c) { EXPECT_EQ(compute_crc32c(as_byte_span("123456789")), 0xe3069283); }
 
 TEST(FragmentRecord, EveryFlippedBitIsDetected) {
   const format::VerifiedBlocks chunk = make_random_chunk(100, 1);
