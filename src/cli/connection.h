@@ -21,7 +21,7 @@ Result<config::Config> load_config(const ConfigArguments& arguments);
 struct Connection {
   std::unique_ptr<net::HttpClient> http;
   std::unique_ptr<etcd::EtcdClient> etcd;
-  std::unique_ptr<store::ChunkStore> store;  // Set only by connect_to_cluster().
+  std::unique_ptr<store::StoreBackend> store;  // Set only by connect_to_cluster().
 };
 
 // Sends nothing, for a server that must start while etcd is down.

@@ -42,7 +42,7 @@ std::unexpected<Error> describe_mark_failure(etcd::KeyValueStore& etcd, const Ma
                     file, failure.error.message);
 }
 
-Result<CollectionReport> sweep_snapshot(etcd::KeyValueStore& etcd, store::ChunkStore& store,
+Result<CollectionReport> sweep_snapshot(etcd::KeyValueStore& etcd, store::StoreMaintenance& store,
                                         const metadata::RootSnapshot& snapshot, MarkedKeys marked,
                                         const MaintenanceContexts& contexts) {
   if (snapshot.min_upload_id != 0) {
@@ -66,7 +66,7 @@ Result<CollectionReport> sweep_snapshot(etcd::KeyValueStore& etcd, store::ChunkS
 
 }  // namespace
 
-Result<CollectionReport> collect_garbage(etcd::KeyValueStore& etcd, store::ChunkStore& store, uint64_t keep_revisions,
+Result<CollectionReport> collect_garbage(etcd::KeyValueStore& etcd, store::StoreBackend& store, uint64_t keep_revisions,
                                          const MaintenanceContexts& contexts, const CollectionProgress& progress) {
   const uint64_t trimmed_count = TRY(metadata::trim_history(etcd, keep_revisions, contexts.make_request_context()));
   for (int attempt = 1;; ++attempt) {

@@ -19,7 +19,7 @@ using CollectionProgress = std::function<void(uint64_t marked_bytes, bool is_swe
 
 // One full collection: trims each history to `keep_revisions`, takes a snapshot of the roots, marks and sweeps.
 // Deletes nothing unless the whole mark succeeded.
-Result<CollectionReport> collect_garbage(etcd::KeyValueStore& etcd, store::ChunkStore& store, uint64_t keep_revisions,
+Result<CollectionReport> collect_garbage(etcd::KeyValueStore& etcd, store::StoreBackend& store, uint64_t keep_revisions,
                                          const MaintenanceContexts& contexts, const CollectionProgress& progress = {});
 
 }  // namespace sparsefs::maintenance

@@ -16,7 +16,7 @@ using DamagedChunks = std::map<format::ChunkRef, store::ChunkHealth>;
 bool is_damage(const Error& error) { return error.code == ErrorCode::kNotFound || error.code == ErrorCode::kCorrupt; }
 
 Result<DamagedChunks> verify_chunks(const std::vector<format::ChunkRef>& chunks, uint64_t total_bytes,
-                                    store::ChunkStore& store, const MaintenanceContexts& contexts,
+                                    store::StoreMaintenance& store, const MaintenanceContexts& contexts,
                                     const FsckProgress& progress) {
   Mutex mutex;
   DamagedChunks damaged_chunks;
@@ -62,7 +62,7 @@ Result<std::vector<metadata::CollectionRoot>> list_retained_roots(etcd::KeyValue
 
 // The first mark finds the chunks, so that each is verified once however many revisions and clones share it. Only if
 // something is damaged does a second mark, of each revision by itself, find which revisions are affected.
-Result<FsckReport> check_roots(std::span<const metadata::CollectionRoot> roots, store::ChunkStore& store,
+Result<FsckReport> check_roots(std::span<const metadata::CollectionRoot> roots, store::StoreBackend& store,
                                const MaintenanceContexts& contexts, const FsckProgress& progress) {
   Marker marker(make_store_loader(store, contexts.io_timeout), contexts.make_pass_context());
   Mutex mutex;
@@ -103,7 +103,7 @@ Result<FsckReport> check_roots(std::span<const metadata::CollectionRoot> roots, 
   return report;
 }
 
-Result<FsckReport> check_filesystem(etcd::KeyValueStore& etcd, store::ChunkStore& store,
+Result<FsckReport> check_filesystem(etcd::KeyValueStore& etcd, store::StoreBackend& store,
                                     const MaintenanceContexts& contexts, const FsckProgress& progress) {
   FsckReport report = TRY(check_roots(TRY(list_retained_roots(etcd, contexts)), store, contexts, progress));
   // Collection may have deleted chunks of a revision that was dropped during the check, which is not damage. Its

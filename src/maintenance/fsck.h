@@ -23,11 +23,11 @@ struct FsckReport {
 using FsckProgress = std::function<void(uint64_t verified_bytes, uint64_t total_bytes)>;
 
 // Verifies the trees of `roots`, and every fragment of every chunk that they reference. Leaves `paths` empty.
-Result<FsckReport> check_roots(std::span<const metadata::CollectionRoot> roots, store::ChunkStore& store,
+Result<FsckReport> check_roots(std::span<const metadata::CollectionRoot> roots, store::StoreBackend& store,
                                const MaintenanceContexts& contexts, const FsckProgress& progress);
 
 // Checks every head and history entry. Safe under load: a revision that was dropped meanwhile is not reported.
-Result<FsckReport> check_filesystem(etcd::KeyValueStore& etcd, store::ChunkStore& store,
+Result<FsckReport> check_filesystem(etcd::KeyValueStore& etcd, store::StoreBackend& store,
                                     const MaintenanceContexts& contexts, const FsckProgress& progress);
 
 }  // namespace sparsefs::maintenance

@@ -47,7 +47,7 @@ void wait_for_filesystem(etcd::KeyValueStore& etcd, Duration interval, const Mai
   }
 }
 
-Status run_collection_pass(etcd::KeyValueStore& etcd, store::ChunkStore& store, uint64_t keep_revisions,
+Status run_collection_pass(etcd::KeyValueStore& etcd, store::StoreBackend& store, uint64_t keep_revisions,
                            const MaintenanceContexts& contexts) {
   const CollectionReport report = TRY(collect_garbage(etcd, store, keep_revisions, contexts));
   if (report.sweep.deleted_bytes > 0) {
@@ -57,7 +57,7 @@ Status run_collection_pass(etcd::KeyValueStore& etcd, store::ChunkStore& store, 
   return {};
 }
 
-Status run_repair_pass(store::ChunkStore& store, const store::RepairOptions& options,
+Status run_repair_pass(store::StoreMaintenance& store, const store::RepairOptions& options,
                        const MaintenanceContexts& contexts) {
   const store::RepairResult result = TRY(store.repair(options, contexts.make_pass_context()));
   get_counter("repair_rebuilt_fragments", "Missing or damaged fragments that repair rebuilt")
@@ -77,7 +77,7 @@ Status run_repair_pass(store::ChunkStore& store, const store::RepairOptions& opt
 
 }  // namespace
 
-Status run_maintenance(const MaintenanceOptions& options, store::ChunkStore& store, net::HttpClient&,
+Status run_maintenance(const MaintenanceOptions& options, store::StoreBackend& store, net::HttpClient&,
                        etcd::KeyValueStore& etcd, const std::function<void()>& on_ready,
                        const std::stop_token& stop_token) {
   const MaintenanceContexts contexts{options.io_timeout, stop_token};

@@ -9,7 +9,7 @@ namespace sparsefs::maintenance {
 
 // Runs collection, fencing, repair and compaction until a stop is requested. A failed pass is logged and repeated.
 // It keeps no state of its own, so any number of processes may run it, and may be paused or killed at any point.
-Status run_maintenance(const MaintenanceOptions& options, store::ChunkStore& store, net::HttpClient& http,
+Status run_maintenance(const MaintenanceOptions& options, store::StoreBackend& store, net::HttpClient& http,
                        etcd::KeyValueStore& etcd, const std::function<void()>& on_ready,
                        const std::stop_token& stop_token);
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/config_reader.h"
-#include "store/chunk_store.h"
+#include "store/store_maintenance.h"
 
 namespace sparsefs::maintenance {
 

@@ -22,8 +22,8 @@ StoreOptions StoreOptions::parse(ConfigReader& reader) {
   return options;
 }
 
-Result<std::unique_ptr<ChunkStore>> open_chunk_store(const StoreOptions& options, net::HttpClient& http,
-                                                     etcd::KeyValueStore& etcd, const CallContext& context) {
+Result<std::unique_ptr<StoreBackend>> open_chunk_store(const StoreOptions& options, net::HttpClient& http,
+                                                       etcd::KeyValueStore& etcd, const CallContext& context) {
   PlacementMap map = TRY(read_placement_map(etcd, context));
   const bool is_bound_to_s3 = TRY(read_s3_binding(etcd, context)).has_value();
   if (options.s3) {

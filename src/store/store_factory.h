@@ -3,8 +3,8 @@
 #include <memory>
 
 #include "etcd/etcd_client.h"
-#include "store/chunk_store.h"
 #include "store/s3/s3_options.h"
+#include "store/store_maintenance.h"
 
 namespace sparsefs::store {
 
@@ -18,7 +18,7 @@ struct StoreOptions {
 };
 
 // Fails with kConflict if the cluster already uses the other backend.
-Result<std::unique_ptr<ChunkStore>> open_chunk_store(const StoreOptions& options, net::HttpClient& http,
-                                                     etcd::KeyValueStore& etcd, const CallContext& context);
+Result<std::unique_ptr<StoreBackend>> open_chunk_store(const StoreOptions& options, net::HttpClient& http,
+                                                       etcd::KeyValueStore& etcd, const CallContext& context);
 
 }  // namespace sparsefs::store

@@ -7,8 +7,8 @@
 
 namespace sparsefs::store {
 
-// The ChunkStore on a cluster of store nodes.
-class ClusterStore final : public ChunkStore {
+// The StoreBackend on a cluster of store nodes.
+class ClusterStore final : public StoreBackend {
  public:
   // New chunks are written with `scheme`; chunks of any scheme can be read.
   ClusterStore(net::HttpClient& http, etcd::KeyValueStore& etcd, PlacementMap map, ErasureScheme scheme);

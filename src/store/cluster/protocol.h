@@ -5,9 +5,9 @@
 #include <chrono>
 
 #include "net/http_message.h"
-#include "store/chunk_store.h"
 #include "store/cluster/fragment.h"
 #include "store/cluster/node_status.h"
+#include "store/store_maintenance.h"
 
 namespace sparsefs::store {
 

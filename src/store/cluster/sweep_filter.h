@@ -1,7 +1,7 @@
 #pragma once
 
-#include "store/chunk_store.h"
 #include "store/cluster/placement.h"
+#include "store/store_maintenance.h"
 
 namespace sparsefs::store {
 

@@ -34,7 +34,7 @@ auto run_transfer(TransferWindow& window, uint64_t size, const CallContext& cont
   return result;
 }
 
-class S3Store : public ChunkStore {
+class S3Store : public StoreBackend {
  public:
   S3Store(std::unique_ptr<S3Bucket> bucket, etcd::KeyValueStore& etcd, std::string marker)
       : bucket_(std::move(bucket)), etcd_(etcd), marker_(std::move(marker)) {}
@@ -122,8 +122,8 @@ class S3Store : public ChunkStore {
 
 }  // namespace
 
-Result<std::unique_ptr<ChunkStore>> open_s3_store(const S3Options& options, etcd::KeyValueStore& etcd,
-                                                  const CallContext& context) {
+Result<std::unique_ptr<StoreBackend>> open_s3_store(const S3Options& options, etcd::KeyValueStore& etcd,
+                                                    const CallContext& context) {
   std::unique_ptr<S3Bucket> bucket = TRY(open_s3_bucket(options, context));
   std::string marker = TRY(bind_s3_prefix(*bucket, options.format_location(), etcd, context));
   return std::make_unique<S3Store>(std::move(bucket), etcd, std::move(marker));

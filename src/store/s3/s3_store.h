@@ -1,13 +1,13 @@
 #pragma once
 
 #include "etcd/key_value_store.h"
-#include "store/chunk_store.h"
 #include "store/s3/s3_options.h"
+#include "store/store_maintenance.h"
 
 namespace sparsefs::store {
 
 // Returns a store that keeps each chunk as one object. Checks the credentials, the bucket and its binding to `etcd`.
-Result<std::unique_ptr<ChunkStore>> open_s3_store(const S3Options& options, etcd::KeyValueStore& etcd,
-                                                  const CallContext& context);
+Result<std::unique_ptr<StoreBackend>> open_s3_store(const S3Options& options, etcd::KeyValueStore& etcd,
+                                                    const CallContext& context);
 
 }  // namespace sparsefs::store

@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "cache/fake_store.h"
+#include "cache/cache_test_helpers.h"
 
 namespace sparsefs::cache {
 namespace {
@@ -53,7 +53,7 @@ class BlockCacheTest : public testing::Test {
     for (const ChunkRead& read : reads) ASSERT_TRUE(store_.has_bytes(read.chunk, read.offset, read.output));
   }
 
-  FakeStore store_;
+  FaultyChunkStore store_;
   const std::shared_ptr<BlockSource> source_ = std::make_shared<StoreSource>(store_);
   std::stop_source prefetch_stop_;
   std::unique_ptr<BlockCache> cache_ = create_cache(64 * kMiB);
@@ -62,11 +62,11 @@ class BlockCacheTest : public testing::Test {
 TEST_F(BlockCacheTest, FetchesOnlyTheMissingBlocks) {
   const format::ChunkRef chunk = store_.add_random_chunk(kMiB + 5);
   net::get_value(read_range(chunk, {3 * format::kBlockSize - 1, 4096}));
-  EXPECT_EQ(store_.request_count, 1);
-  EXPECT_EQ(store_.sent_bytes, 2 * format::kBlockSize);
+  EXPECT_EQ(store_.get_count, 1);
+  EXPECT_EQ(store_.get_bytes, 2 * format::kBlockSize);
   net::get_value(read_range(chunk, {0, chunk.length}));
-  EXPECT_EQ(store_.request_count, 3);
-  EXPECT_EQ(store_.sent_bytes, chunk.length);
+  EXPECT_EQ(store_.get_count, 3);
+  EXPECT_EQ(store_.get_bytes, chunk.length);
 }
 
 TEST_F(BlockCacheTest, GroupsManySmallReadsByChunk) {
@@ -77,42 +77,42 @@ TEST_F(BlockCacheTest, GroupsManySmallReadsByChunk) {
     reads[index] = {chunks[index % 3], index * 1000, output.span().subspan(index * 100, 100)};
   }
   net::get_value(cache_->read(reads, source_, net::make_test_context()));
-  EXPECT_EQ(store_.request_count, 3);
+  EXPECT_EQ(store_.get_count, 3);
   for (const ChunkRead& read : reads) ASSERT_TRUE(store_.has_bytes(read.chunk, read.offset, read.output));
 }
 
 TEST_F(BlockCacheTest, FetchesOnceForConcurrentReaders) {
   const format::ChunkRef chunk = store_.add_random_chunk(kMiB);
-  store_.is_stalled = true;
+  store_.stalls_gets = true;
   std::vector<std::future<Status>> reads(32);
   for (auto& read : reads) read = start_read(chunk);
-  wait_until([&] { return store_.running_count > 0; });
-  store_.is_stalled = false;
+  wait_until([&] { return store_.running_get_count > 0; });
+  store_.stalls_gets = false;
   for (auto& read : reads) net::get_value(read.get());
-  EXPECT_EQ(store_.request_count, 1);
+  EXPECT_EQ(store_.get_count, 1);
 }
 
 TEST_F(BlockCacheTest, CancellationAndTimeoutOfOtherReadersDoNotFailAReader) {
   const format::ChunkRef chunk = store_.add_random_chunk(kMiB);
-  store_.is_stalled = true;
+  store_.stalls_gets = true;
   const std::stop_source stop_source;
   auto cancelled =
       start_read(chunk, {net::make_test_context().deadline, Priority::kDemandRead, stop_source.get_token()});
-  wait_until([&] { return store_.running_count > 0; });
+  wait_until([&] { return store_.running_get_count > 0; });
   auto remaining = start_read(chunk);
   EXPECT_TRUE(has_error_code(read_range(chunk, {0, 1}, {make_deadline(Duration(100))}), ErrorCode::kUnavailable));
   stop_source.request_stop();
   EXPECT_TRUE(has_error_code(cancelled.get(), ErrorCode::kCancelled));
-  store_.is_stalled = false;
+  store_.stalls_gets = false;
   net::get_value(remaining.get());
 }
 
 TEST_F(BlockCacheTest, CancelsAFetchWhenItsLastReaderLeaves) {
   const format::ChunkRef chunk = store_.add_random_chunk(kMiB);
-  store_.is_stalled = true;
+  store_.stalls_gets = true;
   EXPECT_TRUE(has_error_code(read_range(chunk, {0, 1}, {make_deadline(Duration(50))}), ErrorCode::kUnavailable));
-  wait_until([&] { return store_.running_count == 0; });
-  store_.is_stalled = false;
+  wait_until([&] { return store_.running_get_count == 0; });
+  store_.stalls_gets = false;
   net::get_value(read_range(chunk, {0, 1}));
 }
 
@@ -121,34 +121,34 @@ TEST_F(BlockCacheTest, RetriesTransientErrorsAndDoesNotCachePermanentOnes) {
   const format::ChunkRef chunk{{1, blocks.chunk_id()}, 1000};
   EXPECT_TRUE(has_error_code(read_range(chunk, {0, 1000}), ErrorCode::kNotFound));
   net::get_value(store_.put(1, blocks, {}));
-  store_.failure_count = 2;
+  store_.get_failure_count = 2;
   net::get_value(read_range(chunk, {0, 1000}));
-  EXPECT_EQ(store_.request_count, 4);
+  EXPECT_EQ(store_.get_count, 4);
 }
 
 TEST_F(BlockCacheTest, ServesDemandReadsWhileReadAheadIsStalled) {
   const format::ChunkRef cached = store_.add_random_chunk(kMiB);
   const std::vector<format::ChunkRef> chunks = add_chunks(30, kMiB);
-  store_.is_read_ahead_stalled = true;
+  store_.stalls_read_ahead = true;
   for (const format::ChunkRef& chunk : chunks) prefetch_chunk(chunk);
-  wait_until([&] { return store_.running_bytes >= kMemorySize / 2; });
+  wait_until([&] { return store_.running_get_bytes >= kMemorySize / 2; });
   net::get_value(read_range(cached, {0, kMiB}));
   net::get_value(read_range(chunks.back(), {0, kMiB}));  // Was queued behind the stalled prefetches.
   prefetch_stop_.request_stop();
   cache_->get_fills().cancel_stopped_prefetches();
-  wait_until([&] { return store_.running_count == 0; });
-  EXPECT_EQ(store_.sent_bytes, 2 * kMiB);
+  wait_until([&] { return store_.running_get_count == 0; });
+  EXPECT_EQ(store_.get_bytes, 2 * kMiB);
 }
 
 TEST_F(BlockCacheTest, LimitsTheMemoryOfRunningFetches) {
-  store_.is_stalled = true;
+  store_.stalls_gets = true;
   std::vector<std::future<Status>> reads;
   for (const format::ChunkRef& chunk : add_chunks(60, kMiB)) reads.push_back(start_read(chunk));
-  wait_until([&] { return store_.running_bytes >= kMemorySize - kMiB; });
+  wait_until([&] { return store_.running_get_bytes >= kMemorySize - kMiB; });
   const format::ChunkRef late = store_.add_random_chunk(kMiB);
   EXPECT_TRUE(has_error_code(read_range(late, {0, kMiB}, {make_deadline(Duration(100))}), ErrorCode::kUnavailable));
-  EXPECT_LE(store_.running_bytes, kMemorySize);
-  store_.is_stalled = false;
+  EXPECT_LE(store_.running_get_bytes, kMemorySize);
+  store_.stalls_gets = false;
   for (auto& read : reads) net::get_value(read.get());
 }
 
@@ -169,12 +169,12 @@ TEST_F(BlockCacheTest, WaitsOnlyForFillsWithALowerTicket) {
     return cache_->get_fills().wait_for_blocks(chunk, CoverageMap({0, kMiB}), ticket, deadline);
   };
   EXPECT_EQ(get_availability(1), Availability::kAbsent);
-  store_.is_stalled = true;
+  store_.stalls_gets = true;
   prefetch_chunk(chunk);
-  wait_until([&] { return store_.running_count > 0; });
+  wait_until([&] { return store_.running_get_count > 0; });
   EXPECT_EQ(get_availability(kStoreTicket + 1), Availability::kPending);
   EXPECT_EQ(get_availability(kStoreTicket), Availability::kAbsent);
-  store_.is_stalled = false;
+  store_.stalls_gets = false;
   EXPECT_EQ(get_availability(1, net::make_test_context().deadline), Availability::kPresent);
 }
 
@@ -206,7 +206,7 @@ TEST_F(BlockCacheTest, ReadsAheadFromDiskAndFetchesOnlyTheRest) {
   prefetch_chunk(chunk);
   wait_until([&] { return cache_->get_fills().find_resident_blocks(chunk, CoverageMap({0, kMiB})).size() == 2; });
   net::get_value(read_range(chunk, {0, kMiB}));
-  EXPECT_EQ(store_.sent_bytes, format::kBlockSize);
+  EXPECT_EQ(store_.get_bytes, format::kBlockSize);
 }
 
 TEST_F(BlockCacheTest, ExportsBlocksFromBothTiers) {
@@ -218,7 +218,7 @@ TEST_F(BlockCacheTest, ExportsBlocksFromBothTiers) {
   const ByteRange range{format::kBlockSize, chunk.length - format::kBlockSize};
   EXPECT_FALSE(cache_->export_blocks(chunk, range));
   net::get_value(read_range(chunk, range));
-  EXPECT_EQ(store_.sent_bytes, 4 * format::kBlockSize);
+  EXPECT_EQ(store_.get_bytes, 4 * format::kBlockSize);
   const ExportedBlocks exported = cache_->export_blocks(chunk, range).value();
   std::string bytes;
   for (const Buffer& part : exported.parts) bytes += as_string_view(part.span());

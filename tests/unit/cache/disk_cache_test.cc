@@ -6,7 +6,7 @@
 #include <csignal>
 
 #include "base/file.h"
-#include "cache/fake_store.h"
+#include "cache/cache_test_helpers.h"
 
 namespace sparsefs::cache {
 namespace {
@@ -45,7 +45,7 @@ class DiskCacheTest : public testing::Test {
   static constexpr uint64_t kCacheSize = 4 * kMiB;
   const std::filesystem::path directory_ =
       canonical(std::filesystem::temp_directory_path()) / ("cache-" + generate_random_id());
-  FakeStore store_;
+  FaultyChunkStore store_;
   std::unique_ptr<DiskCache> cache_;
 };
 

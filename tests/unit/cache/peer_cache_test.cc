@@ -1,6 +1,6 @@
 #include <future>
 
-#include "cache/fake_store.h"
+#include "cache/cache_test_helpers.h"
 #include "cache/host_cache.h"
 
 namespace sparsefs::cache {
@@ -82,9 +82,9 @@ class PeerCacheTest : public net::HttpFixture {
   }
 
   // Rounds down, which leaves out the tree nodes.
-  uint64_t get_store_copy_count() const { return store_.sent_bytes / kFileSize; }
+  uint64_t get_store_copy_count() const { return store_.get_bytes / kFileSize; }
 
-  FakeStore store_;
+  FaultyChunkStore store_;
   CacheOptions cache_options_{.size = 64 * kMiB, .memory_size = 32 * kMiB};
   std::vector<format::RangeEdit> edits_;
   format::Revision revision_;
@@ -100,20 +100,20 @@ TEST_F(PeerCacheTest, StoreSendsOneCopyToMoreHostsThanTrackers) {
   for (int index = 0; index < 40; ++index) add_host();
   const double received_bytes = get_metric("peer_received_bytes");
   for (auto& read : start_reads()) read.get();
-  EXPECT_LE(store_.sent_bytes, 1.5 * kFileSize);
+  EXPECT_LE(store_.get_bytes, 1.5 * kFileSize);
   EXPECT_GE(get_metric("peer_received_bytes") - received_bytes, 38.5 * kFileSize);
 }
 
 TEST_F(PeerCacheTest, HostsWaitForAPeerWhileTheStoreIsStalled) {
   for (int index = 0; index < 6; ++index)
     net::get_value(add_host().get_trees().find_extents(revision_, {0, 1}, net::make_test_context()));
-  store_.request_count = 0;
-  store_.is_stalled = true;
+  store_.get_count = 0;
+  store_.stalls_gets = true;
   auto reads = start_reads();
   EXPECT_EQ(reads.front().wait_for(std::chrono::seconds(3)), std::future_status::timeout);  // Spans several polls.
-  store_.is_stalled = false;
+  store_.stalls_gets = false;
   for (auto& read : reads) read.get();
-  EXPECT_EQ(store_.request_count, kChunkCount);
+  EXPECT_EQ(store_.get_count, kChunkCount);
 }
 
 TEST_F(PeerCacheTest, SmallRandomReadsContactNeitherEtcdNorPeers) {
@@ -121,7 +121,7 @@ TEST_F(PeerCacheTest, SmallRandomReadsContactNeitherEtcdNorPeers) {
   const auto reader = host.open_file(1);
   for (const uint64_t index : {7, 2, 9}) read_range(host, *reader, {index * kChunkSize + 8192, 4096});
   EXPECT_EQ(list_count_, 0);
-  EXPECT_EQ(store_.sent_bytes, 3 * format::kBlockSize + revision_.root->length);
+  EXPECT_EQ(store_.get_bytes, 3 * format::kBlockSize + revision_.root->length);
 }
 
 TEST_F(PeerCacheTest, HostsNeverCarryBlocksThatOnlyOthersRead) {
@@ -131,7 +131,7 @@ TEST_F(PeerCacheTest, HostsNeverCarryBlocksThatOnlyOthersRead) {
     read_range(*hosts_[index - 1], *hosts_[index - 1]->open_file(1), {index * kChunkSize, kChunkSize});
   }
   EXPECT_EQ(get_metric("peer_sent_bytes"), sent_bytes);
-  EXPECT_LT(store_.sent_bytes, kFileSize);
+  EXPECT_LT(store_.get_bytes, kFileSize);
 }
 
 TEST_F(PeerCacheTest, LookupsAreSampledOnceTheyFindNothing) {

@@ -6,46 +6,10 @@
 #include "maintenance/fsck.h"
 #include "metadata/backup.h"
 #include "support/etcd_fixture.h"
+#include "support/faulty_chunk_store.h"
 
 namespace sparsefs::maintenance {
 namespace {
-
-// Serves the chunks of a FileModel, with injected damage, and records sweeps.
-class RecordingStore : public store::ChunkStore {
- public:
-  explicit RecordingStore(format::MemoryChunks& chunks) : chunks_(chunks) {}
-
-  Result<format::VerifiedBlocks> get(const format::ChunkRef& chunk, ByteRange, const CallContext&) override {
-    ++get_count;
-    if (chunk == unreadable_chunk) return make_error(read_error, "injected");
-    return format::VerifiedBlocks::create_chunk(TRY(chunks_.get_chunk(chunk)));
-  }
-  Result<store::ChunkHealth> verify(const format::ChunkRef& chunk, const CallContext&) override {
-    ++verify_count;
-    return store::ChunkHealth{chunk != unreadable_chunk, chunk != unreadable_chunk && chunk != degraded_chunk,
-                              "injected"};
-  }
-  Result<store::SweepResult> sweep(const store::SweepRequest& request, const CallContext&) override {
-    sweeps.push_back(request);
-    return {};
-  }
-  Status put(format::UploadId, const format::VerifiedBlocks&, const CallContext&) override { return refuse_call(); }
-  bool is_stored(const format::ChunkRef& chunk, const CallContext&) override { return chunk != unreadable_chunk; }
-  Result<store::StoreUsage> get_usage(const CallContext&) override { return refuse_call(); }
-  Result<store::RepairResult> repair(const store::RepairOptions&, const CallContext&) override { return refuse_call(); }
-
-  std::optional<format::ChunkRef> unreadable_chunk;
-  std::optional<format::ChunkRef> degraded_chunk;
-  ErrorCode read_error = ErrorCode::kNotFound;
-  std::atomic<size_t> get_count = 0;
-  std::atomic<size_t> verify_count = 0;
-  std::vector<store::SweepRequest> sweeps;
-
- private:
-  static std::unexpected<Error> refuse_call() { return make_error(ErrorCode::kUnsupported, "unexpected call"); }
-
-  format::MemoryChunks& chunks_;
-};
 
 // Three files with four retained revisions each, in deep trees; older revisions are garbage.
 class RetainedFiles : public MetadataTest {
@@ -70,6 +34,10 @@ class RetainedFiles : public MetadataTest {
       std::set<format::ChunkRef>& chunks = chunks_by_root_.emplace_back();
       if (root.head.revision.root) add_subtree(*root.head.revision.root, chunks);
       all_chunks_.insert(chunks.begin(), chunks.end());
+    }
+    for (const format::ChunkRef& chunk : all_chunks_) {
+      store_.add_chunk(format::VerifiedBlocks::create_chunk(unwrap(model_.chunks.get_chunk(chunk))),
+                       chunk.key.upload_id);
     }
   }
 
@@ -104,7 +72,7 @@ class RetainedFiles : public MetadataTest {
   }
 
   format::FileModel model_{7, 4, 16 * kMiB};
-  RecordingStore store_{model_.chunks};
+  FaultyChunkStore store_;
   const MaintenanceContexts contexts_{std::chrono::minutes(5)};
   metadata::RootSnapshot snapshot_;
   std::vector<std::set<format::ChunkRef>> chunks_by_root_;

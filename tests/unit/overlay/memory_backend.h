@@ -5,6 +5,7 @@
 #include <set>
 
 #include "overlay/open_file.h"
+#include "support/faulty_chunk_store.h"
 
 namespace sparsefs::overlay {
 
@@ -12,33 +13,11 @@ using Bytes = std::vector<uint8_t>;
 
 // The store and the metadata of one file in memory. Every commit deletes each data chunk that the pin protocol does
 // not protect, and each read of a revision goes through the real tree. Thread-safe.
-class MemoryBackend : public store::ChunkStore, public cache::ChunkReader, public metadata::Session {
+class MemoryBackend : public cache::ChunkReader, public metadata::Session {
  public:
   MemoryBackend()
       : trees([this](const format::ChunkRef& chunk, const CallContext&) { return get_chunk(chunk); }, kMiB,
               kTreeFanOut) {}
-
-  Status put(format::UploadId upload_id, const format::VerifiedBlocks& chunk, const CallContext&) override {
-    if (fails_puts) return make_error(ErrorCode::kUnavailable, "injected");
-    MutexLock lock(mutex_);
-    chunks_[{{upload_id, chunk.chunk_id()}, static_cast<uint32_t>(chunk.data().size())}] = chunk.data();
-    put_bytes += chunk.data().size();
-    return {};
-  }
-  Result<format::VerifiedBlocks> get(const format::ChunkRef&, ByteRange, const CallContext&) override {
-    return make_unused_error();
-  }
-  bool is_stored(const format::ChunkRef& chunk, const CallContext&) override { return get_chunk(chunk).has_value(); }
-  Result<store::StoreUsage> get_usage(const CallContext&) override { return make_unused_error(); }
-  Result<store::SweepResult> sweep(const store::SweepRequest&, const CallContext&) override {
-    return make_unused_error();
-  }
-  Result<store::ChunkHealth> verify(const format::ChunkRef&, const CallContext&) override {
-    return make_unused_error();
-  }
-  Result<store::RepairResult> repair(const store::RepairOptions&, const CallContext&) override {
-    return make_unused_error();
-  }
 
   std::unique_ptr<cache::FileChunkReader> open_file(metadata::InodeId) override {
     return std::make_unique<Reader>(*this);
@@ -89,11 +68,10 @@ class MemoryBackend : public store::ChunkStore, public cache::ChunkReader, publi
     return history_;
   }
 
+  FaultyChunkStore store;
   format::ExtentTrees trees;
-  std::atomic<bool> fails_puts = false;
   std::atomic<bool> drops_commit_replies = false;
   std::atomic<bool> is_fenced = false;
-  std::atomic<uint64_t> put_bytes = 0;
 
  private:
   static constexpr size_t kTreeFanOut = 8;
@@ -118,16 +96,10 @@ class MemoryBackend : public store::ChunkStore, public cache::ChunkReader, publi
     MemoryBackend& backend;
   };
 
-  static std::unexpected<Error> make_unused_error() {
-    ADD_FAILURE() << "the overlay must not make this call";
-    return make_error(ErrorCode::kUnsupported, "unused");
-  }
-
-  Result<Buffer> get_chunk(const format::ChunkRef& chunk) {
-    MutexLock lock(mutex_);
-    const auto found = chunks_.find(chunk);
-    if (found == chunks_.end()) return make_error(ErrorCode::kNotFound, "the chunk was collected");
-    return found->second;
+  Result<Buffer> get_chunk(const format::ChunkRef& chunk) const {
+    const auto found = store.find_chunk(chunk);
+    if (!found) return make_error(ErrorCode::kNotFound, "the chunk was collected");
+    return found->data();
   }
 
   Result<std::vector<format::Extent>> list_extents(const format::Revision& revision) {
@@ -154,14 +126,15 @@ class MemoryBackend : public store::ChunkStore, public cache::ChunkReader, publi
       for (const format::Extent& extent : TRY(list_extents(root))) marked.insert(extent.chunk);
     }
     MutexLock lock(mutex_);
+    std::set<format::ChunkKey> garbage;
     for (const format::ChunkRef& chunk : std::exchange(data_chunks_, marked)) {
-      if (!marked.contains(chunk) && !pinned_upload_ids_.contains(chunk.key.upload_id)) chunks_.erase(chunk);
+      if (!marked.contains(chunk) && !pinned_upload_ids_.contains(chunk.key.upload_id)) garbage.insert(chunk.key);
     }
+    store.delete_chunks([&](const format::ChunkKey& key) { return garbage.contains(key); });
     return {};
   }
 
   Mutex mutex_;
-  std::map<format::ChunkRef, Buffer> chunks_ GUARDED_BY(mutex_);
   std::set<format::ChunkRef> data_chunks_ GUARDED_BY(mutex_);
   std::set<format::UploadId> pinned_upload_ids_ GUARDED_BY(mutex_);
   std::vector<std::pair<std::weak_ptr<metadata::BasePin>, format::Revision>> source_pins_ GUARDED_BY(mutex_);

@@ -20,7 +20,8 @@ class OpenFileFixture {
  public:
   explicit OpenFileFixture(uint64_t seed, const OverlayOptions& options = kSmallLimits)
       : random(seed),
-        overlay(Overlay::create(options, {backend, backend.trees, backend, backend}, testing::TempDir()).value()) {
+        overlay(
+            Overlay::create(options, {backend.store, backend.trees, backend, backend}, testing::TempDir()).value()) {
     reopen();
   }
 
@@ -206,11 +207,11 @@ TEST(OpenFileTest, FailedFlushKeepsWritesForTheNextOne) {
   OverlayOptions options = kSmallLimits;
   options.io_timeout = std::chrono::seconds(3);
   OpenFileFixture fixture(2, options);
-  fixture.backend.fails_puts = true;
+  fixture.backend.store.put_error = ErrorCode::kUnavailable;
   fixture.write(10, fixture.generate_bytes(5000));
   EXPECT_FALSE(fixture.flush());
   fixture.check_read({0, 6000});
-  fixture.backend.fails_puts = false;
+  fixture.backend.store.put_error = std::nullopt;
   fixture.write(4000, fixture.generate_bytes(5000));
   ASSERT_TRUE(fixture.flush());
   EXPECT_EQ(fixture.backend.get_history(), std::vector<Bytes>{fixture.model});
@@ -268,9 +269,9 @@ TEST(OpenFileTest, UnchangedRewriteUploadsOnlyTreeNodesAndStillCommits) {
     ASSERT_TRUE(fixture.flush());
   };
   write_in_unaligned_pieces(50000);
-  fixture.backend.put_bytes = 0;
+  fixture.backend.store.put_bytes = 0;
   write_in_unaligned_pieces(30011);
-  EXPECT_LT(fixture.backend.put_bytes, contents.size() / 10);
+  EXPECT_LT(fixture.backend.store.put_bytes, contents.size() / 10);
   EXPECT_EQ(fixture.backend.get_history(), (std::vector{contents, contents}));
 }
 
@@ -280,12 +281,12 @@ TEST(OpenFileTest, BytesOverwrittenBeforeTheirUploadAreNotSent) {
   options.max_sealed_layer_count = 100;
   options.max_layer_range_count = 1;  // Every write is a layer.
   OpenFileFixture fixture(1, options);
-  fixture.backend.fails_puts = true;
+  fixture.backend.store.put_error = ErrorCode::kUnavailable;
   for (int round = 0; round < 10; ++round) fixture.write(round, fixture.generate_bytes(40000));
-  fixture.backend.fails_puts = false;
+  fixture.backend.store.put_error = std::nullopt;
   ASSERT_TRUE(fixture.flush());
   EXPECT_EQ(fixture.backend.get_history().back(), fixture.model);
-  EXPECT_LT(fixture.backend.put_bytes, 2 * 40000);
+  EXPECT_LT(fixture.backend.store.put_bytes, 2 * 40000);
 }
 
 TEST(OpenFileTest, CutNeedsBarrierOnlyAfterAnotherThreadWrote) {

@@ -7,7 +7,7 @@
 
 #include "base/checksum.h"
 #include "store/cluster/protocol.h"
-#include "store/random_chunk.h"
+#include "support/random_chunk.h"
 
 namespace sparsefs::store {
 namespace {

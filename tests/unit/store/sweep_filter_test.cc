@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "store/random_chunk.h"
+#include "support/random_chunk.h"
 
 namespace sparsefs::store {
 namespace {

@@ -18,7 +18,7 @@ void StoreClusterTest::start_cluster(size_t node_count, store::ErasureScheme sch
   store = open_store(scheme);
 }
 
-std::unique_ptr<store::ChunkStore> StoreClusterTest::open_store(store::ErasureScheme scheme) {
+std::unique_ptr<store::StoreBackend> StoreClusterTest::open_store(store::ErasureScheme scheme) {
   return unwrap(store::open_chunk_store({scheme.data_fragments, scheme.parity_fragments}, *server.http, etcd, context));
 }
 
@@ -86,7 +86,7 @@ void StoreClusterTest::put_chunks(size_t count, format::UploadId upload_id) {
   }));
 }
 
-void StoreClusterTest::expect_readable(store::ChunkStore& reader) {
+void StoreClusterTest::expect_readable(store::StoreBackend& reader) {
   unwrap(ThreadPool("test-get", 8).run_parallel(chunks.size(), 8, [&](size_t index) -> Status {
     const auto& [ref, chunk] = chunks[index];
     std::mt19937 random(index);

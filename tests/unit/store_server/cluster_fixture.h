@@ -2,10 +2,10 @@
 
 #include "store/cluster/node_faults.h"
 #include "store/cluster/node_status.h"
-#include "store/random_chunk.h"
 #include "store/store_factory.h"
 #include "store_server/store_node.h"
 #include "support/etcd_fixture.h"
+#include "support/random_chunk.h"
 
 namespace sparsefs::store_server {
 
@@ -21,7 +21,7 @@ class StoreClusterTest : public MetadataTest {
 
   // Starts the nodes and opens `store`.
   void start_cluster(size_t node_count, store::ErasureScheme scheme, const StoreNodeOptions& options = {});
-  std::unique_ptr<store::ChunkStore> open_store(store::ErasureScheme scheme);
+  std::unique_ptr<store::StoreBackend> open_store(store::ErasureScheme scheme);
   void add_node(StoreNodeOptions options = {});
   void start_node(size_t index);
   void stop_node(size_t index) { nodes[index].thread = {}; }
@@ -34,13 +34,13 @@ class StoreClusterTest : public MetadataTest {
   // Stores `count` new chunks of mixed sizes, and appends them to `chunks`.
   void put_chunks(size_t count, format::UploadId upload_id = 1);
   // Reads all of `chunks`, whole and in ranges.
-  void expect_readable(store::ChunkStore& reader);
+  void expect_readable(store::StoreBackend& reader);
   size_t count_fully_redundant_chunks();
   store::RepairResult run_repair();
 
   const std::filesystem::path directory = server.directory / generate_random_id();
   std::vector<TestNode> nodes;
-  std::unique_ptr<store::ChunkStore> store;
+  std::unique_ptr<store::StoreBackend> store;
   std::vector<std::pair<format::ChunkRef, format::VerifiedBlocks>> chunks;
 };
 

@@ -4,8 +4,8 @@
 
 #include "base/range_map.h"
 #include "store/cluster/erasure_code.h"
-#include "store/random_chunk.h"
 #include "support/etcd_fixture.h"
+#include "support/random_chunk.h"
 
 namespace sparsefs::store_server {
 namespace {

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "store/chunk_store.h"
+
+namespace sparsefs::store {
+
+// Selects the chunks whose upload ID is within the inclusive bounds and not pinned, and whose key is not marked.
+struct SweepRequest {
+  format::UploadId max_upload_id = 0;  // The sequence of the snapshot, which store nodes check with their own etcd.
+  std::vector<format::UploadId> pinned_upload_ids;  // In any order.
+  std::vector<format::ChunkKey> marked_keys;        // In any order; duplicates are allowed.
+  format::UploadId min_upload_id = 0;
+};
+
+// Counts stored objects: fragments on store nodes, whole chunks in a bucket.
+struct SweepResult {
+  uint64_t deleted_object_count = 0;
+  uint64_t deleted_bytes = 0;
+  std::vector<std::string> skipped_nodes;  // Unreachable; their garbage waits for a later sweep.
+};
+
+struct ChunkHealth {
+  bool is_readable = false;         // Every byte was read and matches the chunk ID.
+  bool is_fully_redundant = false;  // Every fragment is intact, and each is on a different node.
+  std::string problem;              // Empty if both hold.
+};
+
+struct RepairOptions {
+  uint64_t bytes_per_second = 32 * kMiB;  // Limit on what each node reads and writes for repair. 0 is unlimited.
+  // A node's fragments are rebuilt elsewhere once the passes of one StoreMaintenance have missed the node for this
+  // long.
+  Duration dead_node_timeout = std::chrono::seconds(30);
+  // A chunk with a more recent fragment is skipped, because its put may still be running.
+  Duration min_chunk_age = std::chrono::seconds(5);
+  // After this time a pass only rebuilds. Moves could prolong it for hours, and only a new pass notices a dead node.
+  Duration move_duration = std::chrono::seconds(30);
+};
+
+struct RepairResult {
+  uint64_t scanned_chunk_count = 0;
+  uint64_t rebuilt_fragment_count = 0;
+  uint64_t moved_fragment_count = 0;
+  uint64_t written_bytes = 0;
+  uint64_t degraded_chunk_count = 0;  // Readable, but still short of full redundancy after the pass.
+  // Too few fragments to rebuild: an abandoned put, half-swept garbage, or a loss.
+  uint64_t incomplete_chunk_count = 0;
+};
+
+// What collection, fsck and repair do to a store. Mounts never call it. Thread-safe.
+class StoreMaintenance {
+ public:
+  virtual ~StoreMaintenance() = default;
+
+  // Deletes the selected chunks. It may keep a small fraction of them, a different one in each call.
+  virtual Result<SweepResult> sweep(const SweepRequest& request, const CallContext& context) = 0;
+
+  // Reads and checks every stored fragment of the chunk. Damage that it finds is fixed by the next repair pass.
+  virtual Result<ChunkHealth> verify(const format::ChunkRef& chunk, const CallContext& context) = 0;
+
+  // Makes one pass over all stored chunks, committed or not: rebuilds missing and damaged fragments, and moves
+  // misplaced ones. Concurrent and interrupted passes are safe.
+  virtual Result<RepairResult> repair(const RepairOptions& options, const CallContext& context) = 0;
+};
+
+// What a backend implements.
+class StoreBackend : public ChunkStore, public StoreMaintenance {};
+
+}  // namespace sparsefs::store
