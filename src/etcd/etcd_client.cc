@@ -49,7 +49,7 @@ class TransactionCodec {
     return request;
   }
 
-  // Returns the result, or the current generation if the transaction was not run because that is not the known one.
+  // Returns the result, or the undecoded current generation if the transaction was not run because that has changed.
   std::variant<TransactionResult, KnownGeneration> decode_reply(const Json& reply) const {
     const Json& responses = get_array(reply, "responses");
     const bool is_nested = !responses.empty() && responses.front().contains("response_txn");
@@ -59,11 +59,7 @@ class TransactionCodec {
 
     const std::vector<KeyValue>& epoch_keys = result.results.at(result.results.size() - 1);
     const std::string value = epoch_keys.empty() ? "" : epoch_keys.front().value;
-    if (value != known_.value) {
-      if (value.empty()) return KnownGeneration{};
-      const Json generation = parse_integer_json(value);
-      return KnownGeneration{{generation.at("sequence_offset"), generation.at("is_restoring")}, value};
-    }
+    if (value != known_.value) return KnownGeneration{.value = value};
     result.results.pop_back();
     result.counts.pop_back();
     return result;
@@ -87,7 +83,7 @@ class TransactionCodec {
   }
 
   Json encode_compare(const Compare& compare) const {
-    static constexpr std::array kOperators = {"EQUAL", "NOT_EQUAL", "LESS"};
+    static constexpr std::array kOperators = {"EQUAL", "NOT_EQUAL", "LESS", "GREATER"};
     Json json = encode_range(compare.key, compare.range_end);
     json["result"] = kOperators.at(std::to_underlying(compare.comparison));
     if (compare.target == Compare::Target::kValue) {
@@ -142,10 +138,6 @@ class TransactionCodec {
 
 }  // namespace
 
-std::string encode_restore_generation(const RestoreGeneration& generation) {
-  return Json{{"sequence_offset", generation.sequence_offset}, {"is_restoring", generation.is_restoring}}.dump();
-}
-
 EtcdOptions EtcdOptions::parse(ConfigReader& reader) {
   EtcdOptions options;
   reader.read_string_list("meta.endpoints", options.endpoints);
@@ -175,6 +167,8 @@ struct EtcdClient::State {
       auto reply = TRY(decode_json(body, "an etcd reply", [&](const Json& json) { return codec.decode_reply(json); }));
       if (auto* result = std::get_if<TransactionResult>(&reply)) return std::move(*result);
       auto& current = std::get<KnownGeneration>(reply);
+      current.generation = TRY(decode_restore_generation(current.value));
+      TRY(check_format_version(current.generation.min_format_version));
       if (current.generation.is_restoring && !options.is_restorer) {
         return make_error(ErrorCode::kUnavailable,
                           "a metadata restore is in progress, or failed and must be run again");

@@ -4,7 +4,11 @@
 
 namespace sparsefs::etcd {
 
-// Absent until the first restore. It is outside the filesystem's prefix, which a restore deletes.
+// The newest format version of a cluster that this program supports; metadata/format_version.h has the rules.
+inline constexpr uint64_t kSupportedFormatVersion = 2;
+
+// Absent in a cluster of format version 1 that was never restored. It is outside the filesystem's prefix, which a
+// restore deletes.
 inline constexpr const char* kRestoreGenerationKey = "sparsefs-epoch";
 
 // Every transaction is conditional on the generation that its client knows, so no client acts on a restored cluster
@@ -12,8 +16,13 @@ inline constexpr const char* kRestoreGenerationKey = "sparsefs-epoch";
 struct RestoreGeneration {
   Sequence sequence_offset = 0;
   bool is_restoring = false;
+  uint64_t min_format_version = 1;  // Every request of a client that supports less fails.
 };
 
 std::string encode_restore_generation(const RestoreGeneration& generation);
+// An empty `value` stands for the absent key.
+Result<RestoreGeneration> decode_restore_generation(std::string_view value);
+// Fails with kUnsupported if `version` exceeds kSupportedFormatVersion.
+Status check_format_version(uint64_t version);
 
 }  // namespace sparsefs::etcd

@@ -22,7 +22,7 @@ struct KeyValue {
 // An absent key has revision 0, and fails every comparison of its value.
 struct Compare {
   enum class Target { kModRevision, kCreateRevision, kValue };
-  enum class Operator { kEqual, kNotEqual, kLess };
+  enum class Operator { kEqual, kNotEqual, kLess, kGreater };
 
   std::string key;
   Target target = Target::kModRevision;
@@ -50,10 +50,20 @@ struct Delete {
 };
 using Operation = std::variant<Get, Put, Delete>;
 
+// Names the result of one Get of a transaction.
+struct ResultHandle {
+  size_t success_index = SIZE_MAX;
+  size_t failure_index = SIZE_MAX;
+};
+
+enum class Branch { kSuccess, kFailure, kBoth };
+
 struct Transaction {
   std::vector<Compare> conditions;
   std::vector<Operation> on_success;
   std::vector<Operation> on_failure;
+
+  ResultHandle add_get(const Get& get, Branch branch = Branch::kSuccess);
 };
 
 struct TransactionResult {
@@ -62,6 +72,12 @@ struct TransactionResult {
   std::vector<std::vector<KeyValue>> results;  // One entry per operation of the branch that ran.
   std::vector<uint64_t> counts;                // Likewise: how many keys a Get matched.
   bool was_resent = false;                     // An earlier copy had an unknown outcome.
+
+  // The Get of `handle` must be in the branch that ran.
+  const std::vector<KeyValue>& get_keys(ResultHandle handle) const;
+  // Returns the first key, or null.
+  const KeyValue* find_key(ResultHandle handle) const;
+  uint64_t get_count(ResultHandle handle) const;
 };
 
 // The most conditions, and the most operations per branch, that etcd's default limit leaves to a transaction.
@@ -78,6 +94,13 @@ inline Compare require_mod_revision(std::string key, Sequence revision) {
 }
 inline Compare require_create_revision(std::string key, Sequence revision) {
   return {.key = std::move(key), .target = Compare::Target::kCreateRevision, .revision = revision};
+}
+// Also holds if the key is absent.
+inline Compare require_unchanged_since(std::string key, Sequence revision) {
+  return {.key = std::move(key), .comparison = Compare::Operator::kLess, .revision = revision + 1};
+}
+inline Compare require_no_keys(const std::string& prefix) {
+  return {.key = prefix, .target = Compare::Target::kCreateRevision, .range_end = get_prefix_end(prefix)};
 }
 inline Compare require_absent(std::string key) { return require_create_revision(std::move(key), 0); }
 inline Compare require_present(std::string key) {

@@ -9,6 +9,7 @@
 #include "maintenance/compactor.h"
 #include "maintenance/fencing.h"
 #include "metadata/etcd_session.h"
+#include "metadata/format_version.h"
 
 namespace sparsefs::maintenance {
 namespace {
@@ -93,6 +94,9 @@ Status run_maintenance(const MaintenanceOptions& options, store::StoreBackend& s
   };
   start_task("fencing", kHeartbeatPollInterval,
              [&] { return fence_expired_hosts(etcd, monitor, contexts.make_request_context()); });
+  start_task("format_version", options.interval, [&] {
+    return metadata::raise_format_version(etcd, contexts.make_request_context()).transform([](const auto&) {});
+  });
   start_task("collection", options.collection_interval,
              [&] { return run_collection_pass(etcd, store, options.keep_revisions, contexts); });
   start_task("repair", options.interval, [&] { return run_repair_pass(store, options.repair, contexts); });

@@ -5,6 +5,7 @@
 #include "base/file.h"
 #include "etcd/etcd_gateway.h"
 #include "etcd/restore_generation.h"
+#include "metadata/format_version.h"
 #include "metadata/keys.h"
 #include "metadata/records.h"
 
@@ -59,7 +60,7 @@ Result<Backup> read_backup(const std::filesystem::path& path) {
           return etcd::Put{etcd::decode_base64(pair.at(0).get<std::string>()),
                            etcd::decode_base64(pair.at(1).get<std::string>())};
         })));
-    if (key.key == keys::kFormat) TRY(check_format(key.value));
+    if (key.key == keys::kFormat) TRY(decode_format_version(key.value));
   }
   return backup;
 }
@@ -94,7 +95,7 @@ Result<BackupSummary> write_backup(etcd::KeyValueStore& etcd, const std::filesys
                                    const CallContext& context) {
   const auto format = TRY(etcd.execute({.on_success = {etcd::Get{keys::kFormat}}}, context));
   if (format.results.at(0).empty()) return make_error(ErrorCode::kNotFound, "the etcd cluster holds no filesystem");
-  TRY(check_format(format.results[0].front().value));
+  TRY(decode_format_version(format.results[0].front().value));
 
   BackupSummary summary{format.revision};
   std::string text =

@@ -1,6 +1,7 @@
 #include "metadata/collection_roots.h"
 
 #include "etcd/request_timeout.h"
+#include "metadata/format_version.h"
 #include "metadata/keys.h"
 #include "metadata/pin_registry.h"
 
@@ -10,12 +11,6 @@ namespace {
 // A request slot that this many etcd updates have passed is taken to be of a dead process. If it is not, its owner
 // makes a new one.
 constexpr etcd::Sequence kMaxRequestSlotAge = 1000000;
-
-Status check_filesystem(etcd::KeyValueStore& etcd, const CallContext& context) {
-  const auto format = TRY(etcd.get(keys::kFormat, context));
-  if (!format) return make_error(ErrorCode::kNotFound, "the etcd cluster holds no filesystem: it was never mounted");
-  return check_format(format->value);
-}
 
 Result<uint64_t> trim_inode_history(etcd::KeyValueStore& etcd, InodeId id, uint64_t keep_count,
                                     const etcd::RequestTimeout& timeout) {
@@ -99,7 +94,7 @@ Status add_base_pin(etcd::KeyValueStore& etcd, const etcd::KeyValue& key, RootSn
 Result<uint64_t> trim_history(etcd::KeyValueStore& etcd, uint64_t keep_count, const CallContext& context) {
   const etcd::RequestTimeout timeout(context);
   if (keep_count == 0) return make_error(ErrorCode::kInvalidArgument, "keep_count must be at least 1");
-  TRY(check_filesystem(etcd, timeout.make_context()));
+  TRY(read_format_version(etcd, timeout.make_context()));
   std::map<InodeId, uint64_t> entry_counts;
   const auto count_entry = [&](const etcd::KeyValue& key) -> Status {
     if (!keys::is_trimmed_head(key.key)) ++entry_counts[TRY(keys::parse_number(key.key, keys::kHistories))];
@@ -133,7 +128,7 @@ Result<bool> fence_host(etcd::KeyValueStore& etcd, const HostRegistration& host,
 
 Result<RootSnapshot> read_root_snapshot(etcd::KeyValueStore& etcd, const CallContext& context) {
   const etcd::RequestTimeout timeout(context);
-  TRY(check_filesystem(etcd, timeout.make_context()));
+  TRY(read_format_version(etcd, timeout.make_context()));
   RootSnapshot snapshot{
       TRY(etcd.execute({.on_success = {etcd::Put{keys::kCollection}}}, timeout.make_context())).revision};
   std::map<InodeId, Head> heads;

@@ -8,6 +8,7 @@
 
 #include "base/metrics.h"
 #include "base/thread_pool.h"
+#include "metadata/format_version.h"
 #include "metadata/keys.h"
 #include "metadata/namespace_transaction.h"
 #include "net/retry.h"
@@ -35,12 +36,12 @@ Status initialize_filesystem(etcd::KeyValueStore& etcd, const CallContext& conte
                    .atime = now,
                    .ctime = now,
                    .parent = kRootInodeId};
-  const auto result = TRY(etcd.execute(
-      {{etcd::require_absent(keys::kFormat)},
-       {etcd::Put{keys::kFormat, encode_format()}, make_attributes_put(root), make_mtime_put(root.id, now, now)},
-       {etcd::Get{keys::kFormat}}},
-      context));
-  return result.succeeded ? Status() : check_format(result.results.at(0).at(0).value);
+  // Version 1, because an older process may be registered already.
+  TRY(etcd.execute({{etcd::require_absent(keys::kFormat)},
+                    {etcd::Put{keys::kFormat, encode_format_version(1)}, make_attributes_put(root),
+                     make_mtime_put(root.id, now, now)}},
+                   context));
+  return {};
 }
 
 Result<Inode> plan_create(NamespaceTransaction& transaction, const EntryName& name, const Inode& prototype,
@@ -207,8 +208,8 @@ Namespace::Namespace(std::unique_ptr<State> state) : state_(std::move(state)) {}
 Namespace::~Namespace() = default;
 
 Result<std::unique_ptr<Namespace>> Namespace::open(etcd::KeyValueStore& etcd, const CallContext& context) {
-  const auto format = TRY(etcd.get(keys::kFormat, context));
-  TRY(format ? check_format(format->value) : initialize_filesystem(etcd, context));
+  if (!TRY(etcd.get(keys::kFormat, context))) TRY(initialize_filesystem(etcd, context));
+  TRY(raise_format_version(etcd, context));
   return std::unique_ptr<Namespace>(new Namespace(std::make_unique<State>(etcd)));
 }
 

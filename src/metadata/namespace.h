@@ -33,7 +33,8 @@ struct RenameResult {
 // A name or an inode that does not exist is kNotFound.
 class Namespace {
  public:
-  // Creates the root directory on first use, and refuses metadata of a newer format version.
+  // Creates the root directory on first use, refuses metadata of a newer format version, and raises an older one
+  // if every registered process allows that.
   static Result<std::unique_ptr<Namespace>> open(etcd::KeyValueStore& etcd, const CallContext& context);
   ~Namespace();
 

@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "etcd/etcd_gateway.h"
+#include "etcd/restore_generation.h"
 #include "metadata/keys.h"
 
 namespace sparsefs::metadata {
@@ -74,16 +75,6 @@ Result<uint64_t> keys::parse_number(std::string_view key, std::string_view table
 
 std::string quote_name(std::string_view name) { return fmt::format("{:?}", name); }
 
-std::string encode_format() { return serialize_json({{"version", kMetadataVersion}}); }
-
-Status check_format(std::string_view value) {
-  const uint64_t version = TRY(etcd::decode_json(
-      value, keys::kFormat, [](const etcd::Json& json) { return json.at("version").get<uint64_t>(); }));
-  if (version <= kMetadataVersion) return {};
-  return make_error(ErrorCode::kUnsupported, "the metadata has format version {}, and this sparsefs supports up to {}",
-                    version, kMetadataVersion);
-}
-
 std::string encode_entry(const EntryRecord& entry) {
   return serialize_json({{"inode", entry.id}, {"is_directory", entry.is_directory}});
 }
@@ -135,6 +126,7 @@ std::string encode_host(const HostInfo& host) { return serialize_json(encode_hos
 
 std::string encode_heartbeat(const HostInfo& host) {
   etcd::Json json = encode_host_fields(host);
+  json["format_version"] = etcd::kSupportedFormatVersion;
   json["time"] = encode_time(get_wall_time());
   return serialize_json(json);
 }

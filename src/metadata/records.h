@@ -5,14 +5,8 @@
 // The values stored under the keys of metadata/keys.h.
 namespace sparsefs::metadata {
 
-inline constexpr uint64_t kMetadataVersion = 1;
-
 // Escapes a file name for a message.
 std::string quote_name(std::string_view name);
-
-std::string encode_format();
-// Fails with kUnsupported if the value of keys::kFormat names a newer version.
-Status check_format(std::string_view value);
 
 struct EntryRecord {
   InodeId id = 0;
@@ -40,7 +34,8 @@ Result<BasePinRecord> decode_base_pin(const etcd::KeyValue& key);
 
 std::string encode_host(const HostInfo& host);
 Result<HostInfo> decode_host(const etcd::KeyValue& key);
-// A host record with the current time, which is only displayed: fencing trusts no clock.
+// A host record with the supported format version, and the current time. That is only displayed: fencing trusts no
+// clock.
 std::string encode_heartbeat(const HostInfo& host);
 Result<Timestamp> decode_heartbeat_time(const etcd::KeyValue& key);
 

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 
+#include "metadata/format_version.h"
 #include "net/socket.h"
 #include "store_server/scrubber.h"
 #include "store_server/store_service.h"
@@ -129,9 +130,11 @@ Status run_store_node(const StoreNodeOptions& options, const net::TlsOptions& tl
     member.address = options.listen_address.substr(0, options.listen_address.rfind(':') + 1);
     member.address += std::to_string(server->get_port());
   }
-  auto map = store::update_placement_map(
-      etcd, [&](store::PlacementMap& current) { return register_node(current, member, options, identity); },
-      {make_deadline(kRegistrationTimeout), Priority::kCommit, stop_token});
+  const CallContext context{make_deadline(kRegistrationTimeout), Priority::kCommit, stop_token};
+  auto map = metadata::announce_store_version(etcd, options.name, context).and_then([&] {
+    return store::update_placement_map(
+        etcd, [&](store::PlacementMap& current) { return register_node(current, member, options, identity); }, context);
+  });
   if (stop_token.stop_requested()) return {};
   placement.emplace(etcd, TRY(std::move(map)), kPlacementPollInterval);
   service.emplace(options, *disk, http, etcd, *placement);

@@ -1,0 +1,150 @@
+#include "metadata/format_version.h"
+
+#include <spdlog/spdlog.h>
+
+#include "etcd/etcd_gateway.h"
+#include "metadata/keys.h"
+#include "metadata/records.h"
+#include "net/retry.h"
+
+namespace sparsefs::metadata {
+namespace {
+
+using etcd::kSupportedFormatVersion;
+
+std::unexpected<Error> make_no_filesystem_error() {
+  return make_error(ErrorCode::kNotFound, "the etcd cluster holds no filesystem: it was never mounted");
+}
+
+// A process that announces nothing predates the announcements.
+Result<uint64_t> decode_announced_version(const etcd::KeyValue& key) {
+  return etcd::decode_json(key.value, key.key,
+                           [](const etcd::Json& json) { return json.value("format_version", uint64_t{1}); });
+}
+
+Result<std::vector<std::string>> decode_store_node_names(const etcd::KeyValue& placement_map) {
+  return etcd::decode_json(placement_map.value, placement_map.key, [](const etcd::Json& json) {
+    std::vector<std::string> names;
+    for (const etcd::Json& member : json.at("members")) {
+      if (member.at("state") != "removed") names.push_back(member.at("name"));
+    }
+    return names;
+  });
+}
+
+// The stored versions and the registered processes as of one revision.
+class FormatSnapshot {
+ public:
+  static Result<FormatSnapshot> read(etcd::KeyValueStore& etcd, const CallContext& context) {
+    etcd::Transaction read;
+    const auto format = read.add_get({keys::kFormat});
+    const auto generation = read.add_get({etcd::kRestoreGenerationKey});
+    const auto placement = read.add_get({keys::kStorePlacement});
+    const auto result = TRY(etcd.execute(read, context));
+    if (result.find_key(format) == nullptr) return make_no_filesystem_error();
+
+    FormatSnapshot snapshot;
+    snapshot.revision_ = result.revision;
+    snapshot.state_.version = TRY(decode_format_version(result.find_key(format)->value));
+    if (const etcd::KeyValue* key = result.find_key(generation)) {
+      snapshot.generation_ = TRY(etcd::decode_restore_generation(key->value));
+    }
+    if (snapshot.is_current()) return snapshot;
+    TRY(snapshot.add_outdated_hosts(etcd, context));
+    if (const etcd::KeyValue* key = result.find_key(placement)) {
+      TRY(snapshot.add_outdated_store_nodes(etcd, *key, context));
+    }
+    return snapshot;
+  }
+
+  const FormatState& get_state() const { return state_; }
+  bool is_current() const {
+    return std::min(state_.version, generation_.min_format_version) == kSupportedFormatVersion;
+  }
+
+  // Applies unless a process has registered since the snapshot.
+  etcd::Transaction make_raise() const {
+    const auto require_unchanged = [&](std::string key) {
+      return etcd::require_unchanged_since(std::move(key), revision_);
+    };
+    etcd::Compare has_no_new_host = require_unchanged(std::string(keys::kHosts));
+    has_no_new_host.target = etcd::Compare::Target::kCreateRevision;
+    has_no_new_host.range_end = etcd::get_prefix_end(keys::kHosts);
+    etcd::RestoreGeneration generation = generation_;
+    generation.min_format_version = kSupportedFormatVersion;
+    return {{etcd::require_present(keys::kFormat), require_unchanged(keys::kFormat),
+             require_unchanged(etcd::kRestoreGenerationKey), require_unchanged(keys::kStorePlacement), has_no_new_host},
+            {etcd::Put{keys::kFormat, encode_format_version(kSupportedFormatVersion)},
+             etcd::Put{etcd::kRestoreGenerationKey, etcd::encode_restore_generation(generation)}}};
+  }
+
+ private:
+  Status add_outdated_hosts(etcd::KeyValueStore& etcd, const CallContext& context) {
+    const auto check_host = [&](const etcd::KeyValue& key) -> Status {
+      if (TRY(decode_announced_version(key)) >= kSupportedFormatVersion) return {};
+      state_.outdated_processes.push_back("host " + TRY(decode_host(key)).name);
+      return {};
+    };
+    return etcd.scan(std::string(keys::kHosts), revision_, check_host, context);
+  }
+
+  Status add_outdated_store_nodes(etcd::KeyValueStore& etcd, const etcd::KeyValue& placement_map,
+                                  const CallContext& context) {
+    std::map<std::string, uint64_t> versions;
+    const auto add_version = [&](const etcd::KeyValue& key) -> Status {
+      versions[key.key.substr(keys::kStoreVersions.size())] = TRY(decode_announced_version(key));
+      return {};
+    };
+    TRY(etcd.scan(std::string(keys::kStoreVersions), revision_, add_version, context));
+    for (const std::string& name : TRY(decode_store_node_names(placement_map))) {
+      if (versions[name] < kSupportedFormatVersion) state_.outdated_processes.push_back("store node " + name);
+    }
+    return {};
+  }
+
+  etcd::Sequence revision_ = 0;
+  etcd::RestoreGeneration generation_;
+  FormatState state_;
+};
+
+}  // namespace
+
+std::string encode_format_version(uint64_t version) { return etcd::Json{{"version", version}}.dump(); }
+
+Result<uint64_t> decode_format_version(std::string_view value) {
+  const uint64_t version = TRY(etcd::decode_json(
+      value, keys::kFormat, [](const etcd::Json& json) { return json.at("version").get<uint64_t>(); }));
+  TRY(etcd::check_format_version(version));
+  return version;
+}
+
+Result<uint64_t> read_format_version(etcd::KeyValueStore& etcd, const CallContext& context) {
+  const auto format = TRY(etcd.get(keys::kFormat, context));
+  if (!format) return make_no_filesystem_error();
+  return decode_format_version(format->value);
+}
+
+Status announce_store_version(etcd::KeyValueStore& etcd, const std::string& node_name, const CallContext& context) {
+  const etcd::Put announcement{std::string(keys::kStoreVersions) + node_name,
+                               etcd::Json{{"format_version", kSupportedFormatVersion}}.dump()};
+  TRY(etcd.execute({.on_success = {announcement}}, context));
+  return {};
+}
+
+Result<FormatState> read_format_state(etcd::KeyValueStore& etcd, const CallContext& context) {
+  return TRY(FormatSnapshot::read(etcd, context)).get_state();
+}
+
+Result<FormatState> raise_format_version(etcd::KeyValueStore& etcd, const CallContext& context) {
+  for (net::Backoff backoff;;) {
+    const FormatSnapshot snapshot = TRY(FormatSnapshot::read(etcd, context));
+    if (snapshot.is_current() || !snapshot.get_state().outdated_processes.empty()) return snapshot.get_state();
+    if (TRY(etcd.execute(snapshot.make_raise(), context)).succeeded) {
+      spdlog::info("the cluster now has format version {}", kSupportedFormatVersion);
+      return FormatState{kSupportedFormatVersion};
+    }
+    if (!backoff.wait(context)) return make_error(ErrorCode::kUnavailable, "timeout in raising the format version");
+  }
+}
+
+}  // namespace sparsefs::metadata

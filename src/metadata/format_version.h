@@ -1,0 +1,35 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "etcd/restore_generation.h"
+
+// The cluster's format version covers everything that is stored, in etcd and in the chunk store. Each registered
+// process announces the newest version that it supports, and the cluster's version rises once all of them support a
+// higher one. From then on, every etcd request of an older process fails. A process reads every version up to its own,
+// and writes a structure only if the cluster's version has it.
+//
+// To add a version, increment etcd::kSupportedFormatVersion and compare read_format_version() before each new write.
+namespace sparsefs::metadata {
+
+std::string encode_format_version(uint64_t version);
+// Decodes the value of keys::kFormat. Fails with kUnsupported if this process does not support that version.
+Result<uint64_t> decode_format_version(std::string_view value);
+// Fails with kNotFound until the first mount has created the filesystem. Only a metadata restore lowers the version.
+Result<uint64_t> read_format_version(etcd::KeyValueStore& etcd, const CallContext& context);
+
+// A store node calls this before it joins the placement map. Hosts announce their version in their registration.
+Status announce_store_version(etcd::KeyValueStore& etcd, const std::string& node_name, const CallContext& context);
+
+struct FormatState {
+  uint64_t version = 0;
+  // The registered processes that support less than this process does, such as "host gpu-7" or "store node store-2".
+  std::vector<std::string> outdated_processes;
+};
+
+Result<FormatState> read_format_state(etcd::KeyValueStore& etcd, const CallContext& context);
+// Raises the version to that of this process, unless a registered process is outdated. Returns the state afterwards.
+Result<FormatState> raise_format_version(etcd::KeyValueStore& etcd, const CallContext& context);
+
+}  // namespace sparsefs::metadata
