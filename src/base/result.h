@@ -27,6 +27,8 @@ enum class ErrorCode {
   kFenced,       // The collector removed this host's registration and pins.
   kUnavailable,  // Transient: a timeout, a refused connection, overload. The outcome of an update is unknown.
   kCancelled,
+  kWouldBlock,  // A file lock conflicts with one that is held.
+  kDeadlock,    // Waiting for a file lock would never end.
   kCorrupt,
   kIo,
 };

@@ -1,0 +1,282 @@
+#include "metadata/cluster_locks.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/hash.h"
+#include "base/metrics.h"
+#include "metadata/lock_keys.h"
+
+namespace sparsefs::metadata {
+namespace {
+
+constexpr std::string_view kShared = "shared";
+constexpr std::string_view kExclusive = "exclusive";
+constexpr std::string_view kWaiter = "waiter";
+constexpr std::string_view kUpgrader = "upgrader";
+// A shared request conflicts with the first alone.
+constexpr std::array kLockKinds{kExclusive, kShared};
+
+constexpr Duration kBackgroundTimeout = std::chrono::seconds(5);
+constexpr Duration kShutdownTimeout = std::chrono::seconds(2);
+constexpr Duration kIdleHolderTimeout = std::chrono::seconds(30);
+constexpr Duration kReapingPeriod = 2 * LockReaper::kHolderTimeout;
+
+std::string format_kind_prefix(InodeId id, std::string_view kind) {
+  return std::format("{}{}/", keys::format_file_locks(id), kind);
+}
+
+std::vector<etcd::Compare> require_live_holder(const LockHolder& holder) {
+  const std::string key = keys::format_lock_holder(holder.id);
+  return {etcd::require_create_revision(key, holder.create_revision),
+          {.key = key, .target = etcd::Compare::Target::kValue, .value = keys::kLiveHolderValue}};
+}
+
+etcd::Compare require_empty_range(std::string begin, std::string end) {
+  etcd::Compare condition = etcd::require_absent(std::move(begin));
+  condition.range_end = std::move(end);
+  return condition;
+}
+
+void advance_heartbeat(LockHolder& holder, etcd::Sequence heartbeat) {
+  etcd::Sequence known = holder.heartbeat;
+  while (known < heartbeat && !holder.heartbeat.compare_exchange_weak(known, heartbeat)) {
+  }
+}
+
+void mark_revoked(LockHolder& holder) {
+  static auto& loss_count = get_counter("lock_revocations", "Times that this host found its file locks released");
+  if (holder.is_revoked.exchange(true)) return;
+  loss_count.Increment();
+  spdlog::error("this host lost its file locks: its heartbeats did not reach etcd for {} ms",
+                LockReaper::kHolderTimeout.count());
+}
+
+}  // namespace
+
+LockKey::~LockKey() {
+  if (is_deleted_ && !may_have_delayed_put_) return;
+  const MutexLock lock(locks_.mutex_);
+  locks_.dropped_keys_.push_back(key_);
+}
+
+ClusterLocks::ClusterLocks(etcd::KeyValueStore& etcd, Clock& clock, std::string host_name)
+    : etcd_(etcd), clock_(clock), host_name_(std::move(host_name)), reaper_(etcd, clock) {}
+
+ClusterLocks::~ClusterLocks() {
+  background_thread_ = {};
+  {
+    const MutexLock lock(mutex_);
+    unregistration_time_ = {};
+  }
+  const CallContext context{make_deadline(kShutdownTimeout)};
+  const Status status = maintain_own_keys(context).and_then([&] { return unregister_if_idle(context); });
+  if (!status) spdlog::warn("this host's file locks stay until they time out: {}", status.error().message);
+}
+
+void ClusterLocks::start() {
+  background_thread_ = std::jthread([this](const std::stop_token& stop_token) {
+    bool was_healthy = true;
+    while (clock_.sleep_for(LockReaper::kPassInterval, stop_token)) {
+      const Status status = run_background_pass({make_deadline(kBackgroundTimeout), Priority::kCommit, stop_token});
+      if (!status && was_healthy && !stop_token.stop_requested()) {
+        spdlog::warn("cannot renew file locks: {}", status.error().message);
+      }
+      was_healthy = status.has_value();
+    }
+  });
+}
+
+Result<std::unique_ptr<LockKey>> ClusterLocks::try_acquire(InodeId id, LockMode mode, LockWait* wait,
+                                                           const CallContext& context) {
+  if (wait != nullptr && !TRY(is_next_in_queue(id, mode, *wait, context))) return nullptr;
+  const bool is_exclusive = mode == LockMode::kExclusive;
+  auto lock_key = TRY(
+      create_key(id, is_exclusive ? kExclusive : kShared, std::span(kLockKinds).first(is_exclusive ? 2 : 1), context));
+  if (!lock_key) {
+    const MutexLock lock(mutex_);
+    reaping_end_time_ = clock_.now() + kReapingPeriod;
+  }
+  return lock_key;
+}
+
+Result<std::optional<LockMode>> ClusterLocks::find_conflict(InodeId id, LockMode mode, const CallContext& context) {
+  return find_conflict_among(TRY(read_file_locks(id, context)), id, mode);
+}
+
+void ClusterLocks::release(std::vector<std::unique_ptr<LockKey>> lock_keys, const CallContext& context) {
+  std::erase(lock_keys, nullptr);
+  etcd::Transaction deletion;
+  for (const auto& lock_key : lock_keys) deletion.on_success.emplace_back(etcd::Delete{lock_key->key_});
+  if (lock_keys.empty() || !etcd_.execute(deletion, context)) return;
+  for (const auto& lock_key : lock_keys) lock_key->is_deleted_ = true;
+}
+
+Result<std::vector<etcd::KeyValue>> ClusterLocks::read_file_locks(InodeId id, const CallContext& context) {
+  std::vector<etcd::KeyValue> lock_keys;
+  const auto add_key = [&](const etcd::KeyValue& key) {
+    lock_keys.push_back(key);
+    return Status();
+  };
+  TRY(etcd_.scan(keys::format_file_locks(id), 0, add_key, context));
+  return lock_keys;
+}
+
+std::optional<LockMode> ClusterLocks::find_conflict_among(const std::vector<etcd::KeyValue>& lock_keys, InodeId id,
+                                                          LockMode mode) {
+  const MutexLock lock(mutex_);
+  const std::string holder_id = holder_ ? holder_->id : "";
+  const auto has_other_holder = [&](std::string_view kind) {
+    return std::ranges::any_of(lock_keys, [&, prefix = format_kind_prefix(id, kind)](const etcd::KeyValue& key) {
+      return key.key.starts_with(prefix) && key.value != holder_id;
+    });
+  };
+  std::optional<LockMode> conflict;
+  if (mode == LockMode::kExclusive && has_other_holder(kShared)) conflict = LockMode::kShared;
+  if (has_other_holder(kExclusive)) conflict = LockMode::kExclusive;
+  if (conflict) reaping_end_time_ = clock_.now() + kReapingPeriod;
+  return conflict;
+}
+
+// The queue only decides who tries next; create_key() alone keeps the exclusion. An upgrade passes the other waiters,
+// which cannot proceed before it, and a shared request passes all, as it does on Linux.
+Result<bool> ClusterLocks::is_next_in_queue(InodeId id, LockMode mode, LockWait& wait, const CallContext& context) {
+  const std::vector<etcd::KeyValue> lock_keys = TRY(read_file_locks(id, context));
+  const bool has_conflict = find_conflict_among(lock_keys, id, mode).has_value();
+  if (mode == LockMode::kShared) return !has_conflict;
+
+  const auto entry = std::ranges::find(lock_keys, wait.queue_entry ? wait.queue_entry->key_ : "", &etcd::KeyValue::key);
+  const auto count_earlier_entries = [&](std::string_view kind) -> size_t {
+    return std::ranges::count_if(lock_keys, [&, prefix = format_kind_prefix(id, kind)](const etcd::KeyValue& key) {
+      return key.key.starts_with(prefix) && (entry == lock_keys.end() || key.create_revision < entry->create_revision);
+    });
+  };
+  if (wait.is_upgrade && has_conflict && count_earlier_entries(kUpgrader) > 0) {
+    return make_error(ErrorCode::kDeadlock, "two holders of a shared lock on inode {} wait to upgrade it", id);
+  }
+  wait.queue_position = wait.is_upgrade ? 0 : count_earlier_entries(kWaiter);
+  if (!has_conflict && wait.queue_position == 0) return true;
+  if (entry == lock_keys.end()) {
+    wait.queue_entry = TRY(create_key(id, wait.is_upgrade ? kUpgrader : kWaiter, {}, context));
+  }
+  const MutexLock lock(mutex_);
+  reaping_end_time_ = clock_.now() + kReapingPeriod;
+  return false;
+}
+
+// The transaction is conditional on the holder's heartbeat, so a delayed copy cannot apply after the next one.
+Result<std::unique_ptr<LockKey>> ClusterLocks::create_key(InodeId id, std::string_view kind,
+                                                          std::span<const std::string_view> conflicting_kinds,
+                                                          const CallContext& context) {
+  while (true) {
+    const std::shared_ptr<LockHolder> holder = TRY(get_or_register_holder(context));
+    const std::string holder_key = keys::format_lock_holder(holder->id);
+    const std::string key = std::format("{}{}/{}", format_kind_prefix(id, kind), holder->id, ++key_count_);
+    const etcd::Sequence heartbeat = holder->heartbeat;
+    etcd::Transaction transaction{{etcd::require_mod_revision(holder_key, heartbeat), etcd::require_absent(key)},
+                                  {etcd::Put{key, holder->id}},
+                                  {etcd::Get{holder_key}, etcd::Get{key}}};
+    for (const std::string_view conflicting_kind : conflicting_kinds) {
+      const std::string prefix = format_kind_prefix(id, conflicting_kind);
+      const std::string own_prefix = prefix + holder->id + "/";
+      transaction.conditions.push_back(require_empty_range(prefix, own_prefix));
+      transaction.conditions.push_back(
+          require_empty_range(etcd::get_prefix_end(own_prefix), etcd::get_prefix_end(prefix)));
+    }
+    auto lock_key = std::make_unique<LockKey>(*this, holder, key);
+    const auto result = TRY(etcd_.execute(transaction, context));
+    lock_key->may_have_delayed_put_ = result.was_resent;
+    if (result.succeeded) return lock_key;
+
+    lock_key->is_deleted_ = !result.was_resent;
+    const std::vector<etcd::KeyValue>& stored = result.results.at(0);
+    if (stored.empty() || stored.front().create_revision != holder->create_revision ||
+        stored.front().value != keys::kLiveHolderValue) {
+      mark_revoked(*holder);
+      continue;
+    }
+    if (!result.results.at(1).empty()) return lock_key;
+    if (stored.front().mod_revision == heartbeat) return nullptr;
+    advance_heartbeat(*holder, stored.front().mod_revision);
+  }
+}
+
+// A registration whose reply is lost has no locks, and a reaper removes it.
+Result<std::shared_ptr<LockHolder>> ClusterLocks::get_or_register_holder(const CallContext& context) {
+  {
+    const MutexLock lock(mutex_);
+    unregistration_time_ = clock_.now() + kIdleHolderTimeout;
+    if (holder_ && !holder_->is_revoked) return holder_;
+  }
+  auto holder = std::make_shared<LockHolder>(std::format("{}-{}", generate_random_id(), host_name_));
+  const std::string key = keys::format_lock_holder(holder->id);
+  const auto result = TRY(etcd_.execute(
+      {{etcd::require_absent(key)}, {etcd::Put{key, keys::kLiveHolderValue}}, {etcd::Get{key}}}, context));
+  holder->create_revision = result.succeeded ? result.revision : result.results.at(0).at(0).create_revision;
+  holder->heartbeat = holder->create_revision;
+  const MutexLock lock(mutex_);
+  if (!holder_ || holder_->is_revoked) {
+    holder_ = std::move(holder);
+  } else {
+    dropped_keys_.push_back(key);  // Another thread has registered meanwhile.
+  }
+  return holder_;
+}
+
+Status ClusterLocks::send_heartbeat(LockHolder& holder, const CallContext& context) {
+  const etcd::Put heartbeat{keys::format_lock_holder(holder.id), keys::kLiveHolderValue};
+  const auto result = TRY(etcd_.execute({require_live_holder(holder), {heartbeat}}, context));
+  if (result.succeeded) {
+    advance_heartbeat(holder, result.revision);
+  } else {
+    mark_revoked(holder);
+  }
+  return {};
+}
+
+// The heartbeat must precede the deletions: it stops any delayed transaction that would create a key again.
+Status ClusterLocks::maintain_own_keys(const CallContext& context) {
+  std::shared_ptr<LockHolder> holder;
+  std::vector<etcd::Operation> deletions;
+  {
+    const MutexLock lock(mutex_);
+    holder = holder_;
+    for (const std::string& key : dropped_keys_) deletions.emplace_back(etcd::Delete{key});
+  }
+  if (holder && !holder->is_revoked && (!deletions.empty() || clock_.now() >= next_heartbeat_time_)) {
+    TRY(send_heartbeat(*holder, context));
+    next_heartbeat_time_ = clock_.now() + kHeartbeatInterval;
+  }
+  if (deletions.empty()) return {};
+  TRY(etcd_.execute_in_batches(deletions, context));
+  const MutexLock lock(mutex_);
+  dropped_keys_.erase(dropped_keys_.begin(), dropped_keys_.begin() + std::ssize(deletions));
+  return {};
+}
+
+Status ClusterLocks::unregister_if_idle(const CallContext& context) {
+  std::shared_ptr<LockHolder> holder;
+  {
+    const MutexLock lock(mutex_);
+    // Every LockKey and every running request shares the holder.
+    const bool is_unused = holder_.use_count() == 1 && dropped_keys_.empty();
+    if (!is_unused || clock_.now() < unregistration_time_) return {};
+    holder = std::move(holder_);
+  }
+  TRY(etcd_.execute({require_live_holder(*holder), {etcd::Delete{keys::format_lock_holder(holder->id)}}}, context));
+  return {};
+}
+
+Status ClusterLocks::run_background_pass(const CallContext& context) {
+  TRY(maintain_own_keys(context));
+  TRY(unregister_if_idle(context));
+  {
+    const MutexLock lock(mutex_);
+    if (clock_.now() >= reaping_end_time_) return {};
+  }
+  return reaper_.run_pass(context);
+}
+
+}  // namespace sparsefs::metadata

@@ -1,0 +1,147 @@
+#include "metadata/cluster_locks.h"
+
+#include "metadata/lock_keys.h"
+#include "support/etcd_fixture.h"
+#include "support/manual_clock.h"
+
+namespace sparsefs::metadata {
+namespace {
+
+using std::chrono::seconds;
+
+constexpr InodeId kFile = 7;
+
+class ClusterLocksTest : public MetadataTest {
+ protected:
+  ClusterLocksTest() { unwrap(etcd.execute({.on_success = {etcd::make_prefix_delete("sparsefs-lock/")}}, context)); }
+
+  std::unique_ptr<LockKey> try_acquire(ClusterLocks& host, LockMode mode, LockWait* wait = nullptr) {
+    return unwrap(host.try_acquire(kFile, mode, wait, context));
+  }
+
+  void release(ClusterLocks& host, std::unique_ptr<LockKey>& lock_key) {
+    std::vector<std::unique_ptr<LockKey>> lock_keys;
+    lock_keys.push_back(std::move(lock_key));
+    host.release(std::move(lock_keys), context);
+  }
+
+  // Only `live_hosts` do their background work during `duration`.
+  void run_hosts(std::initializer_list<ClusterLocks*> live_hosts, Duration duration) {
+    for (Duration time{}; time < duration; time += LockReaper::kPassInterval) {
+      clock.advance(LockReaper::kPassInterval);
+      for (ClusterLocks* host : live_hosts) ASSERT_TRUE(host->run_background_pass(context));
+    }
+  }
+
+  ManualClock clock;
+  ClusterLocks host_a{proxied_etcd, clock, "a"};
+  ClusterLocks host_b{etcd, clock, "b"};
+  ClusterLocks host_c{etcd, clock, "c"};
+};
+
+TEST_F(ClusterLocksTest, ExclusiveLockExcludesOtherHostsOnly) {
+  auto shared_a = try_acquire(host_a, LockMode::kShared);
+  auto shared_b = try_acquire(host_b, LockMode::kShared);
+  ASSERT_TRUE(shared_a && shared_b);
+  EXPECT_FALSE(try_acquire(host_a, LockMode::kExclusive));
+  EXPECT_FALSE(try_acquire(host_b, LockMode::kExclusive));
+  EXPECT_TRUE(unwrap(host_c.try_acquire(kFile + 1, LockMode::kExclusive, nullptr, context)));
+  release(host_b, shared_b);
+
+  auto exclusive_a = try_acquire(host_a, LockMode::kExclusive);
+  ASSERT_TRUE(exclusive_a);
+  EXPECT_FALSE(try_acquire(host_b, LockMode::kShared));
+  EXPECT_EQ(unwrap(host_b.find_conflict(kFile, LockMode::kShared, context)), LockMode::kExclusive);
+  EXPECT_EQ(unwrap(host_a.find_conflict(kFile, LockMode::kExclusive, context)), std::nullopt);
+  release(host_a, exclusive_a);
+  EXPECT_EQ(unwrap(host_b.find_conflict(kFile, LockMode::kShared, context)), std::nullopt);
+  EXPECT_EQ(unwrap(host_b.find_conflict(kFile, LockMode::kExclusive, context)), LockMode::kShared);
+}
+
+TEST_F(ClusterLocksTest, BlockingRequestsAreGrantedInOrder) {
+  auto held = try_acquire(host_a, LockMode::kExclusive);
+  std::array<LockWait, 3> waits;
+  const std::array hosts{&host_c, &host_b, &host_a};
+  for (size_t index = 0; index < hosts.size(); ++index) {
+    EXPECT_FALSE(try_acquire(*hosts[index], LockMode::kExclusive, &waits[index]));
+  }
+  release(host_a, held);
+  for (size_t next = 0; next < hosts.size(); ++next) {
+    for (size_t later = next + 1; later < hosts.size(); ++later) {
+      EXPECT_FALSE(try_acquire(*hosts[later], LockMode::kExclusive, &waits[later]));
+    }
+    held = try_acquire(*hosts[next], LockMode::kExclusive, &waits[next]);
+    ASSERT_TRUE(held);
+    release(*hosts[next], waits[next].queue_entry);
+    release(*hosts[next], held);
+  }
+}
+
+TEST_F(ClusterLocksTest, SecondOfTwoUpgradesIsADeadlock) {
+  const auto shared_a = try_acquire(host_a, LockMode::kShared);
+  auto shared_b = try_acquire(host_b, LockMode::kShared);
+  LockWait wait_a{.is_upgrade = true};
+  LockWait wait_b{.is_upgrade = true};
+  LockWait wait_c;
+  EXPECT_FALSE(try_acquire(host_c, LockMode::kExclusive, &wait_c));
+  EXPECT_FALSE(try_acquire(host_a, LockMode::kExclusive, &wait_a));
+  EXPECT_ERROR(host_b.try_acquire(kFile, LockMode::kExclusive, &wait_b, context), kDeadlock);
+  release(host_b, shared_b);
+  EXPECT_TRUE(try_acquire(host_a, LockMode::kExclusive, &wait_a));
+}
+
+TEST_F(ClusterLocksTest, OnlyAHostWithoutHeartbeatsLosesItsLocks) {
+  const auto held = try_acquire(host_a, LockMode::kExclusive);
+  EXPECT_FALSE(try_acquire(host_b, LockMode::kExclusive));
+  run_hosts({&host_a, &host_b}, seconds(35));
+  EXPECT_FALSE(try_acquire(host_b, LockMode::kExclusive));
+
+  run_hosts({&host_b}, LockReaper::kHolderTimeout + seconds(1));
+  EXPECT_FALSE(unwrap(etcd.get(held->get_key(), context)));
+  auto next = try_acquire(host_b, LockMode::kExclusive);
+  EXPECT_TRUE(next);
+  run_hosts({&host_a}, seconds(1));
+  EXPECT_TRUE(held->is_revoked());
+  EXPECT_FALSE(try_acquire(host_a, LockMode::kShared));
+  release(host_b, next);
+  EXPECT_TRUE(try_acquire(host_a, LockMode::kShared));
+}
+
+TEST_F(ClusterLocksTest, OutageOfEtcdReleasesNoLock) {
+  const auto held = try_acquire(host_a, LockMode::kExclusive);
+  LockReaper reaper(etcd, clock);
+  for (int pass = 0; pass < 2; ++pass) {
+    ASSERT_TRUE(reaper.run_pass(context));
+    clock.advance(std::chrono::hours(1));
+  }
+  EXPECT_FALSE(try_acquire(host_b, LockMode::kExclusive));
+}
+
+TEST_F(ClusterLocksTest, LostRepliesAndDelayedCopiesLeaveNoKey) {
+  proxy.drops_first_reply = true;
+  auto held = try_acquire(host_a, LockMode::kExclusive);
+  ASSERT_TRUE(held);
+  release(host_a, held);
+  proxy.drops_first_reply = false;
+  proxy.delays_writes = true;
+  EXPECT_ERROR(host_a.try_acquire(kFile, LockMode::kExclusive, nullptr, make_context(Duration(300))), kUnavailable);
+  proxy.delays_writes = false;
+
+  proxy.replay_writes(false);
+  EXPECT_FALSE(read_keys(keys::kFileLocks).empty());
+  run_hosts({&host_a}, seconds(1));
+  proxy.replay_writes(false);
+  EXPECT_TRUE(read_keys(keys::kFileLocks).empty());
+}
+
+TEST_F(ClusterLocksTest, HostWithoutLocksUnregisters) {
+  auto held = try_acquire(host_b, LockMode::kShared);
+  run_hosts({&host_b}, seconds(40));
+  EXPECT_EQ(read_keys(keys::kLockHolders).size(), 1);
+  held.reset();
+  run_hosts({&host_b}, seconds(1));
+  EXPECT_TRUE(read_keys("sparsefs-lock/").empty());
+}
+
+}  // namespace
+}  // namespace sparsefs::metadata
