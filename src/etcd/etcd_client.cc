@@ -174,6 +174,12 @@ struct EtcdClient::State {
                           "a metadata restore is in progress, or failed and must be run again");
       }
       const MutexLock lock(mutex);
+      if (!current.generation.may_follow(known_generation.generation) && !options.is_restorer) {
+        return make_error(ErrorCode::kUnavailable,
+                          "etcd at {} is empty or holds another filesystem than before; waiting for `sparsefs metadata "
+                          "restore`",
+                          endpoint);
+      }
       known_generation = std::move(current);
     }
   }

@@ -12,7 +12,7 @@ namespace sparsefs::etcd {
 // The client keys of the [meta] section.
 struct EtcdOptions {
   std::vector<std::string> endpoints;  // "host:port"
-  bool is_restorer = false;            // Other clients wait while a restore is incomplete.
+  bool is_restorer = false;            // Other clients wait while etcd has lost its data or a restore is incomplete.
 
   static EtcdOptions parse(ConfigReader& reader);
 };

@@ -10,6 +10,7 @@ namespace sparsefs::etcd {
 // later versions start the value with one line that is an unterminated JSON string.
 std::string encode_restore_generation(const RestoreGeneration& generation) {
   Json json = {{"sequence_offset", generation.sequence_offset}, {"is_restoring", generation.is_restoring}};
+  if (!generation.random_id.empty()) json["random_id"] = generation.random_id;
   if (generation.min_format_version == 1) return json.dump();
   json["min_format_version"] = generation.min_format_version;
   return std::format("\"the metadata has format version {}, and this sparsefs supports up to 1: upgrade it\n{}",
@@ -21,7 +22,7 @@ Result<RestoreGeneration> decode_restore_generation(std::string_view value) {
   if (value.starts_with('"')) value.remove_prefix(value.find('\n') + 1);
   return decode_json(value, kRestoreGenerationKey, [](const Json& json) {
     return RestoreGeneration{json.at("sequence_offset"), json.at("is_restoring"),
-                             json.value("min_format_version", uint64_t{1})};
+                             json.value("min_format_version", uint64_t{1}), json.value("random_id", "")};
   });
 }
 

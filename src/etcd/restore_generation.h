@@ -12,11 +12,18 @@ inline constexpr uint64_t kSupportedFormatVersion = 2;
 inline constexpr const char* kRestoreGenerationKey = "sparsefs-epoch";
 
 // Every transaction is conditional on the generation that its client knows, so no client acts on a restored cluster
-// with sequences from before the restore.
+// with sequences from before the restore. A client follows only a restore or a rise of the format version, so it never
+// mistakes an emptied or a new etcd cluster for its own.
 struct RestoreGeneration {
   Sequence sequence_offset = 0;
   bool is_restoring = false;
   uint64_t min_format_version = 1;  // Every request of a client that supports less fails.
+  std::string random_id;            // Distinguishes the first generations of two filesystems. Empty after a restore.
+
+  bool may_follow(const RestoreGeneration& previous) const {
+    if (sequence_offset != previous.sequence_offset) return sequence_offset > previous.sequence_offset;
+    return random_id == previous.random_id || previous.random_id.empty();
+  }
 };
 
 std::string encode_restore_generation(const RestoreGeneration& generation);

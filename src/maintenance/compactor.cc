@@ -116,7 +116,8 @@ Result<std::optional<etcd::Sequence>> Compactor::select_branch_tip(metadata::Ino
   MutexLock lock(mutex_);
   etcd::Sequence& last_branch_sequence = files_[id].last_branch_sequence;
   for (const metadata::HistoryEntry& entry : history) {
-    const auto& [revision, sequence] = entry.head;
+    const format::Revision& revision = entry.head.revision;
+    const etcd::Sequence sequence = entry.head.sequence;
     if (sequence <= last_branch_sequence || base_sequences.contains(sequence)) continue;
     if (revision.extent_count > extent_count) std::tie(tip, extent_count) = std::pair(sequence, revision.extent_count);
   }
@@ -200,7 +201,8 @@ Result<format::Revision> Compactor::replace_moving_head(const Batch& batch, meta
     conflict_count.Increment();
     if (sources.size() == kMaxReplacementAttemptCount) return std::unexpected(status.error());
     sources.push_back(TRY(session_.pin_head(batch.inode_id, {}, contexts_.make_request_context())));
-    const auto& [revision, sequence] = sources.back().inode.head;
+    const format::Revision& revision = sources.back().inode.head.revision;
+    const etcd::Sequence sequence = sources.back().inode.head.sequence;
     if (sequence == head.sequence) return std::unexpected(status.error());  // Another compactor was first.
     const auto changes = TRY(format::list_change_edits(trees_, head.revision, revision, context));
     replacement = TRY(trees_.compose(replacement, changes, revision.size, upload_id, make_writer(upload_id), context));

@@ -23,6 +23,11 @@ inline constexpr std::string_view kHosts = "sparsefs/host/";
 inline constexpr std::string_view kPins = "sparsefs/pin/";
 inline constexpr std::string_view kReaders = "sparsefs/reader/";
 inline constexpr std::string_view kRequestSlots = "sparsefs/slot/";
+inline constexpr std::string_view kChanges = "sparsefs/change/";
+inline constexpr std::string_view kImageRoots = "sparsefs/root/";
+inline constexpr const char* kSpaceRequest = "sparsefs/space-request";
+// Outside kAll: store nodes write these keys to an etcd cluster that has lost the filesystem.
+inline constexpr const char* kRecoveryOffers = "sparsefs-recovery/";
 inline constexpr size_t kNumberLength = 16;
 
 inline std::string format_prefix(std::string_view table, InodeId id) { return std::format("{}{:016x}/", table, id); }
@@ -43,6 +48,10 @@ inline std::string format_trimmed_head(InodeId id) { return format_prefix(kHisto
 inline bool is_trimmed_head(std::string_view key) {
   return key.substr(kHistories.size() + kNumberLength) == "/trimmed";
 }
+
+// Every transaction that changes or removes the file's head or history puts this empty key, except those of
+// maintenance, which reads and deletes it.
+inline std::string format_change(InodeId id) { return std::format("{}{:016x}", kChanges, id); }
 
 inline std::string format_host(std::string_view session_id) { return std::format("{}{}", kHosts, session_id); }
 inline std::string format_session_pins(std::string_view session_id) { return std::format("{}{}/", kPins, session_id); }

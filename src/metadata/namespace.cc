@@ -8,6 +8,7 @@
 
 #include "base/metrics.h"
 #include "base/thread_pool.h"
+#include "metadata/filesystem_binding.h"
 #include "metadata/format_version.h"
 #include "metadata/keys.h"
 #include "metadata/namespace_transaction.h"
@@ -208,6 +209,7 @@ Namespace::Namespace(std::unique_ptr<State> state) : state_(std::move(state)) {}
 Namespace::~Namespace() = default;
 
 Result<std::unique_ptr<Namespace>> Namespace::open(etcd::KeyValueStore& etcd, const CallContext& context) {
+  TRY(bind_filesystem(etcd, context));
   if (!TRY(etcd.get(keys::kFormat, context))) TRY(initialize_filesystem(etcd, context));
   TRY(raise_format_version(etcd, context));
   return std::unique_ptr<Namespace>(new Namespace(std::make_unique<State>(etcd)));

@@ -165,7 +165,10 @@ Result<StoredInode> decode_inode(InodeId id, std::span<const etcd::KeyValue> ino
   if (inode_keys.size() != (S_ISREG(inode.mode) ? 3 : 2)) {
     return make_error(ErrorCode::kCorrupt, "inode {} has {} keys", id, inode_keys.size());
   }
-  if (S_ISREG(inode.mode)) inode.head = TRY(decode_commit(inode_keys[1])).entry.head;
+  if (S_ISREG(inode.mode)) {
+    inode.head = TRY(decode_commit(inode_keys[1])).entry.head;
+    inode.head.key_creation_sequence = inode_keys[1].create_revision;
+  }
   const auto [mtime, ctime] =
       TRY(etcd::decode_json(inode_keys.back().value, inode_keys.back().key, [](const etcd::Json& json) {
         return std::pair(decode_time(json.at("mtime")), decode_time(json.at("ctime")));

@@ -83,6 +83,30 @@ TEST_F(BackupTest, DelayedDuplicateDeletesNoRestoredKey) {
   EXPECT_EQ(unwrap(etcd.get(keys::kFormat, context)).value().create_revision, restored_sequence);
 }
 
+TEST_F(BackupTest, RestoredHeadIsOrderedAfterTheHeadThatItReplaces) {
+  const etcd::Sequence restored = commit_revision(*host, id, 1).sequence;
+  unwrap(write_backup(etcd, path, context));
+  const etcd::Sequence discarded = commit_revision(*host, id, 2).sequence;
+  EXPECT_EQ(get_inode(id).head.get_order(), discarded);
+  unwrap(restore_into(server, true));
+  const Head head = get_inode(id).head;
+  EXPECT_EQ(head.sequence, restored);
+  EXPECT_GT(head.get_order(), discarded);
+  EXPECT_GT(commit_revision(*host, id, 3).sequence, head.get_order());
+}
+
+TEST_F(BackupTest, RunningClientWaitsWhileEtcdIsEmptyOrHoldsANewFilesystem) {
+  unwrap(write_backup(etcd, path, context));
+  unwrap(etcd.execute({.on_success = {etcd::make_prefix_delete("sparsefs")}}, context));
+  EXPECT_ERROR(names->lookup({kRootInodeId, "\xff"}, make_context(Duration(200))), kUnavailable);
+  etcd::EtcdClient new_client(*server.http, {{server.options.client_address}});
+  unwrap(Namespace::open(new_client, context));
+  EXPECT_ERROR(names->lookup({kRootInodeId, "\xff"}, make_context(Duration(200))), kUnavailable);
+  EXPECT_ERROR(read_root_snapshot(etcd, make_context(Duration(200))), kUnavailable);
+  unwrap(restore_into(server, true));
+  EXPECT_TRUE(lookup(kRootInodeId, "\xff"));
+}
+
 TEST_F(BackupTest, DamagedOrNewerBackupChangesNothing) {
   unwrap(write_backup(etcd, path, context));
   create(kRootInodeId, "later");
