@@ -78,7 +78,7 @@ void FileOpener::wait_for_pending_release(KernelInode& node) {
   if (state.open.reference_count == 0 || node.has_active_handles() || state.open.names.empty()) return;
   const auto current =
       directory_tree_.lookup(state.open.get_name(), make_context().with_timeout(options_.open_retry_timeout));
-  if (current && current->id == state.inode.id && current->head.sequence <= state.inode.head.sequence) return;
+  if (current && current->id == state.inode.id && current->head.get_order() <= state.inode.head.get_order()) return;
   // A reservation is no handle of the application, so the wait lasts until it is taken over or has expired.
   for (bool is_reserved = true; is_reserved;) {
     is_reserved = retries_.is_reserved(node);

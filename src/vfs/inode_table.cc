@@ -312,7 +312,7 @@ KernelInodePointer InodeTable::bind_name(const EntryName& name, const Inode& ino
   if (node) update_inode(*node, inode, fetch_time);
   if (!node || access_state(*node).is_outdated) {
     // An outdated node may already know a later commit than the one just fetched.
-    const bool is_node_newer = node && access_state(*node).inode.head.sequence > inode.head.sequence;
+    const bool is_node_newer = node && access_state(*node).inode.head.get_order() > inode.head.get_order();
     node = create_node(KernelInodeKind::kInode, is_node_newer ? Inode(access_state(*node).inode) : inode);
     access_state(*node).fetch_time = fetch_time;
   }
@@ -338,10 +338,10 @@ void InodeTable::add_reference(const KernelInodePointer& node, metadata::PinnedI
 void InodeTable::update_inode(KernelInode& node, const Inode& inode, SteadyClock::time_point fetch_time) {
   InodeState& state = access_state(node);
   if (inode.id != state.inode.id) return;
-  const bool has_newer_head = inode.head.sequence > state.inode.head.sequence;
+  const bool has_newer_head = inode.head.get_order() > state.inode.head.get_order();
   if (fetch_time < state.fetch_time && !has_newer_head) return;
   const Inode previous = std::exchange(state.inode, inode);
-  if (inode.head.sequence < previous.head.sequence || (has_newer_head && state.open.file)) {
+  if (inode.head.get_order() < previous.head.get_order() || (has_newer_head && state.open.file)) {
     state.inode.head = previous.head;
     state.inode.mtime = previous.mtime;
   } else if (has_newer_head) {
