@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <concepts>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/units.h"
@@ -59,6 +60,14 @@ class RangeMap {
   bool overlaps(ByteRange range) const {
     const auto it = find_first_overlap(range.offset);
     return range.length > 0 && it != ranges_.end() && it->first < range.end();
+  }
+
+  // Returns the first mapped range that ends after `offset`, without its part before `offset`.
+  std::optional<ByteRange> find_next_range(uint64_t offset) const {
+    const auto it = find_first_overlap(offset);
+    if (it == ranges_.end()) return std::nullopt;
+    const uint64_t begin = std::max(it->first, offset);
+    return ByteRange{begin, get_end(*it) - begin};
   }
 
   bool empty() const { return ranges_.empty(); }

@@ -11,8 +11,8 @@ vfs::IoPath decode_io_path(const fuse_file_info& info) {
 
 Status handle_read(Server& server, fuse_req_t request, fuse_ino_t, size_t size, off_t offset, fuse_file_info* info) {
   const ByteRange range{static_cast<uint64_t>(offset), size};
-  const Buffer bytes =
-      TRY(server.filesystem.get_data_path().read_range(get_handle(info), range, decode_io_path(*info)));
+  const Buffer bytes = TRY(server.filesystem.get_data_path().read_range(get_handle(info), range, decode_io_path(*info),
+                                                                        get_caller(request, info)));
   fuse_reply_buf(request, reinterpret_cast<const char*>(bytes.data()), bytes.size());
   return {};
 }
@@ -37,7 +37,8 @@ Status handle_fallocate(Server& server, fuse_req_t request, fuse_ino_t, int mode
 
 Status handle_lseek(Server& server, fuse_req_t request, fuse_ino_t, off_t offset, int whence, fuse_file_info* info) {
   const vfs::SeekTarget target = whence == SEEK_DATA ? vfs::SeekTarget::kData : vfs::SeekTarget::kHole;
-  if (const auto found = TRY(server.filesystem.get_data_path().find_offset(get_handle(info), offset, target))) {
+  if (const auto found =
+          TRY(server.filesystem.get_data_path().find_offset(get_handle(info), offset, target, get_caller(request)))) {
     fuse_reply_lseek(request, static_cast<off_t>(*found));
   } else {
     fuse_reply_err(request, ENXIO);

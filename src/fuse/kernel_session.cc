@@ -18,17 +18,22 @@ namespace {
 // out. This is libfuse's highest limit. The real bound is one per blocked application thread, plus kMaxBackgroundCount.
 constexpr unsigned kMaxThreadCount = 100000;
 constexpr unsigned kMaxIdleThreadCount = 128;
-constexpr unsigned kMaxBackgroundCount = 256;
+// Page reads, writeback and RELEASE are background requests, and wait in one queue once this many are unanswered.
+constexpr unsigned kMaxBackgroundCount = 2048;
+// From this many on, the kernel leaves out read-ahead and periodic writeback.
+constexpr unsigned kCongestionThreshold = 256;
 
-void initialize_connection(void*, fuse_conn_info* connection) {
+void initialize_connection(void* user_data, fuse_conn_info* connection) {
   // With ASYNC_DIO, writeback caching or ATOMIC_O_TRUNC, changes escape the inode lock that a cut relies on. The kernel
   // must not drop a node's pages when the mtime changes, and it clears set-ID bits itself.
   for (const uint64_t feature : {FUSE_CAP_ASYNC_DIO, FUSE_CAP_ATOMIC_O_TRUNC, FUSE_CAP_WRITEBACK_CACHE,
                                  FUSE_CAP_AUTO_INVAL_DATA, FUSE_CAP_HANDLE_KILLPRIV}) {
     fuse_unset_feature_flag(connection, feature);
   }
-  if (!fuse_set_feature_flag(connection, FUSE_CAP_DIRECT_IO_ALLOW_MMAP)) {
-    spdlog::warn("before Linux 6.6, mmap with MAP_SHARED fails with ENODEV unless the file is opened with O_DSYNC");
+  if (fuse_set_feature_flag(connection, FUSE_CAP_DIRECT_IO_ALLOW_MMAP)) {
+    static_cast<Server*>(user_data)->notifier.enable_direct_mappings();
+  } else {
+    spdlog::warn("before Linux 6.6, a shared mapping of an O_RDWR descriptor fails with ENODEV unless it has O_DSYNC");
   }
   for (const uint64_t feature : {FUSE_CAP_PARALLEL_DIROPS, FUSE_CAP_CACHE_SYMLINKS, FUSE_CAP_IOCTL_DIR}) {
     fuse_set_feature_flag(connection, feature);
@@ -37,7 +42,7 @@ void initialize_connection(void*, fuse_conn_info* connection) {
   fuse_unset_feature_flag(connection, FUSE_CAP_READDIRPLUS_AUTO);
   connection->max_write = overlay::StagingArea::kSegmentSize;
   connection->max_background = kMaxBackgroundCount;
-  connection->congestion_threshold = kMaxBackgroundCount;
+  connection->congestion_threshold = kCongestionThreshold;
   connection->no_interrupt = 1;  // An interrupted close cannot be repeated.
 }
 
@@ -115,8 +120,7 @@ Result<std::filesystem::path> prepare_mountpoint(const std::filesystem::path& mo
   return canonical;
 }
 
-Result<std::unique_ptr<KernelSession>> KernelSession::start(Server& server, KernelNotifier& notifier,
-                                                            const MountOptions& options,
+Result<std::unique_ptr<KernelSession>> KernelSession::start(Server& server, const MountOptions& options,
                                                             const std::filesystem::path& mountpoint) {
   std::string program = "sparsefs";
   std::string flags = std::format("-ofsname=sparsefs,subtype=sparsefs,default_permissions,noatime{}{}",
@@ -134,9 +138,9 @@ Result<std::unique_ptr<KernelSession>> KernelSession::start(Server& server, Kern
   }
   const fuse_custom_io io{.writev = write_reply, .read = read_request};
   CHECK(fuse_session_custom_io(kernel_session, &io, sizeof io, fuse_session_fd(kernel_session)) == 0);
-  notifier.set_session(kernel_session);
   std::unique_ptr<KernelSession> session(new KernelSession(server, kernel_session, mountpoint));
   session->device_ = get_device(mountpoint);
+  server.notifier.set_session(kernel_session, session->device_.value_or(0));
   session->loop_ = std::thread([kernel_session, &server] {
     fuse_loop_config* config = fuse_loop_cfg_create();
     fuse_loop_cfg_set_max_threads(config, kMaxThreadCount);

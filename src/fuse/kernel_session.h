@@ -2,8 +2,8 @@
 
 #include <thread>
 
-#include "fuse/kernel_notifier.h"
 #include "fuse/mount.h"
+#include "fuse/request.h"
 
 namespace sparsefs::fuse {
 
@@ -13,8 +13,7 @@ Result<std::filesystem::path> prepare_mountpoint(const std::filesystem::path& mo
 // The mount and the threads that serve its requests.
 class KernelSession {
  public:
-  static Result<std::unique_ptr<KernelSession>> start(Server& server, KernelNotifier& notifier,
-                                                      const MountOptions& options,
+  static Result<std::unique_ptr<KernelSession>> start(Server& server, const MountOptions& options,
                                                       const std::filesystem::path& mountpoint);
   // Unmounts, also while files are open, and waits for the handlers, which must have been told to stop.
   ~KernelSession();

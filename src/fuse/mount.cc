@@ -39,14 +39,13 @@ Result<metadata::Inode> find_root(metadata::Namespace& directory_tree, const std
   return inode;
 }
 
-Status serve_requests(Server& server, KernelNotifier& notifier, const MountOptions& options,
-                      const std::filesystem::path& mountpoint, const std::function<void()>& on_ready,
-                      const std::stop_token& stop_token) {
+Status serve_requests(Server& server, const MountOptions& options, const std::filesystem::path& mountpoint,
+                      const std::function<void()>& on_ready, const std::stop_token& stop_token) {
   std::stop_source wake_source;
   const auto wake = [&] { wake_source.request_stop(); };
   const std::stop_callback on_stop(stop_token, wake);
   const std::stop_callback on_disconnect(server.disconnect_source.get_token(), wake);
-  const auto session = TRY(KernelSession::start(server, notifier, options, mountpoint));
+  const auto session = TRY(KernelSession::start(server, options, mountpoint));
   const Status started = server.barrier.start(make_deadline(kStartTimeout));
   if (started) {
     spdlog::info("mounted {}", mountpoint.string());
@@ -96,8 +95,8 @@ Status run_mount(const MountOptions& options, const MountServices& services, con
                                           .clock = get_system_clock()};
   vfs::Filesystem filesystem({.io_timeout = options.io_timeout, .shutdown_timeout = options.shutdown_timeout},
                              filesystem_services, root);
-  Server server{filesystem, barrier};
-  return serve_requests(server, notifier, options, mountpoint, on_ready, stop_token);
+  Server server{filesystem, barrier, notifier};
+  return serve_requests(server, options, mountpoint, on_ready, stop_token);
 }
 
 }  // namespace sparsefs::fuse

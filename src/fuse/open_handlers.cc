@@ -10,7 +10,7 @@ void encode_handle(Server& server, const vfs::FileHandlePointer& handle, fuse_fi
 }
 
 void destroy_handle(Server& server, const fuse_file_info* info) {
-  server.filesystem.get_committer().release_handle(get_handle(info));
+  server.filesystem.release_handle(get_handle(info));
   server.handles.remove_handle(info);
 }
 
@@ -31,12 +31,12 @@ Status handle_create(Server& server, fuse_req_t request, fuse_ino_t parent_id, c
 }
 
 Status handle_flush(Server& server, fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
-  TRY(server.filesystem.get_committer().close_descriptor(get_handle(info), get_caller(request, info)));
+  TRY(server.filesystem.close_descriptor(get_handle(info), get_caller(request, info)));
   return reply_success(request);
 }
 
 Status handle_fsync(Server& server, fuse_req_t request, fuse_ino_t, int, fuse_file_info* info) {
-  TRY(server.filesystem.get_committer().sync_file(get_handle(info), get_caller(request)));
+  TRY(server.filesystem.sync_file(get_handle(info), get_caller(request)));
   return reply_success(request);
 }
 

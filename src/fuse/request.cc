@@ -23,7 +23,8 @@ vfs::Caller get_caller(fuse_req_t request, const fuse_file_info* info) {
   return {.thread_id = static_cast<vfs::ThreadId>(context.pid),
           .uid = context.uid,
           .gid = context.gid,
-          .lock_owner = info != nullptr ? info->lock_owner : 0};
+          .lock_owner = info != nullptr ? info->lock_owner : 0,
+          .stop_token = KillWatchdog::Watch::get_stop_token()};
 }
 
 fuse_entry_param encode_entry(const vfs::InodeDescription& description) {
@@ -68,6 +69,13 @@ int convert_to_errno(const Error& error) {
       spdlog::error("returning EIO: {}", error.message);
       return EIO;
   }
+}
+
+void reply_failure(Server& server, fuse_req_t request, const Error& error) {
+  // A killed caller never sees the result, and its cancelled request is no I/O error to log or count.
+  const bool is_caller_killed =
+      KillWatchdog::Watch::get_stop_token().stop_requested() && !server.filesystem.get_stop_token().stop_requested();
+  fuse_reply_err(request, is_caller_killed ? EINTR : convert_to_errno(error));
 }
 
 }  // namespace sparsefs::fuse

@@ -1,9 +1,8 @@
 #pragma once
 
-#define FUSE_USE_VERSION 317
-#include <fuse_lowlevel.h>
-
 #include "fuse/barrier.h"
+#include "fuse/kernel_notifier.h"
+#include "fuse/kill_watchdog.h"
 #include "vfs/filesystem.h"
 
 namespace sparsefs::fuse {
@@ -25,6 +24,8 @@ class HandleTable {
 struct Server {
   vfs::Filesystem& filesystem;
   Barrier& barrier;
+  KernelNotifier& notifier;
+  KillWatchdog watchdog{filesystem.get_stop_token()};
   HandleTable handles;
   std::stop_source disconnect_source;  // Stopped once the kernel has closed the connection.
 };
@@ -37,12 +38,15 @@ T& get_handle(const fuse_file_info* info) {
 vfs::Caller get_caller(fuse_req_t request, const fuse_file_info* info = nullptr);
 fuse_entry_param encode_entry(const vfs::InodeDescription& description);
 int convert_to_errno(const Error& error);
+void reply_failure(Server& server, fuse_req_t request, const Error& error);
 
 // Adapts `Status handler(Server&, fuse_req_t, ...)` to libfuse. The handler replies only if it succeeds.
 template <auto kHandler, typename... Arguments>
 void dispatch(fuse_req_t request, Arguments... arguments) {
-  const Status status = kHandler(*static_cast<Server*>(fuse_req_userdata(request)), request, arguments...);
-  if (!status) fuse_reply_err(request, convert_to_errno(status.error()));
+  Server& server = *static_cast<Server*>(fuse_req_userdata(request));
+  const KillWatchdog::Watch watch(server.watchdog, fuse_req_ctx(request)->pid);
+  const Status status = kHandler(server, request, arguments...);
+  if (!status) reply_failure(server, request, status.error());
 }
 
 inline Status reply_success(fuse_req_t request) {

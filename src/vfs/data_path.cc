@@ -1,46 +1,106 @@
 #include "vfs/data_path.h"
 
+#include <unistd.h>
+
 #include "vfs/io_error.h"
 
 namespace sparsefs::vfs {
+namespace {
 
-DataPath::DataPath(const Environment& environment, AttributeOperations& attributes, FileCommitter& committer)
-    : kernel_cache_(environment.services.kernel_cache), attributes_(attributes), committer_(committer) {}
+constexpr uint64_t kSeekBlockSize = 4 * kKiB;
 
-HandleMode DataPath::choose_handle_mode(KernelInode&, int open_flags) {
-  // Only a page-cache handle gets an FSYNC after each O_DSYNC write. O_SYNC includes the O_DSYNC bit.
-  return (open_flags & O_DSYNC) == 0 ? HandleMode::kDirect : HandleMode::kPageCache;
+uint64_t round_down_to_block(uint64_t offset) { return offset / kSeekBlockSize * kSeekBlockSize; }
+uint64_t round_up_to_block(uint64_t offset) { return round_down_to_block(offset + kSeekBlockSize - 1); }
+
+// Whether the pages that `range` touches hold no other bytes of a file of `size` bytes.
+bool covers_whole_pages(ByteRange range, uint64_t size) {
+  const auto page_size = static_cast<uint64_t>(getpagesize());
+  return range.offset % page_size == 0 && (range.end() % page_size == 0 || range.end() >= size);
 }
 
-Result<Buffer> DataPath::read_range(FileHandle& handle, ByteRange range, IoPath path) {
+// `writer` is absent for stores to a mapping.
+Status apply_part(overlay::OpenFile& file, const overlay::StagedRange& write, ByteRange part,
+                  std::optional<ThreadId> writer) {
+  overlay::StagedRange piece{part, write.bytes};
+  piece.bytes.offset += part.offset - write.range.offset;
+  return file.apply_write(piece, writer);
+}
+
+}  // namespace
+
+DataPath::DataPath(const Environment& environment, InodeTable& inodes, AttributeOperations& attributes,
+                   FileCommitter& committer)
+    : kernel_cache_(environment.services.kernel_cache),
+      barrier_(environment.services.barrier),
+      processes_(environment.services.processes),
+      inodes_(inodes),
+      attributes_(attributes),
+      committer_(committer) {}
+
+HandleMode DataPath::choose_handle_mode(int open_flags) const {
+  // Only a page-cache handle gets an FSYNC after each O_DSYNC write. O_SYNC includes the O_DSYNC bit.
+  if ((open_flags & O_DSYNC) != 0) return HandleMode::kPageCache;
+  // Only direct handles write in parallel.
+  if ((open_flags & O_ACCMODE) != O_RDONLY) return HandleMode::kDirect;
+  // A read from a direct handle pins its buffer, and an mmap() of one drops every page of the file, pinned or not.
+  const bool bypasses_cache = (open_flags & O_DIRECT) != 0 && kernel_cache_.supports_direct_mappings();
+  return bypasses_cache ? HandleMode::kDirect : HandleMode::kPageCache;
+}
+
+Status DataPath::add_handle(const FileHandlePointer& handle, bool holds_directory_lock, const Caller& caller) {
+  if (!mappable_files_.add_handle(handle)) return {};
+  // The handle must not be mapped before the kernel has dropped the clone's pages, which it does under the inode lock.
+  if (holds_directory_lock) return make_error(ErrorCode::kStale, "a clone into the file may be running");
+  const CallContext context{Deadline::max(), Priority::kCommit, caller.stop_token};
+  return convert_io_result(barrier_.run_between_writes(handle->get_node()->get_id(), [] {}, context));
+}
+
+void DataPath::remove_handle(const FileHandle& handle) { mappable_files_.remove_handle(handle); }
+
+Result<Buffer> DataPath::read_range(FileHandle& handle, ByteRange range, IoPath path, const Caller& caller) {
   TRY(handle.check_usable());
-  if (path == IoPath::kDirect) {
-    handle.mark_active();
-  } else {
-    handle.get_file()->mark_mapped();
-    handle.get_node()->get_page_cache().record_page_read(range);
+  if (path != IoPath::kDirect) {
+    record_page_read(handle, range, caller);
+    return convert_io_result(handle.get_file()->read(range));
   }
-  return convert_io_result(handle.get_file()->read(range));
+  handle.mark_active();
+  KernelInode& node = *handle.get_node();
+  // Such a kernel does not write back dirty pages before a direct read.
+  if (!kernel_cache_.supports_direct_mappings() && mappable_files_.has_page_cache_handle(node) &&
+      node.get_page_cache().may_have_cached_pages(range)) {
+    kernel_cache_.invalidate_pages(node.get_id(), range);
+  }
+  Buffer bytes = TRY(convert_io_result(handle.get_file()->read(range)));
+  if (mappable_files_.may_have_dirty_pages()) {
+    TRY(convert_io_result(write_mapped_buffers(range.offset, {bytes.data(), bytes.size()}, caller)));
+  }
+  return bytes;
 }
 
 Status DataPath::write_range(FileHandle& handle, const WriteRequest& request, const Caller& caller) {
-  KernelInode& node = *handle.get_node();
-  ByteRange range{request.offset, request.bytes.size()};
-  if (request.path == IoPath::kWriteback) {
-    TRY(committer_.begin_writeback(handle));
-  } else {
-    // No FSYNC follows RWF_DSYNC on a direct handle, and committing each request would publish torn writes.
-    if (handle.get_mode() == HandleMode::kDirect && (request.flags & O_DSYNC) != 0) {
-      return make_error(ErrorCode::kUnsupported, "RWF_DSYNC and RWF_SYNC need a handle opened with O_DSYNC");
-    }
-    TRY(committer_.begin_change(handle, caller));
-    TRY(attributes_.clear_set_id_bits(node, caller));
-    if (node.has_unknown_kernel_size() && (request.flags & O_APPEND) != 0)
-      range.offset = handle.get_file()->get_state().size;
+  const Status status = stage_and_apply_write(handle, request, caller);
+  // The kernel marks a page clean when its writeback fails, and reads it again after a write() to it has failed.
+  if (!status && request.path != IoPath::kDirect &&
+      (request.path == IoPath::kWriteback ||
+       may_have_dirty_pages(*handle.get_node(), {request.offset, request.bytes.size()}))) {
+    committer_.record_failed_writeback(handle);
   }
-  if (range.length == 0) return {};
-  const overlay::StagedRange write{range, TRY(convert_io_result(handle.get_file()->stage_bytes(request.bytes)))};
-  return convert_io_result(apply_write(handle, write, request.path, caller.thread_id));
+  return status;
+}
+
+void DataPath::finish_cached_writes(KernelInode& node, bool holds_inode_lock) {
+  PageCacheGuard& page_cache = node.get_page_cache();
+  for (const ByteRange range : page_cache.list_deferred_invalidations()) {
+    kernel_cache_.invalidate_pages(node.get_id(), range);
+  }
+  if (holds_inode_lock) page_cache.clear_deferred_invalidations();
+}
+
+Status DataPath::truncate_file(FileHandle& handle, uint64_t size, const Caller& caller) {
+  TRY(committer_.begin_change(handle, caller));
+  // The kernel drops the pages itself. The guard's lock only excludes write_mapped_buffer(), which has no inode lock.
+  const auto apply = [&](ByteRange) { return handle.get_file()->truncate(size); };
+  return convert_io_result(apply_direct_change(*handle.get_node(), {size, 0}, apply));
 }
 
 Status DataPath::allocate_range(FileHandle& handle, ByteRange range, int mode, const Caller& caller) {
@@ -57,54 +117,138 @@ Status DataPath::allocate_range(FileHandle& handle, ByteRange range, int mode, c
   return convert_io_result(clear ? apply_direct_change(*handle.get_node(), range, apply) : apply(range));
 }
 
-Result<std::optional<uint64_t>> DataPath::find_offset(FileHandle& handle, uint64_t start, SeekTarget target) {
+Result<std::optional<uint64_t>> DataPath::find_offset(FileHandle& handle, uint64_t start, SeekTarget target,
+                                                      const Caller& caller) {
   TRY(handle.check_usable());
-  KernelInode& node = *handle.get_node();
-  const auto file = handle.get_file();
-  // Stores to a mapping are data, but are unknown here until their pages are written back, which this forces.
-  if (node.get_page_cache().may_have_cached_pages()) kernel_cache_.invalidate_pages(node.get_id(), kWholeFile);
-  const uint64_t size = file->get_state().size;
+  const uint64_t size = handle.get_file()->get_state().size;
   if (start >= size) return std::nullopt;
-  const uint64_t offset =
-      TRY(convert_io_result(target == SeekTarget::kData ? file->find_data(start) : file->find_hole(start)));
+  const uint64_t block = round_down_to_block(start);
+  const uint64_t offset = TRY(convert_io_result(target == SeekTarget::kData ? find_data_block(handle, block, caller)
+                                                                            : find_hole_block(handle, block, caller)));
   if (target == SeekTarget::kData && offset >= size) return std::nullopt;
-  return offset;
+  return std::clamp(offset, start, size);
 }
 
 Result<uint64_t> DataPath::clone_range(FileHandle& source, ByteRange source_range, FileHandle& target,
                                        uint64_t target_offset, const Caller& caller) {
-  if (target.get_mode() != HandleMode::kDirect)
+  if (target.get_mode() != HandleMode::kDirect) {
     return make_error(ErrorCode::kUnsupported, "no FSYNC would follow a clone");
+  }
   TRY(source.check_usable());
   TRY(committer_.begin_change(target, caller));
-  const auto clone = target.get_file()->prepare_clone(*source.get_file(), source_range);
+  const auto file = target.get_file();
+  const auto clone = file->prepare_clone(*source.get_file(), source_range);
   if (!clone && std::ranges::contains(std::array{ErrorCode::kUnsupported, ErrorCode::kConflict, ErrorCode::kFenced},
                                       clone.error().code)) {
     return make_error(ErrorCode::kUnsupported, "{}", clone.error().message);
   }
   if (!clone) return convert_to_io_error(clone.error());
   const ByteRange range{target_offset, clone->range.length};
-  const auto apply = [&](ByteRange) { return target.get_file()->apply_clone(*clone, range.offset); };
-  if (range.length > 0) TRY(convert_io_result(apply_direct_change(*target.get_node(), range, apply)));
+  if (range.length == 0) return 0;
+  // After the reply the kernel drops every page that the clone touches, without writing it back.
+  if (!covers_whole_pages(range, file->get_state().size) && !mappable_files_.try_begin_unaligned_clone(target)) {
+    return make_error(ErrorCode::kUnsupported, "a clone would discard stores to the rest of its pages");
+  }
+  const auto apply = [&](ByteRange) { return file->apply_clone(*clone, range.offset); };
+  TRY(convert_io_result(apply_direct_change(*target.get_node(), range, apply)));
   return range.length;
 }
 
-Status DataPath::apply_write(FileHandle& handle, const overlay::StagedRange& write, IoPath path, ThreadId thread_id) {
-  const auto apply = [&](ByteRange range) {
-    overlay::StagedRange piece{range, write.bytes};
-    piece.bytes.offset += range.offset - write.range.offset;
-    return handle.get_file()->apply_write(piece, path == IoPath::kWriteback ? std::nullopt : std::optional(thread_id));
-  };
-  PageCacheGuard& page_cache = handle.get_node()->get_page_cache();
-  if (path == IoPath::kWriteback) return page_cache.apply_writeback(write.range, std::ref(apply));
-  if (path == IoPath::kPageCache) return page_cache.apply_cached_write(write.range, std::ref(apply));
-  return apply_direct_change(*handle.get_node(), write.range, std::ref(apply));
+void DataPath::record_page_read(FileHandle& handle, ByteRange range, const Caller& caller) {
+  if (handle.try_mark_first_page_read() && !processes_.is_in_read_call(caller.thread_id)) {
+    handle.get_file()->mark_mapped();
+  }
+  handle.get_node()->get_page_cache().record_page_read(range);
+  mappable_files_.record_cached_pages(*handle.get_node());
+}
+
+Status DataPath::write_mapped_buffers(uint64_t source_offset, ByteSpan bytes, const Caller& caller) {
+  for (const MappedBuffer& buffer : processes_.list_mapped_buffers(caller.thread_id, {source_offset, bytes.size()})) {
+    if (buffer.device != kernel_cache_.get_device()) continue;
+    std::vector<FileHandlePointer> targets = mappable_files_.list_cached_files();
+    std::erase_if(targets, [&](const FileHandlePointer& target) {
+      return inodes_.get_inode(*target->get_node()).id != buffer.inode_number;
+    });
+    if (targets.size() != 1) {
+      return make_error(ErrorCode::kIo, "the buffer of a read is a mapping of inode {}, which names {} open files",
+                        buffer.inode_number, targets.size());
+    }
+    const ByteSpan part = bytes.subspan(buffer.source_offset - source_offset, buffer.target_range.length);
+    TRY(write_mapped_buffer(*targets.front(), buffer.target_range.offset, part, caller));
+  }
+  return {};
+}
+
+Status DataPath::write_mapped_buffer(FileHandle& target, uint64_t offset, ByteSpan bytes, const Caller&) {
+  TRY(target.check_usable());
+  const auto file = target.get_file();
+  const overlay::StagedRange write{{offset, bytes.size()}, TRY(file->stage_bytes(bytes))};
+  return apply_direct_change(*target.get_node(), write.range, [&](ByteRange range) -> Status {
+    // A mapping cannot extend its file.
+    const uint64_t end = std::min(range.end(), file->get_state().size);
+    return end > offset ? apply_part(*file, write, {offset, end - offset}, std::nullopt) : Status{};
+  });
+}
+
+Status DataPath::stage_and_apply_write(FileHandle& handle, const WriteRequest& request, const Caller& caller) {
+  KernelInode& node = *handle.get_node();
+  ByteRange range{request.offset, request.bytes.size()};
+  std::optional<ThreadId> writer;
+  if (request.path == IoPath::kWriteback) {
+    TRY(committer_.begin_writeback(handle));
+  } else {
+    // No FSYNC follows RWF_DSYNC on a direct handle, and committing each request would publish torn writes.
+    if (handle.get_mode() == HandleMode::kDirect && (request.flags & O_DSYNC) != 0) {
+      return make_error(ErrorCode::kUnsupported, "RWF_DSYNC and RWF_SYNC need a handle opened with O_DSYNC");
+    }
+    TRY(committer_.begin_change(handle, caller));
+    TRY(attributes_.clear_set_id_bits(node, caller));
+    if (node.has_unknown_kernel_size() && (request.flags & O_APPEND) != 0) {
+      range.offset = handle.get_file()->get_state().size;
+    }
+    writer = caller.thread_id;
+  }
+  if (range.length == 0) return {};
+  const auto file = handle.get_file();
+  const overlay::StagedRange write{range, TRY(convert_io_result(file->stage_bytes(request.bytes)))};
+  const auto apply = [&](ByteRange part) { return convert_io_result(apply_part(*file, write, part, writer)); };
+  if (request.path == IoPath::kDirect) return apply_direct_change(node, range, std::ref(apply));
+  if (request.path == IoPath::kWriteback) return node.get_page_cache().apply_writeback(range, std::ref(apply));
+  const Status status = node.get_page_cache().apply_cached_write(range, std::ref(apply));
+  mappable_files_.record_cached_pages(node);
+  return status;
 }
 
 Status DataPath::apply_direct_change(KernelInode& node, ByteRange range, const PageCacheGuard::Apply& apply) {
   // Before Linux 6.19 nothing else drops these pages.
   if (TRY(node.get_page_cache().apply_direct_write(range, apply))) kernel_cache_.invalidate_pages(node.get_id(), range);
   return {};
+}
+
+bool DataPath::may_have_dirty_pages(KernelInode& node, ByteRange range) {
+  return mappable_files_.is_mappable(node) && node.get_page_cache().may_have_cached_pages(range);
+}
+
+// Stores to a mapping are unknown until their pages are written back, and forcing that would drop pinned pages. So the
+// cached pages of a mappable file count as data.
+Result<uint64_t> DataPath::find_data_block(FileHandle& handle, uint64_t offset, const Caller&) {
+  KernelInode& node = *handle.get_node();
+  const uint64_t cached_offset =
+      mappable_files_.is_mappable(node) ? node.get_page_cache().find_cached_offset(offset) : INT64_MAX;
+  const auto file = handle.get_file();
+  const uint64_t size = file->get_state().size;
+  const uint64_t data_offset = std::min(cached_offset, TRY(file->find_data(offset)));
+  return data_offset < size ? round_down_to_block(data_offset) : INT64_MAX;
+}
+
+Result<uint64_t> DataPath::find_hole_block(FileHandle& handle, uint64_t offset, const Caller& caller) {
+  KernelInode& node = *handle.get_node();
+  const auto file = handle.get_file();
+  for (;; offset += kSeekBlockSize) {
+    if (mappable_files_.is_mappable(node)) offset = node.get_page_cache().find_uncached_offset(offset);
+    offset = round_up_to_block(std::max(offset, TRY(file->find_hole(offset))));
+    if (TRY(find_data_block(handle, offset, caller)) > offset) return offset;
+  }
 }
 
 }  // namespace sparsefs::vfs

@@ -2,12 +2,13 @@
 
 #include "vfs/attribute_operations.h"
 #include "vfs/file_committer.h"
+#include "vfs/mappable_file_table.h"
 
 namespace sparsefs::vfs {
 
 // How a read or a write reached the mount.
 enum class IoPath {
-  kDirect,     // From a call on a direct handle.
+  kDirect,     // From a call that bypasses the page cache.
   kPageCache,  // A read that fills pages, or a write() that has also changed them.
   kWriteback,  // Pages that a mapping has dirtied. The caller is not the process that stored to them.
 };
@@ -21,32 +22,57 @@ struct WriteRequest {
 
 enum class SeekTarget { kData, kHole };
 
-// The calls that read or change the contents of an open file, and their coherence with the page cache. Thread-safe.
+// The calls that read or change the contents of an open file, and their coherence with the page cache
+// (journal/page-cache-coherence.md). Thread-safe.
 class DataPath {
  public:
-  DataPath(const Environment& environment, AttributeOperations& attributes, FileCommitter& committer);
+  DataPath(const Environment& environment, InodeTable& inodes, AttributeOperations& attributes,
+           FileCommitter& committer);
 
-  HandleMode choose_handle_mode(KernelInode& node, int open_flags);
+  HandleMode choose_handle_mode(int open_flags) const;
+  // Must precede the reply to the open. With `holds_directory_lock`, as in CREATE, it fails with kStale where it would
+  // wait for a barrier. remove_handle() must follow, also if it fails.
+  Status add_handle(const FileHandlePointer& handle, bool holds_directory_lock, const Caller& caller);
+  void remove_handle(const FileHandle& handle);
 
   // The result is short only at the end of the file.
-  Result<Buffer> read_range(FileHandle& handle, ByteRange range, IoPath path);
+  Result<Buffer> read_range(FileHandle& handle, ByteRange range, IoPath path, const Caller& caller);
   Status write_range(FileHandle& handle, const WriteRequest& request, const Caller& caller);
+  // Drops the pages that write() calls through the page cache may have left stale. Each FSYNC must call it, which
+  // follows every such call and holds the inode lock; and each FLUSH, because a killed caller sends no FSYNC.
+  void finish_cached_writes(KernelInode& node, bool holds_inode_lock);
+  Status truncate_file(FileHandle& handle, uint64_t size, const Caller& caller);
   // `mode` is that of fallocate(2). Reserves no space: the store allocates it at upload.
   Status allocate_range(FileHandle& handle, ByteRange range, int mode, const Caller& caller);
-  // Returns nothing if there is no such offset from `start` on.
-  Result<std::optional<uint64_t>> find_offset(FileHandle& handle, uint64_t start, SeekTarget target);
+  // The result is `start`, the size, or a multiple of 4 KiB. Returns nothing if there is no such offset from `start`
+  // on.
+  Result<std::optional<uint64_t>> find_offset(FileHandle& handle, uint64_t start, SeekTarget target,
+                                              const Caller& caller);
   // Returns the number of bytes cloned. On kUnsupported the kernel copies the bytes itself.
   Result<uint64_t> clone_range(FileHandle& source, ByteRange source_range, FileHandle& target, uint64_t target_offset,
                                const Caller& caller);
 
  private:
-  Status apply_write(FileHandle& handle, const overlay::StagedRange& write, IoPath path, ThreadId thread_id);
+  void record_page_read(FileHandle& handle, ByteRange range, const Caller& caller);
+  // `bytes` are the result of a direct read at `source_offset`. The kernel has pinned the pages of the caller's buffer,
+  // and still drops them on many calls. So the parts that lie in a mapping of this mount are also written to its file.
+  Status write_mapped_buffers(uint64_t source_offset, ByteSpan bytes, const Caller& caller);
+  Status write_mapped_buffer(FileHandle& target, uint64_t offset, ByteSpan bytes, const Caller& caller);
+  Status stage_and_apply_write(FileHandle& handle, const WriteRequest& request, const Caller& caller);
   // Applies a change that bypasses the page cache.
   Status apply_direct_change(KernelInode& node, ByteRange range, const PageCacheGuard::Apply& apply);
+  bool may_have_dirty_pages(KernelInode& node, ByteRange range);
+  // These return the start of a 4 KiB block from `offset`, itself such a start, on; or at least the size.
+  Result<uint64_t> find_data_block(FileHandle& handle, uint64_t offset, const Caller& caller);
+  Result<uint64_t> find_hole_block(FileHandle& handle, uint64_t offset, const Caller& caller);
 
   KernelCache& kernel_cache_;
+  WriteBarrier& barrier_;
+  ProcessInspector& processes_;
+  InodeTable& inodes_;
   AttributeOperations& attributes_;
   FileCommitter& committer_;
+  MappableFileTable mappable_files_;
 };
 
 }  // namespace sparsefs::vfs

@@ -14,7 +14,7 @@ Filesystem::Filesystem(const Options& options, const Services& services, const I
       history_(environment_, inodes_),
       names_(environment_, inodes_, name_locks_, open_retries_, opener_, attributes_, history_),
       committer_(environment_, inodes_),
-      data_path_(environment_, attributes_, committer_),
+      data_path_(environment_, inodes_, attributes_, committer_),
       control_queries_(environment_, inodes_) {}
 
 Result<FileHandlePointer> Filesystem::open_file(KernelInodeId id, int open_flags, const Caller& caller) {
@@ -22,23 +22,38 @@ Result<FileHandlePointer> Filesystem::open_file(KernelInodeId id, int open_flags
   if (node->is_virtual() && is_open_for_writing(open_flags))
     return make_error(ErrorCode::kReadOnly, "history is read-only");
   TRY(opener_.open_node(node, caller, open_flags));
-  return create_handle(node, open_flags, caller);
+  return create_handle(node, open_flags, /*holds_directory_lock=*/false, caller);
 }
 
 Result<Filesystem::CreatedFile> Filesystem::create_file(const EntryName& name, uint32_t mode, int open_flags,
                                                         const Caller& caller) {
   const auto [node, is_new] = TRY(names_.create_or_open_file(name, mode, open_flags, caller));
   if (is_new && inodes_.get_inode(*node).head.revision.size == 0) open_flags &= ~O_TRUNC;
-  const FileHandlePointer handle = TRY(create_handle(node, open_flags, caller));
+  const FileHandlePointer handle = TRY(create_handle(node, open_flags, /*holds_directory_lock=*/true, caller));
   if ((open_flags & O_TRUNC) != 0) {
     Status status = attributes_.clear_set_id_bits(*node, caller);
-    if (status) status = truncate_handle(*handle, 0, caller);
+    if (status) status = data_path_.truncate_file(*handle, 0, caller);
     if (!status) {
-      committer_.release_handle(*handle);
+      release_handle(*handle);
       return std::unexpected(status.error());
     }
   }
   return CreatedFile{handle, inodes_.lookup_node(*node)};
+}
+
+Status Filesystem::sync_file(FileHandle& handle, const Caller& caller) {
+  data_path_.finish_cached_writes(*handle.get_node(), /*holds_inode_lock=*/true);
+  return committer_.sync_file(handle, caller);
+}
+
+Status Filesystem::close_descriptor(FileHandle& handle, const Caller& caller) {
+  data_path_.finish_cached_writes(*handle.get_node(), /*holds_inode_lock=*/false);
+  return committer_.close_descriptor(handle, caller);
+}
+
+void Filesystem::release_handle(FileHandle& handle) {
+  data_path_.remove_handle(handle);
+  committer_.release_handle(handle);
 }
 
 std::shared_ptr<DirectoryHandle> Filesystem::open_directory(KernelInodeId id) {
@@ -48,9 +63,9 @@ std::shared_ptr<DirectoryHandle> Filesystem::open_directory(KernelInodeId id) {
 Status Filesystem::truncate_file(KernelInodeId id, FileHandle* handle, uint64_t size, const Caller& caller) {
   const KernelInodePointer node = inodes_.get_node(id);
   if (node->is_virtual()) return make_error(ErrorCode::kReadOnly, "history is read-only");
-  if (handle != nullptr) return truncate_handle(*handle, size, caller);
+  if (handle != nullptr) return data_path_.truncate_file(*handle, size, caller);
   const FileHandlePointer opened_handle = size == 0 ? find_handle_being_opened(*node, caller.thread_id) : nullptr;
-  return opened_handle ? truncate_handle(*opened_handle, size, caller) : truncate_by_path(node, size, caller);
+  return opened_handle ? data_path_.truncate_file(*opened_handle, size, caller) : truncate_by_path(node, size, caller);
 }
 
 Result<store::StoreUsage> Filesystem::get_store_usage() {
@@ -73,16 +88,14 @@ Status Filesystem::shut_down(bool is_connected) {
 }
 
 Result<FileHandlePointer> Filesystem::create_handle(const KernelInodePointer& node, int open_flags,
-                                                    const Caller& caller) {
+                                                    bool holds_directory_lock, const Caller& caller) {
   auto handle = std::make_shared<FileHandle>(node, inodes_.get_file(*node), caller, open_flags,
-                                             data_path_.choose_handle_mode(*node, open_flags));
+                                             data_path_.choose_handle_mode(open_flags));
   TRY(committer_.add_handle(handle));
-  return handle;
-}
-
-Status Filesystem::truncate_handle(FileHandle& handle, uint64_t size, const Caller& caller) {
-  TRY(committer_.begin_change(handle, caller));
-  return convert_io_result(handle.get_file()->truncate(size));
+  const Status status = data_path_.add_handle(handle, holds_directory_lock, caller);
+  if (status) return handle;
+  release_handle(*handle);
+  return std::unexpected(status.error());
 }
 
 // The request for O_TRUNC follows the OPEN and looks like truncate(2), but must only dirty the file. Truncating inside
@@ -101,7 +114,7 @@ Status Filesystem::truncate_by_path(const KernelInodePointer& node, uint64_t siz
   const auto handle =
       std::make_shared<FileHandle>(node, inodes_.get_file(*node), caller, O_WRONLY, HandleMode::kDirect);
   TRY(committer_.add_handle(handle));
-  Status status = truncate_handle(*handle, size, caller);
+  Status status = data_path_.truncate_file(*handle, size, caller);
   if (status) {
     status = committer_.sync_file(*handle, caller);
     if (!status) node->mark_kernel_size_unknown();

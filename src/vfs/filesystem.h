@@ -25,10 +25,14 @@ class Filesystem {
   FileCommitter& get_committer() { return committer_; }
   ControlQueries& get_control_queries() { return control_queries_; }
 
-  // Each handle must be passed to FileCommitter::release_handle(). The kernel follows an open that has O_TRUNC with a
+  // Each handle must be passed to release_handle(). The kernel follows an open that has O_TRUNC with a
   // truncate_file() that names no handle.
   Result<FileHandlePointer> open_file(KernelInodeId id, int open_flags, const Caller& caller);
   Result<CreatedFile> create_file(const EntryName& name, uint32_t mode, int open_flags, const Caller& caller);
+  // FSYNC, FLUSH and RELEASE; FileCommitter has their contracts.
+  Status sync_file(FileHandle& handle, const Caller& caller);
+  Status close_descriptor(FileHandle& handle, const Caller& caller);
+  void release_handle(FileHandle& handle);
   std::shared_ptr<DirectoryHandle> open_directory(KernelInodeId id);
   // `handle` is that of ftruncate(2), and otherwise null. The kernel holds the inode lock, so no write() is running.
   Status truncate_file(KernelInodeId id, FileHandle* handle, uint64_t size, const Caller& caller);
@@ -37,11 +41,13 @@ class Filesystem {
   // Saves the unsynced changes of every open file within shutdown_timeout, and fails if some were lost. Without
   // `is_connected`, the kernel sends no more requests. On return, all I/O has been told to stop.
   Status shut_down(bool is_connected);
+  // Stopped when shut_down() cancels all I/O.
+  std::stop_token get_stop_token() const { return environment_.contexts.get_stop_token(); }
 
  private:
   // Takes over the caller's reference to `node`, also if it fails.
-  Result<FileHandlePointer> create_handle(const KernelInodePointer& node, int open_flags, const Caller& caller);
-  Status truncate_handle(FileHandle& handle, uint64_t size, const Caller& caller);
+  Result<FileHandlePointer> create_handle(const KernelInodePointer& node, int open_flags, bool holds_directory_lock,
+                                          const Caller& caller);
   FileHandlePointer find_handle_being_opened(KernelInode& node, ThreadId thread_id);
   Status truncate_by_path(const KernelInodePointer& node, uint64_t size, const Caller& caller);
 

@@ -41,6 +41,8 @@ class FileHandle : public Handle {
   // A handle is active from its open, and from each use, until its next close.
   void mark_active() { set_active(true); }
   void mark_inactive() { set_active(false); }
+  // Returns true only once.
+  bool try_mark_first_page_read() { return !has_read_pages_.exchange(true); }
 
   // Fails if the handle was shared with a writer whose changes were discarded. Every read must check it first.
   Status check_usable() const;
@@ -54,6 +56,7 @@ class FileHandle : public Handle {
   const int open_flags_;
   const HandleMode mode_;
   std::atomic<bool> is_active_ = false;
+  std::atomic<bool> has_read_pages_ = false;
   std::atomic<bool> is_revoked_ = false;
 };
 

@@ -17,6 +17,11 @@ class KernelCache {
   // Writes back and drops the pages that overlap `range`, and invalidates the attributes. It waits for reads and
   // writeback that other threads serve, so the caller must hold no lock.
   virtual void invalidate_pages(KernelInodeId id, ByteRange range) = 0;
+
+  // From Linux 6.6 on, a direct handle can have shared mappings, and a direct read first writes back dirty pages.
+  virtual bool supports_direct_mappings() const = 0;
+  // The mount's st_dev.
+  virtual dev_t get_device() const = 0;
 };
 
 inline constexpr ByteRange kWholeFile{0, INT64_MAX};

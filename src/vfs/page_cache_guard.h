@@ -9,11 +9,11 @@
 
 namespace sparsefs::vfs {
 
-// Keeps one kernel inode's page cache (mappings, O_SYNC handles) coherent with direct writes, which bypass it.
+// Keeps one kernel inode's page cache (mappings, page-cache handles) coherent with writes that it may have missed.
 //
-// A page that was read before a direct write has the old bytes. If a mapping dirties it, writeback sends the whole
-// page, and would undo the write. So the guard records which bytes were written directly since the kernel last read
-// their page, and leaves those out of writeback. Each `apply` runs under the guard's lock and must not block.
+// A page that was read before a write has the old bytes. If a mapping dirties it, writeback sends the whole page, and
+// would undo the write. So the guard records which bytes were written since the kernel last read their page, and leaves
+// those out of writeback. Each `apply` runs under the guard's lock and must not block.
 class PageCacheGuard {
  public:
   using Apply = std::function<Status(ByteRange)>;
@@ -22,20 +22,34 @@ class PageCacheGuard {
   void record_page_read(ByteRange range) EXCLUDES(mutex_);
   // Returns true if the kernel may have cached part of `range`. The caller must then invalidate it before replying.
   Result<bool> apply_direct_write(ByteRange range, const Apply& apply) EXCLUDES(mutex_);
-  // A write() that went through the page cache, which therefore has the new bytes.
+  // A write() through the page cache. The kernel has changed its pages, but may have dropped them and read them again
+  // before this request arrived. It holds a page lock until the reply, so the invalidation is deferred.
   Status apply_cached_write(ByteRange range, const Apply& apply) EXCLUDES(mutex_);
   // Applies the parts of `range` that are current in the kernel's pages.
   Status apply_writeback(ByteRange range, const Apply& apply) EXCLUDES(mutex_);
-  bool may_have_cached_pages() EXCLUDES(mutex_);
+
+  // The ranges of cached writes that still have to be invalidated.
+  std::vector<ByteRange> list_deferred_invalidations() EXCLUDES(mutex_);
+  void clear_deferred_invalidations() EXCLUDES(mutex_);
+
+  bool may_have_cached_pages(ByteRange range = {0, INT64_MAX}) EXCLUDES(mutex_);
+  // Return the first offset from `offset` on that may be cached, and the first that is not; INT64_MAX if there is none.
+  uint64_t find_cached_offset(uint64_t offset) EXCLUDES(mutex_);
+  uint64_t find_uncached_offset(uint64_t offset) EXCLUDES(mutex_);
+  // Call once the kernel has dropped every page and can read no new one.
+  void reset() EXCLUDES(mutex_);
 
  private:
-  void mark_current(ByteRange range) REQUIRES(mutex_);
+  void mark_cached(ByteRange range) REQUIRES(mutex_);
+  // Returns false if no page of `range` is cached.
+  bool mark_stale(ByteRange range) REQUIRES(mutex_);
 
   Mutex mutex_;
   RangeSet cached_ GUARDED_BY(mutex_);  // A superset of the kernel's pages.
   // Two generations bound the memory. The older is dropped long after its pages were invalidated.
   RangeSet stale_ GUARDED_BY(mutex_);
   RangeSet older_stale_ GUARDED_BY(mutex_);
+  RangeSet deferred_ GUARDED_BY(mutex_);
 };
 
 }  // namespace sparsefs::vfs

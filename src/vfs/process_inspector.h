@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "vfs/caller.h"
+#include "vfs/read_buffers.h"
 
 namespace sparsefs::vfs {
 
@@ -12,6 +13,10 @@ class ProcessInspector {
  public:
   virtual ~ProcessInspector() = default;
 
+  // Tells read(2) and its variants from a page fault. False if unknown.
+  virtual bool is_in_read_call(ThreadId thread_id) = 0;
+  // The mappings that receive `source_range` of the file that the thread is reading. Empty if unknown.
+  virtual std::vector<MappedBuffer> list_mapped_buffers(ThreadId thread_id, ByteRange source_range) = 0;
   // Tells truncate(2) from the truncation in an open with O_TRUNC. False if unknown.
   virtual bool is_truncating_by_path(ThreadId thread_id) = 0;
   // Whether the thread's open has O_CREAT. True if unknown.

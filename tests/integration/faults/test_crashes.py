@@ -14,6 +14,8 @@ from harness.cluster import list_child_pids, wait_until
 from harness.disk import Disk
 from support.file_model import (
     CHUNK_SIZE,
+    FALLOC_FL_KEEP_SIZE,
+    FALLOC_FL_PUNCH_HOLE,
     FILE_SIZE,
     KIB,
     MIB,
@@ -21,6 +23,7 @@ from support.file_model import (
     Mapping,
     assert_same_bytes,
     expect_errno,
+    libc,
     repeat_in_background,
     requires_shared_mappings,
 )
@@ -265,7 +268,7 @@ def fault_in_page(connection, path):
 @with_each_stop_signal
 @requires_shared_mappings
 def test_signal_while_an_invalidation_waits_for_a_page_fault(testbed, signal_number, with_helper):
-    """SEEK_DATA makes the daemon invalidate the file's pages, one of which the stalled fault has locked."""
+    """A punch makes the daemon invalidate its pages, one of which the stalled fault has locked."""
     testbed.use_private_mount({"mount.shutdown_timeout": "2s"})
     file, base = testbed.open_base_file()
     file.assert_range(0, 1)
@@ -273,9 +276,10 @@ def test_signal_while_an_invalidation_waits_for_a_page_fault(testbed, signal_num
         child = testbed.start_process(fault_in_page, file.path)
         child.receive_message()
         wait_for_stall()
-        call = BackgroundCall(os.lseek, file.descriptor, 0, os.SEEK_DATA).wait_until_blocked()
+        mode = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
+        call = BackgroundCall(libc.fallocate, file.descriptor, mode, 0, FILE_SIZE).wait_until_blocked()
         stop_mount(testbed, signal_number, with_helper=with_helper)
-        wait_until(call.done, "the lseek to return")
+        wait_until(call.done, "the punch to return")
         child.wait_for_exit()
     testbed.assert_history(base)
     assert_remount_works(testbed)

@@ -23,7 +23,8 @@ def compute_digest(data):
 
 
 def check_range(descriptor, contents, offset, length, request_size=MIB):
-    """Reads the range in consecutive requests and compares each with `contents`."""
+    """Reads the range from the mount, not from the kernel's cache, and compares each request with `contents`."""
+    os.posix_fadvise(descriptor, offset, length, os.POSIX_FADV_DONTNEED)
     end = min(offset + length, len(contents))
     for start in range(offset, end, request_size):
         expected = contents[start : min(start + request_size, end)]

@@ -6,7 +6,7 @@ import mmap
 import os
 import re
 import threading
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -22,6 +22,7 @@ FILE_SIZE = 4 * CHUNK_SIZE + 12345
 TIMEOUT_SECONDS = 120
 ATTRIBUTE_CACHE_SECONDS = 1
 MS_SYNC = 4
+PROT_READ_WRITE = mmap.PROT_READ | mmap.PROT_WRITE
 FALLOC_FL_KEEP_SIZE = 1
 FALLOC_FL_PUNCH_HOLE = 2
 KERNEL_VERSION = tuple(int(number) for number in re.findall(r"\d+", os.uname().release)[:2])
@@ -33,6 +34,7 @@ libc.mmap.restype = ctypes.c_void_p
 libc.mmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_long]
 libc.msync.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
 libc.munmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t]
+libc.read.argtypes = [ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t]
 libc.pread.argtypes = [ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_long]
 libc.fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_long, ctypes.c_long]
 libc.copy_file_range.argtypes = [ctypes.c_int, ctypes.c_void_p] * 2 + [ctypes.c_size_t, ctypes.c_uint]
@@ -80,6 +82,11 @@ def expect_errno(*error_numbers):
     assert raised.value.errno in error_numbers, f"{raised.value}; expected {[*map(errno.errorcode.get, error_numbers)]}"
 
 
+def is_waiting_for_mount(thread_id):
+    """Whether the thread waits for the reply to its own FUSE request, or for a page that one is filling."""
+    return re.search("request_wait_answer|folio_wait_bit", Path(f"/proc/{thread_id}/wchan").read_text()) is not None
+
+
 class BackgroundCall(Future):
     """Runs a call on a daemon thread, so that a call that never returns fails its test and blocks nothing else."""
 
@@ -102,7 +109,7 @@ class BackgroundCall(Future):
 
         def is_blocked():
             assert not self.done(), f"the call returned early, with exception {self.exception()!r}"
-            return "request_wait_answer" in Path(f"/proc/self/task/{self._thread.native_id}/wchan").read_text()
+            return is_waiting_for_mount(self._thread.native_id)
 
         wait_until(is_blocked, "the call to block in the mount", interval=0.01)
         return self
@@ -127,6 +134,7 @@ def repeat_in_background(*functions):
         yield
     finally:
         stop_event.set()
+        wait(calls, TIMEOUT_SECONDS)  # The caller may unmap their memory next.
     for call in calls:
         call.result()
 
@@ -181,11 +189,17 @@ class ModelFile:
 
 
 class Mapping:
-    """Unlike mmap.mmap, keeps no descriptor open, and releases the GIL during page faults and msync."""
+    """Unlike mmap.mmap, keeps no descriptor open, and releases the GIL during page faults and msync.
 
-    def __init__(self, descriptor, length, flags=mmap.MAP_SHARED, protection=mmap.PROT_READ | mmap.PROT_WRITE):
+    Where the kernel refuses a shared mapping of `descriptor`, it maps a new O_DSYNC handle, as the manual advises.
+    """
+
+    def __init__(self, descriptor, length, flags=mmap.MAP_SHARED, protection=PROT_READ_WRITE, offset=0):
         self.length = length
-        self.address = libc.mmap(None, length, protection, flags, descriptor, 0)
+        self.address = libc.mmap(None, length, protection, flags, descriptor, offset)
+        if ctypes.c_long(self.address).value == -1 and ctypes.get_errno() == errno.ENODEV and KERNEL_VERSION < (6, 6):
+            with open(os.open(f"/proc/self/fd/{descriptor}", os.O_RDWR | os.O_DSYNC), "r+b", buffering=0) as file:
+                self.address = libc.mmap(None, length, protection, flags, file.fileno(), offset)
         check_libc_result(ctypes.c_long(self.address).value)
 
     def __enter__(self):

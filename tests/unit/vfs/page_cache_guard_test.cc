@@ -33,12 +33,29 @@ TEST(PageCacheGuardTest, WritebackSkipsDirectWriteUntilPageIsReadAgain) {
   EXPECT_EQ(write_back_page(guard), std::vector{kPage});
 }
 
-TEST(PageCacheGuardTest, CachedWriteMakesItsBytesCurrent) {
+TEST(PageCacheGuardTest, CachedWriteSurvivesAPageThatWasReadJustBeforeIt) {
   PageCacheGuard guard;
   guard.record_page_read(kPage);
-  EXPECT_TRUE(guard.apply_direct_write(kPage, accept_range).value());
   EXPECT_TRUE(guard.apply_cached_write({5000, 8}, accept_range));
-  EXPECT_EQ(write_back_page(guard), (std::vector<ByteRange>{{5000, 8}}));
+  EXPECT_EQ(write_back_page(guard), (std::vector<ByteRange>{{4096, 904}, {5008, 3184}}));
+  EXPECT_EQ(guard.list_deferred_invalidations(), (std::vector<ByteRange>{{5000, 8}}));
+}
+
+TEST(PageCacheGuardTest, CachedWriteToUncachedPageNeedsNoInvalidation) {
+  PageCacheGuard guard;
+  EXPECT_TRUE(guard.apply_cached_write(kPage, accept_range));
+  EXPECT_TRUE(guard.list_deferred_invalidations().empty());
+  EXPECT_EQ(write_back_page(guard), std::vector{kPage});
+  EXPECT_TRUE(guard.may_have_cached_pages(kPage));
+}
+
+TEST(PageCacheGuardTest, FindsTheBoundsOfCachedRanges) {
+  PageCacheGuard guard;
+  guard.record_page_read({2 * kMiB + 4096, 4096});
+  EXPECT_EQ(guard.find_cached_offset(0), 2 * kMiB);
+  EXPECT_EQ(guard.find_cached_offset(3 * kMiB), uint64_t{INT64_MAX});
+  EXPECT_EQ(guard.find_uncached_offset(4096), 4096U);
+  EXPECT_EQ(guard.find_uncached_offset(2 * kMiB + 4096), 3 * kMiB);
 }
 
 }  // namespace

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <vector>
+
+#include "vfs/caller.h"
+
+namespace sparsefs::vfs {
+
+// A part of a read call's buffer that lies in a shared writable mapping of a file.
+struct MappedBuffer {
+  uint64_t source_offset = 0;  // In the file that is being read.
+  dev_t device = 0;
+  ino_t inode_number = 0;
+  ByteRange target_range;  // In the mapped file.
+
+  bool operator==(const MappedBuffer&) const = default;
+};
+
+// These two implement the methods of ProcessInspector that have their names, with /proc.
+bool is_in_read_call(ThreadId thread_id);
+std::vector<MappedBuffer> list_mapped_buffers(ThreadId thread_id, ByteRange source_range);
+
+}  // namespace sparsefs::vfs
