@@ -28,8 +28,8 @@ struct HostEntry {
 };
 
 struct DeployOptions {
-  std::map<std::string, std::vector<HostEntry>> hosts_by_role;
-  std::map<std::string, std::string> data_directories;  // By role: the parent of each node's own directory.
+  std::map<Role, std::vector<HostEntry>> hosts_by_role;
+  std::map<Role, std::string> data_directories;  // By role: the parent of each node's own directory.
   std::string mountpoint = "/mnt/sparsefs";
   std::string listen_host;
   uint64_t base_port = 7400;
@@ -97,21 +97,22 @@ DeployOptions parse_deploy_options(ConfigReader& reader) {
   DeployOptions options;
   std::string data_directory = "/var/lib/sparsefs";
   reader.read_string("deploy.data_directory", data_directory);
-  for (const std::string role : {"meta", "store", "maintenance", "mount"}) {
+  for (const Role role : kRoles) {
     const std::string key = std::format("deploy.{}_hosts", role);
     std::vector<std::string> patterns;
-    if (role == "maintenance" && !options.hosts_by_role["meta"].empty())
-      patterns = {options.hosts_by_role["meta"][0].host};
+    if (role == Role::kMaintenance && !options.hosts_by_role[Role::kMeta].empty())
+      patterns = {options.hosts_by_role[Role::kMeta][0].host};
     reader.read_string_list(key, patterns);
-    const auto entries = parse_host_entries(patterns, role == "store" || role == "mount" ? kMaxInstanceCount : 1);
+    const auto entries =
+        parse_host_entries(patterns, role == Role::kStore || role == Role::kMount ? kMaxInstanceCount : 1);
     if (!entries) reader.reject(key, entries.error().message);
-    if (role == "meta" && patterns.empty()) reader.reject(key, "expected at least one host");
+    if (role == Role::kMeta && patterns.empty()) reader.reject(key, "expected at least one host");
     options.hosts_by_role[role] = entries.value_or(std::vector<HostEntry>());
     options.data_directories[role] = data_directory;
   }
-  reader.read_string("meta_node.data_directory", options.data_directories["meta"]);
-  reader.read_string("store_node.data_directory", options.data_directories["store"]);
-  reader.read_string("mount.data_directory", options.data_directories["mount"]);
+  reader.read_string("meta_node.data_directory", options.data_directories[Role::kMeta]);
+  reader.read_string("store_node.data_directory", options.data_directories[Role::kStore]);
+  reader.read_string("mount.data_directory", options.data_directories[Role::kMount]);
   reader.read_string("mount.mountpoint", options.mountpoint);
   reader.read_string("deploy.listen_host", options.listen_host);
   reader.read_integer("deploy.base_port", options.base_port, 1, UINT16_MAX - kPortCount);
@@ -122,27 +123,27 @@ std::string format_address(const DeployOptions& options, const std::string& host
   return std::format("{}:{}", host.contains(':') ? "[" + host + "]" : host, options.base_port + port_offset);
 }
 
-PlannedProcess plan_node(const DeployOptions& options, const std::string& role, const HostEntry& entry) {
+PlannedProcess plan_node(const DeployOptions& options, Role role, const HostEntry& entry) {
   PlannedProcess node{.name = std::format("{}-{}", role, entry.instance), .role = role};
   std::string listen_host = options.listen_host;
   if (listen_host.empty()) listen_host = net::is_ip_address(entry.host) ? entry.host : "0.0.0.0";
   const std::string unique_name = entry.instance == 0 ? entry.host : std::format("{}_{}", entry.host, entry.instance);
   const std::string data_directory = options.data_directories.at(role) + "/" + node.name;
-  const uint64_t port = (role == "store" ? kFirstStorePort : kFirstMountPort) + 2 * entry.instance;
+  const uint64_t port = (role == Role::kStore ? kFirstStorePort : kFirstMountPort) + 2 * entry.instance;
   uint64_t metrics_port = port + 1;
-  if (role == "meta") {
+  if (role == Role::kMeta) {
     metrics_port = kMetaMetricsPort;
     node.settings = {"meta_node.name=" + unique_name, "meta_node.data_directory=" + data_directory,
                      "meta_node.client_address=" + format_address(options, entry.host, kMetaClientPort),
                      "meta_node.peer_address=" + format_address(options, entry.host, kMetaPeerPort),
                      "meta_node.listen_host=" + listen_host};
-  } else if (role == "store") {
+  } else if (role == Role::kStore) {
     // The nodes of one machine fail together.
     node.settings = {"store_node.name=" + unique_name, "store_node.data_directory=" + data_directory,
                      "store_node.listen_address=" + format_address(options, listen_host, port),
                      "store_node.advertise_address=" + format_address(options, entry.host, port),
                      "store_node.rack=" + (entry.rack.empty() ? entry.host : entry.rack)};
-  } else if (role == "mount") {
+  } else if (role == Role::kMount) {
     const std::string suffix = entry.instance_count == 1 ? "" : std::format("/{}", entry.instance);
     node.settings = {"mount.host_name=" + unique_name, "mount.data_directory=" + data_directory,
                      "mount.mountpoint=" + options.mountpoint + suffix,
@@ -160,13 +161,13 @@ PlannedProcess plan_node(const DeployOptions& options, const std::string& role, 
 std::vector<std::string> plan_shared_settings(const DeployOptions& options, ConfigReader& reader) {
   std::vector<std::string> endpoints;
   std::vector<std::string> members;
-  for (const HostEntry& entry : options.hosts_by_role.at("meta")) {
+  for (const HostEntry& entry : options.hosts_by_role.at(Role::kMeta)) {
     endpoints.push_back(format_address(options, entry.host, kMetaClientPort));
     members.push_back(entry.host + "=" + format_address(options, entry.host, kMetaPeerPort));
   }
   std::vector<std::string> settings = local_cluster::make_cluster_settings(endpoints, members);
   std::set<std::string> store_hosts;
-  for (const HostEntry& entry : options.hosts_by_role.at("store")) store_hosts.insert(entry.host);
+  for (const HostEntry& entry : options.hosts_by_role.at(Role::kStore)) store_hosts.insert(entry.host);
   std::string fragment_count;
   reader.read_string("store.data_fragments", fragment_count);
   reader.read_string("store.parity_fragments", fragment_count);
@@ -179,7 +180,7 @@ std::vector<std::string> plan_shared_settings(const DeployOptions& options, Conf
 
 Result<DeploymentPlan> plan_deployment(ConfigReader& reader) {
   const DeployOptions options = parse_deploy_options(reader);
-  if (!TRY(config::parse_config(reader)).store.s3 && options.hosts_by_role.at("store").empty()) {
+  if (!TRY(config::parse_config(reader)).store.s3 && options.hosts_by_role.at(Role::kStore).empty()) {
     reader.reject("deploy.store_hosts", "expected at least one host, unless store.backend is s3");
     TRY(reader.finish());
   }

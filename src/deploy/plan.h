@@ -8,7 +8,7 @@ namespace sparsefs::deploy {
 
 struct PlannedProcess {
   std::string name;  // Unique on its machine: "store-0".
-  std::string role;
+  Role role = Role::kMount;
   std::string metrics_address;
   std::vector<std::string> settings;  // "key=value", on top of the shared config.
 };

@@ -37,16 +37,16 @@ Result<std::string> allocate_address(ClusterState& state) {
   return make_error(ErrorCode::kNoSpace, "no port below {} is left on {}", kFirstEphemeralPort, state.host);
 }
 
-Result<std::vector<std::string>> make_node_overrides(ClusterState& state, const std::string& role, size_t index) {
+Result<std::vector<std::string>> make_node_overrides(ClusterState& state, Role role, size_t index) {
   const std::string name = std::format("{}-{}", role, index);
   const std::string metrics = "metrics.listen_address=" + TRY(allocate_address(state));
-  if (role == "maintenance") return std::vector{metrics};
+  if (role == Role::kMaintenance) return std::vector{metrics};
   const std::string address = TRY(allocate_address(state));
-  if (role == "store") {
+  if (role == Role::kStore) {
     return std::vector{metrics, "store_node.name=" + name, "store_node.listen_address=" + address,
                        "store_node.advertise_address=" + address, "store_node.data_directory=data/" + name};
   }
-  if (role == "mount") {
+  if (role == Role::kMount) {
     return std::vector{metrics,
                        "mount.host_name=" + name,
                        std::format("mount.mountpoint=mnt/{}", index),
@@ -59,7 +59,7 @@ Result<std::vector<std::string>> make_node_overrides(ClusterState& state, const 
                      "meta_node.peer_address=" + peer_address, "meta_node.data_directory=data/" + name};
 }
 
-Status grow_role(ClusterState& state, const std::string& role, std::optional<uint64_t> count, const char* option) {
+Status grow_role(ClusterState& state, Role role, std::optional<uint64_t> count, const char* option) {
   if (!count) return {};
   if (*count > kMaxNodeCountPerRole) {
     return make_error(ErrorCode::kInvalidArgument, "{} {}: the limit is {}", option, *count, kMaxNodeCountPerRole);
@@ -81,7 +81,7 @@ Result<std::vector<std::string>> plan_new_cluster(ClusterState& state, uint64_t 
   std::vector<std::string> endpoints;
   std::vector<std::string> members;
   while (endpoints.size() < meta_count) {
-    const ClusterProcess& node = *TRY(add_local_node(state, "meta"));
+    const ClusterProcess& node = *TRY(add_local_node(state, Role::kMeta));
     ConfigReader reader = TRY(ConfigReader::parse("", kClusterConfigName, node.overrides));
     std::string peer_address;
     reader.read_string("meta_node.client_address", endpoints.emplace_back());
@@ -134,16 +134,16 @@ Status prepare_local_cluster(const std::filesystem::path& directory, const Clust
     state = TRY(load_cluster_state(directory));
     config_text = TRY(read_file(config_path));
   }
-  if (counts.meta_count && *counts.meta_count != state.count_nodes("meta")) {
+  if (counts.meta_count && *counts.meta_count != state.count_nodes(Role::kMeta)) {
     return make_error(ErrorCode::kInvalidArgument, "--meta {}: the cluster has {} metadata nodes, which cannot change",
-                      *counts.meta_count, state.count_nodes("meta"));
+                      *counts.meta_count, state.count_nodes(Role::kMeta));
   }
 
-  const size_t old_store_count = state.count_nodes("store");
-  TRY(grow_role(state, "store", counts.store_count, "--stores"));
-  TRY(grow_role(state, "maintenance", counts.maintenance_count, "--maintenance"));
-  TRY(grow_role(state, "mount", counts.mount_count, "--mounts"));
-  const size_t store_count = state.count_nodes("store");
+  const size_t old_store_count = state.count_nodes(Role::kStore);
+  TRY(grow_role(state, Role::kStore, counts.store_count, "--stores"));
+  TRY(grow_role(state, Role::kMaintenance, counts.maintenance_count, "--maintenance"));
+  TRY(grow_role(state, Role::kMount, counts.mount_count, "--mounts"));
+  const size_t store_count = state.count_nodes(Role::kStore);
   if (is_new || (store_count != old_store_count && TRY(has_default_redundancy(config_text, old_store_count)))) {
     std::ranges::copy(choose_redundancy(store_count), std::back_inserter(settings));
   }
@@ -158,7 +158,7 @@ Status prepare_local_cluster(const std::filesystem::path& directory, const Clust
   return save_cluster_state(directory, state);
 }
 
-Result<ClusterProcess*> add_local_node(ClusterState& state, const std::string& role) {
+Result<ClusterProcess*> add_local_node(ClusterState& state, Role role) {
   if (state.host.empty()) {
     return make_error(ErrorCode::kUnsupported, "`sparsefs deploy` wrote this directory; add nodes in its config");
   }

@@ -18,7 +18,7 @@ Status prepare_local_cluster(const std::filesystem::path& directory, const Clust
                              const std::vector<std::string>& overrides);
 
 // Appends a node with the lowest unused index and with ports of its own.
-Result<ClusterProcess*> add_local_node(ClusterState& state, const std::string& role);
+Result<ClusterProcess*> add_local_node(ClusterState& state, Role role);
 
 // Checks `overrides` and makes them part of the node's own settings.
 Status add_node_overrides(const std::filesystem::path& directory, ClusterProcess& node,

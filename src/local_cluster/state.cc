@@ -30,9 +30,7 @@ Result<ClusterProcess*> ClusterState::find_node(const std::string& name) {
   return make_error(ErrorCode::kNotFound, "no node is named '{}'; the nodes are:{}", name, names);
 }
 
-size_t ClusterState::count_nodes(std::string_view role) const {
-  return std::ranges::count(nodes, role, &ClusterProcess::role);
-}
+size_t ClusterState::count_nodes(Role role) const { return std::ranges::count(nodes, role, &ClusterProcess::role); }
 
 Result<ClusterState> load_cluster_state(const std::filesystem::path& directory) {
   const std::filesystem::path path = directory / kClusterStateName;
@@ -82,13 +80,13 @@ ProcessDetails get_process_details(const std::filesystem::path& directory, const
   auto reader = ConfigReader::load(directory / node.config_file, node.overrides);
   if (!reader) return details;
   reader->read_string("metrics.listen_address", details.metrics_address);
-  if (node.role == "meta") {
+  if (node.role == Role::kMeta) {
     reader->read_path("meta_node.data_directory", details.data_directory);
     reader->read_string("meta_node.client_address", details.address);
-  } else if (node.role == "store") {
+  } else if (node.role == Role::kStore) {
     reader->read_path("store_node.data_directory", details.data_directory);
     reader->read_string("store_node.advertise_address", details.address);
-  } else if (node.role == "mount") {
+  } else if (node.role == Role::kMount) {
     const fuse::MountOptions options = fuse::MountOptions::parse(*reader);
     details.data_directory = options.data_directory;
     details.mountpoint = options.mountpoint;

@@ -5,6 +5,7 @@
 
 #include "base/config_reader.h"
 #include "base/process.h"
+#include "base/role.h"
 
 namespace sparsefs::local_cluster {
 
@@ -13,7 +14,7 @@ inline constexpr const char* kClusterStateName = "cluster.json";
 
 struct ClusterProcess {
   std::string name;
-  std::string role;                              // The subcommand that runs it: meta, store, maintenance or mount.
+  Role role = Role::kMount;
   std::string config_file = kClusterConfigName;  // Relative to the cluster directory.
   std::vector<std::string> overrides;            // "key=value", on top of the config file.
   ProcessIdentity process;                       // Of the last start.
@@ -26,7 +27,7 @@ struct ClusterState {
   std::vector<ClusterProcess> nodes;
 
   Result<ClusterProcess*> find_node(const std::string& name);
-  size_t count_nodes(std::string_view role) const;
+  size_t count_nodes(Role role) const;
 };
 
 Result<ClusterState> load_cluster_state(const std::filesystem::path& directory);

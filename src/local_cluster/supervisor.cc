@@ -15,7 +15,9 @@ constexpr int kPhaseCount = 3;
 constexpr Duration kExitTimeout = std::chrono::seconds(60);
 
 // A node depends on those of earlier phases.
-int get_start_phase(const ClusterProcess& node) { return node.role == "meta" ? 0 : node.role == "store" ? 1 : 2; }
+int get_start_phase(const ClusterProcess& node) {
+  return node.role == Role::kMeta ? 0 : node.role == Role::kStore ? 1 : 2;
+}
 
 // Kills what is left of a node, and removes its mount.
 Status kill_node(const std::filesystem::path& directory, const ClusterProcess& node) {
@@ -26,7 +28,8 @@ Status kill_node(const std::filesystem::path& directory, const ClusterProcess& n
       return make_error(ErrorCode::kUnavailable, "{} (pid {}) did not exit after SIGKILL", node.name, node.process.pid);
     }
   }
-  return node.role == "mount" ? fuse::detach_stale_mount(get_process_details(directory, node).mountpoint) : Status();
+  return node.role == Role::kMount ? fuse::detach_stale_mount(get_process_details(directory, node).mountpoint)
+                                   : Status();
 }
 
 Result<Daemon> start_node(const std::filesystem::path& directory, ClusterProcess& node) {
@@ -36,7 +39,8 @@ Result<Daemon> start_node(const std::filesystem::path& directory, ClusterProcess
   // The node itself reports a directory that could not be created.
   std::error_code ignored;
   create_directories(details.mountpoint, ignored);
-  std::vector<std::string> arguments{node.role, "--config=" + (directory / node.config_file).string()};
+  std::vector<std::string> arguments{std::string(get_role_name(node.role)),
+                                     "--config=" + (directory / node.config_file).string()};
   for (const std::string& assignment : node.overrides) arguments.push_back("--set=" + assignment);
   Daemon daemon = TRY(Daemon::start(arguments, details.log_file));
   node.process = daemon.get_identity();

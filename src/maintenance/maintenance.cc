@@ -82,7 +82,8 @@ Status run_maintenance(const MaintenanceOptions& options, store::StoreBackend& s
                        etcd::KeyValueStore& etcd, const std::function<void()>& on_ready,
                        const std::stop_token& stop_token) {
   const MaintenanceContexts contexts{options.io_timeout, stop_token};
-  const auto session = TRY(metadata::start_session(etcd, {.name = "maintenance"}, contexts.make_request_context()));
+  const auto session = TRY(metadata::start_session(etcd, {.name = "maintenance", .role = Role::kMaintenance},
+                                                   contexts.make_request_context()));
   on_ready();
   wait_for_filesystem(etcd, options.interval, contexts);
   HeartbeatMonitor monitor(options.fence_timeout);

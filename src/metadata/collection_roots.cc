@@ -113,8 +113,9 @@ Result<std::vector<HostRegistration>> list_hosts(etcd::KeyValueStore& etcd, cons
   std::vector<HostRegistration> hosts;
   const auto add_host = [&](const etcd::KeyValue& key) -> Status {
     const HostInfo host = TRY(decode_host(key));
+    Heartbeat heartbeat = TRY(decode_heartbeat(key));
     hosts.push_back({key.key.substr(keys::kHosts.size()), host.name, host.peer_address, key.mod_revision,
-                     TRY(decode_heartbeat_time(key))});
+                     heartbeat.time, heartbeat.role, std::move(heartbeat.problems)});
     return {};
   };
   TRY(etcd.scan(std::string(keys::kHosts), 0, add_host, context));

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "base/role.h"
 #include "metadata/session.h"
 
 // The metadata side of collection, compaction and fsck. Every function is safe to run concurrently with itself.
@@ -19,6 +20,8 @@ struct HostRegistration {
   std::string peer_address;
   etcd::Sequence heartbeat = 0;  // Changes with every heartbeat, by default every 5 s.
   Timestamp heartbeat_time;      // By that host's clock.
+  Role role = Role::kMount;
+  std::vector<std::string> problems;
 };
 
 Result<std::vector<HostRegistration>> list_hosts(etcd::KeyValueStore& etcd, const CallContext& context);

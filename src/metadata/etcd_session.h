@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/role.h"
 #include "metadata/session.h"
 
 namespace sparsefs::metadata {
@@ -8,6 +9,7 @@ struct HostInfo {
   std::string name;          // Shown in the history.
   std::string peer_address;  // Where this host serves cached blocks; empty if it does not.
   Duration heartbeat_interval = std::chrono::seconds(5);
+  Role role = Role::kMount;
 };
 
 // Registers the host and sends heartbeats. Destruction removes the registration and every pin, within a few seconds

@@ -5,6 +5,7 @@
 
 #include <charconv>
 
+#include "base/problem_registry.h"
 #include "etcd/etcd_gateway.h"
 #include "etcd/restore_generation.h"
 #include "metadata/keys.h"
@@ -127,13 +128,19 @@ std::string encode_host(const HostInfo& host) { return serialize_json(encode_hos
 std::string encode_heartbeat(const HostInfo& host) {
   etcd::Json json = encode_host_fields(host);
   json["format_version"] = etcd::kSupportedFormatVersion;
+  json["role"] = host.role;
+  json["problems"] = list_problems();
   json["time"] = encode_time(get_wall_time());
   return serialize_json(json);
 }
 
-Result<Timestamp> decode_heartbeat_time(const etcd::KeyValue& key) {
-  return etcd::decode_json(key.value, key.key,
-                           [](const etcd::Json& json) { return decode_time(json.value("time", etcd::Json(0))); });
+Result<Heartbeat> decode_heartbeat(const etcd::KeyValue& key) {
+  return etcd::decode_json(key.value, key.key, [](const etcd::Json& json) {
+    // Version 1 records no role.
+    const Role default_role = json.at("name") == "maintenance" ? Role::kMaintenance : Role::kMount;
+    return Heartbeat{decode_time(json.value("time", etcd::Json(0))), json.value("role", default_role),
+                     json.value("problems", std::vector<std::string>())};
+  });
 }
 
 Result<HostInfo> decode_host(const etcd::KeyValue& key) {

@@ -37,7 +37,12 @@ Result<HostInfo> decode_host(const etcd::KeyValue& key);
 // A host record with the supported format version, and the current time. That is only displayed: fencing trusts no
 // clock.
 std::string encode_heartbeat(const HostInfo& host);
-Result<Timestamp> decode_heartbeat_time(const etcd::KeyValue& key);
+struct Heartbeat {
+  Timestamp time;
+  Role role = Role::kMount;
+  std::vector<std::string> problems;  // From list_problems().
+};
+Result<Heartbeat> decode_heartbeat(const etcd::KeyValue& key);
 
 etcd::Put make_attributes_put(const Inode& inode);
 // Commits and directory updates write this key unconditionally, so they conflict neither with chmod nor each other.

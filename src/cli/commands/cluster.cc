@@ -93,8 +93,9 @@ class UpCommand : public ClusterCommand {
     const local_cluster::ClusterState state = TRY(local_cluster::load_cluster_state(directory_));
     TRY(start_all_or_none(local_cluster::list_node_names(state), context));
     const store::StoreOptions store = TRY(load_config({directory_ / local_cluster::kClusterConfigName})).store;
-    std::cout << std::format("Running: {} metadata, {} store, {} maintenance, {} mount\n", state.count_nodes("meta"),
-                             state.count_nodes("store"), state.count_nodes("maintenance"), state.count_nodes("mount"));
+    std::cout << std::format("Running: {} metadata, {} store, {} maintenance, {} mount\n",
+                             state.count_nodes(Role::kMeta), state.count_nodes(Role::kStore),
+                             state.count_nodes(Role::kMaintenance), state.count_nodes(Role::kMount));
     const std::string scheme =
         store.data_fragments == 1 ? std::format("copies: {}", 1 + store.parity_fragments) : "erasure coding";
     if (store.s3) {
@@ -104,7 +105,7 @@ class UpCommand : public ClusterCommand {
                                store.data_fragments, store.parity_fragments, scheme, store.parity_fragments);
     }
     for (const local_cluster::ClusterProcess& node : state.nodes) {
-      if (node.role == "mount")
+      if (node.role == Role::kMount)
         std::cout << "Mounted: " << local_cluster::get_process_details(directory_, node).mountpoint.string() << '\n';
     }
     return {};
@@ -172,13 +173,14 @@ class AddCommand : public ClusterCommand {
 
  private:
   Status run_in_directory(const CallContext& context) override {
-    if (role_ != "mount" && role_ != "store" && role_ != "maintenance") {
+    const std::optional<Role> role = parse_role(role_);
+    if (!role || role == Role::kMeta) {
       return make_error(ErrorCode::kInvalidArgument, "ROLE '{}' is not mount, store or maintenance", role_);
     }
     std::string name;
     TRY(local_cluster::update_cluster_state(directory_, [&](local_cluster::ClusterState& state) -> Status {
       local_cluster::ClusterState grown = state;
-      local_cluster::ClusterProcess& node = *TRY(local_cluster::add_local_node(grown, role_));
+      local_cluster::ClusterProcess& node = *TRY(local_cluster::add_local_node(grown, *role));
       TRY(local_cluster::add_node_overrides(directory_, node, overrides_));
       name = node.name;
       state = std::move(grown);
@@ -186,7 +188,7 @@ class AddCommand : public ClusterCommand {
     }));
     if (Status status = start_all_or_none({name}, context); !status) {
       // A store node may have joined the placement map already.
-      if (role_ != "store") TRY(forget_node(name));
+      if (role != Role::kStore) TRY(forget_node(name));
       return status;
     }
     local_cluster::ClusterState state = TRY(local_cluster::load_cluster_state(directory_));
@@ -210,7 +212,7 @@ class RemoveCommand : public ClusterCommand {
   Status run_in_directory(const CallContext&) override {
     local_cluster::ClusterState state = TRY(local_cluster::load_cluster_state(directory_));
     const local_cluster::ClusterProcess& node = *TRY(state.find_node(name_));
-    if (node.role != "mount" && node.role != "maintenance") {
+    if (node.role != Role::kMount && node.role != Role::kMaintenance) {
       return make_error(ErrorCode::kInvalidArgument, "{} holds data; only a mount or maintenance node can be removed",
                         name_);
     }
@@ -241,11 +243,11 @@ class FaultCommand : public ClusterCommand {
  private:
   Status run_in_directory(const CallContext& context) override {
     local_cluster::ClusterState state = TRY(local_cluster::load_cluster_state(directory_));
-    if (!node_name_.empty() && TRY(state.find_node(node_name_))->role != "store") {
+    if (!node_name_.empty() && TRY(state.find_node(node_name_))->role != Role::kStore) {
       return make_error(ErrorCode::kInvalidArgument, "--node {} is not a store node", node_name_);
     }
     std::erase_if(state.nodes, [&](const local_cluster::ClusterProcess& node) {
-      return node_name_.empty() ? node.role != "store" || !Process::open(node.process) : node.name != node_name_;
+      return node_name_.empty() ? node.role != Role::kStore || !Process::open(node.process) : node.name != node_name_;
     });
     if (state.nodes.empty()) return make_error(ErrorCode::kUnavailable, "no store node is running");
     const auto http =
