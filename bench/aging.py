@@ -9,15 +9,17 @@ import time
 from pathlib import Path
 from typing import Any
 
-from systems import Mount, SparseFs, run_command
+from bench.systems import Mount, SparseFs
+from harness.cluster import BINARY
+from harness.processes import get_peak_memory_bytes, run_command
 
 MIB = 1 << 20
 COMMAND_TIMEOUT_SECONDS = 3600
 
 
-def parse_arguments() -> argparse.Namespace:
+def parse_arguments(argument_list: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--binary", type=Path, default=Path(__file__).resolve().parents[1] / "build/bin/sparsefs")
+    parser.add_argument("--binary", type=Path, default=BINARY)
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"), help="where the cluster is created")
     parser.add_argument("--workload", choices=["cycle", "tiny"], default="cycle")
     parser.add_argument("--size-mib", type=int, default=1024)
@@ -26,7 +28,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--settle-seconds", type=float, default=0, help="pause before each measurement")
     parser.add_argument("--read-rounds", type=int, default=3)
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a config override")
-    return parser.parse_args()
+    return parser.parse_args(argument_list)
 
 
 class AgingRun:
@@ -36,7 +38,7 @@ class AgingRun:
         self.writer = writer
 
     def run_sparsefs(self, *arguments: object) -> Any:
-        return json.loads(run_command(self.system.binary, *arguments, "--json", timeout=COMMAND_TIMEOUT_SECONDS))
+        return json.loads(run_command(self.system.binary, *arguments, "--json", timeout=COMMAND_TIMEOUT_SECONDS).stdout)
 
     def run_workload(self, mount: Mount, name: str, workload: str, *arguments: object) -> Any:
         size = f"{self.arguments.size_mib}MiB"
@@ -53,7 +55,7 @@ class AgingRun:
                 "read_mibps": self.run_workload(mount, name, "read")["bytes_per_second"] / MIB,
                 "open_ms": open_seconds * 1000,
                 "tree_mib": self.run_sparsefs("stats", mount.path)["tree_loaded_bytes"] / MIB,
-                "reader_peak_mib": mount.get_peak_memory_bytes() / MIB,
+                "reader_peak_mib": get_peak_memory_bytes(mount.pid) / MIB,
             }
 
     def commit_and_measure(self, commit_count: int) -> dict[str, Any]:
@@ -63,11 +65,11 @@ class AgingRun:
         extents_at_end = self.run_sparsefs("log", self.writer.path / "aged")[0]["extent_count"]
         time.sleep(self.arguments.settle_seconds)
         pairs = [(self.read_cold("aged"), self.read_cold("unedited")) for _ in range(self.arguments.read_rounds)]
-        collection = self.run_sparsefs("gc", "--keep", 1, "--config", self.system.directory / "sparsefs.toml")
+        collection = self.run_sparsefs("gc", "--keep", 1, "--config", self.system.cluster.config_path)
         return {
             "cycle_seconds": summary["cycle_seconds"],
             "flush_seconds": summary["flush_seconds"],
-            "writer_peak_mib": self.writer.get_peak_memory_bytes() // MIB,
+            "writer_peak_mib": get_peak_memory_bytes(self.writer.pid) // MIB,
             "extents_at_last_commit": extents_at_end,
             "extents": self.run_sparsefs("log", self.writer.path / "aged")[0]["extent_count"],
             "read_ratios": [round(aged["read_mibps"] / unedited["read_mibps"], 2) for aged, unedited in pairs],
@@ -76,8 +78,8 @@ class AgingRun:
         }
 
 
-def main() -> None:
-    arguments = parse_arguments()
+def main(argument_list: list[str]) -> None:
+    arguments = parse_arguments(argument_list)
     with contextlib.ExitStack() as cleanups:
         directory = Path(cleanups.enter_context(tempfile.TemporaryDirectory(dir=arguments.directory)))
         system = SparseFs(directory, cleanups, arguments.binary, 3, ["cache.use_peers=false", *arguments.set])
@@ -86,7 +88,3 @@ def main() -> None:
             run.run_workload(run.writer, name, "publish")
         for previous, total in zip([0, *arguments.commits], arguments.commits, strict=False):
             print(json.dumps({"commits": total, **run.commit_and_measure(total - previous)}), flush=True)
-
-
-if __name__ == "__main__":
-    main()

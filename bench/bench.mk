@@ -6,9 +6,9 @@ PEER_ENV ?= $(CURDIR)/.env-peers
 demo: build
 	@bench/demo.sh $(BUILD)/bin/sparsefs
 
-# BENCH_ARGS takes the options of bench/run_suite.py, such as "--rows cycle-ec tiny --scale 0.25".
-bench: build $(PEER_ENV)/bin/weed
-	python bench/run_suite.py --build-directory $(BUILD) --weed $(PEER_ENV)/bin/weed $(BENCH_ARGS)
+# BENCH_ARGS takes the options of python -m bench suite, such as "--rows cycle-ec tiny --scale 0.25".
+bench: build-all $(PEER_ENV)/bin/weed
+	python -m bench suite --build-directory $(BUILD) --weed $(PEER_ENV)/bin/weed $(BENCH_ARGS)
 
 $(PEER_ENV)/bin/weed:
 	$(CONDA) env create --yes --quiet --prefix $(PEER_ENV) --file bench/environment.yml

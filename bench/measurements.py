@@ -10,7 +10,8 @@ from functools import cached_property
 from pathlib import Path
 from typing import Any
 
-from systems import LOOPBACK, Mount, System, run_command, run_on_mount
+from bench.systems import LOOPBACK, Mount, System, run_on_mount
+from harness.processes import get_cpu_seconds, get_peak_memory_bytes, reset_peak_memory, run_command
 
 Record = dict[str, Any]
 
@@ -45,7 +46,7 @@ def measure_disk(directory: Path, sizes: Sizes) -> Record:
     escaped_directory = str(directory).replace(":", "\\:")
     options += [f"--directory={escaped_directory}", "--output-format=json"]
     # Buffers in huge pages, as the store nodes have, can double the result.
-    output = run_command("env", "GLIBC_TUNABLES=glibc.malloc.hugetlb=1", "fio", *options)
+    output = run_command("env", "GLIBC_TUNABLES=glibc.malloc.hugetlb=1", "fio", *options).stdout
     return {"bytes_per_second": json.loads(output)["jobs"][0]["write"]["bw_bytes"]}
 
 
@@ -92,14 +93,14 @@ class Session:
 
     def run_workload(self, workload: str, file_name: str, *arguments: str, mount: Mount) -> Record:
         command = [str(self.bench_binary), "bench", str(mount.path), f"--workload={workload}", f"--file={file_name}"]
-        mount.reset_peak_memory()
-        initial_cpu_seconds = mount.get_cpu_seconds()
+        reset_peak_memory(mount.pid)
+        initial_cpu_seconds = get_cpu_seconds(mount.pid)
         report = json.loads(run_on_mount([*command, "--cycles=1", "--json", *arguments], mount, self.timeout))
         record = flatten_record(report["cycles"][0] if "cycles" in report else report.get(workload, report))
         moved_bytes = record.get("written_bytes") or record["read_bytes"]
         record["digest"] = report["digest"]
-        record["mount_cpu_seconds_per_gib"] = (mount.get_cpu_seconds() - initial_cpu_seconds) * GIB / moved_bytes
-        record["mount_peak_memory_bytes"] = mount.get_peak_memory_bytes()
+        record["mount_cpu_seconds_per_gib"] = (get_cpu_seconds(mount.pid) - initial_cpu_seconds) * GIB / moved_bytes
+        record["mount_peak_memory_bytes"] = get_peak_memory_bytes(mount.pid)
         if "store_sent_bytes" in record:
             record["sent_bytes_per_second"] = record["store_sent_bytes"] / record["elapsed_seconds"]
             record["received_bytes"] = record["store_received_bytes"] + record["peer_received_bytes"]

@@ -8,18 +8,15 @@ import collections
 import contextlib
 import json
 import math
-import os
-import re
 import shutil
-import signal
 import tempfile
 import time
-import urllib.request
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from systems import SparseFs, run_command
+from bench.systems import SparseFs
+from harness.cluster import BINARY
 
 MIB = 1 << 20
 RACKS = "abc"
@@ -37,15 +34,15 @@ SETTINGS = [
 ]
 
 
-def parse_arguments() -> argparse.Namespace:
+def parse_arguments(argument_list: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("measurement", choices=["repair", "movement"])
-    parser.add_argument("--binary", type=Path, default=Path(__file__).resolve().parents[1] / "build/bin/sparsefs")
+    parser.add_argument("--binary", type=Path, default=BINARY)
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"), help="where the cluster is created")
     parser.add_argument("--size-mib", type=int, default=3072, help="of the cold file")
     parser.add_argument("--bandwidth-mibps", type=int, default=0, help="of each store node; 0 is unlimited")
     parser.add_argument("--rounds", type=int, default=3)
-    return parser.parse_args()
+    return parser.parse_args(argument_list)
 
 
 def summarize_cycles(seconds: list[float]) -> dict[str, float]:
@@ -58,6 +55,7 @@ class MembershipRun:
     def __init__(self, arguments: argparse.Namespace, system: SparseFs) -> None:
         self.arguments = arguments
         self.system = system
+        self.cluster = system.cluster
         for rack in RACKS[1:] * NODES_PER_RACK:
             self.add_store_node(rack)
         mount_path = system.cleanups.enter_context(system.open_mount()).path
@@ -67,32 +65,24 @@ class MembershipRun:
         time.sleep(MIN_REPAIRED_CHUNK_AGE_SECONDS)
 
     def run_workload(self, *arguments: object) -> list[Any]:
-        output = run_command(self.system.binary, "bench", *arguments, "--json")
+        output = self.cluster.run("bench", *arguments, "--json").stdout
         return [json.loads(line) for line in output.splitlines()]
 
-    def run_with_config(self, *arguments: str) -> str:
-        return run_command(self.system.binary, *arguments, "--config", self.system.directory / "sparsefs.toml")
-
     def add_store_node(self, rack: str) -> str:
-        node = json.loads(self.system.run_cluster_command("add", "store", f"--set=store_node.rack={rack}", "--json"))
-        return str(node["name"])
+        return str(self.cluster.add_node("store", {"store_node.rack": rack})["name"])
 
     def limit_bandwidth(self) -> None:
         if self.arguments.bandwidth_mibps:
-            self.system.run_cluster_command("fault", f"--bandwidth-mibps={self.arguments.bandwidth_mibps}")
-
-    def get_process(self, name: str) -> Any:
-        nodes = json.loads(self.system.run_cluster_command("status", "--json"))["nodes"]
-        return next(node for node in nodes if node["name"] == name)
+            self.cluster.run_cluster_command("fault", f"--bandwidth-mibps={self.arguments.bandwidth_mibps}")
 
     def list_store_nodes(self) -> dict[str, Any]:
-        return {node["name"]: node for node in json.loads(self.run_with_config("nodes", "list", "--json"))["nodes"]}
+        return {
+            node["name"]: node
+            for node in json.loads(self.cluster.run_with_config("nodes", "list", "--json").stdout)["nodes"]
+        }
 
     def get_metric(self, name: str) -> float:
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with opener.open(f"http://{self.get_process('maintenance-0')['metrics_address']}/metrics") as response:
-            match = re.search(rf"^sparsefs_{re.escape(name)} (\S+)$", response.read().decode(), re.MULTILINE)
-        return float(match[1]) if match else 0
+        return self.cluster.get_metric("maintenance-0", name)
 
     def run_cycles_until(self, is_finished: Callable[[], bool]) -> list[float]:
         seconds: list[float] = []
@@ -123,12 +113,12 @@ class MembershipRun:
         name = f"store-{round_index}"
         deadline = time.monotonic() + HEALTHY_SECONDS
         healthy = summarize_cycles(self.run_cycles_until(lambda: time.monotonic() > deadline))
-        os.kill(self.get_process(name)["pid"], signal.SIGKILL)
+        self.cluster.kill(name)
         start = time.monotonic()
         seconds, rebuilt_mib = self.run_cycles_during_repair()
         report = {"healthy": healthy, "repair": summarize_cycles(seconds), "rebuilt_mib": round(rebuilt_mib)}
         report["repair_seconds"] = round(time.monotonic() - start)
-        self.system.run_cluster_command("restart", name)
+        self.cluster.run_cluster_command("restart", name)
         self.limit_bandwidth()
         self.run_cycles_until_settled()
         return report
@@ -137,7 +127,7 @@ class MembershipRun:
         """Removes the hot file, whose chunks soon become garbage and so need not move, and lists the nodes."""
         shutil.rmtree(self.hot_directory)
         time.sleep(MIN_REPAIRED_CHUNK_AGE_SECONDS)
-        self.run_with_config("gc")
+        self.cluster.run_with_config("gc")
         return self.list_store_nodes()
 
     def measure_movement(self, round_index: int) -> dict[str, Any]:
@@ -147,9 +137,9 @@ class MembershipRun:
         self.limit_bandwidth()
         added_mib = self.run_cycles_until_settled()
         nodes = self.measure_cold_data()
-        self.run_with_config("nodes", "drain", old_name)
+        self.cluster.run_with_config("nodes", "drain", old_name)
         drained_mib = self.run_cycles_until_settled()
-        self.run_with_config("nodes", "remove", old_name)
+        self.cluster.run_with_config("nodes", "remove", old_name)
         removed_mib = self.run_cycles_until_settled()
         fragment_counts: collections.Counter[str] = collections.Counter()
         for node in self.measure_cold_data().values():
@@ -162,16 +152,16 @@ class MembershipRun:
         }
 
     def verify_without_a_rack(self) -> None:
-        self.run_with_config("fsck")
+        self.cluster.run_with_config("fsck")
         for name, node in self.list_store_nodes().items():
             if node["rack"] == RACKS[-1]:
-                os.kill(self.get_process(name)["pid"], signal.SIGKILL)
+                self.cluster.kill(name)
         with self.system.open_mount() as mount:
             self.run_workload(mount.path, "--file=cold", "--workload=verify")
 
 
-def main() -> None:
-    arguments = parse_arguments()
+def main(argument_list: list[str]) -> None:
+    arguments = parse_arguments(argument_list)
     with contextlib.ExitStack() as cleanups:
         directory = Path(cleanups.enter_context(tempfile.TemporaryDirectory(dir=arguments.directory)))
         run = MembershipRun(arguments, SparseFs(directory, cleanups, arguments.binary, NODES_PER_RACK, SETTINGS))
@@ -179,7 +169,3 @@ def main() -> None:
         for round_index in range(arguments.rounds):
             print(json.dumps(measure(round_index)), flush=True)
         run.verify_without_a_rack()
-
-
-if __name__ == "__main__":
-    main()

@@ -7,7 +7,6 @@ host reported an error or a verified file is not at a revision that the cycles c
 import argparse
 import json
 import math
-import sys
 from collections import defaultdict
 from pathlib import Path
 from typing import Any
@@ -102,14 +101,12 @@ def merge_records(records: list[Record]) -> Record:
     return summary | {"errors": failures, "violations": find_violations(cycles, by_workload["fleet-verify"], failures)}
 
 
-def main() -> int:
+def main(argument_list: list[str]) -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("paths", nargs="+", type=Path, metavar="FILE", help="one JSON record a line")
-    records = [json.loads(line) for path in parser.parse_args().paths for line in path.read_text().splitlines()]
+    records = [
+        json.loads(line) for path in parser.parse_args(argument_list).paths for line in path.read_text().splitlines()
+    ]
     summary = merge_records(records)
     print(json.dumps(summary, indent=1))
     return 1 if summary["errors"] or summary["violations"] else 0
-
-
-if __name__ == "__main__":
-    sys.exit(main())

@@ -1,5 +1,6 @@
 """Draws docs/scaling.svg from the measurements of docs/scaling.md, which are copied below. Prints the SVG."""
 
+import argparse
 import math
 from dataclasses import dataclass
 
@@ -80,14 +81,11 @@ def draw_panel(panel: Panel) -> list[str]:
     return elements
 
 
-def main() -> None:
+def main(argument_list: list[str]) -> None:
+    argparse.ArgumentParser(description=__doc__).parse_args(argument_list)
     size = f'width="{PANEL_WIDTH * len(PANELS)}" height="{PANEL_HEIGHT}"'
     print(f'<svg xmlns="http://www.w3.org/2000/svg" {size} font-family="sans-serif" font-size="12">')
     print(f'<rect {size} fill="white"/>')
     for index, panel in enumerate(PANELS):
         print(f'<g transform="translate({index * PANEL_WIDTH})">', *draw_panel(panel), "</g>", sep="\n")
     print("</svg>")
-
-
-if __name__ == "__main__":
-    main()

@@ -4,8 +4,8 @@ import html
 import math
 import statistics
 
-from measurements import MIB, Record
-from targets import Target
+from bench.measurements import MIB, Record
+from bench.targets import Target
 
 FIGURE_COLUMNS = {
     "seconds": ("elapsed_seconds", 1),

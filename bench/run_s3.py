@@ -9,18 +9,16 @@ import contextlib
 import json
 import os
 import re
-import signal
 import statistics
 import tempfile
 import time
-import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
 
-from measurements import BASE_FILE, GIB, MIB, Record, Session, Sizes
-from systems import Mount, SparseFs, System, wait_until
-
+from bench.measurements import BASE_FILE, GIB, MIB, Record, Session, Sizes
+from bench.systems import Mount, SparseFs, System
 from harness.minio_server import ACCESS_KEY, BUCKET, REGION, SECRET_KEY, MinioServer
+from harness.processes import fetch_text, wait_until
 
 SYSTEM_NAMES = ("sparsefs", "s3fs", "rclone")
 SERVER_METRICS = {
@@ -66,9 +64,7 @@ class Rclone(System):
 
 
 def read_server_counters(minio: MinioServer) -> dict[str, float]:
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with opener.open(f"{minio.endpoint}/minio/metrics/v3/api/requests", timeout=60) as response:
-        text = response.read().decode()
+    text = fetch_text(f"{minio.endpoint}/minio/metrics/v3/api/requests")
     return {
         name: sum(map(float, re.findall(rf"^{metric}\{{.*\}} (\S+)$", text, re.MULTILINE)))
         for name, metric in SERVER_METRICS.items()
@@ -131,7 +127,7 @@ def print_table(rounds: list[dict[str, dict[str, Record]]]) -> None:
             )
 
 
-def main() -> None:
+def main(argument_list: list[str]) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--size", type=int, default=4096, help="the file size in MiB")
     parser.add_argument("--deltas", type=int, default=120, help="deltas of 1 to 16 MiB in each cycle")
@@ -140,9 +136,8 @@ def main() -> None:
     parser.add_argument("--peer-directory", type=Path, required=True, help="absolute; holds s3fs and rclone")
     parser.add_argument("--data-directory", type=Path, default=Path("/var/tmp"), help="needs 4 times --size")
     parser.add_argument("--output", type=Path, default=Path("build/bench-s3.json"))
-    arguments = parser.parse_args()
+    arguments = parser.parse_args(argument_list)
     arguments.data_directory = arguments.data_directory.absolute()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
     rounds = []
     with MinioServer(arguments.data_directory) as minio:
         for number in range(1, arguments.rounds + 1):
@@ -150,7 +145,3 @@ def main() -> None:
             print(f"Finished round {number}; load average {os.getloadavg()[0]:.0f}", flush=True)
     arguments.output.write_text(json.dumps(rounds, indent=1) + "\n")
     print_table(rounds)
-
-
-if __name__ == "__main__":
-    main()

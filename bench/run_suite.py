@@ -9,16 +9,16 @@ import contextlib
 import json
 import os
 import platform
-import signal
-import sys
+import subprocess
 import tempfile
 import time
 from pathlib import Path
 
-from measurements import MEASUREMENTS, MIB, Record, Session, Sizes, measure_disk, measure_loopback
-from report import draw_chart, evaluate_targets, format_figures, format_targets
-from systems import BenchError, DiscardFs, SeaweedFs, SparseFs, System, run_command
-from targets import TARGETS
+from bench.measurements import MEASUREMENTS, MIB, Record, Session, Sizes, measure_disk, measure_loopback
+from bench.report import draw_chart, evaluate_targets, format_figures, format_targets
+from bench.systems import DiscardFs, SeaweedFs, SparseFs, System
+from bench.targets import TARGETS
+from harness.processes import run_command
 
 STORE_COUNTS = {"ec": 6, "copies": 3, "tmpfs": 6}
 REFERENCE_SYSTEMS = ("discard", "seaweedfs")
@@ -28,7 +28,7 @@ FIRST_ROUND_MEASUREMENTS = {"ec.tiny_2m", "ec.large_tree_commit"}
 CYCLE_MEASUREMENTS = ["cycle", "remote_cycle"]
 
 
-def parse_arguments() -> argparse.Namespace:
+def parse_arguments(argument_list: list[str]) -> argparse.Namespace:
     rows = list(dict.fromkeys(target.row for target in TARGETS))
     parser = argparse.ArgumentParser(description=__doc__)
     add_option = parser.add_argument
@@ -44,7 +44,7 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--tmpfs-directory", type=Path, default=Path("/dev/shm"), help="needs 13 GiB")
     add_option("--output-directory", type=Path, default=Path("build/bench-results"), help="gets JSON and SVG files")
     add_option("--timeout", type=float, default=180, help="seconds for one workload")
-    arguments = parser.parse_args()
+    arguments = parser.parse_args(argument_list)
     if arguments.scale <= 0 or arguments.rounds < 1:
         parser.error("--scale and --rounds must be positive")
     arguments.programs = arguments.build_directory.absolute() / "bin"
@@ -97,7 +97,7 @@ class Suite:
                         record = records[f"{system_name}.{name}"] = MEASUREMENTS[name](session)
                         pending_names.remove(name)
                         print(f"  {system_name}.{name}: {record['elapsed_seconds']:.2f} s", flush=True)
-            except (BenchError, OSError) as error:
+            except (RuntimeError, AssertionError, OSError, subprocess.TimeoutExpired) as error:
                 self.errors.append(f"{system_name}.{pending_names.pop(0) if pending_names else 'cleanup'}: {error}")
                 print(f"  FAILED {self.errors[-1]}", flush=True)
         return records
@@ -106,7 +106,7 @@ class Suite:
         with contextlib.ExitStack() as cleanups:
             directory = create_temporary_directory(self.arguments.data_directory, cleanups)
             records = {"disk": measure_disk(directory, self.sizes), "loopback": measure_loopback(self.sizes)}
-        core_rates = json.loads(run_command(self.arguments.programs / "core_rates"))
+        core_rates = json.loads(run_command(self.arguments.programs / "core_rates").stdout)
         records |= {name: {"bytes_per_second": rate} for name, rate in core_rates.items()}
         return {f"roofline.{name}": record for name, record in records.items()}
 
@@ -144,9 +144,8 @@ class Suite:
         )
 
 
-def main() -> int:
-    arguments = parse_arguments()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+def main(argument_list: list[str]) -> int:
+    arguments = parse_arguments(argument_list)
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     suite = Suite(arguments)
     start_time = time.monotonic()
@@ -161,10 +160,3 @@ def main() -> int:
         f"Finished in {time.monotonic() - start_time:.0f} s", *[f"FAILED {error}" for error in suite.errors], sep="\n"
     )
     return 1 if suite.errors else 0
-
-
-if __name__ == "__main__":
-    try:
-        sys.exit(main())
-    except KeyboardInterrupt:
-        sys.exit(130)

@@ -2,9 +2,9 @@ S3_PEER_ENV ?= $(CURDIR)/.env-s3-peers
 
 .PHONY: bench-s3
 
-# BENCH_ARGS takes the options of bench/run_s3.py, such as "--size 1024 --deltas 30".
-bench-s3: build $(S3_PEER_ENV)/bin/s3fs
-	PYTHONPATH=. python bench/run_s3.py --binary $(BUILD)/bin/sparsefs \
+# BENCH_ARGS takes the options of python -m bench s3, such as "--size 1024 --deltas 30".
+bench-s3: build-all $(S3_PEER_ENV)/bin/s3fs
+	python -m bench s3 --binary $(BUILD)/bin/sparsefs \
 	  --peer-directory $(S3_PEER_ENV)/bin $(BENCH_ARGS)
 
 $(S3_PEER_ENV)/bin/s3fs:

@@ -8,55 +8,26 @@ import signal
 import socket
 import subprocess
 import tempfile
-import time
-import urllib.request
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-START_TIMEOUT_SECONDS = 120
+from harness.cluster import Cluster
+from harness.processes import fetch_text, run_command, wait_until
+
 LOOPBACK = "127.0.0.1"
 
 
-class BenchError(Exception):
+class BenchError(RuntimeError):
     pass
-
-
-def run_command(*arguments: object, timeout: float = START_TIMEOUT_SECONDS) -> str:
-    command = [str(argument) for argument in arguments]
-    try:
-        result = subprocess.run(command, capture_output=True, errors="replace", timeout=timeout)
-    except subprocess.TimeoutExpired as error:
-        raise BenchError(str(error)) from error
-    if result.returncode != 0:
-        raise BenchError(f"{command} exited with {result.returncode}: {result.stderr.strip()}")
-    return result.stdout
-
-
-def wait_until(condition: Callable[[], object], description: str) -> None:
-    deadline = time.monotonic() + START_TIMEOUT_SECONDS
-    while not condition():
-        if time.monotonic() > deadline:
-            raise BenchError(f"timed out after {START_TIMEOUT_SECONDS} s waiting for {description}")
-        time.sleep(0.1)
 
 
 @dataclass(frozen=True)
 class Mount:
     path: Path
     pid: int
-
-    def get_cpu_seconds(self) -> float:
-        fields = Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()
-        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-
-    def reset_peak_memory(self) -> None:
-        Path(f"/proc/{self.pid}/clear_refs").write_text("5")
-
-    def get_peak_memory_bytes(self) -> int:
-        return int(Path(f"/proc/{self.pid}/status").read_text().partition("VmHWM:")[2].split()[0]) * 1024
 
 
 class System(ABC):
@@ -119,37 +90,33 @@ class SparseFs(System):
     ) -> None:
         super().__init__(directory, cleanups)
         self.binary = binary
-        cleanups.callback(self.stop_cluster)
-        self.run_cluster_command("up", f"--stores={store_count}", "--mounts=1", *[f"--set={text}" for text in settings])
-
-    def run_cluster_command(self, subcommand: str, *arguments: str) -> str:
-        return run_command(self.binary, "cluster", subcommand, "--dir", self.directory, *arguments)
-
-    def stop_cluster(self) -> None:
-        if (self.directory / "cluster.json").exists():
-            self.run_cluster_command("down", "--force")
+        config = dict(text.split("=", 1) for text in settings)
+        cluster = Cluster(
+            directory / "cluster", stores=store_count, mounts=1, config=config, binary=binary, backend="nodes"
+        )
+        self.cluster = cleanups.enter_context(cluster)
 
     def move_stores(self, parent_directory: Path) -> None:
         """Moves only the store nodes' data, so that staging files and etcd stay on the disk."""
-        nodes = json.loads(self.run_cluster_command("status", "--json"))["nodes"]
-        self.run_cluster_command("down")
+        nodes = self.cluster.list_nodes()
+        self.cluster.down()
         for node in nodes:
             if node["role"] == "store":
                 Path(node["data_dir"]).symlink_to(shutil.move(node["data_dir"], parent_directory / node["name"]))
-        self.run_cluster_command("up")
+        self.cluster.up()
 
     @contextlib.contextmanager
     def open_mount(self) -> Iterator[Mount]:
-        node = json.loads(self.run_cluster_command("add", "mount", "--json"))
+        node = self.cluster.add_node("mount")
         yield Mount(Path(node["mountpoint"]), node["pid"])
-        self.run_cluster_command("remove", node["name"])
+        self.cluster.run_cluster_command("remove", node["name"])
         shutil.rmtree(node["data_dir"])
 
     @contextlib.contextmanager
     def inject_faults(self, *arguments: str) -> Iterator[None]:
-        self.run_cluster_command("fault", *arguments)
+        self.cluster.run_cluster_command("fault", *arguments)
         yield
-        self.run_cluster_command("fault")
+        self.cluster.run_cluster_command("fault")
 
 
 def find_free_ports(port_count: int) -> list[int]:
@@ -159,10 +126,8 @@ def find_free_ports(port_count: int) -> list[int]:
 
 def fetch_json(port: int, path: str) -> Any:
     """Returns None until the server answers with success."""
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    request = urllib.request.Request(f"http://{LOOPBACK}:{port}{path}", headers={"Accept": "application/json"})
-    with contextlib.suppress(OSError), opener.open(request, timeout=START_TIMEOUT_SECONDS) as response:
-        return json.load(response)
+    with contextlib.suppress(OSError):
+        return json.loads(fetch_text(f"http://{LOOPBACK}:{port}{path}", {"Accept": "application/json"}))
     return None
 
 

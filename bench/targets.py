@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from measurements import GIB, Record
+from bench.measurements import GIB, Record
 
 DISK = "roofline.disk.bytes_per_second"
 

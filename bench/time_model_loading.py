@@ -13,8 +13,9 @@ from pathlib import Path
 
 import safetensors.torch
 import torch  # type: ignore[import-not-found]
-from measurements import MIB, REMOTE_PROFILE
-from systems import BenchError, SparseFs
+
+from bench.measurements import MIB, REMOTE_PROFILE
+from bench.systems import BenchError, SparseFs
 
 Tensors = dict[str, torch.Tensor]
 
@@ -80,14 +81,14 @@ def run_round(system: SparseFs, model: Tensors, expected: Tensors, thread_counts
     return ", ".join(results)
 
 
-def main() -> None:
+def main(argument_list: list[str]) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", type=Path, default=Path("build/bin/sparsefs"), help="the sparsefs under test")
     parser.add_argument("--layers", type=int, default=8, help="416 MiB each")
     parser.add_argument("--threads", type=int, nargs="+", default=[1, 16], help="PyTorch thread counts")
     parser.add_argument("--rounds", type=int, default=3, help="each runs without and with the remote profile")
     parser.add_argument("--data-directory", type=Path, default=Path("/var/tmp"), help="needs 4 times the model's size")
-    arguments = parser.parse_args()
+    arguments = parser.parse_args(argument_list)
     expected = generate_tensors(arguments.layers)
     model = {name: torch.zeros_like(tensor) for name, tensor in expected.items()}
     with contextlib.ExitStack() as cleanups:
@@ -102,7 +103,3 @@ def main() -> None:
             print("local: ", run_round(system, model, expected, arguments.threads), flush=True)
             with system.inject_faults(*REMOTE_PROFILE):
                 print("remote:", run_round(system, model, expected, arguments.threads), flush=True)
-
-
-if __name__ == "__main__":
-    main()

@@ -14,8 +14,9 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from measurements import GIB, MIB
-from systems import SeaweedFs, SparseFs, System, run_command
+from bench.measurements import GIB, MIB
+from bench.systems import SeaweedFs, SparseFs, System
+from harness.processes import run_command
 
 PAGE_SIZE = 4096
 CALL_COUNT = 300
@@ -122,7 +123,7 @@ def time_subcommands(system: System, directory: Path, _: argparse.Namespace) -> 
         ["metadata", "backup", system.directory / "backup"],
     ):
         label = f"sparsefs {' '.join(map(str, command[:2]))}"
-        time_command(label, system.binary, *command, f"--config={system.directory}/sparsefs.toml")
+        time_command(label, system.binary, *command, f"--config={system.cluster.config_path}")
 
 
 GROUPS = {
@@ -134,7 +135,7 @@ GROUPS = {
 }
 
 
-def main() -> None:
+def main(argument_list: list[str]) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--groups", nargs="+", choices=GROUPS, default=GROUPS, help="they share one cluster")
     parser.add_argument("--binary", type=Path, default=Path("build/bin/sparsefs"), help="the sparsefs under test")
@@ -142,7 +143,7 @@ def main() -> None:
     parser.add_argument("--directory-size", type=int, default=100_000, help="entries in the large directory")
     parser.add_argument("--data-directory", type=Path, default=Path("/var/tmp"), help="needs 15 GiB")
     parser.add_argument("--tmpfs-directory", type=Path, default=Path("/dev/shm"), help="needs 6 GiB")
-    arguments = parser.parse_args()
+    arguments = parser.parse_args(argument_list)
     with contextlib.ExitStack() as cleanups:
         directory = Path(cleanups.enter_context(tempfile.TemporaryDirectory(dir=arguments.data_directory.absolute())))
         system: System
@@ -153,7 +154,3 @@ def main() -> None:
         mount = cleanups.enter_context(system.open_mount())
         for name in arguments.groups:
             GROUPS[name](system, mount.path, arguments)
-
-
-if __name__ == "__main__":
-    main()

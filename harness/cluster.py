@@ -3,64 +3,51 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
-import subprocess
 import tempfile
-import time
+import tomllib
 import unittest
-import urllib.request
+from collections.abc import Iterator, Mapping
 from pathlib import Path
+from subprocess import CompletedProcess
+from typing import Any, Self
 
 from harness.minio_server import MinioServer
+from harness.processes import (
+    START_TIME_FIELD,
+    STATE_FIELD,
+    THREAD_COUNT_FIELD,
+    fetch_text,
+    list_child_pids,
+    read_process_fields,
+    run_command,
+    wait_until,
+)
 
 REPOSITORY = Path(__file__).resolve().parents[1]
 BINARY = Path(os.environ.get("SPARSEFS_BINARY", REPOSITORY / "build/bin/sparsefs")).absolute()
 DEFAULT_BACKEND = os.environ.get("SPARSEFS_TEST_BACKEND", "nodes")
 REMOTE_PROFILE = {"latency_ms": 20, "error_rate": 0.01}
-STATE_FIELD, PARENT_FIELD, THREAD_COUNT_FIELD, START_TIME_FIELD = 3, 4, 20, 22
+
+type Config = Mapping[str, object]
+type Node = dict[str, Any]
 
 
-def run_sparsefs(*arguments, check=True, timeout=300, binary=BINARY, **options):
-    """Runs the binary and returns the CompletedProcess. With `check`, a failure raises with its stderr."""
-    command = [str(binary), *map(str, arguments)]
-    result = subprocess.run(command, capture_output=True, errors="surrogateescape", timeout=timeout, **options)
-    if check and result.returncode != 0:
-        raise RuntimeError(f"{command} exited with {result.returncode}: {result.stdout}{result.stderr}")
-    return result
+def run_sparsefs(*arguments: object, binary: Path = BINARY, **options: Any) -> CompletedProcess[str]:
+    return run_command(binary, *arguments, **options)
 
 
-def wait_until(condition, description="the condition", timeout=120, interval=0.05):
-    """Polls `condition` and returns its first true result."""
-    deadline = time.monotonic() + timeout
-    while not (result := condition()):
-        assert time.monotonic() < deadline, f"timed out after {timeout} s waiting for {description}"
-        time.sleep(interval)
-    return result
-
-
-def is_live_mount(path, binary=BINARY):
+def is_live_mount(path: Path | str, binary: Path = BINARY) -> bool:
     """Tells a sparsefs mount that answers from a plain directory or a disconnected mount."""
     return run_sparsefs("stats", path, "--json", check=False, binary=binary).returncode == 0
 
 
-def format_overrides(config):
+def format_overrides(config: Config) -> list[str]:
     """Turns {"mount.io_timeout": "5s"} into --set arguments."""
     values = {key: value if isinstance(value, str | Path) else json.dumps(value) for key, value in config.items()}
     return [f"--set={key}={value}" for key, value in values.items()]
-
-
-def read_process_fields(pid):
-    """Returns the fields of proc_pid_stat(5) by number, from field 3 on; empty if there is no such process."""
-    try:
-        return dict(enumerate(Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].decode().split(), 3))
-    except (FileNotFoundError, ProcessLookupError):
-        return {}
-
-
-def list_child_pids(pid):
-    pids = [int(name) for name in os.listdir("/proc") if name.isdigit()]
-    return [candidate for candidate in pids if read_process_fields(candidate).get(PARENT_FIELD) == str(pid)]
 
 
 class Cluster:
@@ -72,31 +59,31 @@ class Cluster:
 
     def __init__(
         self,
-        directory=None,
+        directory: Path | None = None,
         *,
-        stores=3,
-        mounts=2,
-        meta=3,
-        maintenance=1,
-        config=None,
-        binary=BINARY,
-        backend=DEFAULT_BACKEND,
-    ):
+        stores: int = 3,
+        mounts: int = 2,
+        meta: int = 3,
+        maintenance: int = 1,
+        config: Config | None = None,
+        binary: Path = BINARY,
+        backend: str = DEFAULT_BACKEND,
+    ) -> None:
         self.directory = Path(directory or tempfile.mkdtemp(prefix="sparsefs-")).absolute()
         if directory is None:
             self.directory.chmod(0o755)
         self.config_path = self.directory / "sparsefs.toml"
         self.binary = binary
-        self.mounts = []
+        self.mounts: list[Path] = []
         self.minio = MinioServer() if backend == "s3" else None
         self.default_copy_count = 1 if self.minio else 3  # Without `stores` or redundancy settings.
         if self.minio:
-            stores, config = 0, self.minio.create_config() | (config or {})
+            stores, config = 0, {**self.minio.create_config(), **(config or {})}
         counts = {"stores": stores, "mounts": mounts, "meta": meta, "maintenance": maintenance}
         self._initial_arguments = [f"--{role}={count}" for role, count in counts.items()]
         self._initial_arguments += format_overrides(config or {})
 
-    def __enter__(self):
+    def __enter__(self) -> Self:
         try:
             self.up()
         except BaseException:
@@ -105,24 +92,24 @@ class Cluster:
             raise
         return self
 
-    def __exit__(self, exception_type, exception, traceback):
+    def __exit__(self, exception_type: object, exception: object, traceback: object) -> None:
         if exception_type:
             self.print_logs()
         self.destroy()
 
-    def run(self, *arguments, **options):
+    def run(self, *arguments: object, **options: Any) -> CompletedProcess[str]:
         return run_sparsefs(*arguments, binary=self.binary, **options)
 
-    def run_with_config(self, *arguments, **options):
+    def run_with_config(self, *arguments: object, **options: Any) -> CompletedProcess[str]:
         """Runs a subcommand such as gc or fsck against this cluster."""
         return self.run(*arguments, "--config", self.config_path, **options)
 
-    def run_cluster_command(self, subcommand, *arguments, **options):
+    def run_cluster_command(self, subcommand: str, *arguments: object, **options: Any) -> CompletedProcess[str]:
         if subcommand == "fault":
             self.skip_test_if_store_nodes_are_absent()
         return self.run("cluster", subcommand, "--dir", self.directory, *arguments, **options)
 
-    def up(self, config=None):
+    def up(self, config: Config | None = None) -> None:
         """Starts every node that is not running. `config` applies to the nodes that start from now on."""
         if self.minio and not self.minio.process:
             self.minio.start()
@@ -131,10 +118,10 @@ class Cluster:
         self.mounts = [Path(node["mountpoint"]) for node in self.list_nodes("mount")]
         self.assert_mounts_live()
 
-    def down(self):
+    def down(self) -> None:
         self.run_cluster_command("down")
 
-    def destroy(self):
+    def destroy(self) -> None:
         """Kills every node, unmounts and deletes the directory."""
         self.kill_all()
         if self.minio:
@@ -143,35 +130,35 @@ class Cluster:
             self.run_cluster_command("down", "--force")
         shutil.rmtree(self.directory, ignore_errors=True)
 
-    def skip_test_if_store_nodes_are_absent(self, name_or_role="store"):
+    def skip_test_if_store_nodes_are_absent(self, name_or_role: str | None = "store") -> None:
         if self.minio and str(name_or_role).startswith("store"):
             raise unittest.SkipTest("needs store nodes")
 
-    def assert_mounts_live(self):
+    def assert_mounts_live(self) -> None:
         for mountpoint in self.mounts:
             assert is_live_mount(mountpoint, self.binary), f"{mountpoint} is not a live mount"
 
-    def list_nodes(self, role=None):
+    def list_nodes(self, role: str | None = None) -> list[Node]:
         """Each has name, role, pid, running, data_dir, log_file, address, metrics_address, mountpoint."""
         self.skip_test_if_store_nodes_are_absent(role)
         nodes = json.loads(self.run_cluster_command("status", "--json").stdout)["nodes"]
         return [node for node in nodes if role in (None, node["role"])]
 
-    def get_node(self, name):
+    def get_node(self, name: str) -> Node:
         self.skip_test_if_store_nodes_are_absent(name)
         return {node["name"]: node for node in self.list_nodes()}[name]
 
-    def add_node(self, role, config=None):
+    def add_node(self, role: str, config: Config | None = None) -> Any:
         """Starts one more mount, store or maintenance node, with `config` for it alone, and returns the node."""
         self.skip_test_if_store_nodes_are_absent(role)
         return json.loads(self.run_cluster_command("add", role, "--json", *format_overrides(config or {})).stdout)
 
-    def add_mount(self, config=None):
+    def add_mount(self, config: Config | None = None) -> Path:
         self.mounts.append(Path(self.add_node("mount", config)["mountpoint"]))
         return self.mounts[-1]
 
     @contextlib.contextmanager
-    def open_cold_mount(self, config=None):
+    def open_cold_mount(self, config: Config | None = None) -> Iterator[Path]:
         """Yields the path of a temporary mount with an empty cache."""
         node = self.add_node("mount", config)
         try:
@@ -183,27 +170,42 @@ class Cluster:
         finally:
             self.run_cluster_command("remove", node["name"])
 
-    def get_stats(self, mount=0):
+    def get_stats(self, mount: int | Path = 0) -> Any:
         """`mount` is an index or a path."""
         return json.loads(self.run("stats", self.mounts[mount] if isinstance(mount, int) else mount, "--json").stdout)
 
-    def get_log(self, path):
+    def get_log(self, path: Path) -> Any:
         """Returns the history of a file, newest first."""
         return json.loads(self.run("log", path, "--json").stdout)
 
-    def get_metrics_text(self, name):
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with opener.open(f"http://{self.get_node(name)['metrics_address']}/metrics", timeout=60) as response:
-            return response.read().decode()
+    def get_metrics_text(self, name: str) -> str:
+        return fetch_text(f"http://{self.get_node(name)['metrics_address']}/metrics")
 
-    def set_faults(self, node=None, **faults):
+    def get_metric(self, name: str, metric: str) -> float:
+        """`metric` includes any labels, and not the prefix. One that does not exist yet is 0."""
+        match = re.search(rf"^sparsefs_{re.escape(metric)} (\S+)$", self.get_metrics_text(name), re.MULTILINE)
+        return float(match[1]) if match else 0
+
+    def count_injected_faults(self, kind: str = "", names: list[str] | None = None) -> float:
+        """Sums over the named store nodes, or over all."""
+        names = names or [node["name"] for node in self.list_nodes("store")]
+        lines = [line for name in names for line in self.get_metrics_text(name).splitlines()]
+        return sum(float(line.split()[-1]) for line in lines if "injected" in line and kind in line and line[0] != "#")
+
+    def read_config(self) -> dict[str, Any]:
+        return tomllib.loads(self.config_path.read_text())
+
+    def get_tls_files(self) -> dict[str, Path]:
+        return {key: self.directory / path for key, path in self.read_config()["tls"].items()}
+
+    def set_faults(self, node: str | None = None, **faults: float) -> None:
         """Replaces the faults of one store node or of all running ones: set_faults(latency_ms=20, error_rate=0.01)."""
         if self.minio and not faults:
             return
         arguments = [f"--{key.replace('_', '-')}={json.dumps(value)}" for key, value in faults.items()]
         self.run_cluster_command("fault", *(["--node", node] if node else []), *arguments)
 
-    def get_running_pids(self):
+    def get_running_pids(self) -> dict[str, int]:
         """Maps names to PIDs without a subprocess, whose inherited descriptors would flush this process's files."""
         path = self.directory / "processes.json"
         pids = {}
@@ -214,52 +216,52 @@ class Cluster:
                 pids[name] = process["pid"]
         return pids
 
-    def get_etcd_pid(self, name):
+    def get_etcd_pid(self, name: str) -> int:
         return wait_until(lambda: list_child_pids(self.get_running_pids()[name]), f"the etcd process of {name}")[0]
 
-    def send_signal(self, name, signal_number, *, with_children=False):
+    def send_signal(self, name: str, signal_number: int, *, with_children: bool = False) -> None:
         self.skip_test_if_store_nodes_are_absent(name)
         pids = self.get_running_pids()
         assert name in pids, f"{name} is not running"
         (os.killpg if with_children else os.kill)(pids[name], signal_number)
 
-    def kill(self, name, signal_number=signal.SIGKILL):
+    def kill(self, name: str, signal_number: int = signal.SIGKILL) -> None:
         """Signals a node and waits for its exit. SIGKILL also goes to its children, such as a meta node's etcd."""
         self.send_signal(name, signal_number, with_children=signal_number == signal.SIGKILL)
         wait_until(lambda: name not in self.get_running_pids(), f"the exit of {name}", interval=0.01)
 
-    def kill_all(self):
+    def kill_all(self) -> None:
         """Also releases every thread that is blocked in one of the mounts."""
         for pid in self.get_running_pids().values():
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(pid, signal.SIGKILL)
 
-    def pause(self, name):
+    def pause(self, name: str) -> None:
         self.send_signal(name, signal.SIGSTOP, with_children=True)
 
-    def resume(self, name):
+    def resume(self, name: str) -> None:
         self.send_signal(name, signal.SIGCONT, with_children=True)
 
-    def restart(self, *names, config=None):
+    def restart(self, *names: str, config: Config | None = None) -> None:
         """Starts the nodes again, together, whether running or dead. `config` stays in effect for those nodes."""
         for name in names:
             self.skip_test_if_store_nodes_are_absent(name)
         self.run_cluster_command("restart", *names, *format_overrides(config or {}))
 
-    def read_node_log(self, name):
+    def read_node_log(self, name: str) -> str:
         return (self.directory / "logs" / f"{name}.log").read_text(errors="replace")
 
-    def format_logs(self, pattern="*", line_count=40):
+    def format_logs(self, pattern: str = "*", line_count: int = 40) -> str:
         sections = []
         for path in sorted(self.directory.glob(f"logs/{pattern}.log")):
             sections += [f"--- {path.stem}", *self.read_node_log(path.stem).splitlines()[-line_count:]]
         return "\n".join(sections)
 
-    def print_logs(self, pattern="*"):
+    def print_logs(self, pattern: str = "*") -> None:
         print(self.format_logs(pattern))
 
 
-def verify_delta_cycle(writer_directory, reader_directory, name="checkpoint"):
+def verify_delta_cycle(writer_directory: Path, reader_directory: Path, name: str = "checkpoint") -> bytes:
     """Publishes a small file, edits it in place, and compares every byte through the other mount."""
     expected = bytearray(os.urandom(6 << 20))
     (writer_directory / name).write_bytes(expected)

@@ -23,8 +23,8 @@ TIMEOUT_SECONDS = 120
 
 
 def install_test_credentials() -> None:
-    """Hides the user's AWS settings from child processes, and turns off instance metadata look-ups."""
-    for name in [name for name in os.environ if name.startswith("AWS_")]:
+    """Hides the user's AWS and proxy settings from child processes, and turns off instance metadata look-ups."""
+    for name in [name for name in os.environ if name.startswith("AWS_") or name.lower().endswith("_proxy")]:
         del os.environ[name]
     os.environ.update(
         AWS_ACCESS_KEY_ID=ACCESS_KEY,

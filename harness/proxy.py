@@ -11,6 +11,8 @@ import threading
 from collections.abc import Iterator
 from pathlib import Path
 
+from harness.http_proxy import create_tls_contexts
+
 BUFFER_BYTES = 2**20
 HISTORY_KEY_PATTERN = re.compile(rb"/history/")
 
@@ -94,14 +96,9 @@ class EtcdProxy(Proxy):
     """Terminates TLS with the test cluster's own certificate, to recognize commits among the HTTP requests."""
 
     def __init__(self, loop: asyncio.AbstractEventLoop, target: str, tls_files: dict[str, Path]):
-        server_tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-        client_tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        for context in (server_tls, client_tls):
-            context.load_cert_chain(tls_files["certificate_file"], tls_files["key_file"])
-            context.load_verify_locations(tls_files["ca_file"])
         self.commit_fault: str | None = None  # "drop_reply" or "delay_request"
         self.commit_fault_count = 0
-        super().__init__(loop, target, server_tls, client_tls)
+        super().__init__(loop, target, *create_tls_contexts(tls_files))
 
     async def _forward_requests(
         self, reader: asyncio.StreamReader, target_writer: asyncio.StreamWriter, client_writer: asyncio.StreamWriter

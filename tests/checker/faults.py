@@ -126,14 +126,12 @@ def delay_commit_requests(injection: Injection) -> bool:
 def _inject_store_fault(injection: Injection, kind: str, **faults: float) -> bool:
     cluster = injection.testbed.cluster
 
-    def count_injected_faults() -> float:
-        lines = [line for name in injection.targets for line in cluster.get_metrics_text(name).splitlines()]
-        return sum(float(line.split()[-1]) for line in lines if "injected" in line and kind in line and line[0] != "#")
-
-    initial_count = count_injected_faults()
+    initial_count = cluster.count_injected_faults(kind, injection.targets)
     for name in injection.targets:
         cluster.set_faults(name, **faults)
-    has_fired = injection.wait_for_evidence(lambda: count_injected_faults() > initial_count)
+    has_fired = injection.wait_for_evidence(
+        lambda: cluster.count_injected_faults(kind, injection.targets) > initial_count
+    )
     for name in injection.targets:
         cluster.set_faults(name)
     return has_fired

@@ -4,7 +4,6 @@ import contextlib
 import os
 import subprocess
 import sys
-import tomllib
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -83,8 +82,7 @@ class Testbed(contextlib.ExitStack):
         for name in self.list_names("store"):
             proxy = self.store_proxies[name] = Proxy(loop, self.nodes[name]["address"])
             self.cluster.restart(name, config={"store_node.advertise_address": proxy.address})
-        config = tomllib.loads(self.cluster.config_path.read_text())
-        tls_files = {key: self.cluster.directory / path for key, path in config["tls"].items()}
+        config, tls_files = self.cluster.read_config(), self.cluster.get_tls_files()
         for name in self.list_names("mount", "maintenance"):
             proxies = self.etcd_proxies[name] = [EtcdProxy(loop, e, tls_files) for e in config["meta"]["endpoints"]]
             overrides: dict[str, object] = {"meta.endpoints": [proxy.address for proxy in proxies]}

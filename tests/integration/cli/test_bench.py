@@ -35,7 +35,7 @@ def flip_byte(path, offset):
 def merge_fleet_records(records, directory):
     path = directory / "records.jsonl"
     path.write_text("".join(json.dumps(record) + "\n" for record in records))
-    result = subprocess.run([sys.executable, REPOSITORY / "bench/merge_fleet.py", path], capture_output=True)
+    result = subprocess.run([sys.executable, "-m", "bench", "merge-fleet", path], capture_output=True, cwd=REPOSITORY)
     return result.returncode, json.loads(result.stdout)
 
 

@@ -14,7 +14,8 @@ from pathlib import Path
 
 import pytest
 
-from harness.cluster import BINARY, REPOSITORY, list_child_pids, run_sparsefs, verify_delta_cycle, wait_until
+from harness.cluster import BINARY, REPOSITORY, run_sparsefs, verify_delta_cycle, wait_until
+from harness.processes import list_child_pids
 
 SYSTEM_ENVIRONMENT = {"PATH": "/usr/sbin:/usr/bin:/sbin:/bin"}
 

@@ -10,7 +10,8 @@ from pathlib import Path
 
 import pytest
 
-from harness.cluster import list_child_pids, run_sparsefs, verify_delta_cycle
+from harness.cluster import run_sparsefs, verify_delta_cycle
+from harness.processes import list_child_pids
 
 LISTEN_STATE = "0A"
 

@@ -10,8 +10,9 @@ from pathlib import Path
 
 import pytest
 
-from harness.cluster import list_child_pids, wait_until
+from harness.cluster import wait_until
 from harness.disk import Disk
+from harness.processes import list_child_pids
 from support.file_model import (
     CHUNK_SIZE,
     FALLOC_FL_KEEP_SIZE,

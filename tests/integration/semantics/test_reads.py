@@ -93,17 +93,11 @@ def test_reads_in_any_order_return_the_right_bytes(cluster, contents):
 def test_transient_store_faults_are_invisible(cluster, contents, fault):
     with cluster.open_cold_mount() as mount, open(mount / "model", "rb") as file:
         cluster.set_faults(**{fault: 0.3})
-        injected_count = count_injected_faults(cluster)
+        injected_count = cluster.count_injected_faults()
         check_range(file.fileno(), contents, 0, 16 * MIB)
         with mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY) as mapping:
             check_mapping(mapping, contents, 160 * MIB, 32 * MIB)
-        assert count_injected_faults(cluster) > injected_count
-
-
-def count_injected_faults(cluster):
-    texts = [cluster.get_metrics_text(node["name"]) for node in cluster.list_nodes("store")]
-    lines = [line for text in texts for line in text.splitlines() if "injected" in line and not line.startswith("#")]
-    return sum(float(line.split()[-1]) for line in lines)
+        assert cluster.count_injected_faults() > injected_count
 
 
 @pytest.mark.parametrize("fault", ["error_rate", "corrupt_rate"])

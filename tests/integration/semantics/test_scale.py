@@ -3,11 +3,11 @@
 import os
 import random
 import time
-from pathlib import Path
 
 import pytest
 
 from harness.cluster import REMOTE_PROFILE, wait_until
+from harness.processes import get_cpu_seconds, get_memory_bytes, get_peak_memory_bytes
 from support.file_model import (
     GIB,
     KIB,
@@ -25,23 +25,9 @@ THREAD_COUNT = 32
 STRIPE_SIZE = 20 * MIB
 
 
-def get_memory_bytes(pid, field="VmRSS"):
-    with open(f"/proc/{pid}/status") as status:
-        return next(int(line.split()[1]) * KIB for line in status if line.startswith(field))
-
-
 def assert_memory_below(byte_count, limit):
     """Most of a sanitized process's memory is the sanitizer's own, so only a plain build is held to the limit."""
     assert os.environ.get("SPARSEFS_TEST_SANITIZER") or byte_count < limit
-
-
-def get_peak_memory_bytes(pid):
-    return get_memory_bytes(pid, "VmHWM")
-
-
-def get_cpu_seconds(pid):
-    user_ticks, system_ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
-    return (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
 
 
 def publish_striped_file(testbed, stripe_count):

@@ -162,9 +162,7 @@ class Testbed:
         self.cluster.set_faults(**faults)
 
     def count_injected_faults(self, kind=""):
-        texts = [self.cluster.get_metrics_text(node["name"]) for node in self.cluster.list_nodes("store")]
-        lines = [line for text in texts for line in text.splitlines() if not line.startswith("#")]
-        return sum(float(line.split()[-1]) for line in lines if "injected" in line and kind in line)
+        return self.cluster.count_injected_faults(kind)
 
     @contextlib.contextmanager
     def inject_faults(self, **faults):

@@ -2,7 +2,6 @@
 
 import json
 import os
-import re
 from pathlib import Path
 
 from support.cold_files import compute_digest
@@ -37,9 +36,7 @@ def measure_stored_bytes(cluster):
 
 
 def get_maintenance_metric(cluster, name, node="maintenance-0"):
-    """`name` includes any labels. A metric that does not exist yet is 0."""
-    match = re.search(rf"^sparsefs_{re.escape(name)} (\S+)$", cluster.get_metrics_text(node), re.MULTILINE)
-    return float(match[1]) if match else 0
+    return cluster.get_metric(node, name)
 
 
 def write_deltas(descriptor, contents, generator, count, min_length, max_length):

@@ -1,5 +1,5 @@
 // Measurements for journal/http-transport.md. Client and server share the process, so CPU time covers both.
-// Run: net_test --gtest_also_run_disabled_tests --gtest_filter='*Benchmark*'
+// Run: micro_benchmarks --gtest_filter='HttpBenchmark.*'
 
 #include <malloc.h>
 #include <sys/resource.h>
@@ -17,9 +17,9 @@ double get_seconds_since(SteadyClock::time_point start) {
   return std::chrono::duration<double>(SteadyClock::now() - start).count();
 }
 
-class DISABLED_HttpBenchmark : public HttpFixture {
+class HttpBenchmark : public HttpFixture {
  protected:
-  DISABLED_HttpBenchmark() {
+  HttpBenchmark() {
     start_server([](std::unique_ptr<PendingRequest> pending) {
       pending->accept([](const HttpRequest& request, HttpResponder respond) {
         respond({.headers = {{"x-size", std::to_string(request.body[0].size())}}});
@@ -32,7 +32,7 @@ class DISABLED_HttpBenchmark : public HttpFixture {
   }
 };
 
-TEST_F(DISABLED_HttpBenchmark, Throughput) {
+TEST_F(HttpBenchmark, Throughput) {
   const Buffer data = make_random_buffer(256 * kMiB);
   for (const size_t thread_count : {1, 8}) {
     std::atomic<uint64_t> sent_bytes = 0;
@@ -55,7 +55,7 @@ TEST_F(DISABLED_HttpBenchmark, Throughput) {
   }
 }
 
-TEST_F(DISABLED_HttpBenchmark, Latency) {
+TEST_F(HttpBenchmark, Latency) {
   const Buffer body = make_random_buffer(100);
   std::vector<double> microseconds(10000);
   for (double& sample : microseconds) {
@@ -67,7 +67,7 @@ TEST_F(DISABLED_HttpBenchmark, Latency) {
   std::println("p50 {:.0f} us, p99 {:.0f} us", microseconds[5000], microseconds[9900]);
 }
 
-TEST_F(DISABLED_HttpBenchmark, IdleConnections) {
+TEST_F(HttpBenchmark, IdleConnections) {
   constexpr size_t kConnectionCount = 4000;
   const rlimit limit{3 * kConnectionCount, 3 * kConnectionCount};
   ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);

@@ -1,6 +1,6 @@
 // Measurements for journal/extent-tree.md, collection.md and compaction.md. Trees are real and in memory; data chunks
 // exist only as references. Run one at a time:
-//   maintenance_test --gtest_also_run_disabled_tests --gtest_filter='*ScaleBenchmark.Mark*'
+//   micro_benchmarks --gtest_filter='*ScaleBenchmark.Mark*'
 
 #include <gtest/gtest.h>
 #include <malloc.h>
@@ -34,7 +34,7 @@ uint64_t read_status_mib(const std::string& field) {
   return kibibytes / 1024;
 }
 
-class DISABLED_ScaleBenchmark : public testing::Test {
+class ScaleBenchmark : public testing::Test {
  protected:
   format::ChunkRef make_data_chunk(uint64_t length) {
     const uint64_t number = random_();
@@ -100,7 +100,7 @@ class DISABLED_ScaleBenchmark : public testing::Test {
   format::UploadId upload_id_ = 100000000;
 };
 
-TEST_F(DISABLED_ScaleBenchmark, NodeSizes) {
+TEST_F(ScaleBenchmark, NodeSizes) {
   constexpr uint64_t kSize = 800 * kGiB;
   for (const size_t max_entries : {1024, 256, 64}) {
     format::ExtentTrees trees(chunks_.make_loader(), kGiB, max_entries);
@@ -132,7 +132,7 @@ TEST_F(DISABLED_ScaleBenchmark, NodeSizes) {
   }
 }
 
-TEST_F(DISABLED_ScaleBenchmark, MarkOfAgedFiles) {
+TEST_F(ScaleBenchmark, MarkOfAgedFiles) {
   std::vector<metadata::CollectionRoot> roots;
   uint64_t head_extent_count = 0;
   for (metadata::InodeId id = 2; head_extent_count < 10000000; ++id) {
@@ -160,7 +160,7 @@ TEST_F(DISABLED_ScaleBenchmark, MarkOfAgedFiles) {
   }
 }
 
-TEST_F(DISABLED_ScaleBenchmark, AgingUnderDeltas) {
+TEST_F(ScaleBenchmark, AgingUnderDeltas) {
   for (const auto& [size, has_compaction] :
        {std::pair(2 * kGiB, false), {2 * kGiB, true}, {40 * kGiB, false}, {40 * kGiB, true}}) {
     format::ExtentTrees trees(chunks_.make_loader(), kGiB);

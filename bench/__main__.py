@@ -1,0 +1,27 @@
+"""Runs one benchmark: python -m bench NAME --help"""
+
+import argparse
+import importlib
+import signal
+import sys
+
+# A module is imported only when it is chosen, because one of them needs PyTorch. Each has main(argument_list).
+MODULES = {
+    "suite": "run_suite",
+    "s3": "run_s3",
+    "aging": "aging",
+    "membership": "membership",
+    "operations": "time_operations",
+    "model-loading": "time_model_loading",
+    "merge-fleet": "merge_fleet",
+    "plot-scaling": "plot_scaling",
+}
+
+parser = argparse.ArgumentParser(prog="python -m bench", description=__doc__)
+parser.add_argument("name", choices=MODULES)
+name = parser.parse_args(sys.argv[1:2]).name
+signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that clusters are stopped and deleted.
+try:
+    sys.exit(importlib.import_module(f"bench.{MODULES[name]}").main(sys.argv[2:]))
+except KeyboardInterrupt:
+    sys.exit(130)
