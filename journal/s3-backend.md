@@ -104,3 +104,23 @@ every object, so its cost grows with the store. These figures are calculated, no
 The share does not depend on the size. A longer pause keeps garbage for half of it on average, which matters for a
 fleet that rewrites its whole store every two hours, and the stalled-maintenance alert fires after an hour, so the
 default is 30 minutes. It is a key of its own, because compaction must still follow a commit within seconds.
+
+## What real services do that MinIO does not
+
+A mock that replayed documented replies showed five wrong assumptions.
+
+| Assumption | What happened | Now |
+|---|---|---|
+| A 403 or a 400 is final | One `ExpiredToken`, or a clock step, gave EIO at once | They are retried. The SDK takes its signing clock from the reply's `Date` |
+| The SDK keeps credentials current | It keeps a file's key for five minutes, and sends unsigned requests while a source is down | A refusal replaces the provider, at most once a second |
+| `status` sees what mounts see | It has its own, fresh key | Heartbeats carry each process's lasting problems |
+| Any prefix can be listed | Directory buckets need a trailing slash, and a sweep split at `chunks/0` | Up to 32 pages as a whole, then the 256 directories |
+| A server ignores `If-None-Match` if it lacks it | Some answer 501 | The marker is then written without it; every host writes the same bytes |
+
+Retrying every 403 would have been simpler, but a mistyped key or a missing permission would then hang for five minutes. So a
+wrong key is transient only if the same process has had it accepted, and `AccessDenied` never. The first attempt also retried
+`AccessDenied` if the source had no credentials afterwards. A test caught the race: the source came back in between. The provider
+now keeps its last credentials, so no request is unsigned.
+
+Going straight from one page to 256 listings would cost a store of 1,001 objects 257 requests for each sweep. With the 32
+pages first, a sweep repeats at most 32 requests.

@@ -5,7 +5,7 @@ test-s3:
 	SPARSEFS_TEST_BACKEND=s3 $(MAKE) test-integration \
 	  PYTEST_ARGUMENTS='$(S3_IGNORED_TESTS:%=--ignore-glob "*/test_%.py") $(PYTEST_ARGUMENTS)'
 
-S3_IGNORED_TESTS := s3 store_nodes deployment package history_checker
+S3_IGNORED_TESTS := s3 s3_access store_nodes deployment package history_checker
 
 # The part of test-s3 that CI runs.
 test-s3-sample:

@@ -2,14 +2,13 @@
 
 #include <nlohmann/json.hpp>
 
+#include "metadata/keys.h"
 #include "net/retry.h"
 #include "store/s3/s3_object.h"
 
 namespace sparsefs::store {
 namespace {
 
-constexpr const char* kClusterIdKey = "sparsefs/store/s3/cluster_id";
-constexpr const char* kBindingKey = "sparsefs/store/s3/binding";
 constexpr const char* kMarkerObjectKey = "cluster.json";
 // Outside the filesystem's prefix, so that a backup does not copy it.
 constexpr const char* kEtcdIdKey = "sparsefs-etcd-id";
@@ -46,11 +45,14 @@ Result<std::string> parse_cluster_id(const std::string& marker, const std::strin
   return document["cluster_id"].get<std::string>();
 }
 
-// Every host of a cluster writes the same bytes, so they agree even if the server ignores the condition.
+// Every host of a cluster writes the same bytes, so they agree even if the server ignores or refuses the condition.
 Status create_marker(S3Bucket& bucket, const char* key, const nlohmann::json& marker, const CallContext& context) {
   const Buffer body = Buffer::copy_from(as_byte_span(marker.dump()));
-  const Status status = net::retry_while_unavailable(
-      context, [&] { return bucket.put_object(key, body, /*only_if_absent=*/true, context); });
+  const auto put_marker = [&](bool only_if_absent) {
+    return net::retry_while_unavailable(context, [&] { return bucket.put_object(key, body, only_if_absent, context); });
+  };
+  const Status status = put_marker(/*only_if_absent=*/true);
+  if (has_error_code(status, ErrorCode::kUnsupported)) return put_marker(/*only_if_absent=*/false);
   return has_error_code(status, ErrorCode::kExists) ? Status() : status;
 }
 
@@ -79,7 +81,9 @@ std::unexpected<Error> make_other_prefix_error(const std::string& location, cons
 }  // namespace
 
 Result<std::optional<std::string>> read_s3_binding(etcd::KeyValueStore& etcd, const CallContext& context) {
-  return TRY(etcd.get(kBindingKey, context)).transform([](const etcd::KeyValue& entry) { return entry.value; });
+  return TRY(etcd.get(metadata::keys::kS3Binding, context)).transform([](const etcd::KeyValue& entry) {
+    return entry.value;
+  });
 }
 
 Result<std::string> bind_s3_prefix(S3Bucket& bucket, const std::string& location, etcd::KeyValueStore& etcd,
@@ -89,7 +93,7 @@ Result<std::string> bind_s3_prefix(S3Bucket& bucket, const std::string& location
     if (TRY(read_marker(bucket, context)) != binding) return make_other_prefix_error(location, *binding);
     return *binding;
   }
-  const std::string cluster_id = TRY(put_if_absent(etcd, kClusterIdKey, generate_random_id(), context));
+  const std::string cluster_id = TRY(put_if_absent(etcd, metadata::keys::kS3ClusterId, generate_random_id(), context));
   // The marker is written before any chunk, so it is read after the listing.
   const ObjectPage page = TRY(net::retry_while_unavailable(
       context, [&] { return bucket.list_objects(std::string(kChunkKeyPrefix), "", context); }));
@@ -104,7 +108,7 @@ Result<std::string> bind_s3_prefix(S3Bucket& bucket, const std::string& location
                       "{} belongs to another cluster: choose another s3.prefix, or restore that cluster's metadata",
                       location);
   }
-  std::string binding = TRY(put_if_absent(etcd, kBindingKey, *marker, context));
+  std::string binding = TRY(put_if_absent(etcd, metadata::keys::kS3Binding, *marker, context));
   if (binding != *marker) return make_other_prefix_error(location, binding);
   TRY(claim_prefix(bucket, etcd, context));
   return binding;

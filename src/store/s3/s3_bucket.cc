@@ -1,6 +1,5 @@
 #include "store/s3/s3_bucket.h"
 
-#include <aws/core/auth/AWSCredentialsProviderChain.h>
 #include <aws/core/client/DefaultRetryStrategy.h>
 #include <aws/core/utils/HashingUtils.h>
 #include <aws/s3/S3Client.h>
@@ -9,11 +8,14 @@
 #include <aws/s3/model/ListObjectsV2Request.h>
 #include <aws/s3/model/PutObjectRequest.h>
 
+#include <atomic>
 #include <bit>
 #include <spanstream>
 #include <unordered_set>
 
 #include "base/checksum.h"
+#include "base/problem_registry.h"
+#include "store/s3/s3_credentials.h"
 #include "store/s3/s3_sdk.h"
 #include "store/store_metrics.h"
 
@@ -28,6 +30,7 @@ constexpr long kStallTimeoutMs = 15000;
 // Connections are opened on demand. The SDK waits for a free one without a deadline, so the limit is above the number
 // of threads that call the store.
 constexpr unsigned kMaxConnectionCount = 4096;
+constexpr const char* kProblemComponent = "s3";
 constexpr size_t kMinResponseCapacity = 64 * kKiB;
 
 // A response body of bounded size. The SDK reads an error document back from it, so reads end at the written bytes.
@@ -59,6 +62,17 @@ bool is_transient_error_name(std::string_view name) {
   return std::ranges::contains(kNames, name);
 }
 
+// Time or a reload of the credentials cures these. The SDK corrects its signing clock from the reply's Date header.
+bool is_expiry_error_name(std::string_view name) {
+  constexpr std::array<std::string_view, 5> kNames = {"ExpiredToken", "TokenRefreshRequired", "InvalidToken",
+                                                      "RequestExpired", "RequestTimeTooSkewed"};
+  return std::ranges::contains(kNames, name);
+}
+
+bool is_wrong_key_error_name(std::string_view name) {
+  return name == "InvalidAccessKeyId" || name == "SignatureDoesNotMatch";
+}
+
 // Returns the code of a failure, and the setting that an operator should check.
 std::pair<ErrorCode, std::string_view> classify_error(const Aws::S3::S3Error& error) {
   const int status = static_cast<int>(error.GetResponseCode());
@@ -70,8 +84,11 @@ std::pair<ErrorCode, std::string_view> classify_error(const Aws::S3::S3Error& er
   if (status == 301 || name == "AuthorizationHeaderMalformed") return {ErrorCode::kIo, "s3.region"};
   if (status == 412) return {ErrorCode::kExists, ""};
   if (status == 416) return {ErrorCode::kCorrupt, ""};
-  if (status == 401 || status == 403) return {ErrorCode::kPermissionDenied, "the AWS credentials and the clock"};
-  if (error.ShouldRetry() || is_transient_error_name(name) || status == 429 || (status >= 500 && status != 501)) {
+  if (status == 501) return {ErrorCode::kUnsupported, ""};
+  if (status == 401 || status == 403 || is_expiry_error_name(name)) {
+    return {ErrorCode::kPermissionDenied, "the AWS credentials and the clock"};
+  }
+  if (error.ShouldRetry() || is_transient_error_name(name) || status == 429 || status >= 500) {
     return {ErrorCode::kUnavailable, ""};
   }
   return {ErrorCode::kIo, "s3.endpoint and s3.path_style"};
@@ -82,15 +99,6 @@ std::string compute_crc32c_header(const Buffer& body) {
   return HashingUtils::Base64Encode({reinterpret_cast<const unsigned char*>(&checksum), sizeof checksum});
 }
 
-// Static keys bypass the default chain, whose other providers may contact the instance metadata service.
-std::shared_ptr<Aws::Auth::AWSCredentialsProvider> create_credentials_provider() {
-  const auto environment = std::make_shared<Aws::Auth::EnvironmentAWSCredentialsProvider>();
-  if (!environment->GetAWSCredentials().IsEmpty()) return environment;
-  const auto profile = std::make_shared<Aws::Auth::ProfileConfigFileAWSCredentialsProvider>();
-  if (!profile->GetAWSCredentials().IsEmpty()) return profile;
-  return std::make_shared<Aws::Auth::DefaultAWSCredentialsProviderChain>();
-}
-
 Aws::S3::S3ClientConfiguration create_configuration(const S3Options& options) {
   // Otherwise the constructor asks the instance metadata service for the region.
   Aws::S3::S3ClientConfiguration configuration(Aws::Client::ClientConfigurationInitValues{.shouldDisableIMDS = true});
@@ -98,6 +106,7 @@ Aws::S3::S3ClientConfiguration create_configuration(const S3Options& options) {
   configuration.endpointOverride = options.endpoint;
   configuration.useVirtualAddressing = !options.path_style;
   configuration.caFile = options.ca_file.string();
+  configuration.allowSystemProxy = true;
   configuration.connectTimeoutMs = kConnectTimeoutMs;
   configuration.requestTimeoutMs = kStallTimeoutMs;
   configuration.maxConnections = kMaxConnectionCount;
@@ -114,10 +123,10 @@ class SdkBucket : public S3Bucket {
   explicit SdkBucket(const S3Options& options)
       : bucket_(options.bucket),
         key_prefix_(options.prefix.empty() ? "" : options.prefix + "/"),
-        credentials_provider_(create_credentials_provider()),
-        client_(credentials_provider_, nullptr, create_configuration(options)) {}
+        credentials_(std::make_shared<ReloadableCredentials>()),
+        client_(credentials_, nullptr, create_configuration(options)) {}
 
-  bool has_credentials() const { return !credentials_provider_->GetAWSCredentials().IsEmpty(); }
+  bool has_credentials() const { return !credentials_->GetAWSCredentials().IsEmpty(); }
 
   Status put_object(const std::string& key, const Buffer& body, bool only_if_absent,
                     const CallContext& context) override {
@@ -191,28 +200,50 @@ class SdkBucket : public S3Bucket {
   }
 
  private:
+  enum class AccessState { kUntested, kAccepted, kRejected };
+
   template <typename Send>
   auto send_request(std::string_view operation, const std::string& key, const CallContext& context, const Send& send)
       -> Result<std::remove_cvref_t<decltype(send().GetResult())>> {
     get_store_metrics().requests.Increment();
     const ScopedSdkContext scope(context);
     auto outcome = send();
-    if (outcome.IsSuccess()) return outcome.GetResultWithOwnership();
+    if (outcome.IsSuccess()) {
+      if (access_state_.exchange(AccessState::kAccepted) == AccessState::kRejected) clear_problem(kProblemComponent);
+      return outcome.GetResultWithOwnership();
+    }
 
     const Aws::S3::S3Error& error = outcome.GetError();
     const int status = static_cast<int>(error.GetResponseCode());
     if (status == 503 || status == 429) throttled_requests_.Increment();
     const auto [code, setting] = classify_error(error);
-    return make_error(code, "S3 {} of s3://{}/{}{} failed: {}{}{}", operation, bucket_, key_prefix_, key,
-                      status > 0 ? std::format("HTTP {} {}: ", status, error.GetExceptionName()) : "",
-                      error.GetMessage(), setting.empty() ? "" : std::format(" (check {})", setting));
+    auto failure = make_error(code, "S3 {} of s3://{}/{}{} failed: {}{}{}", operation, bucket_, key_prefix_, key,
+                              status > 0 ? std::format("HTTP {} {}: ", status, error.GetExceptionName()) : "",
+                              error.GetMessage(), setting.empty() ? "" : std::format(" (check {})", setting));
+    if (code == ErrorCode::kPermissionDenied) handle_rejection(error.GetExceptionName(), failure.error());
+    return failure;
+  }
+
+  // Makes `error` transient if other credentials may cure it. A key that was never accepted is a wrong setting, and
+  // one that is no longer accepted was rotated.
+  void handle_rejection(std::string_view error_name, Error& error) {
+    const bool was_accepted = access_state_ != AccessState::kUntested;
+    if (!is_expiry_error_name(error_name) && !(was_accepted && is_wrong_key_error_name(error_name))) {
+      return;
+    }
+    error.code = ErrorCode::kUnavailable;
+    credentials_->invalidate();
+    if (!was_accepted) return;
+    set_problem(kProblemComponent, error.message);
+    access_state_ = AccessState::kRejected;
   }
 
   const AwsSdk sdk_;
   const std::string bucket_;
   const std::string key_prefix_;
-  const std::shared_ptr<Aws::Auth::AWSCredentialsProvider> credentials_provider_;
+  const std::shared_ptr<ReloadableCredentials> credentials_;
   const Aws::S3::S3Client client_;
+  std::atomic<AccessState> access_state_ = AccessState::kUntested;
   prometheus::Counter& throttled_requests_ = get_counter("s3_throttled_requests", "S3 replies with status 503 or 429");
 };
 

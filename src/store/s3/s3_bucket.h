@@ -26,7 +26,8 @@ class S3Bucket {
 
   virtual ~S3Bucket() = default;
 
-  // The server checks the body against a CRC-32C. With `only_if_absent`, an existing key is kExists.
+  // The server checks the body against a CRC-32C. With `only_if_absent`, an existing key is kExists, and a server
+  // that does not implement the condition may give kUnsupported.
   virtual Status put_object(const std::string& key, const Buffer& body, bool only_if_absent,
                             const CallContext& context) = 0;
   // Returns fewer bytes if the object ends inside `range`. A missing key is kNotFound.

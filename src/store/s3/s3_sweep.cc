@@ -10,8 +10,9 @@ namespace sparsefs::store {
 namespace {
 
 constexpr size_t kThreadCount = 31;
-constexpr size_t kDigitValueCount = 16;
-constexpr size_t kMaxShardDigitCount = 2;  // The hash digits before the slash of a key.
+constexpr size_t kShardCount = 256;  // The values of the hash digits before the slash of a key.
+// Listing the shards costs a request each, so a store of up to this many pages is listed as a whole.
+constexpr size_t kMaxUnshardedPageCount = 32;
 // The context of a sweep may have no deadline.
 constexpr Duration kRetryTimeout = std::chrono::minutes(2);
 
@@ -29,32 +30,35 @@ class BucketSweep {
     std::ranges::sort(pinned_upload_ids_);
   }
 
-  // Sweeps the chunks whose ID starts with `digits`. A shard is split only if it exceeds one page, so a small store
-  // costs one request.
-  Status sweep_shard(const std::string& digits) {
-    const bool can_split = digits.size() < kMaxShardDigitCount;
-    const std::string key_prefix = std::format("{}{}{}", kChunkKeyPrefix, digits, can_split ? "" : "/");
+  Result<SweepResult> run() {
+    if (!TRY(sweep_prefix(std::string(kChunkKeyPrefix), kMaxUnshardedPageCount))) {
+      TRY(pool_.run_parallel(kShardCount, kThreadCount + 1, [&](size_t shard) -> Status {
+        TRY(sweep_prefix(std::format("{}{:02x}/", kChunkKeyPrefix, shard), SIZE_MAX));
+        return {};
+      }));
+    }
+    return SweepResult{deleted_object_count_, deleted_bytes_};
+  }
+
+ private:
+  // Returns whether the listing ended within `max_page_count`. A directory bucket lists in no particular order, and
+  // only a `key_prefix` that ends with a slash.
+  Result<bool> sweep_prefix(const std::string& key_prefix, size_t max_page_count) {
     std::string continuation_token;
-    do {
+    for (size_t page_count = 0; page_count < max_page_count; ++page_count) {
       const CallContext context = context_.with_timeout(kRetryTimeout);
       const ObjectPage page = TRY(net::retry_while_unavailable(
           context, [&] { return bucket_.list_objects(key_prefix, continuation_token, context); }));
-      continuation_token = page.continuation_token;
-      if (can_split && !continuation_token.empty()) {
-        return pool_.run_parallel(kDigitValueCount, kDigitValueCount,
-                                  [&](size_t digit) { return sweep_shard(std::format("{}{:x}", digits, digit)); });
-      }
       for (size_t index = 0; index < page.objects.size(); index += S3Bucket::kMaxDeleteCount) {
         const size_t count = std::min(S3Bucket::kMaxDeleteCount, page.objects.size() - index);
         TRY(delete_garbage(std::span(page.objects).subspan(index, count)));
       }
-    } while (!continuation_token.empty());
-    return {};
+      continuation_token = page.continuation_token;
+      if (continuation_token.empty()) return true;
+    }
+    return false;
   }
 
-  SweepResult get_result() const { return {deleted_object_count_, deleted_bytes_}; }
-
- private:
   bool is_garbage(const format::ChunkKey& key) const {
     return key.upload_id >= min_upload_id_ && key.upload_id <= max_upload_id_ &&
            !std::ranges::binary_search(pinned_upload_ids_, key.upload_id) &&
@@ -93,9 +97,7 @@ class BucketSweep {
 }  // namespace
 
 Result<SweepResult> sweep_bucket(S3Bucket& bucket, const SweepRequest& request, const CallContext& context) {
-  BucketSweep sweep(bucket, request, context);
-  TRY(sweep.sweep_shard(""));
-  return sweep.get_result();
+  return BucketSweep(bucket, request, context).run();
 }
 
 }  // namespace sparsefs::store

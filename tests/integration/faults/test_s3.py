@@ -11,7 +11,7 @@ import subprocess
 import threading
 import time
 import tomllib
-import uuid
+from urllib.parse import parse_qs, urlsplit
 
 import pytest
 
@@ -19,38 +19,10 @@ from checker.faults import S3_FAULTS
 from checker.runner import SHORT_FAULT_SECONDS, run_check
 from checker.testbed import TestbedOptions
 from harness.cluster import BINARY, Cluster, format_overrides, verify_delta_cycle, wait_until
-from harness.minio_server import ACCESS_KEY, SECRET_KEY, MinioServer
+from harness.minio_server import ACCESS_KEY, SECRET_KEY
 from harness.s3_proxy import S3Proxy, format_error_document
 from support.cold_files import KIB, MIB, CounterDelta, check_range, publish_file, run_in_threads
 from support.maintenance_support import assert_committed, collect_garbage, get_maintenance_metric, run_fsck
-
-
-@pytest.fixture(scope="module")
-def minio():
-    with MinioServer() as server:
-        yield server
-
-
-@pytest.fixture
-def prefix():
-    return f"tests/{uuid.uuid4().hex}"
-
-
-@pytest.fixture
-def proxy(minio):
-    with S3Proxy(minio) as server:
-        yield server
-
-
-@pytest.fixture
-def start_s3_cluster(start_cluster, minio, prefix, proxy):
-    """Starts a cluster on `prefix`, through the proxy. Only `gc` deletes, and every cold read reaches the bucket."""
-
-    def start(config=None, mounts=2):
-        defaults = minio.create_config(prefix) | {"s3.endpoint": proxy.endpoint, "cache.use_peers": False}
-        return start_cluster(stores=0, meta=1, maintenance=0, mounts=mounts, config=defaults | (config or {}))
-
-    return start
 
 
 def run_failing_command(cluster, subcommand, config=None, **options):
@@ -156,6 +128,23 @@ def test_sweep_pages_through_shards_and_keeps_other_objects(start_s3_cluster, mi
     assert minio.list_objects(prefix) == expected_objects
     assert any("continuation-token" in request.target for request in proxy.requests)
     assert_committed(cluster, "file", contents)
+
+
+def test_large_store_is_swept_by_shards_that_a_directory_bucket_can_list(start_s3_cluster, minio, prefix, proxy):
+    cluster = start_s3_cluster(mounts=1)
+    keys = put_garbage(minio, prefix, [f"{index:02x}{'f' * 62}" for index in range(256)])
+
+    def list_without_end(request):
+        match parse_qs(urlsplit(request.target).query).get("prefix"):
+            case [key_prefix] if not key_prefix.endswith("/"):
+                return 400, format_error_document("InvalidRequest")
+            case [key_prefix] if key_prefix.endswith("/chunks/"):
+                page = "<Name>b</Name><IsTruncated>true</IsTruncated><NextContinuationToken>x</NextContinuationToken>"
+                return 200, f"<ListBucketResult>{page}</ListBucketResult>".encode()
+
+    proxy.intercept = list_without_end
+    assert collect_garbage(cluster)["deleted_bytes"] == len(keys)
+    assert not minio.list_objects(f"{prefix}/chunks/")
 
 
 def test_batch_delete_checks_the_result_of_each_key(start_s3_cluster, minio, prefix, proxy):

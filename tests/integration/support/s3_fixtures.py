@@ -1,0 +1,36 @@
+"""Fixtures for clusters on a MinIO server, behind a proxy."""
+
+import uuid
+
+import pytest
+
+from harness.minio_server import MinioServer
+from harness.s3_proxy import S3Proxy
+
+
+@pytest.fixture(scope="module")
+def minio():
+    with MinioServer() as server:
+        yield server
+
+
+@pytest.fixture
+def prefix():
+    return f"tests/{uuid.uuid4().hex}"
+
+
+@pytest.fixture
+def proxy(minio):
+    with S3Proxy(minio) as server:
+        yield server
+
+
+@pytest.fixture
+def start_s3_cluster(start_cluster, minio, prefix, proxy):
+    """Starts a cluster on `prefix`, through the proxy. Only `gc` deletes, and every cold read reaches the bucket."""
+
+    def start(config=None, mounts=2):
+        defaults = minio.create_config(prefix) | {"s3.endpoint": proxy.endpoint, "cache.use_peers": False}
+        return start_cluster(stores=0, meta=1, maintenance=0, mounts=mounts, config=defaults | (config or {}))
+
+    return start
