@@ -1,4 +1,4 @@
-# Toolchain, libraries and test tools. `make` installs them into .env/.
+# What building and packaging the product needs. `make` installs it into .env/.
 name: sparsefs
 channels:
   - conda-forge
@@ -6,10 +6,7 @@ channels:
 dependencies:
   - gxx_linux-64=14
   - sysroot_linux-64=2.28
-  - clang-tools=21
-  - clangxx=21
-  - compiler-rt=21
-  - llvmdev=21
+  - llvmdev=22  # For its BLAKE3: journal/blake3-library.md
   - cmake=4
   - ninja=1.13
   - ccache=4
@@ -28,17 +25,4 @@ dependencies:
   - tomlplusplus=3.3
   - prometheus-cpp=1.3
   - aws-sdk-cpp=1.11.833
-  - minio-server=2025.01.20.14.49.07
-  - gtest=1.17
-  - rapidcheck=2023.4.13
   - python=3.12
-  - pytest=9
-  - pytest-xdist=3
-  - pytest-timeout=2
-  - numpy=2
-  - safetensors=0.8
-  - h5py=3
-  - fio=3.41
-  - rsync=3
-  - ruff=0.16.9
-  - mypy=1.20

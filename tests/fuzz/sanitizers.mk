@@ -1,9 +1,10 @@
 .PHONY: fuzz test-asan test-tsan
 
 FUZZ_SECONDS ?= 300
+SANITIZED_TESTS ?= test
 
 fuzz:
-	$(MAKE) build BUILD=build-fuzz COMPILER=clang++ SANITIZE=fuzzer-no-link,address,undefined TARGET=parser_fuzzer
+	$(MAKE) build-all BUILD=build-fuzz COMPILER=clang++ SANITIZE=fuzzer-no-link,address,undefined TARGET=parser_fuzzer
 	mkdir -p build-fuzz/corpus
 	cd build-fuzz && bin/parser_fuzzer -fork=$(JOBS) -max_total_time=$(FUZZ_SECONDS) -max_len=8192 corpus
 
@@ -16,5 +17,5 @@ test-asan test-tsan:
 	ASAN_OPTIONS=log_path=$(REPORTS)/asan UBSAN_OPTIONS=log_path=$(REPORTS)/ubsan:print_stacktrace=1 \
 	  LSAN_OPTIONS=suppressions=$(CURDIR)/tests/fuzz/lsan-suppressions.txt:print_suppressions=0 \
 	  TSAN_OPTIONS=log_path=$(REPORTS)/tsan:suppressions=$(CURDIR)/tests/fuzz/tsan-suppressions.txt \
-	  SPARSEFS_TEST_SANITIZER=$(SANITIZE) $(MAKE) test BUILD=build-$(@:test-%=%) SANITIZE=$(SANITIZE)
+	  SPARSEFS_TEST_SANITIZER=$(SANITIZE) $(MAKE) $(SANITIZED_TESTS) BUILD=build-$(@:test-%=%) SANITIZE=$(SANITIZE)
 	@! ls $(REPORTS) | grep .

@@ -21,7 +21,7 @@ ln -s "$PWD/.env" "$scratch/clone/.env"
 for name in "${names[@]}"; do
   git -C "$scratch/clone" reset --quiet --hard
   git -C "$scratch/clone" apply "$PWD/tests/checker/broken_builds/$name.patch"
-  make -C "$scratch/clone" build TARGET=sparsefs >"$scratch/$name.build.log"
+  make -C "$scratch/clone" build >"$scratch/$name.build.log"
   PYTHONPATH=.:tests .env/bin/python -m checker run --program "$scratch/clone/build/bin/sparsefs" \
     --faults "${fault_patterns[$name]}" --duration 20 --output "$scratch/$name" >/dev/null || true
   echo "$name:"
