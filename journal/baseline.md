@@ -1,12 +1,12 @@
 # The baseline
 
-The tag `baseline` is commit `d49c4c81c43a87cb474800f2ceb35e6ef0ea2e73`, the first one seen to run the delta cycle from
+The baseline is commit `d49c4c81c43a87cb474800f2ceb35e6ef0ea2e73`, the first one seen to run the delta cycle from
 start to finish with every byte verified on a second mount. To time it alternately with the current build, build it in
 another checkout and pass both binaries to `make bench` with `--binary` (docs/benchmarking.md).
 
 **The machine was shared and heavily loaded**: 32 cores with a load average of 22 to 102 from compilers and other
 clusters, and one disk for all. The files are also small. These figures show that the job ran; a later version must be
-compared with a new run of the tag, not with them.
+compared with a new run of that commit, not with them.
 
 ## `make demo`
 

@@ -20,7 +20,7 @@ A larger staging area would let more overlap cancel: with 4 GiB, that benchmark 
 byte (calculated). It stayed at 1 GiB. The real job overwrites few of its own bytes, and the backlog is what an fsync
 blocks writers for. Instead the suite's cycle moved to a 40 GiB file, so that the gain does not flatter the result.
 
-On the 40 GiB file, the final code is only 1.2 times as fast as the `baseline` tag with 4+2, and 1.35 times with three
+On the 40 GiB file, the final code is only 1.2 times as fast as the baseline, d49c4c8, with 4+2, and 1.35 times with three
 copies ([figures](../docs/performance.md)): on those machines the baseline was already at the disk's rate. With the store
 on tmpfs it is 14% slower, with overlapping ranges. A run in one file probably serializes a node's writes on tmpfs's inode
 lock. We did not isolate that, and kept the layout that is faster on a disk.
@@ -36,7 +36,7 @@ comparison with SeaweedFS's three copies was unfair to SeaweedFS. Each cycle now
 At first the cycle under the remote profile still followed the plain one on the same cluster, and took 0.95, 1.65 and
 1.51 times as long, with flushes of over 2 s. We suspected the hedging delay, which is also 2 s. With the store on tmpfs
 there was no such tail, and on a cluster of its own the ratios were 0.73, 1.12 and 1.05. That machine's disk probably had
-a lower cliff; flushes with three copies were as slow there, on the `baseline` tag too.
+a lower cliff; flushes with three copies were as slow there, on the baseline, d49c4c8, too.
 
 ## CPU time of the mount
 

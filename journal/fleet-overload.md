@@ -74,3 +74,14 @@ target of 1.5 times is missed there, and met with 96 nodes.
 
 Each host still finds a slow node by itself. Publishing suspect nodes in the placement map would spare 599 hosts that cost, but
 with 96 nodes the faults did not move the p99, so there was nothing to gain.
+
+## Which code each run had
+
+At 600 hosts, the peak, the unloaded cycle, the cold read with unlimited links, the repair run (a p99 of 23 s without repair)
+and its verification preceded the last changes to the client's flow control. The 40 GiB runs and the 71% of linear without
+a link limit preceded all of them. A few machines were lost along the way, so the last runs had 595 to 597 hosts, and they
+ended while their sparse files were still filling. At 6 store nodes, the records of one of the 12 hosts were lost, and the
+rate of the other 11 is scaled up.
+
+The first headline, a p99 of 1.8 times an unloaded cycle, left out each mount's first cycle but divided by cycles on new
+mounts. Like for like it is 13.8 s over 5.3 s, or 2.6.

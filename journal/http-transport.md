@@ -22,7 +22,7 @@ millisecond, and a store node must hold thousands of idle connections.
 
 ## Throughput
 
-`net_test --gtest_also_run_disabled_tests --gtest_filter='*Benchmark*'`: PUTs of 1 to 4 MiB over loopback, with client
+`micro_benchmarks --gtest_filter='HttpBenchmark.*'`: PUTs of 1 to 4 MiB over loopback, with client
 and server in one process, so **CPU time is the sum of both sides**. Bodies are slices of 256 MiB of pseudo-random
 data, and the benchmark checks only their size. The machine was a 32-core AMD EPYC VM with OpenSSL 3.6 and BBR, running
 compilers at the same time. Variants alternated for three runs of 1 s; each cell is the median (minimum to maximum).

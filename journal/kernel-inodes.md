@@ -40,7 +40,7 @@ commit, tells them apart.
 
 ## Threads
 
-The design asked that a waiting request hold no FUSE thread, because ten closes on ten threads had starved the barrier.
+The first plan was that a waiting request holds no FUSE thread, because ten closes on ten threads had starved the barrier.
 Continuations would need a copy of each write that waits for staging space. libfuse starts a thread whenever none is
 idle, so raising its limit to the maximum removes the starvation: there is one thread per blocked application thread,
 and the handlers stay straight-line code.

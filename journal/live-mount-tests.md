@@ -23,7 +23,7 @@ its own request and go on too early. The fixture now runs `gc` between tests ins
 ## What the tests found
 
 Plain reads, writes, flushes, crashes and remote commits passed on the first run. The faults were in the less common
-paths to the same state, and most came from the reading, not from the list of known failures.
+paths to the same state, and most came from the reading, not from the failures that other filesystems are known to have had.
 
 | Fault | Cause |
 |---|---|

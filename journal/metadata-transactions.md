@@ -12,7 +12,7 @@ So the pin is written without a revision, and the head is read in the same trans
 inode as of this key's creation", which the collector looks up in etcd's own history. It always takes one write (p50 16
 and 31 ms in those two runs). The next heartbeat fills in the revision, since etcd compacts its history after 30
 minutes. The price: a host that dies in between, with no maintenance running for 30 minutes, blocks collection until it
-is fenced.
+is fenced. [Collection](collection.md) later removed that price.
 
 Also considered: deriving the pinned revision from the file's history. Trimming, unlink and compaction would then all
 have to know about pins.

@@ -9,7 +9,7 @@ pay almost nothing. A host cannot tell the two cases apart from its own requests
 ## Options
 
 1. **Fixed owner.** Each chunk hashes to one host, which fetches it and serves everyone.
-2. **Rendezvous tree**, the starting design. Hosts are ranked per chunk and form a heap; a parent fetches for its children.
+2. **Rendezvous tree**, the first plan. Hosts are ranked per chunk and form a heap; a parent fetches for its children.
 3. **Tracker.** Each chunk hashes to one host that only records who asks, and sends each host to an earlier one.
 
 Commit 6dca76c has the first two and the simulator.

@@ -31,7 +31,7 @@ and the file had just been written. That rule also spares it most of a hot file'
 
 ## No old maps, and no "down" state
 
-The starting design had readers try retained older maps. They need not: a displaced home is an early spare or a draining
+The first plan had readers try retained older maps. They need not: a displaced home is an early spare or a draining
 node, and both are in the first search. Usually there is no search at all, since parity replaces the fragment.
 
 A dead node stays in the map. Marking it out automatically would let a flapping node grow the history and move data
