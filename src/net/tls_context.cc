@@ -77,6 +77,8 @@ Result<TlsContext> create_tls_context(const TlsOptions& options, TlsRole role) {
   CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384") == 1);
   CHECK(SSL_CTX_set_cipher_list(context, "ECDHE+AES128+AESGCM:ECDHE+AESGCM") == 1);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  // Every certificate in tls.ca_file is a trust anchor, as it is for etcd, even if it is not self-signed.
+  CHECK(X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context), X509_V_FLAG_PARTIAL_CHAIN) == 1);
   SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
   // Without resumption, every connection verifies a certificate against the current CA file.
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
