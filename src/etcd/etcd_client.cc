@@ -1,6 +1,7 @@
 #include "etcd/etcd_client.h"
 
 #include <atomic>
+#include <map>
 
 #include "base/metrics.h"
 #include "base/mutex.h"
@@ -18,6 +19,31 @@ namespace {
 constexpr Duration kMinAttemptTimeout{1000};
 constexpr Duration kMaxAttemptTimeout{8000};
 constexpr Duration kSlowAttemptTime{100};
+// A database that is full of old revisions recovers within seconds.
+constexpr Duration kSpaceRecoveryTimeout = std::chrono::seconds(30);
+
+// The attempts of one transaction.
+struct Attempts {
+  // Returns whether to try again after `error` from the member at `index`.
+  bool record_error(size_t index, const Error& error, size_t member_count) {
+    errors.insert_or_assign(index, error);
+    if (error.code == ErrorCode::kNoSpace) {
+      if (!std::exchange(space_error, error)) space_deadline = make_deadline(kSpaceRecoveryTimeout);
+      return SteadyClock::now() < space_deadline;
+    }
+    if (error.code != ErrorCode::kPermissionDenied) return error.code == ErrorCode::kUnavailable;
+    // One member's certificate or trusted CA may be wrong.
+    const auto is_refusal = [](const auto& entry) { return entry.second.code == ErrorCode::kPermissionDenied; };
+    return errors.size() < member_count || !std::ranges::all_of(errors, is_refusal);
+  }
+
+  Duration timeout;
+  size_t count = 0;
+  size_t timeout_count = 0;
+  std::map<size_t, Error> errors;  // The last one of each member.
+  std::optional<Error> space_error;
+  Deadline space_deadline;
+};
 
 // The generation key as this client last read it.
 struct KnownGeneration {
@@ -158,6 +184,33 @@ std::string get_prefix_end(std::string_view prefix) {
 }
 
 struct EtcdClient::State {
+  // Sends the transaction as often as there are members, or until the outcome is anything but kUnavailable.
+  Result<TransactionResult> try_each_member(const Transaction& transaction, const CallContext& context,
+                                            Attempts& attempts) {
+    for (size_t remaining_count = options.endpoints.size();;) {
+      const size_t index = selector.select_member();
+      const SteadyClock::time_point start_time = SteadyClock::now();
+      const CallContext attempt_context = context.with_timeout(attempts.timeout);
+      auto result = send_to_member(options.endpoints[index], transaction, attempt_context);
+      ++attempts.count;
+      if (result) {
+        result->was_resent = attempts.count > 1;
+        const auto latency = std::chrono::duration_cast<Duration>(SteadyClock::now() - start_time);
+        last_latency = latency;
+        if (latency > kSlowAttemptTime) selector.report_slow_reply(index);
+        return result;
+      }
+      if (!attempts.record_error(index, result.error(), options.endpoints.size())) return result;
+      selector.report_failure(index);
+      if (attempt_context.is_expired() && ++attempts.timeout_count % options.endpoints.size() == 0) {
+        attempts.timeout = std::min(2 * attempts.timeout, kMaxAttemptTimeout);
+      }
+      if (--remaining_count == 0 || context.is_expired()) {
+        return make_error(ErrorCode::kUnavailable, "{}", result.error().message);
+      }
+    }
+  }
+
   Result<TransactionResult> send_to_member(const std::string& endpoint, const Transaction& transaction,
                                            const CallContext& context) {
     for (;;) {
@@ -209,32 +262,16 @@ Result<TransactionResult> EtcdClient::execute(const Transaction& transaction, co
   const std::vector<std::string>& endpoints = state_->options.endpoints;
   if (endpoints.empty()) return make_error(ErrorCode::kInvalidArgument, "meta.endpoints is not set");
 
-  net::Backoff backoff;
-  size_t timeout_count = 0;
-  Duration timeout = std::clamp(4 * state_->last_latency.load(), kMinAttemptTimeout, kMaxAttemptTimeout);
-  for (size_t attempt_count = 1;; ++attempt_count) {
-    const size_t index = state_->selector.select_member();
-    const SteadyClock::time_point start_time = SteadyClock::now();
-    const CallContext attempt_context = context.with_timeout(timeout);
-    auto result = state_->send_to_member(endpoints[index], transaction, attempt_context);
-    if (result) {
-      result->was_resent = attempt_count > 1;
-      const auto attempt_latency = std::chrono::duration_cast<Duration>(SteadyClock::now() - start_time);
-      state_->last_latency = attempt_latency;
-      if (attempt_latency > kSlowAttemptTime) state_->selector.report_slow_reply(index);
-    }
-    if (!has_error_code(result, ErrorCode::kUnavailable)) return result;
-
-    state_->selector.report_failure(index);
-    if (attempt_context.is_expired() && ++timeout_count % endpoints.size() == 0) {
-      timeout = std::min(2 * timeout, kMaxAttemptTimeout);
-    }
-    if (attempt_count % endpoints.size() == 0 ? !backoff.wait(context) : context.is_expired()) {
-      return make_error(context.stop_token.stop_requested() ? ErrorCode::kCancelled : ErrorCode::kUnavailable,
-                        "no etcd member in meta.endpoints answered: {}", result.error().message);
-    }
-    retries.Increment();
-  }
+  Attempts attempts{.timeout = std::clamp(4 * state_->last_latency.load(), kMinAttemptTimeout, kMaxAttemptTimeout)};
+  auto result =
+      net::retry_while_unavailable(context, [&] { return state_->try_each_member(transaction, context, attempts); });
+  retries.Increment(static_cast<double>(attempts.count - 1));
+  if (!has_error_code(result, ErrorCode::kUnavailable)) return result;
+  if (context.stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "{}", result.error().message);
+  if (attempts.space_error) return std::unexpected(*attempts.space_error);
+  std::string causes;
+  for (const auto& [index, error] : attempts.errors) causes += (causes.empty() ? "" : "; ") + error.message;
+  return make_error(ErrorCode::kUnavailable, "no etcd member in meta.endpoints answered: {}", causes);
 }
 
 Status EtcdClient::check_sequence(Sequence sequence, const CallContext& context) {
