@@ -87,10 +87,12 @@ target_link_libraries(sparsefs PRIVATE "$<LINK_LIBRARY:WHOLE_ARCHIVE,sparsefs_cl
 set_source_files_properties(src/cli/command_line.cc PROPERTIES
   COMPILE_OPTIONS -O1 COMPILE_DEFINITIONS SPARSEFS_VERSION="${PROJECT_VERSION}")
 
-# `sparsefs meta` runs the etcd at ../libexec/sparsefs/etcd, relative to the binary.
-find_program(etcd_program etcd REQUIRED)
+# `sparsefs meta` runs the etcd and etcdctl in ../libexec/sparsefs, relative to the binary.
 file(MAKE_DIRECTORY ${CMAKE_BINARY_DIR}/libexec/sparsefs)
-file(CREATE_LINK ${etcd_program} ${CMAKE_BINARY_DIR}/libexec/sparsefs/etcd SYMBOLIC)
+foreach(name etcd etcdctl)
+  find_program(${name}_program ${name} REQUIRED)
+  file(CREATE_LINK ${${name}_program} ${CMAKE_BINARY_DIR}/libexec/sparsefs/${name} SYMBOLIC)
+endforeach()
 
 include(bench/bench.cmake OPTIONAL)
 

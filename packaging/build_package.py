@@ -90,8 +90,8 @@ def install_prefix(binary: Path, prefix: Path) -> None:
         if name.startswith("libstdc++"):  # The only one with much debug information: 20 MiB.
             run_tool(f"{TOOL_PREFIX}strip", "--strip-debug", prefix / "lib/sparsefs" / name)
         replace_embedded_prefix(prefix / "lib/sparsefs" / name)
-    etcd = (binary.parent.parent / "libexec/sparsefs/etcd").resolve()
-    install_file(etcd, prefix / "libexec/sparsefs/etcd", 0o755)
+    for path in ("libexec/sparsefs/etcd", "libexec/sparsefs/etcdctl"):
+        install_file((binary.parent.parent / path).resolve(), prefix / path, 0o755)
     install_file(PACKAGING / "mount.sparsefs", prefix / "sbin/mount.sparsefs", 0o755)
     for directory, sources in {
         "lib/systemd/system": PACKAGING.glob("systemd/*"),

@@ -45,7 +45,11 @@ const Json& get_array(const Json& object, const char* field) {
   return object.contains(field) ? object.at(field) : empty_array;
 }
 
-std::string get_url_address(const std::string& url) { return url.substr(url.rfind('/') + 1); }
+std::string get_first_address(const Json& object, const char* field) {
+  const Json& urls = get_array(object, field);
+  const std::string url = urls.empty() ? "" : urls.front().get<std::string>();
+  return url.substr(url.rfind('/') + 1);
+}
 
 Result<std::string> call_gateway(net::HttpClient& http, const std::string& address, const std::string& target,
                                  const Json& request, const CallContext& context) {
@@ -55,7 +59,7 @@ Result<std::string> call_gateway(net::HttpClient& http, const std::string& addre
   std::string body(response.body.empty() ? "" : as_string_view(response.body.front().span()));
   if (response.status == 200) return body;
   const auto [code, message] = decode_json(body, "an etcd error", [](const Json& error) {
-                                 return std::pair(error.value("code", 0), error.value("error", ""));
+                                 return std::pair(error.value("code", 0), error.value("message", ""));
                                }).value_or(std::pair(0, std::format("HTTP status {}", response.status)));
   return make_error(classify_gateway_error(code, message), "etcd at {}: {}", address, message);
 }

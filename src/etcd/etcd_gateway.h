@@ -27,8 +27,8 @@ auto decode_json(std::string_view text, std::string_view description, Decode dec
 // The gateway writes a 64-bit integer as a string, and omits a field that is zero or empty.
 uint64_t get_integer(const Json& object, const char* field);
 const Json& get_array(const Json& object, const char* field);
-// Returns the "host:port" of an https URL.
-std::string get_url_address(const std::string& url);
+// Returns the "host:port" of the first URL in an array, or an empty string.
+std::string get_first_address(const Json& object, const char* field);
 
 // Makes one POST to etcd's JSON gateway, and returns the body of a successful reply.
 Result<std::string> call_gateway(net::HttpClient& http, const std::string& address, const std::string& target,

@@ -62,4 +62,8 @@ Status EtcdProcess::check_running() {
   return make_error(ErrorCode::kUnavailable, "etcd exited with status {}", WEXITSTATUS(wait_status_));
 }
 
+std::optional<int> EtcdProcess::get_exit_status() const {
+  return pid_ == 0 && WIFEXITED(wait_status_) ? std::optional(WEXITSTATUS(wait_status_)) : std::nullopt;
+}
+
 }  // namespace sparsefs::metadata_server

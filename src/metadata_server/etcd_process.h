@@ -3,13 +3,14 @@
 #include <sys/types.h>
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/file.h"
 
 namespace sparsefs::metadata_server {
 
-// An etcd child process. It is killed when the thread that started it ends, by SIGKILL of the process too.
+// An etcd or etcdctl child process. It is killed when the thread that started it ends, by SIGKILL of the process too.
 class EtcdProcess {
  public:
   // The child inherits `lock`, so the data directory stays locked until it has exited.
@@ -22,6 +23,8 @@ class EtcdProcess {
 
   // Fails with kUnavailable once the process has exited.
   Status check_running();
+  // Nothing while the process runs, or if a signal ended it.
+  std::optional<int> get_exit_status() const;
 
  private:
   explicit EtcdProcess(pid_t pid) : pid_(pid) {}

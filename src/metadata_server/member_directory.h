@@ -6,22 +6,31 @@
 
 namespace sparsefs::metadata_server {
 
+struct DiskState {
+  LogSummary log;           // Without position and cluster ID if `is_joining`: a learner's log decides no election.
+  bool is_joining = false;  // The member gave up its data on purpose, and does not know that it votes again.
+
+  bool operator==(const DiskState&) const = default;
+};
+
 // The data directory of a metadata node: etcd's own directory, and marker files that survive a power loss.
 class MemberDirectory {
  public:
   // Creates and locks the directory. It waits briefly for the etcd of a killed supervisor to exit.
-  static Result<MemberDirectory> open(const std::filesystem::path& path, const std::stop_token& stop_token);
+  static Result<MemberDirectory> open(const std::filesystem::path& path);
 
   const File& get_lock() const { return lock_; }
-  std::filesystem::path get_etcd_path() const { return path_ / "etcd"; }
-  // Zeros during a join, since a learner's log must not decide an election.
-  Result<LogSummary> read_log_summary() const;
+  std::filesystem::path get_etcd_path() const;
+  Result<DiskState> read_state() const;
 
-  // Moves etcd's data to "etcd.previous", or deletes that of an unfinished join, and marks the start of a join.
+  // Moves etcd's directory to "etcd.previous", or deletes it if its log has no data.
+  Status discard_data() const;
+  // Leaves a log of the voter `identity` whose term is at least `term`. Data of another identity is discarded.
+  Status prepare_voter(const MemberIdentity& identity, uint64_t term) const;
+  // Discards the data, and marks the directory as that of a learner until finish_join().
   Status begin_join() const;
   Status finish_join() const;
-  // Leaves an empty directory for a member of a new cluster.
-  Status reset_for_bootstrap() const;
+  Status remove_defragmentation_files() const;
 
   std::optional<RecoveryMode> find_recovery_request() const;
   // Also removes the backup that a recovery made.

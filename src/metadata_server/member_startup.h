@@ -1,46 +1,39 @@
 #pragma once
 
-#include <atomic>
+#include "base/clock.h"
+#include "etcd/etcd_admin.h"
+#include "metadata_server/member_directory.h"
+#include "metadata_server/peer_state.h"
 
-#include "metadata_server/raft_log.h"
-#include "metadata_server/supervisor.h"
-#include "net/http_server.h"
-
-// How the members of a cluster without a quorum agree on who starts etcd. docs/metadata.md gives the argument.
 namespace sparsefs::metadata_server {
 
-// What a member's peer port shows: its etcd, or its supervisor while that waits to start etcd.
-struct StartupState {
-  enum class Phase { kUnreachable, kWaiting, kRunning };
+// What the parts of a supervisor share.
+struct MemberEnvironment {
+  const MetadataServerOptions& options;  // With `members` sorted by name.
+  const net::TlsOptions& tls;
+  net::HttpClient& http;
+  const MemberDirectory& directory;
+  std::stop_token stop_token;
+  Clock& clock = get_system_clock();
 
-  Phase phase = Phase::kUnreachable;
-  LogPosition log;  // If waiting.
-  // If waiting, and not 0 once it has seen that no member has any data: what makes the new cluster's ID unique.
-  uint64_t bootstrap_token = 0;
-  uint64_t cluster_id = 0;                    // If running, or waiting with a log.
-  std::vector<std::string> client_addresses;  // If running: of every member that it knows.
-  std::string error;                          // If unreachable.
-
-  // The entries of term 1 are only the initial membership.
-  bool has_data() const { return log.term > 1; }
+  CallContext make_context(Duration timeout) const { return {make_deadline(timeout), Priority::kCommit, stop_token}; }
 };
 
-enum class StartupStep { kWait, kAgreeToBootstrap, kBootstrap, kStartFromDisk };
+inline constexpr Duration kPollInterval{50};
+inline constexpr Duration kProbeTimeout{2000};
+inline constexpr Duration kMembershipTimeout = std::chrono::seconds(10);
 
-// In these functions, `states` has every member, in an order that all of them use.
+struct StartupPlan {
+  enum class Mode { kVoter, kLearner, kBootstrap, kNewCluster };
 
-// If the own member has data, makes each member with the data of another cluster count as unreachable. Members that
-// all start without their disks form such a cluster, and joining it would discard the real data.
-void exclude_foreign_members(std::span<StartupState> states, size_t own_index);
-// Returns the first member's token, which that member draws at random, or 0 until it has.
-uint64_t choose_bootstrap_token(std::span<const StartupState> states, size_t own_index);
-StartupStep choose_startup_step(std::span<const StartupState> states, size_t own_index);
+  Mode mode = Mode::kVoter;
+  uint64_t bootstrap_token = 0;  // For kBootstrap.
+  uint64_t learner_id = 0;       // For kLearner.
+  std::string voter_address;     // For kLearner: where to ask for the promotion.
+};
 
-StartupState query_member_state(net::HttpClient& http, const std::string& peer_address, const CallContext& context);
-
-// Serves the state of a waiting member. `bootstrap_token` must outlive the server.
-Result<std::unique_ptr<net::HttpServer>> serve_member_state(const std::string& listen_address,
-                                                            const net::TlsOptions& tls, LogSummary log,
-                                                            const std::atomic<uint64_t>& bootstrap_token);
+// Waits until startup_rules.h or an operator allows this member to start etcd, and prepares the data directory for it.
+// `failed_start_count` is how often in a row etcd has exited with an error before it served.
+Result<StartupPlan> prepare_startup(const MemberEnvironment& environment, int failed_start_count);
 
 }  // namespace sparsefs::metadata_server

@@ -1,5 +1,8 @@
 #include "metadata_server/raft_log.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <array>
 #include <cstring>
 #include <optional>
@@ -14,8 +17,17 @@ namespace {
 // Record types of etcd's wal package.
 constexpr uint64_t kMetadataRecord = 1;
 constexpr uint64_t kEntryRecord = 2;
+constexpr uint64_t kStateRecord = 3;
 constexpr uint64_t kChecksumRecord = 4;
 constexpr uint64_t kSnapshotRecord = 5;
+
+// Values of raftpb.EntryType and raftpb.ConfChangeType. A promotion is an addition of the learner's ID.
+constexpr uint64_t kMembershipEntry = 1;
+constexpr uint64_t kAddVoter = 0;
+
+// Protobuf wire types.
+constexpr uint64_t kVarint = 0;
+constexpr uint64_t kLengthDelimited = 2;
 
 // A protobuf message: its varint fields with small numbers, and its last length-delimited field.
 struct Message {
@@ -35,8 +47,6 @@ std::optional<uint64_t> consume_varint(std::string_view& input) {
 }
 
 std::optional<Message> parse_message(std::string_view input) {
-  constexpr uint64_t kVarint = 0;
-  constexpr uint64_t kLengthDelimited = 2;
   Message message;
   while (!input.empty()) {
     const auto tag = consume_varint(input);
@@ -67,26 +77,87 @@ std::optional<Message> consume_record(std::string_view& input) {
   return parse_message(record);
 }
 
-void replay_segment(std::string_view segment, LogSummary& summary) {
-  LogPosition& position = summary.position;
+void append_varint(std::string& output, uint64_t value) {
+  for (; value >= 0x80; value >>= 7) output.push_back(static_cast<char>(value | 0x80));
+  output.push_back(static_cast<char>(value));
+}
+
+// Encodes varint fields with the numbers 1, 2, ...
+std::string encode_integers(std::initializer_list<uint64_t> values) {
+  std::string output;
+  for (uint64_t number = 1; const uint64_t value : values) {
+    append_varint(output, number++ * 8 + kVarint);
+    append_varint(output, value);
+  }
+  return output;
+}
+
+// Returns the frame of a record, and advances the running `checksum`.
+std::string encode_record(uint64_t type, const std::string& data, uint32_t& checksum) {
+  checksum = compute_crc32c(as_byte_span(data), checksum);
+  std::string record = encode_integers({type, checksum});
+  append_varint(record, uint64_t{3} * 8 + kLengthDelimited);
+  append_varint(record, data.size());
+  record += data;
+  const uint64_t padding_size = -record.size() % 8;
+  const uint64_t header = record.size() | (padding_size == 0 ? 0 : (0x80 | padding_size) << 56);
+  return std::string(reinterpret_cast<const char*>(&header), sizeof header) + record + std::string(padding_size, 0);
+}
+
+struct ReplayedLog {
+  LogSummary summary;
+  // etcd's HardState.
+  uint64_t term = 0;
+  uint64_t vote = 0;
+  uint64_t commit_index = 0;
+  LogPosition snapshot;
+  std::optional<uint64_t> promotion_index;
+  // The end of the intact records.
+  std::filesystem::path last_segment;
+  uint64_t end_offset = 0;
   uint32_t checksum = 0;  // A running CRC-32C of the records' data.
-  while (const auto record = consume_record(segment)) {
-    const uint64_t type = record->integers[1];
-    if (type == kChecksumRecord) checksum = record->integers[2];
-    checksum = compute_crc32c(as_byte_span(record->bytes), checksum);
-    const auto fields = parse_message(record->bytes);
-    if (checksum != record->integers[2] || !fields) return;
-    if (type == kMetadataRecord) summary.cluster_id = fields->integers[2];
-    // An entry also discards any earlier records with a higher index.
-    if (type == kEntryRecord) position = {.term = fields->integers[2], .index = fields->integers[3]};
-    if (type == kSnapshotRecord)
-      position = std::max(position, {.term = fields->integers[2], .index = fields->integers[1]});
+};
+
+void replay_entry(const Message& entry, ReplayedLog& log) {
+  const uint64_t index = entry.integers[3];
+  // An entry also discards any earlier records with the same or a higher index.
+  log.summary.position = {.term = entry.integers[2], .index = index};
+  if (log.promotion_index >= index) log.promotion_index.reset();
+  if (entry.integers[1] != kMembershipEntry) return;
+  const auto change = parse_message(entry.bytes);
+  if (change && change->integers[2] == kAddVoter && change->integers[3] == log.summary.identity.member_id) {
+    log.promotion_index = index;
   }
 }
 
-}  // namespace
+void replay_record(uint64_t type, const Message& fields, ReplayedLog& log) {
+  if (type == kMetadataRecord) log.summary.identity = {fields.integers[2], fields.integers[1]};
+  if (type == kEntryRecord) replay_entry(fields, log);
+  if (type == kSnapshotRecord) log.snapshot = {.term = fields.integers[2], .index = fields.integers[1]};
+  if (type == kStateRecord) {
+    log.term = fields.integers[1];
+    log.vote = fields.integers[2];
+    log.commit_index = fields.integers[3];
+  }
+  // etcd ignores a snapshot until the commit index has reached it.
+  if (log.snapshot.index <= log.commit_index) log.summary.position = std::max(log.summary.position, log.snapshot);
+}
 
-Result<LogSummary> read_log_summary(const std::filesystem::path& etcd_directory) {
+void replay_segment(std::string_view segment, ReplayedLog& log) {
+  log.end_offset = 0;
+  for (std::string_view input = segment; const auto record = consume_record(input);) {
+    const uint64_t type = record->integers[1];
+    const uint64_t checksum =
+        type == kChecksumRecord ? record->integers[2] : compute_crc32c(as_byte_span(record->bytes), log.checksum);
+    const auto fields = parse_message(record->bytes);
+    if (checksum != record->integers[2] || !fields) return;
+    log.checksum = checksum;
+    log.end_offset = segment.size() - input.size();
+    replay_record(type, *fields, log);
+  }
+}
+
+Result<ReplayedLog> replay_log(const std::filesystem::path& etcd_directory) {
   const std::filesystem::path directory = etcd_directory / "member" / "wal";
   std::set<std::filesystem::path> segments;
   std::error_code error;
@@ -97,9 +168,47 @@ Result<LogSummary> read_log_summary(const std::filesystem::path& etcd_directory)
   if (error && error != std::errc::no_such_file_or_directory) {
     return make_error(ErrorCode::kIo, "cannot list {}: {}", directory.string(), error.message());
   }
-  LogSummary summary;
-  for (const std::filesystem::path& segment : segments) replay_segment(TRY(read_file(segment)), summary);
-  return summary;
+  ReplayedLog log;
+  for (const std::filesystem::path& segment : segments) {
+    log.last_segment = segment;
+    replay_segment(TRY(read_file(segment)), log);
+  }
+  log.summary.term = std::max(log.term, log.summary.position.term);
+  log.summary.was_promoted = log.promotion_index && log.promotion_index <= log.commit_index;
+  return log;
+}
+
+}  // namespace
+
+Result<LogSummary> read_log_summary(const std::filesystem::path& etcd_directory) {
+  return TRY(replay_log(etcd_directory)).summary;
+}
+
+Status create_empty_log(const std::filesystem::path& etcd_directory, const MemberIdentity& identity) {
+  const std::filesystem::path directory = etcd_directory / "member" / "wal";
+  for (const auto& path : {etcd_directory, directory.parent_path(), directory}) {
+    TRY(create_private_directory(path));
+    TRY(TRY(File::open(path.parent_path(), O_RDONLY | O_DIRECTORY)).sync());
+  }
+  uint32_t checksum = 0;
+  std::string segment = encode_record(kChecksumRecord, "", checksum);
+  segment += encode_record(kMetadataRecord, encode_integers({identity.member_id, identity.cluster_id}), checksum);
+  segment += encode_record(kSnapshotRecord, encode_integers({0, 0}), checksum);
+  return write_file(directory / "0000000000000000-0000000000000000.wal", segment);
+}
+
+Status raise_log_term(const std::filesystem::path& etcd_directory, uint64_t term) {
+  ReplayedLog log = TRY(replay_log(etcd_directory));
+  if (log.term > term || (log.term == term && log.vote != 0)) return {};
+  const File segment = TRY(File::open(log.last_segment, O_WRONLY));
+  if (ftruncate(segment.descriptor(), static_cast<off_t>(log.end_offset)) != 0) {
+    return make_system_error("truncate " + log.last_segment.string());
+  }
+  TRY(segment.sync());
+  // A vote for itself binds the member to nothing, since it campaigns only in later terms.
+  const std::string state = encode_integers({term, log.summary.identity.member_id, log.commit_index});
+  TRY(segment.write_at(log.end_offset, as_byte_span(encode_record(kStateRecord, state, log.checksum))));
+  return segment.sync();
 }
 
 }  // namespace sparsefs::metadata_server

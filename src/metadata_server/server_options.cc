@@ -37,6 +37,7 @@ MetadataServerOptions MetadataServerOptions::parse(ConfigReader& reader) {
   net::read_address(reader, "meta_node.peer_address", options.peer_address);
   reader.read_string("meta_node.listen_host", options.listen_host);
   options.members = parse_members(reader);
+  reader.read_path("meta_node.etcd_program", options.etcd_program);
   reader.read_duration("meta_node.election_timeout", options.election_timeout, Duration(500), seconds(50));
   reader.read_duration("meta_node.compaction_retention", options.compaction_retention, seconds(1), hours(24));
   reader.read_duration("meta_node.defragmentation_interval", options.defragmentation_interval, seconds(1), hours(168));

@@ -23,6 +23,7 @@ struct MetadataServerOptions {
   std::string peer_address;            // "host:port", as in `members`.
   std::string listen_host;             // The IP address to bind; default: that of each address, or all for a DNS name.
   std::vector<MemberAddress> members;  // Every member, this one included; the same on all of them.
+  std::filesystem::path etcd_program;  // Default: the bundled one.
   Duration election_timeout{1500};
   Duration compaction_retention = std::chrono::minutes(30);
   Duration defragmentation_interval = std::chrono::minutes(10);
@@ -35,8 +36,9 @@ struct MetadataServerOptions {
 
 // Runs one etcd member as a child process until a stop is requested, and calls `on_ready` when it first serves as a
 // voter. Unless the other members have a quorum, that takes every member's run_metadata_server to be running.
+// `program_directory` has the bundled etcd and etcdctl.
 Status run_metadata_server(const MetadataServerOptions& options, const net::TlsOptions& tls, net::HttpClient& http,
-                           const std::filesystem::path& etcd_program, const std::function<void()>& on_ready,
+                           const std::filesystem::path& program_directory, const std::function<void()>& on_ready,
                            const std::stop_token& stop_token);
 
 // An operator's decision to start a member although another member is missing.

@@ -7,7 +7,7 @@ import pytest
 from harness.cluster import Cluster
 from harness.minio_server import install_test_credentials
 
-pytest_plugins = ["support.live_mount_fixtures", "support.s3_fixtures"]
+pytest_plugins = ["support.etcd_members", "support.live_mount_fixtures", "support.s3_fixtures"]
 
 CLUSTERS_KEY = pytest.StashKey[list[Cluster]]()
 WATCHDOG_DELAY_SECONDS = 5

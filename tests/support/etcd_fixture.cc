@@ -48,9 +48,9 @@ TestEtcd::~TestEtcd() {
 void TestEtcd::start() {
   const auto has_started = std::make_shared<std::atomic<bool>>();
   supervisor_ = std::jthread([this, has_started](const std::stop_token& stop_token) {
-    const auto program = std::filesystem::read_symlink("/proc/self/exe").parent_path() / "../libexec/sparsefs/etcd";
+    const auto programs = std::filesystem::read_symlink("/proc/self/exe").parent_path() / "../libexec/sparsefs";
     unwrap(
-        metadata_server::run_metadata_server(options, tls, *http, program, [&] { *has_started = true; }, stop_token));
+        metadata_server::run_metadata_server(options, tls, *http, programs, [&] { *has_started = true; }, stop_token));
   });
   wait_until([&] { return has_started->load(); });
 }

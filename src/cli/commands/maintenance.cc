@@ -1,4 +1,7 @@
+#include <thread>
+
 #include "cli/server_command.h"
+#include "etcd/space_manager.h"
 
 namespace sparsefs::cli {
 namespace {
@@ -9,6 +12,10 @@ class MaintenanceCommand : public ServerCommand {
 
   Status run_server(const config::Config& config, const std::function<void()>& on_ready,
                     const std::stop_token& stop_token) override {
+    // Before the connection, which a full etcd refuses.
+    const auto http = TRY(net::HttpClient::create(config.tls));
+    const etcd::SpaceManagerOptions space_options{config.etcd.endpoints, config.meta_node.compaction_retention};
+    const std::jthread space_manager(etcd::run_space_manager, std::ref(*http), std::cref(space_options));
     const Connection connection = TRY(connect_to_cluster(config, stop_token));
     return maintenance::run_maintenance(config.maintenance, *connection.store, *connection.http, *connection.etcd,
                                         on_ready, stop_token);

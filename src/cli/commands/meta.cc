@@ -3,7 +3,7 @@
 #include "base/metrics.h"
 #include "base/process.h"
 #include "cli/server_command.h"
-#include "metadata_server/etcd_admin.h"
+#include "etcd/etcd_admin.h"
 
 namespace sparsefs::cli {
 namespace {
@@ -15,7 +15,7 @@ void export_member_metrics(const std::stop_token& stop_token, net::HttpClient& h
   auto& has_leader = get_gauge("meta_has_leader", "1 if this etcd member answers and knows a leader");
   auto& database_size = get_gauge("meta_database_bytes", "Size of this member's database file");
   get_gauge("meta_quota_bytes", "Database size at which etcd refuses writes").Set(options.quota);
-  const metadata_server::EtcdAdmin admin(http, options.client_address);
+  const etcd::EtcdAdmin admin(http, options.client_address);
   while (sleep_unless_stopped(kPollInterval, stop_token)) {
     const auto status = admin.get_status({make_deadline(kPollInterval), Priority::kMaintenance, stop_token});
     has_leader.Set(status && status->leader_id != 0);
@@ -30,9 +30,9 @@ class MetaCommand : public ServerCommand {
   Status run_server(const config::Config& config, const std::function<void()>& on_ready,
                     const std::stop_token& stop_token) override {
     const auto http = TRY(net::HttpClient::create(config.tls));
-    const auto etcd_program = TRY(get_executable_path()).parent_path().parent_path() / "libexec/sparsefs/etcd";
+    const auto program_directory = TRY(get_executable_path()).parent_path().parent_path() / "libexec/sparsefs";
     const std::jthread exporter(export_member_metrics, std::ref(*http), std::cref(config.meta_node));
-    return metadata_server::run_metadata_server(config.meta_node, config.tls, *http, etcd_program, on_ready,
+    return metadata_server::run_metadata_server(config.meta_node, config.tls, *http, program_directory, on_ready,
                                                 stop_token);
   }
 };

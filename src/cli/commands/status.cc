@@ -3,8 +3,8 @@
 
 #include "cli/connection.h"
 #include "cli/output.h"
+#include "etcd/space_policy.h"
 #include "metadata/collection_roots.h"
-#include "metadata_server/etcd_admin.h"
 #include "store/cluster/node_status.h"
 
 namespace sparsefs::cli {
@@ -19,30 +19,62 @@ struct HealthReport {
   std::vector<std::string> problems;
 };
 
+struct MemberHealth {
+  etcd::EtcdMemberStatus status;
+  bool is_caught_up = false;
+  std::optional<uint64_t> quota;
+};
+
+Result<MemberHealth> query_member_health(const etcd::EtcdAdmin& admin, const CallContext& context) {
+  MemberHealth health{TRY(admin.get_status(context))};
+  health.is_caught_up = health.status.leader_id != 0 && admin.commit_barrier(context);
+  if (const auto quota = admin.get_quota(context)) health.quota = *quota;
+  return health;
+}
+
+void check_member_space(const std::string& address, const MemberHealth& health, HealthReport& report) {
+  const uint64_t quota = health.quota.value_or(UINT64_MAX);
+  const bool is_full = etcd::is_database_full(health.status, quota);
+  if (!is_full && health.status.used_database_size < quota / 100 * etcd::kNearlyFullPercent) return;
+  report.problems.push_back(std::format(
+      "Metadata node {} is {}: {} of its {} file are in use{}. Old revisions are dropped automatically; if this lasts, "
+      "see \"Space\" in docs/etcd.md.",
+      address, is_full ? "full and refuses updates" : "nearly full", format_byte_size(health.status.used_database_size),
+      format_byte_size(health.status.database_size),
+      health.quota ? ", and its quota is " + format_byte_size(quota) : ""));
+}
+
 // Returns whether any member has a leader.
 bool check_metadata(const config::Config& config, net::HttpClient& http, const CallContext& context,
                     HealthReport& report) {
-  std::vector<std::future<Result<metadata_server::EtcdMemberStatus>>> replies;
+  std::vector<std::future<Result<MemberHealth>>> replies;
   replies.reserve(config.etcd.endpoints.size());
   for (const std::string& address : config.etcd.endpoints) {
-    replies.push_back(std::async(std::launch::async, [&] {
-      return metadata_server::EtcdAdmin(http, address).get_status(context.with_timeout(kMemberTimeout));
-    }));
+    replies.push_back(std::async(std::launch::async, query_member_health, etcd::EtcdAdmin(http, address),
+                                 context.with_timeout(kMemberTimeout)));
   }
   size_t serving_count = 0;
   for (size_t index = 0; index < replies.size(); ++index) {
     const std::string& address = config.etcd.endpoints[index];
-    const auto status = replies[index].get();
+    const auto health = replies[index].get();
     nlohmann::json& entry =
-        report.details["meta"].emplace_back(nlohmann::json{{"address", address}, {"up", status.has_value()}});
-    if (!status) {
-      report.problems.push_back(std::format("Metadata node {} is unreachable: {}", address, status.error().message));
+        report.details["meta"].emplace_back(nlohmann::json{{"address", address}, {"up", health.has_value()}});
+    if (!health) {
+      report.problems.push_back(std::format("Metadata node {} is unreachable: {}", address, health.error().message));
       continue;
     }
-    entry["is_leader"] = status->leader_id == status->member_id;
-    entry["database_bytes"] = status->database_size;
-    if (status->leader_id != 0) ++serving_count;
-    if (status->leader_id == 0) report.problems.push_back(std::format("Metadata node {} has no leader.", address));
+    const etcd::EtcdMemberStatus& status = health->status;
+    entry.update({{"is_leader", status.is_leader()},
+                  {"version", status.version},
+                  {"database_bytes", status.database_size},
+                  {"used_database_bytes", status.used_database_size}});
+    if (health->quota) entry["quota_bytes"] = *health->quota;
+    if (status.leader_id != 0) ++serving_count;
+    if (!health->is_caught_up) {
+      report.problems.push_back(std::format("Metadata node {} has {}.", address,
+                                            status.leader_id == 0 ? "no leader" : "not caught up, or has no quorum"));
+    }
+    check_member_space(address, *health, report);
   }
   report.summary.push_back(std::format("Metadata: {} of {} nodes are serving.", serving_count, replies.size()));
   return serving_count > 0;

@@ -1,9 +1,6 @@
-#include "metadata_server/member_startup.h"
+#include "metadata_server/startup_rules.h"
 
-#include <fcntl.h>
-
-#include "base/file.h"
-#include "support/etcd_fixture.h"
+#include <gtest/gtest.h>
 
 namespace sparsefs::metadata_server {
 namespace {
@@ -21,10 +18,10 @@ Steps choose_steps(const std::vector<StartupState>& states) {
   return steps;
 }
 
-TEST(MemberStartupTest, ExactlyAQuorumStartsNewestLogFirst) {
-  const StartupState empty{kWaiting};
-  const StartupState older{kWaiting, {2, 900}};
-  const StartupState newer{kWaiting, {3, 50}};
+TEST(StartupRulesTest, ExactlyAQuorumStartsNewestLogFirst) {
+  const StartupState empty{.phase = kWaiting, .has_seen_full_stop = true};
+  const StartupState older{.phase = kWaiting, .log = {2, 900}, .has_seen_full_stop = true};
+  const StartupState newer{.phase = kWaiting, .log = {3, 50}, .has_seen_full_stop = true};
   const StartupState running{kRunning};
   EXPECT_EQ(choose_steps({older, newer, newer}), (Steps{kWait, kStartFromDisk, kWait}));
   EXPECT_EQ(choose_steps({older, running, newer}), (Steps{kWait, kStartFromDisk}));
@@ -35,17 +32,26 @@ TEST(MemberStartupTest, ExactlyAQuorumStartsNewestLogFirst) {
   EXPECT_EQ(choose_steps({older}), Steps{kStartFromDisk});
 }
 
-TEST(MemberStartupTest, BootstrapNeedsEveryMemberToHaveSeenNoData) {
+TEST(StartupRulesTest, MemberWithoutDataStartsOnlyAsAListedVoterAndIfAMinorityOfDisksIsLost) {
+  const StartupState lost{.phase = kWaiting, .has_seen_full_stop = true, .voter = {1, 2}};
+  const StartupState learner{.phase = kWaiting, .has_seen_full_stop = true, .is_joining = true};
+  const StartupState running{kRunning};
+  EXPECT_EQ(choose_steps({learner, lost, running}), (Steps{kWait, kStartFromDisk}));
+  EXPECT_EQ(choose_steps({lost, lost, running}), (Steps{kWait, kWait}));
+}
+
+TEST(StartupRulesTest, BootstrapNeedsEveryMemberToHaveSeenNoData) {
   const StartupState empty{kWaiting};
-  const StartupState agreed{kWaiting, {}, 7};
+  const StartupState agreed{.phase = kWaiting, .bootstrap_token = 7};
   EXPECT_EQ(choose_steps({empty, agreed, {kWaiting, {1, 3}}}), Steps(3, kAgreeToBootstrap));
   EXPECT_EQ(choose_steps({agreed, agreed, {kRunning}}), Steps(2, kBootstrap));
   EXPECT_EQ(choose_steps({agreed, empty, {kRunning}}), Steps(2, kWait));
   EXPECT_EQ(choose_steps({agreed, agreed, {kUnreachable}}), Steps(2, kWait));
 }
 
-TEST(MemberStartupTest, BootstrapUsesTheTokenOfTheFirstMember) {
-  std::vector<StartupState> states{{kWaiting}, {kWaiting, {}, 7}, {kWaiting, {}, 7}};
+TEST(StartupRulesTest, BootstrapUsesTheTokenOfTheFirstMember) {
+  std::vector<StartupState> states{{kWaiting}, {kWaiting}, {kWaiting}};
+  states[1].bootstrap_token = states[2].bootstrap_token = 7;
   EXPECT_EQ(choose_bootstrap_token(states, 1), 0);
   states[0].bootstrap_token = choose_bootstrap_token(states, 0);
   EXPECT_EQ(choose_steps(states), Steps(3, kAgreeToBootstrap));
@@ -53,7 +59,7 @@ TEST(MemberStartupTest, BootstrapUsesTheTokenOfTheFirstMember) {
   EXPECT_EQ(choose_steps(states), Steps(3, kBootstrap));
 }
 
-TEST(MemberStartupTest, OnlyAMemberWithoutDataAcceptsAnotherCluster) {
+TEST(StartupRulesTest, OnlyAMemberWithoutDataAcceptsAnotherCluster) {
   const auto list_phases = [](std::vector<StartupState> states) {
     exclude_foreign_members(states, 0);
     return std::pair(states[1].phase, states[2].phase);
@@ -65,26 +71,6 @@ TEST(MemberStartupTest, OnlyAMemberWithoutDataAcceptsAnotherCluster) {
   EXPECT_EQ(list_phases({own, foreign, running}), std::pair(kUnreachable, kUnreachable));
   EXPECT_EQ(list_phases({foreign, failed_bootstrap, running}), std::pair(kWaiting, kRunning));
   EXPECT_EQ(list_phases({failed_bootstrap, foreign, running}), std::pair(kWaiting, kRunning));
-}
-
-TEST(RaftLogTest, ReadsTheLastIntactEntryOfARealLog) {
-  TestEtcd server;
-  const std::filesystem::path directory = server.options.data_directory / "etcd";
-  EXPECT_EQ(unwrap(read_log_summary(directory)).position, LogPosition());
-  server.start();
-  etcd::EtcdClient client(*server.http, {{server.options.client_address}});
-  for (int index = 0; index < 10; ++index) {
-    unwrap(client.execute({.on_success = {etcd::Put{"key", std::format("value-{}", index)}}}, make_context()));
-  }
-  server.stop();
-  const LogPosition position = unwrap(read_log_summary(directory)).position;
-  EXPECT_GE(position.term, 2);
-  EXPECT_GE(position.index, 12);
-
-  const std::filesystem::path segment = directory / "member/wal/0000000000000000-0000000000000000.wal";
-  const size_t offset = unwrap(read_file(segment)).rfind("value-9");
-  unwrap(unwrap(File::open(segment, O_WRONLY)).write_at(offset, as_byte_span("x")));
-  EXPECT_EQ(unwrap(read_log_summary(directory)).position, (LogPosition{position.term, position.index - 1}));
 }
 
 }  // namespace

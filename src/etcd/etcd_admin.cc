@@ -1,0 +1,110 @@
+#include "etcd/etcd_admin.h"
+
+#include <charconv>
+
+#include "etcd/etcd_gateway.h"
+
+namespace sparsefs::etcd {
+
+Result<Barrier> EtcdAdmin::commit_barrier(const CallContext& context) const {
+  // A deletion is accepted when the database is full, and of an absent key it makes no revision.
+  const Json request = {{"key", encode_base64("sparsefs-absent")}};
+  const std::string body = TRY(call_gateway(http_, address_, "/v3/kv/deleterange", request, context));
+  return decode_json(body, "etcd's reply", [](const Json& reply) {
+    return Barrier{get_integer(reply.at("header"), "cluster_id"), get_integer(reply.at("header"), "raft_term")};
+  });
+}
+
+Result<EtcdMemberStatus> EtcdAdmin::get_status(const CallContext& context) const {
+  const std::string body = TRY(call_gateway(http_, address_, "/v3/maintenance/status", Json::object(), context));
+  return decode_json(body, "etcd's status", [](const Json& reply) {
+    return EtcdMemberStatus{.member_id = get_integer(reply.at("header"), "member_id"),
+                            .leader_id = get_integer(reply, "leader"),
+                            .is_learner = reply.value("isLearner", false),
+                            .version = reply.value("version", ""),
+                            .revision = get_integer(reply.at("header"), "revision"),
+                            .database_size = get_integer(reply, "dbSize"),
+                            .used_database_size = get_integer(reply, "dbSizeInUse"),
+                            .has_space_alarm = get_array(reply, "errors").dump().contains("NOSPACE")};
+  });
+}
+
+// Before etcd 3.6, only the metrics show the quota.
+Result<uint64_t> EtcdAdmin::get_quota(const CallContext& context) const {
+  constexpr std::string_view kMetric = "\netcd_server_quota_backend_bytes ";
+  const net::HttpResponse response = TRY(http_.send(address_, {.method = "GET", .target = "/metrics"}, context));
+  const std::string_view body = response.body.empty() ? "" : as_string_view(response.body.front().span());
+  double quota = 0;
+  if (const size_t offset = body.find(kMetric); offset != std::string_view::npos) {
+    std::from_chars(body.data() + offset + kMetric.size(), body.data() + body.size(), quota);
+  }
+  if (quota >= 1 && quota < 0x1p63) return static_cast<uint64_t>(quota);
+  return make_error(ErrorCode::kNotFound, "the metrics of etcd at {} show no quota", address_);
+}
+
+Result<std::vector<EtcdMember>> EtcdAdmin::list_members(const CallContext& context) const {
+  const std::string body = TRY(call_gateway(http_, address_, "/v3/cluster/member/list", Json::object(), context));
+  return decode_json(body, "etcd's member list", [](const Json& reply) {
+    std::vector<EtcdMember> members;
+    for (const Json& member : reply.at("members")) {
+      members.push_back({get_integer(member, "ID"), get_first_address(member, "peerURLs"),
+                         get_first_address(member, "clientURLs"), member.value("isLearner", false)});
+    }
+    return members;
+  });
+}
+
+Result<uint64_t> EtcdAdmin::add_learner(const std::string& peer_address, const CallContext& context) const {
+  const Json request = {{"peerURLs", Json::array({"https://" + peer_address})}, {"isLearner", true}};
+  const std::string body = TRY(call_gateway(http_, address_, "/v3/cluster/member/add", request, context));
+  return decode_json(body, "etcd's new member",
+                     [](const Json& reply) { return get_integer(reply.at("member"), "ID"); });
+}
+
+Status EtcdAdmin::promote_learner(uint64_t id, const CallContext& context) const {
+  TRY(call_gateway(http_, address_, "/v3/cluster/member/promote", {{"ID", std::to_string(id)}}, context));
+  return {};
+}
+
+Status EtcdAdmin::remove_member(uint64_t id, const CallContext& context) const {
+  TRY(call_gateway(http_, address_, "/v3/cluster/member/remove", {{"ID", std::to_string(id)}}, context));
+  return {};
+}
+
+Status EtcdAdmin::transfer_leadership(uint64_t successor_id, const CallContext& context) const {
+  const Json request = {{"targetID", std::to_string(successor_id)}};
+  TRY(call_gateway(http_, address_, "/v3/maintenance/transfer-leadership", request, context));
+  return {};
+}
+
+Status EtcdAdmin::compact_revisions(uint64_t revision, const CallContext& context) const {
+  const Json request = {{"revision", std::to_string(revision)}, {"physical", true}};
+  const auto reply = call_gateway(http_, address_, "/v3/kv/compaction", request, context);
+  // kConflict: another process has compacted further.
+  if (!reply && reply.error().code != ErrorCode::kConflict) return std::unexpected(reply.error());
+  return {};
+}
+
+Status EtcdAdmin::defragment_database(const CallContext& context) const {
+  TRY(call_gateway(http_, address_, "/v3/maintenance/defragment", Json::object(), context));
+  return {};
+}
+
+Status EtcdAdmin::refresh_used_size(const CallContext& context) const {
+  TRY(call_gateway(http_, address_, "/v3/kv/put", {{"key", encode_base64("sparsefs-size-refresh")}}, context));
+  return {};
+}
+
+Status EtcdAdmin::disarm_space_alarms(const CallContext& context) const {
+  const std::string target = "/v3/maintenance/alarm";
+  const std::string body =
+      TRY(call_gateway(http_, address_, target, {{"action", "GET"}, {"alarm", "NOSPACE"}}, context));
+  for (Json& alarm :
+       TRY(decode_json(body, "etcd's alarms", [](const Json& reply) { return get_array(reply, "alarms"); }))) {
+    alarm["action"] = "DEACTIVATE";
+    TRY(call_gateway(http_, address_, target, alarm, context));
+  }
+  return {};
+}
+
+}  // namespace sparsefs::etcd

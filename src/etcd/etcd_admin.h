@@ -1,0 +1,66 @@
+#pragma once
+
+#include "net/http_client.h"
+
+namespace sparsefs::etcd {
+
+struct EtcdMember {
+  uint64_t id = 0;
+  std::string peer_address;
+  std::string client_address;  // Empty until the member has first served.
+  bool is_learner = false;
+};
+
+struct EtcdMemberStatus {
+  uint64_t member_id = 0;
+  uint64_t leader_id = 0;  // 0 if the member knows no leader.
+  bool is_learner = false;
+  std::string version;
+  uint64_t revision = 0;  // etcd's own, not a Sequence.
+  uint64_t database_size = 0;
+  uint64_t used_database_size = 0;  // As of the last write.
+  bool has_space_alarm = false;     // The whole cluster refuses puts.
+
+  bool is_leader() const { return leader_id == member_id; }
+};
+
+struct Barrier {
+  uint64_t cluster_id = 0;
+  uint64_t term = 0;  // Of the entry before the barrier's, or of a later committed one.
+};
+
+// etcd's membership and maintenance calls. Each makes one attempt, at one member's client address.
+class EtcdAdmin {
+ public:
+  EtcdAdmin(net::HttpClient& http, std::string address) : http_(http), address_(std::move(address)) {}
+
+  // Succeeds only at a voter that has applied a new log entry, and so every earlier one. It changes no key.
+  Result<Barrier> commit_barrier(const CallContext& context) const;
+  Result<EtcdMemberStatus> get_status(const CallContext& context) const;
+  // The database size at which this member raises the space alarm.
+  Result<uint64_t> get_quota(const CallContext& context) const;
+
+  Result<std::vector<EtcdMember>> list_members(const CallContext& context) const;
+  // Returns the learner's ID.
+  Result<uint64_t> add_learner(const std::string& peer_address, const CallContext& context) const;
+  // Fails until the learner has caught up.
+  Status promote_learner(uint64_t id, const CallContext& context) const;
+  Status remove_member(uint64_t id, const CallContext& context) const;
+  // Only the leader accepts this.
+  Status transfer_leadership(uint64_t successor_id, const CallContext& context) const;
+
+  // Drops the values that were replaced or deleted up to etcd's `revision`, and returns once their pages are free.
+  Status compact_revisions(uint64_t revision, const CallContext& context) const;
+  // Call it only if is_online_defragmentation_safe().
+  Status defragment_database(const CallContext& context) const;
+  // Writes a key, because etcd counts the pages that a compaction has freed only at a later write.
+  Status refresh_used_size(const CallContext& context) const;
+  // Lets a cluster that had exceeded its quota accept writes again.
+  Status disarm_space_alarms(const CallContext& context) const;
+
+ private:
+  net::HttpClient& http_;
+  const std::string address_;
+};
+
+}  // namespace sparsefs::etcd

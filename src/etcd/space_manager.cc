@@ -1,0 +1,107 @@
+#include "etcd/space_manager.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/clock.h"
+#include "base/metrics.h"
+#include "etcd/space_policy.h"
+
+namespace sparsefs::etcd {
+namespace {
+
+constexpr Duration kCheckInterval = std::chrono::seconds(1);
+constexpr Duration kQuotaLifetime = std::chrono::minutes(1);
+constexpr Duration kLogInterval = std::chrono::minutes(1);
+constexpr Duration kRequestTimeout = std::chrono::seconds(5);
+constexpr Duration kRewriteTimeout = std::chrono::minutes(5);
+constexpr uint64_t kEtcdDefaultQuota = 2 * kGiB;
+
+class SpaceManager {
+ public:
+  SpaceManager(const std::stop_token& stop_token, net::HttpClient& http, const SpaceManagerOptions& options)
+      : stop_token_(stop_token), http_(http), options_(options) {}
+
+  void check_until_stopped() {
+    while (clock_.sleep_for(kCheckInterval, stop_token_)) {
+      const EtcdAdmin admin(http_, options_.endpoints.at(endpoint_index_));
+      const auto status = admin.get_status(make_context());
+      if (!status || status->leader_id == 0) {
+        endpoint_index_ = (endpoint_index_ + 1) % options_.endpoints.size();
+        continue;
+      }
+      schedule_.add_sample(clock_.now(), *status);
+      if (options_.is_supervisor && !status->is_leader()) continue;
+      if (const Status result = reclaim_space(admin, *status); !result && !stop_token_.stop_requested()) {
+        log_warning("cannot reclaim space in etcd: " + result.error().message);
+      }
+    }
+  }
+
+ private:
+  CallContext make_context(Duration timeout = kRequestTimeout) const {
+    return {make_deadline(timeout), Priority::kMaintenance, stop_token_};
+  }
+
+  Status reclaim_space(const EtcdAdmin& admin, const EtcdMemberStatus& status) {
+    static auto& compactions = get_counter("etcd_compactions", "Compactions of etcd that this process requested");
+    if (clock_.now() >= quota_expiry_) {
+      quota_ = admin.get_quota(make_context()).value_or(quota_);
+      quota_expiry_ = clock_.now() + kQuotaLifetime;
+    }
+    const bool is_full = is_database_full(status, quota_);
+    const auto revision = schedule_.choose_revision(clock_.now(), status, quota_);
+    if (!revision && !is_full) return {};
+    if (const Duration retention = get_effective_retention(options_.retention, status, quota_);
+        retention < options_.retention) {
+      log_warning(std::format("etcd uses {} of its quota of {} bytes, so it keeps old revisions for only {} ms",
+                              status.used_database_size, quota_, retention.count()));
+    }
+    if (revision) {
+      TRY(admin.compact_revisions(*revision, make_context(kRewriteTimeout)));
+      schedule_.record_compaction(clock_.now(), *revision);
+      compactions.Increment();
+    }
+    if (is_full && !options_.is_supervisor) TRY(defragment_full_members(admin));
+    // A member that is still too large raises the alarm again. Either write updates the count of free pages.
+    if (status.has_space_alarm) TRY(admin.disarm_space_alarms(make_context()));
+    const Status refreshed = admin.refresh_used_size(make_context());
+    return has_error_code(refreshed, ErrorCode::kNoSpace) ? Status() : refreshed;
+  }
+
+  Status defragment_full_members(const EtcdAdmin& admin) {
+    const std::vector<EtcdMember> members = TRY(admin.list_members(make_context()));
+    for (const std::string& endpoint : options_.endpoints) {
+      const EtcdAdmin member(http_, endpoint);
+      const auto status = member.get_status(make_context());
+      if (!status || !is_defragmentation_urgent(*status, quota_)) continue;
+      if (!is_online_defragmentation_safe(status->version, members.size())) continue;
+      spdlog::info("defragmenting etcd at {}", endpoint);
+      TRY(member.defragment_database(make_context(kRewriteTimeout)));
+    }
+    return {};
+  }
+
+  void log_warning(const std::string& message) {
+    if (clock_.now() < next_log_time_) return;
+    spdlog::warn("{}", message);
+    next_log_time_ = clock_.now() + kLogInterval;
+  }
+
+  const std::stop_token& stop_token_;
+  net::HttpClient& http_;
+  const SpaceManagerOptions& options_;
+  Clock& clock_ = get_system_clock();
+  CompactionSchedule schedule_{options_.retention};
+  size_t endpoint_index_ = 0;
+  uint64_t quota_ = kEtcdDefaultQuota;
+  SteadyClock::time_point quota_expiry_;
+  SteadyClock::time_point next_log_time_;
+};
+
+}  // namespace
+
+void run_space_manager(const std::stop_token& stop_token, net::HttpClient& http, const SpaceManagerOptions& options) {
+  if (!options.endpoints.empty()) SpaceManager(stop_token, http, options).check_until_stopped();
+}
+
+}  // namespace sparsefs::etcd

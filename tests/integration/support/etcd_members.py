@@ -1,0 +1,136 @@
+"""A client of etcd's JSON gateway, and faults for the members' disks and processes."""
+
+import base64
+import contextlib
+import http.client
+import json
+import os
+import shutil
+import signal
+import ssl
+import tomllib
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import wait_until
+
+MEMBERS = ["meta-0", "meta-1", "meta-2"]
+
+
+class Etcd:
+    """A client of the members' JSON gateways that records which writes were acknowledged."""
+
+    def __init__(self, cluster):
+        self.addresses = {node["name"]: node["address"] for node in cluster.list_nodes("meta")}
+        tls = {
+            key: cluster.directory / path for key, path in tomllib.loads(cluster.config_path.read_text())["tls"].items()
+        }
+        self.tls_context = ssl.create_default_context(cafile=tls["ca_file"])
+        self.tls_context.load_cert_chain(tls["certificate_file"], tls["key_file"])
+        self.acknowledged_keys = set()
+
+    def connect(self, name):
+        return contextlib.closing(
+            http.client.HTTPSConnection(self.addresses[name], context=self.tls_context, timeout=3)
+        )
+
+    def call(self, name, target, **request):
+        with self.connect(name) as connection:
+            return send_request(connection, target, request)
+
+    def append_log_entries(self, name, count):
+        with self.connect(name) as connection:
+            for _ in range(count):
+                wait_until(lambda: send_request(connection, "kv/put", {"key": encode(b"filler")}))
+
+    def call_until_success(self, name, target, **request):
+        return wait_until(lambda: self.call(name, target, **request), f"{target} at {name}")
+
+    def write_keys(self, name, count=3):
+        for _ in range(count):
+            key = encode(b"test/" + os.urandom(8))
+            self.call_until_success(name, "kv/put", key=key)
+            self.acknowledged_keys.add(key)
+
+    def get_status(self, name):
+        return self.call_until_success(name, "maintenance/status")
+
+    def get_member_id(self, name):
+        return self.get_status(name)["header"]["member_id"]
+
+    def find_leader(self):
+        leaders = (name for name in self.addresses if self.get_status(name).get("leader") == self.get_member_id(name))
+        return next(leaders, None)
+
+    def assert_complete(self):
+        """Every member is a voter and has every acknowledged write."""
+        for name in self.addresses:
+            reply = self.call_until_success(name, "kv/range", key=encode(b"test/"), range_end=encode(b"test0"))
+            assert {entry["key"] for entry in reply.get("kvs", [])} >= self.acknowledged_keys
+            members = self.call_until_success(name, "cluster/member/list")["members"]
+            assert sorted(member["name"] for member in members if not member.get("isLearner")) == list(self.addresses)
+
+
+def send_request(connection, target, request):
+    """Returns the reply, or None after any failure."""
+    with contextlib.suppress(OSError, http.client.HTTPException):
+        connection.request("POST", f"/v3/{target}", json.dumps(request))
+        response = connection.getresponse()
+        if response.status == 200:
+            return json.load(response)
+    connection.close()
+    return None
+
+
+def encode(data):
+    return base64.b64encode(data).decode()
+
+
+@pytest.fixture
+def start_members(start_cluster):
+    """A function that starts a cluster of metadata nodes, and returns it with a client."""
+
+    def start(meta=3, mounts=0, maintenance=0, **settings):
+        config = {f"meta_node.{key}": value for key, value in settings.items()}
+        cluster = start_cluster(meta=meta, stores=1, mounts=mounts, maintenance=maintenance, config=config)
+        return cluster, Etcd(cluster)
+
+    return start
+
+
+def get_data_directory(cluster, name):
+    return Path(cluster.get_node(name)["data_dir"])
+
+
+def kill_members(cluster, names):
+    """Stops the members at nearly the same instant."""
+    for pid in [node["pid"] for node in cluster.list_nodes("meta") if node["name"] in names]:
+        os.killpg(pid, signal.SIGKILL)
+    wait_until(lambda: not any(node["running"] for node in cluster.list_nodes("meta") if node["name"] in names))
+
+
+def replace_disk(cluster, name, old_copy=None):
+    shutil.rmtree(get_data_directory(cluster, name))
+    if old_copy:
+        shutil.copytree(old_copy, get_data_directory(cluster, name))
+
+
+def copy_disk(cluster, name, destination):
+    cluster.pause(name)
+    shutil.copytree(get_data_directory(cluster, name), destination)
+    cluster.resume(name)
+    return destination
+
+
+def wait_for_log(cluster, name, text, previous_count=0):
+    wait_until(
+        lambda: cluster.read_node_log(name).count(text) > previous_count,
+        f"{text!r} in the log of {name}",
+        interval=0.005,
+    )
+
+
+def request_recovery(cluster, name, option, **options):
+    settings = [f"--set=meta_node.name={name}", f"--set=meta_node.data_directory={get_data_directory(cluster, name)}"]
+    return cluster.run_with_config("metadata", "recover", option, *settings, **options)
