@@ -14,7 +14,8 @@ namespace sparsefs::cli {
 Status ServerCommand::run(const std::stop_token& stop_token) {
   const ReadinessNotifier notifier;
   const config::Config config = TRY(load_config(config_arguments_));
-  prometheus::Gauge& readiness = get_gauge("node_ready", "1 once the node serves requests", {{"role", role_}});
+  prometheus::Gauge& readiness =
+      get_gauge("node_ready", "1 once the node serves requests", {{"role", std::string(get_role_name(role_))}});
   get_gauge("node_start_time_seconds", "Unix time at which the process started").SetToCurrentTime();
   std::unique_ptr<net::HttpServer> metrics_server;
   if (!config.metrics_listen_address.empty())
@@ -24,7 +25,7 @@ Status ServerCommand::run(const std::stop_token& stop_token) {
     while (sleep_unless_stopped(std::chrono::seconds(5), token)) malloc_trim(0);
   });
   const auto on_ready = [&] {
-    spdlog::info("{} is ready", role_);
+    spdlog::info("{} is ready", get_role_name(role_));
     readiness.Set(1);
     notifier.notify_ready();
   };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/role.h"
 #include "cli/connection.h"
 
 namespace sparsefs::cli {
@@ -11,8 +12,7 @@ class ServerCommand : public Command {
   Status run(const std::stop_token& stop_token) override;
 
  protected:
-  // `role` is the subcommand's name.
-  explicit ServerCommand(std::string role) : role_(std::move(role)) {}
+  explicit ServerCommand(Role role) : role_(role) {}
 
   virtual Status run_server(const config::Config& config, const std::function<void()>& on_ready,
                             const std::stop_token& stop_token) = 0;
@@ -20,7 +20,7 @@ class ServerCommand : public Command {
   ConfigArguments config_arguments_;
 
  private:
-  const std::string role_;
+  const Role role_;
 };
 
 }  // namespace sparsefs::cli

@@ -8,7 +8,7 @@ namespace {
 
 class MaintenanceCommand : public ServerCommand {
  public:
-  MaintenanceCommand() : ServerCommand("maintenance") {}
+  MaintenanceCommand() : ServerCommand(Role::kMaintenance) {}
 
   Status run_server(const config::Config& config, const std::function<void()>& on_ready,
                     const std::stop_token& stop_token) override {

@@ -25,7 +25,7 @@ void export_member_metrics(const std::stop_token& stop_token, net::HttpClient& h
 
 class MetaCommand : public ServerCommand {
  public:
-  MetaCommand() : ServerCommand("meta") {}
+  MetaCommand() : ServerCommand(Role::kMeta) {}
 
   Status run_server(const config::Config& config, const std::function<void()>& on_ready,
                     const std::stop_token& stop_token) override {

@@ -10,7 +10,7 @@ namespace {
 
 class MountCommand : public ServerCommand {
  public:
-  MountCommand() : ServerCommand("mount") {}
+  MountCommand() : ServerCommand(Role::kMount) {}
 
   void define_arguments(Arguments& arguments) override {
     ServerCommand::define_arguments(arguments);

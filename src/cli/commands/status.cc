@@ -152,17 +152,24 @@ Status check_store(const config::Config& config, const Connection& connection, c
 Status check_clients(etcd::KeyValueStore& etcd, const CallContext& context, HealthReport& report) {
   std::vector<metadata::HostRegistration> hosts = TRY(metadata::list_hosts(etcd, context));
   // A killed process stays registered until maintenance fences it, and a killed maintenance node fences nobody.
-  const size_t silent_count = std::erase_if(hosts, [oldest_time = get_wall_time() - kMaxHeartbeatAge](
-                                                       const auto& host) { return host.heartbeat_time < oldest_time; });
-  const size_t maintenance_count = std::ranges::count(hosts, "maintenance", &metadata::HostRegistration::name);
+  const size_t stale_heartbeat_count =
+      std::erase_if(hosts, [oldest_time = get_wall_time() - kMaxHeartbeatAge](const auto& host) {
+        return host.heartbeat_time < oldest_time;
+      });
+  const size_t maintenance_count = std::ranges::count(hosts, Role::kMaintenance, &metadata::HostRegistration::role);
   report.details["mount_count"] = hosts.size() - maintenance_count;
   report.details["maintenance_count"] = maintenance_count;
-  report.details["silent_client_count"] = silent_count;
+  report.details["silent_client_count"] = stale_heartbeat_count;
   std::string& summary = report.summary.emplace_back(
       std::format("Clients: {} mount, {} maintenance.", hosts.size() - maintenance_count, maintenance_count));
-  if (silent_count > 0) {
-    summary += std::format(" {} more sent no heartbeat for {}, or have a slow clock.", silent_count,
+  if (stale_heartbeat_count > 0) {
+    summary += std::format(" {} more sent no heartbeat for {}, or have a slow clock.", stale_heartbeat_count,
                            format_duration(kMaxHeartbeatAge));
+  }
+  for (const metadata::HostRegistration& host : hosts) {
+    for (const std::string& problem : host.problems) {
+      report.problems.push_back(std::format("Host {}: {}", host.name, problem));
+    }
   }
   if (maintenance_count == 0)
     report.problems.emplace_back("No maintenance node runs, so nothing is collected or repaired.");

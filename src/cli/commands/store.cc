@@ -5,7 +5,7 @@ namespace {
 
 class StoreCommand : public ServerCommand {
  public:
-  StoreCommand() : ServerCommand("store") {}
+  StoreCommand() : ServerCommand(Role::kStore) {}
 
   Status run_server(const config::Config& config, const std::function<void()>& on_ready,
                     const std::stop_token& stop_token) override {

@@ -1,0 +1,28 @@
+find_package(GTest REQUIRED)
+find_package(rapidcheck REQUIRED)
+
+# Fakes and fixtures. A test links only the objects that it uses.
+file(GLOB test_support_sources CONFIGURE_DEPENDS tests/support/*.cc)
+add_library(test_support STATIC ${test_support_sources})
+target_include_directories(test_support PUBLIC tests tests/unit)
+target_link_libraries(test_support PUBLIC sparsefs_metadata_server GTest::gtest)
+
+# One program for each directory of tests/unit, which has the name of its module.
+file(GLOB test_directories CONFIGURE_DEPENDS LIST_DIRECTORIES true tests/unit/*)
+foreach(directory ${test_directories})
+  cmake_path(GET directory FILENAME name)
+  file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cc)
+  if(sources)
+    add_executable(${name}_test ${sources})
+    target_link_libraries(${name}_test PRIVATE sparsefs_${name} test_support GTest::gtest_main rapidcheck)
+    add_test(NAME ${name} COMMAND ${name}_test)
+  endif()
+endforeach()
+
+# Every build compiles the fuzz target; only `make fuzz`, which uses Clang, links it.
+add_library(parser_fuzzer_object OBJECT tests/fuzz/parser_fuzzer.cc)
+target_link_libraries(parser_fuzzer_object PUBLIC sparsefs_cache)
+if(SPARSEFS_SANITIZE MATCHES fuzzer)
+  add_executable(parser_fuzzer)
+  target_link_libraries(parser_fuzzer PRIVATE parser_fuzzer_object -fsanitize=fuzzer)
+endif()
