@@ -302,6 +302,15 @@ void ConfigReader::read_integer(std::string_view key, uint64_t& value, uint64_t 
   state_->record_value(key, std::to_string(value));
 }
 
+void ConfigReader::read_integer(std::string_view key, std::optional<uint64_t>& value, uint64_t minimum,
+                                uint64_t maximum) {
+  CHECK(maximum < UINT64_MAX);
+  uint64_t number = value.value_or(UINT64_MAX);
+  read_integer(key, number, minimum, maximum);
+  if (number != UINT64_MAX) value = number;
+  state_->record_value(key, value ? std::to_string(*value) : "");
+}
+
 void ConfigReader::read_byte_size(std::string_view key, uint64_t& value, uint64_t minimum, uint64_t maximum) {
   state_->read_scalar(key, value, [=](const std::string& text) -> Result<uint64_t> {
     const uint64_t size = TRY(parse_byte_size(text));

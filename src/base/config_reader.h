@@ -36,6 +36,8 @@ class ConfigReader {
   void read_path(std::string_view key, std::filesystem::path& value);
   void read_boolean(std::string_view key, bool& value);
   void read_integer(std::string_view key, uint64_t& value, uint64_t minimum, uint64_t maximum);
+  // For a key without a default.
+  void read_integer(std::string_view key, std::optional<uint64_t>& value, uint64_t minimum, uint64_t maximum);
   void read_byte_size(std::string_view key, uint64_t& value, uint64_t minimum, uint64_t maximum);
   void read_duration(std::string_view key, Duration& value, Duration minimum, Duration maximum);
   // Records a problem that only the owner of `key` can detect.

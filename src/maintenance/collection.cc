@@ -37,8 +37,8 @@ std::unexpected<Error> describe_mark_failure(etcd::KeyValueStore& etcd, const Ma
   }
   return make_error(failure.error.code,
                     "nothing was deleted, because an extent tree of {} is unreadable: {}. If the store is down in "
-                    "part, bring it back. If the tree is lost, close the file on every host, and remove it or rename "
-                    "over it a `sparsefs clone` of a revision that `sparsefs fsck` does not list",
+                    "part, bring it back. If the tree is lost, make a `sparsefs clone` of a revision that `sparsefs "
+                    "fsck` does not list, close the file on every host, and remove it",
                     file, failure.error.message);
 }
 
@@ -66,9 +66,12 @@ Result<CollectionReport> sweep_snapshot(etcd::KeyValueStore& etcd, store::StoreM
 
 }  // namespace
 
-Result<CollectionReport> collect_garbage(etcd::KeyValueStore& etcd, store::StoreBackend& store, uint64_t keep_revisions,
+Result<CollectionReport> collect_garbage(etcd::KeyValueStore& etcd, store::StoreBackend& store,
+                                         const std::optional<metadata::RetentionPolicy>& retention,
                                          const MaintenanceContexts& contexts, const CollectionProgress& progress) {
-  const uint64_t trimmed_count = TRY(metadata::trim_history(etcd, keep_revisions, contexts.make_request_context()));
+  metadata::TrimReport trimmed;
+  if (retention) trimmed = TRY(metadata::trim_history(etcd, *retention, contexts.make_request_context()));
+  TRY(metadata::prune_abandoned_keys(etcd, contexts.make_request_context()));
   for (int attempt = 1;; ++attempt) {
     const metadata::RootSnapshot snapshot = TRY(metadata::read_root_snapshot(etcd, contexts.make_request_context()));
     const auto mark_start = SteadyClock::now();
@@ -87,7 +90,7 @@ Result<CollectionReport> collect_garbage(etcd::KeyValueStore& etcd, store::Store
     const double mark_seconds = measure_seconds_since(mark_start);
     if (progress) progress(marked->byte_count, true);
     CollectionReport report = TRY(sweep_snapshot(etcd, store, snapshot, *std::move(marked), contexts));
-    report.trimmed_revision_count = trimmed_count;
+    report.trimmed = std::move(trimmed);
     report.mark_seconds = mark_seconds;
     record_metrics(report);
     return report;

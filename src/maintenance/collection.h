@@ -1,11 +1,12 @@
 #pragma once
 
 #include "maintenance/mark.h"
+#include "metadata/history_trimmer.h"
 
 namespace sparsefs::maintenance {
 
 struct CollectionReport {
-  uint64_t trimmed_revision_count = 0;
+  metadata::TrimReport trimmed;
   uint64_t root_count = 0;
   uint64_t marked_chunk_count = 0;
   uint64_t marked_bytes = 0;  // Before redundancy. A chunk counts once for each file that references it.
@@ -17,9 +18,10 @@ struct CollectionReport {
 // Called from one thread at a time, after each file and before the sweep.
 using CollectionProgress = std::function<void(uint64_t marked_bytes, bool is_sweeping)>;
 
-// One full collection: trims each history to `keep_revisions`, takes a snapshot of the roots, marks and sweeps.
-// Deletes nothing unless the whole mark succeeded.
-Result<CollectionReport> collect_garbage(etcd::KeyValueStore& etcd, store::StoreBackend& store, uint64_t keep_revisions,
+// One full collection: trims each history by `retention`, if given, takes a snapshot of the roots, marks and
+// sweeps. Deletes nothing unless the whole mark succeeded.
+Result<CollectionReport> collect_garbage(etcd::KeyValueStore& etcd, store::StoreBackend& store,
+                                         const std::optional<metadata::RetentionPolicy>& retention,
                                          const MaintenanceContexts& contexts, const CollectionProgress& progress = {});
 
 }  // namespace sparsefs::maintenance

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <mutex>
 #include <thread>
 
 #include "base/metrics.h"
@@ -48,9 +49,21 @@ void wait_for_filesystem(etcd::KeyValueStore& etcd, Duration interval, const Mai
   }
 }
 
-Status run_collection_pass(etcd::KeyValueStore& etcd, store::StoreBackend& store, uint64_t keep_revisions,
-                           const MaintenanceContexts& contexts) {
-  const CollectionReport report = TRY(collect_garbage(etcd, store, keep_revisions, contexts));
+Status run_collection_pass(etcd::KeyValueStore& etcd, store::StoreBackend& store,
+                           std::optional<uint64_t> configured_keep_revisions, const MaintenanceContexts& contexts) {
+  const uint64_t keep_revisions =
+      TRY(metadata::adopt_configured_retention(etcd, configured_keep_revisions, contexts.make_request_context()))
+          .keep_revisions;
+  if (keep_revisions != configured_keep_revisions.value_or(keep_revisions)) {
+    static std::once_flag warning_flag;
+    std::call_once(warning_flag, [&] {
+      spdlog::warn(
+          "maintenance.keep_revisions = {} is ignored: the cluster keeps {}; `sparsefs retention` changes that",
+          *configured_keep_revisions, keep_revisions);
+    });
+  }
+  const CollectionReport report =
+      TRY(collect_garbage(etcd, store, metadata::RetentionPolicy{keep_revisions}, contexts));
   if (report.sweep.deleted_bytes > 0) {
     spdlog::info("collection marked {} chunks in {:.2f} s and deleted {} bytes in {:.2f} s", report.marked_chunk_count,
                  report.mark_seconds, report.sweep.deleted_bytes, report.sweep_seconds);

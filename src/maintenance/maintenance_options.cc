@@ -1,11 +1,13 @@
 #include "maintenance/maintenance_options.h"
 
+#include "metadata/retention.h"
+
 namespace sparsefs::maintenance {
 
 MaintenanceOptions MaintenanceOptions::parse(ConfigReader& reader, bool uses_s3) {
   using namespace std::chrono_literals;
   MaintenanceOptions options;
-  reader.read_integer("maintenance.keep_revisions", options.keep_revisions, 1, kMaxKeepRevisions);
+  reader.read_integer("maintenance.keep_revisions", options.keep_revisions, 1, metadata::kMaxKeepRevisions);
   reader.read_duration("maintenance.interval", options.interval, 10ms, 24h);
   // Each sweep of a bucket lists every object, and S3 bills each page (journal/s3-backend.md).
   options.collection_interval = uses_s3 ? Duration(30min) : options.interval;

@@ -7,7 +7,7 @@ namespace sparsefs::maintenance {
 
 // The [maintenance] section.
 struct MaintenanceOptions {
-  uint64_t keep_revisions = 8;
+  std::optional<uint64_t> keep_revisions;  // The cluster has the value in effect; see metadata/retention.h.
   // The least pause between two passes of repair, and of the search for files to compact.
   Duration interval = std::chrono::seconds(10);
   Duration collection_interval = interval;
@@ -19,8 +19,6 @@ struct MaintenanceOptions {
 
   static MaintenanceOptions parse(ConfigReader& reader, bool uses_s3);
 };
-
-inline constexpr uint64_t kMaxKeepRevisions = 1000000;
 
 // Contexts for maintenance traffic, which yields to the mounts' own.
 struct MaintenanceContexts {

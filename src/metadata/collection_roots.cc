@@ -12,39 +12,27 @@ namespace {
 // makes a new one.
 constexpr etcd::Sequence kMaxRequestSlotAge = 1000000;
 
-Result<uint64_t> trim_inode_history(etcd::KeyValueStore& etcd, InodeId id, uint64_t keep_count,
-                                    const etcd::RequestTimeout& timeout) {
-  StoredHistory history = TRY(read_history(etcd, id, timeout.make_context()));
-  std::vector<StoredHistoryEntry>& entries = history.entries;
-  const size_t head_index =
-      std::ranges::find(entries, true, [](const StoredHistoryEntry& stored) { return stored.entry.was_head; }) -
-      entries.begin();
-  uint64_t removed_count = 0;
-  // Oldest first, so that the retained entries are always consecutive.
-  for (size_t end = entries.size(); end > keep_count;) {
-    etcd::Transaction transaction{
-        {etcd::require_present(keys::format_head(id)),
-         etcd::require_mod_revision(keys::format_trimmed_head(id), history.trimmed_head_revision)}};
-    std::optional<etcd::Sequence> trimmed_head;
-    while (end > keep_count && transaction.on_success.size() + 1 < etcd::kMaxOperationCount) {
-      if (--end == head_index) continue;
-      transaction.on_success.emplace_back(etcd::Delete{entries[end].key});
-      if (entries[end].entry.was_head) trimmed_head = entries[end].entry.head.sequence;
+Status add_base_pin(etcd::KeyValueStore& etcd, const etcd::KeyValue& key, RootSnapshot& snapshot,
+                    const CallContext& context) {
+  BasePinRecord pin = TRY(decode_base_pin(key));
+  if (!pin.head) {
+    const auto stored = read_inode(etcd, pin.inode_id, key.create_revision, context);
+    // The pinned head was committed before the pin's creation, and so were all its uploads.
+    if (has_error_code(stored, ErrorCode::kConflict)) {
+      snapshot.min_upload_id = std::max(snapshot.min_upload_id, key.create_revision);
+      return {};
     }
-    const size_t deletion_count = transaction.on_success.size();
-    if (trimmed_head)
-      transaction.on_success.emplace_back(etcd::Put{keys::format_trimmed_head(id), encode_trimmed_head(*trimmed_head)});
-    const auto result = TRY(etcd.execute(transaction, timeout.make_context()));
-    // The file is gone, or another trimmer or a resent copy was first.
-    if (!result.succeeded) return removed_count + TRY(trim_inode_history(etcd, id, keep_count, timeout));
-    removed_count += deletion_count;
-    if (trimmed_head) history.trimmed_head_revision = result.revision;
+    if (!stored) return make_error(stored.error().code, "cannot resolve pin {}: {}", key.key, stored.error().message);
+    pin.head = stored->inode.head;
   }
-  return removed_count;
+  snapshot.roots.push_back({CollectionRoot::Kind::kBasePin, pin.inode_id, *pin.head});
+  return {};
 }
 
-// Deletes old request slots, and reader keys whose pin is gone.
-Status prune_abandoned_keys(etcd::KeyValueStore& etcd, const etcd::RequestTimeout& timeout) {
+}  // namespace
+
+Status prune_abandoned_keys(etcd::KeyValueStore& etcd, const CallContext& context) {
+  const etcd::RequestTimeout timeout(context);
   const etcd::Sequence now =
       TRY(etcd.execute({.on_success = {etcd::Get{keys::kFormat}}}, timeout.make_context())).revision;
   std::set<std::string, std::less<>> pin_ids;
@@ -70,43 +58,6 @@ Status prune_abandoned_keys(etcd::KeyValueStore& etcd, const etcd::RequestTimeou
   TRY(etcd.scan(std::string(keys::kRequestSlots), now, check_slot, timeout.make_context()));
   TRY(etcd.execute_in_batches(deletions, timeout.make_context()));
   return {};
-}
-
-Status add_base_pin(etcd::KeyValueStore& etcd, const etcd::KeyValue& key, RootSnapshot& snapshot,
-                    const CallContext& context) {
-  BasePinRecord pin = TRY(decode_base_pin(key));
-  if (!pin.head) {
-    const auto stored = read_inode(etcd, pin.inode_id, key.create_revision, context);
-    // The pinned head was committed before the pin's creation, and so were all its uploads.
-    if (has_error_code(stored, ErrorCode::kConflict)) {
-      snapshot.min_upload_id = std::max(snapshot.min_upload_id, key.create_revision);
-      return {};
-    }
-    if (!stored) return make_error(stored.error().code, "cannot resolve pin {}: {}", key.key, stored.error().message);
-    pin.head = stored->inode.head;
-  }
-  snapshot.roots.push_back({CollectionRoot::Kind::kBasePin, pin.inode_id, *pin.head});
-  return {};
-}
-
-}  // namespace
-
-Result<uint64_t> trim_history(etcd::KeyValueStore& etcd, uint64_t keep_count, const CallContext& context) {
-  const etcd::RequestTimeout timeout(context);
-  if (keep_count == 0) return make_error(ErrorCode::kInvalidArgument, "keep_count must be at least 1");
-  TRY(read_format_version(etcd, timeout.make_context()));
-  std::map<InodeId, uint64_t> entry_counts;
-  const auto count_entry = [&](const etcd::KeyValue& key) -> Status {
-    if (!keys::is_trimmed_head(key.key)) ++entry_counts[TRY(keys::parse_number(key.key, keys::kHistories))];
-    return {};
-  };
-  TRY(etcd.scan(std::string(keys::kHistories), 0, count_entry, timeout.make_context()));
-  uint64_t removed_count = 0;
-  for (const auto& [id, entry_count] : entry_counts) {
-    if (entry_count > keep_count) removed_count += TRY(trim_inode_history(etcd, id, keep_count, timeout));
-  }
-  TRY(prune_abandoned_keys(etcd, timeout));
-  return removed_count;
 }
 
 Result<std::vector<HostRegistration>> list_hosts(etcd::KeyValueStore& etcd, const CallContext& context) {
@@ -180,8 +131,7 @@ Status replace_head_revision(etcd::KeyValueStore& etcd, InodeId id, const Head& 
     etcd::Transaction transaction{
         {etcd::require_mod_revision(head_key, stored->mod_revision)},
         {etcd::Put{head_key, value}, etcd::Put{keys::format_history_entry(id, commit.commit_id), value}}};
-    for (const auto& pin : upload_pins)
-      transaction.conditions.push_back(static_cast<const EtcdUploadPin&>(*pin).make_condition());
+    for (const auto& pin : upload_pins) transaction.conditions.push_back(pin->make_condition());
     if (TRY(etcd.execute(transaction, context)).succeeded) return {};
   }
   return make_error(ErrorCode::kConflict, "the head of inode {} is no longer commit {}", id, expected.sequence);

@@ -10,9 +10,8 @@
 // In those that read every file, each request has the whole timeout of `context`.
 namespace sparsefs::metadata {
 
-// Keeps the newest `keep_count` (at least 1) history entries of each file, and always its head. Also deletes the
-// bookkeeping keys that crashed hosts left behind. Returns the number of history entries removed.
-Result<uint64_t> trim_history(etcd::KeyValueStore& etcd, uint64_t keep_count, const CallContext& context);
+// Deletes old request slots, and reader keys whose pin is gone.
+Status prune_abandoned_keys(etcd::KeyValueStore& etcd, const CallContext& context);
 
 struct HostRegistration {
   std::string session_id;

@@ -2,209 +2,337 @@
 
 #include <sys/stat.h>
 
+#include <ranges>
+
+#include "base/metrics.h"
+#include "metadata/commit_waiter.h"
+#include "metadata/format_version.h"
 #include "metadata/keys.h"
 #include "net/retry.h"
 
 namespace sparsefs::metadata {
 namespace {
 
-// A commit deletes this many upload pins itself; any others are released in the background.
-constexpr size_t kMaxDroppedPinCount = 100;
+// How long a commit lets an older attempt of another host finish, at most.
+constexpr Duration kWaiterTimeout{2000};
 
-// Where one attempt sends the commit. Once one of its conditions is false it stays false, so a delayed copy of an
-// attempt that failed can never apply.
-struct CommitTarget {
-  InodeId inode_id = 0;
-  bool becomes_head = true;
-  std::vector<etcd::Compare> conditions;
-};
-
-class Committer {
+// Learns the outcome of the commits that were sent on one pin, and keeps the pin's state in step with etcd. Each
+// commit is conditional on the pin's commit key and writes its record there. An empty value is a cancellation.
+class PinUpdater {
  public:
-  Committer(etcd::KeyValueStore& etcd, PinRegistry& registry, const HostInfo& host, const CommitRequest& request,
-            const CallContext& context)
-      : etcd_(etcd),
-        registry_(registry),
-        host_(host),
-        request_(request),
-        context_(context),
-        pin_(static_cast<EtcdBasePin&>(*request.base_pin)),
-        base_(pin_.get_state()) {}
+  // The caller holds the update lock of `pin`.
+  PinUpdater(const CommitEnvironment& environment, BasePin& pin, const CallContext& context)
+      : environment_(environment), pin_(pin), context_(context), state_(pin.get_state()) {}
 
-  Result<CommitResult> commit() {
-    if (base_.last_commit_id == request_.commit_id) return base_.last_commit;
-    // The usual commit needs no read: it goes to the pinned inode, whatever its head is.
-    bool needs_read =
-        request_.only_if_base_is_head || !are_pins_of_one_registration() || base_.last_attempt_id == request_.commit_id;
-    for (net::Backoff backoff;; needs_read = true) {
-      Result<CommitTarget> target = CommitTarget{base_.inode_id};
-      if (needs_read) {
-        target = choose_target();
-        // Checked second: if an earlier copy applies at all once there is no target, it has applied by now.
-        if (const auto earlier_result = TRY(check_outcome())) return *earlier_result;
-      }
-      if (!has_error_code(target, ErrorCode::kConflict)) {
-        if (const auto result = TRY(send_commit(TRY(std::move(target))))) return *result;
-      }
-      if (needs_read && !backoff.wait(context_)) {
-        return make_error(ErrorCode::kUnavailable, "timeout in a commit to inode {}", base_.inode_id);
-      }
+  const BasePinState& get_state() const { return state_; }
+
+  std::optional<AppliedCommit> find_last_commit(const std::string& commit_id) const {
+    if (state_.last_commit_id != commit_id) return std::nullopt;
+    return AppliedCommit{{state_.inode_id, state_.head.sequence}};
+  }
+
+  void set_pending_commit(const std::string& commit_id, InodeId inode_id) {
+    state_.pending_commit = {commit_id, inode_id};
+    pin_.set_state(state_);
+  }
+
+  // Returns the pending commit if it has applied by now.
+  Result<std::optional<AppliedCommit>> read_outcome() { return run_outcome_transaction({}); }
+
+  // Returns the pending commit if it has applied. Otherwise none of the copies sent so far can.
+  Result<std::optional<AppliedCommit>> cancel_pending_commit() {
+    // If a condition is false, the same one of every copy is.
+    auto applied = TRY(run_outcome_transaction({state_.make_conditions(), {etcd::Put{get_commit_key()}}}));
+    state_.pending_commit.reset();
+    pin_.set_state(state_);
+    return applied;
+  }
+
+  // Unless `is_pin_moved`, the stored pin does not cover the new revision until it is renewed.
+  AppliedCommit advance_pin(const CommitRecord& record, bool is_pin_moved) {
+    const AppliedCommit applied{{record.inode_id, record.entry.head.sequence}, state_.head};
+    state_.inode_id = record.inode_id;
+    state_.head = record.entry.head;
+    state_.history_key = keys::format_history_entry(record.inode_id, record.commit_id);
+    state_.last_commit_id = record.commit_id;
+    state_.commit_key_revision = record.entry.head.sequence;
+    state_.pending_commit.reset();
+    if (is_pin_moved) {
+      environment_.registry.set_inode(state_.handle->get_pin_id(), record.inode_id);
+    } else {
+      state_.create_revision = 0;
+      state_.is_lost = false;
     }
+    pin_.set_state(state_);
+    return applied;
   }
 
  private:
-  const EtcdUploadPin& get_upload_pin(size_t index) const {
-    return static_cast<const EtcdUploadPin&>(*request_.upload_pins[index]);
-  }
-  size_t get_dropped_pin_count() const { return std::min(request_.upload_pins.size(), kMaxDroppedPinCount); }
+  std::string get_commit_key() const { return keys::format_last_commit(state_.handle->get_pin_id()); }
 
-  // If so, the condition on that registration covers any number of pins.
-  bool are_pins_of_one_registration() const {
-    const Registration& registration = base_.handle->get_registration();
-    for (size_t index = 0; index < request_.upload_pins.size(); ++index) {
-      if (get_upload_pin(index).handle->get_registration() != registration) return false;
+  Result<std::optional<AppliedCommit>> run_outcome_transaction(etcd::Transaction transaction) {
+    const auto pending = state_.pending_commit.value_or(BasePinState::PendingCommit());
+    const auto commit_key = transaction.add_get({get_commit_key()}, etcd::Branch::kBoth);
+    // Fencing deletes the commit key, but not the history entry.
+    const auto history_entry =
+        transaction.add_get({keys::format_history_entry(pending.inode_id, pending.commit_id)}, etcd::Branch::kBoth);
+    const auto result = TRY(environment_.etcd.execute(transaction, context_));
+
+    const etcd::KeyValue* stored = result.find_key(commit_key);
+    if (stored != nullptr && stored->value.empty()) {
+      state_.commit_key_revision = stored->mod_revision;
+      pin_.set_state(state_);
+    } else if (stored != nullptr) {
+      const CommitRecord record = TRY(decode_commit(*stored));
+      if (record.commit_id == pending.commit_id) return recover_commit(record, true);
     }
-    return std::ranges::all_of(request_.source_pins, [&](const std::shared_ptr<BasePin>& pin) {
-      const EtcdBasePin::State source = static_cast<const EtcdBasePin&>(*pin).get_state();
-      return source.create_revision != 0 && source.handle->get_registration() == registration;
-    });
+    stored = result.find_key(history_entry);
+    if (stored == nullptr) return std::nullopt;
+    return recover_commit(TRY(decode_commit(*stored)), false);
   }
 
-  std::vector<etcd::Compare> make_pin_conditions() const {
-    std::vector<etcd::Compare> conditions = base_.make_conditions();
-    for (size_t index = 0; index < get_dropped_pin_count(); ++index) {
-      conditions.push_back(get_upload_pin(index).make_condition());
+  // For a commit whose reply was lost.
+  AppliedCommit recover_commit(const CommitRecord& record, bool is_pin_moved) {
+    AppliedCommit applied = advance_pin(record, is_pin_moved);
+    etcd::Transaction read;
+    const auto head =
+        read.add_get({.key = keys::format_head(record.inode_id), .revision = applied.result.sequence - 1});
+    const auto result = environment_.etcd.execute(read, context_.with_timeout(kWaiterTimeout));
+    if (result && result->find_key(head) != nullptr) {
+      if (auto replaced = decode_commit(*result->find_key(head))) applied.replaced = *std::move(replaced);
+    }
+    return applied;
+  }
+
+  const CommitEnvironment& environment_;
+  BasePin& pin_;
+  const CallContext& context_;
+  BasePinState state_;
+};
+
+// Where an attempt sends the commit. Once one of its conditions is false it stays false.
+struct CommitTarget {
+  InodeId inode_id = 0;
+  std::vector<etcd::Compare> conditions;
+};
+
+// Makes the attempts of one call of Session::commit.
+class Committer {
+ public:
+  Committer(const CommitEnvironment& environment, const CommitRequest& request, const CallContext& context)
+      : environment_(environment),
+        etcd_(environment.etcd),
+        request_(request),
+        context_(context),
+        pin_(environment, *request.base_pin, context),
+        base_(pin_.get_state()),
+        target_{base_.inode_id} {}
+
+  Result<AppliedCommit> commit() {
+    if (auto applied = pin_.find_last_commit(request_.commit_id)) return *std::move(applied);
+    if (base_.pending_commit && base_.pending_commit->commit_id != request_.commit_id &&
+        TRY(pin_.cancel_pending_commit())) {
+      return make_error(ErrorCode::kConflict, "an earlier commit to inode {} has applied and replaced the base",
+                        base_.inode_id);
+    }
+    const bool needs_check = base_.pending_commit || !has_one_registration();
+    // A copy that arrives after its pins were released must fail. If they are too many to compare, the waiter does
+    // that.
+    const bool needs_waiter =
+        request_.is_draft || request_.upload_pins.size() + request_.source_pins.size() > kMaxComparedPinCount;
+    if (!needs_check && !needs_waiter) {
+      const etcd::Sequence observed_revision =
+          std::max({environment_.observed_revision, base_.create_revision, base_.commit_key_revision});
+      auto applied = TRY(send_attempt(make_uncontended_conditions(target_.inode_id, observed_revision)));
+      if (applied) return *std::move(applied);
+    }
+    return commit_as_waiter(needs_check);
+  }
+
+ private:
+  bool has_one_registration() const { return have_one_registration(base_, request_.upload_pins, request_.source_pins); }
+  bool requires_lock() const { return !request_.is_draft && !request_.lock_key.empty(); }
+  std::string get_history_key() const { return keys::format_history_entry(target_.inode_id, request_.commit_id); }
+
+  // The conditions that do not concern the order of commits.
+  std::vector<etcd::Compare> make_conditions() const {
+    std::vector<etcd::Compare> conditions = make_pin_conditions(base_, request_.upload_pins, request_.source_pins);
+    std::ranges::copy(target_.conditions, std::back_inserter(conditions));
+    conditions.push_back(etcd::require_present(keys::format_head(target_.inode_id)));
+    conditions.push_back(etcd::require_absent(get_history_key()));
+    if (requires_lock()) conditions.push_back(etcd::require_present(request_.lock_key));
+    return conditions;
+  }
+
+  Result<AppliedCommit> commit_as_waiter(bool needs_check) {
+    // A short deadline must also leave time for an attempt after the eviction.
+    const auto remaining_time = std::chrono::duration_cast<Duration>(context_.deadline - SteadyClock::now());
+    const Deadline eviction_time = make_deadline(std::min(kWaiterTimeout, remaining_time / 4));
+    net::Backoff backoff;
+    for (size_t round = 0;; ++round) {
+      if (needs_check) {
+        if (auto applied = TRY(update_target())) return *std::move(applied);
+      }
+      const auto conditions = TRY(write_waiter());
+      needs_check = !conditions;
+      if (conditions) {
+        if (auto applied = TRY(send_attempt(*conditions))) return *std::move(applied);
+        // One slow attempt is no evidence that another host has stopped.
+        if (round > 0 && SteadyClock::now() >= eviction_time) {
+          TRY(waiter_->evict_older_waiters(etcd_, start_revision_, context_));
+          continue;
+        }
+      }
+      if (round > 0 && !backoff.wait(context_)) TRY(check_context(context_, "committing to a contended file"));
+    }
+  }
+
+  // Returns the conditions that order the next attempt, or nothing if one of make_conditions() is false.
+  Result<std::optional<std::vector<etcd::Compare>>> write_waiter() {
+    static auto& waits = get_counter("commit_waits", "Commit attempts that took a waiter key, as on a contended file");
+    waits.Increment();
+    const InodeId id = target_.inode_id;
+    if (!waiter_ || waiter_->get_inode_id() != id) waiter_.emplace(environment_.registry, id);
+    etcd::Transaction transaction{make_conditions(), {etcd::Put{waiter_->get_key()}}};
+    const auto format = transaction.add_get({keys::kFormat});
+    const auto result = TRY(etcd_.execute(transaction, context_));
+    if (!result.succeeded) return std::nullopt;
+    if (start_revision_ == 0) start_revision_ = result.revision - 1;
+
+    std::vector conditions{etcd::require_mod_revision(waiter_->get_key(), result.revision)};
+    if (request_.is_draft) return conditions;
+    conditions.push_back(waiter_->require_no_older_waiter(start_revision_));
+    // A host of version 1 ignores waiters.
+    if (result.find_key(format) == nullptr || TRY(decode_format_version(result.find_key(format)->value)) < 2) {
+      conditions.push_back(etcd::require_unchanged_since(keys::format_head(id), result.revision));
     }
     return conditions;
   }
 
-  Result<CommitTarget> choose_target() {
-    const std::string head_key = keys::format_head(base_.inode_id);
-    const std::string entry_key = keys::format_entry(request_.fallback_name);
-    const auto result = TRY(etcd_.execute({.on_success = {etcd::Get{head_key}, etcd::Get{entry_key}}}, context_));
-    if (const auto& heads = result.results.at(0); !heads.empty()) {
-      if (!request_.only_if_base_is_head) return CommitTarget{base_.inode_id};
-      if (TRY(decode_commit(heads.front())).entry.head.sequence != base_.head.sequence) {
-        return CommitTarget{base_.inode_id, false};
-      }
-      return CommitTarget{base_.inode_id, true, {etcd::require_mod_revision(head_key, heads.front().mod_revision)}};
+  // Finds out which of make_conditions() is false. Returns the commit if that is because it has applied, and fails if
+  // it never can.
+  Result<std::optional<AppliedCommit>> update_target() {
+    const Result<CommitTarget> target = choose_target();
+    etcd::Transaction check{make_pin_conditions(base_, request_.upload_pins, request_.source_pins)};
+    const auto draft = check.add_get({get_history_key()}, etcd::Branch::kBoth);
+    const auto result = TRY(etcd_.execute(check, context_));
+    if (request_.is_draft && result.find_key(draft) != nullptr) {
+      return AppliedCommit{{target_.inode_id, TRY(decode_commit(*result.find_key(draft))).entry.head.sequence}};
     }
-    if (const auto& entries = result.results.at(1); !entries.empty()) {
-      const InodeId id = TRY(decode_entry(entries.front())).id;
+    // Read last: once there is no target or a pin is invalid, a copy that has not applied never will.
+    const etcd::Sequence commit_key_revision = base_.commit_key_revision;
+    if (auto applied = TRY(pin_.read_outcome())) return applied;
+    const bool was_cancelled = base_.commit_key_revision != commit_key_revision;
+    if (!has_one_registration() || (!result.succeeded && !was_cancelled)) {
+      return make_error(ErrorCode::kFenced, "a pin of the commit to inode {} is no longer valid", base_.inode_id);
+    }
+    if (target) target_ = *target;
+    if (!target && target.error().code != ErrorCode::kConflict) return std::unexpected(target.error());
+    return std::nullopt;
+  }
+
+  Result<CommitTarget> choose_target() {
+    const std::string entry_key = keys::format_entry(request_.fallback_name);
+    etcd::Transaction read;
+    if (requires_lock()) read.conditions = {etcd::require_present(request_.lock_key)};
+    const auto head = read.add_get({keys::format_head(base_.inode_id)});
+    const auto fallback_entry = read.add_get({entry_key});
+    const auto result = TRY(etcd_.execute(read, context_));
+    if (!result.succeeded) return make_error(ErrorCode::kStale, "the lock on inode {} was lost", base_.inode_id);
+    if (result.find_key(head) != nullptr) return CommitTarget{base_.inode_id};
+    if (request_.is_draft) return make_error(ErrorCode::kStale, "inode {} was removed", base_.inode_id);
+    if (const etcd::KeyValue* entry = result.find_key(fallback_entry)) {
+      const InodeId id = TRY(decode_entry(*entry)).id;
       if (S_ISREG(TRY(read_inode(etcd_, id, result.revision, context_)).inode.mode)) {
-        return CommitTarget{
-            id, !request_.only_if_base_is_head, {etcd::require_mod_revision(entry_key, entries.front().mod_revision)}};
+        return CommitTarget{id, {etcd::require_mod_revision(entry_key, entry->mod_revision)}};
       }
     }
     return make_error(ErrorCode::kStale, "inode {} was removed, and no regular file has the name {}", base_.inode_id,
                       quote_name(request_.fallback_name.name));
   }
 
-  // Returns the result if an earlier copy of this commit applied, and fails with kFenced if none ever can.
-  Result<std::optional<CommitResult>> check_outcome() {
+  auto list_dropped_pins() const { return request_.upload_pins | std::views::take(kMaxComparedPinCount); }
+
+  void add_head_writes(const CommitRecord& record, std::vector<etcd::Operation>& writes) const {
     const std::string& pin_id = base_.handle->get_pin_id();
-    // Fencing deletes the pin's record of the commit, but not the history entry.
-    const etcd::Get history_get{keys::format_history_entry(base_.last_target_id, request_.commit_id)};
-    const auto result = TRY(etcd_.execute(
-        {make_pin_conditions(), {history_get}, {history_get, etcd::Get{keys::format_last_commit(pin_id)}}}, context_));
-    if (!result.succeeded && !result.results.at(1).empty()) {
-      const CommitRecord record = TRY(decode_commit(result.results[1].front()));
-      if (record.commit_id == request_.commit_id) return advance_pin(record, true);
+    const InodeId id = record.inode_id;
+    writes.emplace_back(etcd::Put{keys::format_head(id), encode_commit(record)});
+    writes.emplace_back(make_mtime_put(id, request_.mtime, record.entry.time));
+    writes.emplace_back(etcd::Put{keys::format_last_commit(pin_id), encode_commit(record)});
+    writes.emplace_back(etcd::Put{keys::format_base_pin(pin_id), encode_base_pin({id, record.entry.head})});
+    if (id != base_.inode_id) {
+      writes.emplace_back(etcd::Delete{keys::format_reader(base_.inode_id, pin_id)});
+      writes.emplace_back(etcd::Put{keys::format_reader(id, pin_id), encode_host(environment_.host)});
     }
-    if (!result.results.at(0).empty()) return advance_pin(TRY(decode_commit(result.results[0].front())), false);
-    if (result.succeeded && are_pins_of_one_registration()) return std::nullopt;
-    return make_error(ErrorCode::kFenced, "a pin of the commit to inode {} is no longer valid", base_.inode_id);
+    for (const auto& pin : list_dropped_pins()) {
+      writes.emplace_back(etcd::Delete{keys::format_upload_pin(pin->get_handle().get_pin_id())});
+    }
   }
 
-  Result<std::optional<CommitResult>> send_commit(const CommitTarget& target) {
-    const std::string& pin_id = base_.handle->get_pin_id();
-    const InodeId id = target.inode_id;
-    const Timestamp now = get_wall_time();
+  // Returns nothing if a condition is false.
+  Result<std::optional<AppliedCommit>> send_attempt(const std::vector<etcd::Compare>& order_conditions) {
+    // Checked after `order_conditions` were read, so those predate the failure of a caller that has stopped the call.
+    TRY(check_context(context_, "committing"));
+    const InodeId id = target_.inode_id;
     CommitRecord record{id,
                         request_.commit_id,
                         {.head = {request_.revision},
                          .base_sequence = base_.head.sequence,
-                         .was_head = target.becomes_head,
-                         .host = host_.name,
-                         .time = now}};
-    const std::string value = encode_commit(record);
-
-    etcd::Transaction transaction{make_pin_conditions(),
-                                  {etcd::Put{keys::format_history_entry(id, request_.commit_id), value},
-                                   etcd::Put{keys::format_last_commit(pin_id), value},
-                                   etcd::Put{keys::format_base_pin(pin_id), encode_base_pin({id, record.entry.head})}}};
-    std::ranges::copy(target.conditions, std::back_inserter(transaction.conditions));
-    transaction.conditions.push_back(etcd::require_present(keys::format_head(id)));
-    transaction.conditions.push_back(etcd::require_absent(keys::format_history_entry(id, request_.commit_id)));
-    std::vector<etcd::Operation>& writes = transaction.on_success;
-    if (target.becomes_head) {
-      writes.emplace(writes.begin(), etcd::Get{keys::format_head(id)});
-      writes.emplace_back(etcd::Put{keys::format_head(id), value});
-      writes.emplace_back(make_mtime_put(id, request_.mtime, now));
-    }
-    if (id != base_.inode_id) {
-      writes.emplace_back(etcd::Delete{keys::format_reader(base_.inode_id, pin_id)});
-      writes.emplace_back(etcd::Put{keys::format_reader(id, pin_id), encode_host(host_)});
-    }
-    for (size_t index = 0; index < get_dropped_pin_count(); ++index) {
-      writes.emplace_back(etcd::Delete{keys::format_upload_pin(get_upload_pin(index).handle->get_pin_id())});
+                         .was_head = !request_.is_draft,
+                         .host = environment_.host.name,
+                         .time = get_wall_time(),
+                         .written_bytes = request_.is_draft ? request_.written_bytes : std::nullopt}};
+    etcd::Transaction transaction{make_conditions(), {etcd::Put{get_history_key(), encode_commit(record)}}};
+    std::ranges::copy(order_conditions, std::back_inserter(transaction.conditions));
+    transaction.on_success.emplace_back(etcd::Put{keys::format_change(id)});
+    if (waiter_) transaction.on_success.emplace_back(etcd::Delete{waiter_->get_key()});
+    const auto replaced_head = transaction.add_get({keys::format_head(id)});
+    if (!request_.is_draft) {
+      add_head_writes(record, transaction.on_success);
+      pin_.set_pending_commit(request_.commit_id, id);
     }
 
-    base_.last_attempt_id = request_.commit_id;
-    base_.last_target_id = id;
-    pin_.set_state(base_);
     const auto result = TRY(etcd_.execute(transaction, context_));
+    // The transaction went through etcd's log, so its revision is not below that at the start of the commit.
+    if (start_revision_ == 0) start_revision_ = result.revision;
     if (!result.succeeded) return std::nullopt;
+    if (waiter_) waiter_->mark_deleted();
+    if (request_.is_draft) return AppliedCommit{{id, result.revision}};
+    for (const auto& pin : list_dropped_pins()) environment_.registry.untrack_pin(pin->get_handle().get_pin_id());
     record.entry.head.sequence = result.revision;
-    const auto replaced_compaction = find_compacted_base(result.results.at(0));
-    CommitResult commit_result = advance_pin(record, true);
-    commit_result.replaced_compaction = replaced_compaction;
-    return commit_result;
+    AppliedCommit applied = pin_.advance_pin(record, true);
+    if (auto replaced = decode_commit(*result.find_key(replaced_head))) applied.replaced = *std::move(replaced);
+    return applied;
   }
 
-  std::optional<format::Revision> find_compacted_base(const std::vector<etcd::KeyValue>& replaced_heads) const {
-    if (replaced_heads.empty()) return std::nullopt;
-    const Head head = decode_commit(replaced_heads.front()).value_or(CommitRecord()).entry.head;
-    if (head.sequence != base_.head.sequence || head.revision == base_.head.revision) return std::nullopt;
-    return head.revision;
-  }
-
-  // Unless `is_pin_valid`, the pin does not cover the new revision until it is renewed.
-  CommitResult advance_pin(const CommitRecord& record, bool is_pin_valid) {
-    base_.inode_id = record.inode_id;
-    base_.head = record.entry.head;
-    base_.last_commit_id = record.commit_id;
-    base_.last_commit = {record.inode_id, record.entry.head.sequence, record.entry.was_head};
-    base_.last_commit_revision = record.entry.head.sequence;
-    if (is_pin_valid) {
-      registry_.set_inode(base_.handle->get_pin_id(), record.inode_id);
-      for (size_t index = 0; index < get_dropped_pin_count(); ++index) {
-        registry_.forget_pin(get_upload_pin(index).handle->get_pin_id());
-      }
-    } else {
-      base_.create_revision = 0;
-      base_.is_lost = false;
-    }
-    pin_.set_state(base_);
-    return base_.last_commit;
-  }
-
+  const CommitEnvironment& environment_;
   etcd::KeyValueStore& etcd_;
-  PinRegistry& registry_;
-  const HostInfo& host_;
   const CommitRequest& request_;
   const CallContext& context_;
-  EtcdBasePin& pin_;
-  EtcdBasePin::State base_;
+  PinUpdater pin_;
+  const BasePinState& base_;  // Follows the changes of `pin_`.
+  CommitTarget target_;
+  std::optional<CommitWaiter> waiter_;
+  etcd::Sequence start_revision_ = 0;  // Not below the revision of any write that preceded this call. 0 until known.
 };
 
 }  // namespace
 
-Result<CommitResult> apply_commit(etcd::KeyValueStore& etcd, PinRegistry& registry, const HostInfo& host,
-                                  const CommitRequest& request, const CallContext& context) {
+Result<AppliedCommit> apply_commit(const CommitEnvironment& environment, const CommitRequest& request,
+                                   const CallContext& context) {
   CHECK(!request.commit_id.empty() && request.base_pin != nullptr);
-  const std::lock_guard lock(static_cast<EtcdBasePin&>(*request.base_pin).update_mutex);
-  return Committer(etcd, registry, host, request, context).commit();
+  const BasePin::UpdateLock lock = TRY(request.base_pin->lock_updates(context));
+  return Committer(environment, request, context).commit();
+}
+
+Result<std::optional<AppliedCommit>> cancel_pending_commit(const CommitEnvironment& environment,
+                                                           const CommitRequest& request, const CallContext& context) {
+  CHECK(!request.commit_id.empty() && request.base_pin != nullptr);
+  const BasePin::UpdateLock lock = TRY(request.base_pin->lock_updates(context));
+  PinUpdater pin(environment, *request.base_pin, context);
+  const auto& pending = pin.get_state().pending_commit;
+  if (!pending || pending->commit_id != request.commit_id) return pin.find_last_commit(request.commit_id);
+  return pin.cancel_pending_commit();
 }
 
 }  // namespace sparsefs::metadata

@@ -2,11 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <set>
 #include <thread>
 
 #include "base/metrics.h"
 #include "metadata/commit.h"
+#include "metadata/history.h"
 #include "metadata/keys.h"
 #include "metadata/pin_registry.h"
 
@@ -26,23 +28,30 @@ constexpr size_t kMaxExpectedNameCount = 120;
 struct PinRequest {
   std::optional<BasePinRecord> base;  // Absent for an upload pin.
   std::vector<etcd::Compare> conditions;
-  std::vector<etcd::Operation> gets;  // Run in the same transaction, if the first copy of it succeeds.
+  bool reads_inode = false;
   bool adds_spare_upload_pin = false;
 };
 
 struct CreatedPin {
   std::shared_ptr<const PinHandle> handle;
   etcd::Sequence create_revision = 0;
-  std::vector<std::vector<etcd::KeyValue>> results;  // Of `gets`; empty if they did not run.
+  std::vector<etcd::KeyValue> inode_keys;  // If `reads_inode`, and the first copy of the transaction succeeded.
 };
 
-EtcdBasePin::State make_base_state(const CreatedPin& pin, InodeId id, const Head& head) {
-  return {.handle = pin.handle, .create_revision = pin.create_revision, .inode_id = id, .head = head};
+BasePinState make_base_state(const CreatedPin& pin, InodeId id, const Head& head, std::string history_key) {
+  return {.handle = pin.handle,
+          .create_revision = pin.create_revision,
+          .inode_id = id,
+          .head = head,
+          .history_key = std::move(history_key)};
 }
 
 class EtcdSession final : public Session {
  public:
-  EtcdSession(etcd::KeyValueStore& etcd, HostInfo host) : etcd_(etcd), host_(std::move(host)) {}
+  EtcdSession(etcd::KeyValueStore& etcd, HostInfo host)
+      : etcd_(etcd),
+        host_(std::move(host)),
+        conflict_count_(get_counter("conflicting_commits", "Commits that dropped the changes of a newer head")) {}
 
   ~EtcdSession() override {
     if (!background_thread_.joinable()) return;
@@ -62,24 +71,27 @@ class EtcdSession final : public Session {
   // The pin is unresolved: it needs no condition on the head, so commits of other hosts cannot make it fail.
   Result<PinnedInode> pin_head(InodeId id, std::span<const EntryName> expected_names,
                                const CallContext& context) override {
-    PinRequest request{BasePinRecord{id}, {etcd::require_present(keys::format_head(id))}, {make_inode_get(id)}};
+    PinRequest request{BasePinRecord{id}, {etcd::require_present(keys::format_head(id))}};
+    request.reads_inode = true;
     for (const EntryName& name : expected_names.first(std::min(expected_names.size(), kMaxExpectedNameCount))) {
       request.conditions.push_back({.key = keys::format_entry(name),
                                     .target = etcd::Compare::Target::kValue,
                                     .value = encode_entry({id, false})});
     }
-    request.adds_spare_upload_pin = !find_spare_upload_pin(false);
+    request.adds_spare_upload_pin = !has_spare_upload_pin();
     const auto pin = TRY(create_pin(request, context));
     if (!pin) return make_error(ErrorCode::kStale, "inode {} was removed or renamed, or is not a regular file", id);
-    Inode inode = TRY(pin->results.empty() ? read_inode(etcd_, id, pin->create_revision, context)
-                                           : decode_inode(id, pin->results.front(), 0))
-                      .inode;
-    registry_->set_unresolved({pin->handle->get_pin_id(), pin->create_revision, {id, inode.head}});
-    return PinnedInode{track_pin(make_base_state(*pin, id, inode.head)), std::move(inode)};
+    StoredInode stored = TRY(pin->inode_keys.empty() ? read_inode(etcd_, id, pin->create_revision, context)
+                                                     : decode_inode(id, pin->inode_keys, 0));
+    const Head head = stored.inode.head;
+    registry_->set_unresolved({pin->handle->get_pin_id(), pin->create_revision, {id, head}});
+    std::string history_key =
+        stored.head_commit_id.empty() ? "" : keys::format_history_entry(id, stored.head_commit_id);
+    return PinnedInode{track_pin(make_base_state(*pin, id, head, std::move(history_key))), std::move(stored.inode)};
   }
 
   Result<PinnedInode> pin_history(InodeId id, etcd::Sequence sequence, const CallContext& context) override {
-    EtcdBasePin::State state = TRY(pin_history_entry(id, sequence, context));
+    BasePinState state = TRY(pin_history_entry(id, TRY(find_history_key(id, sequence, context)), context));
     Inode inode = TRY(read_inode(etcd_, id, state.create_revision, context)).inode;
     inode.head = state.head;
     return PinnedInode{track_pin(std::move(state)), std::move(inode)};
@@ -87,30 +99,45 @@ class EtcdSession final : public Session {
 
   Result<std::shared_ptr<BasePin>> copy_pin(BasePin& source, const format::Revision& revision,
                                             const CallContext& context) override {
-    const EtcdBasePin::State state = static_cast<EtcdBasePin&>(source).get_state();
+    const BasePinState state = source.get_state();
     if (state.head.revision == revision) {
       const auto pin = TRY(create_pin({BasePinRecord{state.inode_id, state.head}, state.make_conditions()}, context));
-      if (pin) return track_pin(make_base_state(*pin, state.inode_id, state.head));
+      if (pin) return track_pin(make_base_state(*pin, state.inode_id, state.head, state.history_key));
     }
     return make_error(ErrorCode::kConflict, "the source pin of inode {} no longer pins that revision", state.inode_id);
   }
 
+  Result<std::shared_ptr<BasePin>> pin_uncommitted_revision(const RevisionPinRequest& request,
+                                                            const CallContext& context) override {
+    const BasePinState base = request.base_pin->get_state();
+    if (base.head.revision == request.base && have_one_registration(base, request.upload_pins, request.source_pins)) {
+      const Head head{request.revision};
+      const auto pin = TRY(create_pin(
+          {BasePinRecord{base.inode_id, head}, make_pin_conditions(base, request.upload_pins, request.source_pins)},
+          context));
+      if (pin) return track_pin(make_base_state(*pin, base.inode_id, head, ""));
+    }
+    return make_error(ErrorCode::kConflict, "the base of inode {} has moved, or a pin is invalid", base.inode_id);
+  }
+
   Status renew_pin(BasePin& pin, const CallContext& context) override {
-    auto& base_pin = static_cast<EtcdBasePin&>(pin);
-    const std::lock_guard lock(base_pin.update_mutex);
-    return renew_locked_pin(base_pin, context);
+    const BasePin::UpdateLock lock = TRY(pin.lock_updates(context));
+    return renew_locked_pin(pin, context);
   }
 
   Result<std::shared_ptr<UploadPin>> create_upload_pin(const CallContext& context) override {
-    if (auto spare = find_spare_upload_pin(true)) return spare;
+    if (auto spare = take_spare_upload_pin()) return spare;
     const CreatedPin created = TRY(create_pin({}, context)).value();
-    return std::make_shared<EtcdUploadPin>(created.handle, created.create_revision);
+    return std::make_shared<UploadPin>(created.create_revision, created.handle);
   }
 
   Result<CommitResult> commit(const CommitRequest& request, const CallContext& context) override {
-    const CommitResult result = TRY(apply_commit(etcd_, *registry_, host_, request, context));
-    if (result.replaced_compaction) record_replaced_compaction(request, result);
-    return result;
+    return record_commit(request, TRY(apply_commit(make_commit_environment(), request, context)));
+  }
+
+  Result<std::optional<CommitResult>> cancel_commit(const CommitRequest& request, const CallContext& context) override {
+    const auto applied = TRY(cancel_pending_commit(make_commit_environment(), request, context));
+    return applied.transform([&](const AppliedCommit& commit) { return record_commit(request, commit); });
   }
 
   bool is_compaction_pending(InodeId id) override {
@@ -125,22 +152,50 @@ class EtcdSession final : public Session {
     return registration_;
   }
 
-  void record_replaced_compaction(const CommitRequest& request, const CommitResult& result) EXCLUDES(mutex_) {
-    const bool is_kept = std::ranges::any_of(request.source_pins, [&](const std::shared_ptr<BasePin>& pin) {
-      return static_cast<const EtcdBasePin&>(*pin).get_state().head.revision == result.replaced_compaction;
-    });
+  CommitEnvironment make_commit_environment() { return {etcd_, *registry_, host_, observed_revision_}; }
+
+  CommitResult record_commit(const CommitRequest& request, const AppliedCommit& commit) EXCLUDES(mutex_) {
+    if (!commit.replaced || commit.replaced->commit_id.empty()) return commit.result;
+    const HistoryEntry& replaced = commit.replaced->entry;
+    if (replaced.head.sequence != commit.base.sequence) {
+      conflict_count_.Increment();
+      spdlog::warn(
+          "commit {} to {} (inode {}) was based on {}, and dropped the changes of commit {} by host {}; `sparsefs "
+          "restore` can bring that revision back while it is retained",
+          commit.result.sequence, quote_name(request.fallback_name.name), commit.result.inode_id, commit.base.sequence,
+          replaced.head.sequence, quote_name(replaced.host));
+    } else if (replaced.head.revision != commit.base.revision) {
+      record_replaced_compaction(request, commit.result.inode_id, replaced.head.revision);
+    }
+    return commit.result;
+  }
+
+  void record_replaced_compaction(const CommitRequest& request, InodeId id, const format::Revision& compacted)
+      EXCLUDES(mutex_) {
+    const bool is_kept = std::ranges::any_of(
+        request.source_pins, [&](const auto& pin) { return pin->get_state().head.revision == compacted; });
     const MutexLock lock(mutex_);
-    pending_compaction_expiries_[result.inode_id] = is_kept ? Deadline() : make_deadline(kPendingCompactionLifetime);
+    pending_compaction_expiries_[id] = is_kept ? Deadline() : make_deadline(kPendingCompactionLifetime);
     std::erase_if(pending_compaction_expiries_,
                   [now = SteadyClock::now()](const auto& entry) { return entry.second < now; });
   }
 
   // A write often follows an open at once, so pin_head() creates an upload pin in its own transaction, which saves the
   // write a round trip. A pin that nobody takes holds back nothing, and is released when it expires.
-  std::shared_ptr<UploadPin> find_spare_upload_pin(bool takes_pin) EXCLUDES(mutex_) {
-    const MutexLock lock(mutex_);
+  void expire_spare_upload_pin() REQUIRES(mutex_) {
     if (SteadyClock::now() >= spare_expiry_) spare_upload_pin_.reset();
-    return takes_pin ? std::move(spare_upload_pin_) : spare_upload_pin_;
+  }
+
+  bool has_spare_upload_pin() EXCLUDES(mutex_) {
+    const MutexLock lock(mutex_);
+    expire_spare_upload_pin();
+    return spare_upload_pin_ != nullptr;
+  }
+
+  std::shared_ptr<UploadPin> take_spare_upload_pin() EXCLUDES(mutex_) {
+    const MutexLock lock(mutex_);
+    expire_spare_upload_pin();
+    return std::move(spare_upload_pin_);
   }
 
   // Concurrent callers derive the same session ID from `fenced`, so they make one registration between them.
@@ -148,12 +203,13 @@ class EtcdSession final : public Session {
     const std::string session_id = std::format("{}-{:x}", process_id_, fenced.create_revision);
     const std::string key = keys::format_host(session_id);
     if (get_registration() != fenced) return {};
-    const auto result = TRY(etcd_.execute(
-        {{etcd::require_absent(key)}, {etcd::Put{key, encode_heartbeat(host_)}}, {etcd::Get{key}}}, context));
+    etcd::Transaction transaction{{etcd::require_absent(key)}, {etcd::Put{key, encode_heartbeat(host_)}}};
+    const auto stored_host = transaction.add_get({key}, etcd::Branch::kBoth);
+    const auto result = TRY(etcd_.execute(transaction, context));
     const MutexLock lock(mutex_);
     if (registration_ != fenced) return {};
     spare_upload_pin_.reset();
-    registration_ = {session_id, result.succeeded ? result.revision : result.results.at(0).at(0).create_revision};
+    registration_ = {session_id, result.get_keys(stored_host).at(0).create_revision};
     if (fenced.create_revision != 0) {
       get_counter("session_fencings", "Times that this host found its registration and pins removed").Increment();
       spdlog::warn("this host was fenced and has registered again; its earlier pins are invalid");
@@ -169,8 +225,12 @@ class EtcdSession final : public Session {
           std::make_shared<const PinHandle>(registry_, registration, request.base ? request.base->inode_id : 0);
       const std::string& pin_id = handle->get_pin_id();
       const std::string key = request.base ? keys::format_base_pin(pin_id) : keys::format_upload_pin(pin_id);
-      etcd::Transaction transaction{
-          request.conditions, request.gets, {etcd::Get{key}, etcd::Get{keys::format_host(registration.session_id)}}};
+      etcd::Transaction transaction{request.conditions};
+      const auto stored_pin = transaction.add_get({key}, etcd::Branch::kFailure);
+      const auto stored_host =
+          transaction.add_get({keys::format_host(registration.session_id)}, etcd::Branch::kFailure);
+      std::optional<etcd::ResultHandle> inode_keys;
+      if (request.reads_inode) inode_keys = transaction.add_get(make_inode_get(request.base->inode_id));
       transaction.conditions.push_back(registration.make_condition());
       transaction.conditions.push_back(etcd::require_absent(key));
       transaction.on_success.emplace_back(etcd::Put{key, request.base ? encode_base_pin(*request.base) : ""});
@@ -186,53 +246,62 @@ class EtcdSession final : public Session {
         transaction.on_success.emplace_back(etcd::Put{keys::format_upload_pin(spare_handle->get_pin_id())});
       }
 
-      auto result = TRY(etcd_.execute(transaction, context));
+      const auto result = TRY(etcd_.execute(transaction, context));
+      observed_revision_ = result.revision;
       if (result.succeeded && spare_handle) {
         const MutexLock lock(mutex_);
-        spare_upload_pin_ = std::make_shared<EtcdUploadPin>(spare_handle, result.revision);
+        spare_upload_pin_ = std::make_shared<UploadPin>(result.revision, spare_handle);
         spare_expiry_ = spare_expiry;
       }
-      if (result.succeeded) return CreatedPin{handle, result.revision, std::move(result.results)};
-      if (const auto& pins = result.results.at(0); !pins.empty())
-        return CreatedPin{handle, pins.front().create_revision};
-      const auto& hosts = result.results.at(1);
-      if (!hosts.empty() && hosts.front().create_revision == registration.create_revision) return std::nullopt;
+      if (result.succeeded && inode_keys) return CreatedPin{handle, result.revision, result.get_keys(*inode_keys)};
+      if (result.succeeded) return CreatedPin{handle, result.revision};
+      if (const etcd::KeyValue* pin = result.find_key(stored_pin)) return CreatedPin{handle, pin->create_revision};
+      const etcd::KeyValue* host = result.find_key(stored_host);
+      if (host != nullptr && host->create_revision == registration.create_revision) return std::nullopt;
       TRY(replace_registration(registration, context));
     }
   }
 
-  Result<EtcdBasePin::State> pin_history_entry(InodeId id, etcd::Sequence sequence, const CallContext& context) {
-    for (;;) {  // Repeats only if the entry was compacted or removed meanwhile.
-      const StoredHistory history = TRY(read_history(etcd_, id, context));
-      const auto stored = std::ranges::find(
-          history.entries, sequence, [](const StoredHistoryEntry& candidate) { return candidate.entry.head.sequence; });
-      if (stored == history.entries.end()) {
-        return make_error(ErrorCode::kNotFound, "commit {} is not in the history of inode {}", sequence, id);
-      }
-      const auto pin = TRY(create_pin(
-          {BasePinRecord{id, stored->entry.head}, {etcd::require_mod_revision(stored->key, stored->mod_revision)}},
-          context));
-      if (pin) return make_base_state(*pin, id, stored->entry.head);
+  // Reads the whole history only if no pin of this host has the commit. A flush asks for the commit of its own base.
+  Result<std::string> find_history_key(InodeId id, etcd::Sequence sequence, const CallContext& context) {
+    for (const auto& pin : list_base_pins()) {
+      if (auto key = pin->find_history_key(id, sequence)) return *std::move(key);
     }
+    for (StoredHistoryEntry& stored : TRY(read_history(etcd_, id, 0, context))) {
+      if (stored.entry.head.sequence == sequence) return std::move(stored.key);
+    }
+    return make_error(ErrorCode::kNotFound, "commit {} is not in the history of inode {}", sequence, id);
   }
 
-  Status renew_locked_pin(EtcdBasePin& pin, const CallContext& context) {
-    EtcdBasePin::State state = pin.get_state();
+  Result<BasePinState> pin_history_entry(InodeId id, const std::string& history_key, const CallContext& context) {
+    while (!history_key.empty()) {  // Repeats only if the entry was compacted or removed meanwhile.
+      const auto stored = TRY(etcd_.get(history_key, context));
+      if (!stored) break;
+      const Head head = TRY(decode_commit(*stored)).entry.head;
+      const auto pin = TRY(create_pin(
+          {BasePinRecord{id, head}, {etcd::require_mod_revision(history_key, stored->mod_revision)}}, context));
+      if (pin) return make_base_state(*pin, id, head, history_key);
+    }
+    return make_error(ErrorCode::kNotFound, "the commit is not in the history of inode {}", id);
+  }
+
+  Status renew_locked_pin(BasePin& pin, const CallContext& context) {
+    BasePinState state = pin.get_state();
     if (state.create_revision != 0 &&
         TRY(etcd_.execute({{state.handle->get_registration().make_condition()}}, context)).succeeded) {
       return {};
     }
-    Result<EtcdBasePin::State> renewed = make_error(ErrorCode::kNotFound, "the history was trimmed");
+    Result<BasePinState> renewed = make_error(ErrorCode::kNotFound, "the history was trimmed");
     if (state.head.revision.root) {
-      renewed = pin_history_entry(state.inode_id, state.head.sequence, context);
+      renewed = pin_history_entry(state.inode_id, state.history_key, context);
     } else {  // Such as the head of a new file, which is not in the history. It has no chunk to lose.
       PinRequest request{BasePinRecord{state.inode_id, state.head}};
       // A commit with an unknown outcome could apply twice if its history entry may have been trimmed.
-      if (state.last_attempt_id != state.last_commit_id) {
-        request.conditions.push_back(etcd::require_absent(keys::format_trimmed_head(state.last_target_id)));
+      if (state.pending_commit) {
+        request.conditions.push_back(etcd::require_absent(keys::format_trimmed_head(state.pending_commit->inode_id)));
       }
       const auto created = TRY(create_pin(request, context));
-      if (created) renewed = make_base_state(*created, state.inode_id, state.head);
+      if (created) renewed = make_base_state(*created, state.inode_id, state.head, state.history_key);
     }
     if (!renewed && renewed.error().code != ErrorCode::kNotFound) return std::unexpected(renewed.error());
     // Compaction keeps the sequence, but gives up the chunks of the revision that it replaces.
@@ -244,33 +313,35 @@ class EtcdSession final : public Session {
     }
     state.handle = renewed->handle;
     state.create_revision = renewed->create_revision;
-    state.last_commit_revision = 0;
+    state.commit_key_revision = 0;
     state.is_lost = false;
     pin.set_state(std::move(state));
     return {};
   }
 
-  std::shared_ptr<EtcdBasePin> track_pin(EtcdBasePin::State state) EXCLUDES(mutex_) {
-    auto pin = std::make_shared<EtcdBasePin>(std::move(state));
+  std::shared_ptr<BasePin> track_pin(BasePinState state) EXCLUDES(mutex_) {
+    auto pin = std::make_shared<BasePin>(std::move(state));
     const MutexLock lock(mutex_);
     base_pins_.push_back(pin);
     return pin;
   }
 
+  std::vector<std::shared_ptr<BasePin>> list_base_pins() EXCLUDES(mutex_) {
+    std::vector<std::shared_ptr<BasePin>> pins;
+    const MutexLock lock(mutex_);
+    std::erase_if(base_pins_, [](const auto& pin) { return pin.expired(); });
+    for (const auto& weak_pin : base_pins_) {
+      if (auto pin = weak_pin.lock()) pins.push_back(std::move(pin));
+    }
+    return pins;
+  }
+
   // Renews the pins that fencing has made invalid, since a reader never would.
   Status renew_invalid_pins(const Registration& registration, const CallContext& context) EXCLUDES(mutex_) {
-    std::vector<std::weak_ptr<EtcdBasePin>> pins;
-    {
-      const MutexLock lock(mutex_);
-      std::erase_if(base_pins_, [](const auto& pin) { return pin.expired(); });
-      pins = base_pins_;
-    }
-    for (const auto& weak_pin : pins) {
-      const auto pin = weak_pin.lock();
-      if (!pin) continue;
-      const EtcdBasePin::State state = pin->get_state();
+    for (const auto& pin : list_base_pins()) {
+      const BasePinState state = pin->get_state();
       if (state.is_lost || (state.create_revision != 0 && state.handle->get_registration() == registration)) continue;
-      const std::unique_lock lock(pin->update_mutex, std::try_to_lock);
+      const BasePin::UpdateLock lock = pin->try_lock_updates();
       if (!lock) continue;
       const Status status = renew_locked_pin(*pin, context);
       if (!has_error_code(status, ErrorCode::kFenced)) TRY(status);
@@ -281,9 +352,9 @@ class EtcdSession final : public Session {
   Status send_heartbeat(bool reconciles_pins, const CallContext& context) {
     const Registration registration = get_registration();
     const etcd::Put heartbeat{keys::format_host(registration.session_id), encode_heartbeat(host_)};
-    if (!TRY(etcd_.execute({{registration.make_condition()}, {heartbeat}}, context)).succeeded) {
-      TRY(replace_registration(registration, context));
-    }
+    const auto result = TRY(etcd_.execute({{registration.make_condition()}, {heartbeat}}, context));
+    observed_revision_ = result.revision;
+    if (!result.succeeded) TRY(replace_registration(registration, context));
     TRY(renew_invalid_pins(get_registration(), context));
     TRY(registry_->resolve_pins(etcd_, context));
     return reconciles_pins ? registry_->reconcile_pins(etcd_, registration, context) : Status();
@@ -302,7 +373,10 @@ class EtcdSession final : public Session {
           spdlog::warn("heartbeat failed: {}", status.error().message);
         was_healthy = status.has_value();
       }
-      find_spare_upload_pin(false);
+      {
+        const MutexLock lock(mutex_);
+        expire_spare_upload_pin();
+      }
       // After a failure the pins stay queued for the next round.
       std::ignore = registry_->delete_released_pins(etcd_, context);
     }
@@ -312,9 +386,11 @@ class EtcdSession final : public Session {
   const HostInfo host_;
   const std::string process_id_ = generate_random_id();
   const std::shared_ptr<PinRegistry> registry_ = std::make_shared<PinRegistry>();
+  prometheus::Counter& conflict_count_;
+  std::atomic<etcd::Sequence> observed_revision_ = 0;
   Mutex mutex_;
   Registration registration_ GUARDED_BY(mutex_);
-  std::vector<std::weak_ptr<EtcdBasePin>> base_pins_ GUARDED_BY(mutex_);
+  std::vector<std::weak_ptr<BasePin>> base_pins_ GUARDED_BY(mutex_);
   std::shared_ptr<UploadPin> spare_upload_pin_ GUARDED_BY(mutex_);
   Deadline spare_expiry_ GUARDED_BY(mutex_);
   std::map<InodeId, Deadline> pending_compaction_expiries_ GUARDED_BY(mutex_);
@@ -334,10 +410,12 @@ Result<std::vector<HostInfo>> list_inode_hosts(etcd::KeyValueStore& etcd, InodeI
   etcd::Get readers = etcd::make_prefix_get(keys::format_prefix(keys::kReaders, id));
   readers.limit = 2 * limit;  // A host may have several pins.
   readers.oldest_first = true;
-  const auto result = TRY(etcd.execute({.on_success = {readers}}, context));
+  etcd::Transaction read;
+  const auto reader_keys = read.add_get(readers);
+  const auto result = TRY(etcd.execute(read, context));
   std::set<std::string> values;
   std::vector<HostInfo> hosts;
-  for (const etcd::KeyValue& key : result.results.at(0)) {
+  for (const etcd::KeyValue& key : result.get_keys(reader_keys)) {
     if (hosts.size() < limit && values.insert(key.value).second) hosts.push_back(TRY(decode_host(key)));
   }
   return hosts;

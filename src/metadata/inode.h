@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "etcd/key_value_store.h"
@@ -49,9 +50,11 @@ struct HistoryEntry {
   Head head;
   etcd::Sequence base_sequence = 0;      // The commit that the writer built on.
   etcd::Sequence replaced_sequence = 0;  // The previous head; if it is not the base, its changes were dropped.
-  bool was_head = true;                  // False for the late retry of a failed close that lost to a newer commit.
+  bool was_head = true;                  // False for a draft.
   std::string host;
   Timestamp time;
+  std::optional<uint64_t> written_bytes;  // Of a draft, if known: what it adds to its base.
+  InodeId inode_id = 0;                   // That received the commit; not the file's own after a rename over it.
 };
 
 }  // namespace sparsefs::metadata

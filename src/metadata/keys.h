@@ -21,6 +21,8 @@ inline constexpr std::string_view kInodes = "sparsefs/inode/";
 inline constexpr std::string_view kEntries = "sparsefs/entry/";
 inline constexpr std::string_view kSubdirectories = "sparsefs/subdirectory/";
 inline constexpr std::string_view kHistories = "sparsefs/history/";
+inline constexpr std::string_view kHistoryLinks = "sparsefs/history-link/";
+inline constexpr std::string_view kRemovedHistories = "sparsefs/history-garbage/";
 inline constexpr std::string_view kHosts = "sparsefs/host/";
 inline constexpr std::string_view kPins = "sparsefs/pin/";
 inline constexpr std::string_view kReaders = "sparsefs/reader/";
@@ -47,6 +49,10 @@ inline std::string format_history_entry(InodeId id, std::string_view commit_id) 
   return std::format("{}commit/{}", format_prefix(kHistories, id), commit_id);
 }
 inline std::string format_trimmed_head(InodeId id) { return format_prefix(kHistories, id) + "trimmed"; }
+inline std::string format_history_link(InodeId owner_id, InodeId segment_id) {
+  return std::format("{}{:016x}", format_prefix(kHistoryLinks, owner_id), segment_id);
+}
+inline std::string format_removed_history(InodeId id) { return std::format("{}{:016x}", kRemovedHistories, id); }
 inline bool is_trimmed_head(std::string_view key) {
   return key.substr(kHistories.size() + kNumberLength) == "/trimmed";
 }

@@ -10,8 +10,10 @@
 #include "base/thread_pool.h"
 #include "metadata/filesystem_binding.h"
 #include "metadata/format_version.h"
+#include "metadata/history.h"
 #include "metadata/keys.h"
 #include "metadata/namespace_transaction.h"
+#include "metadata/retention.h"
 #include "net/retry.h"
 
 namespace sparsefs::metadata {
@@ -21,12 +23,6 @@ namespace {
 constexpr size_t kEntriesPerTransaction = etcd::kMaxOperationCount / 2;
 constexpr uint64_t kDirectoryPageSize = 1024;
 constexpr size_t kListingConcurrency = 8;
-
-// Random IDs need no shared counter. Create also checks that the ID is not in use.
-InodeId generate_inode_id() {
-  constexpr InodeId kTopBit = InodeId{1} << 61;
-  return kTopBit | (std::stoull(generate_random_id().substr(0, keys::kNumberLength), nullptr, 16) & (kTopBit - 1));
-}
 
 Status initialize_filesystem(etcd::KeyValueStore& etcd, const CallContext& context) {
   const Timestamp now = get_wall_time();
@@ -40,7 +36,7 @@ Status initialize_filesystem(etcd::KeyValueStore& etcd, const CallContext& conte
   // Version 1, because an older process may be registered already.
   TRY(etcd.execute({{etcd::require_absent(keys::kFormat)},
                     {etcd::Put{keys::kFormat, encode_format_version(1)}, make_attributes_put(root),
-                     make_mtime_put(root.id, now, now)}},
+                     make_mtime_put(root.id, now, now), make_retention_put({})}},
                    context));
   return {};
 }
@@ -126,7 +122,7 @@ Result<RenameResult> plan_rename(NamespaceTransaction& transaction, const EntryN
     if (!S_ISDIR(result.moved.mode) && S_ISDIR(result.target->mode)) {
       return make_error(ErrorCode::kIsDirectory, "{} is a directory", quote_name(target.name));
     }
-    TRY(transaction.drop_link(*result.target));
+    TRY(transaction.drop_link(*result.target, S_ISREG(result.moved.mode) ? result.moved.id : 0));
   }
   if (moves_directory) transaction.add_write(etcd::Put{keys::kDirectoryMove});
   return result;
@@ -143,26 +139,38 @@ Result<Inode> plan_attribute_change(NamespaceTransaction& transaction, InodeId i
   return inode;
 }
 
+// The gets of the inode that a directory entry names.
+class InodeRead {
+ public:
+  InodeRead(etcd::Transaction& transaction, const EntryRecord& entry, etcd::Sequence revision)
+      : id_(entry.id), inode_keys_(transaction.add_get(make_inode_get(id_, revision))) {
+    if (entry.is_directory) subdirectories_ = transaction.add_get(make_subdirectory_count(id_, revision));
+  }
+
+  Result<Inode> decode_result(const etcd::TransactionResult& result) const {
+    const uint64_t subdirectory_count = subdirectories_ ? result.get_count(*subdirectories_) : 0;
+    return TRY(decode_inode(id_, result.get_keys(inode_keys_), subdirectory_count)).inode;
+  }
+
+ private:
+  InodeId id_;
+  etcd::ResultHandle inode_keys_;
+  std::optional<etcd::ResultHandle> subdirectories_;
+};
+
 // Reads the inodes of `entries`, which are at most kEntriesPerTransaction keys of one directory, at `revision`.
 Result<std::vector<DirectoryEntry>> read_entry_inodes(etcd::KeyValueStore& etcd,
                                                       std::span<const etcd::KeyValue> entries, etcd::Sequence revision,
                                                       const CallContext& context) {
-  std::vector<EntryRecord> records;
-  std::vector<etcd::Operation> gets;
-  for (const etcd::KeyValue& entry : entries) {
-    const EntryRecord& record = records.emplace_back(TRY(decode_entry(entry)));
-    gets.emplace_back(make_inode_get(record.id, revision));
-    if (record.is_directory) gets.emplace_back(make_subdirectory_count(record.id, revision));
-  }
-  const auto result = TRY(etcd.execute({.on_success = std::move(gets)}, context));
+  etcd::Transaction transaction;
+  std::vector<InodeRead> reads;
+  for (const etcd::KeyValue& entry : entries) reads.emplace_back(transaction, TRY(decode_entry(entry)), revision);
+  const auto result = TRY(etcd.execute(transaction, context));
 
   std::vector<DirectoryEntry> page;
-  size_t result_index = 0;
-  for (const EntryRecord& record : records) {
-    const std::vector<etcd::KeyValue>& inode_keys = result.results.at(result_index++);
-    const uint64_t subdirectory_count = record.is_directory ? result.counts.at(result_index++) : 0;
-    page.push_back({entries[page.size()].key.substr(keys::kEntries.size() + keys::kNumberLength + 1),
-                    TRY(decode_inode(record.id, inode_keys, subdirectory_count)).inode});
+  for (const auto& [entry, read] : std::views::zip(entries, reads)) {
+    Inode inode = TRY(read.decode_result(result));
+    page.push_back({entry.key.substr(keys::kEntries.size() + keys::kNumberLength + 1), std::move(inode)});
   }
   return page;
 }
@@ -218,15 +226,13 @@ Result<std::unique_ptr<Namespace>> Namespace::open(etcd::KeyValueStore& etcd, co
 Result<Inode> Namespace::lookup(const EntryName& name, const CallContext& context) {
   TRY(validate_name(name.name));
   const std::optional<EntryRecord> hint = state_->hints.find_hint(name);
-  etcd::Transaction read{.on_success = {etcd::Get{keys::format_entry(name)}}};
-  if (hint) read.on_success.emplace_back(make_inode_get(hint->id));
-  if (hint && hint->is_directory) read.on_success.emplace_back(make_subdirectory_count(hint->id));
+  etcd::Transaction read;
+  const auto entry = read.add_get({keys::format_entry(name)});
+  const auto hinted_inode = hint.transform([&](const EntryRecord& record) { return InodeRead(read, record, 0); });
   const auto result = TRY(state_->etcd.execute(read, context));
-  const std::vector<etcd::KeyValue>& entries = result.results.at(0);
+  const std::vector<etcd::KeyValue>& entries = result.get_keys(entry);
   if (entries.empty()) return make_error(ErrorCode::kNotFound, "{} does not exist", quote_name(name.name));
-  if (hint && hint->id == TRY(decode_entry(entries.front())).id) {
-    return TRY(decode_inode(hint->id, result.results.at(1), hint->is_directory ? result.counts.at(2) : 0)).inode;
-  }
+  if (hint && hint->id == TRY(decode_entry(entries.front())).id) return hinted_inode->decode_result(result);
   Inode inode = TRY(read_entry_inodes(state_->etcd, entries, result.revision, context)).front().inode;
   state_->hints.set_hint(name, inode);
   return inode;
@@ -292,13 +298,16 @@ Result<std::vector<DirectoryEntry>> Namespace::list_directory(InodeId id, const 
   etcd::Get page = etcd::make_prefix_get(keys::format_prefix(keys::kEntries, id));
   page.key += after + '\0';
   page.limit = kDirectoryPageSize;
-  const auto result = TRY(state_->etcd.execute({.on_success = {make_inode_get(id), page}}, context));
-  if (!S_ISDIR(TRY(decode_inode(id, result.results.at(0), 0)).inode.mode)) {
+  etcd::Transaction read;
+  const auto directory = read.add_get(make_inode_get(id));
+  const auto entry_keys = read.add_get(page);
+  const auto result = TRY(state_->etcd.execute(read, context));
+  if (!S_ISDIR(TRY(decode_inode(id, result.get_keys(directory), 0)).inode.mode)) {
     return make_error(ErrorCode::kNotDirectory, "inode {} is not a directory", id);
   }
   // etcd's JSON gateway encodes each reply on one core, and that is most of the time of a listing.
-  const auto batches = std::span(result.results.at(1)) | std::views::chunk(kEntriesPerTransaction);
-  std::vector<DirectoryEntry> entries(result.results[1].size());
+  const auto batches = std::span(result.get_keys(entry_keys)) | std::views::chunk(kEntriesPerTransaction);
+  std::vector<DirectoryEntry> entries(result.get_keys(entry_keys).size());
   TRY(state_->listing_pool.run_parallel(batches.size(), kListingConcurrency, [&](size_t index) -> Status {
     auto batch = TRY(read_entry_inodes(state_->etcd, batches[index], result.revision, context));
     std::ranges::move(batch, entries.begin() + index * kEntriesPerTransaction);
@@ -309,11 +318,11 @@ Result<std::vector<DirectoryEntry>> Namespace::list_directory(InodeId id, const 
 }
 
 Result<std::vector<HistoryEntry>> Namespace::list_history(InodeId id, const CallContext& context) {
-  StoredHistory history = TRY(read_history(state_->etcd, id, context));
-  if (history.entries.empty()) TRY(get_inode(id, context));
+  std::vector<StoredHistoryEntry> history = TRY(read_history(state_->etcd, id, 0, context));
+  if (history.empty()) TRY(get_inode(id, context));
   std::vector<HistoryEntry> entries;
-  entries.reserve(history.entries.size());
-  for (StoredHistoryEntry& stored : history.entries) entries.push_back(std::move(stored.entry));
+  entries.reserve(history.size());
+  for (StoredHistoryEntry& stored : history) entries.push_back(std::move(stored.entry));
   return entries;
 }
 

@@ -46,13 +46,14 @@ class Namespace {
   // Returns the inode as it is afterwards. The last unlink drops its head and history; pins stay.
   Result<Inode> unlink(const EntryName& name, const CallContext& context);
   Status remove_directory(const EntryName& name, const CallContext& context);
+  // A regular file that replaces another continues its history, once the cluster has format version 2.
   Result<RenameResult> rename(const EntryName& source, const EntryName& target, RenameMode mode,
                               const CallContext& context);
   // Also sets ctime.
   Result<Inode> set_attributes(InodeId id, const AttributeChange& change, const CallContext& context);
   // Returns the next page of entries after the name `after` in byte order; an empty page is the end.
   Result<std::vector<DirectoryEntry>> list_directory(InodeId id, const std::string& after, const CallContext& context);
-  // Newest first.
+  // The file's own entries, newest first, and then those of the files that it has replaced, the last replaced first.
   Result<std::vector<HistoryEntry>> list_history(InodeId id, const CallContext& context);
 
  private:

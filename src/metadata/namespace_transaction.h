@@ -4,6 +4,7 @@
 #include <set>
 
 #include "metadata/entry_hints.h"
+#include "metadata/history.h"
 #include "metadata/update_applier.h"
 
 namespace sparsefs::metadata {
@@ -34,16 +35,23 @@ class NamespaceTransaction {
   void delete_entry(const EntryName& name);
   // Stores the attributes, and sets ctime.
   void put_attributes(Inode& inode);
-  // Removes one link, and the inode with its last link. A directory must be empty.
-  Status drop_link(Inode& inode);
+  // Removes one link, and the inode with its last link. A directory must be empty. If `successor_id` is not 0, that
+  // regular file takes the name, and with it the history.
+  Status drop_link(Inode& inode, InodeId successor_id = 0);
   void add_write(etcd::Operation write) { writes_.push_back(std::move(write)); }
 
   // Also updates the mtime of each directory whose entries changed.
   Update take_update();
 
  private:
-  Result<etcd::TransactionResult> read_snapshot(std::vector<etcd::Operation> gets);
+  Result<etcd::TransactionResult> read_snapshot(etcd::Transaction read);
   Status add_inode(InodeId id, std::span<const etcd::KeyValue> inode_keys);
+  Status require_empty_directory(InodeId id);
+  // Returns the file's first kMaxMovedLinkCount + 1 links.
+  Result<std::vector<etcd::KeyValue>> get_history_links(InodeId id);
+  Status delete_history(InodeId id);
+  Status link_history(InodeId id, InodeId successor_id);
+  Status copy_history(InodeId id, InodeId successor_id);
 
   etcd::KeyValueStore& etcd_;
   EntryHints& hints_;
@@ -52,6 +60,8 @@ class NamespaceTransaction {
   etcd::Sequence revision_ = 0;
   std::map<EntryName, std::optional<EntryRecord>> entries_;
   std::map<InodeId, Inode> inodes_;
+  std::map<InodeId, std::vector<etcd::KeyValue>> history_links_;
+  uint64_t format_version_ = 1;
   std::set<InodeId> changed_directories_;
   std::vector<etcd::Compare> conditions_;
   std::vector<etcd::Operation> writes_;

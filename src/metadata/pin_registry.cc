@@ -1,5 +1,7 @@
 #include "metadata/pin_registry.h"
 
+#include <ranges>
+
 #include "metadata/keys.h"
 
 namespace sparsefs::metadata {
@@ -24,17 +26,6 @@ etcd::Compare Registration::make_condition() const {
   return etcd::require_create_revision(keys::format_host(session_id), create_revision);
 }
 
-etcd::Compare EtcdUploadPin::make_condition() const {
-  return etcd::require_create_revision(keys::format_upload_pin(handle->get_pin_id()), upload_id);
-}
-
-std::vector<etcd::Compare> EtcdBasePin::State::make_conditions() const {
-  const std::string& pin_id = handle->get_pin_id();
-  return {handle->get_registration().make_condition(), etcd::require_present(keys::format_base_pin(pin_id)),
-          etcd::require_create_revision(keys::format_base_pin(pin_id), create_revision),
-          etcd::require_mod_revision(keys::format_last_commit(pin_id), last_commit_revision)};
-}
-
 Result<bool> delete_registration(etcd::KeyValueStore& etcd, const std::string& session_id,
                                  std::vector<etcd::Compare> conditions, const CallContext& context) {
   std::vector<etcd::Operation> reader_deletions;
@@ -42,12 +33,11 @@ Result<bool> delete_registration(etcd::KeyValueStore& etcd, const std::string& s
     if (inode_id != 0) reader_deletions.emplace_back(etcd::Delete{keys::format_reader(inode_id, pin_id)});
   }
   const std::string host_key = keys::format_host(session_id);
-  const auto result =
-      TRY(etcd.execute({std::move(conditions),
-                        {etcd::Delete{host_key}, etcd::make_prefix_delete(keys::format_session_pins(session_id))},
-                        {etcd::Get{host_key}}},
-                       context));
-  if (!result.succeeded && !result.results.at(0).empty()) return false;
+  etcd::Transaction transaction{
+      std::move(conditions), {etcd::Delete{host_key}, etcd::make_prefix_delete(keys::format_session_pins(session_id))}};
+  const auto host = transaction.add_get({host_key}, etcd::Branch::kFailure);
+  const auto result = TRY(etcd.execute(transaction, context));
+  if (!result.succeeded && result.find_key(host) != nullptr) return false;
   TRY(etcd.execute_in_batches(reader_deletions, context));
   return result.succeeded || result.was_resent;
 }
@@ -77,18 +67,27 @@ void PinRegistry::release_pin(const std::string& pin_id) {
   unresolved_pins_.erase(pin_id);
 }
 
-void PinRegistry::forget_pin(const std::string& pin_id) {
+void PinRegistry::untrack_pin(const std::string& pin_id) {
   const MutexLock lock(mutex_);
   held_pins_.erase(pin_id);
 }
 
+void PinRegistry::release_waiter(std::string key) {
+  const MutexLock lock(mutex_);
+  released_waiters_.insert(std::move(key));
+}
+
 Status PinRegistry::delete_released_pins(etcd::KeyValueStore& etcd, const CallContext& context) {
   std::map<std::string, InodeId> pins;
+  std::set<std::string> waiters;
   {
     const MutexLock lock(mutex_);
     pins.swap(released_pins_);
+    waiters.swap(released_waiters_);
   }
   std::vector<etcd::Operation> deletions;
+  deletions.reserve(waiters.size() + 2 * pins.size());
+  for (const std::string& key : waiters) deletions.emplace_back(etcd::Delete{key});
   for (const auto& [pin_id, inode_id] : pins) {
     if (inode_id != 0) deletions.emplace_back(etcd::Delete{keys::format_reader(inode_id, pin_id)});
     deletions.emplace_back(etcd::make_prefix_delete(keys::format_pin_prefix(pin_id)));
@@ -97,31 +96,31 @@ Status PinRegistry::delete_released_pins(etcd::KeyValueStore& etcd, const CallCo
   if (result) return {};
   const MutexLock lock(mutex_);
   released_pins_.merge(pins);
+  released_waiters_.merge(waiters);
   return std::unexpected(result.error());
 }
 
 Status PinRegistry::resolve_pins(etcd::KeyValueStore& etcd, const CallContext& context) {
   for (;;) {
     etcd::Transaction transaction;
-    std::vector<std::string> pin_ids;
+    std::map<std::string, etcd::ResultHandle> stored_pins;
     {
       const MutexLock lock(mutex_);
-      for (const auto& [pin_id, pin] : unresolved_pins_) {
-        if (pin_ids.size() == etcd::kMaxOperationCount) break;
+      for (const auto& [pin_id, pin] : unresolved_pins_ | std::views::take(etcd::kMaxOperationCount)) {
         const std::string key = keys::format_base_pin(pin_id);
-        pin_ids.push_back(pin_id);
         transaction.conditions.push_back(etcd::require_mod_revision(key, pin.create_revision));
         transaction.on_success.emplace_back(etcd::Put{key, encode_base_pin(pin.record)});
-        transaction.on_failure.emplace_back(etcd::Get{key});
+        stored_pins[pin_id] = transaction.add_get({key}, etcd::Branch::kFailure);
       }
     }
-    if (pin_ids.empty()) return {};
+    if (stored_pins.empty()) return {};
     const auto result = TRY(etcd.execute(transaction, context));
     const MutexLock lock(mutex_);
-    for (size_t index = 0; index < pin_ids.size(); ++index) {
-      const std::vector<etcd::KeyValue>& stored = result.results.at(index);
-      if (stored.empty() || stored.front().mod_revision != transaction.conditions[index].revision) {
-        unresolved_pins_.erase(pin_ids[index]);
+    for (const auto& [pin_id, handle] : stored_pins) {
+      const auto pin = unresolved_pins_.find(pin_id);
+      const etcd::KeyValue* stored = result.succeeded ? nullptr : result.find_key(handle);
+      if (pin != unresolved_pins_.end() && (stored == nullptr || stored->mod_revision != pin->second.create_revision)) {
+        unresolved_pins_.erase(pin);
       }
     }
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/mutex.h"
 #include "metadata/records.h"
@@ -38,7 +39,9 @@ class PinRegistry {
   void set_inode(const std::string& pin_id, InodeId inode_id) EXCLUDES(mutex_);
   void release_pin(const std::string& pin_id) EXCLUDES(mutex_);
   // For a pin whose key is already deleted.
-  void forget_pin(const std::string& pin_id) EXCLUDES(mutex_);
+  void untrack_pin(const std::string& pin_id) EXCLUDES(mutex_);
+  // The key is deleted before every pin that is released later, so no attempt that it guards outlives those.
+  void release_waiter(std::string key) EXCLUDES(mutex_);
 
   Status delete_released_pins(etcd::KeyValueStore& etcd, const CallContext& context) EXCLUDES(mutex_);
   // Stores the revision of each unresolved pin, which the collector can look up only until etcd compacts it.
@@ -52,6 +55,7 @@ class PinRegistry {
   uint64_t pin_count_ GUARDED_BY(mutex_) = 0;
   std::map<std::string, InodeId> held_pins_ GUARDED_BY(mutex_);
   std::map<std::string, InodeId> released_pins_ GUARDED_BY(mutex_);
+  std::set<std::string> released_waiters_ GUARDED_BY(mutex_);
   std::map<std::string, UnresolvedPin> unresolved_pins_ GUARDED_BY(mutex_);
 };
 
@@ -73,54 +77,6 @@ class PinHandle {
   const std::shared_ptr<PinRegistry> registry_;
   const Registration registration_;
   const std::string pin_id_;
-};
-
-struct EtcdUploadPin final : UploadPin {
-  EtcdUploadPin(std::shared_ptr<const PinHandle> pin_handle, format::UploadId id)
-      : handle(std::move(pin_handle)), upload_id(id) {}
-
-  format::UploadId get_upload_id() const override { return upload_id; }
-  etcd::Compare make_condition() const;
-
-  const std::shared_ptr<const PinHandle> handle;
-  const format::UploadId upload_id;
-};
-
-class EtcdBasePin final : public BasePin {
- public:
-  struct State {
-    std::shared_ptr<const PinHandle> handle;
-    etcd::Sequence create_revision = 0;       // Of the pin's base key; 0 if the pin is known to be invalid.
-    etcd::Sequence last_commit_revision = 0;  // The mod_revision of its commit key.
-    bool is_lost = false;                     // Renewal has failed.
-    InodeId inode_id = 0;
-    Head head;
-    std::string last_commit_id;
-    CommitResult last_commit;
-    std::string last_attempt_id;  // The commit that was sent last, whatever its outcome.
-    InodeId last_target_id = 0;   // The inode that it was sent to.
-
-    // Hold while the pin exists and no commit that this state does not reflect has moved it.
-    std::vector<etcd::Compare> make_conditions() const;
-  };
-
-  explicit EtcdBasePin(State state) : state_(std::move(state)) {}
-
-  State get_state() const EXCLUDES(mutex_) {
-    const MutexLock lock(mutex_);
-    return state_;
-  }
-  void set_state(State state) EXCLUDES(mutex_) {
-    const MutexLock lock(mutex_);
-    state_ = std::move(state);
-  }
-
-  // Held across the etcd calls of a commit or a renewal, and ordered before every other lock of the module.
-  std::mutex update_mutex;
-
- private:
-  mutable Mutex mutex_;  // Ordered before PinRegistry's.
-  State state_ GUARDED_BY(mutex_);
 };
 
 }  // namespace sparsefs::metadata

@@ -76,6 +76,11 @@ Result<uint64_t> keys::parse_number(std::string_view key, std::string_view table
 
 std::string quote_name(std::string_view name) { return fmt::format("{:?}", name); }
 
+InodeId generate_inode_id() {
+  constexpr InodeId kTopBit = InodeId{1} << 61;
+  return kTopBit | (std::stoull(generate_random_id().substr(0, keys::kNumberLength), nullptr, 16) & (kTopBit - 1));
+}
+
 std::string encode_entry(const EntryRecord& entry) {
   return serialize_json({{"inode", entry.id}, {"is_directory", entry.is_directory}});
 }
@@ -94,18 +99,21 @@ std::string encode_commit(const CommitRecord& commit) {
                {"was_head", commit.entry.was_head},
                {"host", commit.entry.host},
                {"time", encode_time(commit.entry.time)}});
+  if (commit.entry.written_bytes) json["written_bytes"] = *commit.entry.written_bytes;
   return serialize_json(json);
 }
 
 Result<CommitRecord> decode_commit(const etcd::KeyValue& key) {
   return etcd::decode_json(key.value, key.key, [&](const etcd::Json& json) {
-    return CommitRecord{json.at("inode"),
+    CommitRecord commit{json.at("inode"),
                         etcd::decode_base64(json.at("commit_id").get<std::string>()),
                         {.head = decode_head(json, key),
                          .base_sequence = json.at("base_sequence"),
                          .was_head = json.at("was_head"),
                          .host = json.at("host"),
                          .time = decode_time(json.at("time"))}};
+    if (json.contains("written_bytes")) commit.entry.written_bytes = json.at("written_bytes").get<uint64_t>();
+    return commit;
   });
 }
 
@@ -172,8 +180,10 @@ Result<StoredInode> decode_inode(InodeId id, std::span<const etcd::KeyValue> ino
   if (inode_keys.size() != (S_ISREG(inode.mode) ? 3 : 2)) {
     return make_error(ErrorCode::kCorrupt, "inode {} has {} keys", id, inode_keys.size());
   }
+  CommitRecord head_commit;
   if (S_ISREG(inode.mode)) {
-    inode.head = TRY(decode_commit(inode_keys[1])).entry.head;
+    head_commit = TRY(decode_commit(inode_keys[1]));
+    inode.head = head_commit.entry.head;
     inode.head.key_creation_sequence = inode_keys[1].create_revision;
   }
   const auto [mtime, ctime] =
@@ -183,7 +193,7 @@ Result<StoredInode> decode_inode(InodeId id, std::span<const etcd::KeyValue> ino
   inode.mtime = mtime;
   inode.ctime = std::max(inode.ctime, ctime);
   inode.link_count += subdirectory_count;
-  return StoredInode{std::move(inode), inode_keys.front().mod_revision};
+  return StoredInode{std::move(inode), inode_keys.front().mod_revision, std::move(head_commit.commit_id)};
 }
 
 etcd::Get make_inode_get(InodeId id, etcd::Sequence revision) {
@@ -198,35 +208,11 @@ etcd::Get make_subdirectory_count(InodeId id, etcd::Sequence revision) {
 
 Result<StoredInode> read_inode(etcd::KeyValueStore& etcd, InodeId id, etcd::Sequence revision,
                                const CallContext& context) {
-  const auto result =
-      TRY(etcd.execute({.on_success = {make_inode_get(id, revision), make_subdirectory_count(id, revision)}}, context));
-  return decode_inode(id, result.results.at(0), result.counts.at(1));
-}
-
-std::string encode_trimmed_head(etcd::Sequence sequence) { return serialize_json({{"sequence", sequence}}); }
-
-Result<StoredHistory> read_history(etcd::KeyValueStore& etcd, InodeId id, const CallContext& context) {
-  StoredHistory history;
-  std::optional<etcd::Sequence> previous_head;
-  const auto add_key = [&](const etcd::KeyValue& key) -> Status {
-    if (keys::is_trimmed_head(key.key)) {
-      history.trimmed_head_revision = key.mod_revision;
-      previous_head = TRY(etcd::decode_json(
-          key.value, key.key, [](const etcd::Json& json) { return json.at("sequence").get<etcd::Sequence>(); }));
-    } else {
-      history.entries.push_back({TRY(decode_commit(key)).entry, key.key, key.mod_revision});
-    }
-    return {};
-  };
-  TRY(etcd.scan(keys::format_prefix(keys::kHistories, id), 0, add_key, context));
-
-  std::ranges::sort(history.entries, {}, [](const StoredHistoryEntry& stored) { return stored.entry.head.sequence; });
-  for (StoredHistoryEntry& stored : history.entries) {
-    stored.entry.replaced_sequence = previous_head.value_or(stored.entry.base_sequence);
-    if (stored.entry.was_head) previous_head = stored.entry.head.sequence;
-  }
-  std::ranges::reverse(history.entries);
-  return history;
+  etcd::Transaction read;
+  const auto inode_keys = read.add_get(make_inode_get(id, revision));
+  const auto subdirectories = read.add_get(make_subdirectory_count(id, revision));
+  const auto result = TRY(etcd.execute(read, context));
+  return decode_inode(id, result.get_keys(inode_keys), result.get_count(subdirectories));
 }
 
 }  // namespace sparsefs::metadata

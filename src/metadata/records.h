@@ -8,6 +8,9 @@ namespace sparsefs::metadata {
 // Escapes a file name for a message.
 std::string quote_name(std::string_view name);
 
+// Random IDs need no shared counter.
+InodeId generate_inode_id();
+
 struct EntryRecord {
   InodeId id = 0;
   bool is_directory = false;
@@ -20,7 +23,7 @@ Result<EntryRecord> decode_entry(const etcd::KeyValue& key);
 struct CommitRecord {
   InodeId inode_id = 0;
   std::string commit_id;  // Empty in the head of a new file.
-  HistoryEntry entry;     // Without replaced_sequence.
+  HistoryEntry entry;     // Without replaced_sequence and inode_id.
 };
 std::string encode_commit(const CommitRecord& commit);
 Result<CommitRecord> decode_commit(const etcd::KeyValue& key);
@@ -51,6 +54,7 @@ etcd::Put make_mtime_put(InodeId id, Timestamp mtime, Timestamp ctime);
 struct StoredInode {
   Inode inode;
   etcd::Sequence attributes_revision = 0;
+  std::string head_commit_id;  // Empty for a file without a commit.
 };
 // Decodes the keys under one inode's prefix; no keys is kNotFound.
 Result<StoredInode> decode_inode(InodeId id, std::span<const etcd::KeyValue> inode_keys, uint64_t subdirectory_count);
@@ -58,17 +62,5 @@ etcd::Get make_inode_get(InodeId id, etcd::Sequence revision = 0);
 etcd::Get make_subdirectory_count(InodeId id, etcd::Sequence revision = 0);
 Result<StoredInode> read_inode(etcd::KeyValueStore& etcd, InodeId id, etcd::Sequence revision,
                                const CallContext& context);
-
-struct StoredHistoryEntry {
-  HistoryEntry entry;
-  std::string key;
-  etcd::Sequence mod_revision = 0;
-};
-struct StoredHistory {
-  std::vector<StoredHistoryEntry> entries;   // Newest first.
-  etcd::Sequence trimmed_head_revision = 0;  // The mod_revision of keys::format_trimmed_head.
-};
-std::string encode_trimmed_head(etcd::Sequence sequence);
-Result<StoredHistory> read_history(etcd::KeyValueStore& etcd, InodeId id, const CallContext& context);
 
 }  // namespace sparsefs::metadata

@@ -3,22 +3,9 @@
 #include <memory>
 #include <vector>
 
-#include "metadata/inode.h"
+#include "metadata/pins.h"
 
 namespace sparsefs::metadata {
-
-// Keeps one committed revision from collection. Destruction unpins in the background and never blocks.
-class BasePin {
- public:
-  virtual ~BasePin() = default;
-};
-
-// Keeps every chunk stored under one upload ID from collection. Destruction unpins in the background.
-class UploadPin {
- public:
-  virtual ~UploadPin() = default;
-  virtual format::UploadId get_upload_id() const = 0;
-};
 
 struct PinnedInode {
   std::shared_ptr<BasePin> pin;
@@ -37,16 +24,22 @@ struct CommitRequest {
   // upload pins.
   std::vector<std::shared_ptr<UploadPin>> upload_pins;
   std::vector<std::shared_ptr<BasePin>> source_pins;
-  // If set, and the head is no longer the base, the revision is only appended to the history.
-  bool only_if_base_is_head = false;
+  // If not empty, the head moves only while this etcd key exists. It must never be created again.
+  std::string lock_key;
+  // A draft only enters the history of the pinned inode. It moves no pin, drops none, and ignores `fallback_name`,
+  // `mtime` and `lock_key`.
+  bool is_draft = false;
+  // Of a draft: how many bytes it adds to its base, which counts against the space for drafts. Default: all of them.
+  std::optional<uint64_t> written_bytes;
 };
 
-struct CommitResult {
-  InodeId inode_id = 0;
-  etcd::Sequence sequence = 0;
-  bool is_head = true;
-  // Set if the head that the commit replaced was a compaction of its base. Best effort.
-  std::optional<format::Revision> replaced_compaction;
+struct RevisionPinRequest {
+  std::shared_ptr<BasePin> base_pin;
+  format::Revision base;  // What `base_pin` is expected to pin.
+  format::Revision revision;
+  // The pins of every chunk that `revision` adds to the base.
+  std::vector<std::shared_ptr<UploadPin>> upload_pins;
+  std::vector<std::shared_ptr<BasePin>> source_pins;
 };
 
 // One host's registration, pins and commits. A fenced session registers again by itself, and with its next heartbeat
@@ -63,14 +56,26 @@ class Session {
   // Pins `revision` a second time. Fails with kConflict if `source` no longer pins it.
   virtual Result<std::shared_ptr<BasePin>> copy_pin(BasePin& source, const format::Revision& revision,
                                                     const CallContext& context) = 0;
+  // Pins a revision that is in no history, so that the caller can release the pins of the request. The new pin can be
+  // a source pin, and does not survive fencing. Fails with kConflict if the base has moved or a pin is invalid.
+  virtual Result<std::shared_ptr<BasePin>> pin_uncommitted_revision(const RevisionPinRequest& request,
+                                                                    const CallContext& context) = 0;
   // Makes `pin` valid again after fencing. Fails with kFenced if its revision is neither a head nor in the history.
   virtual Status renew_pin(BasePin& pin, const CallContext& context) = 0;
   virtual Result<std::shared_ptr<UploadPin>> create_upload_pin(const CallContext& context) = 0;
 
-  // Applies `request` exactly once, however often it is called; all its chunks must be durable. kUnavailable and
-  // kCancelled leave the outcome unknown: repeat the request before any other commit on that pin. With kFenced (a pin
-  // is invalid) and kStale (no inode to commit to) it was not applied.
+  // Applies `request` exactly once, however often it is called; all its chunks must be durable. It replaces whatever
+  // head there is. With kFenced (a pin is invalid) and kStale (no inode to commit to, or the lock was lost) it was not
+  // applied.
+  //
+  // kUnavailable and kCancelled leave the outcome unknown. The commit may then still apply, but never after one that
+  // began once this call had returned or `context` had expired. Repeat or cancel it before another request on that
+  // pin; otherwise that request cancels it, and fails with kConflict if it had applied.
   virtual Result<CommitResult> commit(const CommitRequest& request, const CallContext& context) = 0;
+  // Returns the result of `request`, which is not a draft, if it has applied and so moved the pin. Otherwise nothing
+  // sent so far can apply any more, and the pin remains usable. Idempotent.
+  virtual Result<std::optional<CommitResult>> cancel_commit(const CommitRequest& request,
+                                                            const CallContext& context) = 0;
 
   // True for a minute after a commit of this host has undone a compaction of the inode, or until one has kept it.
   virtual bool is_compaction_pending(InodeId id) = 0;

@@ -30,22 +30,24 @@ UpdateApplier::Slot UpdateApplier::take_slot() {
 Result<std::optional<etcd::Sequence>> UpdateApplier::apply_in_slot(Slot& slot, Update update,
                                                                    const CallContext& context) {
   // An update never compares with revision 0, which would hold again once the idle slot has been pruned.
-  while (slot.revision == 0 || slot.has_pending_update) TRY(settle_slot(slot, context));
+  while (slot.revision == 0 || slot.has_pending_update) TRY(resolve_pending_update(slot, context));
 
   update.conditions.push_back(etcd::require_mod_revision(slot.key, slot.revision));
   update.writes.emplace_back(etcd::Put{slot.key, kApplied});
   slot.has_pending_update = true;
-  const auto result =
-      TRY(etcd_.execute({std::move(update.conditions), std::move(update.writes), {etcd::Get{slot.key}}}, context));
+  etcd::Transaction transaction{std::move(update.conditions), std::move(update.writes)};
+  const auto slot_key = transaction.add_get({slot.key}, etcd::Branch::kFailure);
+  const auto result = TRY(etcd_.execute(transaction, context));
   if (result.succeeded) {
     slot = {slot.key, result.revision};
     return result.revision;
   }
-  if (!result.was_resent && !result.results.at(0).empty() && result.results[0].front().mod_revision == slot.revision) {
+  const etcd::KeyValue* stored = result.find_key(slot_key);
+  if (!result.was_resent && stored != nullptr && stored->mod_revision == slot.revision) {
     slot.has_pending_update = false;
     return std::nullopt;
   }
-  const std::optional<etcd::Sequence> sequence = TRY(settle_slot(slot, context));
+  const std::optional<etcd::Sequence> sequence = TRY(resolve_pending_update(slot, context));
   if (slot.revision == 0 && result.was_resent) {
     return make_error(ErrorCode::kUnavailable,
                       "the outcome of a namespace update is unknown: its request slot expired");
@@ -53,18 +55,18 @@ Result<std::optional<etcd::Sequence>> UpdateApplier::apply_in_slot(Slot& slot, U
   return sequence;
 }
 
-Result<std::optional<etcd::Sequence>> UpdateApplier::settle_slot(Slot& slot, const CallContext& context) {
-  const auto result = TRY(etcd_.execute(
-      {{etcd::require_mod_revision(slot.key, slot.revision)}, {etcd::Put{slot.key, kSettled}}, {etcd::Get{slot.key}}},
-      context));
+Result<std::optional<etcd::Sequence>> UpdateApplier::resolve_pending_update(Slot& slot, const CallContext& context) {
+  etcd::Transaction transaction{{etcd::require_mod_revision(slot.key, slot.revision)}, {etcd::Put{slot.key, kSettled}}};
+  const auto slot_key = transaction.add_get({slot.key}, etcd::Branch::kFailure);
+  const auto result = TRY(etcd_.execute(transaction, context));
   slot.has_pending_update = false;
   if (result.succeeded) {
     slot.revision = result.revision;
     return std::nullopt;
   }
-  const std::vector<etcd::KeyValue>& stored = result.results.at(0);
-  slot.revision = stored.empty() ? 0 : stored.front().mod_revision;
-  if (stored.empty() || stored.front().value != kApplied) return std::nullopt;
+  const etcd::KeyValue* stored = result.find_key(slot_key);
+  slot.revision = stored == nullptr ? 0 : stored->mod_revision;
+  if (stored == nullptr || stored->value != kApplied) return std::nullopt;
   return slot.revision;
 }
 

@@ -30,7 +30,7 @@ class UpdateApplier {
   Slot take_slot() EXCLUDES(mutex_);
   Result<std::optional<etcd::Sequence>> apply_in_slot(Slot& slot, Update update, const CallContext& context);
   // Writes the slot unless an update already has. Returns that update's sequence.
-  Result<std::optional<etcd::Sequence>> settle_slot(Slot& slot, const CallContext& context);
+  Result<std::optional<etcd::Sequence>> resolve_pending_update(Slot& slot, const CallContext& context);
 
   etcd::KeyValueStore& etcd_;
   Mutex mutex_;

@@ -1,15 +1,38 @@
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "base/progress_line.h"
 #include "cli/connection.h"
 #include "cli/output.h"
 #include "maintenance/collection.h"
+#include "metadata/records.h"
 
 namespace sparsefs::cli {
 namespace {
 
-nlohmann::json encode_report(const maintenance::CollectionReport& report) {
-  return {{"trimmed_revisions", report.trimmed_revision_count},
+constexpr size_t kMaxListedFileCount = 20;
+
+struct GcResult {
+  std::optional<uint64_t> keep_revisions;  // Absent if nothing was trimmed because the retention is unknown.
+  maintenance::CollectionReport report;
+  std::map<metadata::InodeId, std::string> paths;  // Of the trimmed files.
+
+  std::string get_path(metadata::InodeId id) const {
+    return paths.contains(id) ? paths.at(id) : std::format("inode {}", id);
+  }
+};
+
+nlohmann::json encode_result(const GcResult& result) {
+  const maintenance::CollectionReport& report = result.report;
+  nlohmann::json files = nlohmann::json::array();
+  for (const auto& [id, counts] : report.trimmed.files) {
+    files.push_back(
+        {{"path", result.get_path(id)}, {"revisions", counts.revision_count}, {"drafts", counts.draft_count}});
+  }
+  return {{"keep_revisions", result.keep_revisions ? nlohmann::json(*result.keep_revisions) : nlohmann::json()},
+          {"trimmed_revisions", report.trimmed.total.revision_count},
+          {"trimmed_drafts", report.trimmed.total.draft_count},
+          {"trimmed_files", std::move(files)},
           {"roots", report.root_count},
           {"live_chunks", report.marked_chunk_count},
           {"live_bytes", report.marked_bytes},
@@ -20,13 +43,31 @@ nlohmann::json encode_report(const maintenance::CollectionReport& report) {
           {"sweep_seconds", report.sweep_seconds}};
 }
 
-std::string describe_report(const maintenance::CollectionReport& report) {
-  std::string text = std::format(
-      "Dropped {} old revisions.\nMarked {} live chunks ({} before redundancy) in {:.2f} s.\n"
-      "Deleted {} stored objects ({}) in {:.2f} s.\n",
-      report.trimmed_revision_count, report.marked_chunk_count, format_byte_size(report.marked_bytes),
-      report.mark_seconds, report.sweep.deleted_object_count, format_byte_size(report.sweep.deleted_bytes),
-      report.sweep_seconds);
+std::string describe_trimming(const GcResult& result) {
+  if (!result.keep_revisions) {
+    return "Dropped no revisions: the cluster has no retention yet. Start maintenance, or see `sparsefs retention`.\n";
+  }
+  const metadata::TrimReport& trimmed = result.report.trimmed;
+  std::string text = std::format("Dropped {} old revisions and {} drafts of {} files, keeping {} revisions per file.\n",
+                                 trimmed.total.revision_count, trimmed.total.draft_count, trimmed.files.size(),
+                                 *result.keep_revisions);
+  for (const auto& [id, counts] : trimmed.files | std::views::take(kMaxListedFileCount)) {
+    text += std::format("  {}: {} revisions, {} drafts\n", metadata::quote_name(result.get_path(id)),
+                        counts.revision_count, counts.draft_count);
+  }
+  if (trimmed.files.size() > kMaxListedFileCount) {
+    text += std::format("  and {} more files\n", trimmed.files.size() - kMaxListedFileCount);
+  }
+  return text;
+}
+
+std::string describe_result(const GcResult& result) {
+  const maintenance::CollectionReport& report = result.report;
+  std::string text = describe_trimming(result);
+  text += std::format(
+      "Marked {} live chunks ({} before redundancy) in {:.2f} s.\nDeleted {} stored objects ({}) in {:.2f} s.\n",
+      report.marked_chunk_count, format_byte_size(report.marked_bytes), report.mark_seconds,
+      report.sweep.deleted_object_count, format_byte_size(report.sweep.deleted_bytes), report.sweep_seconds);
   for (const std::string& node : report.sweep.skipped_nodes) {
     text += std::format("Store node {} was unreachable; its garbage stays until a later collection.\n", node);
   }
@@ -37,32 +78,41 @@ class GcCommand : public Command {
  public:
   void define_arguments(Arguments& arguments) override {
     config_arguments_.define(arguments);
-    arguments.add_optional("--keep", &keep_count_, "Revisions to keep per file (default: maintenance.keep_revisions)");
+    arguments.add_optional("--keep", &keep_count_,
+                           "Revisions to keep per file, this once (default: the cluster's retention)");
     output_.define(arguments);
   }
 
   Status run(const std::stop_token& stop_token) override {
-    if (keep_count_ && (*keep_count_ < 1 || *keep_count_ > maintenance::kMaxKeepRevisions)) {
-      return make_error(ErrorCode::kInvalidArgument, "--keep must be between 1 and {}, got {}",
-                        maintenance::kMaxKeepRevisions, *keep_count_);
-    }
+    if (keep_count_) TRY(metadata::validate_keep_revisions(*keep_count_, "--keep"));
     const config::Config config = TRY(load_config(config_arguments_));
     const Connection connection = TRY(connect_to_cluster(config, stop_token));
-    const maintenance::CollectionReport report = TRY(run_collection(config.maintenance, connection, stop_token));
-    output_.print(encode_report(report), describe_report(report));
+    const GcResult result = TRY(run_collection(config.maintenance, connection, stop_token));
+    output_.print(encode_result(result), describe_result(result));
     return {};
   }
 
  private:
-  Result<maintenance::CollectionReport> run_collection(const maintenance::MaintenanceOptions& options,
-                                                       const Connection& connection,
-                                                       const std::stop_token& stop_token) const {
+  Result<GcResult> run_collection(const maintenance::MaintenanceOptions& options, const Connection& connection,
+                                  const std::stop_token& stop_token) const {
+    const maintenance::MaintenanceContexts contexts{options.io_timeout, stop_token};
+    etcd::KeyValueStore& etcd = *connection.etcd;
+    GcResult result{keep_count_};
+    if (!keep_count_) {
+      result.keep_revisions =
+          TRY(metadata::resolve_retention(etcd, options.keep_revisions, contexts.make_request_context()));
+    }
+    const auto policy =
+        result.keep_revisions.transform([](uint64_t count) { return metadata::RetentionPolicy{count}; });
     ProgressLine line;
-    return maintenance::collect_garbage(
-        *connection.etcd, *connection.store, keep_count_.value_or(options.keep_revisions),
-        {options.io_timeout, stop_token}, [&](uint64_t marked_bytes, bool is_sweeping) {
+    result.report = TRY(maintenance::collect_garbage(
+        etcd, *connection.store, policy, contexts, [&](uint64_t marked_bytes, bool is_sweeping) {
           line.update(std::format("Marked {}{}", format_byte_size(marked_bytes), is_sweeping ? "; sweeping" : ""));
-        });
+        }));
+    if (const auto ids = result.report.trimmed.files | std::views::keys; !ids.empty()) {
+      result.paths = TRY(metadata::find_inode_paths(etcd, {ids.begin(), ids.end()}, contexts.make_request_context()));
+    }
+    return result;
   }
 
   ConfigArguments config_arguments_;

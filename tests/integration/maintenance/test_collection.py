@@ -251,6 +251,7 @@ def test_lost_tree_is_named_and_collection_resumes_once_the_file_is_replaced(man
 
     intact_sequence = manual_cluster.get_log(mount / "model")[-1]["sequence"]
     manual_cluster.run("clone", mount / f".sparsefs/revisions/model/{intact_sequence}", mount / "intact")
+    (mount / "model").unlink()
     (mount / "intact").rename(mount / "model")
     wait_until(lambda: manual_cluster.run_with_config("gc", check=False).returncode == 0, "a successful collection")
     assert_committed(manual_cluster, "model", contents)

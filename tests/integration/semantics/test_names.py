@@ -70,7 +70,7 @@ def test_refused_rename_keeps_the_source(testbed):
 
 
 def test_rename_over_a_dirty_file_wins_over_its_close(testbed):
-    file, _ = testbed.open_base_file()
+    file, base = testbed.open_base_file()
     file.write_random()
     replacement = generate_bytes(MIB)
     (testbed.local / "tmp").write_bytes(replacement)
@@ -78,7 +78,7 @@ def test_rename_over_a_dirty_file_wins_over_its_close(testbed):
     assert_same_bytes(file.path.read_bytes(), replacement)
     file.assert_contents()
     file.close()
-    testbed.assert_history(replacement)
+    testbed.assert_history(base, replacement)
 
 
 def test_replacement_by_rename_is_atomic_for_other_hosts(testbed):
@@ -95,7 +95,7 @@ def test_replacement_by_rename_is_atomic_for_other_hosts(testbed):
             (testbed.local / "tmp").write_bytes(versions[-1])
             (testbed.local / "tmp").rename(old_file.path)
             old_file.close()
-    testbed.assert_history(versions[-1])
+    testbed.assert_history(*versions)
 
 
 def test_close_racing_a_rename_over_its_file_never_replaces_the_new_file(testbed):
@@ -168,8 +168,8 @@ def test_commit_follows_a_file_that_another_host_renamed(testbed):
 
 
 def test_commit_goes_to_the_file_that_another_host_put_in_its_place(testbed):
-    file, _ = testbed.open_base_file()
-    revisions = [replace_remotely(testbed), file.write_random()]
+    file, base = testbed.open_base_file()
+    revisions = [base, replace_remotely(testbed), file.write_random()]
     assert_name_resolves_to(testbed, file)
     file.fsync()
     revisions.append(file.write_random(0, 100))

@@ -1,5 +1,7 @@
+#include "base/metrics.h"
 #include "etcd/etcd_gateway.h"
 #include "metadata/collection_roots.h"
+#include "metadata/history_trimmer.h"
 #include "metadata/keys.h"
 #include "support/etcd_fixture.h"
 
@@ -58,17 +60,13 @@ class SessionTest : public MetadataTest {
 using enum CollectionRoot::Kind;
 using Sizes = std::multiset<uint64_t>;
 
-TEST_F(SessionTest, PinAndCommitTakeOneTransactionEachWhateverOthersDo) {
-  proxy.update_count = 0;
+TEST_F(SessionTest, CommitReplacesWhateverHeadThereIs) {
   const PinnedInode base = unwrap(host_a->pin_head(id, {&name, 1}, context));
   CommitRequest request = make_commit(base, 1);
   request.upload_pins = {unwrap(host_a->create_upload_pin(context))};
   const CommitResult other = commit_revision(*host_b, id, 2);
   unwrap(names->set_attributes(id, {.permissions = 0600}, context));
   const CommitResult result = unwrap(host_a->commit(request, context));
-  const int update_count = proxy.update_count;
-  // The upload pin takes a third if the spare has expired.
-  EXPECT_LE(update_count, 3);
 
   const Inode inode = get_inode(id);
   EXPECT_EQ(std::tuple(inode.head.sequence, inode.mtime, inode.mode),
@@ -91,7 +89,7 @@ TEST_F(SessionTest, CommitAppliesOnceUnderLostRepliesAndDuplicates) {
   commit_without_reply(request);
   const etcd::Sequence sequence = get_inode(id).head.sequence;
   commit_revision(*host_b, id, 2);
-  unwrap(trim_history(etcd, 1, context));
+  unwrap(trim_history(etcd, {1}, context));
   EXPECT_EQ(unwrap(host_a->commit(request, context)).sequence, sequence);
   EXPECT_EQ(unwrap(host_a->commit(request, context)).sequence, sequence);
   EXPECT_EQ(get_head_revision(), make_revision(2));
@@ -143,20 +141,88 @@ TEST_F(SessionTest, CommitFollowsTheInodeAndThenTheName) {
   EXPECT_EQ(list_roots(kBasePin), Sizes{2});
 }
 
-TEST_F(SessionTest, LateRetryNeverOverwritesANewerCommit) {
+TEST_F(SessionTest, DraftEntersOnlyTheHistoryAndOnlyOnce) {
+  const etcd::Sequence head_sequence = commit_revision(*host_b, id, 1).sequence;
   const PinnedInode base = pin_head(*host_a);
-  const auto commit_late = [&](uint64_t number) {
-    CommitRequest request = make_commit(base, number);
-    request.only_if_base_is_head = true;
-    return unwrap(host_a->commit(request, context)).is_head;
-  };
-  EXPECT_TRUE(commit_late(1));
-  commit_revision(*host_b, id, 2);
-  EXPECT_FALSE(commit_late(3));
+  CommitRequest draft = make_commit(base, 2);
+  draft.is_draft = true;
+  draft.upload_pins = {unwrap(host_a->create_upload_pin(context))};
+  proxy.drops_first_reply = true;
+  const etcd::Sequence sequence = unwrap(host_a->commit(draft, context)).sequence;
+  EXPECT_EQ(unwrap(host_a->commit(draft, context)).sequence, sequence);
+  proxy.replay_writes();
+  EXPECT_EQ(std::tuple(get_inode(id).head.sequence, get_inode(id).mtime), std::tuple(head_sequence, base.inode.mtime));
+  ASSERT_EQ(list_history().size(), 2);
+  EXPECT_FALSE(list_history()[0].was_head);
+  EXPECT_EQ(unwrap(host_b->pin_history(id, sequence, context)).inode.head.revision, make_revision(2));
+
+  CommitRequest request = make_commit(base, 3);
+  request.upload_pins = draft.upload_pins;
+  unwrap(host_a->commit(request, context));
+  EXPECT_EQ(std::tuple(list_history()[0].base_sequence, list_history()[0].replaced_sequence),
+            std::tuple(head_sequence, head_sequence));
+
+  unwrap(names->rename({kRootInodeId, "file"}, {kRootInodeId, "moved"}, RenameMode::kReplace, context));
+  unwrap(names->unlink({kRootInodeId, "moved"}, context));
+  create(kRootInodeId, "file");
+  draft = make_commit(base, 4);
+  draft.is_draft = true;
+  draft.fallback_name = name;
+  EXPECT_ERROR(host_a->commit(draft, context), kStale);
+}
+
+TEST_F(SessionTest, CancellationReturnsAnAppliedCommit) {
+  const PinnedInode base = pin_head(*host_a);
+  const CommitRequest request = make_commit(base, 1);
+  commit_without_reply(request);
+  for (int call = 0; call < 2; ++call) {
+    EXPECT_EQ(unwrap(host_a->cancel_commit(request, context)).value().sequence, get_inode(id).head.sequence);
+  }
+  commit_without_reply(make_commit(base, 2));
+  EXPECT_ERROR(host_a->commit(make_commit(base, 3), context), kConflict);
   EXPECT_EQ(get_head_revision(), make_revision(2));
-  EXPECT_FALSE(list_history().at(0).was_head);
-  EXPECT_EQ(unwrap(trim_history(etcd, 1, context)), 1);
-  EXPECT_EQ(list_history().at(1).head.revision, make_revision(2));
+}
+
+TEST_F(SessionTest, CommitRequiresItsLockButADraftDoesNot) {
+  CommitRequest request = make_commit(pin_head(*host_b), 1);
+  request.lock_key = "sparsefs/test-lock";
+  unwrap(etcd.execute({.on_success = {etcd::Put{request.lock_key}}}, context));
+  unwrap(host_b->commit(request, context));
+  unwrap(etcd.execute({.on_success = {etcd::Delete{request.lock_key}}}, context));
+  request.commit_id = "second";
+  EXPECT_ERROR(host_b->commit(request, context), kStale);
+  request.commit_id = "draft";
+  request.is_draft = true;
+  unwrap(host_b->commit(request, context));
+  EXPECT_EQ(list_history().size(), 2);
+}
+
+TEST_F(SessionTest, UncommittedRevisionIsARootUntilFencing) {
+  const PinnedInode base = pin_head(*host_a);
+  const RevisionPinRequest request{base.pin, {}, make_revision(5), {unwrap(host_a->create_upload_pin(context))}};
+  const auto pin = unwrap(host_a->pin_uncommitted_revision(request, context));
+  EXPECT_EQ(list_roots(kBasePin), (Sizes{0, 5}));
+  EXPECT_ERROR(host_a->pin_uncommitted_revision({base.pin, make_revision(1), make_revision(6)}, context), kConflict);
+  fence("a");
+  unwrap(host_a->renew_pin(*base.pin, context));
+  EXPECT_ERROR(host_a->renew_pin(*pin, context), kFenced);
+  EXPECT_ERROR(host_a->pin_uncommitted_revision(request, context), kConflict);
+}
+
+TEST_F(SessionTest, CommitThatDropsChangesIsCountedAlsoAfterALostReply) {
+  const auto count_conflicts = [start = collect_metric_totals().at("conflicting_commits")] {
+    return collect_metric_totals().at("conflicting_commits") - start;
+  };
+  const PinnedInode base = pin_head(*host_a);
+  unwrap(host_a->commit(make_commit(base, 1), context));
+  commit_revision(*host_b, id, 2);
+  EXPECT_EQ(count_conflicts(), 0);
+  unwrap(host_a->commit(make_commit(base, 3), context));
+  EXPECT_EQ(count_conflicts(), 1);
+  commit_revision(*host_b, id, 4);
+  proxy.drops_first_reply = true;
+  unwrap(host_a->commit(make_commit(base, 5), context));
+  EXPECT_EQ(count_conflicts(), 2);
 }
 
 TEST_F(SessionTest, CommitCarriesMorePinsThanATransactionHasOperations) {
@@ -189,7 +255,7 @@ TEST_F(SessionTest, FencingInvalidatesEveryKindOfPin) {
   EXPECT_ERROR(host_a->copy_pin(*source.pin, make_revision(1), context), kConflict);
 
   unwrap(host_a->commit(make_commit(base, 2), context));
-  unwrap(trim_history(etcd, 1, context));
+  unwrap(trim_history(etcd, {1}, context));
   EXPECT_ERROR(host_a->renew_pin(*source.pin, context), kFenced);
   EXPECT_ERROR(host_a->pin_history(id, source.inode.head.sequence, context), kNotFound);
 }
@@ -295,7 +361,7 @@ TEST_F(SessionTest, ConcurrentCommitsAllSucceedAndTrimmingKeepsTheNewest) {
   }
   const std::vector<HistoryEntry> before = list_history();
   ASSERT_EQ(before.size(), 300);
-  EXPECT_EQ(unwrap(trim_history(etcd, 8, context)), 292);
+  EXPECT_EQ(unwrap(trim_history(etcd, {8}, context)).total.revision_count, 292);
   const std::vector<HistoryEntry> after = list_history();
   ASSERT_EQ(after.size(), 8);
   EXPECT_EQ(after.front().head.revision, get_head_revision());
@@ -316,10 +382,6 @@ TEST_F(SessionTest, CompactionReplacesOnlyTheRevisionOfTheExpectedHead) {
   EXPECT_ERROR(replace_head_revision(etcd, id, base.inode.head, make_revision(3), uploads, context), kConflict);
   fence("a");
   EXPECT_ERROR(replace_head_revision(etcd, id, compacted.head, make_revision(3), uploads, context), kFenced);
-
-  CommitRequest request = make_commit(base, 4);
-  request.only_if_base_is_head = true;
-  EXPECT_TRUE(unwrap(host_b->commit(request, context)).is_head);
 }
 
 }  // namespace

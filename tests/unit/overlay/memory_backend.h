@@ -39,12 +39,21 @@ class MemoryBackend : public cache::ChunkReader, public metadata::Session {
     source_pins_.emplace_back(pin, revision);
     return pin;
   }
+  Result<std::shared_ptr<metadata::BasePin>> pin_uncommitted_revision(const metadata::RevisionPinRequest& request,
+                                                                      const CallContext& context) override {
+    return copy_pin(*request.base_pin, request.revision, context);
+  }
+  Result<std::optional<metadata::CommitResult>> cancel_commit(const metadata::CommitRequest& request,
+                                                              const CallContext&) override {
+    MutexLock lock(mutex_);
+    return last_commit_id_ == request.commit_id ? std::optional(metadata::CommitResult{}) : std::nullopt;
+  }
   bool is_compaction_pending(metadata::InodeId) override { return false; }
   Status renew_pin(metadata::BasePin&, const CallContext&) override { return {}; }
   Result<std::shared_ptr<metadata::UploadPin>> create_upload_pin(const CallContext&) override {
     MutexLock lock(mutex_);
     pinned_upload_ids_.insert(++last_upload_id_);
-    return std::make_shared<Pin>(last_upload_id_);
+    return std::make_shared<metadata::UploadPin>(last_upload_id_);
   }
 
   Result<metadata::CommitResult> commit(const metadata::CommitRequest& request, const CallContext&) override {
@@ -75,12 +84,6 @@ class MemoryBackend : public cache::ChunkReader, public metadata::Session {
 
  private:
   static constexpr size_t kTreeFanOut = 8;
-
-  struct Pin : metadata::UploadPin {
-    explicit Pin(format::UploadId id) : id(id) {}
-    format::UploadId get_upload_id() const override { return id; }
-    format::UploadId id;
-  };
 
   struct Reader : cache::FileChunkReader {
     explicit Reader(MemoryBackend& backend) : backend(backend) {}

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+
+#include "metadata/records.h"
+
+// A file's history consists of segments. Its own segment holds the commits to its inode. A rename over another file
+// adds that file's segments by links, so no entry moves, and the cost does not depend on the length of a history.
+namespace sparsefs::metadata {
+
+struct HistoryLink {
+  InodeId owner_id = 0;  // The file, or another of its segments.
+  InodeId segment_id = 0;
+  etcd::Sequence sequence = 0;  // Of the rename; it orders the segments.
+};
+etcd::Put make_link_put(const HistoryLink& link);
+Result<HistoryLink> decode_link(const etcd::KeyValue& key);
+
+struct StoredHistoryEntry {
+  HistoryEntry entry;
+  std::string key;
+  etcd::Sequence mod_revision = 0;
+};
+
+struct HistorySegment {
+  HistoryLink link;                          // The file's own segment has only `segment_id`.
+  std::vector<StoredHistoryEntry> entries;   // Newest first.
+  etcd::Sequence trimmed_head_revision = 0;  // The mod_revision of keys::format_trimmed_head.
+};
+
+std::string encode_trimmed_head(etcd::Sequence sequence);
+
+// Returns the file's own segment and then the others, the last replaced first, as of `revision` (0: now). A segment
+// comes before those that it links to.
+Result<std::vector<HistorySegment>> read_history_segments(etcd::KeyValueStore& etcd, InodeId id,
+                                                          etcd::Sequence revision, const CallContext& context);
+// Returns the entries of those segments in that order, each sequence once.
+Result<std::vector<StoredHistoryEntry>> read_history(etcd::KeyValueStore& etcd, InodeId id, etcd::Sequence revision,
+                                                     const CallContext& context);
+
+// Maps each linked segment to the inode whose history includes it. Reads every link.
+Result<std::map<InodeId, InodeId>> read_segment_owners(etcd::KeyValueStore& etcd, const CallContext& context);
+
+}  // namespace sparsefs::metadata

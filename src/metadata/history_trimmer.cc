@@ -1,0 +1,191 @@
+#include "metadata/history_trimmer.h"
+
+#include <ranges>
+#include <set>
+
+#include "etcd/request_timeout.h"
+#include "metadata/format_version.h"
+#include "metadata/history.h"
+#include "metadata/keys.h"
+
+namespace sparsefs::metadata {
+namespace {
+
+constexpr int kMaxAttemptCount = 5;
+
+void count_entry(TrimCounts& counts, const HistoryEntry& entry) {
+  ++(entry.was_head ? counts.revision_count : counts.draft_count);
+}
+
+void add_counts(TrimCounts& total, const TrimCounts& counts) {
+  total.revision_count += counts.revision_count;
+  total.draft_count += counts.draft_count;
+}
+
+void add_segment_deletion(std::vector<etcd::Operation>& writes, const HistoryLink& link) {
+  writes.emplace_back(etcd::make_prefix_delete(keys::format_prefix(keys::kHistories, link.segment_id)));
+  writes.emplace_back(etcd::Delete{keys::format_history_link(link.owner_id, link.segment_id)});
+}
+
+// Trims one file. It deletes the oldest entries first, so that the retained heads are always consecutive. Its methods
+// fail with kConflict if the file is gone, or if another trimmer or a resent copy was first.
+class FileTrimmer {
+ public:
+  FileTrimmer(etcd::KeyValueStore& etcd, InodeId id, const CallContext& context)
+      : etcd_(etcd), id_(id), timeout_(context) {}
+
+  const TrimCounts& get_counts() const { return counts_; }
+
+  Status trim_segments(const RetentionPolicy& policy) {
+    batch_ = {};
+    batch_counts_ = {};
+    std::vector<HistorySegment> segments = TRY(read_history_segments(etcd_, id_, 0, timeout_.make_context()));
+    const std::set<InodeId> removed_ids = remove_retained_entries(segments, policy);
+    for (const HistorySegment& segment : segments | std::views::reverse) {
+      const HistoryLink& link = segment.link;
+      if (batch_.on_success.size() + 2 > etcd::kMaxOperationCount) TRY(send_batch());
+      if (removed_ids.contains(link.segment_id)) {
+        add_segment_deletion(batch_.on_success, link);
+        for (const StoredHistoryEntry& stored : segment.entries) count_entry(batch_counts_, stored.entry);
+        continue;
+      }
+      if (removed_ids.contains(link.owner_id)) {
+        batch_.on_success.emplace_back(make_link_put({id_, link.segment_id, link.sequence}));
+        batch_.on_success.emplace_back(etcd::Delete{keys::format_history_link(link.owner_id, link.segment_id)});
+      }
+      if (!segment.entries.empty()) TRY(delete_entries(segment));
+    }
+    TRY(send_batch());
+    return {};
+  }
+
+ private:
+  // Leaves the expired entries in `segments`, and returns the linked segments that retain nothing.
+  std::set<InodeId> remove_retained_entries(std::vector<HistorySegment>& segments,
+                                            const RetentionPolicy& policy) const {
+    std::vector<HistoryEntry> history;
+    for (const HistorySegment& segment : segments) {
+      std::ranges::transform(segment.entries, std::back_inserter(history), &StoredHistoryEntry::entry);
+    }
+    const std::vector<bool> is_retained = select_retained_entries(history, policy);
+    std::set<InodeId> removed_ids;
+    size_t index = 0;
+    for (HistorySegment& segment : segments) {
+      const size_t entry_count = segment.entries.size();
+      for (StoredHistoryEntry& stored : std::exchange(segment.entries, {})) {
+        if (!is_retained[index++]) segment.entries.push_back(std::move(stored));
+      }
+      const InodeId id = segment.link.segment_id;
+      if (id != id_ && segment.entries.size() == entry_count) removed_ids.insert(id);
+    }
+    return removed_ids;
+  }
+
+  Status delete_entries(const HistorySegment& segment) {
+    TRY(send_batch());
+    const InodeId id = segment.link.segment_id;
+    const std::string trimmed_key = keys::format_trimmed_head(id);
+    etcd::Sequence trimmed_key_revision = segment.trimmed_head_revision;
+    for (const auto entries : segment.entries | std::views::reverse | std::views::chunk(etcd::kMaxOperationCount - 1)) {
+      std::optional<etcd::Sequence> trimmed_head;
+      for (const StoredHistoryEntry& stored : entries) {
+        batch_.on_success.emplace_back(etcd::Delete{stored.key});
+        count_entry(batch_counts_, stored.entry);
+        if (stored.entry.was_head) trimmed_head = stored.entry.head.sequence;
+      }
+      // The entry proves that the segment still exists, so the key that is written does not outlive it.
+      batch_.conditions = {etcd::require_mod_revision(trimmed_key, trimmed_key_revision),
+                           etcd::require_present(entries.front().key)};
+      if (trimmed_head) batch_.on_success.emplace_back(etcd::Put{trimmed_key, encode_trimmed_head(*trimmed_head)});
+      const etcd::Sequence revision = TRY(send_batch());
+      if (trimmed_head) trimmed_key_revision = revision;
+    }
+    return {};
+  }
+
+  Result<etcd::Sequence> send_batch() {
+    if (batch_.on_success.empty()) return 0;
+    batch_.conditions.push_back(etcd::require_present(keys::format_head(id_)));
+    const auto result = TRY(etcd_.execute(std::exchange(batch_, {}), timeout_.make_context()));
+    if (!result.succeeded) return make_error(ErrorCode::kConflict, "the history of inode {} has changed", id_);
+    add_counts(counts_, std::exchange(batch_counts_, {}));
+    return result.revision;
+  }
+
+  etcd::KeyValueStore& etcd_;
+  const InodeId id_;
+  const etcd::RequestTimeout timeout_;
+  etcd::Transaction batch_;
+  TrimCounts batch_counts_;
+  TrimCounts counts_;
+};
+
+// Returns the files that may have something to trim.
+Result<std::set<InodeId>> find_candidate_files(etcd::KeyValueStore& etcd, const RetentionPolicy& policy,
+                                               const etcd::RequestTimeout& timeout) {
+  const std::map<InodeId, InodeId> owners = TRY(read_segment_owners(etcd, timeout.make_context()));
+  std::map<InodeId, InodeId> empty_segments = owners;
+  std::map<InodeId, uint64_t> entry_counts;
+  std::set<InodeId> ids;
+  const auto add_key = [&](const etcd::KeyValue& key) -> Status {
+    if (keys::is_trimmed_head(key.key)) return {};
+    const InodeId segment_id = TRY(keys::parse_number(key.key, keys::kHistories));
+    const InodeId id = owners.contains(segment_id) ? owners.at(segment_id) : segment_id;
+    empty_segments.erase(segment_id);
+    if (ids.contains(id)) return {};
+    if (++entry_counts[id] > policy.keep_revisions || !TRY(decode_commit(key)).entry.was_head) ids.insert(id);
+    return {};
+  };
+  TRY(etcd.scan(std::string(keys::kHistories), 0, add_key, timeout.make_context()));
+  for (const InodeId id : empty_segments | std::views::values) ids.insert(id);
+  return ids;
+}
+
+}  // namespace
+
+Result<TrimCounts> trim_file_history(etcd::KeyValueStore& etcd, InodeId id, const RetentionPolicy& policy,
+                                     const CallContext& context) {
+  TRY(validate_keep_revisions(policy.keep_revisions, "keep_revisions"));
+  const etcd::RequestTimeout timeout(context);
+  FileTrimmer trimmer(etcd, id, context);
+  // After that many conflicts, another trimmer is at work on the file.
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    const Status status = trimmer.trim_segments(policy);
+    if (status) break;
+    if (status.error().code != ErrorCode::kConflict) return std::unexpected(status.error());
+    if (!TRY(etcd.get(keys::format_head(id), timeout.make_context()))) break;
+  }
+  return trimmer.get_counts();
+}
+
+Status delete_removed_histories(etcd::KeyValueStore& etcd, const CallContext& context) {
+  const etcd::RequestTimeout timeout(context);
+  const auto delete_history = [&](const etcd::KeyValue& marker) -> Status {
+    const InodeId id = TRY(keys::parse_number(marker.key, keys::kRemovedHistories));
+    const auto segments = TRY(read_history_segments(etcd, id, 0, timeout.make_context()));
+    // In this order, whatever remains after a failure can still be reached from the marker.
+    std::vector<etcd::Operation> deletions;
+    for (const HistorySegment& segment : segments | std::views::drop(1) | std::views::reverse) {
+      add_segment_deletion(deletions, segment.link);
+    }
+    deletions.emplace_back(etcd::Delete{marker.key});
+    TRY(etcd.execute_in_batches(deletions, timeout.make_context()));
+    return {};
+  };
+  return etcd.scan(std::string(keys::kRemovedHistories), 0, delete_history, context);
+}
+
+Result<TrimReport> trim_history(etcd::KeyValueStore& etcd, const RetentionPolicy& policy, const CallContext& context) {
+  const etcd::RequestTimeout timeout(context);
+  TRY(read_format_version(etcd, context));
+  TRY(delete_removed_histories(etcd, timeout.make_context()));
+  TrimReport report;
+  for (const InodeId id : TRY(find_candidate_files(etcd, policy, timeout))) {
+    const TrimCounts counts = TRY(trim_file_history(etcd, id, policy, timeout.make_context()));
+    add_counts(report.total, counts);
+    if (counts.revision_count + counts.draft_count > 0) report.files[id] = counts;
+  }
+  return report;
+}
+
+}  // namespace sparsefs::metadata

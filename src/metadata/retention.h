@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+
+#include "metadata/inode.h"
+
+// Which revisions a history keeps, and where the cluster stores that setting.
+namespace sparsefs::metadata {
+
+inline constexpr uint64_t kMaxKeepRevisions = 1000000;
+
+// `name` is the option that has this value, for the message.
+Status validate_keep_revisions(uint64_t keep_revisions, std::string_view name);
+
+struct RetentionPolicy {
+  uint64_t keep_revisions = 8;  // Entries that were the head; at least 1.
+  uint64_t keep_drafts = 3;     // At most `keep_revisions` take effect.
+  // The drafts of a file may hold this many bytes, or as many as its largest retained revision. The newest is exempt.
+  uint64_t min_draft_budget = 64 * kMiB;
+};
+
+// Returns for each entry of `history`, which is in the order of Namespace::list_history, whether `policy` keeps it. A
+// draft also expires once `keep_revisions` newer heads exist.
+std::vector<bool> select_retained_entries(std::span<const HistoryEntry> history, const RetentionPolicy& policy);
+
+// The cluster's number of revisions per file.
+struct RetentionSetting {
+  // In order of precedence.
+  enum class Source { kDefault, kConfigFile, kCommand };
+
+  uint64_t keep_revisions = RetentionPolicy().keep_revisions;
+  Source source = Source::kDefault;
+
+  bool operator==(const RetentionSetting&) const = default;
+};
+
+std::string_view get_source_name(RetentionSetting::Source source);
+etcd::Put make_retention_put(const RetentionSetting& setting);
+
+// Returns nothing for a cluster of format version 1 whose maintenance process has not stored its value yet.
+Result<std::optional<RetentionSetting>> read_retention(etcd::KeyValueStore& etcd, const CallContext& context);
+// Replaces the setting. No config file overrides it afterwards.
+Status set_retention(etcd::KeyValueStore& etcd, uint64_t keep_revisions, const CallContext& context);
+
+// For the maintenance process: stores its `maintenance.keep_revisions` if that replaces the default or raises the value
+// of another config file, and returns the cluster's setting. So no file is trimmed more than that process would have.
+Result<RetentionSetting> adopt_configured_retention(etcd::KeyValueStore& etcd, std::optional<uint64_t> configured,
+                                                    const CallContext& context);
+// For a single collection: returns the number of revisions to keep, or nothing if it is unknown. Stores nothing.
+Result<std::optional<uint64_t>> resolve_retention(etcd::KeyValueStore& etcd, std::optional<uint64_t> configured,
+                                                  const CallContext& context);
+
+}  // namespace sparsefs::metadata
