@@ -39,7 +39,8 @@ Status reply_attributes(fuse_req_t request, const vfs::InodeDescription& descrip
 
 Status handle_getattr(Server& server, fuse_req_t request, fuse_ino_t node_id, fuse_file_info*) {
   const vfs::KernelInodePointer node = server.filesystem.get_inodes().get_node(node_id);
-  return reply_attributes(request, TRY(server.filesystem.get_attribute_operations().get_attributes(*node)));
+  return reply_attributes(request,
+                          TRY(server.filesystem.get_attribute_operations().get_attributes(*node, get_caller(request))));
 }
 
 Status handle_setattr(Server& server, fuse_req_t request, fuse_ino_t node_id, struct stat* attributes, int fields,
@@ -52,7 +53,9 @@ Status handle_setattr(Server& server, fuse_req_t request, fuse_ino_t node_id, st
     TRY(filesystem.truncate_file(node_id, handle, attributes->st_size, get_caller(request)));
   }
   const metadata::AttributeChange change = decode_attribute_change(*attributes, fields);
-  if (!has_size || change.permissions) TRY(filesystem.get_attribute_operations().change_attributes(*node, change));
+  if (!has_size || change.permissions) {
+    TRY(filesystem.get_attribute_operations().change_attributes(*node, change, get_caller(request)));
+  }
   return reply_attributes(request, filesystem.get_inodes().describe_node(*node));
 }
 

@@ -11,6 +11,8 @@ vfs::IoPath decode_io_path(const fuse_file_info& info) {
 
 Status handle_read(Server& server, fuse_req_t request, fuse_ino_t, size_t size, off_t offset, fuse_file_info* info) {
   const ByteRange range{static_cast<uint64_t>(offset), size};
+  std::optional<KernelNotifier::BackgroundRequest> background_request;
+  if (decode_io_path(*info) == vfs::IoPath::kPageCache) background_request.emplace(server.notifier);
   const Buffer bytes = TRY(server.filesystem.get_data_path().read_range(get_handle(info), range, decode_io_path(*info),
                                                                         get_caller(request, info)));
   fuse_reply_buf(request, reinterpret_cast<const char*>(bytes.data()), bytes.size());
@@ -23,6 +25,8 @@ Status handle_write(Server& server, fuse_req_t request, fuse_ino_t, const char* 
                                 .bytes = as_byte_span({data, size}),
                                 .path = decode_io_path(*info),
                                 .flags = info->flags};
+  std::optional<KernelNotifier::BackgroundRequest> background_request;
+  if (write.path == vfs::IoPath::kWriteback) background_request.emplace(server.notifier);
   TRY(server.filesystem.get_data_path().write_range(get_handle(info), write, get_caller(request, info)));
   fuse_reply_write(request, size);
   return {};

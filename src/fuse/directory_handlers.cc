@@ -37,7 +37,7 @@ class DirectoryReply final : public vfs::DirectoryOutput {
 template <bool kIncludesAttributes>
 Status handle_readdir(Server&, fuse_req_t request, fuse_ino_t, size_t size, off_t offset, fuse_file_info* info) {
   DirectoryReply reply(request, size, kIncludesAttributes);
-  TRY(get_handle<vfs::DirectoryHandle>(info).list_entries(offset, reply));
+  TRY(get_handle<vfs::DirectoryHandle>(info).list_entries(offset, reply, get_caller(request)));
   reply.send_reply();
   return {};
 }

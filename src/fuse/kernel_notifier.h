@@ -3,13 +3,30 @@
 #define FUSE_USE_VERSION 317
 #include <fuse_lowlevel.h>
 
+#include "base/metrics.h"
 #include "vfs/kernel.h"
 
 namespace sparsefs::fuse {
 
+// How many page reads, writebacks and RELEASE requests the kernel sends at a time.
+// Page reads, writeback and RELEASE are background requests, and wait in one queue once this many are unanswered.
+inline constexpr unsigned kMaxBackgroundCount = 2048;
+
 // Invalidates the kernel's caches with FUSE notifications.
 class KernelNotifier final : public vfs::KernelCache {
  public:
+  // Counts a page read or a writeback while it is served.
+  class BackgroundRequest {
+   public:
+    explicit BackgroundRequest(KernelNotifier& notifier) : count_(notifier.background_count_) { count_.Increment(); }
+    ~BackgroundRequest() { count_.Decrement(); }
+    BackgroundRequest(const BackgroundRequest&) = delete;
+    BackgroundRequest& operator=(const BackgroundRequest&) = delete;
+
+   private:
+    prometheus::Gauge& count_;
+  };
+
   // Both must be called before the first request after INIT is served.
   void set_session(fuse_session* session, dev_t device) {
     session_ = session;
@@ -22,11 +39,13 @@ class KernelNotifier final : public vfs::KernelCache {
     fuse_lowlevel_notify_inval_inode(session_, id, static_cast<off_t>(range.offset), static_cast<off_t>(range.length));
   }
   bool supports_direct_mappings() const override { return supports_direct_mappings_; }
+  bool is_background_queue_congested() const override { return 2 * background_count_.Value() >= kMaxBackgroundCount; }
   dev_t get_device() const override { return device_; }
 
  private:
   fuse_session* session_ = nullptr;
   dev_t device_ = 0;
+  prometheus::Gauge& background_count_ = get_gauge("background_requests", "Page reads and writebacks being served");
   std::atomic<bool> supports_direct_mappings_ = false;
 };
 

@@ -18,8 +18,6 @@ namespace {
 // out. This is libfuse's highest limit. The real bound is one per blocked application thread, plus kMaxBackgroundCount.
 constexpr unsigned kMaxThreadCount = 100000;
 constexpr unsigned kMaxIdleThreadCount = 128;
-// Page reads, writeback and RELEASE are background requests, and wait in one queue once this many are unanswered.
-constexpr unsigned kMaxBackgroundCount = 2048;
 // From this many on, the kernel leaves out read-ahead and periodic writeback.
 constexpr unsigned kCongestionThreshold = 256;
 

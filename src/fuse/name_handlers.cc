@@ -17,7 +17,7 @@ Status handle_lookup(Server& server, fuse_req_t request, fuse_ino_t parent_id, c
     return description ? reply_entry(request, *description) : make_error(ErrorCode::kNotFound, "the file is not open");
   }
   return reply_entry(request,
-                     TRY(server.filesystem.get_name_operations().lookup_entry(parent_id, name, get_caller(request))));
+                     TRY(server.filesystem.get_name_resolver().lookup_entry(parent_id, name, get_caller(request))));
 }
 
 Status handle_forget(Server& server, fuse_req_t request, fuse_ino_t node_id, uint64_t lookup_count) {
@@ -49,18 +49,19 @@ Status handle_symlink(Server& server, fuse_req_t request, const char* target, fu
 Status handle_link(Server& server, fuse_req_t request, fuse_ino_t node_id, fuse_ino_t parent_id, const char* name) {
   vfs::NameOperations& names = server.filesystem.get_name_operations();
   const metadata::EntryName entry_name = TRY(names.make_entry_name(parent_id, name));
-  return reply_entry(request, TRY(names.link_entry(*server.filesystem.get_inodes().get_node(node_id), entry_name)));
+  return reply_entry(request, TRY(names.link_entry(*server.filesystem.get_inodes().get_node(node_id), entry_name,
+                                                   get_caller(request))));
 }
 
 Status handle_unlink(Server& server, fuse_req_t request, fuse_ino_t parent_id, const char* name) {
   vfs::NameOperations& names = server.filesystem.get_name_operations();
-  TRY(names.unlink_entry(TRY(names.make_entry_name(parent_id, name))));
+  TRY(names.unlink_entry(TRY(names.make_entry_name(parent_id, name)), get_caller(request)));
   return reply_success(request);
 }
 
 Status handle_rmdir(Server& server, fuse_req_t request, fuse_ino_t parent_id, const char* name) {
   vfs::NameOperations& names = server.filesystem.get_name_operations();
-  TRY(names.remove_directory(TRY(names.make_entry_name(parent_id, name))));
+  TRY(names.remove_directory(TRY(names.make_entry_name(parent_id, name)), get_caller(request)));
   return reply_success(request);
 }
 
@@ -76,7 +77,7 @@ Status handle_rename(Server& server, fuse_req_t request, fuse_ino_t source_paren
   vfs::NameOperations& names = server.filesystem.get_name_operations();
   const metadata::EntryName source = TRY(names.make_entry_name(source_parent_id, source_name));
   const metadata::EntryName target = TRY(names.make_entry_name(target_parent_id, target_name));
-  TRY(names.rename_entry(source, target, TRY(decode_rename_flags(flags))));
+  TRY(names.rename_entry(source, target, TRY(decode_rename_flags(flags)), get_caller(request)));
   return reply_success(request);
 }
 

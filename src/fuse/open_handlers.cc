@@ -6,7 +6,7 @@ namespace {
 void encode_handle(Server& server, const vfs::FileHandlePointer& handle, fuse_file_info* info) {
   server.handles.add_handle(handle, info);
   info->direct_io = info->parallel_direct_writes = handle->get_mode() == vfs::HandleMode::kDirect;
-  info->keep_cache = true;  // The pages of a kernel inode stay valid: another revision is another kernel inode.
+  info->keep_cache = true;  // FileOpener has dropped the pages if they were those of another revision.
 }
 
 void destroy_handle(Server& server, const fuse_file_info* info) {

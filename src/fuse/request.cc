@@ -32,7 +32,7 @@ fuse_entry_param encode_entry(const vfs::InodeDescription& description) {
   return {.ino = description.id,
           .attr = description.attributes,
           .attr_timeout = timeout_seconds,
-          .entry_timeout = timeout_seconds};
+          .entry_timeout = 0};  // Every path is resolved anew (journal/path-resolution.md).
 }
 
 int convert_to_errno(const Error& error) {

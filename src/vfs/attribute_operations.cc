@@ -11,31 +11,30 @@ AttributeOperations::AttributeOperations(const Environment& environment, InodeTa
       inodes_(inodes),
       name_locks_(name_locks) {}
 
-Result<InodeDescription> AttributeOperations::get_attributes(KernelInode& node) {
+Result<InodeDescription> AttributeOperations::get_attributes(KernelInode& node, const Caller& caller) {
   if (!node.is_virtual()) {
     if (node.get_id() == kRootKernelInodeId || inodes_.get_file(node)) {
       refresh_open_node(node);
     } else {
-      TRY(fetch_attributes(node, contexts_.make_context()));
+      TRY(fetch_attributes(node, contexts_.make_caller_context(caller.stop_token)));
     }
   }
   return inodes_.describe_node(node);
 }
 
-Status AttributeOperations::change_attributes(KernelInode& node, const metadata::AttributeChange& change) {
+Status AttributeOperations::change_attributes(KernelInode& node, const metadata::AttributeChange& change,
+                                              const Caller& caller) {
   if (node.is_virtual()) return make_error(ErrorCode::kReadOnly, "history is read-only");
   // A commit in flight carries the older mtime, and must not land after this one.
-  MutexLock name_lock(name_locks_.get_mutex(inodes_.get_state(node).open.get_name()));
-  return inodes_.record_attribute_change(
-      node, change, directory_tree_.set_attributes(inodes_.get_inode(node).id, change, contexts_.make_context()));
+  const CallContext context = contexts_.make_caller_context(caller.stop_token);
+  std::unique_lock<std::timed_mutex> name_lock;
+  if (inodes_.get_file(node)) name_lock = TRY(name_locks_.lock_name(inodes_.get_commit_name(node), context));
+  return inodes_.record_attribute_change(node, change,
+                                         directory_tree_.set_attributes(inodes_.get_inode(node).id, change, context));
 }
 
 void AttributeOperations::refresh_open_node(KernelInode& node) {
-  const InodeState state = inodes_.get_state(node);
-  // A local create, unlink or rename may have changed the root's mtime and link count.
-  const bool may_have_changed =
-      node.get_id() == kRootKernelInodeId && state.fetch_change_count != inodes_.get_change_count();
-  if (!may_have_changed && clock_.now() - state.fetch_time < options_.cache_timeout / 2) return;
+  if (inodes_.has_cached_attributes(node, options_.cache_timeout / 2)) return;
   if (!fetch_attributes(node, contexts_.make_context().with_timeout(options_.cache_timeout))) {
     inodes_.extend_attributes(node);
   }
@@ -46,17 +45,16 @@ Status AttributeOperations::clear_set_id_bits(KernelInode& node, const Caller& c
   const uint32_t permissions = inodes_.get_inode(node).mode & kPermissionBits;
   const uint32_t set_id_bits = S_ISUID | ((permissions & S_IXGRP) != 0 ? S_ISGID : 0);
   if ((permissions & set_id_bits) == 0) return {};
-  TRY(change_attributes(node, {.permissions = permissions & ~set_id_bits}));
+  TRY(change_attributes(node, {.permissions = permissions & ~set_id_bits}, caller));
   kernel_cache_.invalidate_attributes(node.get_id());
   return {};
 }
 
 Status AttributeOperations::fetch_attributes(KernelInode& node, const CallContext& context) {
   const auto fetch_time = clock_.now();
-  const uint64_t change_count = inodes_.get_change_count();
   const auto inode = directory_tree_.get_inode(inodes_.get_inode(node).id, context);
   if (!inode && inode.error().code != ErrorCode::kNotFound) return std::unexpected(inode.error());
-  inodes_.record_fetch(node, inode ? std::optional(*inode) : std::nullopt, fetch_time, change_count);
+  inodes_.record_fetch(node, inode ? std::optional(*inode) : std::nullopt, fetch_time);
   return {};
 }
 

@@ -11,15 +11,15 @@ class AttributeOperations {
  public:
   AttributeOperations(const Environment& environment, InodeTable& inodes, NameLocks& name_locks);
 
-  Result<InodeDescription> get_attributes(KernelInode& node);
-  Status change_attributes(KernelInode& node, const metadata::AttributeChange& change);
-  // Fetches the attributes of an open file or of the root if they are old. It keeps the old ones while the metadata is
-  // unreachable.
-  void refresh_open_node(KernelInode& node);
+  Result<InodeDescription> get_attributes(KernelInode& node, const Caller& caller);
+  Status change_attributes(KernelInode& node, const metadata::AttributeChange& change, const Caller& caller);
   // Does what Linux does when an unprivileged caller changes the contents of a file.
   Status clear_set_id_bits(KernelInode& node, const Caller& caller);
 
  private:
+  // Fetches the attributes of an open file or of the root if they are old. It keeps the old ones while the metadata is
+  // unreachable.
+  void refresh_open_node(KernelInode& node);
   Status fetch_attributes(KernelInode& node, const CallContext& context);
 
   const Options& options_;

@@ -17,10 +17,10 @@ overlay::CommitFunction CommitRouter::make_commit_function(const KernelInodePoin
 Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointer& node,
                                                          metadata::CommitRequest& request, const CallContext& context) {
   while (!context.is_expired()) {
-    request.fallback_name = inodes_.get_state(*node).open.get_name();
-    MutexLock name_lock(name_locks_.get_mutex(request.fallback_name));
+    request.fallback_name = inodes_.get_commit_name(*node);
+    const auto name_lock = TRY(name_locks_.lock_name(request.fallback_name, context));
+    if (inodes_.get_commit_name(*node) != request.fallback_name) continue;
     const InodeState::Open open = inodes_.get_state(*node).open;
-    if (open.get_name() != request.fallback_name) continue;
     if (open.file) request.mtime = open.file->get_state().mtime;
     auto result = session_.commit(request, context);
     inodes_.record_commit(node, request, result);

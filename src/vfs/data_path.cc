@@ -59,6 +59,7 @@ void DataPath::remove_handle(const FileHandle& handle) { mappable_files_.remove_
 
 Result<Buffer> DataPath::read_range(FileHandle& handle, ByteRange range, IoPath path, const Caller& caller) {
   TRY(handle.check_usable());
+  handle.mark_accessed();
   if (path != IoPath::kDirect) {
     record_page_read(handle, range, caller);
     return convert_io_result(handle.get_file()->read(range));
@@ -78,6 +79,7 @@ Result<Buffer> DataPath::read_range(FileHandle& handle, ByteRange range, IoPath 
 }
 
 Status DataPath::write_range(FileHandle& handle, const WriteRequest& request, const Caller& caller) {
+  handle.mark_accessed();
   const Status status = stage_and_apply_write(handle, request, caller);
   // The kernel marks a page clean when its writeback fails, and reads it again after a write() to it has failed.
   if (!status && request.path != IoPath::kDirect &&
@@ -97,6 +99,9 @@ void DataPath::finish_cached_writes(KernelInode& node, bool holds_inode_lock) {
 }
 
 Status DataPath::truncate_file(FileHandle& handle, uint64_t size, const Caller& caller) {
+  // The result of a truncation to 0 does not depend on the contents, so it must only not race with their replacement.
+  if (size > 0) handle.mark_accessed();
+  const HandleSet::PendingOpen pending_open(handle.get_node()->get_handles());
   TRY(committer_.begin_change(handle, caller));
   // The kernel drops the pages itself. The guard's lock only excludes write_mapped_buffer(), which has no inode lock.
   const auto apply = [&](ByteRange) { return handle.get_file()->truncate(size); };
@@ -108,6 +113,7 @@ Status DataPath::allocate_range(FileHandle& handle, ByteRange range, int mode, c
   if ((mode & ~(kClearModes | FALLOC_FL_KEEP_SIZE)) != 0) {
     return make_error(ErrorCode::kUnsupported, "fallocate mode {:#x}", mode);
   }
+  handle.mark_accessed();
   TRY(committer_.begin_change(handle, caller));
   const bool clear = (mode & kClearModes) != 0;
   const auto apply = [&](ByteRange) {
@@ -120,6 +126,7 @@ Status DataPath::allocate_range(FileHandle& handle, ByteRange range, int mode, c
 Result<std::optional<uint64_t>> DataPath::find_offset(FileHandle& handle, uint64_t start, SeekTarget target,
                                                       const Caller& caller) {
   TRY(handle.check_usable());
+  handle.mark_accessed();
   const uint64_t size = handle.get_file()->get_state().size;
   if (start >= size) return std::nullopt;
   const uint64_t block = round_down_to_block(start);
@@ -135,6 +142,8 @@ Result<uint64_t> DataPath::clone_range(FileHandle& source, ByteRange source_rang
     return make_error(ErrorCode::kUnsupported, "no FSYNC would follow a clone");
   }
   TRY(source.check_usable());
+  source.mark_accessed();
+  target.mark_accessed();
   TRY(committer_.begin_change(target, caller));
   const auto file = target.get_file();
   const auto clone = file->prepare_clone(*source.get_file(), source_range);

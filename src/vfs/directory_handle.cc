@@ -17,11 +17,11 @@ DirectoryHandle::DirectoryHandle(const Environment& environment, InodeTable& ino
       history_(history),
       inode_(inodes.get_inode(*get_node())) {}
 
-Status DirectoryHandle::list_entries(uint64_t first_index, DirectoryOutput& output) {
+Status DirectoryHandle::list_entries(uint64_t first_index, DirectoryOutput& output, const Caller& caller) {
   MutexLock lock(mutex_);
   // A reply stays within one page. The kernel may use only part of it, and asks for the rest again.
   for (uint64_t index = first_index; index == first_index || index < page_index_ + page_.size(); ++index) {
-    const metadata::DirectoryEntry* entry = TRY(seek_entry(index));
+    const metadata::DirectoryEntry* entry = TRY(seek_entry(index, caller));
     if (entry == nullptr || !output.has_capacity(entry->name)) break;
     const bool counts_as_lookup = output.includes_attributes() && index >= kDotEntryCount;
     output.append_entry(entry->name, describe_entry(*entry, counts_as_lookup), index + 1);
@@ -29,7 +29,7 @@ Status DirectoryHandle::list_entries(uint64_t first_index, DirectoryOutput& outp
   return {};
 }
 
-Result<const metadata::DirectoryEntry*> DirectoryHandle::seek_entry(uint64_t index) {
+Result<const metadata::DirectoryEntry*> DirectoryHandle::seek_entry(uint64_t index, const Caller& caller) {
   if (index == 0 || index < page_index_) {
     page_.clear();
     page_index_ = 0;
@@ -38,12 +38,12 @@ Result<const metadata::DirectoryEntry*> DirectoryHandle::seek_entry(uint64_t ind
   }
   while (index >= page_index_ + page_.size()) {
     if (is_at_end_) return nullptr;
-    TRY(fetch_next_page());
+    TRY(fetch_next_page(caller));
   }
   return &page_[index - page_index_];
 }
 
-Status DirectoryHandle::fetch_next_page() {
+Status DirectoryHandle::fetch_next_page(const Caller& caller) {
   const KernelInodeKind kind = get_node()->get_kind();
   page_index_ += page_.size();
   page_.clear();
@@ -59,7 +59,8 @@ Status DirectoryHandle::fetch_next_page() {
     page_ = TRY(history_.list_revisions(inode_));
     is_at_end_ = true;
   } else {
-    page_ = TRY(directory_tree_.list_directory(inode_.id, last_name_, contexts_.make_context()));
+    page_ =
+        TRY(directory_tree_.list_directory(inode_.id, last_name_, contexts_.make_caller_context(caller.stop_token)));
     is_at_end_ = page_.empty();
     if (!is_at_end_) last_name_ = page_.back().name;
     if (kind == KernelInodeKind::kRevisionsDirectory) {

@@ -22,12 +22,12 @@ class DirectoryHandle : public Handle {
   DirectoryHandle(const Environment& environment, InodeTable& inodes, HistoryView& history, KernelInodePointer node);
 
   // Appends entries from `first_index` on, and none at the end of the directory.
-  Status list_entries(uint64_t first_index, DirectoryOutput& output) EXCLUDES(mutex_);
+  Status list_entries(uint64_t first_index, DirectoryOutput& output, const Caller& caller) EXCLUDES(mutex_);
 
  private:
   // Returns null at the end of the directory.
-  Result<const metadata::DirectoryEntry*> seek_entry(uint64_t index) REQUIRES(mutex_);
-  Status fetch_next_page() REQUIRES(mutex_);
+  Result<const metadata::DirectoryEntry*> seek_entry(uint64_t index, const Caller& caller) REQUIRES(mutex_);
+  Status fetch_next_page(const Caller& caller) REQUIRES(mutex_);
   InodeDescription describe_entry(const metadata::DirectoryEntry& entry, bool counts_as_lookup) REQUIRES(mutex_);
 
   const ContextFactory& contexts_;

@@ -139,7 +139,7 @@ Status FileCommitter::flush_cut(FileHandle& handle, Result<overlay::Cut> cut) {
   }
   const Status status = cut ? handle.get_file()->flush(std::move(*cut)) : std::unexpected(cut.error());
   if (!status) {
-    spdlog::warn("flush of {:?} failed: {}", inodes_.get_state(*handle.get_node()).open.get_name().name,
+    spdlog::warn("flush of {:?} failed: {}", inodes_.get_state(*handle.get_node()).last_name.name,
                  status.error().message);
   }
   MutexLock lock(mutex_);

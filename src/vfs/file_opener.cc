@@ -4,121 +4,152 @@
 #include "vfs/handle.h"
 
 namespace sparsefs::vfs {
+namespace {
 
-FileOpener::FileOpener(const Environment& environment, InodeTable& inodes, OpenRetryTable& retries,
+prometheus::Histogram& get_open_histogram() {
+  static auto& open_time = get_latency_histogram("open_seconds", "Time to open a file");
+  return open_time;
+}
+
+NameUse get_name_use(int open_flags) { return is_open_for_writing(open_flags) ? NameUse::kWriting : NameUse::kReading; }
+
+}  // namespace
+
+FileOpener::FileOpener(const Environment& environment, InodeTable& inodes, LookupHistory& lookups,
                        CommitRouter& commits)
     : options_(environment.options),
       contexts_(environment.contexts),
       clock_(environment.services.clock),
       directory_tree_(environment.services.directory_tree),
       session_(environment.services.session),
+      kernel_cache_(environment.services.kernel_cache),
+      barrier_(environment.services.barrier),
       processes_(environment.services.processes),
       inodes_(inodes),
-      retries_(retries),
+      lookups_(lookups),
       create_file_([&overlay = environment.services.overlay, &commits](const KernelInodePointer& node,
                                                                        metadata::PinnedInode base) {
         return overlay.open_file(std::move(base), commits.make_commit_function(node));
       }) {}
 
-Status FileOpener::open_node(const KernelInodePointer& node, const Caller& caller, int open_flags) {
-  static auto& open_time = get_latency_histogram("open_seconds", "Time to open a file");
-  const ScopedTimer timer(open_time);
-  if (node->get_kind() == KernelInodeKind::kRevisionFile) return open_revision(node);
-  const bool is_for_writing = is_open_for_writing(open_flags);
-  const auto retry = retries_.take_retry(caller.thread_id, inodes_.get_state(*node).last_name);
-  if (retry && retry->node == node) {
-    if (is_for_writing) inodes_.prefer_open_name(*node, retry->name);
-    return {};
+Result<OpenedNode> FileOpener::open_node(const KernelInodePointer& node, int open_flags, const Caller& caller) {
+  const ScopedTimer timer(get_open_histogram());
+  if (node->get_kind() == KernelInodeKind::kRevisionFile) {
+    OpenedNode opened{node};
+    TRY(open_revision(node, make_context(caller)));
+    return opened;
   }
-  if (retry && retry->node) inodes_.remove_reference(*retry->node);
-  wait_for_pending_release(*node);
-  if (is_for_writing) displace_if_removed(*node, caller.thread_id);
-  // A retry without a lookup comes through /proc/PID/fd, and has no name.
-  Status status = retry ? Status{} : check_name_is_known(*node, is_for_writing);
-  if (status) status = check_listed_names(*node);
-  if (status) status = try_open_node(node);
-  if (has_error_code(status, ErrorCode::kStale))
-    retries_.add_retry(caller.thread_id, inodes_.get_state(*node).last_name);
-  return status;
+  OpenedNode opened = TRY(open_by_path(node, open_flags, caller));
+  const Status status = refresh_kernel_cache(*node, is_open_for_writing(open_flags), make_context(caller));
+  if (status) return opened;
+  inodes_.remove_reference(*node);
+  return std::unexpected(status.error());
 }
 
-Result<KernelInodePointer> FileOpener::open_name(const EntryName& name, std::optional<Inode> known) {
-  const CallContext context = make_context();
-  while (!context.is_expired()) {
-    if (KernelInodePointer node = inodes_.add_reference_by_name(name)) return node;
-    if (!known) known = TRY(directory_tree_.lookup(name, context));
-    if (!S_ISREG(known->mode)) return nullptr;
+Result<OpenedNode> FileOpener::open_for_truncation(const KernelInodePointer& node, const Caller& caller) {
+  return open_by_path(node, O_WRONLY, caller);
+}
+
+Result<OpenedNode> FileOpener::open_created_node(const KernelInodePointer& node, const EntryName& name, int open_flags,
+                                                 const Caller& caller) {
+  OpenedNode opened{node};
+  TRY(open_head(node, make_context(caller)));
+  inodes_.record_open(*node, name, get_name_use(open_flags), /*is_removed=*/false);
+  return opened;
+}
+
+// The kernel holds the directory's lock, which the barrier of another open's refresh may need, so this waits for none.
+void FileOpener::drop_stale_pages(KernelInode& node) {
+  if (node.has_stale_kernel_cache_) kernel_cache_.invalidate_pages(node.get_id(), kWholeFile);
+}
+
+Result<bool> FileOpener::try_move_to_head(const KernelInodePointer& node, const Caller& caller) {
+  const CallContext context = make_context(caller);
+  const metadata::PinnedInode head = TRY(session_.pin_head(inodes_.get_inode(*node).id, {}, context));
+  const auto refresh_lock = TRY(lock_unless_expired(node->refresh_mutex_, context));
+  if (!inodes_.try_replace_base(node, head, create_file_)) return false;
+  replace_pages_and_size(*node, /*is_for_writing=*/true, context);
+  return true;
+}
+
+// A bind mount of the file and /proc/PID/fd lead to the node without a lookup, in the repeated open too.
+Result<OpenedNode> FileOpener::open_by_path(const KernelInodePointer& node, int open_flags, const Caller& caller) {
+  const CallContext context = make_context(caller);
+  const auto request_retry = [&](std::string_view reason) {
+    lookups_.add_retry(caller.thread_id, node->get_id());
+    return make_error(ErrorCode::kStale, "{}", reason);
+  };
+  std::optional<LookupHistory::Record> lookup =
+      lookups_.take_record(caller.thread_id, node->get_id(), inodes_.get_inode(*node).id);
+  const bool has_no_name = lookups_.finish_retry(caller.thread_id, node->get_id()) && !lookup;
+  if (!has_no_name && inodes_.is_superseded(*node)) return request_retry("the kernel inode is superseded");
+  // A name keeps resolving to an open file that another host removed, except for O_CREAT, which makes a new file.
+  if (lookup && lookup->is_name_unused && is_open_for_writing(open_flags) &&
+      processes_.may_be_creating(caller.thread_id)) {
+    inodes_.unbind_node(*node);
+    return request_retry("the file was removed");
+  }
+  if (!lookup) wait_for_pending_release(*node, context);
+
+  OpenedNode opened{node};
+  Status status = open_head(node, context);
+  if (has_error_code(status, ErrorCode::kStale)) {
+    if (lookup && lookup->pinned_head && inodes_.open_node(node, *lookup->pinned_head, {}, create_file_)) {
+      status = {};
+    } else if (!has_no_name) {
+      return request_retry(status.error().message);
+    }
+  }
+  TRY(status);
+  inodes_.record_open(*node, lookup ? std::optional(lookup->name) : std::nullopt, get_name_use(open_flags),
+                      lookup && lookup->is_removed);
+  return opened;
+}
+
+Status FileOpener::open_head(const KernelInodePointer& node, const CallContext& context) {
+  while (!inodes_.try_add_reference(*node)) {
     const auto fetch_time = clock_.now();
-    auto base = session_.pin_head(std::exchange(known, {})->id, {&name, 1}, context);
-    if (has_error_code(base, ErrorCode::kStale)) continue;
-    if (KernelInodePointer node = inodes_.open_name(name, TRY(std::move(base)), fetch_time, create_file_)) return node;
+    auto head = session_.pin_head(inodes_.get_inode(*node).id, {}, context);
+    if (!head) return inodes_.try_add_reference(*node) ? Status() : std::unexpected(head.error());
+    if (inodes_.open_node(node, *std::move(head), fetch_time, create_file_)) break;
   }
-  return make_error(ErrorCode::kUnavailable, "the name kept changing for io_timeout = {}", options_.io_timeout);
+  return {};
 }
 
-Status FileOpener::try_open_node(const KernelInodePointer& node) {
-  if (inodes_.try_add_reference(*node)) return {};
-  const InodeState state = inodes_.get_state(*node);
-  if (state.is_outdated || state.names.empty()) return make_outdated_error();
-  const auto fetch_time = clock_.now();
-  auto base = session_.pin_head(state.inode.id, {&*state.names.begin(), 1}, make_context());
-  return inodes_.open_node(node, std::move(base), fetch_time, create_file_);
-}
-
-Status FileOpener::open_revision(const KernelInodePointer& node) {
+Status FileOpener::open_revision(const KernelInodePointer& node, const CallContext& context) {
   if (inodes_.try_add_reference(*node)) return {};
   const Inode inode = inodes_.get_inode(*node);
-  inodes_.open_revision(node, TRY(session_.pin_history(inode.id, inode.head.sequence, make_context())), create_file_);
+  metadata::PinnedInode base = TRY(session_.pin_history(inode.id, inode.head.sequence, context));
+  base.inode = inode;
+  inodes_.open_node(node, std::move(base), {}, create_file_);
   return {};
 }
 
 // close() returns before the kernel sends RELEASE, so a prompt reopen can overtake it and keep an old base for ever.
-void FileOpener::wait_for_pending_release(KernelInode& node) {
+// For an open by name, the lookup has waited already.
+void FileOpener::wait_for_pending_release(KernelInode& node, const CallContext& context) {
   const InodeState state = inodes_.get_state(node);
-  if (state.open.reference_count == 0 || node.has_active_handles() || state.open.names.empty()) return;
-  const auto current =
-      directory_tree_.lookup(state.open.get_name(), make_context().with_timeout(options_.open_retry_timeout));
-  if (current && current->id == state.inode.id && current->head.get_order() <= state.inode.head.get_order()) return;
-  // A reservation is no handle of the application, so the wait lasts until it is taken over or has expired.
-  for (bool is_reserved = true; is_reserved;) {
-    is_reserved = retries_.is_reserved(node);
-    if (inodes_.wait_for_release(node, make_deadline(options_.release_timeout))) return;
+  if (!state.open.file || node.has_active_handles()) return;
+  const auto current = directory_tree_.get_inode(state.inode.id, context.with_timeout(options_.cache_timeout));
+  if (current && current->head.get_order() > state.inode.head.get_order()) {
+    inodes_.wait_for_release(node, make_deadline(options_.release_timeout));
   }
 }
 
-Status FileOpener::check_name_is_known(KernelInode& node, bool is_for_writing) {
-  const InodeState state = inodes_.get_state(node);
-  const bool is_other_name = state.open.file && !state.names.empty() && !state.names.contains(state.open.get_name());
-  if ((state.names.size() > 1 || is_other_name) && (is_for_writing || !state.open.file)) return make_outdated_error();
+// No open returns before the refresh is complete, so nothing uses the old pages or the old size.
+Status FileOpener::refresh_kernel_cache(KernelInode& node, bool is_for_writing, const CallContext& context) {
+  if (!node.has_stale_kernel_cache_) return {};
+  const auto refresh_lock = TRY(lock_unless_expired(node.refresh_mutex_, context));
+  if (node.has_stale_kernel_cache_) replace_pages_and_size(node, is_for_writing, context);
   return {};
 }
 
-// The open may have come through a name that was only looked up while the file was open, and is cached since.
-Status FileOpener::check_listed_names(KernelInode& node) {
-  const InodeState state = inodes_.get_state(node);
-  if (!state.open.file) return {};
-  Status status;
-  for (const EntryName& name : state.names) {
-    if (state.open.has_name(name)) continue;
-    const auto inode = directory_tree_.lookup(name, make_context());
-    if (!inode && inode.error().code != ErrorCode::kNotFound) return std::unexpected(inode.error());
-    if (inode && inode->id == state.inode.id) continue;
-    inodes_.remove_listed_name(node, name);
-    status = make_outdated_error();
-  }
-  return status;
-}
-
-// A name keeps resolving to an open file that another host removed, except for O_CREAT, which makes a new file.
-void FileOpener::displace_if_removed(KernelInode& node, ThreadId thread_id) {
-  const InodeState state = inodes_.get_state(node);
-  if (state.open.names.empty()) return;
-  const CallContext context = make_context().with_timeout(options_.cache_timeout);
-  if (has_error_code(directory_tree_.lookup(state.open.get_name(), context), ErrorCode::kNotFound) &&
-      has_error_code(directory_tree_.get_inode(state.inode.id, context), ErrorCode::kNotFound) &&
-      processes_.may_be_creating(thread_id)) {
-    inodes_.displace_node(node);
-  }
+// The invalidation makes the kernel ignore the replies that are in flight with the old size. It does not correct the
+// size that O_APPEND uses, but the lookup by which the barrier reaches the node does.
+void FileOpener::replace_pages_and_size(KernelInode& node, bool is_for_writing, const CallContext& context) {
+  kernel_cache_.invalidate_pages(node.get_id(), kWholeFile);
+  if (!barrier_.run_between_writes(node.get_id(), [] {}, context) && is_for_writing) node.mark_kernel_size_unknown();
+  node.has_stale_kernel_cache_ = false;
 }
 
 }  // namespace sparsefs::vfs

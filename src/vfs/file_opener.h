@@ -1,41 +1,59 @@
 #pragma once
 
 #include "vfs/commit_router.h"
-#include "vfs/open_retry_table.h"
+#include "vfs/lookup_history.h"
 
 namespace sparsefs::vfs {
 
-// Chooses the revision that an open gets, and gives a kernel inode its OpenFile at the first open. Each success adds a
-// reference in InodeTable, which the caller owns. Thread-safe.
+// A node with a reference in InodeTable, which the holder owns. Keep it until the handle has been added.
+struct OpenedNode {
+  KernelInodePointer node;
+  HandleSet::PendingOpen pending_open{node->get_handles()};
+};
+
+// Chooses the revision that a kernel inode has while it is open, and brings the kernel's pages and size to it.
+// Thread-safe.
 class FileOpener {
  public:
-  FileOpener(const Environment& environment, InodeTable& inodes, OpenRetryTable& retries, CommitRouter& commits);
+  FileOpener(const Environment& environment, InodeTable& inodes, LookupHistory& lookups, CommitRouter& commits);
 
-  // Fails with kStale if `node` is not the newest revision of what its name refers to; the kernel then repeats the
-  // lookup and the open.
-  Status open_node(const KernelInodePointer& node, const Caller& caller, int open_flags);
-  // Opens whatever `name` refers to, and returns null if that is not a regular file. `known` saves a lookup if it is
-  // still current. The caller holds the name's mutex.
-  Result<KernelInodePointer> open_name(const EntryName& name, std::optional<Inode> known);
+  // OPEN. Fails with kStale to make the kernel resolve the path again, which it does once.
+  Result<OpenedNode> open_node(const KernelInodePointer& node, int open_flags, const Caller& caller);
+  // For truncate(2), which holds the kernel's inode lock and whose reply sets the size.
+  Result<OpenedNode> open_for_truncation(const KernelInodePointer& node, const Caller& caller);
+  // For CREATE, whose reply sets the size. Fails with kStale if the file was removed since `name` was resolved.
+  Result<OpenedNode> open_created_node(const KernelInodePointer& node, const EntryName& name, int open_flags,
+                                       const Caller& caller);
+  // Must follow open_created_node(). The caller must hold no lock.
+  void drop_stale_pages(KernelInode& node);
+
+  // Moves an open node and its handles to the head, as if they had been opened now. Returns false if a handle has used
+  // the contents or an open is pending.
+  Result<bool> try_move_to_head(const KernelInodePointer& node, const Caller& caller);
 
  private:
-  CallContext make_context() const { return contexts_.make_context(Priority::kCommit); }
-  Status try_open_node(const KernelInodePointer& node);
-  Status open_revision(const KernelInodePointer& node);
-  void wait_for_pending_release(KernelInode& node);
-  // A commit may have to go to the name that was opened, but OPEN does not say which one that is.
-  Status check_name_is_known(KernelInode& node, bool is_for_writing);
-  Status check_listed_names(KernelInode& node);
-  void displace_if_removed(KernelInode& node, ThreadId thread_id);
+  CallContext make_context(const Caller& caller) const {
+    return contexts_.make_caller_context(caller.stop_token, Priority::kCommit);
+  }
+  Result<OpenedNode> open_by_path(const KernelInodePointer& node, int open_flags, const Caller& caller);
+  // Each of these adds a reference.
+  Status open_head(const KernelInodePointer& node, const CallContext& context);
+  Status open_revision(const KernelInodePointer& node, const CallContext& context);
+
+  void wait_for_pending_release(KernelInode& node, const CallContext& context);
+  Status refresh_kernel_cache(KernelInode& node, bool is_for_writing, const CallContext& context);
+  void replace_pages_and_size(KernelInode& node, bool is_for_writing, const CallContext& context);
 
   const Options& options_;
   const ContextFactory& contexts_;
   Clock& clock_;
   metadata::Namespace& directory_tree_;
   metadata::Session& session_;
+  KernelCache& kernel_cache_;
+  WriteBarrier& barrier_;
   ProcessInspector& processes_;
   InodeTable& inodes_;
-  OpenRetryTable& retries_;
+  LookupHistory& lookups_;
   const InodeTable::FileFactory create_file_;
 };
 

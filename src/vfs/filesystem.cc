@@ -8,11 +8,13 @@ Filesystem::Filesystem(const Options& options, const Services& services, const I
     : environment_{options, services},
       inodes_(root, options, services.clock),
       commit_router_(environment_, inodes_, name_locks_),
-      open_retries_(environment_, inodes_),
-      opener_(environment_, inodes_, open_retries_, commit_router_),
+      lookups_(environment_),
+      close_detector_(environment_, inodes_),
+      opener_(environment_, inodes_, lookups_, commit_router_),
       attributes_(environment_, inodes_, name_locks_),
       history_(environment_, inodes_),
-      names_(environment_, inodes_, name_locks_, open_retries_, opener_, attributes_, history_),
+      resolver_(environment_, inodes_, name_locks_, lookups_, close_detector_, history_),
+      names_(environment_, inodes_, name_locks_, lookups_, opener_),
       committer_(environment_, inodes_),
       data_path_(environment_, inodes_, attributes_, committer_),
       control_queries_(environment_, inodes_) {}
@@ -21,13 +23,14 @@ Result<FileHandlePointer> Filesystem::open_file(KernelInodeId id, int open_flags
   const KernelInodePointer node = inodes_.get_node(id);
   if (node->is_virtual() && is_open_for_writing(open_flags))
     return make_error(ErrorCode::kReadOnly, "history is read-only");
-  TRY(opener_.open_node(node, caller, open_flags));
+  const OpenedNode opened = TRY(opener_.open_node(node, open_flags, caller));
   return create_handle(node, open_flags, /*holds_directory_lock=*/false, caller);
 }
 
 Result<Filesystem::CreatedFile> Filesystem::create_file(const EntryName& name, uint32_t mode, int open_flags,
                                                         const Caller& caller) {
-  const auto [node, is_new] = TRY(names_.create_or_open_file(name, mode, open_flags, caller));
+  const auto [opened, is_new] = TRY(names_.create_or_open_file(name, mode, open_flags, caller));
+  const KernelInodePointer& node = opened.node;
   if (is_new && inodes_.get_inode(*node).head.revision.size == 0) open_flags &= ~O_TRUNC;
   const FileHandlePointer handle = TRY(create_handle(node, open_flags, /*holds_directory_lock=*/true, caller));
   if ((open_flags & O_TRUNC) != 0) {
@@ -110,7 +113,7 @@ FileHandlePointer Filesystem::find_handle_being_opened(KernelInode& node, Thread
 }
 
 Status Filesystem::truncate_by_path(const KernelInodePointer& node, uint64_t size, const Caller& caller) {
-  TRY(opener_.open_node(node, caller, O_RDONLY));
+  const OpenedNode opened = TRY(opener_.open_for_truncation(node, caller));
   const auto handle =
       std::make_shared<FileHandle>(node, inodes_.get_file(*node), caller, O_WRONLY, HandleMode::kDirect);
   TRY(committer_.add_handle(handle));

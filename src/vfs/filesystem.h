@@ -4,6 +4,7 @@
 #include "vfs/data_path.h"
 #include "vfs/directory_handle.h"
 #include "vfs/name_operations.h"
+#include "vfs/name_resolver.h"
 
 namespace sparsefs::vfs {
 
@@ -20,6 +21,7 @@ class Filesystem {
 
   InodeTable& get_inodes() { return inodes_; }
   AttributeOperations& get_attribute_operations() { return attributes_; }
+  NameResolver& get_name_resolver() { return resolver_; }
   NameOperations& get_name_operations() { return names_; }
   DataPath& get_data_path() { return data_path_; }
   FileCommitter& get_committer() { return committer_; }
@@ -55,10 +57,12 @@ class Filesystem {
   InodeTable inodes_;
   NameLocks name_locks_;
   CommitRouter commit_router_;
-  OpenRetryTable open_retries_;
+  LookupHistory lookups_;
+  CloseDetector close_detector_;
   FileOpener opener_;
   AttributeOperations attributes_;
   HistoryView history_;
+  NameResolver resolver_;
   NameOperations names_;
   FileCommitter committer_;
   DataPath data_path_;

@@ -14,7 +14,23 @@ std::string Handle::read_control_reply(ByteRange range) {
 
 FileHandle::FileHandle(KernelInodePointer node, std::shared_ptr<overlay::OpenFile> file, const Caller& opener,
                        int open_flags, HandleMode mode)
-    : Handle(std::move(node)), file_(std::move(file)), opener_(opener), open_flags_(open_flags), mode_(mode) {}
+    : Handle(std::move(node)), file_(std::move(file)), opener_(opener), open_flags_(open_flags), mode_(mode) {
+  HandleSet& handles = get_node()->get_handles();
+  MutexLock lock(handles.mutex_);
+  handles.handles_.insert(this);
+}
+
+FileHandle::~FileHandle() {
+  HandleSet& handles = get_node()->get_handles();
+  MutexLock lock(handles.mutex_);
+  handles.handles_.erase(this);
+}
+
+void FileHandle::mark_accessed() {
+  if (has_accessed_) return;
+  MutexLock lock(get_node()->get_handles().mutex_);
+  has_accessed_ = true;
+}
 
 Status FileHandle::check_usable() const {
   if (!is_revoked_) return {};
@@ -23,7 +39,7 @@ Status FileHandle::check_usable() const {
 
 void FileHandle::set_active(bool is_active) {
   if (is_active_ == is_active || is_active_.exchange(is_active) == is_active) return;
-  get_node()->active_handle_count_ += is_active ? 1 : -1;
+  get_node()->get_handles().active_count_ += is_active ? 1 : -1;
 }
 
 }  // namespace sparsefs::vfs

@@ -32,13 +32,19 @@ class FileHandle : public Handle {
  public:
   FileHandle(KernelInodePointer node, std::shared_ptr<overlay::OpenFile> file, const Caller& opener, int open_flags,
              HandleMode mode);
+  ~FileHandle() override;
 
+  // A lock call can replace the file until mark_accessed().
   std::shared_ptr<overlay::OpenFile> get_file() const { return file_; }
+  // Must precede get_file() in each call that reads or changes the contents.
+  void mark_accessed();
+  bool has_accessed() const { return has_accessed_; }
   const Caller& get_opener() const { return opener_; }
   int get_open_flags() const { return open_flags_; }
   HandleMode get_mode() const { return mode_; }
 
   // A handle is active from its open, and from each use, until its next close.
+  bool is_active() const { return is_active_; }
   void mark_active() { set_active(true); }
   void mark_inactive() { set_active(false); }
   // Returns true only once.
@@ -49,9 +55,12 @@ class FileHandle : public Handle {
   void mark_revoked() { is_revoked_ = true; }
 
  private:
+  friend class HandleSet;
+
   void set_active(bool is_active);
 
-  const std::shared_ptr<overlay::OpenFile> file_;
+  std::atomic<std::shared_ptr<overlay::OpenFile>> file_;
+  std::atomic<bool> has_accessed_ = false;
   const Caller opener_;
   const int open_flags_;
   const HandleMode mode_;

@@ -28,7 +28,7 @@ uint32_t get_visible_mode(KernelInodeKind kind, uint32_t mode) {
 
 }  // namespace
 
-struct stat make_attributes(const KernelInode& node, const InodeState& state) {
+struct stat make_attributes(const KernelInode& node, const InodeState& state, bool has_open_name) {
   const Inode& inode = state.inode;
   overlay::FileState file{.size = inode.head.revision.size, .data_bytes = inode.head.revision.data_bytes};
   if (state.open.file) file = state.open.file->get_state();
@@ -38,7 +38,7 @@ struct stat make_attributes(const KernelInode& node, const InodeState& state) {
   attributes.st_mode = get_visible_mode(node.get_kind(), inode.mode);
   attributes.st_nlink = node.is_virtual() ? 1 : inode.link_count;
   // A file that another host removed keeps its name here; the kernel would refuse to link or rename it otherwise.
-  if (!state.open.names.empty()) attributes.st_nlink = std::max<nlink_t>(attributes.st_nlink, 1);
+  if (has_open_name) attributes.st_nlink = std::max<nlink_t>(attributes.st_nlink, 1);
   attributes.st_uid = inode.uid;
   attributes.st_gid = inode.gid;
   attributes.st_rdev = inode.device;

@@ -10,9 +10,9 @@ namespace sparsefs::vfs {
 struct InodeDescription {
   KernelInodeId id = 0;  // 0 in a directory entry that is only a name; the kernel looks it up when it needs more.
   struct stat attributes{};
-  SteadyClock::duration cache_timeout{};  // How long the kernel may keep the name and the attributes.
+  SteadyClock::duration cache_timeout{};  // How long the kernel may keep the attributes. It keeps no name.
 };
 
-struct stat make_attributes(const KernelInode& node, const InodeState& state);
+struct stat make_attributes(const KernelInode& node, const InodeState& state, bool has_open_name);
 
 }  // namespace sparsefs::vfs

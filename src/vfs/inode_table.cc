@@ -1,11 +1,15 @@
 #include "vfs/inode_table.h"
 
+#include "metadata/records.h"
+
 namespace sparsefs::vfs {
 
 InodeTable::InodeTable(const Inode& root, const Options& options, Clock& clock)
     : cache_timeout_(options.cache_timeout), clock_(clock) {
   MutexLock lock(mutex_);
-  access_state(*create_node(KernelInodeKind::kInode, root)).lookup_count = UINT64_MAX;
+  const KernelInodePointer node = create_node(KernelInodeKind::kInode, root);
+  access_state(*node).lookup_count = UINT64_MAX;
+  make_current(node);
 }
 
 KernelInodePointer InodeTable::get_node(KernelInodeId id) {
@@ -18,6 +22,12 @@ KernelInodePointer InodeTable::get_node(KernelInodeId id) {
 KernelInodePointer InodeTable::find_open_node(const EntryName& name) {
   MutexLock lock(mutex_);
   return find_by_open_name(name);
+}
+
+KernelInodePointer InodeTable::find_open_node(InodeId id) {
+  MutexLock lock(mutex_);
+  const KernelInodePointer node = find_current_node(id);
+  return node && access_state(*node).open.file ? node : nullptr;
 }
 
 std::vector<KernelInodePointer> InodeTable::list_open_nodes() {
@@ -44,6 +54,22 @@ std::shared_ptr<overlay::OpenFile> InodeTable::get_file(KernelInode& node) {
   return access_state(node).open.file;
 }
 
+EntryName InodeTable::get_commit_name(KernelInode& node) {
+  MutexLock lock(mutex_);
+  const std::vector<EntryName> names = names_.list_names(node, NameUse::kWriting);
+  return names.empty() ? EntryName{} : names.front();
+}
+
+bool InodeTable::is_superseded(KernelInode& node) {
+  MutexLock lock(mutex_);
+  return !is_current(node);
+}
+
+bool InodeTable::has_cached_attributes(KernelInode& node, Duration max_age) {
+  MutexLock lock(mutex_);
+  return get_cache_expiry(node) - cache_timeout_ + max_age > clock_.now();
+}
+
 InodeDescription InodeTable::describe_node(KernelInode& node) {
   MutexLock lock(mutex_);
   return make_description(node);
@@ -60,19 +86,54 @@ InodeDescription InodeTable::lookup_name(const EntryName& name, const Inode& ino
   return count_lookup(*bind_name(name, inode, fetch_time));
 }
 
-std::optional<InodeDescription> InodeTable::lookup_listed_name(const EntryName& name, const Inode& inode,
-                                                               SteadyClock::time_point fetch_time,
-                                                               uint64_t change_count) {
+Result<InodeDescription> InodeTable::lookup_fetched_name(const EntryName& name, const FetchedEntry& entry,
+                                                         const std::function<bool()>& is_valid) {
   MutexLock lock(mutex_);
-  if (change_count != change_count_ || clock_.now() - fetch_time >= cache_timeout_) return std::nullopt;
-  return count_lookup(*bind_name(name, inode, fetch_time));
+  if (!is_valid()) return make_error(ErrorCode::kConflict, "this host changed the name during its lookup");
+  const NameTable::Binding* binding = names_.find_binding(name);
+  if (binding != nullptr && binding->fetch_time <= entry.fetch_time &&
+      (!find_by_open_name(name) || access_state(*binding->node).inode.id == entry.moved_inode_id)) {
+    if (!entry.inode || entry.inode->id != access_state(*binding->node).inode.id) names_.unbind_name(name);
+  }
+  if (entry.inode) return count_lookup(*bind_name(name, *entry.inode, entry.fetch_time));
+  const KernelInodePointer node = find_by_open_name(name);
+  if (!node) return make_error(ErrorCode::kNotFound, "{} does not exist", metadata::quote_name(name.name));
+  names_.bind_name(name, {node, entry.fetch_time});
+  return count_lookup(*node);
+}
+
+std::optional<InodeDescription> InodeTable::lookup_cached_name(const EntryName& name) {
+  MutexLock lock(mutex_);
+  const NameTable::Binding* binding = names_.find_binding(name);
+  if (binding == nullptr) return std::nullopt;
+  const auto expiry = std::min(binding->fetch_time + cache_timeout_, get_cache_expiry(*binding->node));
+  return clock_.now() < expiry ? std::optional(count_lookup(*binding->node)) : std::nullopt;
 }
 
 std::optional<InodeDescription> InodeTable::lookup_open_name(const EntryName& name) {
   MutexLock lock(mutex_);
   const KernelInodePointer node = find_by_open_name(name);
   if (!node) return std::nullopt;
+  access_state(*node).fetch_time = names_.find_binding(name)->fetch_time = clock_.now();
   return count_lookup(*node);
+}
+
+InodeDescription InodeTable::lookup_alias(const Inode& inode, SteadyClock::time_point fetch_time) {
+  MutexLock lock(mutex_);
+  const KernelInodePointer node = create_node(KernelInodeKind::kInode, inode);
+  access_state(*node).fetch_time = fetch_time;
+  return count_lookup(*node);
+}
+
+std::optional<InodeDescription> InodeTable::lookup_listed_name(const EntryName& name, const Inode& inode,
+                                                               SteadyClock::time_point fetch_time,
+                                                               uint64_t change_count) {
+  MutexLock lock(mutex_);
+  if (change_count != change_count_ || clock_.now() - fetch_time >= cache_timeout_) return std::nullopt;
+  // Only a lookup can tell whether the open file was replaced or has moved.
+  const KernelInodePointer open_node = find_by_open_name(name);
+  if (open_node && access_state(*open_node).inode.id != inode.id) return std::nullopt;
+  return count_lookup(*bind_name(name, inode, fetch_time));
 }
 
 std::optional<InodeDescription> InodeTable::lookup_open_node(KernelInodeId id) {
@@ -84,10 +145,10 @@ std::optional<InodeDescription> InodeTable::lookup_open_node(KernelInodeId id) {
 
 InodeDescription InodeTable::lookup_virtual_node(KernelInodeKind kind, const Inode& inode) {
   MutexLock lock(mutex_);
-  const auto found = current_nodes_.find(make_key(kind, inode));
-  if (found == current_nodes_.end()) return count_lookup(*create_node(kind, inode));
-  access_state(*found->second).inode = inode;
-  return count_lookup(*found->second);
+  KernelInodePointer& node = current_nodes_[make_key(kind, inode)];
+  if (!node) node = create_node(kind, inode);
+  access_state(*node).inode = inode;
+  return count_lookup(*node);
 }
 
 void InodeTable::forget_node(KernelInodeId id, uint64_t lookup_count) {
@@ -102,9 +163,8 @@ void InodeTable::forget_node(KernelInodeId id, uint64_t lookup_count) {
 bool InodeTable::try_add_reference(KernelInode& node) {
   MutexLock lock(mutex_);
   InodeState::Open& open = access_state(node).open;
-  if (!open.file || open.is_displaced) return false;
-  ++open.reference_count;
-  return true;
+  if (open.file) ++open.reference_count;
+  return open.file != nullptr;
 }
 
 void InodeTable::copy_reference(KernelInode& node) {
@@ -113,47 +173,35 @@ void InodeTable::copy_reference(KernelInode& node) {
   ++access_state(node).open.reference_count;
 }
 
-KernelInodePointer InodeTable::add_reference_by_name(const EntryName& name) {
-  MutexLock lock(mutex_);
-  KernelInodePointer node = find_by_open_name(name);
-  if (node) ++access_state(*node).open.reference_count;
-  return node;
-}
-
-Status InodeTable::open_node(const KernelInodePointer& node, Result<metadata::PinnedInode> base,
-                             SteadyClock::time_point fetch_time, const FileFactory& create_file) {
+bool InodeTable::open_node(const KernelInodePointer& node, metadata::PinnedInode base,
+                           SteadyClock::time_point fetch_time, const FileFactory& create_file) {
   MutexLock lock(mutex_);
   InodeState& state = access_state(*node);
-  if (state.open.file) {
-    ++state.open.reference_count;
-    return {};
+  if (!state.open.file) {
+    if (!node->is_virtual() && base.inode.head.get_order() < state.min_base_order) return false;
+    update_inode(*node, base.inode, fetch_time);
+    set_base(*node, base.inode);
+    if (node->has_stale_kernel_cache_) node->get_page_cache().reset();  // Each open drops the pages before it returns.
+    state.open.file = create_file(node, std::move(base));
+    if (state.is_unlinked && state.inode.link_count == 0) state.open.file->mark_unlinked();
+    const KernelInodePointer current = find_current_node(state.inode.id);
+    if (!node->is_virtual() && (!current || !access_state(*current).open.file)) make_current(node);
   }
-  if (has_error_code(base, ErrorCode::kStale)) remove_names(*node);
-  if (!base) return std::unexpected(base.error());
-  update_inode(*node, base->inode, fetch_time);
-  if (state.is_outdated || state.inode.head.sequence != base->inode.head.sequence) return make_outdated_error();
-  add_reference(node, std::move(*base), create_file);
-  return {};
+  ++state.open.reference_count;
+  return true;
 }
 
-KernelInodePointer InodeTable::open_name(const EntryName& name, metadata::PinnedInode base,
-                                         SteadyClock::time_point fetch_time, const FileFactory& create_file) {
+bool InodeTable::try_replace_base(const KernelInodePointer& node, const metadata::PinnedInode& base,
+                                  const FileFactory& create_file) {
   MutexLock lock(mutex_);
-  KernelInodePointer node = bind_name(name, base.inode, fetch_time);
-  const InodeState& state = access_state(*node);
-  if (!state.open.file && state.inode.head.sequence != base.inode.head.sequence) {
-    remove_if_unused(*node);
-    return nullptr;
-  }
-  add_name(node, name, true);
-  add_reference(node, std::move(base), create_file);
-  return node;
-}
-
-void InodeTable::open_revision(const KernelInodePointer& node, metadata::PinnedInode base,
-                               const FileFactory& create_file) {
-  MutexLock lock(mutex_);
-  add_reference(node, std::move(base), create_file);
+  InodeState& state = access_state(*node);
+  return node->get_handles().try_replace_file([&]() -> std::shared_ptr<overlay::OpenFile> {
+    if (!state.open.file || state.open.file->get_state().is_dirty) return nullptr;
+    if (base.inode.id != state.inode.id || base.inode.head.get_order() < state.min_base_order) return nullptr;
+    set_base(*node, base.inode);
+    std::exchange(state.open.file, create_file(node, base))->abandon();
+    return state.open.file;
+  });
 }
 
 void InodeTable::remove_reference(KernelInode& node) {
@@ -161,9 +209,16 @@ void InodeTable::remove_reference(KernelInode& node) {
   InodeState& state = access_state(node);
   CHECK(state.open.reference_count > 0);
   if (--state.open.reference_count > 0) return;
-  // The kernel has cached the size and pages of writes that are not the head.
-  state.is_outdated |= state.open.file->get_state().is_dirty || node.has_unknown_kernel_size();
+  // The kernel has cached the size and pages of writes that are not the head. Revoked handles may still map them.
+  if (node.has_unknown_kernel_size_.exchange(false)) {
+    node.has_stale_kernel_cache_ = true;
+    supersede_node(node);
+  }
+  if (state.open.file->get_state().is_dirty) node.has_stale_kernel_cache_ = true;
   std::exchange(state.open, {}).file->abandon();
+  // These names may lead to another file by now, and the attributes describe the base and not the head.
+  for (const EntryName& name : names_.list_names(node, NameUse::kReading))
+    *names_.find_binding(name) = {nodes_.at(node.get_id())};
   node_closed_.notify_all();
   remove_if_unused(node);
 }
@@ -176,63 +231,75 @@ bool InodeTable::wait_for_release(KernelInode& node, Deadline deadline) {
   return true;
 }
 
-void InodeTable::prefer_open_name(KernelInode& node, const EntryName& name) {
+void InodeTable::supersede_closed_node(KernelInode& node, uint64_t open_count) {
   MutexLock lock(mutex_);
-  std::ranges::stable_partition(access_state(node).open.names, std::bind_front(std::equal_to(), name));
+  const std::shared_ptr<overlay::OpenFile>& file = access_state(node).open.file;
+  if (!file || file->get_state().is_dirty || node.has_active_handles()) return;
+  if (node.get_handles().get_open_count() == open_count) supersede_node(node);
 }
 
-void InodeTable::remove_listed_name(KernelInode& node, const EntryName& name) {
+void InodeTable::record_open(KernelInode& node, const std::optional<EntryName>& name, NameUse use, bool is_removed) {
   MutexLock lock(mutex_);
-  const InodeState& state = access_state(node);
-  if (state.names.contains(name) && !state.open.has_name(name)) remove_name(name);
+  access_state(node).open.was_opened_after_removal |= is_removed;
+  // A local rename may have followed the lookup.
+  std::vector<EntryName> names = names_.list_names(node);
+  if (name && std::ranges::contains(names, *name)) names = {*name};
+  if (names.size() == 1) names_.bind_name(names.front(), {.node = nodes_.at(node.get_id()), .use = use});
 }
 
-void InodeTable::displace_node(KernelInode& node) {
+void InodeTable::unbind_node(KernelInode& node) {
   MutexLock lock(mutex_);
-  remove_names(node);
-  InodeState::Open& open = access_state(node).open;
-  open.is_displaced = open.file != nullptr;
+  names_.unbind_node(node);
+}
+
+void InodeTable::record_name_change(const EntryName& name) {
+  MutexLock lock(mutex_);
+  names_.unbind_name(name);
+  record_entry_change(name);
 }
 
 Status InodeTable::record_unlink(const EntryName& name, const Result<Inode>& removed) {
   MutexLock lock(mutex_);
   const bool is_only_local = has_error_code(removed, ErrorCode::kNotFound) && find_by_open_name(name);
   record_removal(name, is_only_local ? std::nullopt : std::optional(TRY(removed)));
-  ++change_count_;
+  record_entry_change(name);
   return {};
 }
 
 void InodeTable::record_rename(const EntryName& source, const EntryName& target, metadata::RenameMode mode,
                                const metadata::RenameResult& result) {
+  if (result.target && result.target->id == result.moved.id) return;  // Two links of one file: nothing has changed.
   MutexLock lock(mutex_);
-  const bool is_source_open = find_by_open_name(source) != nullptr;
-  const bool is_target_open = find_by_open_name(target) != nullptr;
-  const KernelInodePointer moved_node = remove_name(source);
+  const auto rebind = [&](const EntryName& name, std::optional<NameTable::Binding> binding) REQUIRES(mutex_) {
+    if (!binding) return;
+    binding->fetch_time = {};  // Another host may have replaced the file just before the rename.
+    access_state(*binding->node).last_name = name;
+    names_.bind_name(name, *std::move(binding));
+  };
+  std::optional<NameTable::Binding> moved = names_.unbind_name(source);
   update_current_node(result.moved);
   if (mode == metadata::RenameMode::kExchange) {
     if (result.target) update_current_node(*result.target);
-    if (const KernelInodePointer other_node = remove_name(target)) add_name(other_node, source, is_target_open);
+    rebind(source, names_.unbind_name(target));
   } else {
     record_removal(target, result.target);
   }
-  if (moved_node) add_name(moved_node, target, is_source_open);
-  ++change_count_;
+  rebind(target, std::move(moved));
+  record_entry_change(source);
+  record_entry_change(target);
 }
 
-void InodeTable::record_fetch(KernelInode& node, const std::optional<Inode>& inode, SteadyClock::time_point fetch_time,
-                              uint64_t change_count) {
+void InodeTable::record_fetch(KernelInode& node, const std::optional<Inode>& inode,
+                              SteadyClock::time_point fetch_time) {
   MutexLock lock(mutex_);
-  InodeState& state = access_state(node);
-  Inode removed = state.inode;
+  Inode removed = access_state(node).inode;
   removed.link_count = 0;
   update_inode(node, inode.value_or(removed), fetch_time);
-  state.fetch_change_count = std::max(state.fetch_change_count, change_count);
 }
 
 void InodeTable::extend_attributes(KernelInode& node) {
   MutexLock lock(mutex_);
   access_state(node).fetch_time = clock_.now();
-  access_state(node).fetch_change_count = change_count_;
 }
 
 Status InodeTable::record_attribute_change(KernelInode& node, const metadata::AttributeChange& change,
@@ -265,19 +332,37 @@ void InodeTable::record_commit(const KernelInodePointer& node, const metadata::C
   if (!result) return;
   if (result->inode_id != state.inode.id) move_to_inode(node, result->inode_id);
   state.inode.head = {request.revision, result->sequence};
+  state.min_base_order = result->sequence;
   state.inode.mtime = request.mtime;
   state.inode.ctime = std::max(state.inode.ctime, request.mtime);
   ++change_count_;
+}
+
+void InodeTable::record_lock_request(KernelInode& node) {
+  MutexLock lock(mutex_);
+  access_state(node).open.has_lock_requests = true;
+}
+
+void InodeTable::set_lock_key(KernelInode& node, std::string lock_key) {
+  MutexLock lock(mutex_);
+  InodeState::Open& open = access_state(node).open;
+  if (open.file) open.lock_key = std::move(lock_key);
 }
 
 InodeTable::NodeKey InodeTable::make_key(KernelInodeKind kind, const Inode& inode) {
   return {kind, inode.id, kind == KernelInodeKind::kRevisionFile ? inode.head.sequence : 0};
 }
 
+SteadyClock::time_point InodeTable::get_cache_expiry(KernelInode& node) {
+  const InodeState& state = access_state(node);
+  return state.fetch_time > state.change_time ? state.fetch_time + cache_timeout_ : SteadyClock::time_point();
+}
+
 InodeDescription InodeTable::make_description(KernelInode& node) {
   const InodeState& state = access_state(node);
-  const SteadyClock::duration remaining_time = state.fetch_time + cache_timeout_ - clock_.now();
-  return {node.get_id(), make_attributes(node, state), std::max(remaining_time, SteadyClock::duration{})};
+  const bool has_open_name = state.open.file && !names_.list_names(node, NameUse::kReading).empty();
+  return {node.get_id(), make_attributes(node, state, has_open_name),
+          std::max(get_cache_expiry(node) - clock_.now(), SteadyClock::duration{})};
 }
 
 InodeDescription InodeTable::count_lookup(KernelInode& node) {
@@ -285,9 +370,12 @@ InodeDescription InodeTable::count_lookup(KernelInode& node) {
   return make_description(node);
 }
 
+// An empty file that is being locked has no bytes to keep, and its users must all agree on which file has the name.
 KernelInodePointer InodeTable::find_by_open_name(const EntryName& name) {
-  const auto found = named_nodes_.find(name);
-  return found != named_nodes_.end() && access_state(*found->second).open.has_name(name) ? found->second : nullptr;
+  const NameTable::Binding* binding = names_.find_binding(name);
+  if (binding == nullptr || binding->use == NameUse::kNone) return nullptr;
+  const InodeState::Open& open = access_state(*binding->node).open;
+  return open.has_lock_requests && open.file->get_state().size == 0 ? nullptr : binding->node;
 }
 
 KernelInodePointer InodeTable::find_current_node(InodeId id) {
@@ -300,39 +388,40 @@ KernelInodePointer InodeTable::create_node(KernelInodeKind kind, const Inode& in
   access_state(*node).inode = inode;
   node->has_set_id_bits_ = (inode.mode & (S_ISUID | S_ISGID)) != 0;
   nodes_[node->get_id()] = node;
-  current_nodes_[make_key(kind, inode)] = node;
   return node;
 }
 
 KernelInodePointer InodeTable::bind_name(const EntryName& name, const Inode& inode,
                                          SteadyClock::time_point fetch_time) {
   KernelInodePointer node = find_by_open_name(name);
-  if (node && access_state(*node).inode.id != inode.id) return node;
+  const NameTable::Binding* binding = names_.find_binding(name);
+  if (binding != nullptr && binding->fetch_time > fetch_time) node = binding->node;  // A later lookup finished first.
   if (!node) node = find_current_node(inode.id);
-  if (node) update_inode(*node, inode, fetch_time);
-  if (!node || access_state(*node).is_outdated) {
-    // An outdated node may already know a later commit than the one just fetched.
-    const bool is_node_newer = node && access_state(*node).inode.head.get_order() > inode.head.get_order();
-    node = create_node(KernelInodeKind::kInode, is_node_newer ? Inode(access_state(*node).inode) : inode);
-    access_state(*node).fetch_time = fetch_time;
-  }
-  if (S_ISREG(inode.mode)) {
-    add_name(node, name, false);
-  } else {
-    remove_name(name);
+  if (!node) make_current(node = create_node(KernelInodeKind::kInode, inode));
+  update_inode(*node, inode, fetch_time);
+  names_.bind_name(name, {node, fetch_time});
+  InodeState& state = access_state(*node);
+  state.last_name = name;
+  if (state.inode.id != inode.id) return node;
+  state.is_unlinked = false;
+  if (S_ISDIR(inode.mode) || inode.link_count == 1) {
+    for (const EntryName& other_name : names_.list_names(*node)) {
+      const NameTable::Binding& other = *names_.find_binding(other_name);
+      if (other.use == NameUse::kNone && other.fetch_time < fetch_time) names_.unbind_name(other_name);
+    }
   }
   return node;
 }
 
-void InodeTable::add_reference(const KernelInodePointer& node, metadata::PinnedInode base,
-                               const FileFactory& create_file) {
-  InodeState& state = access_state(*node);
-  if (!state.open.file) {
-    state.open.file = create_file(node, std::move(base));
-    if (state.open.names.empty()) state.open.names.assign(state.names.begin(), state.names.end());
-    if (state.is_unlinked && state.inode.link_count == 0) state.open.file->mark_unlinked();
+// A lookup may have seen a later head than `base`, which was pinned before it.
+void InodeTable::set_base(KernelInode& node, const Inode& base) {
+  InodeState& state = access_state(node);
+  if (base.head.get_order() != state.inode.head.get_order()) {
+    node.has_stale_kernel_cache_ = true;
+    state.inode.mtime = base.mtime;
   }
-  ++state.open.reference_count;
+  state.inode.head = base.head;
+  state.min_base_order = base.head.get_order();
 }
 
 void InodeTable::update_inode(KernelInode& node, const Inode& inode, SteadyClock::time_point fetch_time) {
@@ -345,7 +434,7 @@ void InodeTable::update_inode(KernelInode& node, const Inode& inode, SteadyClock
     state.inode.head = previous.head;
     state.inode.mtime = previous.mtime;
   } else if (has_newer_head) {
-    state.is_outdated = true;
+    node.has_stale_kernel_cache_ = true;
   }
   state.fetch_time = std::max(state.fetch_time, fetch_time);
   node.has_set_id_bits_ = (inode.mode & (S_ISUID | S_ISGID)) != 0;
@@ -355,62 +444,55 @@ void InodeTable::update_current_node(const Inode& inode) {
   if (const KernelInodePointer node = find_current_node(inode.id)) update_inode(*node, inode, clock_.now());
 }
 
+// The commit has made `node` the head of that file, so it comes before a node that has the file open at an older base.
 void InodeTable::move_to_inode(const KernelInodePointer& node, InodeId inode_id) {
   remove_from_current(*node);
   Inode& inode = access_state(*node).inode;
   inode.id = inode_id;
   inode.link_count = 1;
-  const KernelInodePointer current = find_current_node(inode_id);
-  if (current && access_state(*current).open.file) return;
-  if (current) access_state(*current).is_outdated = true;
-  current_nodes_[make_key(node->get_kind(), inode)] = node;
+  make_current(node);
 }
 
-void InodeTable::add_name(const KernelInodePointer& node, const EntryName& name, bool is_open_name) {
-  InodeState& state = access_state(*node);
-  if (!state.names.contains(name)) remove_name(name);
-  if (is_open_name && !state.open.has_name(name)) state.open.names.push_back(name);
-  named_nodes_[name] = node;
-  state.names.insert(name);
-  state.last_name = name;
-  state.is_unlinked = false;
-}
-
-KernelInodePointer InodeTable::remove_name(const EntryName& name) {
-  auto entry = named_nodes_.extract(name);
-  if (!entry) return nullptr;
-  InodeState& state = access_state(*entry.mapped());
-  state.names.erase(name);
-  std::erase(state.open.names, name);
-  return entry.mapped();
-}
-
-void InodeTable::remove_names(KernelInode& node) {
-  InodeState& state = access_state(node);
-  state.open.names.clear();
-  for (const EntryName& name : std::exchange(state.names, {})) named_nodes_.erase(name);
+void InodeTable::record_entry_change(const EntryName& name) {
+  ++change_count_;
+  if (const KernelInodePointer parent = find_current_node(name.parent))
+    access_state(*parent).change_time = clock_.now();
 }
 
 void InodeTable::record_removal(const EntryName& name, const std::optional<Inode>& removed) {
   if (removed) update_current_node(*removed);
-  const KernelInodePointer node = remove_name(name);
-  if (!node) return;
-  InodeState& state = access_state(*node);
+  const std::optional<NameTable::Binding> binding = names_.unbind_name(name);
+  if (!binding) return;
+  InodeState& state = access_state(*binding->node);
   const bool is_own_inode = removed && removed->id == state.inode.id;
-  if (is_own_inode ? removed->link_count > 0 : !state.open.names.empty()) return;
+  if (is_own_inode ? removed->link_count > 0 : !names_.list_names(*binding->node, NameUse::kReading).empty()) return;
   state.is_unlinked = true;
   if (state.open.file && state.inode.link_count == 0) state.open.file->mark_unlinked();
 }
 
-void InodeTable::remove_from_current(KernelInode& node) {
+bool InodeTable::is_current(KernelInode& node) {
   const auto found = current_nodes_.find(make_key(node.get_kind(), access_state(node).inode));
-  if (found != current_nodes_.end() && found->second.get() == &node) current_nodes_.erase(found);
+  return found != current_nodes_.end() && found->second.get() == &node;
+}
+
+void InodeTable::make_current(const KernelInodePointer& node) {
+  KernelInodePointer& current = current_nodes_[make_key(node->get_kind(), access_state(*node).inode)];
+  if (current && current != node) names_.unbind_node(*current);
+  current = node;
+}
+
+void InodeTable::supersede_node(KernelInode& node) {
+  names_.unbind_node(node);
+  remove_from_current(node);
+}
+
+void InodeTable::remove_from_current(KernelInode& node) {
+  if (is_current(node)) current_nodes_.erase(make_key(node.get_kind(), access_state(node).inode));
 }
 
 void InodeTable::remove_if_unused(KernelInode& node) {
   if (access_state(node).lookup_count > 0 || access_state(node).open.file) return;
-  remove_names(node);
-  remove_from_current(node);
+  supersede_node(node);
   nodes_.erase(node.get_id());
 }
 

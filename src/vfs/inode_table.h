@@ -6,12 +6,21 @@
 #include "base/clock.h"
 #include "metadata/namespace.h"
 #include "vfs/inode_description.h"
+#include "vfs/name_table.h"
 #include "vfs/options.h"
 
 namespace sparsefs::vfs {
 
-// The inodes that the kernel knows, the names that lead to regular files, and the OpenFile of each open inode. Each
-// method is one atomic step and does no I/O. A `fetch_time` is an instant before the metadata request was sent.
+// What a name referred to in the metadata at some instant after `fetch_time`.
+struct FetchedEntry {
+  std::optional<Inode> inode;
+  SteadyClock::time_point fetch_time;
+  // The open file that the name led to on this host, if that file now has another name.
+  InodeId moved_inode_id = 0;
+};
+
+// The inodes that the kernel knows, the names that lead to them, and the OpenFile of each open inode. Each method is
+// one atomic step and does no I/O. A `fetch_time` is an instant before the metadata request was sent.
 class InodeTable {
  public:
   // Called under the table's mutex, so it must not block.
@@ -22,63 +31,81 @@ class InodeTable {
 
   // The kernel sends only IDs that it has not forgotten.
   KernelInodePointer get_node(KernelInodeId id) EXCLUDES(mutex_);
-  // Returns the node that `name` must resolve to because it is open, whatever other hosts did to the name.
+  // Returns the node that was opened by `name`, and keeps that name even if another host removes or replaces it.
   KernelInodePointer find_open_node(const EntryName& name) EXCLUDES(mutex_);
+  // Returns the current node of the file if it is open.
+  KernelInodePointer find_open_node(InodeId id) EXCLUDES(mutex_);
   std::vector<KernelInodePointer> list_open_nodes() EXCLUDES(mutex_);
   InodeState get_state(KernelInode& node) EXCLUDES(mutex_);
   Inode get_inode(KernelInode& node) EXCLUDES(mutex_);
   // Null unless the node is open.
   std::shared_ptr<overlay::OpenFile> get_file(KernelInode& node) EXCLUDES(mutex_);
+  // Where a commit goes if another host has removed the file: a name that it was opened by for writing, following
+  // local renames. Empty if there is none.
+  EntryName get_commit_name(KernelInode& node) EXCLUDES(mutex_);
+  bool is_superseded(KernelInode& node) EXCLUDES(mutex_);
+  bool has_cached_attributes(KernelInode& node, Duration max_age) EXCLUDES(mutex_);
   InodeDescription describe_node(KernelInode& node) EXCLUDES(mutex_);
 
   // Lookups. Each description that these return counts until forget_node().
   InodeDescription lookup_node(KernelInode& node) EXCLUDES(mutex_);
+  // The caller holds the name's mutex.
   InodeDescription lookup_name(const EntryName& name, const Inode& inode, SteadyClock::time_point fetch_time)
       EXCLUDES(mutex_);
+  // Fails with kConflict unless `is_valid`, which must not block, returns true.
+  Result<InodeDescription> lookup_fetched_name(const EntryName& name, const FetchedEntry& entry,
+                                               const std::function<bool()>& is_valid) EXCLUDES(mutex_);
+  // Returns nothing unless the name and its attributes were fetched within the cache timeout.
+  std::optional<InodeDescription> lookup_cached_name(const EntryName& name) EXCLUDES(mutex_);
+  // Treats the name of an open file, and its attributes, as just fetched.
+  std::optional<InodeDescription> lookup_open_name(const EntryName& name) EXCLUDES(mutex_);
+  // Returns a new node that is superseded from the start.
+  InodeDescription lookup_alias(const Inode& inode, SteadyClock::time_point fetch_time) EXCLUDES(mutex_);
   // Returns nothing if the change count is no longer `change_count`, its value before the listing was fetched.
   std::optional<InodeDescription> lookup_listed_name(const EntryName& name, const Inode& inode,
                                                      SteadyClock::time_point fetch_time, uint64_t change_count)
       EXCLUDES(mutex_);
-  std::optional<InodeDescription> lookup_open_name(const EntryName& name) EXCLUDES(mutex_);
   std::optional<InodeDescription> lookup_open_node(KernelInodeId id) EXCLUDES(mutex_);
   InodeDescription lookup_virtual_node(KernelInodeKind kind, const Inode& inode) EXCLUDES(mutex_);
   void forget_node(KernelInodeId id, uint64_t lookup_count) EXCLUDES(mutex_);
 
   // References. The first gives a node its OpenFile, and removing the last abandons that file.
-  // Fails if the node is not open, or is displaced.
+  // Fails if the node is not open.
   bool try_add_reference(KernelInode& node) EXCLUDES(mutex_);
   // The caller already holds one.
   void copy_reference(KernelInode& node) EXCLUDES(mutex_);
-  // Returns null, and adds none, if no open node has `name`.
-  KernelInodePointer add_reference_by_name(const EntryName& name) EXCLUDES(mutex_);
-  // `base` is the result of pinning the node's head. Fails with kStale if that is another revision than the node's.
-  Status open_node(const KernelInodePointer& node, Result<metadata::PinnedInode> base,
-                   SteadyClock::time_point fetch_time, const FileFactory& create_file) EXCLUDES(mutex_);
-  // Returns null, and adds no reference, if a newer revision than `base` is known.
-  KernelInodePointer open_name(const EntryName& name, metadata::PinnedInode base, SteadyClock::time_point fetch_time,
-                               const FileFactory& create_file) EXCLUDES(mutex_);
-  void open_revision(const KernelInodePointer& node, metadata::PinnedInode base, const FileFactory& create_file)
-      EXCLUDES(mutex_);
+  // Moves a closed node to `base`, and makes it current unless the current one is open. Fails, and adds no reference,
+  // if this host has opened or committed a later head since `base` was pinned.
+  bool open_node(const KernelInodePointer& node, metadata::PinnedInode base, SteadyClock::time_point fetch_time,
+                 const FileFactory& create_file) EXCLUDES(mutex_);
+  // Moves an open node and its handles to `base`. Fails if it is dirty, and as HandleSet::try_replace_file() does.
+  bool try_replace_base(const KernelInodePointer& node, const metadata::PinnedInode& base,
+                        const FileFactory& create_file) EXCLUDES(mutex_);
   void remove_reference(KernelInode& node) EXCLUDES(mutex_);
   // Returns false if the node still has references, and no active handle, at `deadline`.
   bool wait_for_release(KernelInode& node, Deadline deadline) EXCLUDES(mutex_);
+  // For a node whose handles have no descriptor left. Does nothing if it is dirty or in use, or if its open count is
+  // no longer `open_count`.
+  void supersede_closed_node(KernelInode& node, uint64_t open_count) EXCLUDES(mutex_);
 
   // Names.
-  // Makes `name` the one that a commit goes to if another host removes the file.
-  void prefer_open_name(KernelInode& node, const EntryName& name) EXCLUDES(mutex_);
-  // Unbinds `name` from `node`, unless the file was opened by it.
-  void remove_listed_name(KernelInode& node, const EntryName& name) EXCLUDES(mutex_);
-  // Unbinds every name of `node`, so that they can name a new file while it stays open.
-  void displace_node(KernelInode& node) EXCLUDES(mutex_);
+  // The caller holds a reference. `name` is that of the open's lookup, if it had one. `is_removed`: the name led to
+  // the node only because the node was open.
+  void record_open(KernelInode& node, const std::optional<EntryName>& name, NameUse use, bool is_removed)
+      EXCLUDES(mutex_);
+  // Makes the names of `node` resolve as the metadata says, although it stays open.
+  void unbind_node(KernelInode& node) EXCLUDES(mutex_);
+  // After a creation, the removal of a directory, or any change whose outcome is unknown.
+  void record_name_change(const EntryName& name) EXCLUDES(mutex_);
   // `removed` is the result of the unlink in the metadata. Its kNotFound is no failure if an open node has `name`.
   Status record_unlink(const EntryName& name, const Result<Inode>& removed) EXCLUDES(mutex_);
   void record_rename(const EntryName& source, const EntryName& target, metadata::RenameMode mode,
                      const metadata::RenameResult& result) EXCLUDES(mutex_);
 
   // Attributes and commits.
-  // `inode` is absent if it was removed. `change_count` is the change count before the fetch.
-  void record_fetch(KernelInode& node, const std::optional<Inode>& inode, SteadyClock::time_point fetch_time,
-                    uint64_t change_count) EXCLUDES(mutex_);
+  // `inode` is absent if it was removed.
+  void record_fetch(KernelInode& node, const std::optional<Inode>& inode, SteadyClock::time_point fetch_time)
+      EXCLUDES(mutex_);
   // Treats the cached attributes as just fetched.
   void extend_attributes(KernelInode& node) EXCLUDES(mutex_);
   // `inode` is the result of applying `change` in the metadata.
@@ -86,10 +113,12 @@ class InodeTable {
       EXCLUDES(mutex_);
   void record_commit(const KernelInodePointer& node, const metadata::CommitRequest& request,
                      const Result<metadata::CommitResult>& result) EXCLUDES(mutex_);
+  void record_lock_request(KernelInode& node) EXCLUDES(mutex_);
+  // See InodeState::Open::lock_key.
+  void set_lock_key(KernelInode& node, std::string lock_key) EXCLUDES(mutex_);
 
   // Counts this host's metadata changes, which make directory pages read before them unusable as lookups.
   uint64_t get_change_count() const { return change_count_; }
-  void record_change() { ++change_count_; }
 
  private:
   // A revision file also has its sequence.
@@ -97,26 +126,26 @@ class InodeTable {
 
   static NodeKey make_key(KernelInodeKind kind, const Inode& inode);
   InodeState& access_state(KernelInode& node) REQUIRES(mutex_) { return node.state_; }
+  SteadyClock::time_point get_cache_expiry(KernelInode& node) REQUIRES(mutex_);
   InodeDescription make_description(KernelInode& node) REQUIRES(mutex_);
   InodeDescription count_lookup(KernelInode& node) REQUIRES(mutex_);
   KernelInodePointer find_by_open_name(const EntryName& name) REQUIRES(mutex_);
   KernelInodePointer find_current_node(InodeId id) REQUIRES(mutex_);
   KernelInodePointer create_node(KernelInodeKind kind, const Inode& inode) REQUIRES(mutex_);
-  // The caller must count a lookup of the result, add a reference, or pass it to remove_if_unused().
+  // The caller must count a lookup of the result.
   KernelInodePointer bind_name(const EntryName& name, const Inode& inode, SteadyClock::time_point fetch_time)
       REQUIRES(mutex_);
-  void add_reference(const KernelInodePointer& node, metadata::PinnedInode base, const FileFactory& create_file)
-      REQUIRES(mutex_);
+  void set_base(KernelInode& node, const Inode& base) REQUIRES(mutex_);
   // Takes newer attributes. The contents of an open file stay local.
   void update_inode(KernelInode& node, const Inode& inode, SteadyClock::time_point fetch_time) REQUIRES(mutex_);
   void update_current_node(const Inode& inode) REQUIRES(mutex_);
   void move_to_inode(const KernelInodePointer& node, InodeId inode_id) REQUIRES(mutex_);
-  void add_name(const KernelInodePointer& node, const EntryName& name, bool is_open_name) REQUIRES(mutex_);
-  // Returns the node that had the name, if any.
-  KernelInodePointer remove_name(const EntryName& name) REQUIRES(mutex_);
-  void remove_names(KernelInode& node) REQUIRES(mutex_);
+  void record_entry_change(const EntryName& name) REQUIRES(mutex_);
   // `removed` is the inode that had `name` in the metadata. If another host replaced it, that is not the node's inode.
   void record_removal(const EntryName& name, const std::optional<Inode>& removed) REQUIRES(mutex_);
+  bool is_current(KernelInode& node) REQUIRES(mutex_);
+  void make_current(const KernelInodePointer& node) REQUIRES(mutex_);
+  void supersede_node(KernelInode& node) REQUIRES(mutex_);
   void remove_from_current(KernelInode& node) REQUIRES(mutex_);
   void remove_if_unused(KernelInode& node) REQUIRES(mutex_);
 
@@ -128,11 +157,7 @@ class InodeTable {
   KernelInodeId next_node_id_ GUARDED_BY(mutex_) = kRootKernelInodeId;
   std::unordered_map<KernelInodeId, KernelInodePointer> nodes_ GUARDED_BY(mutex_);
   std::map<NodeKey, KernelInodePointer> current_nodes_ GUARDED_BY(mutex_);
-  std::map<EntryName, KernelInodePointer> named_nodes_ GUARDED_BY(mutex_);
+  NameTable names_ GUARDED_BY(mutex_);  // Binds current nodes only.
 };
-
-inline std::unexpected<Error> make_outdated_error() {
-  return make_error(ErrorCode::kStale, "the kernel inode is outdated");
-}
 
 }  // namespace sparsefs::vfs

@@ -2,10 +2,11 @@
 
 #include <atomic>
 #include <memory>
-#include <set>
+#include <mutex>
 
 #include "metadata/inode.h"
 #include "overlay/open_file.h"
+#include "vfs/handle_set.h"
 #include "vfs/page_cache_guard.h"
 
 namespace sparsefs::vfs {
@@ -31,30 +32,25 @@ struct InodeState {
   // Reset when the last reference to the file is removed.
   struct Open {
     std::shared_ptr<overlay::OpenFile> file;
-    // The names that the file was opened by, following local renames. They keep resolving to it, and the first is
-    // where a commit goes if another host has removed the file.
-    std::vector<EntryName> names;
-    // Handles, reservations, opens that are not answered yet, and commits in the background.
-    size_t reference_count = 0;
-    bool is_displaced = false;  // Another host removed the file, and this one is creating its name again.
-
-    EntryName get_name() const { return names.empty() ? EntryName{} : names.front(); }
-    bool has_name(const EntryName& name) const { return std::ranges::contains(names, name); }
+    size_t reference_count = 0;  // Handles, opens that are not answered yet, and commits in the background.
+    // If not empty, commits are conditional on this key: the changes were made under that lock.
+    std::string lock_key;
+    bool has_lock_requests = false;
+    bool was_opened_after_removal = false;  // By a name that leads to this file only because it was already open.
   };
 
   Inode inode;  // Of a virtual inode: the inode that it describes.
   SteadyClock::time_point fetch_time;
-  uint64_t fetch_change_count = 0;  // The table's change count before the last fetch of the attributes alone.
+  SteadyClock::time_point change_time;  // When this host last changed the entries of the directory.
   uint64_t lookup_count = 0;
-  std::set<EntryName> names;  // By which this host knows a regular file.
-  EntryName last_name;        // The most recent of them, kept after it is removed.
-  bool is_outdated = false;   // Cannot be opened any more.
-  bool is_unlinked = false;   // This host removed it.
+  EntryName last_name;                // The most recent name, kept after it is removed.
+  etcd::Sequence min_base_order = 0;  // The newest head that this host has opened or committed.
+  bool is_unlinked = false;           // This host removed it.
   Open open;
 };
 
-// The kernel's cached size and pages cannot be replaced atomically, so the kernel inode of a regular file stands for
-// the file at one base revision: a remote commit gives a new kernel inode, and only local commits advance one.
+// A file has one current kernel inode, which follows its head while it is closed. Another one is superseded: lookups
+// no longer return it, and its remaining handles and mappings keep their own revision.
 // Variables of this type are named `node`, to tell them from the `inode` of the metadata. Thread-safe.
 class KernelInode {
  public:
@@ -64,24 +60,27 @@ class KernelInode {
   KernelInodeKind get_kind() const { return kind_; }
   bool is_virtual() const { return kind_ != KernelInodeKind::kInode; }
   PageCacheGuard& get_page_cache() { return page_cache_; }
+  HandleSet& get_handles() { return handles_; }
 
-  // False if no handle was used since its last close, so that every handle may be about to be released.
-  bool has_active_handles() const { return active_handle_count_ > 0; }
+  bool has_active_handles() const { return handles_.has_active_handles(); }
   bool has_set_id_bits() const { return has_set_id_bits_; }
   // The size changed without a successful reply that says so, and the kernel may append at the old size.
-  bool has_unknown_kernel_size() const { return has_unknown_kernel_size_; }
+  bool has_unknown_kernel_size() const { return has_unknown_kernel_size_ || has_stale_kernel_cache_; }
   void mark_kernel_size_unknown() { has_unknown_kernel_size_ = true; }
 
  private:
-  friend class FileHandle;
+  friend class FileOpener;
   friend class InodeTable;
 
   const KernelInodeId id_;
   const KernelInodeKind kind_;
   PageCacheGuard page_cache_;
-  std::atomic<size_t> active_handle_count_ = 0;
+  HandleSet handles_;
   std::atomic<bool> has_set_id_bits_ = false;
   std::atomic<bool> has_unknown_kernel_size_ = false;
+  // The kernel's pages and size may be those of another revision. FileOpener clears it under `refresh_mutex_`.
+  std::atomic<bool> has_stale_kernel_cache_ = false;
+  std::timed_mutex refresh_mutex_;
   InodeState state_;  // Reached only through InodeTable::access_state(), which requires the table's mutex.
 };
 

@@ -1,22 +1,58 @@
 #pragma once
 
 #include <array>
+#include <atomic>
+#include <mutex>
+#include <vector>
 
-#include "base/mutex.h"
-#include "vfs/kernel_inode.h"
+#include "base/call_context.h"
+#include "base/result.h"
+#include "metadata/inode.h"
 
 namespace sparsefs::vfs {
 
+// Locks a mutex that is held across network requests, unless `context` expires first.
+Result<std::unique_lock<std::timed_mutex>> lock_unless_expired(std::timed_mutex& mutex, const CallContext& context);
+
 // The mutex of a name is held across a metadata request on it and the update of InodeTable, so that both see one
-// order. Two are taken in address order.
+// order. Lookups are frequent and change nothing, so they compare versions instead. Thread-safe.
 class NameLocks {
+  struct Stripe {
+    std::timed_mutex mutex;
+    std::atomic<uint64_t> version = 0;  // Odd during a change.
+  };
+
  public:
-  Mutex& get_mutex(const EntryName& name) {
-    return mutexes_[(std::hash<std::string>{}(name.name) + name.parent) % mutexes_.size()];
+  // Holds the mutexes of the names that a local create, unlink or rename changes.
+  class Change {
+   public:
+    Change() = default;
+    Change(Change&&) = default;
+    ~Change();
+
+   private:
+    friend class NameLocks;
+    std::vector<Stripe*> stripes_;
+  };
+
+  // Keeps the name from being changed on this host.
+  Result<std::unique_lock<std::timed_mutex>> lock_name(const metadata::EntryName& name, const CallContext& context) {
+    return lock_unless_expired(get_stripe(name).mutex, context);
+  }
+  Result<Change> begin_change(std::initializer_list<metadata::EntryName> names, const CallContext& context);
+
+  uint64_t get_version(const metadata::EntryName& name) { return get_stripe(name).version; }
+  // Whether no change of `name` was running at any time since get_version() returned `version`.
+  bool is_unchanged(const metadata::EntryName& name, uint64_t version) {
+    return version % 2 == 0 && get_version(name) == version;
   }
 
  private:
-  std::array<Mutex, 1024> mutexes_;
+  Stripe& get_stripe(const metadata::EntryName& name) {
+    return stripes_[(std::hash<std::string>{}(name.name) + name.parent) % stripes_.size()];
+  }
+
+  std::array<Stripe, 1024> stripes_;
 };
 
 }  // namespace sparsefs::vfs

@@ -9,10 +9,13 @@ struct Options {
   Duration io_timeout = std::chrono::minutes(5);
   Duration shutdown_timeout = std::chrono::seconds(30);
 
-  // The longest that a name or an attribute is cached, in the kernel and here together.
+  // The longest that an attribute is cached, in the kernel and here together, and that a name is cached for stat.
   Duration cache_timeout{1000};
-  // How long the kernel has to repeat an open that failed with ESTALE.
-  Duration open_retry_timeout{2000};
+  // How long a lookup is remembered for the next request of its thread; the second is for threads with no ID.
+  Duration lookup_record_timeout{30000};
+  Duration anonymous_lookup_record_timeout{2000};
+  // How long a lookup waits for the scan of /proc that tells whether a file is still open.
+  Duration reference_scan_timeout{5000};
 
   // How long an open waits for the RELEASE of handles that were closed before it.
   Duration release_timeout{250};
@@ -26,6 +29,11 @@ class ContextFactory {
 
   CallContext make_context(Priority priority = Priority::kDemandRead) const {
     return {make_deadline(io_timeout_), priority, stop_source_.get_token()};
+  }
+  // `caller_token` is that of a request, which shutdown stops too.
+  CallContext make_caller_context(const std::stop_token& caller_token,
+                                  Priority priority = Priority::kDemandRead) const {
+    return {make_deadline(io_timeout_), priority, caller_token.stop_possible() ? caller_token : get_stop_token()};
   }
   std::stop_token get_stop_token() const { return stop_source_.get_token(); }
   void cancel_calls() { stop_source_.request_stop(); }

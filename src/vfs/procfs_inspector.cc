@@ -25,6 +25,38 @@ std::optional<std::string> find_field(const std::string& text, std::string_view 
 
 }  // namespace
 
+PathCall ProcfsInspector::classify_path_call(ThreadId thread_id) {
+  if (thread_id == kUnknownThread) return PathCall::kUnknown;
+  const std::optional<SystemCall> call = read_system_call(thread_id, kSleepTimeout);
+  if (!call) return PathCall::kUnknown;
+  switch (call->number) {
+#ifdef SYS_stat  // Architectures newer than x86-64 have only the calls that take a directory descriptor.
+    case SYS_stat:
+    case SYS_lstat:
+    case SYS_access:
+    case SYS_readlink:
+#endif
+    case SYS_newfstatat:
+    case SYS_statx:
+    case SYS_faccessat:
+    case SYS_faccessat2:
+    case SYS_readlinkat:
+    case SYS_getxattr:
+    case SYS_lgetxattr:
+    case SYS_listxattr:
+    case SYS_llistxattr:
+      return PathCall::kAttributeRead;
+#ifdef SYS_rename
+    case SYS_rename:
+#endif
+    case SYS_renameat:
+    case SYS_renameat2:
+      return PathCall::kRename;
+    default:
+      return PathCall::kOther;
+  }
+}
+
 bool ProcfsInspector::is_truncating_by_path(ThreadId thread_id) {
   return read_system_call(thread_id, kSleepTimeout).value_or(SystemCall{}).number == SYS_truncate;
 }

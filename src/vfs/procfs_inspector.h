@@ -11,6 +11,10 @@ class ProcfsInspector final : public ProcessInspector {
   std::vector<MappedBuffer> list_mapped_buffers(ThreadId thread_id, ByteRange source_range) override {
     return vfs::list_mapped_buffers(thread_id, source_range);
   }
+  PathCall classify_path_call(ThreadId thread_id) override;
+  FileReferences find_file_references(dev_t device, ino_t inode_number) override {
+    return scan_file_references(device, inode_number);
+  }
   bool is_truncating_by_path(ThreadId thread_id) override;
   bool may_be_creating(ThreadId thread_id) override;
   std::vector<uint32_t> list_groups(ThreadId thread_id) override;

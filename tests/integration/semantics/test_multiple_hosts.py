@@ -150,9 +150,9 @@ def test_rewriting_equal_bytes_still_commits(testbed):
 @requires_shared_mappings
 def test_handles_and_mappings_pin_their_revision_until_the_last_is_gone(testbed):
     file, base = testbed.open_base_file(os.O_RDONLY)
-    mapped_file, mapped_base = testbed.open_base_file(os.O_RDONLY, name="mapped")
+    mapped_file, mapped_base = testbed.open_base_file(name="mapped")
     file.assert_range(0, FILE_SIZE // 2)
-    with Mapping(mapped_file.descriptor, FILE_SIZE, protection=mmap.PROT_READ) as mapping:
+    with Mapping(mapped_file.descriptor, FILE_SIZE) as mapping:
         mapped_file.close()
         assert_same_bytes(mapping.load(0, MIB), mapped_base[:MIB])
         remote_revision, remote_mapped_revision = testbed.publish_file(), testbed.publish_file("mapped")
