@@ -21,6 +21,7 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
     const auto name_lock = TRY(name_locks_.lock_name(request.fallback_name, context));
     if (inodes_.get_commit_name(*node) != request.fallback_name) continue;
     const InodeState::Open open = inodes_.get_state(*node).open;
+    request.lock_key = open.lock_key;
     if (open.file) request.mtime = open.file->get_state().mtime;
     auto result = session_.commit(request, context);
     inodes_.record_commit(node, request, result);

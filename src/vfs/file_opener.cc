@@ -96,11 +96,17 @@ Result<OpenedNode> FileOpener::open_by_path(const KernelInodePointer& node, int 
   if (has_error_code(status, ErrorCode::kStale)) {
     if (lookup && lookup->pinned_head && inodes_.open_node(node, *lookup->pinned_head, {}, create_file_)) {
       status = {};
-    } else if (!has_no_name) {
+    } else if (has_no_name) {
+      status = open_replaced_file(node, context);
+    } else {
       return request_retry(status.error().message);
     }
   }
   TRY(status);
+  if (is_open_for_writing(open_flags) && inodes_.get_state(*node).open.is_pinned_by_successor) {
+    inodes_.remove_reference(*node);
+    return make_error(ErrorCode::kStale, "the file was replaced, and can only be read");
+  }
   inodes_.record_open(*node, lookup ? std::optional(lookup->name) : std::nullopt, get_name_use(open_flags),
                       lookup && lookup->is_removed);
   return opened;
@@ -123,6 +129,27 @@ Status FileOpener::open_revision(const KernelInodePointer& node, const CallConte
   base.inode = inode;
   inodes_.open_node(node, std::move(base), {}, create_file_);
   return {};
+}
+
+// A rename over a file keeps its revisions in the history of the file that has its name.
+Status FileOpener::open_replaced_file(const KernelInodePointer& node, const CallContext& context) {
+  const InodeState state = inodes_.get_state(*node);
+  const auto pin_last_head = [&]() -> Result<metadata::PinnedInode> {
+    const InodeId successor_id = TRY(directory_tree_.lookup(state.last_name, context)).id;
+    for (const metadata::HistoryEntry& entry : TRY(directory_tree_.list_history(successor_id, context))) {
+      if (entry.inode_id != state.inode.id || !entry.was_head) continue;
+      return session_.pin_history(successor_id, entry.head.sequence, context);
+    }
+    return make_error(ErrorCode::kNotFound, "no revision of inode {} is retained", state.inode.id);
+  };
+  auto last_head = pin_last_head();
+  if (has_error_code(last_head, ErrorCode::kNotFound)) return make_error(ErrorCode::kStale, "the file was removed");
+  metadata::PinnedInode base{TRY(last_head).pin, state.inode};
+  base.inode.head = last_head->inode.head;
+  base.inode.link_count = 0;
+  inodes_.unbind_node(*node);
+  if (inodes_.open_node(node, std::move(base), clock_.now(), create_file_)) return {};
+  return make_error(ErrorCode::kStale, "the last revision of the removed file is no longer retained");
 }
 
 // close() returns before the kernel sends RELEASE, so a prompt reopen can overtake it and keep an old base for ever.

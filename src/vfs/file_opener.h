@@ -39,6 +39,7 @@ class FileOpener {
   // Each of these adds a reference.
   Status open_head(const KernelInodePointer& node, const CallContext& context);
   Status open_revision(const KernelInodePointer& node, const CallContext& context);
+  Status open_replaced_file(const KernelInodePointer& node, const CallContext& context);
 
   void wait_for_pending_release(KernelInode& node, const CallContext& context);
   Status refresh_kernel_cache(KernelInode& node, bool is_for_writing, const CallContext& context);

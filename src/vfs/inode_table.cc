@@ -182,6 +182,7 @@ bool InodeTable::open_node(const KernelInodePointer& node, metadata::PinnedInode
     update_inode(*node, base.inode, fetch_time);
     set_base(*node, base.inode);
     if (node->has_stale_kernel_cache_) node->get_page_cache().reset();  // Each open drops the pages before it returns.
+    state.open.is_pinned_by_successor = base.inode.link_count == 0;
     state.open.file = create_file(node, std::move(base));
     if (state.is_unlinked && state.inode.link_count == 0) state.open.file->mark_unlinked();
     const KernelInodePointer current = find_current_node(state.inode.id);

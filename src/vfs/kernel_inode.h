@@ -36,6 +36,8 @@ struct InodeState {
     // If not empty, commits are conditional on this key: the changes were made under that lock.
     std::string lock_key;
     bool has_lock_requests = false;
+    // The base comes from the history of the file that replaced this one, which a commit would overwrite.
+    bool is_pinned_by_successor = false;
     bool was_opened_after_removal = false;  // By a name that leads to this file only because it was already open.
   };
 

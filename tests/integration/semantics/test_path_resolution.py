@@ -216,6 +216,28 @@ def test_bind_mount_of_one_file_follows_commits_in_place(testbed, tmp_path):
             assert_same_bytes((testbed.remote / "model").read_bytes(), file.expected)
 
 
+@requires_root
+@pytest.mark.parametrize("host_name", ["local", "remote"])
+@pytest.mark.parametrize("was_read", [False, True])
+def test_bind_mount_of_one_file_keeps_the_old_file_after_a_rename_over_it(testbed, tmp_path, host_name, was_read):
+    host = getattr(testbed, host_name)
+    old_contents = testbed.publish_file(size=5000)
+    with bind_file(testbed.local / "model", tmp_path / "bound") as bound:
+        if was_read:
+            assert bound.read_bytes() == old_contents
+        old_contents = testbed.publish_file(size=6000)
+        new_contents = testbed.publish_file("tmp", 100)
+        (host / "tmp").rename(host / "model")
+        assert (testbed.local / "model").read_bytes() == new_contents
+        assert bound.read_bytes() == old_contents
+        testbed.cluster.run_with_config("gc")
+        reader = testbed.open_file(bound, os.O_RDONLY, old_contents)
+        reader.assert_contents()
+        with expect_errno(errno.ESTALE):
+            bound.write_bytes(b"must not reach the replacement")
+        assert (testbed.remote / "model").read_bytes() == new_contents
+
+
 def test_reopen_through_proc_gets_the_newest_commit(testbed):
     testbed.publish_file(size=1000)
     path_descriptor = testbed.open_file(testbed.local / "model", os.O_PATH).descriptor
