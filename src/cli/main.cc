@@ -1,3 +1,5 @@
+#include <malloc.h>
+#include <pthread.h>
 #include <semaphore.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
@@ -5,6 +7,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <thread>
 
@@ -49,10 +52,25 @@ void raise_descriptor_limit() {
   ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// glibc reserves 8 MiB for each thread's stack and 64 MiB for each of hundreds of arenas. Under RLIMIT_AS those would
+// leave nothing for buffers, and a failed allocation ends the process.
+void fit_address_space_limit() {
+  constexpr uint64_t kArenaSize = 64 * kMiB;
+  rlimit limit = {};
+  if (::getrlimit(RLIMIT_AS, &limit) != 0 || limit.rlim_cur == RLIM_INFINITY) return;
+  ::mallopt(M_ARENA_MAX, static_cast<int>(std::clamp<uint64_t>(limit.rlim_cur / 8 / kArenaSize, 1, 256)));
+  pthread_attr_t attributes;
+  ::pthread_attr_init(&attributes);
+  ::pthread_attr_setstacksize(&attributes, kMiB);
+  ::pthread_setattr_default_np(&attributes);
+  ::pthread_attr_destroy(&attributes);
+}
+
 }  // namespace
 }  // namespace sparsefs::cli
 
 int main(int argc, char** argv) {
+  sparsefs::cli::fit_address_space_limit();
   if (argc == 2 && argv[1] == sparsefs::fuse::kBarrierHelperCommand) return sparsefs::fuse::run_barrier_helper();
   std::signal(SIGPIPE, SIG_IGN);
   sparsefs::cli::raise_descriptor_limit();

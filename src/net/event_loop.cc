@@ -47,7 +47,18 @@ EventLoop::~EventLoop() {
 
 Result<std::shared_ptr<EventLoop>> EventLoop::create(std::string thread_name) {
   try {
-    return std::shared_ptr<EventLoop>(new EventLoop(std::make_unique<State>(std::move(thread_name))));
+    auto state = std::make_unique<State>(std::move(thread_name));
+    {
+      // Started now, because post() could not report that the system refuses the thread.
+      const MutexLock lock(state->mutex);
+      state->thread = std::jthread([state = state.get()] {
+        pthread_setname_np(pthread_self(), state->thread_name.c_str());
+        state->context.run();
+      });
+    }
+    return std::shared_ptr<EventLoop>(new EventLoop(std::move(state)));
+  } catch (const std::system_error& error) {
+    return make_error(ErrorCode::kIo, "cannot start the thread of an event loop: {}", error.code().message());
   } catch (const boost::system::system_error& error) {
     return make_error(ErrorCode::kIo, "cannot create an event loop: {}", error.code().message());
   }
@@ -57,12 +68,6 @@ bool EventLoop::post(std::move_only_function<void()> task) {
   const MutexLock lock(state_->mutex);
   if (state_->is_stopped) return false;
   asio::post(state_->context, std::move(task));
-  if (!state_->thread.joinable()) {
-    state_->thread = std::jthread([state = state_.get()] {
-      pthread_setname_np(pthread_self(), state->thread_name.c_str());
-      state->context.run();
-    });
-  }
   return true;
 }
 
@@ -73,7 +78,6 @@ void EventLoop::stop(std::move_only_function<void()> final_task) {
     if (std::exchange(state_->is_stopped, true)) return;
     thread = std::move(state_->thread);
   }
-  if (!thread.joinable()) return final_task();
   asio::post(state_->context, std::move(final_task));
   state_->work.reset();
 }

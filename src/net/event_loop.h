@@ -12,7 +12,7 @@ namespace sparsefs::net {
 // The number of I/O threads of one client or server: one per usable core, at most 16.
 size_t get_io_thread_count();
 
-// Runs tasks and readiness callbacks on one thread, which the first task starts.
+// Runs tasks and readiness callbacks on one thread.
 class EventLoop {
  public:
   static Result<std::shared_ptr<EventLoop>> create(std::string thread_name);

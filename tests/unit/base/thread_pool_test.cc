@@ -9,6 +9,77 @@
 namespace sparsefs {
 namespace {
 
+// While it lives, no thread can start, because its stack would exceed the address space.
+class ThreadRefusal {
+ public:
+  ThreadRefusal() : saved_stack_size_(exchange_stack_size(size_t{1} << 60)) {}
+  ~ThreadRefusal() { exchange_stack_size(saved_stack_size_); }
+
+ private:
+  static size_t exchange_stack_size(size_t size) {
+    pthread_attr_t attributes;
+    size_t previous_size = 0;
+    CHECK(pthread_getattr_default_np(&attributes) == 0 && pthread_attr_getstacksize(&attributes, &previous_size) == 0);
+    CHECK(pthread_attr_setstacksize(&attributes, size) == 0 && pthread_setattr_default_np(&attributes) == 0);
+    pthread_attr_destroy(&attributes);
+    return previous_size;
+  }
+
+  const size_t saved_stack_size_;
+};
+
+TEST(ThreadPool, TasksRunOnTheFirstThreadWhenNoOtherCanStart) {
+  std::atomic<int> task_count = 0;
+  std::latch all_submitted(1);
+  {
+    ThreadPool pool("test", 8);
+    const ThreadRefusal refusal;
+    for (int index = 0; index < 20; ++index) {
+      pool.submit([&] {
+        all_submitted.wait();
+        ++task_count;
+      });
+    }
+    EXPECT_EQ(pool.get_thread_count(), 1);
+    EXPECT_TRUE(pool.is_saturated());
+    all_submitted.count_down();
+  }
+  EXPECT_EQ(task_count, 20);
+}
+
+TEST(ThreadPool, PoolWithoutAnyThreadRunsLoopsInTheCallerAndRecovers) {
+  std::optional<ThreadRefusal> refusal(std::in_place);
+  std::atomic<int> task_count = 0;
+  const auto count_task = [&](size_t) {
+    ++task_count;
+    return Status();
+  };
+  {
+    ThreadPool pool("test", 8);
+    EXPECT_TRUE(pool.run_parallel(10, 8, count_task));
+    EXPECT_EQ(pool.get_thread_count(), 0);
+    refusal.reset();
+    pool.submit([&] { ++task_count; });
+  }
+  EXPECT_EQ(task_count, 11);
+}
+
+TEST(ThreadPool, IdleThreadsExitUnderALightLoad) {
+  constexpr int kThreadCount = 8;
+  std::array<std::latch, 2> all_running{std::latch(kThreadCount + 1), std::latch(kThreadCount + 1)};
+  ThreadPool pool("test", kThreadCount, Duration(50));
+  for (std::latch& latch : all_running) {
+    for (int index = 0; index < kThreadCount; ++index) pool.submit([&latch] { latch.arrive_and_wait(); });
+    latch.arrive_and_wait();
+    const Deadline deadline = make_deadline(std::chrono::minutes(1));
+    while (pool.get_thread_count() > 2) {
+      ASSERT_LT(SteadyClock::now(), deadline);
+      pool.submit([] {});
+      std::this_thread::sleep_for(Duration(2));
+    }
+  }
+}
+
 TEST(ThreadPool, SingleThreadRunsTasksInSubmissionOrder) {
   std::vector<int> order;
   {
