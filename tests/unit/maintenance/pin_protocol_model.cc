@@ -19,11 +19,15 @@ struct File {
 struct Host {
   Chunks base = 0;
   Chunks upload = 0;
+  Chunks tree = 0;       // Uncommitted; it takes the place of `base` in the next commit.
   bool is_open = false;  // False between the lookup of `base` and its pin.
   bool has_base_pin = false;
   bool has_upload_pin = false;
+  bool has_tree_pin = false;
   bool is_put_acknowledged = false;
 
+  Chunks get_contents() const { return tree != 0 ? tree : base; }
+  bool has_all_pins() const { return has_base_pin && (upload == 0 || has_upload_pin) && (tree == 0 || has_tree_pin); }
   auto operator<=>(const Host&) const = default;
 };
 
@@ -62,6 +66,7 @@ class Transitions {
       if (!state_.hosts[host].is_open) continue;
       visit_upload_actions(host);
       visit_commit_actions(host);
+      if (scope_.has_folds) visit_fold_actions(host);
     }
     if (scope_.has_compactor) visit_compaction_actions();
     for (size_t repairer = 0; repairer < scope_.repairer_count; ++repairer) visit_repair_actions(repairer);
@@ -108,8 +113,9 @@ class Transitions {
     const bool may_pin = is_retained(host.base) || !is_enabled(Safeguard::kSourceCheckOnPin);
     add_action("pin base", host.base != 0 && !host.is_open && may_pin,
                [&](State& next) { next.hosts[index].is_open = next.hosts[index].has_base_pin = true; });
-    add_action("fence", host.has_base_pin || host.has_upload_pin,
-               [&](State& next) { next.hosts[index].has_base_pin = next.hosts[index].has_upload_pin = false; });
+    add_action("fence", host.has_base_pin || host.has_upload_pin || host.has_tree_pin, [&](State& next) {
+      next.hosts[index].has_base_pin = next.hosts[index].has_upload_pin = next.hosts[index].has_tree_pin = false;
+    });
     const bool may_renew = is_retained(host.base) || !is_enabled(Safeguard::kSourceCheckOnRenewal);
     add_action("renew base pin", host.is_open && !host.has_base_pin && may_renew,
                [&](State& next) { next.hosts[index].has_base_pin = true; });
@@ -135,11 +141,24 @@ class Transitions {
                [&](State& next) { next.hosts[index].has_upload_pin = true; });
   }
 
+  // The real host releases the older pins some time after it has created the new one, which only keeps more chunks.
+  void visit_fold_actions(size_t index) const {
+    const Host host = state_.hosts[index];
+    const bool may_pin = host.has_all_pins() || !is_enabled(Safeguard::kPinCheckOnTreePin);
+    for (const Chunks tree : {static_cast<Chunks>(host.get_contents() | host.upload), host.upload}) {
+      add_action("pin tree", host.is_put_acknowledged && may_pin, [&](State& next) {
+        next.hosts[index] = {
+            .base = host.base, .tree = tree, .is_open = true, .has_base_pin = host.has_base_pin, .has_tree_pin = true};
+      });
+    }
+    add_action("renew tree pin", host.tree != 0 && !is_enabled(Safeguard::kNoTreePinRenewal),
+               [&](State& next) { next.hosts[index].has_tree_pin = true; });
+  }
+
   // A commit may go to either file, which covers the fallback to a file that has taken over the name.
   void visit_commit_actions(size_t index) const {
     const Host host = state_.hosts[index];
-    const bool has_pins = host.has_base_pin && (host.upload == 0 || host.has_upload_pin);
-    if (!has_pins && is_enabled(Safeguard::kFencingCheck)) return;
+    if (!host.has_all_pins() && is_enabled(Safeguard::kFencingCheck)) return;
     for (size_t file = 0; file < state_.files.size(); ++file) {
       const auto add_commit = [&](const char* action, bool is_possible, Chunks revision) {
         add_action(action, is_possible, [&](State& next) {
@@ -147,7 +166,8 @@ class Transitions {
           next.hosts[index] = {.base = revision, .is_open = true, .has_base_pin = true};
         });
       };
-      add_commit("commit edit", host.is_put_acknowledged, host.base | host.upload);
+      add_commit("commit edit", host.is_put_acknowledged, host.get_contents() | host.upload);
+      add_commit("commit tree", host.tree != 0, host.tree);
       add_commit("commit overwrite", host.is_put_acknowledged, host.upload);
       add_commit(state_.files[file].history == host.base ? "restore" : "clone", host.upload == 0, host.base);
       add_commit("commit stored chunks", !is_enabled(Safeguard::kReuseOnlyThroughPin), get_stored_chunks());
@@ -193,6 +213,7 @@ class Transitions {
     Chunks unreached = is_enabled(Safeguard::kUploadIdBound) ? state_.issued_ids : 0xff;
     for (const Host& host : state_.hosts) {
       if (host.has_base_pin && is_enabled(Safeguard::kBasePin)) unreached &= ~host.base;
+      if (host.has_tree_pin) unreached &= ~host.tree;
       if (host.has_upload_pin && is_enabled(Safeguard::kUploadPin)) unreached &= ~host.upload;
     }
     unreached &= ~(state_.files[0].head | state_.files[0].history);
@@ -221,7 +242,9 @@ class Transitions {
 bool satisfies_invariant(const State& state) {
   Chunks required = 0;
   for (const File file : state.files) required |= file.head | file.history;
-  for (const Host& host : state.hosts) required |= host.has_base_pin ? host.base : 0;
+  for (const Host& host : state.hosts) {
+    required |= (host.has_base_pin ? host.base : 0) | (host.has_tree_pin ? host.tree : 0);
+  }
   return (required & ~(state.nodes[0] | state.nodes[1])) == 0;
 }
 

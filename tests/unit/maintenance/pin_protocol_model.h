@@ -12,7 +12,7 @@
 // request to a store node. A crash is a process that takes no more steps. Any number of collectors is modelled by one
 // set: a chunk that some snapshot has selected may be deleted from any node at any later time, repeatedly.
 //
-// Invariant: every chunk of a head, of a history entry and of a pinned base is on some store node.
+// Invariant: every chunk of a head, of a history entry, of a pinned base and of a pinned tree is on some store node.
 namespace sparsefs::maintenance::pin_protocol {
 
 enum class Safeguard : uint8_t {
@@ -26,6 +26,8 @@ enum class Safeguard : uint8_t {
   kSourceCheckOnRenewal,   // So is a pin that is renewed after fencing.
   kNoUploadPinRenewal,     // An upload ID is never pinned again.
   kFencingCheck,           // A commit requires its pins to exist.
+  kPinCheckOnTreePin,      // An uncommitted tree is pinned only while the pins of its chunks exist.
+  kNoTreePinRenewal,       // It is not pinned again after fencing.
   kReuseOnlyThroughPin,    // A chunk is not referenced merely because the store has it.
   kHeadCheckOnCompaction,  // Compaction replaces only the head that it has read.
   kCopyBeforeDelete,       // Repair deletes a misplaced copy only after the home node has stored it.
@@ -37,6 +39,7 @@ struct Scope {
   size_t upload_count = 0;    // At most 7.
   size_t repairer_count = 0;  // At most 2. With none, the membership never changes.
   bool has_compactor = false;
+  bool has_folds = false;  // Hosts replace their upload pins by pins of uncommitted trees.
 };
 
 struct Exploration {

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Scope kTwoHosts{.host_count = 2, .upload_count = 2};
 constexpr Scope kCompaction{.host_count = 1, .upload_count = 2, .has_compactor = true};
+constexpr Scope kFolds{.host_count = 1, .upload_count = 3, .has_folds = true};
 constexpr Scope kRepair{.host_count = 1, .upload_count = 1, .repairer_count = 2};
 
 void expect_invariant(Scope scope, const std::vector<std::string>& specific_actions) {
@@ -23,6 +24,7 @@ void expect_invariant(Scope scope, const std::vector<std::string>& specific_acti
 
 TEST(PinProtocol, LosesNoChunkWithTwoHosts) { expect_invariant(kTwoHosts, {}); }
 TEST(PinProtocol, LosesNoChunkWithCompaction) { expect_invariant(kCompaction, {"compact"}); }
+TEST(PinProtocol, LosesNoChunkWithFolds) { expect_invariant(kFolds, {"pin tree", "commit tree"}); }
 TEST(PinProtocol, LosesNoChunkWithTwoRepairers) { expect_invariant(kRepair, {"delete misplaced copy"}); }
 
 TEST(PinProtocol, LosesAChunkWithoutAnyOneSafeguard) {
@@ -36,6 +38,8 @@ TEST(PinProtocol, LosesAChunkWithoutAnyOneSafeguard) {
       {"source check on renewal", Safeguard::kSourceCheckOnRenewal, kTwoHosts},
       {"no upload pin renewal", Safeguard::kNoUploadPinRenewal, kTwoHosts},
       {"fencing check", Safeguard::kFencingCheck, kTwoHosts},
+      {"pin check on a tree pin", Safeguard::kPinCheckOnTreePin, kFolds},
+      {"no tree pin renewal", Safeguard::kNoTreePinRenewal, kFolds},
       {"reuse only through a pin", Safeguard::kReuseOnlyThroughPin, kTwoHosts},
       {"head check on compaction", Safeguard::kHeadCheckOnCompaction, kCompaction},
       {"copy before delete", Safeguard::kCopyBeforeDelete, kRepair},
