@@ -7,8 +7,8 @@ constexpr size_t kMaxRunCount = 32;
 
 }  // namespace
 
-void ActiveLayer::assign(ByteRange range, DirtyValue value) {
-  last_update_time_ = SteadyClock::now();
+void ActiveLayer::assign(ByteRange range, DirtyValue value, SteadyClock::time_point now) {
+  last_update_time_ = now;
   if (ranges_.empty()) first_update_time_ = last_update_time_;
   if (std::holds_alternative<StagedBytes>(value.source)) {
     staged_bytes_ += range.length;
@@ -32,9 +32,11 @@ DirtyRangeMap ActiveLayer::take_finished_ranges(uint32_t chunk_size) {
     ByteRange tail{end - end % chunk_size, end % chunk_size};
     const std::vector<ByteRange> gaps = finished.find_gaps(tail);
     if (!gaps.empty()) tail = {gaps.back().end(), end - gaps.back().end()};
-    finished.visit(tail, [&](ByteRange range, DirtyValue value) { ranges_.assign(range, std::move(value)); });
-    finished.erase(tail);
+    finished.visit(tail, [&](ByteRange range, DirtyValue value) {
+      if (std::holds_alternative<StagedBytes>(value.source)) ranges_.assign(range, std::move(value));
+    });
   }
+  ranges_.visit({0, UINT64_MAX}, [&](ByteRange range, const DirtyValue&) { finished.erase(range); });
   first_update_time_ = last_update_time_;
   return finished;
 }

@@ -9,11 +9,11 @@ namespace sparsefs::overlay {
 // The layer that receives a file's writes, and the statistics that decide when to seal it. Not thread-safe.
 class ActiveLayer {
  public:
-  void assign(ByteRange range, DirtyValue value);
+  void assign(ByteRange range, DirtyValue value, SteadyClock::time_point now);
 
   DirtyRangeMap take_ranges();
-  // Like take_ranges(), but keeps the last, incomplete chunk of each recent sequential run, which the next write is
-  // likely to continue. Cutting it would make two short chunks that cannot match the base.
+  // Like take_ranges(), but keeps the staged bytes of the last, incomplete chunk of each recent sequential run, which
+  // the next write is likely to continue. Cutting it would make two short chunks that cannot match the base.
   DirtyRangeMap take_finished_ranges(uint32_t chunk_size);
 
   const DirtyRangeMap& ranges() const { return ranges_; }

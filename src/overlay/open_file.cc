@@ -1,215 +1,258 @@
 #include "overlay/open_file.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/metrics.h"
+#include "base/stop_token_union.h"
 
 namespace sparsefs::overlay {
+namespace {
+
+constexpr int kMaxReadAttemptCount = 8;
+
+}  // namespace
 
 OpenFile::OpenFile(Overlay& overlay, metadata::PinnedInode base, CommitFunction commit)
     : overlay_(overlay),
-      options_(overlay.options_),
-      services_(overlay.services_),
+      options_(overlay.get_options()),
+      services_(overlay.get_services()),
       commit_(std::move(commit)),
       base_pin_(std::move(base.pin)),
-      reader_(services_.reader.open_file(base.inode.id)),
-      base_(base.inode.head.revision),
-      base_commit_{base.inode.id, base.inode.head.sequence},
-      tree_(base_),
-      epochs_{std::make_shared<WriteEpoch>(WriteEpoch{.size = base_.size})},
-      mtime_(base.inode.mtime) {}
+      reader_(services_, base.inode.id),
+      pipeline_(overlay.create_pipeline(
+          {base.inode.head.revision, {base.inode.id, base.inode.head.sequence}, base.inode.mtime}, base_pin_,
+          commit_)) {}
 
-Result<StagedBytes> OpenFile::stage_bytes(ByteSpan bytes) {
-  TRY(wait_for_backlog());
-  Result<StagedBytes> staged = overlay_.stage_bytes(bytes, stop_source_.get_token());
-  if (has_error_code(staged, ErrorCode::kUnavailable)) {
-    MutexLock lock(mutex_);
-    if (last_background_error_ && last_background_error_->code == ErrorCode::kNoSpace) {
-      return std::unexpected(*last_background_error_);
-    }
-  }
+Result<StagedBytes> OpenFile::stage_bytes(ByteSpan bytes, const std::stop_token& stop_token) {
+  TRY(wait_for_backlog(stop_token));
+  Result<StagedBytes> staged = overlay_.get_staging().try_write(bytes);
+  if (!has_error_code(staged, ErrorCode::kNoSpace)) return staged;
+  const StopTokenUnion stop(stop_source_.get_token(), stop_token);
+  staged = overlay_.get_staging().write_when_free(bytes, options_.io_timeout, stop.get_token());
+  if (!has_error_code(staged, ErrorCode::kUnavailable)) return staged;
+  const auto cause = get_pipeline()->get_state().access([](WriteState& state) { return state.last_background_error; });
+  if (cause && cause->code == ErrorCode::kNoSpace) return std::unexpected(*cause);
   return staged;
 }
 
 Status OpenFile::apply_write(const StagedRange& write, std::optional<WriterId> writer) {
   static auto& written_bytes = get_counter("written_bytes", "Bytes that applications have written");
-  MutexLock lock(mutex_);
-  TRY(check_change(write.range));
-  if (writer) writer_ = writer_.value_or(*writer) == *writer ? *writer : kUnknownWriter;
-  active_layer_.assign(write.range, {write.bytes});
-  record_change(std::max(epochs_.back()->size, write.range.end()));
+  TRY(get_pipeline()->apply_change(write.range, [&](WriteState& state, LayerStack::TimePoint now) {
+    if (writer) state.writer = state.writer.value_or(*writer) == *writer ? *writer : kUnknownWriter;
+    state.layers.write(write, now);
+  }));
   written_bytes.Increment(static_cast<double>(write.range.length));
   return {};
 }
 
 Status OpenFile::truncate(uint64_t size) {
-  MutexLock lock(mutex_);
-  TRY(check_change({0, size}));
-  const uint64_t old_size = epochs_.back()->size;
-  if (size < old_size) active_layer_.assign({size, old_size - size}, {Zeros{}});
-  record_change(size);
-  return {};
+  return get_pipeline()->apply_change(
+      {0, size}, [&](WriteState& state, LayerStack::TimePoint now) { state.layers.truncate(size, now); });
+}
+
+Status OpenFile::wait_for_backlog(const std::stop_token& stop_token) {
+  while (true) {
+    const auto pipeline = get_pipeline();
+    Status status = pipeline->wait_for_backlog(stop_token);
+    if (status || pipeline == get_pipeline()) return status;
+  }
 }
 
 Status OpenFile::allocate_range(ByteRange range, bool clear, bool extend) {
-  MutexLock lock(mutex_);
-  const uint64_t old_size = epochs_.back()->size;
-  TRY(check_change(extend ? range : ByteRange{}));
-  const bool changes_bytes = clear && range.offset < old_size;
-  const uint64_t size = extend ? std::max(old_size, range.end()) : old_size;
-  if (changes_bytes) active_layer_.assign({range.offset, std::min(range.length, old_size - range.offset)}, {Zeros{}});
-  if (changes_bytes || size != old_size) record_change(size);
-  return {};
+  return get_pipeline()->apply_change(extend ? range : ByteRange{}, [&](WriteState& state, LayerStack::TimePoint now) {
+    if (clear) state.layers.clear_range(range, now);
+    if (extend && range.end() > state.layers.get_size()) state.layers.truncate(range.end(), now);
+  });
 }
 
-Result<PreparedClone> OpenFile::prepare_clone(OpenFile& source, ByteRange source_range) {
-  CloneSource clone_source;
-  {
-    MutexLock lock(source.mutex_);
-    if (source.is_dirty()) return make_error(ErrorCode::kUnsupported, "the source of a clone has uncommitted changes");
-    clone_source.revision = source.base_;
-  }
-  const format::Revision revision = clone_source.revision;
+Result<PreparedClone> OpenFile::prepare_clone(OpenFile& source, ByteRange source_range,
+                                              const std::stop_token& stop_token) {
+  const auto revision =
+      TRY(source.get_pipeline()->get_state().access([](WriteState& state) -> Result<format::Revision> {
+        if (!state.layers.is_dirty()) return state.layers.get_base();
+        return make_error(ErrorCode::kUnsupported, "the source of a clone has uncommitted changes");
+      }));
   if (source_range.offset >= revision.size) return PreparedClone{};
   source_range.length = std::min(source_range.length, revision.size - source_range.offset);
-  TRY(wait_for_backlog());
-  {
-    MutexLock lock(mutex_);
-    for (const CloneSource& known : epochs_.back()->clone_sources) {
-      if (known.revision == revision) clone_source.pin = known.pin;
-    }
+  auto pin =
+      get_pipeline()->get_state().access([&](WriteState& state) { return state.layers.find_source_pin(revision); });
+  if (!pin) {
+    const StopTokenUnion stop(stop_source_.get_token(), stop_token);
+    pin =
+        TRY(services_.session.copy_pin(*source.base_pin_, revision, make_context(Priority::kCommit, stop.get_token())));
   }
-  const CallContext context = make_context(Priority::kCommit);
-  if (!clone_source.pin) clone_source.pin = TRY(services_.session.copy_pin(*source.base_pin_, revision, context));
-  return PreparedClone{clone_source, source_range, TRY(services_.trees.find_extents(revision, source_range, context))};
+  return prepare_clone_remainder(
+      {.source = {revision, pin}, .range = {source_range.offset, 0}, .remaining_length = source_range.length},
+      stop_token);
+}
+
+Result<PreparedClone> OpenFile::prepare_clone_remainder(const PreparedClone& previous,
+                                                        const std::stop_token& stop_token) {
+  TRY(wait_for_backlog(stop_token));
+  const StopTokenUnion stop(stop_source_.get_token(), stop_token);
+  PreparedClone clone{previous.source, {previous.range.end(), previous.remaining_length}};
+  clone.extents = TRY(services_.trees.find_extents(clone.source.revision, clone.range,
+                                                   make_context(Priority::kCommit, stop.get_token()),
+                                                   options_.max_layer_range_count));
+  if (clone.extents.size() == options_.max_layer_range_count) {
+    clone.remaining_length = clone.range.end() - clone.extents.back().range.end();
+    clone.range.length -= clone.remaining_length;
+  }
+  return clone;
 }
 
 Status OpenFile::apply_clone(const PreparedClone& clone, uint64_t offset) {
-  MutexLock lock(mutex_);
-  const ByteRange range{offset, clone.range.length};
-  TRY(check_change(range));
-  WriteEpoch& epoch = *epochs_.back();
-  if (!std::ranges::contains(epoch.clone_sources, clone.source.pin, &CloneSource::pin)) {
-    epoch.clone_sources.push_back(clone.source);
-  }
-  active_layer_.assign(range, {Zeros{}});
-  for (const format::Extent& extent : clone.extents) {
-    active_layer_.assign({extent.range.offset - clone.range.offset + offset, extent.range.length},
-                         {StoredBytes{extent.chunk, extent.chunk_offset}});
-  }
-  record_change(std::max(epoch.size, range.end()));
-  return {};
+  const ByteRange extent{offset, clone.range.length + clone.remaining_length};
+  return get_pipeline()->apply_change(extent, [&](WriteState& state, LayerStack::TimePoint now) {
+    // A cut must not fall between the parts of one clone.
+    if (clone.remaining_length > 0) state.writer = kUnknownWriter;
+    state.layers.clone_range(clone, offset, now);
+  });
 }
 
 void OpenFile::set_mtime(Timestamp mtime) {
-  MutexLock lock(mutex_);
-  mtime_ = mtime;
+  update_state([&](WriteState& state) { state.mtime = state.base_mtime = mtime; });
 }
 
-void OpenFile::mark_dirty() {
-  MutexLock lock(mutex_);
-  epochs_.back()->is_modified = true;
+template <typename Function>
+std::invoke_result_t<Function, Resolution&, const CallContext&> OpenFile::run_resolved(
+    ByteRange range, const std::stop_token& stop_token, Function function) {
+  const StopTokenUnion stop(stop_source_.get_token(), stop_token);
+  for (int attempt = 1;; ++attempt) {
+    Resolution resolution =
+        get_pipeline()->get_state().access([&](WriteState& state) { return state.layers.resolve_range(range); });
+    auto result = function(resolution, make_context(Priority::kDemandRead, stop.get_token()));
+    if (result || result.error().code == ErrorCode::kUnavailable || attempt == kMaxReadAttemptCount) return result;
+    // A commit, a fold or a discard during the read unpins chunks, and the collector may have deleted them since.
+    const auto trees = get_pipeline()->get_state().access([](WriteState& state) { return state.layers.get_trees(); });
+    if (trees == resolution.trees) return result;
+  }
+}
+
+Result<Buffer> OpenFile::read(ByteRange range, const std::stop_token& stop_token) {
+  static auto& read_bytes = get_counter("read_bytes", "Bytes that applications have read");
+  const auto read_range = [&](Resolution& resolution, const CallContext& context) -> Result<Buffer> {
+    if (range.offset >= resolution.size) return Buffer();
+    return reader_.read(resolution, {range.offset, std::min(range.length, resolution.size - range.offset)}, context);
+  };
+  Buffer bytes = TRY(run_resolved(range, stop_token, read_range));
+  read_bytes.Increment(static_cast<double>(bytes.size()));
+  return bytes;
+}
+
+Result<uint64_t> OpenFile::find_data(uint64_t offset, const std::stop_token& stop_token) {
+  return find_boundary(offset, SeekTarget::kData, stop_token);
+}
+
+Result<uint64_t> OpenFile::find_hole(uint64_t offset, const std::stop_token& stop_token) {
+  return find_boundary(offset, SeekTarget::kHole, stop_token);
+}
+
+Result<uint64_t> OpenFile::find_boundary(uint64_t offset, SeekTarget target, const std::stop_token& stop_token) {
+  // The window doubles, so the cost follows the distance to the answer and not the size of the file.
+  for (ByteRange window{offset, kMiB};; window = {window.end(), 2 * window.length}) {
+    uint64_t size = 0;
+    const RangeSet data = TRY(run_resolved(window, stop_token, [&](Resolution& resolution, const CallContext& context) {
+      size = resolution.size;
+      return reader_.find_data_ranges(resolution, window, options_.max_layer_range_count, context);
+    }));
+    if (window.offset >= size) return size;
+    const std::vector<ByteRange> holes = data.find_gaps(window);
+    if (target == SeekTarget::kHole) {
+      if (!holes.empty()) return holes.front().offset;
+    } else if (holes.empty() || holes.front().offset > window.offset) {
+      return window.offset;
+    } else if (holes.front().end() < window.end()) {
+      return holes.front().end();
+    }
+  }
 }
 
 FileState OpenFile::get_state() {
-  MutexLock lock(mutex_);
-  uint64_t data_bytes = tree_.data_bytes + active_layer_.ranges().byte_count();
-  if (fold_) data_bytes += fold_->ranges.byte_count();
-  for (const auto& epoch : epochs_) {
-    data_bytes += epoch->uploaded.byte_count();
-    for (const auto& layer : epoch->sealed_layers) data_bytes += layer->ranges.byte_count();
-  }
-  const uint64_t size = epochs_.back()->size;
-  return {size, std::min(size, data_bytes), is_dirty(), mtime_, change_time_};
+  return get_pipeline()->get_state().access([](const WriteState& state) {
+    return FileState{.size = state.layers.get_size(),
+                     .data_bytes = state.layers.estimate_data_bytes(),
+                     .is_dirty = state.layers.is_dirty(),
+                     .mtime = state.mtime,
+                     .change_time = state.change_time,
+                     .overwrites_committed_bytes = state.layers.overwrites_committed_bytes(),
+                     .is_unlinked = state.layers.is_unlinked()};
+  });
+}
+
+Cut OpenFile::take_cut(bool refuse_later_changes) {
+  return *get_pipeline()->take_cut_if([&](WriteState& state) {
+    state.refuses_changes |= refuse_later_changes;
+    return true;
+  });
+}
+
+std::optional<Cut> OpenFile::try_take_cut(WriterId caller) {
+  return get_pipeline()->take_cut_if([&](const WriteState& state) {
+    const bool may_be_writing = state.writer && (*state.writer != caller || caller == kUnknownWriter);
+    return !may_be_writing || state.layers.is_unlinked();
+  });
+}
+
+// NOLINTNEXTLINE(performance-unnecessary-value-param): the flush releases the cut.
+Status OpenFile::flush(Cut cut, const std::stop_token& stop_token) { return get_pipeline()->flush(cut, stop_token); }
+
+void OpenFile::refuse_commits(const Error& error) {
+  update_state([&](WriteState& state) { state.commit_refusal = state.commit_refusal.value_or(error); });
+}
+
+std::unique_ptr<DiscardedChanges> OpenFile::discard_changes() {
+  const MutexLock lock(mutex_);
+  struct Survivor {
+    CommittedBase base;
+    bool is_unlinked = false;
+    bool refuses_changes = false;
+  };
+  const auto survivor = pipeline_->get_state().access([](WriteState& state) -> std::optional<Survivor> {
+    state.commit_refusal.reset();
+    if (!state.layers.is_dirty()) return std::nullopt;
+    return Survivor{state.get_committed_base(), state.layers.is_unlinked(), state.refuses_changes};
+  });
+  if (!survivor) return nullptr;
+  auto pipeline = overlay_.create_pipeline(survivor->base, base_pin_, commit_);
+  pipeline->get_state().access([&](WriteState& state) {
+    if (survivor->is_unlinked) state.layers.mark_unlinked();
+    state.refuses_changes = survivor->refuses_changes;
+    state.change_time = get_wall_time();
+  });
+  if (stop_source_.stop_requested()) pipeline->get_state().cancel();
+  return std::make_unique<DiscardedChanges>(std::exchange(pipeline_, std::move(pipeline)));
 }
 
 void OpenFile::mark_unlinked() {
-  MutexLock lock(mutex_);
-  is_unlinked_ = true;
-  state_changed_.notify_all();
+  update_state([](WriteState& state) { state.layers.mark_unlinked(); });
 }
 
 void OpenFile::abandon() {
   stop_source_.request_stop();
-  MutexLock lock(mutex_);
-  if (!permanent_error_) permanent_error_ = {ErrorCode::kCancelled, "the file was abandoned"};
-  upload_queue_.clear();
-  state_changed_.notify_all();
+  get_pipeline()->get_state().cancel();
 }
 
 bool OpenFile::has_failed() {
-  MutexLock lock(mutex_);
-  return permanent_error_.has_value();
+  return get_pipeline()->get_state().access(
+      [](const WriteState& state) { return state.permanent_error || state.commit_refusal; });
 }
 
-CallContext OpenFile::make_context(Priority priority) const {
-  return {make_deadline(options_.io_timeout), priority, stop_source_.get_token()};
+std::shared_ptr<WritePipeline> OpenFile::get_pipeline() {
+  const MutexLock lock(mutex_);
+  return pipeline_;
 }
 
-Status OpenFile::check_change(ByteRange range) const {
-  if (permanent_error_) return std::unexpected(*permanent_error_);
-  if (refuses_changes_) return make_error(ErrorCode::kCancelled, "the mount is shutting down");
-  if (range.offset > format::kMaxFileSize || range.length > format::kMaxFileSize - range.offset) {
-    return make_error(ErrorCode::kTooLarge, "a file is limited to {} bytes", format::kMaxFileSize);
+void OpenFile::update_state(const std::function<void(WriteState&)>& function) {
+  std::shared_ptr<WritePipeline> pipeline;
+  {
+    const MutexLock lock(mutex_);
+    pipeline = pipeline_;
+    pipeline->get_state().access(function);
   }
-  return {};
+  pipeline->get_state().notify_change();
 }
 
-void OpenFile::record_change(uint64_t size) {
-  epochs_.back()->size = size;
-  epochs_.back()->is_modified = true;
-  mtime_ = change_time_ = get_wall_time();
-  seal_if_full();
-}
-
-bool OpenFile::is_dirty() const { return epochs_.size() > 1 || epochs_.back()->is_modified; }
-
-size_t OpenFile::count_uploaded_ranges() const {
-  size_t range_count = 0;
-  for (const auto& epoch : epochs_) range_count += epoch->uploaded.range_count();
-  return range_count;
-}
-
-bool OpenFile::has_backlog() const {
-  size_t layer_count = 0;
-  for (const auto& epoch : epochs_) layer_count += epoch->sealed_layers.size();
-  return layer_count >= options_.max_sealed_layer_count ||
-         count_uploaded_ranges() >= 2 * options_.max_uploaded_range_count;
-}
-
-Status OpenFile::wait_for_backlog() {
-  const auto start = SteadyClock::now();
-  MutexLock lock(mutex_);
-  while (has_backlog()) {
-    start_fold_if_large();
-    TRY(wait_for_progress(start));
-  }
-  return {};
-}
-
-Status OpenFile::wait_for_progress(SteadyClock::time_point start) {
-  if (permanent_error_) return std::unexpected(*permanent_error_);
-  const Deadline deadline = std::max(start, last_progress_time_) + options_.io_timeout;
-  if (SteadyClock::now() >= deadline) {
-    const Error cause = last_background_error_.value_or(Error{ErrorCode::kUnavailable, "no reply"});
-    return make_error(cause.code == ErrorCode::kNoSpace ? ErrorCode::kNoSpace : ErrorCode::kUnavailable,
-                      "no upload progress within io_timeout = {}: {}", options_.io_timeout, cause.message);
-  }
-  state_changed_.wait_until(mutex_, deadline);
-  return {};
-}
-
-void OpenFile::record_progress() {
-  last_progress_time_ = SteadyClock::now();
-  last_background_error_.reset();
-}
-
-void OpenFile::fail_permanently(const Error& error) {
-  if (permanent_error_) return;
-  spdlog::error("uncommitted writes of an open file cannot be committed: {}", error.message);
-  permanent_error_ = {ErrorCode::kIo, error.message};
-  upload_queue_.clear();
-  state_changed_.notify_all();
+CallContext OpenFile::make_context(Priority priority, const std::stop_token& stop_token) const {
+  return {make_deadline(options_.io_timeout), priority, stop_token};
 }
 
 }  // namespace sparsefs::overlay

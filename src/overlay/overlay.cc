@@ -8,7 +8,6 @@ namespace {
 
 constexpr Duration kSealerPeriod{50};
 constexpr Duration kStagingIdleTime{5000};
-constexpr size_t kTreeThreadCount = 8;
 
 }  // namespace
 
@@ -19,64 +18,49 @@ Result<std::unique_ptr<Overlay>> Overlay::create(const OverlayOptions& options, 
 }
 
 Overlay::Overlay(const OverlayOptions& options, const OverlayServices& services, std::unique_ptr<StagingArea> staging)
-    : options_(options),
-      services_(services),
-      staging_(std::move(staging)),
-      tree_pool_("tree", kTreeThreadCount),
-      upload_pool_("upload", options.upload_concurrency),
+    : staging_(std::move(staging)),
+      resources_(options, services),
       sealer_([this](const std::stop_token& stop_token) { run_sealer(stop_token); }) {}
 
 Overlay::~Overlay() {
-  for (const auto& file : list_files()) file->abandon();
+  for (const auto& pipeline : list_pipelines()) pipeline->get_state().cancel();
 }
 
 std::shared_ptr<OpenFile> Overlay::open_file(metadata::PinnedInode base, CommitFunction commit) {
-  auto file = std::make_shared<OpenFile>(*this, std::move(base), std::move(commit));
-  MutexLock lock(mutex_);
-  files_.push_back(file);
-  return file;
+  return std::make_shared<OpenFile>(*this, std::move(base), std::move(commit));
 }
 
-std::vector<std::shared_ptr<OpenFile>> Overlay::list_files() {
-  std::vector<std::shared_ptr<OpenFile>> files;
-  MutexLock lock(mutex_);
-  std::erase_if(files_, [](const auto& file) { return file.expired(); });
-  for (const auto& weak_file : files_) {
-    if (auto file = weak_file.lock()) files.push_back(std::move(file));
-  }
-  return files;
+std::shared_ptr<WritePipeline> Overlay::create_pipeline(const CommittedBase& base,
+                                                        std::shared_ptr<metadata::BasePin> base_pin,
+                                                        CommitFunction commit) {
+  auto pipeline = std::make_shared<WritePipeline>(resources_, base, std::move(base_pin), std::move(commit));
+  const MutexLock lock(mutex_);
+  pipelines_.push_back(pipeline);
+  return pipeline;
 }
 
-Result<StagedBytes> Overlay::stage_bytes(ByteSpan bytes, const std::stop_token& stop_token) {
-  Result<StagedBytes> staged = staging_->try_write(bytes);
-  if (!has_error_code(staged, ErrorCode::kNoSpace)) return staged;
-  Deadline deadline = make_deadline(options_.io_timeout);
-  while (true) {
-    const uint64_t release_count = staging_->get_release_count();
-    const bool was_empty = staging_->get_used_bytes() == 0;
-    staged = staging_->try_write(bytes);
-    if (!has_error_code(staged, ErrorCode::kNoSpace)) return staged;
-    if (was_empty && staging_->get_used_bytes() == 0 && staging_->get_release_count() == release_count) return staged;
-    last_shortage_time_ = SteadyClock::now();
-    if (staging_->wait_for_release(release_count, make_deadline(kSealerPeriod))) {
-      deadline = make_deadline(options_.io_timeout);
-    } else if (stop_token.stop_requested() || SteadyClock::now() >= deadline) {
-      return make_error(ErrorCode::kUnavailable, "no upload freed staging space within io_timeout = {}",
-                        options_.io_timeout);
-    }
+std::vector<std::shared_ptr<WritePipeline>> Overlay::list_pipelines() {
+  std::vector<std::shared_ptr<WritePipeline>> pipelines;
+  const MutexLock lock(mutex_);
+  std::erase_if(pipelines_, [](const auto& pipeline) { return pipeline.expired(); });
+  for (const auto& weak_pipeline : pipelines_) {
+    if (auto pipeline = weak_pipeline.lock()) pipelines.push_back(std::move(pipeline));
   }
+  return pipelines;
 }
 
 void Overlay::run_sealer(const std::stop_token& stop_token) {
   auto& staged_bytes = get_gauge("dirty_bytes", "Staging space held by writes that are not uploaded yet");
+  auto& memory_bytes = get_gauge("write_memory_bytes", "Use of mount.write_memory_size");
   auto& open_file_count = get_gauge("open_files", "Files with an open handle or an unfinished commit");
   while (sleep_unless_stopped(kSealerPeriod, stop_token)) {
-    const bool is_short_of_space = SteadyClock::now() - last_shortage_time_.load() < 2 * kSealerPeriod;
-    const auto files = list_files();
-    for (const auto& file : files) file->seal_if_idle(is_short_of_space);
+    const bool is_short_of_space = staging_->has_waited_within(2 * kSealerPeriod);
+    const auto pipelines = list_pipelines();
+    for (const auto& pipeline : pipelines) pipeline->run_periodic_work(is_short_of_space);
     staging_->trim_if_idle(kStagingIdleTime);
     staged_bytes.Set(static_cast<double>(staging_->get_used_bytes()));
-    open_file_count.Set(static_cast<double>(files.size()));
+    memory_bytes.Set(static_cast<double>(resources_.budget.get_used_bytes()));
+    open_file_count.Set(static_cast<double>(pipelines.size()));
   }
 }
 

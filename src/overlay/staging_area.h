@@ -4,21 +4,20 @@
 #include <deque>
 #include <filesystem>
 #include <memory>
+#include <stop_token>
 #include <vector>
 
-#include "base/file.h"
-#include "base/mutex.h"
+#include "overlay/staging_segment.h"
 
 namespace sparsefs::overlay {
-
-class StagingSegment;
 
 // Bytes in the staging area. They never change, and their segment is reused only after the last reference is gone.
 struct StagedBytes {
   std::shared_ptr<StagingSegment> segment;
   uint32_t offset = 0;
 
-  Status read(MutableByteSpan output) const;
+  // Returns the bytes that were staged, or fails with kIo.
+  Status read(MutableByteSpan output) const { return segment->read(offset, output); }
   bool operator==(const StagedBytes&) const = default;
 };
 
@@ -27,59 +26,51 @@ struct StagedBytes {
 // to unused space, so one that fails cannot damage an acknowledged one. Thread-safe; must outlive its StagedBytes.
 class StagingArea {
  public:
-  static constexpr uint32_t kSegmentSize = kMiB;
+  static constexpr uint32_t kSegmentSize = StagingSegment::kCapacity;
 
   static Result<std::unique_ptr<StagingArea>> create(const std::filesystem::path& directory, uint64_t size);
 
   // Stores 1 to kSegmentSize bytes. Fails at once with kNoSpace if the area or its disk is full.
   Result<StagedBytes> try_write(ByteSpan bytes) EXCLUDES(mutex_);
+  // Waits for space. Fails with kNoSpace if no segment is in use, and with kUnavailable if none is released for
+  // `io_timeout`.
+  Result<StagedBytes> write_when_free(ByteSpan bytes, Duration io_timeout, const std::stop_token& stop_token)
+      EXCLUDES(mutex_);
 
-  // Counts the segments that have been released after use.
-  uint64_t get_release_count() EXCLUDES(mutex_);
-  // Returns false if the release count still equals `release_count` at `deadline`.
-  bool wait_for_release(uint64_t release_count, Deadline deadline) EXCLUDES(mutex_);
+  // True if write_when_free() has found no space within the last `period`.
+  bool has_waited_within(Duration period) EXCLUDES(mutex_);
   uint64_t get_used_bytes() EXCLUDES(mutex_);
-
   // Gives the disk space and page cache back if the area has been empty for `idle_time`.
   void trim_if_idle(Duration idle_time) EXCLUDES(mutex_);
 
  private:
-  friend class StagingSegment;
-  friend struct StagedBytes;
-
-  struct Stripe {
-    File file;
-    Mutex mutex;
-    uint64_t writeback_error_count GUARDED_BY(mutex) = 0;
-
-    uint64_t poll_writeback_errors() EXCLUDES(mutex);
-  };
-
-  // A segment that small writes share. Concurrent writers use different lanes.
-  struct Lane {
+  // A segment that has room for more small writes, and that no thread is appending to.
+  struct PartialSegment {
     std::weak_ptr<StagingSegment> segment;
-    uint32_t used_bytes = 0;
-    bool is_busy = false;
+    uint32_t free_bytes = 0;
   };
 
   static constexpr size_t kStripeCount = 64;
-  static constexpr size_t kLaneCount = 16;
+  static constexpr uint32_t kMaxSharedWriteSize = kSegmentSize / 2;
 
   explicit StagingArea(uint32_t segment_count);
-  std::shared_ptr<StagingSegment> allocate_segment() REQUIRES(mutex_);
+  // Returns a segment with room for `length` bytes that only the caller appends to, or null.
+  std::shared_ptr<StagingSegment> take_segment(size_t length) EXCLUDES(mutex_);
   void release_segment(uint32_t index, bool is_used) EXCLUDES(mutex_);
+  bool is_empty() const REQUIRES(mutex_) { return free_segments_.size() == segment_count_; }
 
   const uint32_t segment_count_;
-  std::array<Stripe, kStripeCount> stripes_;
+  std::array<File, kStripeCount> stripes_;
   Mutex mutex_;
   ConditionVariable segment_released_;
   // Allocation takes the back, the most recently used segment, whose pages are still in the page cache.
   std::deque<uint32_t> free_segments_ GUARDED_BY(mutex_);
-  std::array<Lane, kLaneCount> lanes_ GUARDED_BY(mutex_);
-  size_t next_shared_lane_ GUARDED_BY(mutex_) = 0;
-  uint64_t release_count_ GUARDED_BY(mutex_) = 0;
+  // At most one for each concurrent writer. The back is taken first, so consecutive writes of one thread are adjacent.
+  std::vector<PartialSegment> partial_segments_ GUARDED_BY(mutex_);
+  uint64_t release_count_ GUARDED_BY(mutex_) = 0;  // Of segments that were used.
   uint64_t release_count_at_trim_ GUARDED_BY(mutex_) = 0;
   SteadyClock::time_point last_release_time_ GUARDED_BY(mutex_);
+  SteadyClock::time_point last_wait_time_ GUARDED_BY(mutex_);
 };
 
 }  // namespace sparsefs::overlay

@@ -146,21 +146,30 @@ Result<uint64_t> DataPath::clone_range(FileHandle& source, ByteRange source_rang
   target.mark_accessed();
   TRY(committer_.begin_change(target, caller));
   const auto file = target.get_file();
-  const auto clone = file->prepare_clone(*source.get_file(), source_range);
+  auto clone = file->prepare_clone(*source.get_file(), source_range, caller.stop_token);
   if (!clone && std::ranges::contains(std::array{ErrorCode::kUnsupported, ErrorCode::kConflict, ErrorCode::kFenced},
                                       clone.error().code)) {
     return make_error(ErrorCode::kUnsupported, "{}", clone.error().message);
   }
   if (!clone) return convert_to_io_error(clone.error());
-  const ByteRange range{target_offset, clone->range.length};
+  const ByteRange range{target_offset, clone->range.length + clone->remaining_length};
   if (range.length == 0) return 0;
   // After the reply the kernel drops every page that the clone touches, without writing it back.
   if (!covers_whole_pages(range, file->get_state().size) && !mappable_files_.try_begin_unaligned_clone(target)) {
     return make_error(ErrorCode::kUnsupported, "a clone would discard stores to the rest of its pages");
   }
-  const auto apply = [&](ByteRange) { return file->apply_clone(*clone, range.offset); };
-  TRY(convert_io_result(apply_direct_change(*target.get_node(), range, apply)));
-  return range.length;
+  for (uint64_t offset = range.offset;;) {
+    const auto apply = [&](ByteRange) { return file->apply_clone(*clone, offset); };
+    TRY(convert_io_result(apply_direct_change(*target.get_node(), {offset, clone->range.length}, apply)));
+    offset += clone->range.length;
+    if (offset == range.end()) return range.length;
+    clone = file->prepare_clone_remainder(*clone, caller.stop_token);
+    if (clone) continue;
+    // The result is short, and ends at a page boundary for the reason above.
+    const uint64_t end = offset - offset % kPageSize;
+    if (end > range.offset) return end - range.offset;
+    return convert_to_io_error(clone.error());
+  }
 }
 
 void DataPath::record_page_read(FileHandle& handle, ByteRange range, const Caller& caller) {

@@ -1,73 +1,7 @@
-#include <random>
-
-#include "overlay/memory_backend.h"
+#include "overlay/open_file_fixture.h"
 
 namespace sparsefs::overlay {
 namespace {
-
-// Limits so small that a few hundred operations reach every one of them.
-constexpr OverlayOptions kSmallLimits{.io_timeout = std::chrono::minutes(1),
-                                      .staging_size = 8 * kMiB,
-                                      .chunk_size = 4096,
-                                      .upload_concurrency = 4,
-                                      .min_layer_bytes = 16384,
-                                      .max_layer_range_count = 8,
-                                      .max_sealed_layer_count = 4,
-                                      .max_uploaded_range_count = 16};
-constexpr uint64_t kMaxModelSize = 100000;
-
-class OpenFileFixture {
- public:
-  explicit OpenFileFixture(uint64_t seed, const OverlayOptions& options = kSmallLimits)
-      : random(seed),
-        overlay(
-            Overlay::create(options, {backend.store, backend.trees, backend, backend}, testing::TempDir()).value()) {
-    reopen();
-  }
-
-  void reopen() {
-    file = overlay->open_file(
-        backend.pin_head(0, {}, {}).value(),
-        [this](metadata::CommitRequest& request, const auto& context) { return backend.commit(request, context); });
-  }
-
-  uint64_t pick_below(uint64_t limit) { return random() % limit; }
-  ByteRange pick_range() { return {pick_below(kMaxModelSize), 1 + pick_below(pick_below(4) == 0 ? 20000 : 200)}; }
-
-  Bytes generate_bytes(size_t length) {
-    Bytes bytes(length);
-    for (uint8_t& byte : bytes) byte = 1 + pick_below(255);
-    return bytes;
-  }
-
-  void store_in_model(uint64_t offset, const Bytes& bytes) {
-    model.resize(std::max(model.size(), offset + bytes.size()));
-    std::ranges::copy(bytes, model.begin() + offset);
-  }
-
-  void write(uint64_t offset, const Bytes& bytes, WriterId writer = 1) {
-    ASSERT_TRUE(file->apply_write({{offset, bytes.size()}, file->stage_bytes(bytes).value()}, writer));
-    store_in_model(offset, bytes);
-  }
-
-  Bytes slice_model(ByteRange range) const {
-    return {model.begin() + std::min(range.offset, model.size()), model.begin() + std::min(range.end(), model.size())};
-  }
-
-  void check_read(ByteRange range) const {
-    const Buffer bytes = file->read(range).value();
-    const Bytes actual(bytes.data(), bytes.data() + bytes.size());
-    ASSERT_EQ(actual, slice_model(range));
-  }
-
-  Status flush() const { return file->flush(file->take_cut()); }
-
-  std::mt19937_64 random;
-  MemoryBackend backend;
-  std::unique_ptr<Overlay> overlay;
-  std::shared_ptr<OpenFile> file;
-  Bytes model;
-};
 
 // Cuts stay outstanding while later changes arrive, and some are dropped, as a failed flush drops its cut.
 class OpenFileModel : public OpenFileFixture {
@@ -75,17 +9,22 @@ class OpenFileModel : public OpenFileFixture {
   using OpenFileFixture::OpenFileFixture;
 
   void run_random_operation() {
-    const ByteRange range = pick_range();
     const uint64_t choice = pick_below(100);
+    if (choice < 5) return take_cut();
+    if (choice < 10) return flush_oldest_cut();
+    if (choice < 11 && !cuts_.empty()) return cuts_.pop_front();
+    run_random_change_or_read();
+  }
+
+  void run_random_change_or_read() {
+    const ByteRange range = pick_range();
+    const uint64_t choice = pick_below(90);
     if (choice < 45) return write(range.offset, generate_bytes(range.length));
     if (choice < 50) return rewrite_unchanged(range);
     if (choice < 54) return truncate(range.offset);
     if (choice < 58) return clear(range);
     if (choice < 62) return clone(range, pick_below(kMaxModelSize));
     if (choice < 68) return check_seek(range.offset);
-    if (choice < 73) return take_cut();
-    if (choice < 78) return flush_oldest_cut();
-    if (choice < 79 && !cuts_.empty()) return cuts_.pop_front();
     check_read(range);
   }
 
@@ -100,7 +39,7 @@ class OpenFileModel : public OpenFileFixture {
  private:
   // Writes what the head has at a chunk boundary, so that the chunk may match the base.
   void rewrite_unchanged(ByteRange range) {
-    const std::vector<Bytes> history = backend.get_history();
+    const std::vector<Bytes> history = get_history();
     const uint64_t offset = range.offset / kSmallLimits.chunk_size * kSmallLimits.chunk_size;
     if (history.empty() || offset + kSmallLimits.chunk_size > history.back().size()) return;
     write(offset, {&history.back()[offset], &history.back()[offset] + kSmallLimits.chunk_size});
@@ -120,13 +59,14 @@ class OpenFileModel : public OpenFileFixture {
   }
 
   void clone(ByteRange source_range, uint64_t offset) {
-    const std::vector<Bytes> history = backend.get_history();
+    const std::vector<Bytes> history = get_history();
     if (history.empty() || source_range.offset >= history.back().size()) return;
-    const auto source = overlay->open_file(backend.pin_head(0, {}, {}).value(), nullptr);
-    const PreparedClone prepared = file->prepare_clone(*source, source_range).value();
+    const auto source = open_inode(kInodeId);
+    const PreparedClone prepared = retry_call([&] { return file->prepare_clone(*source, source_range); }).value();
     ASSERT_TRUE(file->apply_clone(prepared, offset));
     const uint64_t length = prepared.range.length;
-    ASSERT_EQ(length, std::min(source_range.length, history.back().size() - source_range.offset));
+    ASSERT_EQ(length + prepared.remaining_length,
+              std::min(source_range.length, history.back().size() - source_range.offset));
     store_in_model(offset, {&history.back()[source_range.offset], &history.back()[source_range.offset] + length});
   }
 
@@ -145,7 +85,7 @@ class OpenFileModel : public OpenFileFixture {
   void flush_oldest_cut() {
     if (cuts_.empty()) return;
     ASSERT_TRUE(file->flush(std::move(cuts_.front().first)));
-    const std::vector<Bytes> history = backend.get_history();
+    const std::vector<Bytes> history = get_history();
     ASSERT_EQ(history.empty() ? Bytes() : history.back(), cuts_.front().second);
     cuts_.pop_front();
   }
@@ -165,6 +105,92 @@ TEST(OpenFileTest, MatchesByteArrayModel) {
   }
 }
 
+// Every request to the store and to etcd can fail, replies to commits get lost, and failed flushes are followed by more
+// changes, by a retry or by a discard.
+class FaultyOpenFileModel : public OpenFileModel {
+ public:
+  FaultyOpenFileModel(uint64_t seed, const OverlayOptions& options) : OpenFileModel(seed, options) {
+    const auto fail_some_requests = [count = std::make_shared<std::atomic<uint64_t>>(seed << 32)]() -> Status {
+      if (std::mt19937(++*count)() % 12 == 0) return make_error(ErrorCode::kUnavailable, "injected");
+      return {};
+    };
+    backend.store.before_request = backend.session.before_request = fail_some_requests;
+  }
+
+  void run_faulty_operation() {
+    const uint64_t choice = pick_below(100);
+    if (choice < 90) return run_random_change_or_read();
+    if (choice < 92) {
+      file->take_cut();
+    } else if (choice < 98) {
+      flush_with_faults();
+    } else {
+      discard_changes();
+    }
+  }
+
+  void flush_until_success() {
+    ASSERT_TRUE(retry_call([&] { return flush(); }));
+    ASSERT_FALSE(file->get_state().is_dirty);
+    ASSERT_TRUE(get_head() == model);
+    committed_ = model;
+  }
+
+ private:
+  Bytes get_head() {
+    const std::vector<Bytes> history = get_history();
+    return history.empty() ? Bytes() : history.back();
+  }
+
+  void flush_with_faults() {
+    const size_t head_count = get_history().size();
+    backend.session.drops_commit_replies = pick_below(4) == 0;
+    const bool is_flushed = flush().has_value();
+    backend.session.drops_commit_replies = false;
+    const std::vector<Bytes> history = get_history();
+    ASSERT_LE(history.size(), head_count + 1);
+    ASSERT_TRUE(get_head() == (is_flushed || history.size() > head_count ? model : committed_));
+    ASSERT_EQ(file->get_state().is_dirty, !is_flushed);
+    if (is_flushed) {
+      committed_ = model;
+    } else if (pick_below(2) == 0) {
+      // A pending commit stops folds, so only a few changes fit before the next flush.
+      write(pick_below(kMaxModelSize), generate_bytes(10));
+      flush_until_success();
+    } else {
+      discard_changes();
+    }
+  }
+
+  void discard_changes() {
+    const size_t draft_count = get_drafts().size();
+    const Bytes head = get_head();
+    const auto changes = file->discard_changes();
+    const Bytes discarded = std::exchange(model, committed_);
+    if (changes && changes->save_draft(make_test_context())) {
+      ASSERT_TRUE((get_drafts().size() > draft_count ? get_drafts().back() : head) == discarded);
+    }
+    ASSERT_TRUE(get_head() == head);
+    ASSERT_FALSE(file->get_state().is_dirty);
+    if (backend.session.get_head(kInodeId).sequence != 0 && (head != committed_ || pick_below(2) == 0)) reopen();
+    committed_ = model = head;
+    check_read({0, 2 * kMaxModelSize});
+  }
+
+  Bytes committed_;
+};
+
+TEST(OpenFileTest, MatchesByteArrayModelUnderFaults) {
+  for (uint64_t seed = 0; seed < 40 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    OverlayOptions options = kSmallLimits;
+    if (seed % 2 == 0) options.write_memory_size = 24 * MemoryBudget::kBytesPerRange;
+    FaultyOpenFileModel model(seed, options);
+    for (int step = 0; step < 200 && !HasFailure(); ++step) model.run_faulty_operation();
+    model.flush_until_success();
+  }
+}
+
 TEST(OpenFileTest, FoldsManyRangesWithoutCommitting) {
   for (uint64_t seed = 0; seed < 20 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
@@ -179,9 +205,9 @@ TEST(OpenFileTest, FoldsManyRangesWithoutCommitting) {
       if (step % 211 == 0) fixture.file->take_cut();
       fixture.check_read(fixture.pick_range());
     }
-    ASSERT_TRUE(fixture.backend.get_history().empty());
+    ASSERT_TRUE(fixture.get_history().empty());
     ASSERT_TRUE(fixture.flush());
-    ASSERT_EQ(fixture.backend.get_history(), std::vector<Bytes>{fixture.model});
+    ASSERT_EQ(fixture.get_history(), std::vector<Bytes>{fixture.model});
   }
 }
 
@@ -200,7 +226,7 @@ TEST(OpenFileTest, ConcurrentFlushesCommitExactlyTheirCuts) {
           [&, cut = fixture.file->take_cut()]() mutable { EXPECT_TRUE(fixture.file->flush(std::move(cut))); });
     }
   }
-  EXPECT_EQ(fixture.backend.get_history(), expected);
+  EXPECT_EQ(fixture.get_history(), expected);
 }
 
 TEST(OpenFileTest, FailedFlushKeepsWritesForTheNextOne) {
@@ -214,44 +240,44 @@ TEST(OpenFileTest, FailedFlushKeepsWritesForTheNextOne) {
   fixture.backend.store.put_error = std::nullopt;
   fixture.write(4000, fixture.generate_bytes(5000));
   ASSERT_TRUE(fixture.flush());
-  EXPECT_EQ(fixture.backend.get_history(), std::vector<Bytes>{fixture.model});
+  EXPECT_EQ(fixture.get_history(), std::vector<Bytes>{fixture.model});
 }
 
 TEST(OpenFileTest, FlushCommitsChangesThatWereFoldedAfterAFailedFlush) {
   OverlayOptions options = kSmallLimits;
   options.max_layer_range_count = 1000;
   OpenFileFixture fixture(2, options);
-  fixture.backend.fails_puts = true;
+  fixture.backend.store.put_error = ErrorCode::kUnavailable;
   for (size_t index = 0; index < 2 * options.max_uploaded_range_count; ++index) fixture.write(2 * index, {1});
   fixture.file->take_cut();  // As a failed flush drops its cut.
-  fixture.backend.fails_puts = false;
-  ASSERT_TRUE(fixture.file->wait_for_backlog());
-  std::this_thread::sleep_for(std::chrono::seconds(1));
+  fixture.backend.store.put_error = std::nullopt;
+  ASSERT_TRUE(wait_until([&] { return fixture.backend.session.list_roots().revisions.size() == 3; }));
+  ASSERT_TRUE(wait_until([&] { return fixture.overlay->get_budget().get_used_bytes() == 0; }));
   EXPECT_TRUE(fixture.file->get_state().is_dirty);
   ASSERT_TRUE(fixture.flush());
-  EXPECT_EQ(fixture.backend.get_history(), std::vector<Bytes>{fixture.model});
+  EXPECT_EQ(fixture.get_history(), std::vector<Bytes>{fixture.model});
 }
 
 TEST(OpenFileTest, CommitWithLostReplyAppliesOnce) {
   OpenFileFixture fixture(3);
   fixture.write(0, fixture.generate_bytes(100));
   const Bytes first = fixture.model;
-  fixture.backend.drops_commit_replies = true;
+  fixture.backend.session.drops_commit_replies = true;
   EXPECT_FALSE(fixture.flush());
-  fixture.backend.drops_commit_replies = false;
+  fixture.backend.session.drops_commit_replies = false;
   fixture.write(50, fixture.generate_bytes(100));
   ASSERT_TRUE(fixture.flush());
-  EXPECT_EQ(fixture.backend.get_history(), (std::vector{first, fixture.model}));
+  EXPECT_EQ(fixture.get_history(), (std::vector{first, fixture.model}));
 }
 
 TEST(OpenFileTest, FencedUploadFailsEveryLaterFlush) {
   OpenFileFixture fixture(4);
   fixture.write(0, fixture.generate_bytes(100));
-  fixture.backend.is_fenced = true;
+  fixture.backend.session.commit_error = ErrorCode::kFenced;
   EXPECT_FALSE(fixture.flush());
-  fixture.backend.is_fenced = false;
+  fixture.backend.session.commit_error = std::nullopt;
   EXPECT_FALSE(fixture.flush());
-  EXPECT_TRUE(fixture.backend.get_history().empty());
+  EXPECT_TRUE(fixture.get_history().empty());
 }
 
 TEST(OpenFileTest, UnchangedRewriteUploadsOnlyTreeNodesAndStillCommits) {
@@ -272,7 +298,7 @@ TEST(OpenFileTest, UnchangedRewriteUploadsOnlyTreeNodesAndStillCommits) {
   fixture.backend.store.put_bytes = 0;
   write_in_unaligned_pieces(30011);
   EXPECT_LT(fixture.backend.store.put_bytes, contents.size() / 10);
-  EXPECT_EQ(fixture.backend.get_history(), (std::vector{contents, contents}));
+  EXPECT_EQ(fixture.get_history(), (std::vector{contents, contents}));
 }
 
 TEST(OpenFileTest, BytesOverwrittenBeforeTheirUploadAreNotSent) {
@@ -285,7 +311,7 @@ TEST(OpenFileTest, BytesOverwrittenBeforeTheirUploadAreNotSent) {
   for (int round = 0; round < 10; ++round) fixture.write(round, fixture.generate_bytes(40000));
   fixture.backend.store.put_error = std::nullopt;
   ASSERT_TRUE(fixture.flush());
-  EXPECT_EQ(fixture.backend.get_history().back(), fixture.model);
+  EXPECT_EQ(fixture.get_history().back(), fixture.model);
   EXPECT_LT(fixture.backend.store.put_bytes, 2 * 40000);
 }
 
@@ -301,12 +327,48 @@ TEST(OpenFileTest, CutNeedsBarrierOnlyAfterAnotherThreadWrote) {
   EXPECT_FALSE(fixture.file->try_take_cut(kUnknownWriter));
 }
 
+TEST(OpenFileTest, StopTokenEndsAFlushAndAWaitForTheBacklog) {
+  OpenFileFixture fixture(8);
+  fixture.backend.store.stalls_puts = true;
+  for (size_t layer = 0; layer < kSmallLimits.max_sealed_layer_count; ++layer) {
+    fixture.write(layer, fixture.generate_bytes(1));
+    fixture.file->take_cut();
+  }
+  std::stop_source stop_source;
+  {
+    const std::jthread flusher([&] {
+      const Status status = fixture.file->flush(fixture.file->take_cut(), stop_source.get_token());
+      EXPECT_TRUE(has_error_code(status, ErrorCode::kCancelled));
+    });
+    const std::jthread writer([&] {
+      EXPECT_TRUE(has_error_code(fixture.file->stage_bytes(Bytes{1}, stop_source.get_token()), ErrorCode::kCancelled));
+    });
+    stop_source.request_stop();
+  }
+  fixture.backend.store.stalls_puts = false;
+  ASSERT_TRUE(fixture.flush());
+  EXPECT_EQ(fixture.get_history(), std::vector<Bytes>{fixture.model});
+}
+
+TEST(OpenFileTest, RefusalFailsEveryFlushUntilTheChangesAreDiscarded) {
+  OpenFileFixture fixture(9);
+  fixture.file->refuse_commits({ErrorCode::kIo, "page writeback failed"});
+  EXPECT_FALSE(fixture.flush());
+  fixture.write(0, fixture.generate_bytes(100));
+  EXPECT_FALSE(fixture.flush());
+  fixture.check_read({0, 100});
+  EXPECT_TRUE(fixture.file->discard_changes()->save_draft(make_test_context()));
+  EXPECT_EQ(fixture.get_drafts(), std::vector<Bytes>{fixture.model});
+  EXPECT_TRUE(fixture.flush());
+  EXPECT_TRUE(fixture.get_history().empty());
+}
+
 TEST(OpenFileTest, WritesMoreThanTheStagingArea) {
   OpenFileFixture fixture(7, {.staging_size = 8 * kMiB});
   const Bytes block = fixture.generate_bytes(kMiB - 1);
   for (uint64_t index = 0; index < 40; ++index) fixture.write(index * (kMiB + 5), block);
   ASSERT_TRUE(fixture.flush());
-  EXPECT_TRUE(fixture.backend.get_history() == std::vector<Bytes>{fixture.model});
+  EXPECT_TRUE(fixture.get_history() == std::vector<Bytes>{fixture.model});
 }
 
 }  // namespace

@@ -1,0 +1,132 @@
+#include "overlay/chunk_uploader.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/metrics.h"
+
+namespace sparsefs::overlay {
+namespace {
+
+// A chunk of more pieces holds tiny writes, and a lookup of each in every layer would delay the writers.
+constexpr size_t kMaxCheckedPieceCount = 256;
+constexpr Duration kReuseCheckTimeout{5000};
+// A flush stops waiting after io_timeout, but a put that is merely slow must still be able to finish.
+constexpr Duration kExtraPutTime = std::chrono::minutes(1);
+
+}  // namespace
+
+ChunkUploader::ChunkUploader(OverlayResources& resources, std::shared_ptr<SharedWriteState> state,
+                             std::function<void()> on_layer_uploaded)
+    : resources_(resources), state_(std::move(state)), on_layer_uploaded_(std::move(on_layer_uploaded)) {}
+
+void ChunkUploader::enqueue_uploads(std::vector<Upload> uploads) {
+  // Some threads stay free for other files while this one's uploads hang.
+  const size_t max_worker_count = resources_.options.upload_concurrency - resources_.options.upload_concurrency / 8;
+  size_t new_worker_count = 0;
+  {
+    const MutexLock lock(mutex_);
+    for (Upload& upload : uploads) queue_.push_back({std::move(upload)});
+    has_queued_uploads_ = !queue_.empty();
+    new_worker_count = std::min(uploads.size(), max_worker_count - worker_count_);
+    worker_count_ += new_worker_count;
+  }
+  for (size_t index = 0; index < new_worker_count; ++index) submit_worker();
+}
+
+void ChunkUploader::submit_worker() {
+  resources_.upload_pool.submit([self = shared_from_this()] { self->run_worker(); });
+}
+
+void ChunkUploader::run_worker() {
+  while (std::optional<QueuedUpload> queued = take_upload()) {
+    run_upload(std::move(*queued));
+    // Files take turns when the pool has no thread to spare.
+    if (resources_.upload_pool.is_saturated()) return submit_worker();
+  }
+}
+
+std::optional<ChunkUploader::QueuedUpload> ChunkUploader::take_upload() {
+  const MutexLock lock(mutex_);
+  if (queue_.empty()) {
+    --worker_count_;
+    return std::nullopt;
+  }
+  QueuedUpload queued = std::move(queue_.front());
+  queue_.pop_front();
+  has_queued_uploads_ = !queue_.empty();
+  return queued;
+}
+
+void ChunkUploader::run_upload(QueuedUpload queued) {
+  if (state_->access([](const WriteState& state) { return state.permanent_error.has_value(); })) return;
+  Upload& upload = queued.upload;
+  drop_overwritten_bytes(upload);
+  if (upload.plan.length == 0) return finish_upload(upload, {});
+  const Result<Buffer> data = upload.plan.read_data();
+  if (!data) return state_->update([&](WriteState& state) { state.fail_permanently(data.error()); });
+  const Result<format::ChunkRef> chunk = store_chunk(upload, *data);
+  if (!chunk) return retry_upload(std::move(queued), chunk.error());
+  finish_upload(upload, *chunk);
+}
+
+void ChunkUploader::drop_overwritten_bytes(Upload& upload) {
+  static auto& overwritten_bytes = get_counter("overwritten_bytes", "Bytes not uploaded because they were replaced");
+  if (upload.plan.pieces.size() > kMaxCheckedPieceCount) return;
+  ChunkPlan remainder = state_->access([&](WriteState& state) { return state.layers.drop_overwritten_bytes(upload); });
+  overwritten_bytes.Increment(upload.plan.length - remainder.length);
+  upload.plan = std::move(remainder);
+}
+
+Result<format::ChunkRef> ChunkUploader::store_chunk(const Upload& upload, const Buffer& data) {
+  static auto& uploaded_bytes = get_counter("uploaded_bytes", "File bytes stored, before redundancy");
+  static auto& unchanged_bytes = get_counter("unchanged_bytes", "Bytes not uploaded because the base has them");
+  const auto chunk = format::VerifiedBlocks::create_chunk(data);
+  if (const auto existing = find_in_base(upload, chunk)) {
+    unchanged_bytes.Increment(upload.plan.length);
+    return *existing;
+  }
+  const auto upload_id = TRY(upload.pin->get_upload_id(resources_.services.session, state_->make_context()));
+  CallContext context = state_->make_context();
+  context.deadline += kExtraPutTime;
+  TRY(resources_.services.store.put(upload_id, chunk, context));
+  uploaded_bytes.Increment(upload.plan.length);
+  return format::ChunkRef{{upload_id, chunk.chunk_id()}, upload.plan.length};
+}
+
+std::optional<format::ChunkRef> ChunkUploader::find_in_base(const Upload& upload, const format::VerifiedBlocks& chunk) {
+  // Looking costs a tree lookup before the upload, which a short chunk does not repay.
+  const auto range = upload.plan.find_contiguous_range();
+  if (!range || range->length < resources_.options.chunk_size / 8) return std::nullopt;
+  const auto base = state_->access([&](const WriteState& state) { return state.layers.find_reusable_base(upload); });
+  if (!base || range->offset >= base->size) return std::nullopt;
+  const auto extents = resources_.services.trees.find_extents(*base, *range, state_->make_context(), 1);
+  if (!extents || extents->empty() || extents->front().chunk.key.id != chunk.chunk_id()) return std::nullopt;
+  // Writing a good copy over a damaged file must repair it.
+  const CallContext context = state_->make_context().with_timeout(kReuseCheckTimeout);
+  if (!resources_.services.store.is_stored(extents->front().chunk, context)) return std::nullopt;
+  return extents->front().chunk;
+}
+
+void ChunkUploader::finish_upload(const Upload& upload, const format::ChunkRef& chunk) {
+  const bool is_layer_uploaded = state_->access([&](WriteState& state) {
+    if (upload.plan.length > 0) state.record_progress();
+    return state.layers.finish_upload(upload, chunk);
+  });
+  if (!is_layer_uploaded) return;
+  state_->notify_change();
+  on_layer_uploaded_();
+}
+
+void ChunkUploader::retry_upload(QueuedUpload queued, const Error& error) {
+  if (state_->get_stop_token().stop_requested()) return;
+  const bool is_first_error =
+      state_->access([&](WriteState& state) { return !std::exchange(state.last_background_error, error); });
+  if (is_first_error) spdlog::warn("an upload failed and will be retried: {}", error.message);
+  state_->notify_change();
+  queued.backoff.wait(state_->make_context());
+  const MutexLock lock(mutex_);
+  queue_.push_front(std::move(queued));
+  has_queued_uploads_ = true;
+}
+
+}  // namespace sparsefs::overlay

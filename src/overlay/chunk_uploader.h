@@ -1,0 +1,50 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+
+#include "net/retry.h"
+#include "overlay/resources.h"
+#include "overlay/write_state.h"
+
+namespace sparsefs::overlay {
+
+// Turns the staged ranges of one file's sealed layers into stored ones. It retries a failed put until the file's state
+// has a permanent error, and sets one if staged bytes cannot be read. Thread-safe; its tasks keep it alive.
+class ChunkUploader : public std::enable_shared_from_this<ChunkUploader> {
+ public:
+  // Calls `on_layer_uploaded`, with no mutex held, after the last upload of each layer.
+  ChunkUploader(OverlayResources& resources, std::shared_ptr<SharedWriteState> state,
+                std::function<void()> on_layer_uploaded);
+
+  void enqueue_uploads(std::vector<Upload> uploads) EXCLUDES(mutex_);
+  // False if every upload has started.
+  bool has_queued_uploads() const { return has_queued_uploads_; }
+
+ private:
+  struct QueuedUpload {
+    Upload upload;
+    net::Backoff backoff;
+  };
+
+  void submit_worker();
+  void run_worker() EXCLUDES(mutex_);
+  // Ends the calling worker if the queue is empty.
+  std::optional<QueuedUpload> take_upload() EXCLUDES(mutex_);
+  void run_upload(QueuedUpload queued) EXCLUDES(mutex_);
+  void drop_overwritten_bytes(Upload& upload);
+  Result<format::ChunkRef> store_chunk(const Upload& upload, const Buffer& data);
+  std::optional<format::ChunkRef> find_in_base(const Upload& upload, const format::VerifiedBlocks& chunk);
+  void finish_upload(const Upload& upload, const format::ChunkRef& chunk);
+  void retry_upload(QueuedUpload queued, const Error& error) EXCLUDES(mutex_);
+
+  OverlayResources& resources_;
+  const std::shared_ptr<SharedWriteState> state_;
+  const std::function<void()> on_layer_uploaded_;
+  Mutex mutex_;
+  std::deque<QueuedUpload> queue_ GUARDED_BY(mutex_);
+  size_t worker_count_ GUARDED_BY(mutex_) = 0;
+  std::atomic<bool> has_queued_uploads_ = false;  // Mirrors `queue_`, because every write reads it.
+};
+
+}  // namespace sparsefs::overlay

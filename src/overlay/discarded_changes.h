@@ -1,0 +1,25 @@
+#pragma once
+
+#include "overlay/write_pipeline.h"
+
+namespace sparsefs::overlay {
+
+// Uncommitted changes that an OpenFile has given up. They are independent of that file, but must not outlive the
+// Overlay. Destruction cancels their uploads, and frees their staging space and pins.
+class DiscardedChanges {
+ public:
+  explicit DiscardedChanges(std::shared_ptr<WritePipeline> pipeline) : pipeline_(std::move(pipeline)) {}
+  ~DiscardedChanges() { pipeline_->get_state().cancel(); }
+  DiscardedChanges(const DiscardedChanges&) = delete;
+  DiscardedChanges& operator=(const DiscardedChanges&) = delete;
+
+  // Adds the base with all the changes to the file's history, without moving the head. First cancels a commit whose
+  // outcome is unknown; if that commit had applied and has every change, it succeeds without a draft. Gives up when
+  // `context` expires, and at once if the store is full. Call it at most once.
+  Status save_draft(const CallContext& context) { return pipeline_->save_draft(context); }
+
+ private:
+  const std::shared_ptr<WritePipeline> pipeline_;
+};
+
+}  // namespace sparsefs::overlay

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "overlay/layer_stack.h"
+
+namespace sparsefs::overlay {
+
+// Reads what a Resolution describes: staged bytes, stored chunks and trees. Thread-safe.
+class RangeReader {
+ public:
+  RangeReader(const OverlayServices& services, metadata::InodeId inode_id)
+      : trees_(services.trees), chunk_reader_(services.reader.open_file(inode_id)) {}
+
+  // `resolution` is that of `range`, which lies inside the file. The result may share the memory of the cache.
+  Result<Buffer> read(Resolution& resolution, ByteRange range, const CallContext& context) const;
+  // Returns the ranges that have data within `window`, which `resolution` is that of. Shortens `window` so that it
+  // loads at most `max_extent_count` extents of each tree.
+  Result<RangeSet> find_data_ranges(Resolution& resolution, ByteRange& window, size_t max_extent_count,
+                                    const CallContext& context) const;
+  void mark_mapped() const { chunk_reader_->mark_mapped(); }
+
+ private:
+  // Moves the tree ranges into the extents.
+  Status resolve_trees(Resolution& resolution, const CallContext& context) const;
+
+  format::ExtentTrees& trees_;
+  const std::unique_ptr<cache::FileChunkReader> chunk_reader_;
+};
+
+}  // namespace sparsefs::overlay

@@ -1,0 +1,326 @@
+#include "overlay/revision_committer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/metrics.h"
+#include "base/stop_token_union.h"
+#include "format/compaction.h"
+#include "net/retry.h"
+#include "overlay/tree_composer.h"
+
+namespace sparsefs::overlay {
+namespace {
+
+constexpr size_t kMaxPrefetchCount = 2;
+constexpr uint64_t kMaxPrefetchedExtentCount = 1000000;
+constexpr Duration kBestEffortTimeout = std::chrono::seconds(10);
+
+prometheus::Histogram& get_phase_histogram(const std::string& phase) {
+  return get_latency_histogram("flush_" + phase + "_seconds", "Time of the " + phase + " phase of a flush");
+}
+
+}  // namespace
+
+RevisionCommitter::RevisionCommitter(OverlayResources& resources, std::shared_ptr<SharedWriteState> state,
+                                     std::shared_ptr<metadata::BasePin> base_pin, CommitFunction commit)
+    : resources_(resources),
+      options_(resources.options),
+      services_(resources.services),
+      state_(std::move(state)),
+      commit_(std::move(commit)),
+      base_pin_(std::move(base_pin)),
+      last_compaction_check_time_(services_.clock.now()) {}
+
+Status RevisionCommitter::commit_through(ChangeNumber cut, const std::stop_token& stop_token) {
+  const auto find_outcome = [cut](const WriteState& state) -> std::optional<Status> {
+    if (state.commit_refusal) return std::unexpected(*state.commit_refusal);
+    return state.layers.is_committed(cut) ? std::optional(Status()) : std::nullopt;
+  };
+  if (const auto outcome = state_->access(find_outcome)) return *outcome;
+  static auto& total_time = get_phase_histogram("total");
+  const ScopedTimer timer(total_time);
+  const StopTokenUnion stop(state_->get_stop_token(), stop_token);
+  const CallContext limit{Deadline::max(), Priority::kCommit, stop.get_token()};
+  const auto is_ready = [&](const WriteState& state) {
+    return find_outcome(state) || (!state.permanent_error && state.layers.can_advance_to(cut));
+  };
+  while (true) {
+    const Status status =
+        state_->wait_until(is_ready, limit).and_then([&] { return advance_oldest_epoch(cut, limit); });
+    if (const auto outcome = state_->access(find_outcome)) return *outcome;
+    TRY(status);
+  }
+}
+
+Status RevisionCommitter::advance_oldest_epoch(ChangeNumber cut, const CallContext& limit) {
+  const auto start = SteadyClock::now();
+  while (!operation_mutex_.try_lock_briefly()) TRY(state_->check_progress(start, limit));
+  const TimedMutexLock lock(operation_mutex_, std::adopt_lock);
+  const auto can_advance = [cut](const WriteState& state) {
+    return !state.permanent_error && !state.commit_refusal && !state.layers.is_committed(cut) &&
+           state.layers.can_advance_to(cut);
+  };
+  if (!state_->access(can_advance)) return {};
+  TRY(resolve_discarded_commit(limit));
+  TRY(fold_oldest_epoch(limit));
+  if (state_->access([](WriteState& state) { return state.layers.try_defer_oldest_epoch(); })) {
+    state_->notify_change();
+    return {};
+  }
+  return state_->access(can_advance) ? commit_oldest_epoch(limit) : Status();
+}
+
+Status RevisionCommitter::fold_oldest_epoch(const CallContext& limit) {
+  static auto& compose_time = get_phase_histogram("compose");
+  // A fold left over from a failure goes first, since it lies below the epoch's uploaded ranges.
+  while (const auto fold = state_->access([](WriteState& state) { return state.layers.begin_final_fold(); })) {
+    const ScopedTimer timer(compose_time);
+    publish_trees(TRY(TreeComposer(options_, services_, fold->upload_pin, limit).merge_fold(get_trees(), *fold)));
+    folded_.add(*fold);
+  }
+  return {};
+}
+
+void RevisionCommitter::schedule_fold() {
+  const RangeLimits limits = resources_.budget.get_limits();
+  const bool is_needed = state_->access([&](WriteState& state) {
+    return !state.permanent_error && state.layers.needs_fold(limits) && !std::exchange(state.is_fold_scheduled, true);
+  });
+  if (!is_needed) return;
+  resources_.tree_pool.submit([self = shared_from_this()] {
+    if (const Status status = self->run_background_fold(); !status) {
+      self->state_->update([&](WriteState& state) { state.last_background_error = status.error(); });
+      net::Backoff().wait(self->state_->make_context());
+    }
+    self->state_->update([](WriteState& state) { state.is_fold_scheduled = false; });
+    self->schedule_fold();
+  });
+}
+
+Status RevisionCommitter::run_background_fold() {
+  static auto& fold_count = get_counter("folds", "Times that uploaded ranges were composed into an uncommitted tree");
+  if (!operation_mutex_.try_lock_briefly()) return {};
+  const TimedMutexLock lock(operation_mutex_, std::adopt_lock);
+  const CallContext limit{Deadline::max(), Priority::kCommit, state_->get_stop_token()};
+  const RangeLimits limits = resources_.budget.get_limits();
+  const auto fold = state_->access(
+      [&](WriteState& state) { return state.layers.needs_fold(limits) ? state.layers.begin_fold() : nullptr; });
+  if (fold) {
+    TreeStack trees = TRY(TreeComposer(options_, services_, fold->upload_pin, limit).stack_fold(get_trees(), *fold));
+    pin_trees(trees, limit);
+    publish_trees(std::move(trees));
+    folded_.add(*fold);
+    fold_count.Increment();
+  }
+  state_->update([](WriteState& state) { state.layers.try_defer_oldest_epoch(); });
+  return {};
+}
+
+void RevisionCommitter::pin_trees(TreeStack& trees, const CallContext& limit) {
+  const CommittedBase base = get_base();
+  for (PinnedTree& tree : trees) {
+    if (tree.pins.uploads.empty()) continue;
+    const metadata::RevisionPinRequest request{base_pin_, base.revision, tree.revision, tree.pins.list_upload_pins(),
+                                               tree.pins.list_revision_pins()};
+    const auto pin = services_.session.pin_uncommitted_revision(request, limit.with_timeout(kBestEffortTimeout));
+    if (!pin) return spdlog::debug("inode {} keeps its upload pins: {}", base.commit.inode_id, pin.error().message);
+    tree.pins = {.revisions = {{tree.revision, *pin}}};
+  }
+}
+
+void RevisionCommitter::publish_trees(TreeStack trees) {
+  state_->update([&](WriteState& state) {
+    state.layers.replace_trees(std::move(trees));
+    state.record_progress();
+  });
+}
+
+void RevisionCommitter::schedule_prefetch(std::span<const Upload> uploads) {
+  const format::Revision tree =
+      state_->access([](const WriteState& state) { return state.layers.get_trees()->front().revision; });
+  // The prefetch of a tree that does not fit the node cache would only evict what it has loaded.
+  if (!tree.root || tree.extent_count > kMaxPrefetchedExtentCount) return;
+  if (prefetch_count_++ >= kMaxPrefetchCount) {
+    --prefetch_count_;
+    return;
+  }
+  std::vector<ByteRange> ranges;
+  for (const Upload& upload : uploads) {
+    std::ranges::transform(upload.plan.pieces, std::back_inserter(ranges), &StagedRange::range);
+  }
+  resources_.tree_pool.submit([self = shared_from_this(), tree, ranges = std::move(ranges)]() mutable {
+    std::ranges::sort(ranges, {}, &ByteRange::offset);
+    // A failure costs only time: compose() loads whatever is missing.
+    std::ignore = self->services_.trees.prefetch(tree, ranges, self->state_->make_context());
+    --self->prefetch_count_;
+  });
+}
+
+Status RevisionCommitter::commit_oldest_epoch(const CallContext& limit) {
+  static auto& commit_time = get_phase_histogram("commit");
+  static auto& commit_count = get_counter("commits", "Revisions that this host has committed");
+  auto pending = state_->access([](const WriteState& state) { return state.layers.get_pending_commit(); });
+  if (!pending) {
+    try_rebase_on_compaction(limit);
+    pending = std::make_shared<PendingCommit>(make_request());
+    state_->access([&](WriteState& state) { state.layers.set_pending_commit(pending); });
+  }
+  const ScopedTimer timer(commit_time);
+  metadata::CommitRequest request = pending->get_request();
+  const Result<metadata::CommitResult> result = send_commit(request, commit_, limit);
+  if (has_error_code(result, ErrorCode::kFenced)) {
+    state_->update([&](WriteState& state) { state.fail_permanently(result.error()); });
+  }
+  record_commit(TRY(result), request.mtime);
+  commit_count.Increment();
+  return {};
+}
+
+Status RevisionCommitter::resolve_discarded_commit(const CallContext& limit) {
+  const auto discarded = state_->access([](const WriteState& state) { return state.discarded_commit; });
+  if (!discarded) return {};
+  if (const auto result = TRY(discarded->cancel(services_.session, make_context(limit)))) {
+    const auto error = make_error(ErrorCode::kIo, "commit {} applied after its changes were discarded; reopen the file",
+                                  result->sequence);
+    state_->update([&](WriteState& state) { state.fail_permanently(error.error()); });
+    return error;
+  }
+  state_->access([](WriteState& state) { state.discarded_commit.reset(); });
+  return {};
+}
+
+metadata::CommitRequest RevisionCommitter::make_request() {
+  const PinnedTree tree = get_trees().front();
+  return {.commit_id = generate_random_id(),
+          .base_pin = base_pin_,
+          .revision = tree.revision,
+          .mtime = state_->access([](const WriteState& state) { return state.mtime; }),
+          .upload_pins = tree.pins.list_upload_pins(),
+          .source_pins = tree.pins.list_revision_pins()};
+}
+
+Result<metadata::CommitResult> RevisionCommitter::send_commit(metadata::CommitRequest& request,
+                                                              const CommitFunction& commit, const CallContext& limit) {
+  const CallContext context = make_context(limit);
+  Result<metadata::CommitResult> result = commit(request, context);
+  if (!has_error_code(result, ErrorCode::kFenced)) return result;
+  // Pins of retained revisions can be renewed. Those of uploads and uncommitted trees cannot: their chunks may be gone.
+  TRY(services_.session.renew_pin(*request.base_pin, context));
+  for (const auto& pin : request.source_pins) TRY(services_.session.renew_pin(*pin, context));
+  return commit(request, context);
+}
+
+void RevisionCommitter::record_commit(const metadata::CommitResult& result, Timestamp mtime) {
+  folded_ = {};
+  state_->update([&](WriteState& state) {
+    state.layers.finish_commit();
+    state.base_commit = result;
+    state.base_mtime = mtime;
+    state.record_progress();
+  });
+}
+
+void RevisionCommitter::try_rebase_on_compaction(const CallContext& limit) {
+  // The check costs an etcd transaction, which a short cycle or a fast fsync loop would notice. Those pay for it
+  // only once they have undone a compaction, which maintenance then applies again.
+  constexpr Duration kMinCheckInterval{500};
+  const CommittedBase base = get_base();
+  // A rebase holds all the changes in memory.
+  if (base.revision.extent_count < 2 || folded_.range_count > 2 * options_.max_uploaded_range_count) return;
+  if (services_.clock.now() < last_compaction_check_time_ + kMinCheckInterval &&
+      !services_.session.is_compaction_pending(base.commit.inode_id)) {
+    return;
+  }
+  const Status status = rebase_on_compaction(base, make_context(limit).with_timeout(kBestEffortTimeout));
+  last_compaction_check_time_ = services_.clock.now();
+  if (!status) spdlog::debug("inode {} keeps its base: {}", base.commit.inode_id, status.error().message);
+}
+
+Status RevisionCommitter::rebase_on_compaction(const CommittedBase& base, const CallContext& limit) {
+  static auto& rebase_count = get_counter("compaction_rebases", "Commits that were moved onto a compacted base");
+  const auto retained = TRY(services_.session.pin_history(base.commit.inode_id, base.commit.sequence, limit));
+  const format::Revision& compacted = retained.inode.head.revision;
+  if (compacted == base.revision) return {};
+  if (compacted.size != base.revision.size || compacted.data_bytes != base.revision.data_bytes) {
+    return make_error(ErrorCode::kCorrupt, "history entry {} is not a compaction of the base", base.commit.sequence);
+  }
+  const PinnedTree tree = get_trees().front();
+  const auto edits = TRY(format::list_change_edits(services_.trees, base.revision, tree.revision, limit));
+  const auto upload_pin = tree.pins.uploads.empty() ? std::make_shared<LazyUploadPin>() : tree.pins.uploads.back();
+  PinnedTree rebased = TRY(TreeComposer(options_, services_, upload_pin, limit)
+                               .apply_edits({compacted, tree.pins}, edits, tree.revision.size));
+  CHECK(rebased.revision.data_bytes == tree.revision.data_bytes);
+  rebased.pins.revisions.push_back({compacted, retained.pin});
+  publish_trees({std::move(rebased)});
+  rebase_count.Increment();
+  return {};
+}
+
+Status RevisionCommitter::save_draft(ChangeNumber cut, const CallContext& context) {
+  const StopTokenUnion stop(state_->get_stop_token(), context.stop_token);
+  const CallContext limit{context.deadline, Priority::kCommit, stop.get_token()};
+  TRY(state_->check_progress(SteadyClock::now(), limit));
+  TRY(detach_from_base_pin(limit));
+  if (state_->access([&](const WriteState& state) { return state.layers.is_committed(cut); })) return {};
+  std::optional<Error> no_space_error;
+  const auto is_finished = [&](const WriteState& state) {
+    const std::optional<Error>& error = state.last_background_error;
+    if (!state.layers.has_sealed_layers()) return true;
+    if (error && error->code == ErrorCode::kNoSpace) no_space_error = error;
+    return no_space_error.has_value();
+  };
+  TRY(state_->wait_until(is_finished, limit));
+  if (no_space_error) return std::unexpected(*no_space_error);
+  return commit_draft(limit);
+}
+
+Status RevisionCommitter::detach_from_base_pin(const CallContext& limit) {
+  const auto start = SteadyClock::now();
+  while (!operation_mutex_.try_lock_briefly()) TRY(state_->check_progress(start, limit));
+  const TimedMutexLock lock(operation_mutex_, std::adopt_lock);
+  TRY(resolve_discarded_commit(limit));
+  if (const auto pending = state_->access([](const WriteState& state) { return state.layers.get_pending_commit(); })) {
+    if (const auto result = TRY(pending->cancel(services_.session, make_context(limit)))) {
+      record_commit(*result, pending->get_request().mtime);
+    } else {
+      state_->access([](WriteState& state) { state.layers.set_pending_commit(nullptr); });
+    }
+  }
+  const CommittedBase base = get_base();
+  const auto copy = services_.session.copy_pin(*base_pin_, base.revision, make_context(limit));
+  if (!has_error_code(copy, ErrorCode::kConflict)) {
+    base_pin_ = TRY(copy);
+    return {};
+  }
+  const auto retained =
+      TRY(services_.session.pin_history(base.commit.inode_id, base.commit.sequence, make_context(limit)));
+  if (retained.inode.head.revision != base.revision) {
+    return make_error(ErrorCode::kConflict, "commit {}, the base of the draft, was compacted", base.commit.sequence);
+  }
+  base_pin_ = retained.pin;
+  return {};
+}
+
+Status RevisionCommitter::commit_draft(const CallContext& limit) {
+  const auto start = SteadyClock::now();
+  while (!operation_mutex_.try_lock_briefly()) TRY(state_->check_progress(start, limit));
+  const TimedMutexLock lock(operation_mutex_, std::adopt_lock);
+  do {
+    TRY(fold_oldest_epoch(limit));
+  } while (state_->access([](WriteState& state) { return state.layers.try_defer_oldest_epoch(); }));
+  metadata::CommitRequest request = make_request();
+  request.is_draft = true;
+  request.written_bytes = std::min(folded_.stored_bytes, request.revision.data_bytes);
+  TRY(send_commit(request, std::bind_front(&metadata::Session::commit, &services_.session), limit));
+  return {};
+}
+
+CommittedBase RevisionCommitter::get_base() const {
+  return state_->access([](const WriteState& state) { return state.get_committed_base(); });
+}
+
+TreeStack RevisionCommitter::get_trees() const {
+  return *state_->access([](const WriteState& state) { return state.layers.get_trees(); });
+}
+
+}  // namespace sparsefs::overlay

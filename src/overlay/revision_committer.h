@@ -1,0 +1,82 @@
+#pragma once
+
+#include <atomic>
+
+#include "base/timed_mutex.h"
+#include "overlay/resources.h"
+#include "overlay/write_state.h"
+
+namespace sparsefs::overlay {
+
+// Turns the uploaded ranges of one file into trees, and trees into revisions, oldest epoch first and one operation at a
+// time. Only commit_through() moves the head. Thread-safe; its tasks keep it alive.
+class RevisionCommitter : public std::enable_shared_from_this<RevisionCommitter> {
+ public:
+  RevisionCommitter(OverlayResources& resources, std::shared_ptr<SharedWriteState> state,
+                    std::shared_ptr<metadata::BasePin> base_pin, CommitFunction commit);
+
+  // Returns once every change up to `cut`, which the caller holds, is committed. After a failure they stay dirty.
+  Status commit_through(ChangeNumber cut, const std::stop_token& stop_token) EXCLUDES(operation_mutex_);
+  // Adds the changes up to `cut`, which the caller holds, to the history without moving the head. No other cut may be
+  // held, and nothing may be committed afterwards.
+  Status save_draft(ChangeNumber cut, const CallContext& context) EXCLUDES(operation_mutex_);
+
+  // Starts a background fold if the file has too many uploaded ranges or overwritten chunks.
+  void schedule_fold();
+  // Starts loading the tree nodes that a fold of `uploads` will need. Best effort.
+  void schedule_prefetch(std::span<const Upload> uploads);
+
+ private:
+  struct FoldTotals {
+    size_t range_count = 0;
+    uint64_t stored_bytes = 0;
+
+    void add(const Fold& fold) {
+      range_count += fold.ranges.range_count();
+      stored_bytes += fold.stored_bytes;
+    }
+  };
+
+  Status advance_oldest_epoch(ChangeNumber cut, const CallContext& limit) EXCLUDES(operation_mutex_);
+  Status run_background_fold() EXCLUDES(operation_mutex_);
+  // Leaves the oldest epoch, which must be uploaded, as one tree.
+  Status fold_oldest_epoch(const CallContext& limit) REQUIRES(operation_mutex_);
+  // Replaces the pins of each tree by a pin of the tree itself, which releases what it does not reference. Best effort.
+  void pin_trees(TreeStack& trees, const CallContext& limit) REQUIRES(operation_mutex_);
+  void publish_trees(TreeStack trees) REQUIRES(operation_mutex_);
+
+  Status commit_oldest_epoch(const CallContext& limit) REQUIRES(operation_mutex_);
+  // Fails permanently if the discarded commit had applied, since the base pin then no longer covers the base.
+  Status resolve_discarded_commit(const CallContext& limit) REQUIRES(operation_mutex_);
+  metadata::CommitRequest make_request() REQUIRES(operation_mutex_);
+  Result<metadata::CommitResult> send_commit(metadata::CommitRequest& request, const CommitFunction& commit,
+                                             const CallContext& limit) REQUIRES(operation_mutex_);
+  void record_commit(const metadata::CommitResult& result, Timestamp mtime) REQUIRES(operation_mutex_);
+  // If maintenance has compacted the base, moves the tree's changes onto the result, so that the commit does not undo
+  // the compaction. Moves no file data. Best effort.
+  void try_rebase_on_compaction(const CallContext& limit) REQUIRES(operation_mutex_);
+  Status rebase_on_compaction(const CommittedBase& base, const CallContext& limit) REQUIRES(operation_mutex_);
+
+  // Resolves the pending commit, and stops using the base pin, which the file that discarded the changes will move.
+  Status detach_from_base_pin(const CallContext& limit) EXCLUDES(operation_mutex_);
+  Status commit_draft(const CallContext& limit) EXCLUDES(operation_mutex_);
+
+  CommittedBase get_base() const;
+  TreeStack get_trees() const;
+  CallContext make_context(const CallContext& limit) const { return limit.with_timeout(options_.io_timeout); }
+
+  OverlayResources& resources_;
+  const OverlayOptions& options_;
+  const OverlayServices& services_;
+  const std::shared_ptr<SharedWriteState> state_;
+  const CommitFunction commit_;
+  std::atomic<size_t> prefetch_count_ = 0;
+
+  // Held for a whole fold or commit, and ordered before the file's mutex.
+  TimedMutex operation_mutex_;
+  std::shared_ptr<metadata::BasePin> base_pin_ GUARDED_BY(operation_mutex_);
+  FoldTotals folded_ GUARDED_BY(operation_mutex_);  // Since the last commit.
+  SteadyClock::time_point last_compaction_check_time_ GUARDED_BY(operation_mutex_);
+};
+
+}  // namespace sparsefs::overlay

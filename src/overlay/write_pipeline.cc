@@ -1,0 +1,90 @@
+#include "overlay/write_pipeline.h"
+
+namespace sparsefs::overlay {
+
+Cut::~Cut() {
+  if (state_) state_->update([&](WriteState& state) { state.layers.release_cut(last_change_); });
+}
+
+WritePipeline::WritePipeline(OverlayResources& resources, const CommittedBase& base,
+                             std::shared_ptr<metadata::BasePin> base_pin, CommitFunction commit)
+    : resources_(resources),
+      state_(std::make_shared<SharedWriteState>(resources.options, resources.budget, base)),
+      committer_(std::make_shared<RevisionCommitter>(resources, state_, std::move(base_pin), std::move(commit))),
+      uploader_(std::make_shared<ChunkUploader>(resources, state_,
+                                                [committer = committer_] { committer->schedule_fold(); })) {}
+
+Status WritePipeline::check_change(const WriteState& state, ByteRange extent) {
+  if (state.permanent_error) return std::unexpected(*state.permanent_error);
+  if (state.refuses_changes) return make_error(ErrorCode::kCancelled, "the mount is shutting down");
+  if (extent.offset > format::kMaxFileSize || extent.length > format::kMaxFileSize - extent.offset) {
+    return make_error(ErrorCode::kTooLarge, "a file is limited to {} bytes", format::kMaxFileSize);
+  }
+  return {};
+}
+
+WritePipeline::Work WritePipeline::collect_work(WriteState& state) const {
+  const RangeLimits limits = resources_.budget.get_limits();
+  state.layers.seal_if_full(limits, uploader_->has_queued_uploads());
+  return {state.layers.take_new_uploads(), !state.is_fold_scheduled && state.layers.needs_fold(limits)};
+}
+
+void WritePipeline::start_work(Work work) {
+  if (work.uploads.empty() && !work.needs_fold) return;
+  state_->notify_change();
+  if (!work.uploads.empty()) {
+    committer_->schedule_prefetch(work.uploads);
+    uploader_->enqueue_uploads(std::move(work.uploads));
+  }
+  if (work.needs_fold) committer_->schedule_fold();
+}
+
+Status WritePipeline::wait_for_backlog(const std::stop_token& stop_token) {
+  const auto has_room = [&](const WriteState& state) {
+    return !state.layers.has_backlog(resources_.budget.get_limits());
+  };
+  if (state_->access(has_room)) return {};
+  start_work(state_->access([&](WriteState& state) { return collect_work(state); }));
+  return state_->wait_until(has_room, {Deadline::max(), Priority::kCommit, stop_token});
+}
+
+void WritePipeline::run_periodic_work(bool is_short_of_space) {
+  const auto now = resources_.services.clock.now();
+  start_work(state_->access([&](WriteState& state) {
+    if (state.permanent_error) return Work();
+    if (!uploader_->has_queued_uploads()) state.layers.seal_if_idle(now, is_short_of_space);
+    return collect_work(state);
+  }));
+  // Reports the active layer to the budget, and lets writers see memory that other files have released.
+  state_->notify_change();
+}
+
+std::optional<Cut> WritePipeline::take_cut_if(const std::function<bool(WriteState&)>& is_allowed) {
+  Work work;
+  const auto last_change = state_->access([&](WriteState& state) -> std::optional<ChangeNumber> {
+    if (!is_allowed(state)) return std::nullopt;
+    const ChangeNumber cut = state.layers.take_cut();
+    state.writer.reset();
+    work.uploads = state.layers.take_new_uploads();
+    return cut;
+  });
+  if (!last_change) return std::nullopt;
+  start_work(std::move(work));
+  return Cut(state_, *last_change);
+}
+
+Status WritePipeline::flush(const Cut& cut, const std::stop_token& stop_token) {
+  if (!cut.belongs_to(*state_)) return make_error(ErrorCode::kIo, "the changes before the flush were discarded");
+  return committer_->commit_through(cut.get_last_change(), stop_token);
+}
+
+Status WritePipeline::save_draft(const CallContext& context) {
+  const std::optional<Cut> cut = take_cut_if([](WriteState& state) {
+    state.refuses_changes = true;
+    return !state.layers.is_unlinked();
+  });
+  if (!cut) return make_error(ErrorCode::kStale, "an unlinked file has no history for a draft");
+  return committer_->save_draft(cut->get_last_change(), context);
+}
+
+}  // namespace sparsefs::overlay

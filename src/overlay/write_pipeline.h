@@ -1,0 +1,80 @@
+#pragma once
+
+#include "overlay/chunk_uploader.h"
+#include "overlay/revision_committer.h"
+
+namespace sparsefs::overlay {
+
+// A point between whole writes. While it lives, no flush commits past it without first committing exactly up to it.
+class Cut {
+ public:
+  // Takes over the caller's hold on `last_change`.
+  Cut(std::shared_ptr<SharedWriteState> state, ChangeNumber last_change)
+      : state_(std::move(state)), last_change_(last_change) {}
+  Cut(Cut&&) = default;
+  ~Cut();
+
+  bool belongs_to(const SharedWriteState& state) const { return state_.get() == &state; }
+  ChangeNumber get_last_change() const { return last_change_; }
+
+ private:
+  std::shared_ptr<SharedWriteState> state_;
+  ChangeNumber last_change_;
+};
+
+// The changes of one file on their way to the store: a LayerStack, its ChunkUploader and its RevisionCommitter. Each
+// call decides under the file's mutex which work is due, and starts that work after releasing it. Thread-safe.
+class WritePipeline {
+ public:
+  WritePipeline(OverlayResources& resources, const CommittedBase& base, std::shared_ptr<metadata::BasePin> base_pin,
+                CommitFunction commit);
+  ~WritePipeline() { state_->cancel(); }
+
+  SharedWriteState& get_state() const { return *state_; }
+
+  // Runs change(WriteState&, LayerStack::TimePoint) atomically, unless the file refuses changes or `extent`, the range
+  // that the file must hold afterwards, is too large. Never waits.
+  template <typename Change>
+  Status apply_change(ByteRange extent, Change change) {
+    const auto now = resources_.services.clock.now();
+    const Timestamp wall_time = get_wall_time();
+    Work work;
+    TRY(state_->access([&](WriteState& state) -> Status {
+      TRY(check_change(state, extent));
+      const ChangeNumber last_change = state.layers.get_last_change();
+      change(state, now);
+      if (state.layers.get_last_change() != last_change) state.mtime = state.change_time = wall_time;
+      work = collect_work(state);
+      return {};
+    }));
+    start_work(std::move(work));
+    return {};
+  }
+  // Waits until the file has room for more ranges.
+  Status wait_for_backlog(const std::stop_token& stop_token);
+  // Seals an idle layer, and starts what the pressure on staging space and memory requires.
+  void run_periodic_work(bool is_short_of_space);
+
+  // Takes a cut if `is_allowed`, which runs under the file's mutex, returns true.
+  std::optional<Cut> take_cut_if(const std::function<bool(WriteState&)>& is_allowed);
+  Status flush(const Cut& cut, const std::stop_token& stop_token);
+  // Ends the pipeline's use: see RevisionCommitter::save_draft().
+  Status save_draft(const CallContext& context);
+
+ private:
+  struct Work {
+    std::vector<Upload> uploads;
+    bool needs_fold = false;
+  };
+
+  static Status check_change(const WriteState& state, ByteRange extent);
+  Work collect_work(WriteState& state) const;
+  void start_work(Work work);
+
+  OverlayResources& resources_;
+  const std::shared_ptr<SharedWriteState> state_;
+  const std::shared_ptr<RevisionCommitter> committer_;
+  const std::shared_ptr<ChunkUploader> uploader_;
+};
+
+}  // namespace sparsefs::overlay

@@ -1,0 +1,72 @@
+#include "overlay/write_state.h"
+
+#include <spdlog/spdlog.h>
+
+namespace sparsefs::overlay {
+
+WriteState::WriteState(const OverlayOptions& options, const CommittedBase& base)
+    : layers(options, base.revision),
+      base_commit(base.commit),
+      discarded_commit(base.discarded_commit),
+      base_mtime(base.mtime),
+      mtime(base.mtime) {}
+
+CommittedBase WriteState::get_committed_base() const {
+  // No commit starts before the discarded one is resolved, so at most one of the two exists.
+  return {layers.get_base(), base_commit, base_mtime,
+          discarded_commit ? discarded_commit : layers.get_pending_commit()};
+}
+
+void WriteState::record_progress() {
+  last_progress_time = SteadyClock::now();
+  last_background_error.reset();
+}
+
+void WriteState::fail_permanently(const Error& error) {
+  if (permanent_error) return;
+  spdlog::error("uncommitted writes of an open file cannot be committed: {}", error.message);
+  permanent_error = {ErrorCode::kIo, error.message};
+}
+
+void SharedWriteState::notify_change() {
+  {
+    const MutexLock lock(mutex_);
+    account_.set_range_count(state_.layers.count_ranges());
+  }
+  state_changed_.notify_all();
+}
+
+Status SharedWriteState::wait_until(const std::function<bool(const WriteState&)>& is_ready, const CallContext& limit) {
+  const auto start = SteadyClock::now();
+  const std::stop_callback on_stop(limit.stop_token, [this] { notify_change(); });
+  const MutexLock lock(mutex_);
+  while (!is_ready(state_)) state_changed_.wait_until(mutex_, TRY(find_wait_deadline(start, limit)));
+  return {};
+}
+
+Status SharedWriteState::check_progress(SteadyClock::time_point start, const CallContext& limit) {
+  const MutexLock lock(mutex_);
+  TRY(find_wait_deadline(start, limit));
+  return {};
+}
+
+Result<Deadline> SharedWriteState::find_wait_deadline(SteadyClock::time_point start, const CallContext& limit) const {
+  if (state_.permanent_error) return std::unexpected(*state_.permanent_error);
+  if (limit.stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "the wait for uploads was cancelled");
+  const Deadline progress_deadline = std::max(start, state_.last_progress_time) + io_timeout_;
+  const Deadline deadline = std::min(progress_deadline, limit.deadline);
+  if (SteadyClock::now() < deadline) return deadline;
+  const Error cause = state_.last_background_error.value_or(Error{ErrorCode::kUnavailable, "no reply"});
+  const ErrorCode code = cause.code == ErrorCode::kNoSpace ? ErrorCode::kNoSpace : ErrorCode::kUnavailable;
+  if (deadline < progress_deadline) return make_error(code, "uploads did not finish in time: {}", cause.message);
+  return make_error(code, "no upload progress within io_timeout = {}: {}", io_timeout_, cause.message);
+}
+
+void SharedWriteState::cancel() {
+  update([](WriteState& state) {
+    if (!state.permanent_error) state.permanent_error = {ErrorCode::kCancelled, "the file was abandoned"};
+  });
+  stop_source_.request_stop();
+}
+
+}  // namespace sparsefs::overlay

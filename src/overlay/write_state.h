@@ -1,0 +1,93 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "overlay/layer_stack.h"
+
+namespace sparsefs::overlay {
+
+// The thread that issued a write. One write() may arrive as several pieces, and a cut must not fall between them.
+using WriterId = uint32_t;
+inline constexpr WriterId kUnknownWriter = 0;
+
+// The last commit of a file on this host, or the head that was opened.
+struct CommittedBase {
+  format::Revision revision;
+  metadata::CommitResult commit;  // Names the history entry.
+  Timestamp mtime;
+  // A commit on the same pin whose changes were discarded while its outcome was unknown.
+  std::shared_ptr<PendingCommit> discarded_commit;
+};
+
+// What the writers, uploaders and flushers of one file share.
+struct WriteState {
+  WriteState(const OverlayOptions& options, const CommittedBase& base);
+
+  CommittedBase get_committed_base() const;
+  void record_progress();
+  // The changes can never be committed. Keeps the first error.
+  void fail_permanently(const Error& error);
+
+  LayerStack layers;
+  metadata::CommitResult base_commit;
+  std::shared_ptr<PendingCommit> discarded_commit;
+  Timestamp base_mtime;
+  Timestamp mtime;
+  Timestamp change_time;
+  std::optional<WriterId> writer;  // The only writer since the last cut; kUnknownWriter if there were several.
+  bool refuses_changes = false;    // The last cut has been taken.
+  bool is_fold_scheduled = false;  // Keeps a second task out of the pool's queue.
+
+  SteadyClock::time_point last_progress_time;
+  std::optional<Error> last_background_error;
+  std::optional<Error> permanent_error;
+  std::optional<Error> commit_refusal;  // Fails flushes only.
+};
+
+// A WriteState with the file's mutex. The functions passed in run under that mutex, so they must not wait, submit a
+// task or wake a thread: the woken thread can preempt the holder and stall every writer. Thread-safe.
+class SharedWriteState {
+ public:
+  SharedWriteState(const OverlayOptions& options, MemoryBudget& budget, const CommittedBase& base)
+      : io_timeout_(options.io_timeout), state_(options, base), account_(budget) {}
+
+  // Returns function(WriteState&).
+  template <typename Function>
+  auto access(Function function) EXCLUDES(mutex_) {
+    const MutexLock lock(mutex_);
+    return function(state_);
+  }
+  // As access(), and then notify_change().
+  template <typename Function>
+  void update(Function function) EXCLUDES(mutex_) {
+    access(std::move(function));
+    notify_change();
+  }
+  // Reports the range count to the memory budget, and wakes the callers of wait_until().
+  void notify_change() EXCLUDES(mutex_);
+
+  // Returns once `is_ready` holds. Fails as check_progress() does.
+  Status wait_until(const std::function<bool(const WriteState&)>& is_ready, const CallContext& limit) EXCLUDES(mutex_);
+  // Fails after a permanent error, once `limit` expires, and once io_timeout has passed since `start` and since the
+  // last progress.
+  Status check_progress(SteadyClock::time_point start, const CallContext& limit) EXCLUDES(mutex_);
+
+  // Stops the uploads and folds in flight, and fails all later changes and flushes.
+  void cancel() EXCLUDES(mutex_);
+  std::stop_token get_stop_token() const { return stop_source_.get_token(); }
+  // For one request of a background task.
+  CallContext make_context() const { return {make_deadline(io_timeout_), Priority::kCommit, get_stop_token()}; }
+
+ private:
+  Result<Deadline> find_wait_deadline(SteadyClock::time_point start, const CallContext& limit) const REQUIRES(mutex_);
+
+  const Duration io_timeout_;
+  std::stop_source stop_source_;
+  Mutex mutex_;
+  ConditionVariable state_changed_;
+  WriteState state_ GUARDED_BY(mutex_);
+  MemoryBudget::Account account_ GUARDED_BY(mutex_);
+};
+
+}  // namespace sparsefs::overlay

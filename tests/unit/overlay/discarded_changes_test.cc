@@ -1,0 +1,148 @@
+#include "overlay/open_file_fixture.h"
+
+namespace sparsefs::overlay {
+namespace {
+
+class DiscardedChangesTest : public testing::Test, public OpenFileFixture {
+ protected:
+  DiscardedChangesTest() : OpenFileFixture(1) {
+    write(0, generate_bytes(20000));
+    EXPECT_TRUE(flush());
+    base = model;
+  }
+
+  // Sets `changed` to the contents that are discarded.
+  std::unique_ptr<DiscardedChanges> discard_changes() {
+    changed = std::exchange(model, base);
+    return file->discard_changes();
+  }
+
+  void fail_flush_with_lost_reply() {
+    backend.session.drops_commit_replies = true;
+    EXPECT_FALSE(flush());
+    backend.session.drops_commit_replies = false;
+  }
+
+  Bytes base;
+  Bytes changed;
+};
+
+TEST_F(DiscardedChangesTest, FileReturnsToItsLastCommit) {
+  EXPECT_EQ(file->discard_changes(), nullptr);
+  const FileState committed = file->get_state();
+  for (uint64_t index = 0; index < 100; ++index) write(300 * index, generate_bytes(10));
+  EXPECT_NE(discard_changes(), nullptr);
+  EXPECT_FALSE(file->get_state().is_dirty);
+  EXPECT_EQ(file->get_state().mtime, committed.mtime);
+  check_read({0, kMaxModelSize});
+  write(5, generate_bytes(5));
+  ASSERT_TRUE(flush());
+  EXPECT_EQ(get_history(), (std::vector{base, model}));
+  EXPECT_TRUE(get_drafts().empty());
+}
+
+TEST_F(DiscardedChangesTest, DestructionFreesStagingSpaceAndPins) {
+  backend.store.stalls_puts = true;
+  write(0, generate_bytes(30000));
+  discard_changes();
+  EXPECT_TRUE(wait_until([&] { return overlay->get_staging().get_used_bytes() == 0; }));
+  EXPECT_TRUE(wait_until([&] { return backend.session.list_roots().pinned_upload_ids.empty(); }));
+}
+
+TEST_F(DiscardedChangesTest, DraftHasEveryEpochAndOutlivesTheFile) {
+  for (uint64_t index = 0; index < 100; ++index) {
+    write(300 * index, generate_bytes(10));
+    if (index % 30 == 0) file->take_cut();
+  }
+  const auto changes = discard_changes();
+  std::exchange(file, nullptr)->abandon();
+  ASSERT_TRUE(changes->save_draft(make_test_context()));
+  EXPECT_EQ(get_drafts(), std::vector<Bytes>{changed});
+  EXPECT_EQ(get_history(), std::vector<Bytes>{base});
+}
+
+TEST_F(DiscardedChangesTest, DraftAfterANewerCommitNeedsItsBaseInTheHistory) {
+  for (const size_t kept_head_count : {1, 2}) {
+    backend.session.kept_head_count = kept_head_count;
+    write(10, generate_bytes(10));
+    const auto changes = discard_changes();
+    write(0, generate_bytes(20000));
+    ASSERT_TRUE(flush());
+    base = model;
+    EXPECT_EQ(changes->save_draft(make_test_context()).has_value(), kept_head_count == 2);
+  }
+  EXPECT_EQ(get_drafts(), std::vector<Bytes>{changed});
+}
+
+TEST_F(DiscardedChangesTest, DraftEndsAtItsDeadline) {
+  backend.store.stalls_puts = true;
+  write(0, generate_bytes(10));
+  const Status status = discard_changes()->save_draft({make_deadline(Duration(20))});
+  ASSERT_TRUE(has_error_code(status, ErrorCode::kUnavailable));
+  EXPECT_FALSE(status.error().message.contains("io_timeout"));
+}
+
+TEST_F(DiscardedChangesTest, DraftEndsAtOnceInAFullStore) {
+  backend.store.put_error = ErrorCode::kNoSpace;
+  write(0, generate_bytes(10));
+  const CallContext context = make_test_context();
+  EXPECT_TRUE(has_error_code(discard_changes()->save_draft(context), ErrorCode::kNoSpace));
+  EXPECT_FALSE(context.is_expired());
+}
+
+TEST_F(DiscardedChangesTest, CommitThatDidNotApplyIsNeverSentAgain) {
+  write(0, generate_bytes(10));
+  backend.session.commit_error = ErrorCode::kUnavailable;
+  EXPECT_FALSE(flush());
+  backend.session.commit_error = std::nullopt;
+  write(100, generate_bytes(10));
+  ASSERT_TRUE(discard_changes()->save_draft(make_test_context()));
+  EXPECT_EQ(get_drafts(), std::vector<Bytes>{changed});
+  write(200, generate_bytes(10));
+  ASSERT_TRUE(flush());
+  EXPECT_EQ(get_history(), (std::vector{base, model}));
+}
+
+TEST_F(DiscardedChangesTest, CommitThatAppliedNeedsNoDraft) {
+  write(0, generate_bytes(10));
+  fail_flush_with_lost_reply();
+  ASSERT_TRUE(discard_changes()->save_draft(make_test_context()));
+  EXPECT_TRUE(get_drafts().empty());
+  EXPECT_EQ(get_history(), (std::vector{base, changed}));
+}
+
+TEST_F(DiscardedChangesTest, FileDoesNotBuildOnABaseThatADiscardedCommitHasUnpinned) {
+  write(0, generate_bytes(20000));
+  fail_flush_with_lost_reply();
+  discard_changes();
+  const Bytes head = changed;
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    write(0, generate_bytes(10));
+    EXPECT_FALSE(flush());
+    EXPECT_TRUE(file->has_failed());
+    discard_changes();
+  }
+  EXPECT_EQ(get_history(), (std::vector{base, head}));
+}
+
+TEST_F(DiscardedChangesTest, DiscardClearsTheErrorOfFencedUploads) {
+  write(0, generate_bytes(10));
+  file->take_cut();
+  ASSERT_TRUE(wait_until([&] { return overlay->get_staging().get_used_bytes() == 0; }));
+  backend.session.fence();
+  EXPECT_FALSE(flush());
+  EXPECT_FALSE(discard_changes()->save_draft(make_test_context()));
+  write(0, generate_bytes(10));
+  ASSERT_TRUE(flush());
+  EXPECT_EQ(get_history(), (std::vector{base, model}));
+}
+
+TEST_F(DiscardedChangesTest, UnlinkedFileSavesNoDraft) {
+  write(0, generate_bytes(10));
+  file->mark_unlinked();
+  EXPECT_TRUE(has_error_code(discard_changes()->save_draft(make_test_context()), ErrorCode::kStale));
+  EXPECT_TRUE(file->get_state().is_unlinked);
+}
+
+}  // namespace
+}  // namespace sparsefs::overlay
