@@ -12,7 +12,8 @@ struct StoreMetrics {
   prometheus::Counter& retries = get_counter("store_retries", "Attempts repeated after an error");
   prometheus::Counter& corrupt_replies = get_counter("store_corrupt_replies", "Replies that failed verification");
   prometheus::Counter& hedges = get_counter("store_hedges", "Attempts sent because another one was slow");
-  prometheus::Counter& degraded_puts = get_counter("store_degraded_puts", "Puts acknowledged without every fragment");
+  prometheus::Counter& degraded_puts =
+      get_counter("store_degraded_puts", "Puts acknowledged with fewer fragments than configured");
   prometheus::Counter& degraded_gets = get_counter("store_degraded_gets", "Gets served from parity or another copy");
   prometheus::Histogram& put_seconds = get_latency_histogram("store_put_seconds", "Duration of a chunk put");
   prometheus::Histogram& get_seconds = get_latency_histogram("store_get_seconds", "Duration of a chunk get");

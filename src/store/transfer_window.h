@@ -5,12 +5,11 @@
 #include "base/call_context.h"
 #include "base/metrics.h"
 #include "base/mutex.h"
+#include "store/window_policy.h"
 
 namespace sparsefs::store {
 
-// Limits the bytes that one client has in flight in one direction, and admits waiters by priority. The limit follows
-// latency: past the target, more concurrency only lengthens a queue, in the client's own link or in the nodes.
-// Thread-safe.
+// Blocks transfers until a WindowPolicy admits them, in the order of their priority. Thread-safe.
 class TransferWindow {
  public:
   explicit TransferWindow(const std::string& direction);
@@ -32,9 +31,7 @@ class TransferWindow {
   prometheus::Gauge& limit_gauge_;
   Mutex mutex_;
   std::multimap<Priority, Waiter*> waiters_ GUARDED_BY(mutex_);
-  uint64_t limit_bytes_ GUARDED_BY(mutex_);
-  uint64_t running_bytes_ GUARDED_BY(mutex_) = 0;
-  size_t running_count_ GUARDED_BY(mutex_) = 0;
+  WindowPolicy policy_ GUARDED_BY(mutex_);
 };
 
 }  // namespace sparsefs::store

@@ -2,9 +2,12 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
 #include <unistd.h>
+
+#include <random>
 
 #include "base/checksum.h"
 #include "base/range_map.h"
@@ -28,13 +31,29 @@ uint64_t get_extent_size(const store::FragmentId& id) { return round_up_to_page(
 // Sorts before every fragment of the chunk.
 store::FragmentId make_lower_bound(const format::ChunkKey& key) { return {{{key, 0}, {}}, 0}; }
 
+std::string get_data_file_name(size_t index) { return std::format("data.{}", index); }
+
+// False only on evidence, since the consequence is permanent.
+bool is_file_at_path(const File& file, const std::filesystem::path& path) {
+  struct stat linked{};
+  if (::stat(path.c_str(), &linked) != 0) return errno != ENOENT && errno != ENOTDIR && errno != EIO;
+  struct stat opened{};
+  return ::fstat(file.descriptor(), &opened) != 0 || (opened.st_dev == linked.st_dev && opened.st_ino == linked.st_ino);
+}
+
 }  // namespace
+
+FragmentDisk::FragmentDisk(std::filesystem::path directory, File index_file, uint64_t capacity)
+    : directory_(std::move(directory)),
+      index_file_(std::move(index_file)),
+      capacity_(capacity),
+      change_token_((uint64_t{std::random_device{}()} << 31) + 1) {}
 
 Result<std::unique_ptr<FragmentDisk>> FragmentDisk::open(const std::filesystem::path& directory, uint64_t capacity) {
   std::unique_ptr<FragmentDisk> disk(
-      new FragmentDisk(TRY(File::open(directory / "index", O_RDWR | O_CREAT)), capacity));
+      new FragmentDisk(directory, TRY(File::open(directory / "index", O_RDWR | O_CREAT)), capacity));
   for (size_t index = 0; index < kDataFileCount; ++index) {
-    File file = TRY(File::open(directory / std::format("data.{}", index), O_RDWR | O_CREAT));
+    File file = TRY(File::open(directory / get_data_file_name(index), O_RDWR | O_CREAT));
     std::ignore = ::fcntl(file.descriptor(), F_SETFL, O_DIRECT);  // Only an optimization; old tmpfs refuses it.
     disk->data_files_.emplace_back(std::move(file));
   }
@@ -83,10 +102,18 @@ Status FragmentDisk::load_entries(std::vector<Entry> entries) {
   std::ranges::sort(entries, {},
                     [](const Entry& entry) { return std::pair(entry.second.file_index, entry.second.offset); });
   std::array<RangeSet, kDataFileCount> used_ranges;
+  std::array<uint64_t, kDataFileCount> file_sizes{};
+  for (size_t index = 0; index < kDataFileCount; ++index) {
+    const off_t size = ::lseek(data_files_[index].file().descriptor(), 0, SEEK_END);
+    if (size < 0) return make_system_error("cannot get the size of a data file");
+    file_sizes[index] = size;
+  }
   std::vector<Entry> rejected;
   for (auto& [id, location] : entries) {
     const ByteRange extent{location.offset, get_extent_size(id)};
-    location.is_damaged = used_ranges[location.file_index].overlaps(extent);
+    // An entry past the end of its file belongs to a data file that was deleted or truncated.
+    location.is_damaged =
+        extent.end() > file_sizes[location.file_index] || used_ranges[location.file_index].overlaps(extent);
     if (!location.is_damaged) used_ranges[location.file_index].assign(extent, {});
   }
   std::ranges::sort(entries, std::less(), &Entry::first);  // Appending to the map avoids its cache misses.
@@ -202,10 +229,12 @@ Status FragmentDisk::write(const store::FragmentId& id, const Buffer& record) {
     return status;
   }
   TRY(sync_file(index_file_));
+  TRY(check_files());
 
   std::vector<Entry> replaced;
   {
     MutexLock lock(mutex_);
+    ++change_token_;
     const auto [entry, is_new] = locations_.try_emplace(id, location);
     if (is_new) return {};
     damaged_count_ -= entry->second.is_damaged;
@@ -247,6 +276,7 @@ Result<store::FragmentRecord> FragmentDisk::read(const store::FragmentId& id, By
       if (location && location->generation == entry->second.generation) {
         if (!std::exchange(entry->second.is_damaged, true)) {
           ++damaged_count_;
+          ++change_token_;
           spdlog::warn("found a damaged fragment: {}", record.error().message);
         }
         return make_error(ErrorCode::kCorrupt, "{}", record.error().message);
@@ -267,6 +297,7 @@ Result<uint64_t> FragmentDisk::remove(std::span<const store::FragmentId> ids) {
       entries.emplace_back(id, entry.mapped());
       damaged_count_ -= entry.mapped().is_damaged;
       byte_count += get_extent_size(id);
+      ++change_token_;
     }
   }
   if (entries.empty()) return 0;
@@ -274,6 +305,20 @@ Result<uint64_t> FragmentDisk::remove(std::span<const store::FragmentId> ids) {
   TRY(clear_index_entries(entries));
   release_space(entries);
   return byte_count;
+}
+
+Status FragmentDisk::check_files() {
+  bool has_all_files = is_file_at_path(index_file_.file(), directory_ / "index");
+  for (size_t index = 0; index < kDataFileCount && has_all_files; ++index) {
+    has_all_files = is_file_at_path(data_files_[index].file(), directory_ / get_data_file_name(index));
+  }
+  MutexLock lock(mutex_);
+  if (!has_all_files && !std::exchange(has_lost_files_, true)) {
+    ++change_token_;
+    failure_ = make_error(ErrorCode::kIo, "files in store_node.data_directory were deleted, moved or unmounted");
+    spdlog::error("refusing puts until restart: {} ({})", failure_.error().message, directory_.string());
+  }
+  return has_lost_files_ ? failure_ : Status();
 }
 
 Status FragmentDisk::sync_file(SyncedFile& file) {
@@ -320,8 +365,8 @@ void FragmentDisk::punch_hole(size_t file_index, ByteRange range) const {
   }
 }
 
-store::StoredFragment FragmentDisk::describe_fragment(const store::FragmentId& id, const Location& location) {
-  return {id, location.is_damaged,
+store::StoredFragment FragmentDisk::describe_fragment(const store::FragmentId& id, const Location& location) const {
+  return {id, location.is_damaged || has_lost_files_,
           location.generation == 0 ? Duration::max()
                                    : std::chrono::floor<Duration>(SteadyClock::now() - location.write_time)};
 }
@@ -354,9 +399,14 @@ DiskUsage FragmentDisk::get_usage() const {
   uint64_t available_bytes = has_filesystem ? filesystem.f_bavail * filesystem.f_frsize : 0;
   MutexLock lock(mutex_);
   if (capacity_ > 0) available_bytes = std::min(available_bytes, capacity_ - std::min(capacity_, used_bytes_));
-  return {
-      used_bytes_ + available_bytes, used_bytes_,    available_bytes,
-      allocated_record_count_,       damaged_count_, failure_ && !is_read_only_ && available_bytes >= kMaxRecordSize};
+  return {used_bytes_ + available_bytes,
+          used_bytes_,
+          available_bytes,
+          allocated_record_count_,
+          damaged_count_,
+          failure_ && !is_read_only_ && available_bytes >= kMaxRecordSize,
+          change_token_,
+          failure_ ? "" : failure_.error().message};
 }
 
 void FragmentDisk::set_read_only(bool is_read_only) {

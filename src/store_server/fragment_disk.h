@@ -16,6 +16,8 @@ struct DiskUsage {
   uint64_t fragment_count = 0;  // With the writes in progress.
   uint64_t damaged_fragment_count = 0;
   bool is_writable = false;
+  uint64_t change_token = 0;  // Changes whenever list() would, and is random at the start.
+  std::string error;          // Empty unless the disk has failed.
 };
 
 // The fragments of one node: records in a few sparse data files, and a table of fixed-size entries that locates them.
@@ -37,6 +39,9 @@ class FragmentDisk {
   std::vector<store::StoredFragment> locate(const format::ChunkKey& key) const EXCLUDES(mutex_);
   // In the order of FragmentId.
   std::vector<store::StoredFragment> list(store::GroupRange groups) const EXCLUDES(mutex_);
+  // Fails with kIo, from then on, once a file is no longer in the directory, where a restart would look for it. The
+  // open files still serve reads, but writes fail and every fragment is listed as damaged.
+  Status check_files() EXCLUDES(mutex_);
   DiskUsage get_usage() const EXCLUDES(mutex_);
   // Returns preallocated space to the filesystem if nothing was written for `idle_time`.
   void trim_if_idle(Duration idle_time) EXCLUDES(mutex_);
@@ -64,7 +69,7 @@ class FragmentDisk {
     SteadyClock::time_point last_write_time;
   };
 
-  FragmentDisk(File index_file, uint64_t capacity) : index_file_(std::move(index_file)), capacity_(capacity) {}
+  FragmentDisk(std::filesystem::path directory, File index_file, uint64_t capacity);
 
   Result<std::vector<Entry>> read_index() EXCLUDES(mutex_);
   Status load_entries(std::vector<Entry> entries) EXCLUDES(mutex_);
@@ -77,8 +82,9 @@ class FragmentDisk {
   Status clear_index_entries(std::span<const Entry> entries) EXCLUDES(mutex_);
   void release_space(std::span<const Entry> entries) EXCLUDES(mutex_);
   void punch_hole(size_t file_index, ByteRange range) const;
-  static store::StoredFragment describe_fragment(const store::FragmentId& id, const Location& location);
+  store::StoredFragment describe_fragment(const store::FragmentId& id, const Location& location) const REQUIRES(mutex_);
 
+  const std::filesystem::path directory_;
   SyncedFile index_file_;
   std::deque<SyncedFile> data_files_;
   const uint64_t capacity_;
@@ -92,6 +98,8 @@ class FragmentDisk {
   uint64_t used_bytes_ GUARDED_BY(mutex_) = 0;
   uint64_t allocated_record_count_ GUARDED_BY(mutex_) = 0;
   uint64_t damaged_count_ GUARDED_BY(mutex_) = 0;
+  uint64_t change_token_ GUARDED_BY(mutex_);
+  bool has_lost_files_ GUARDED_BY(mutex_) = false;
   bool is_read_only_ GUARDED_BY(mutex_) = false;
   Status failure_ GUARDED_BY(mutex_);
   ThreadPool punch_pool_{"store-punch", kDataFileCount};

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "store/cluster/chunk_check.h"
 #include "store/cluster/chunk_get.h"
 #include "store/cluster/cluster_maintenance.h"
 #include "store/cluster/erasure_code.h"
@@ -46,19 +47,22 @@ Result<store::RepairReply> GroupRepair::repair_groups(const store::RepairRequest
     pass.map = client_.placement().get_map();
   }
   std::vector<store::NodeAvailability> availability = classify_nodes(*pass.map, request);
-  const std::vector<store::FragmentHolder> holders = list_fragments(pass, request.groups, availability);
+  std::vector<store::NodeIndex> nodes = pass.map->list_serving_nodes();
+  std::erase_if(nodes, [&](store::NodeIndex node) { return availability[node] >= store::NodeAvailability::kAbsent; });
+  std::vector<store::NodeIndex> failed_nodes;
+  const std::vector<store::FragmentHolder> holders =
+      store::list_fragments(client_, pass.map, request.groups, nodes, failed_nodes, pass.make_context());
+  for (const store::NodeIndex node : failed_nodes) availability[node] = store::NodeAvailability::kAbsent;
+  classify_slow_nodes(availability);
 
-  store::RepairReply reply{request.groups.end};
+  store::RepairReply reply{.next_group = request.groups.end, .found_no_work = failed_nodes.empty()};
   std::vector<Job> jobs;
   // At a low rate, a full batch would outlast the caller's timeout.
   const uint64_t rate = pacer_.compute_rate(request.options.bytes_per_second);
   const size_t batch_size = rate == 0 ? kMaxJobsPerBatch : std::min(rate / kMiB + 1, kMaxJobsPerBatch);
   const Deadline deadline = make_deadline(kWorkDuration);
-  const auto have_same_layout = [](const store::FragmentHolder& left, const store::FragmentHolder& right) {
-    return left.fragment.id.layout == right.fragment.id.layout;
-  };
   uint32_t current_group = request.groups.begin;
-  for (const auto chunk_holders : holders | std::views::chunk_by(have_same_layout)) {
+  for (const auto chunk_holders : holders | std::views::chunk_by(store::have_same_chunk)) {
     const uint32_t group = get_holder_group(chunk_holders.front());
     if (stop_token.stop_requested()) return make_error(ErrorCode::kUnavailable, "the node is stopping");
     if (std::exchange(current_group, group) != group && SteadyClock::now() > deadline) {
@@ -69,46 +73,34 @@ Result<store::RepairReply> GroupRepair::repair_groups(const store::RepairRequest
     const auto is_recent = [&](const store::FragmentHolder& holder) {
       return holder.fragment.age < pass.options.min_chunk_age;
     };
-    if (std::ranges::any_of(chunk_holders, is_recent)) continue;
-    store::RepairPlan plan = store::plan_repair(*pass.map, availability, chunk_holders);
+    if (std::ranges::any_of(chunk_holders, is_recent)) {
+      reply.found_no_work = false;
+      continue;
+    }
+    store::RepairPlan plan = store::plan_repair(*pass.map, availability, chunk_holders, request.scheme);
+    if (plan.has_work()) reply.found_no_work = false;
     if (!plan.is_recoverable) {
       ++reply.result.incomplete_chunk_count;
-    } else if (request.is_rebuild_only
-                   ? !std::ranges::contains(plan.transfers, store::kNoNode, &store::RepairPlan::Transfer::source)
-                   : plan.transfers.empty() && plan.surplus.empty()) {
+    } else if (request.is_rebuild_only ? !plan.restores_redundancy : !plan.has_work()) {
       reply.result.degraded_chunk_count += !plan.is_complete();
     } else {
       jobs.push_back({chunk_holders, std::move(plan)});
-      if (jobs.size() == batch_size) run_jobs(pass, jobs, reply.result);
+    }
+    if (jobs.size() == batch_size) {
+      run_jobs(pass, jobs, reply.result);
+      classify_slow_nodes(availability);
     }
   }
   run_jobs(pass, jobs, reply.result);
   return reply;
 }
 
-// Returns the fragments of all reachable nodes, sorted by ID. A node that does not answer becomes absent.
-std::vector<store::FragmentHolder> GroupRepair::list_fragments(const Pass& pass, store::GroupRange groups,
-                                                               std::vector<store::NodeAvailability>& availability) {
-  std::vector<store::FragmentHolder> holders;
-  std::vector<store::NodeIndex> nodes = pass.map->list_serving_nodes();
-  std::erase_if(nodes, [&](store::NodeIndex node) { return availability[node] >= store::NodeAvailability::kAbsent; });
-  store::RequestGroup group(client_, pass.map, pass.make_context());
-  for (const store::NodeIndex node : nodes) {
-    const auto parse_reply = [&holders, node](const Buffer& body) -> Status {
-      for (const store::StoredFragment& fragment : TRY(store::decode_fragment_list(body)))
-        holders.push_back({fragment, node});
-      return {};
-    };
-    group.start({node, store::Operation::kList, {store::encode_json_message(groups)}, 0, parse_reply});
+// A node that this worker has found slow gets rebuilt fragments only if no other can take them.
+void GroupRepair::classify_slow_nodes(std::vector<store::NodeAvailability>& availability) {
+  using enum store::NodeAvailability;
+  for (store::NodeIndex node = 0; node < availability.size(); ++node) {
+    if (availability[node] <= kSlow) availability[node] = client_.health().is_suspect(node) ? kSlow : kWritable;
   }
-  group.wait_for_all();
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    if (!group.get_status(index)) availability[nodes[index]] = store::NodeAvailability::kAbsent;
-  }
-  std::ranges::sort(holders, [](const store::FragmentHolder& left, const store::FragmentHolder& right) {
-    return left.fragment.id < right.fragment.id || (left.fragment.id == right.fragment.id && left.node < right.node);
-  });
-  return holders;
 }
 
 void GroupRepair::run_jobs(const Pass& pass, std::vector<Job>& jobs, store::RepairResult& total) {
@@ -120,6 +112,7 @@ void GroupRepair::run_jobs(const Pass& pass, std::vector<Job>& jobs, store::Repa
     job.result.incomplete_chunk_count = is_lost;
     job.result.degraded_chunk_count = !is_lost && (!status || !job.plan.is_complete());
     if (status) status = delete_surplus(pass, job.plan);
+    if (status) status = delete_superseded(pass, job.plan);
     if (!status) spdlog::debug("repair of a chunk is unfinished: {}", status.error().message);
     return {};
   });
@@ -128,7 +121,7 @@ void GroupRepair::run_jobs(const Pass& pass, std::vector<Job>& jobs, store::Repa
 }
 
 Status GroupRepair::transfer_fragments(const Pass& pass, Job& job) {
-  const store::ChunkLayout& layout = job.holders.front().fragment.id.layout;
+  const store::ChunkLayout& layout = job.plan.layout;
   std::vector<store::FragmentRecord> rebuilt_records;
   Status status;
   for (const auto& [index, source, target] : job.plan.transfers) {
@@ -141,7 +134,7 @@ Status GroupRepair::transfer_fragments(const Pass& pass, Job& job) {
     if (source != store::kNoNode) record = copy_record(pass, id, source);
     const bool is_copy = record.has_value();
     if (!is_copy) {
-      if (rebuilt_records.empty()) rebuilt_records = TRY(rebuild_records(pass, job.holders));
+      if (rebuilt_records.empty()) rebuilt_records = TRY(rebuild_records(pass, job));
       record = rebuilt_records[index];
     }
     const Status put_status = transfer_record(pass, id.get_record_size(),
@@ -171,18 +164,20 @@ Result<store::FragmentRecord> GroupRepair::copy_record(const Pass& pass, const s
   return record;
 }
 
-Result<std::vector<store::FragmentRecord>> GroupRepair::rebuild_records(
-    const Pass& pass, std::span<const store::FragmentHolder> holders) {
-  const store::ChunkLayout& layout = holders.front().fragment.id.layout;
+Result<std::vector<store::FragmentRecord>> GroupRepair::rebuild_records(const Pass& pass, const Job& job) {
+  const store::ChunkLayout& layout = job.plan.layout;
   const auto read_range = [&](ByteRange range) {
     store::RequestGroup group(client_, pass.map, pass.make_context());
     store::ChunkGet get(client_.health(), group, layout, range);
-    for (const store::FragmentHolder& holder : holders) get.add_source(holder.fragment.id, holder.node);
+    for (const store::FragmentHolder& holder : job.holders) get.add_source(holder.fragment.id, holder.node);
     return get.run();
   };
-  const auto read_chunk = [&] { return store::read_around_damage(layout.chunk, {0, layout.chunk.length}, read_range); };
-  return store::encode_chunk(layout, TRY(pacer_.run_transfer(layout.chunk.length, pass.options.bytes_per_second,
-                                                             pass.stop_token, read_chunk)));
+  std::optional<format::VerifiedBlocks> chunk;
+  TRY(run_paced_transfer(pass, layout.chunk.length, [&]() -> Status {
+    chunk = TRY(store::read_around_damage(layout.chunk, {0, layout.chunk.length}, read_range));
+    return {};
+  }));
+  return store::encode_chunk(layout, *chunk);
 }
 
 // The check makes the target refuse deletions under older placement versions, under which its copy may be surplus.
@@ -198,10 +193,34 @@ Status GroupRepair::delete_surplus(const Pass& pass, const store::RepairPlan& pl
   return {};
 }
 
+Status GroupRepair::delete_superseded(const Pass& pass, const store::RepairPlan& plan) {
+  if (plan.superseded.empty()) return {};
+  for (size_t index = 0; index < plan.targets.size(); ++index) {
+    const store::FragmentId id{plan.layout, static_cast<uint8_t>(index)};
+    const Buffer body = store::encode_fragment_request({id, {}, pass.map->version()});
+    TRY(store::call_node(client_, pass.map,
+                         {plan.targets[index], store::Operation::kCheck, {body}, id.get_payload_size()},
+                         pass.make_context()));
+  }
+  for (const auto& [fragment, node] : plan.superseded) {
+    const Buffer body = store::encode_fragment_request({fragment.id, {}, pass.map->version(), plan.layout.scheme});
+    TRY(store::call_node(client_, pass.map, {node, store::Operation::kSupersede, {body}}, pass.make_context()));
+  }
+  return {};
+}
+
+Status GroupRepair::run_paced_transfer(const Pass& pass, uint64_t size, const std::function<Status()>& transfer) {
+  const Clock& clock = client_.clock();
+  sleep_unless_stopped(pacer_.reserve_transfer(size, pass.options.bytes_per_second) - clock.now(), pass.stop_token);
+  const SteadyClock::time_point start = clock.now();
+  TRY(transfer());
+  pacer_.record_transfer(size, clock.now() - start);
+  return {};
+}
+
 Status GroupRepair::transfer_record(const Pass& pass, uint64_t size, store::NodeRequest request) {
-  return pacer_.run_transfer(size, pass.options.bytes_per_second, pass.stop_token, [&] {
-    return store::call_node(client_, pass.map, std::move(request), pass.make_context());
-  });
+  return run_paced_transfer(
+      pass, size, [&] { return store::call_node(client_, pass.map, std::move(request), pass.make_context()); });
 }
 
 }  // namespace sparsefs::store_server

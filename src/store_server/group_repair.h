@@ -29,20 +29,21 @@ class GroupRepair {
     store::RepairResult result;
   };
 
-  std::vector<store::FragmentHolder> list_fragments(const Pass& pass, store::GroupRange groups,
-                                                    std::vector<store::NodeAvailability>& availability);
+  void classify_slow_nodes(std::vector<store::NodeAvailability>& availability);
   void run_jobs(const Pass& pass, std::vector<Job>& jobs, store::RepairResult& total);
   Status transfer_fragments(const Pass& pass, Job& job);
   Result<store::FragmentRecord> copy_record(const Pass& pass, const store::FragmentId& id, store::NodeIndex source);
-  Result<std::vector<store::FragmentRecord>> rebuild_records(const Pass& pass,
-                                                             std::span<const store::FragmentHolder> holders);
+  Result<std::vector<store::FragmentRecord>> rebuild_records(const Pass& pass, const Job& job);
   Status delete_surplus(const Pass& pass, const store::RepairPlan& plan);
+  Status delete_superseded(const Pass& pass, const store::RepairPlan& plan);
+  // Waits until `size` more bytes fit the repair rate, and then runs `transfer`.
+  Status run_paced_transfer(const Pass& pass, uint64_t size, const std::function<Status()>& transfer);
   Status transfer_record(const Pass& pass, uint64_t size, store::NodeRequest request);
 
   static constexpr size_t kConcurrency = 4;
 
   store::NodeClient client_;
-  RepairPacer pacer_;
+  RepairPacer pacer_{client_.clock()};
   ThreadPool pool_{"store-rebuild", kConcurrency};
 };
 

@@ -1,6 +1,7 @@
 #include "store_server/node_operations.h"
 
 #include "base/metrics.h"
+#include "store/cluster/census.h"
 #include "store/cluster/sweep_filter.h"
 
 namespace sparsefs::store_server {
@@ -71,22 +72,39 @@ Result<net::HttpBody> NodeOperations::check_fragment(const Buffer& body, uint64_
     fence_version_ = std::max(fence_version_, request.placement_version);
   }
   TRY(read_fragment(request.id, {0, request.id.get_payload_size()}, read_size));
+  TRY(disk_.check_files());
   return net::HttpBody();
 }
 
 Result<net::HttpBody> NodeOperations::delete_fragment(const Buffer& body) {
   const store::FragmentRequest request = TRY(store::decode_fragment_request(body));
+  return remove_fragment(request, [&](const store::PlacementMap& map) -> Status {
+    // Only the map of another etcd cluster, which was restored from a backup, can lead to such a request.
+    const store::ChunkLayout& layout = request.id.layout;
+    const store::Placement placement = map.place_chunk(layout.chunk.key.id, layout.count_fragments());
+    if (placement.primary_nodes[request.id.index] != map.find_member(name_)) return {};
+    return make_error(ErrorCode::kConflict, "{} is the fragment's primary node in placement version {}", name_,
+                      map.version());
+  });
+}
+
+Result<net::HttpBody> NodeOperations::supersede_fragment(const Buffer& body) {
+  const store::FragmentRequest request = TRY(store::decode_fragment_request(body));
+  return remove_fragment(request, [&](const store::PlacementMap&) -> Status {
+    if (request.replacement > request.id.layout.scheme) return {};
+    return make_error(ErrorCode::kInvalidArgument, "scheme {}+{} does not supersede the fragment's scheme",
+                      request.replacement.data_fragments, request.replacement.parity_fragments);
+  });
+}
+
+Result<net::HttpBody> NodeOperations::remove_fragment(
+    const store::FragmentRequest& request, const std::function<Status(const store::PlacementMap&)>& check_request) {
   if (placement_.get_map()->version() < request.placement_version) {
     TRY(placement_.refresh(Duration::zero(), {make_deadline(kEtcdTimeout), Priority::kMaintenance}));
   }
   MutexLock lock(fence_mutex_);
   const auto map = placement_.get_map();
-  // Only the map of another etcd cluster, which was restored from a backup, can lead to such a request.
-  const store::ChunkLayout& layout = request.id.layout;
-  if (map->place_chunk(layout.chunk.key.id, layout.count_fragments()).homes[request.id.index] ==
-      map->find_member(name_)) {
-    return make_error(ErrorCode::kConflict, "{} is the fragment's home in placement version {}", name_, map->version());
-  }
+  TRY(check_request(*map));
   fence_version_ = std::max(fence_version_, map->version());
   if (request.placement_version < fence_version_) {
     return make_error(ErrorCode::kConflict, "placement version {} is older than {}", request.placement_version,
@@ -104,6 +122,14 @@ Result<net::HttpBody> NodeOperations::locate_fragments(const Buffer& body) const
 Result<net::HttpBody> NodeOperations::list_fragments(const Buffer& body) const {
   return net::HttpBody{
       store::encode_fragment_list(disk_.list(TRY(store::decode_json_message<store::GroupRange>(body))))};
+}
+
+Result<net::HttpBody> NodeOperations::digest_groups(const Buffer& body) const {
+  std::vector<uint64_t> digests;
+  for (const uint32_t group : TRY(store::decode_integer_list<uint16_t>(body))) {
+    digests.push_back(store::compute_group_digest(disk_.list({group, group + 1})));
+  }
+  return net::HttpBody{store::encode_integer_list<uint64_t>(digests)};
 }
 
 Result<net::HttpBody> NodeOperations::sweep_groups(const Buffer& body, const std::stop_token& stop_token) {

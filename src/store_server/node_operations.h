@@ -16,12 +16,17 @@ class NodeOperations {
   Result<net::HttpBody> get_fragment(const Buffer& body, uint64_t read_size);
   Result<net::HttpBody> check_fragment(const Buffer& body, uint64_t read_size) EXCLUDES(fence_mutex_);
   Result<net::HttpBody> delete_fragment(const Buffer& body) EXCLUDES(fence_mutex_);
+  Result<net::HttpBody> supersede_fragment(const Buffer& body) EXCLUDES(fence_mutex_);
   Result<net::HttpBody> locate_fragments(const Buffer& body) const;
   Result<net::HttpBody> list_fragments(const Buffer& body) const;
+  Result<net::HttpBody> digest_groups(const Buffer& body) const;
   Result<net::HttpBody> sweep_groups(const Buffer& body, const std::stop_token& stop_token);
   Result<net::HttpBody> repair_groups(const Buffer& body, const std::stop_token& stop_token);
 
  private:
+  Result<net::HttpBody> remove_fragment(const store::FragmentRequest& request,
+                                        const std::function<Status(const store::PlacementMap&)>& check_request)
+      EXCLUDES(fence_mutex_);
   Result<store::FragmentRecord> read_fragment(const store::FragmentId& id, ByteRange range, uint64_t read_size);
 
   const std::string name_;

@@ -1,11 +1,10 @@
 #include "store_server/store_node.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
 
 #include "metadata/format_version.h"
 #include "net/socket.h"
+#include "store_server/data_directory.h"
 #include "store_server/scrubber.h"
 #include "store_server/store_service.h"
 
@@ -14,7 +13,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::string_view kIdentityPrefix = "sparsefs store format 1\n";
 constexpr Duration kRegistrationTimeout = 60s;
 constexpr Duration kPlacementPollInterval = 1s;
 constexpr Duration kStateRefreshInterval = 200ms;
@@ -46,27 +44,6 @@ Status validate_options(const StoreNodeOptions& options) {
   return {};
 }
 
-Result<File> lock_directory(const std::filesystem::path& directory) {
-  TRY(create_private_directory(directory));
-  TRY(TRY(File::open(directory / "..", O_RDONLY | O_DIRECTORY)).sync());
-  File file = TRY(File::open(directory / "lock", O_RDWR | O_CREAT));
-  if (::flock(file.descriptor(), LOCK_EX | LOCK_NB) != 0) {
-    return make_error(ErrorCode::kConflict, "another store node is using {}", directory.string());
-  }
-  return file;
-}
-
-// Returns "CLUSTER_ID/NAME", or an empty string for a new directory.
-Result<std::string> read_identity(const std::filesystem::path& directory) {
-  const Result<std::string> text = read_file(directory / "identity");
-  if (has_error_code(text, ErrorCode::kNotFound)) return std::string();
-  if (!TRY(text).starts_with(kIdentityPrefix)) {
-    return make_error(ErrorCode::kUnsupported, "{} is damaged or has a newer format",
-                      (directory / "identity").string());
-  }
-  return text->substr(kIdentityPrefix.size());
-}
-
 Status register_node(store::PlacementMap& map, store::StoreMember member, const StoreNodeOptions& options,
                      const std::string& identity) {
   // Another cluster's collector would sweep every fragment on this disk.
@@ -81,11 +58,19 @@ Status register_node(store::PlacementMap& map, store::StoreMember member, const 
       return make_error(ErrorCode::kConflict, "store node {} is registered in rack \"{}\": drain it and use a new name",
                         member.name, registered.rack);
     }
+    if (identity.empty() && registered.state != store::ServerState::kRemoved &&
+        is_under_missing_mount(registered.path_in_filesystem, member.path_in_filesystem)) {
+      return make_error(
+          ErrorCode::kConflict,
+          "{0} is empty, and the disk that store node {1} had there is not mounted. Mount that disk or a new one. "
+          "To use the underlying filesystem instead, run `sparsefs nodes remove {1} --force` first",
+          options.data_directory.string(), member.name);
+    }
     if (registered.state != store::ServerState::kActive) {
       spdlog::warn("{0} is {1}; `sparsefs nodes activate {0}` returns it to service", member.name,
                    store::get_member_state_name(registered.state));
     }
-    if (registered.address == member.address) return {};
+    if (registered.address == member.address && registered.path_in_filesystem == member.path_in_filesystem) return {};
     member.state = registered.state;
   }
   map.update_member(member);
@@ -113,8 +98,8 @@ Status run_store_node(const StoreNodeOptions& options, const net::TlsOptions& tl
                       etcd::KeyValueStore& etcd, const std::function<void()>& on_ready,
                       const std::stop_token& stop_token) {
   TRY(validate_options(options));
-  const File lock = TRY(lock_directory(options.data_directory));
-  const std::string identity = TRY(read_identity(options.data_directory));
+  DataDirectory directory = TRY(DataDirectory::open(options.data_directory));
+  const std::string identity = directory.identity();
   const auto disk = TRY(FragmentDisk::open(options.data_directory, options.capacity));
 
   // The port is bound before the node registers, and requests are refused until the service exists.
@@ -125,7 +110,8 @@ Status run_store_node(const StoreNodeOptions& options, const net::TlsOptions& tl
       TRY(net::HttpServer::start({options.listen_address, tls}, [&](std::unique_ptr<net::PendingRequest> request) {
         if (is_serving) service->dispatch_request(std::move(request));
       }));
-  store::StoreMember member{options.name, options.advertise_address, options.rack};
+  store::StoreMember member{options.name, options.advertise_address, options.rack, store::ServerState::kActive,
+                            directory.path_in_filesystem()};
   if (member.address.empty()) {
     member.address = options.listen_address.substr(0, options.listen_address.rfind(':') + 1);
     member.address += std::to_string(server->get_port());
@@ -139,9 +125,7 @@ Status run_store_node(const StoreNodeOptions& options, const net::TlsOptions& tl
   placement.emplace(etcd, TRY(std::move(map)), kPlacementPollInterval);
   service.emplace(options, *disk, http, etcd, *placement);
   if (identity.empty()) {
-    TRY(write_file(
-        options.data_directory / "identity",
-        std::string(kIdentityPrefix) + store::format_node_identity(placement->get_map()->cluster_id(), options.name)));
+    TRY(directory.write_identity(store::format_node_identity(placement->get_map()->cluster_id(), options.name)));
   }
   is_serving = true;
   const std::jthread scrubber(

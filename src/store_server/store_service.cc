@@ -6,12 +6,12 @@ namespace sparsefs::store_server {
 namespace {
 
 constexpr uint64_t kMaxSmallRequestSize = 160 * kKiB;
-constexpr uint64_t kSmallLaneMemory = 32 * kMiB;
+constexpr uint64_t kSmallQueueMemory = 32 * kMiB;
 constexpr uint64_t kMaintenanceRequestSize = 8 * kMiB;
 constexpr size_t kMaintenanceConcurrency = 6;
 constexpr size_t kMaxQueueLength = 4096;
 constexpr size_t kMaxMaintenanceQueueLength = 16;
-constexpr size_t kThreadsPerLane = 32;
+constexpr size_t kThreadsPerQueue = 32;
 constexpr Duration kDiskIdleTime = std::chrono::seconds(1);
 constexpr size_t kMaxClientIdSize = 64;
 constexpr uint64_t kMaxQueueTimeoutMs = 600'000;
@@ -42,16 +42,19 @@ StoreService::StoreService(StoreNodeOptions options, FragmentDisk& disk, net::Ht
       disk_(disk),
       placement_(placement),
       operations_(options_.name, disk, http, etcd, placement),
-      bulk_lane_("store-bulk", options_.request_memory, kMaxQueueLength, kThreadsPerLane, true),
-      small_lane_("store-small", kSmallLaneMemory, kMaxQueueLength, kThreadsPerLane),
-      maintenance_lane_("store-maintain", kMaintenanceConcurrency * kMaintenanceRequestSize, kMaxMaintenanceQueueLength,
-                        kMaintenanceConcurrency) {
+      bulk_queue_("store-bulk",
+                  {.memory_bytes = options_.request_memory, .queue_length = kMaxQueueLength, .is_adaptive = true},
+                  kThreadsPerQueue),
+      small_queue_("store-small", {kSmallQueueMemory, kMaxQueueLength}, kThreadsPerQueue),
+      maintenance_queue_("store-maintain",
+                         {kMaintenanceConcurrency * kMaintenanceRequestSize, kMaxMaintenanceQueueLength},
+                         kMaintenanceConcurrency) {
   refresh_state();
 }
 
 StoreService::~StoreService() {
   shutdown_.request_stop();
-  for (Lane* lane : {&bulk_lane_, &small_lane_, &maintenance_lane_}) lane->queue->close();
+  for (RequestQueue* queue : {&bulk_queue_, &small_queue_, &maintenance_queue_}) queue->admission->close();
   faults_.stop();
 }
 
@@ -61,6 +64,7 @@ void StoreService::refresh_state() {
   disk_.set_read_only(!node || map->members()[*node].state != store::ServerState::kActive);
   applied_version_ = map->version();
   disk_.trim_if_idle(kDiskIdleTime);
+  std::ignore = disk_.check_files();  // The disk logs and remembers the error.
 
   const store::NodeStatus status = get_status();
   get_gauge("node_used_bytes", "Disk space of the stored fragments").Set(status.used_bytes);
@@ -80,10 +84,12 @@ store::NodeStatus StoreService::get_status() const {
           usage.available_bytes,
           usage.fragment_count,
           usage.damaged_fragment_count,
-          bulk_lane_.queue->count_running() + small_lane_.queue->count_running(),
-          bulk_lane_.queue->count_queued() + small_lane_.queue->count_queued(),
+          bulk_queue_.admission->count_running() + small_queue_.admission->count_running(),
+          bulk_queue_.admission->count_queued() + small_queue_.admission->count_queued(),
           usage.is_writable,
-          faults_.get_fault_counts()};
+          faults_.get_fault_counts(),
+          usage.change_token,
+          usage.error};
 }
 
 void StoreService::dispatch_request(std::unique_ptr<net::PendingRequest> request) {
@@ -115,9 +121,9 @@ Status StoreService::replace_faults(const net::HttpBody& body) {
   return {};
 }
 
-StoreService::Lane& StoreService::select_lane(store::Operation operation, uint64_t size) {
-  if (operation == store::Operation::kSweep || operation == store::Operation::kRepair) return maintenance_lane_;
-  return size <= kMaxSmallRequestSize ? small_lane_ : bulk_lane_;
+StoreService::RequestQueue& StoreService::select_queue(store::Operation operation, uint64_t size) {
+  if (operation == store::Operation::kSweep || operation == store::Operation::kRepair) return maintenance_queue_;
+  return size <= kMaxSmallRequestSize ? small_queue_ : bulk_queue_;
 }
 
 void StoreService::admit_request(store::Operation operation, std::unique_ptr<net::PendingRequest> request) {
@@ -125,26 +131,29 @@ void StoreService::admit_request(store::Operation operation, std::unique_ptr<net
     return request->reject(make_response(make_error(ErrorCode::kUnavailable, "injected error")));
   }
   // A ping skips the queues: it tells a busy node from a dead one.
-  if (operation == store::Operation::kPing) return request->reject(make_response(net::HttpBody()));
+  if (operation == store::Operation::kPing) {
+    return request->accept(
+        [this](const net::HttpRequest&, net::HttpResponder responder) { responder(make_response(net::HttpBody())); });
+  }
   AdmissionRequest admission = describe_request(*request);
-  Lane& lane = select_lane(operation, admission.size);
-  if (&lane == &maintenance_lane_) admission.size = kMaintenanceRequestSize;
-  lane.queue->enqueue(std::move(admission), [this, &lane, operation,
-                                             request = std::move(request)](AdmissionQueue::Ticket ticket) mutable {
-    if (!ticket) {
-      static auto& rejections = get_counter("node_rejected_requests", "Requests refused because of overload");
-      rejections.Increment();
-      return request->reject(
-          {store::kOverloadedStatus, {}, {Buffer::copy_from(as_byte_span("the node is overloaded"))}});
-    }
-    request->accept(
-        [this, &lane, operation, ticket = std::move(ticket)](net::HttpRequest message, net::HttpResponder responder) {
-          lane.pool.submit(
-              [this, operation, ticket, message = std::move(message), responder = std::move(responder)]() mutable {
+  RequestQueue& queue = select_queue(operation, admission.size);
+  if (&queue == &maintenance_queue_) admission.size = kMaintenanceRequestSize;
+  queue.admission->enqueue(
+      std::move(admission), [this, &queue, operation, request = std::move(request)](AdmissionPermit permit) mutable {
+        if (!permit) {
+          static auto& rejections = get_counter("node_rejected_requests", "Requests refused because of overload");
+          rejections.Increment();
+          return request->reject(
+              {store::kOverloadedStatus, {}, {Buffer::copy_from(as_byte_span("the node is overloaded"))}});
+        }
+        request->accept([this, &queue, operation, permit = std::move(permit)](net::HttpRequest message,
+                                                                              net::HttpResponder responder) {
+          queue.pool.submit(
+              [this, operation, permit, message = std::move(message), responder = std::move(responder)]() mutable {
                 run_request(operation, message, std::move(responder));
               });
         });
-  });
+      });
 }
 
 void StoreService::run_request(store::Operation operation, const net::HttpRequest& request,
@@ -178,6 +187,10 @@ Result<net::HttpBody> StoreService::execute_operation(store::Operation operation
       return operations_.check_fragment(body, read_size);
     case store::Operation::kDelete:
       return operations_.delete_fragment(body);
+    case store::Operation::kSupersede:
+      return operations_.supersede_fragment(body);
+    case store::Operation::kDigest:
+      return operations_.digest_groups(body);
     case store::Operation::kList:
       return operations_.list_fragments(body);
     case store::Operation::kSweep:
@@ -185,6 +198,7 @@ Result<net::HttpBody> StoreService::execute_operation(store::Operation operation
     case store::Operation::kRepair:
       return operations_.repair_groups(body, shutdown_.get_token());
     case store::Operation::kStatus:
+      std::ignore = disk_.check_files();  // The status has the error.
       return net::HttpBody{store::encode_json_message(get_status())};
     case store::Operation::kPing:
     case store::Operation::kFaults:
@@ -197,7 +211,7 @@ net::HttpResponse StoreService::make_response(Result<net::HttpBody> body) const 
   net::HttpResponse response =
       body ? net::HttpResponse{200, {}, *std::move(body)} : store::make_error_response(body.error());
   response.headers.emplace(store::kPlacementHeader, std::to_string(applied_version_));
-  response.headers.emplace(store::kQueueLengthHeader, std::to_string(bulk_lane_.queue->count_queued()));
+  response.headers.emplace(store::kQueueLengthHeader, std::to_string(bulk_queue_.admission->count_queued()));
   return response;
 }
 

@@ -22,20 +22,18 @@ class StoreService {
   void refresh_state();
 
  private:
-  // Requests of one lane never wait for another lane's memory or threads. Repair needs its own, since it waits for
+  // Requests of one queue never wait for another queue's memory or threads. Repair needs its own, since it waits for
   // requests to other nodes.
-  struct Lane {
-    Lane(const std::string& name, uint64_t memory_limit, size_t max_queue_length, size_t thread_count,
-         bool is_adaptive = false)
-        : queue(std::make_shared<AdmissionQueue>(memory_limit, max_queue_length, is_adaptive)),
-          pool(name, thread_count) {}
+  struct RequestQueue {
+    RequestQueue(const std::string& name, const AdmissionLimits& limits, size_t thread_count)
+        : admission(std::make_shared<AdmissionQueue>(get_system_clock(), limits)), pool(name, thread_count) {}
 
-    std::shared_ptr<AdmissionQueue> queue;
+    std::shared_ptr<AdmissionQueue> admission;
     ThreadPool pool;
   };
 
   void admit_request(store::Operation operation, std::unique_ptr<net::PendingRequest> request);
-  Lane& select_lane(store::Operation operation, uint64_t size);
+  RequestQueue& select_queue(store::Operation operation, uint64_t size);
   void run_request(store::Operation operation, const net::HttpRequest& request, net::HttpResponder responder);
   Result<net::HttpBody> execute_operation(store::Operation operation, const net::HttpRequest& request);
   net::HttpResponse make_response(Result<net::HttpBody> body) const;
@@ -49,9 +47,9 @@ class StoreService {
   std::stop_source shutdown_;
   NodeOperations operations_;
   FaultInjector faults_;
-  Lane bulk_lane_;
-  Lane small_lane_;
-  Lane maintenance_lane_;
+  RequestQueue bulk_queue_;
+  RequestQueue small_queue_;
+  RequestQueue maintenance_queue_;
 };
 
 }  // namespace sparsefs::store_server

@@ -4,6 +4,7 @@
 #include "cli/connection.h"
 #include "cli/output.h"
 #include "etcd/space_policy.h"
+#include "maintenance/redundancy_check.h"
 #include "metadata/collection_roots.h"
 #include "store/cluster/node_status.h"
 
@@ -11,6 +12,7 @@ namespace sparsefs::cli {
 namespace {
 
 constexpr Duration kMemberTimeout = std::chrono::seconds(5);
+constexpr Duration kCensusTimeout = std::chrono::minutes(10);
 constexpr Duration kMaxHeartbeatAge = std::chrono::seconds(20);  // Four heartbeats.
 
 struct HealthReport {
@@ -93,8 +95,10 @@ void check_store_node(const store::NodeReport& node, HealthReport& report) {
   }
   entry["used_bytes"] = node.status->used_bytes;
   entry["available_bytes"] = node.status->available_bytes;
-  if (!node.status->accepts_puts && node.member.state == store::ServerState::kActive) {
-    report.problems.push_back(std::format("Store node {} refuses writes: its disk is full or has failed.", name));
+  if (!node.status->disk_error.empty()) {
+    report.problems.push_back(std::format("Store node {} refuses writes: {}.", name, node.status->disk_error));
+  } else if (!node.status->accepts_puts && node.member.state == store::ServerState::kActive) {
+    report.problems.push_back(std::format("Store node {} refuses writes: its disk is full.", name));
   }
   if (node.status->damaged_fragment_count > 0) {
     report.problems.push_back(std::format("Store node {} has {} damaged fragments that wait for repair.", name,
@@ -109,6 +113,28 @@ Status check_bucket(const store::StoreOptions& options, const std::string& locat
   if (!store) return std::unexpected(store.error());
   report.summary.push_back(std::format("Store: {} is reachable.", location));
   return {};
+}
+
+// Returns an empty string if the data has its full redundancy.
+Result<std::string> find_redundancy_problem(const config::Config& config, const Connection& connection,
+                                            const std::stop_token& stop_token) {
+  const CallContext context{make_deadline(kCensusTimeout), Priority::kDemandRead, stop_token};
+  const store::CensusReport census = TRY(store::run_census(*connection.http, *connection.etcd, context));
+  const auto store = TRY(store::open_chunk_store(config.store, *connection.http, *connection.etcd, context));
+  return maintenance::explain_census(census, *connection.etcd, *store, {config.connect_timeout, stop_token});
+}
+
+void check_redundancy(const config::Config& config, const Connection& connection, const CallContext& context,
+                      HealthReport& report) {
+  const Result<std::string> problem = find_redundancy_problem(config, connection, context.stop_token);
+  report.details["is_fully_redundant"] = problem && problem->empty();
+  if (!problem) {
+    report.problems.push_back("The redundancy of the data is unknown: " + problem.error().message);
+  } else if (problem->empty()) {
+    report.summary.emplace_back("Data: every chunk has all its fragments.");
+  } else {
+    report.problems.push_back(*problem);
+  }
 }
 
 Status check_store(const config::Config& config, const Connection& connection, const CallContext& context,
@@ -134,18 +160,19 @@ Status check_store(const config::Config& config, const Connection& connection, c
   report.summary.push_back(std::format("Store: {} of {} nodes are up, with {} used and {} free. Redundancy is {}+{}.",
                                        up_count, nodes.size(), format_byte_size(used_bytes),
                                        format_byte_size(available_bytes), data_count, parity_count));
-  if (const uint64_t required_count = data_count + std::min<uint64_t>(parity_count, 1);
-      writable_count < required_count) {
+  if (const uint64_t required_count = 1 + std::min<uint64_t>(parity_count, 1); writable_count < required_count) {
     report.problems.push_back(std::format("Writes are blocked: they need {} writable store nodes, and have {}.",
                                           required_count, writable_count));
   } else if (writable_count < data_count + parity_count) {
-    report.problems.push_back(
-        std::format("New data has reduced redundancy: only {} store nodes are writable.", writable_count));
+    report.problems.push_back(std::format("New data has {}: only {} store nodes are writable.",
+                                          writable_count > parity_count ? "fewer data fragments" : "reduced redundancy",
+                                          writable_count));
   }
   if (nodes.size() - up_count > parity_count) {
     report.problems.push_back(
         std::format("More than {} store nodes are down, so some data may be unreadable.", parity_count));
   }
+  if (up_count == nodes.size()) check_redundancy(config, connection, context, report);
   return {};
 }
 

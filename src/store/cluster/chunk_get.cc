@@ -8,8 +8,8 @@
 namespace sparsefs::store {
 namespace {
 
-// Failover and newly added nodes leave fragments on the first spares, so the first search stops there.
-constexpr size_t kLikelySpareCount = 4;
+// Failover and newly added nodes leave fragments on the first fallback nodes, so the first search stops there.
+constexpr size_t kLikelyFallbackCount = 4;
 
 }  // namespace
 
@@ -19,9 +19,9 @@ ChunkGet::ChunkGet(NodeHealth& health, RequestGroup& group, const ChunkLayout& l
       layout_(layout),
       range_(range),
       placement_(group.map().place_chunk(layout.chunk.key.id, layout.count_fragments())) {
-  for (size_t index = 0; index < placement_.homes.size(); ++index) {
-    const NodeIndex home = placement_.homes[index];
-    if (home != kNoNode) sources_.push_back({{layout_, static_cast<uint8_t>(index)}, home, false});
+  for (size_t index = 0; index < placement_.primary_nodes.size(); ++index) {
+    const NodeIndex primary = placement_.primary_nodes[index];
+    if (primary != kNoNode) sources_.push_back({{layout_, static_cast<uint8_t>(index)}, primary, false});
   }
 }
 
@@ -34,11 +34,11 @@ Result<format::VerifiedBlocks> ChunkGet::run(NodeIndex excluded_node) {
   excluded_node_ = excluded_node;
   std::optional<Buffer> data;
   while (!(data = assemble_range())) {
-    select_scheme();
-    const bool is_feasible = request_missing_slices(Trust::kHealthyNodes);
+    if (select_scheme()) continue;
+    const bool is_feasible = request_missing_slices(SourceFilter::kHealthyNodes);
     if (!is_feasible) {
-      const bool has_last_resort = request_missing_slices(Trust::kAllNodes);
-      if (!has_last_resort || has_failed_fetch()) widen_search();
+      const bool is_feasible_with_suspects = request_missing_slices(SourceFilter::kAllNodes);
+      if (!is_feasible_with_suspects || has_failed_fetch()) widen_search();
     } else if (locate_requests_.empty() && has_failed_fetch(ErrorCode::kNotFound)) {
       widen_search();
     }
@@ -93,19 +93,20 @@ std::optional<Buffer> ChunkGet::find_received(const Slice& slice) const {
   return std::nullopt;
 }
 
-bool ChunkGet::is_expected(const Slice& slice, Trust trust) const {
+bool ChunkGet::is_expected(const Slice& slice, SourceFilter filter) const {
   return find_received(slice) || std::ranges::any_of(fetches_, [&](const Fetch& fetch) {
            if (!covers(fetch, slice)) return false;
            // A late fetch counts as a last resort only while no other node is known to hold the fragment.
-           return group_.is_on_time(fetch.request) || (trust == Trust::kAllNodes && group_.is_pending(fetch.request) &&
-                                                       find_source(slice, trust) == kNoNode);
+           return group_.is_within_threshold(fetch.request) ||
+                  (filter == SourceFilter::kAllNodes && group_.is_pending(fetch.request) &&
+                   find_source(slice, filter) == kNoNode);
          });
 }
 
-NodeIndex ChunkGet::find_source(const Slice& slice, Trust trust) const {
+NodeIndex ChunkGet::find_source(const Slice& slice, SourceFilter filter) const {
   for (const Source& source : sources_) {
     if (source.id != FragmentId{layout_, slice.index} || source.node == excluded_node_) continue;
-    const bool is_used_up = std::ranges::any_of(fetches_, [&](const Fetch& fetch) {
+    const bool is_exhausted = std::ranges::any_of(fetches_, [&](const Fetch& fetch) {
       if (fetch.id != source.id || fetch.node != source.node) return false;
       // A damaged block says nothing about the other blocks of its fragment.
       const bool is_block_specific = group_.is_pending(fetch.request) || !fetch.data.empty() ||
@@ -115,16 +116,16 @@ NodeIndex ChunkGet::find_source(const Slice& slice, Trust trust) const {
               fetch.range.end() <= slice.range.end()) ||
              (group_.is_pending(fetch.request) && covers(fetch, slice));
     });
-    if (!is_used_up && (trust == Trust::kAllNodes || !health_.is_suspect(source.node))) return source.node;
+    if (!is_exhausted && (filter == SourceFilter::kAllNodes || !health_.is_suspect(source.node))) return source.node;
   }
   return kNoNode;
 }
 
 void ChunkGet::start_fetch(const Slice& slice, NodeIndex node) {
-  const auto is_late = [&](const Fetch& fetch) {
-    return group_.is_pending(fetch.request) && group_.is_late(fetch.request);
+  const auto needs_hedge = [&](const Fetch& fetch) {
+    return group_.is_pending(fetch.request) && group_.needs_hedge(fetch.request);
   };
-  if (std::ranges::any_of(fetches_, is_late)) get_store_metrics().hedges.Increment();
+  if (std::ranges::any_of(fetches_, needs_hedge)) get_store_metrics().hedges.Increment();
   Fetch& fetch = fetches_.emplace_back(FragmentId{layout_, slice.index}, node, slice.range);
   const auto parse_reply = [this, &fetch](const Buffer& body) -> Status {
     const FragmentRecord record = TRY(split_record(fetch.id, body));
@@ -137,11 +138,11 @@ void ChunkGet::start_fetch(const Slice& slice, NodeIndex node) {
 }
 
 // Returns true if the received and the expected slices suffice for the range.
-bool ChunkGet::request_missing_slices(Trust trust) {
+bool ChunkGet::request_missing_slices(SourceFilter filter) {
   std::vector<Slice> blocked;
   for (const Slice& slice : list_data_slices()) {
-    if (is_expected(slice, trust)) continue;
-    const NodeIndex node = find_source(slice, trust);
+    if (is_expected(slice, filter)) continue;
+    const NodeIndex node = find_source(slice, filter);
     if (node == kNoNode) blocked.push_back(slice);
     if (node != kNoNode) start_fetch(slice, node);
   }
@@ -152,9 +153,9 @@ bool ChunkGet::request_missing_slices(Trust trust) {
   std::vector<std::pair<Slice, NodeIndex>> candidates;
   for (uint32_t index = 0; index < layout_.count_fragments(); ++index) {
     const Slice slice = clip_window(index, window);
-    if (is_expected(slice, trust)) {
+    if (is_expected(slice, filter)) {
       ++expected_count;
-    } else if (const NodeIndex node = find_source(slice, trust); node != kNoNode) {
+    } else if (const NodeIndex node = find_source(slice, filter); node != kNoNode) {
       candidates.emplace_back(slice, node);
     }
   }
@@ -173,12 +174,14 @@ bool ChunkGet::has_failed_fetch(std::optional<ErrorCode> code) const {
 }
 
 void ChunkGet::widen_search() {
-  if (std::ranges::any_of(locate_requests_, [&](const auto& entry) { return group_.is_on_time(entry.second); })) return;
-  const std::span spares(placement_.spares);
-  const std::span unlikely_spares =
-      spares.subspan(locate_requests_.empty() ? std::min(kLikelySpareCount, spares.size()) : spares.size());
+  if (std::ranges::any_of(locate_requests_,
+                          [&](const auto& entry) { return group_.is_within_threshold(entry.second); }))
+    return;
+  const std::span fallback_nodes(placement_.fallback_nodes);
+  const std::span unlikely_nodes = fallback_nodes.subspan(
+      locate_requests_.empty() ? std::min(kLikelyFallbackCount, fallback_nodes.size()) : fallback_nodes.size());
   for (const NodeIndex node : group_.map().list_serving_nodes()) {
-    if (locate_requests_.contains(node) || std::ranges::contains(unlikely_spares, node)) continue;
+    if (locate_requests_.contains(node) || std::ranges::contains(unlikely_nodes, node)) continue;
     const auto parse_reply = [this, node](const Buffer& body) -> Status {
       for (const StoredFragment& fragment : TRY(decode_fragment_list(body))) {
         if (fragment.id.layout.chunk == layout_.chunk) add_source(fragment.id, node);
@@ -190,17 +193,26 @@ void ChunkGet::widen_search() {
   }
 }
 
-// Switches to the scheme with the most located fragments to spare.
-void ChunkGet::select_scheme() {
-  std::map<ErasureScheme, std::set<uint8_t>> located_indexes;
+// A put that changed its scheme, or a repair that restores the configured one, leaves a chunk under several. Switches
+// to the one with the most usable fragments beyond those that it needs, and returns true if that is another.
+bool ChunkGet::select_scheme() {
+  std::map<ErasureScheme, std::set<uint8_t>> usable_indexes;
   for (const Source& source : sources_) {
-    if (source.is_confirmed) located_indexes[source.id.layout.scheme].insert(source.id.index);
+    if (!source.is_confirmed) continue;
+    const bool has_problem = source.node == excluded_node_ || std::ranges::any_of(fetches_, [&](const Fetch& fetch) {
+                               return fetch.id == source.id && fetch.node == source.node && fetch.data.empty() &&
+                                      !group_.is_within_threshold(fetch.request);
+                             });
+    std::set<uint8_t>& indexes = usable_indexes[source.id.layout.scheme];
+    if (!has_problem) indexes.insert(source.id.index);
   }
-  int best_surplus = INT_MIN;
-  for (const auto& [scheme, indexes] : located_indexes) {
-    const int surplus = std::ssize(indexes) - ChunkLayout{layout_.chunk, scheme}.count_data_fragments();
-    if (surplus > best_surplus) std::tie(best_surplus, layout_.scheme) = std::pair(surplus, scheme);
-  }
+  const auto count_surplus = [&](const auto& entry) {
+    const ChunkLayout layout{layout_.chunk, entry.first};
+    return std::pair(std::ssize(entry.second) - layout.count_data_fragments(), layout == layout_);
+  };
+  if (usable_indexes.empty()) return false;
+  const ErasureScheme scheme = std::ranges::max_element(usable_indexes, {}, count_surplus)->first;
+  return std::exchange(layout_.scheme, scheme) != scheme;
 }
 
 std::optional<Buffer> ChunkGet::assemble_range() const {
@@ -238,11 +250,11 @@ std::optional<Buffer> ChunkGet::assemble_range() const {
 
 std::unexpected<Error> ChunkGet::describe_failure() const {
   const std::string key = format::format_chunk_key(layout_.chunk.key);
-  std::vector<RequestGroup::RequestId> requests;
+  std::vector<RequestId> requests;
   requests.reserve(fetches_.size() + locate_requests_.size());
   for (const Fetch& fetch : fetches_) requests.push_back(fetch.request);
   for (const auto& [node, request] : locate_requests_) requests.push_back(request);
-  for (const RequestGroup::RequestId request : requests) {
+  for (const RequestId request : requests) {
     const Status status = group_.get_status(request);
     if (!status && status.error().code != ErrorCode::kNotFound && status.error().code != ErrorCode::kCorrupt) {
       return make_error(ErrorCode::kUnavailable, "cannot read chunk {}: {}", key, status.error().message);

@@ -4,8 +4,8 @@
 
 namespace sparsefs::store {
 
-// One round of reading a range of a chunk. It asks the homes of the data fragments, falls back on parity if one is
-// suspect, late or failed, and asks other nodes what they hold if that is not enough.
+// One round of reading a range of a chunk. It asks the primary nodes of the data fragments, falls back on parity if one
+// is suspect, late or failed, and asks other nodes what they hold if that is not enough.
 class ChunkGet {
  public:
   // The scheme of `layout` is a guess. `range` is whole blocks of the chunk.
@@ -36,23 +36,23 @@ class ChunkGet {
     FragmentId id;
     NodeIndex node;
     ByteRange range;
-    RequestGroup::RequestId request = 0;
+    RequestId request = 0;
     Buffer data;
   };
-  enum class Trust { kHealthyNodes, kAllNodes };
+  enum class SourceFilter { kHealthyNodes, kAllNodes };
 
   std::vector<Slice> list_data_slices() const;
   Slice clip_window(uint8_t index, ByteRange window) const;
   ByteRange compute_window(std::span<const Slice> slices) const;
   bool covers(const Fetch& fetch, const Slice& slice) const;
   std::optional<Buffer> find_received(const Slice& slice) const;
-  bool is_expected(const Slice& slice, Trust trust) const;
-  NodeIndex find_source(const Slice& slice, Trust trust) const;
+  bool is_expected(const Slice& slice, SourceFilter filter) const;
+  NodeIndex find_source(const Slice& slice, SourceFilter filter) const;
   void start_fetch(const Slice& slice, NodeIndex node);
-  bool request_missing_slices(Trust trust);
+  bool request_missing_slices(SourceFilter filter);
   bool has_failed_fetch(std::optional<ErrorCode> code = {}) const;
   void widen_search();
-  void select_scheme();
+  bool select_scheme();
   std::optional<Buffer> assemble_range() const;
   std::unexpected<Error> describe_failure() const;
 
@@ -64,7 +64,7 @@ class ChunkGet {
   NodeIndex excluded_node_ = kNoNode;
   std::vector<Source> sources_;
   std::deque<Fetch> fetches_;
-  std::map<NodeIndex, RequestGroup::RequestId> locate_requests_;
+  std::map<NodeIndex, RequestId> locate_requests_;
   std::vector<Hash> block_hashes_;
   std::vector<NodeIndex> mismatch_nodes_;
 };

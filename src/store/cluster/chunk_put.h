@@ -4,36 +4,52 @@
 
 namespace sparsefs::store {
 
-// Stores the fragments of one chunk on distinct nodes, over one or more rounds.
+// Stores the fragments of one chunk on distinct nodes, over one or more rounds, under the rule of put_policy.h.
 class ChunkPut {
  public:
-  ChunkPut(NodeHealth& health, const ChunkLayout& layout, const format::VerifiedBlocks& chunk);
+  // `chunk` must outlive the put.
+  ChunkPut(NodeClient& client, const ChunkLayout& configured_layout, const format::VerifiedBlocks& chunk)
+      : client_(client), configured_layout_(configured_layout), chunk_(chunk) {}
 
-  // Tries each node at most once for the fragments that are still missing. Succeeds with every fragment, or, if no
-  // responsive node is left for the rest, with at least one more than a read needs.
+  // Sends the fragments that are still missing. Fails with kUnavailable if another round may succeed.
   Status run_round(RequestGroup& group);
 
  private:
   struct Attempt {
     size_t index;
     NodeIndex node;
-    RequestGroup::RequestId request;
+    RequestId request;
+  };
+  struct Fragment {
+    FragmentRecord record;
+    NodeIndex stored_node = kNoNode;
+    SteadyClock::time_point store_time;
   };
 
-  size_t count_stored_fragments() const;
+  ErasureScheme select_scheme(const PlacementMap& map) const;
+  void encode_fragments(ErasureScheme scheme);
+  void collect_acknowledgements(const RequestGroup& group);
   void start_missing_fragments(RequestGroup& group);
-  NodeIndex select_node(const PlacementMap& map, size_t index, const std::function<bool(NodeIndex)>& is_eligible) const;
+  NodeIndex select_node(const RequestGroup& group, size_t index,
+                        const std::function<bool(NodeIndex)>& is_eligible) const;
+  bool should_wait(const RequestGroup& group) const;
+  void confirm_old_fragments(const RequestGroup& group);
+  bool is_stored(size_t index) const { return fragments_[index].stored_node != kNoNode; }
+  bool has_stored_on(NodeIndex node) const { return std::ranges::contains(fragments_, node, &Fragment::stored_node); }
+  size_t count_stored_fragments() const;
+  size_t count_reachable_nodes(const RequestGroup& group) const;
+  bool is_durable(const RequestGroup& group) const;
   Status describe_failure(const RequestGroup& group) const;
 
-  NodeHealth& health_;
-  const ChunkLayout layout_;
-  const std::vector<FragmentRecord> records_;
-  const size_t required_count_;
-  std::vector<NodeIndex> stored_nodes_;  // By fragment index.
-  bool is_first_round_ = true;
+  NodeClient& client_;
+  const ChunkLayout configured_layout_;
+  const format::VerifiedBlocks& chunk_;
+  ChunkLayout layout_;
+  std::vector<Fragment> fragments_;  // By index in `layout_`.
 
+  // Of the current round.
   Placement placement_;
-  std::vector<NodeIndex> target_nodes_;  // By fragment index: where it is stored or was last sent, or else its home.
+  std::vector<NodeIndex> target_nodes_;  // By fragment index: where it is stored or was last sent, or else its primary.
   std::vector<Attempt> attempts_;
 };
 

@@ -1,6 +1,7 @@
 #include "store/cluster/cluster_store.h"
 
 #include "net/retry.h"
+#include "store/cluster/chunk_check.h"
 #include "store/cluster/chunk_get.h"
 #include "store/cluster/chunk_put.h"
 #include "store/store_metrics.h"
@@ -30,7 +31,7 @@ ClusterStore::ClusterStore(net::HttpClient& http, etcd::KeyValueStore& etcd, Pla
       last_read_scheme_(scheme),
       placement_(etcd, std::move(map), kPlacementPollInterval),
       client_(http, placement_),
-      repair_coordinator_(client_) {}
+      repair_coordinator_(client_, scheme) {}
 
 Status ClusterStore::run_round(TransferWindow& window, uint64_t size, int round, const CallContext& context,
                                const std::function<Status(RequestGroup&)>& transfer) {
@@ -59,7 +60,7 @@ Status ClusterStore::put(format::UploadId upload_id, const format::VerifiedBlock
   net::Backoff backoff;
   for (int round = 0;; ++round) {
     const Status status = run_round(put_window_, size, round, context, [&](RequestGroup& group) {
-      if (!put) put.emplace(client_.health(), layout, chunk);
+      if (!put) put.emplace(client_, layout, chunk);
       return put->run_round(group);
     });
     if (!has_error_code(status, ErrorCode::kUnavailable)) return status;
@@ -122,14 +123,14 @@ Result<format::VerifiedBlocks> ClusterStore::read_blocks(ChunkLayout& layout, By
   }
 }
 
-// A chunk of another scheme, or one that is far from its homes, counts as absent, which costs its caller one put.
+// A chunk that is not on its primary nodes counts as absent, which costs its caller one put.
 bool ClusterStore::is_stored(const format::ChunkRef& chunk, const CallContext& context) {
-  const ChunkLayout layout{chunk, write_scheme_};
   const auto map = placement_.get_map();
-  std::vector<NodeIndex> homes = map->place_chunk(chunk.key.id, layout.count_fragments()).homes;
-  std::erase_if(homes, [&](NodeIndex node) { return node == kNoNode || client_.health().is_unresponsive(node); });
-  const LocatedFragments located = locate_fragments(client_, map, layout, homes, context);
-  return count_independent_fragments(located.holders) >= layout.count_required_fragments();
+  std::vector<NodeIndex> nodes =
+      map->place_chunk(chunk.key.id, ChunkLayout{chunk, write_scheme_}.count_fragments()).primary_nodes;
+  std::erase_if(nodes, [&](NodeIndex node) { return node == kNoNode || client_.health().is_unresponsive(node); });
+  const auto scheme = check_redundancy(client_, map, chunk, nodes, context);
+  return scheme && scheme->parity_fragments >= write_scheme_.parity_fragments;
 }
 
 Result<StoreUsage> ClusterStore::get_usage(const CallContext& context) {
@@ -158,17 +159,18 @@ Result<ChunkHealth> ClusterStore::verify(const format::ChunkRef& chunk, const Ca
   if (!blocks && context.is_expired()) return std::unexpected(blocks.error());
   if (!blocks) return ChunkHealth{false, false, blocks.error().message};
 
-  std::vector<NodeIndex> homes = placement_.get_map()->place_chunk(chunk.key.id, layout.count_fragments()).homes;
-  std::erase(homes, kNoNode);
-  std::string problem = check_redundancy(client_, placement_.get_map(), layout, homes, context);
+  std::vector<NodeIndex> primary_nodes =
+      placement_.get_map()->place_chunk(chunk.key.id, layout.count_fragments()).primary_nodes;
+  std::erase(primary_nodes, kNoNode);
+  auto scheme = check_redundancy(client_, placement_.get_map(), chunk, primary_nodes, context);
   // The second search of all nodes covers a fragment that moved during the first.
-  for (int search = 0; search < 2 && !problem.empty(); ++search) {
+  for (int search = 0; search < 2 && !scheme; ++search) {
     std::ignore = placement_.refresh(1s, context);  // A stale map can only understate the redundancy.
     const auto map = placement_.get_map();
-    problem = check_redundancy(client_, map, layout, map->list_serving_nodes(), context);
+    scheme = check_redundancy(client_, map, chunk, map->list_serving_nodes(), context);
   }
-  if (!problem.empty() && context.is_expired()) return make_expiry_error(context, problem);
-  return ChunkHealth{true, problem.empty(), problem};
+  if (!scheme && context.is_expired()) return make_expiry_error(context, scheme.error());
+  return ChunkHealth{true, scheme.has_value(), scheme.error_or("")};
 }
 
 Result<RepairResult> ClusterStore::repair(const RepairOptions& options, const CallContext& context) {

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "store/cluster/cluster_maintenance.h"
+#include "store/cluster/repair_coordinator.h"
 #include "store/transfer_window.h"
 
 namespace sparsefs::store {

@@ -2,6 +2,7 @@
 
 #include <tuple>
 
+#include "base/checksum.h"
 #include "format/byte_codec.h"
 #include "format/chunk.h"
 
@@ -15,7 +16,11 @@ struct ErasureScheme {
   uint8_t data_fragments = 1;
   uint8_t parity_fragments = 0;
 
-  auto operator<=>(const ErasureScheme&) const = default;
+  bool operator==(const ErasureScheme&) const = default;
+  // A complete set of fragments supersedes those of the same chunk under a lesser scheme.
+  std::strong_ordering operator<=>(const ErasureScheme& other) const {
+    return std::tie(parity_fragments, data_fragments) <=> std::tie(other.parity_fragments, other.data_fragments);
+  }
 };
 
 // How one chunk is cut. Data fragment i is the i-th run of get_stride() bytes, a whole number of blocks. A chunk with
@@ -27,8 +32,6 @@ struct ChunkLayout {
   uint32_t get_stride() const;
   uint32_t count_data_fragments() const;
   uint32_t count_fragments() const { return count_data_fragments() + scheme.parity_fragments; }
-  // For a put to succeed: one more than a read needs, if there are that many.
-  uint32_t count_required_fragments() const { return std::min(count_fragments(), count_data_fragments() + 1); }
   uint32_t get_payload_size(uint32_t index) const;
   bool operator==(const ChunkLayout&) const = default;
 };

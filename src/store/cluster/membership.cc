@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "metadata/keys.h"
 #include "net/retry.h"
 
 namespace sparsefs::store {
@@ -9,7 +10,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr const char* kPlacementKey = "sparsefs/store/placement";
 constexpr size_t kMaxPlacementMapSize = kMiB;  // Below etcd's request limit.
 constexpr Duration kMinRefreshInterval = 250ms;
 constexpr Duration kRefreshTimeout = 5s;
@@ -17,14 +17,14 @@ constexpr Duration kRefreshTimeout = 5s;
 }  // namespace
 
 Result<PlacementMap> read_placement_map(etcd::KeyValueStore& etcd, const CallContext& context) {
-  const auto entry = TRY(etcd.get(kPlacementKey, context));
+  const auto entry = TRY(etcd.get(metadata::keys::kStorePlacement, context));
   return entry ? PlacementMap::parse(entry->value) : PlacementMap();
 }
 
 Result<PlacementMap> update_placement_map(etcd::KeyValueStore& etcd, const std::function<Status(PlacementMap&)>& update,
                                           const CallContext& context) {
   for (net::Backoff backoff;;) {
-    const auto entry = TRY(etcd.get(kPlacementKey, context));
+    const auto entry = TRY(etcd.get(metadata::keys::kStorePlacement, context));
     PlacementMap map = entry ? TRY(PlacementMap::parse(entry->value)) : PlacementMap(generate_random_id());
     const uint64_t previous_version = map.version();
     TRY(update(map));
@@ -34,8 +34,8 @@ Result<PlacementMap> update_placement_map(etcd::KeyValueStore& etcd, const std::
       return make_error(ErrorCode::kTooLarge, "the placement map would exceed {} bytes", kMaxPlacementMapSize);
     }
     const etcd::Transaction transaction{
-        .conditions = {{.key = kPlacementKey, .revision = entry ? entry->mod_revision : 0}},
-        .on_success = {etcd::Put{kPlacementKey, std::move(text)}}};
+        .conditions = {{.key = metadata::keys::kStorePlacement, .revision = entry ? entry->mod_revision : 0}},
+        .on_success = {etcd::Put{metadata::keys::kStorePlacement, std::move(text)}}};
     if (TRY(etcd.execute(transaction, context)).succeeded) return map;
     if (!backoff.wait(context)) return make_error(ErrorCode::kUnavailable, "timed out updating the placement map");
   }

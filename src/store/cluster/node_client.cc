@@ -46,7 +46,7 @@ NodeClient::~NodeClient() {
 void NodeClient::send_attempt(const PlacementMap& map, const NodeRequest& request, const CallContext& context,
                               std::move_only_function<void(NodeReply)> callback) {
   const StoreMember& member = map.members().at(request.node);
-  const SteadyClock::time_point start = SteadyClock::now();
+  const SteadyClock::time_point start = clock_.now();
   const Duration timeout = std::max(Duration(1), std::chrono::ceil<Duration>(context.deadline - start));
   net::HttpRequest message{"PUT",
                            get_operation_target(request.operation),
@@ -83,12 +83,11 @@ void NodeClient::send_attempt(const PlacementMap& map, const NodeRequest& reques
 
 NodeReply NodeClient::interpret_response(const Result<net::HttpResponse>& response, Operation operation,
                                          uint64_t map_version) {
-  if (!response) return {std::unexpected(response.error()), NodeReply::Source::kTransport};
+  if (!response) return {std::unexpected(response.error()), ReplySource::kTransport};
   if (get_integer_header(response->headers, kPlacementHeader) > map_version) placement_.request_refresh();
   Result<Buffer> body = parse_response(*response);
   if (body && operation == Operation::kGet) get_store_metrics().received_bytes.Increment(body->size());
-  return {std::move(body),
-          response->status == kOverloadedStatus ? NodeReply::Source::kOverloadedNode : NodeReply::Source::kNode};
+  return {std::move(body), response->status == kOverloadedStatus ? ReplySource::kOverloadedNode : ReplySource::kNode};
 }
 
 void NodeClient::probe_node(const PlacementMap& map, NodeIndex node) {
@@ -96,7 +95,7 @@ void NodeClient::probe_node(const PlacementMap& map, NodeIndex node) {
     if (!health_.try_start_ping(target)) return false;
     send_attempt(map, {target, Operation::kPing}, {make_deadline(kPingTimeout)},
                  [this, target](const NodeReply& reply) {
-                   health_.finish_ping(target, reply.source != NodeReply::Source::kTransport);
+                   health_.finish_ping(target, reply.source != ReplySource::kTransport);
                  });
     return true;
   };

@@ -1,8 +1,7 @@
 #pragma once
 
 #include "store/cluster/membership.h"
-#include "store/cluster/node_health.h"
-#include "store/cluster/protocol.h"
+#include "store/cluster/request_policy.h"
 
 namespace sparsefs::store {
 
@@ -19,10 +18,8 @@ struct NodeRequest {
 
 // The result of one attempt.
 struct NodeReply {
-  enum class Source { kNode, kOverloadedNode, kTransport };
-
   Result<Buffer> body;
-  Source source = Source::kNode;
+  ReplySource source = ReplySource::kNode;
 };
 
 // Sends requests to store nodes and keeps what their replies reveal: health and the placement version. Thread-safe.
@@ -40,6 +37,7 @@ class NodeClient {
 
   PlacementCache& placement() const { return placement_; }
   NodeHealth& health() { return health_; }
+  const Clock& clock() const { return clock_; }
 
  private:
   NodeReply interpret_response(const Result<net::HttpResponse>& response, Operation operation, uint64_t map_version);
@@ -47,7 +45,8 @@ class NodeClient {
   net::HttpClient& http_;
   PlacementCache& placement_;
   const std::string client_id_ = generate_random_id();
-  NodeHealth health_;
+  const Clock& clock_ = get_system_clock();
+  NodeHealth health_{clock_};
   std::stop_source shutdown_;
   Mutex mutex_;
   ConditionVariable idle_;

@@ -20,6 +20,9 @@ constexpr int kAttemptTimeoutFactor = 6;
 constexpr Duration kSiblingStartSkew = 5ms;
 constexpr Duration kSuspectPingAllowance = 500ms;
 constexpr Duration kUnresponsivePingAllowance = 4s;
+constexpr Duration kSilentPingAllowance = 10s;
+constexpr Duration kMinPutFailureDuration = 1s;  // Longer than a burst of transient errors.
+constexpr Duration kMinHangDuration = 40s;       // At least two attempts have timed out.
 constexpr Duration kMinPingInterval = 1s;
 constexpr Duration kPingLifetime = 10s;
 constexpr Duration kMaxPingSample = 2s;  // The reply of a node that was paused says nothing about the load.
@@ -41,9 +44,9 @@ bool try_consume_token(double& token_count) {
 
 }  // namespace
 
-void NodeHealth::Penalty::impose() {
-  if (!is_active()) length = std::clamp(2 * length, kMinPenalty, kMaxPenalty);
-  end = make_deadline(length);
+void NodeHealth::Penalty::start_period(SteadyClock::time_point now) {
+  if (!is_active(now)) length = std::clamp(2 * length, kMinPenalty, kMaxPenalty);
+  end = now + length;
 }
 
 bool NodeHealth::is_suspect(NodeIndex node) const {
@@ -52,13 +55,14 @@ bool NodeHealth::is_suspect(NodeIndex node) const {
   const bool is_half_open =
       state.failure.length > 0s || (state.slowness.length > 0s && state.straggler_score >= kSuspectScore);
   if (is_half_open && state.running_request_count > 0) return true;
-  return state.failure.is_active() || state.slowness.is_active() || is_ping_overdue(state, kSuspectPingAllowance);
+  return state.failure.is_active(clock_.now()) || state.slowness.is_active(clock_.now()) ||
+         is_ping_overdue(state, kSuspectPingAllowance);
 }
 
 bool NodeHealth::is_down(NodeIndex node) const {
   MutexLock lock(mutex_);
   const Node& state = nodes_[node];
-  return state.failure.is_active() || is_ping_overdue(state, kSuspectPingAllowance);
+  return state.failure.is_active(clock_.now()) || is_ping_overdue(state, kSuspectPingAllowance);
 }
 
 bool NodeHealth::is_unresponsive(NodeIndex node) const {
@@ -68,22 +72,41 @@ bool NodeHealth::is_unresponsive(NodeIndex node) const {
 
 bool NodeHealth::is_busy(NodeIndex node) const {
   MutexLock lock(mutex_);
-  return SteadyClock::now() < nodes_[node].busy_until;
+  return clock_.now() < nodes_[node].busy_until;
 }
 
-bool NodeHealth::is_full(NodeIndex node) const {
+bool NodeHealth::is_failing_puts(NodeIndex node) const {
   MutexLock lock(mutex_);
-  return nodes_[node].fullness.is_active();
+  return nodes_[node].put_failure.is_active(clock_.now());
 }
 
-size_t NodeHealth::count_running_requests(NodeIndex node) const {
+bool NodeHealth::is_hung(NodeIndex node) const {
   MutexLock lock(mutex_);
-  return nodes_[node].running_request_count;
+  const Node& state = nodes_[node];
+  const SteadyClock::time_point now = clock_.now();
+  return state.put_failure.is_active(now) &&
+         state.last_put_failure - state.put_failure_start.value_or(now) >= kMinHangDuration;
+}
+
+bool NodeHealth::is_silent(NodeIndex node) const {
+  MutexLock lock(mutex_);
+  return is_ping_overdue(nodes_[node], kSilentPingAllowance);
+}
+
+bool NodeHealth::is_usable(NodeIndex node) const {
+  MutexLock lock(mutex_);
+  const Node& state = nodes_[node];
+  return !state.fullness.is_active(clock_.now()) && !state.put_failure.is_active(clock_.now()) &&
+         !is_ping_overdue(state, kUnresponsivePingAllowance);
 }
 
 bool NodeHealth::is_ping_overdue(const Node& node, Duration allowance) const {
   if (!node.ping_start) return false;
-  const SteadyClock::duration silence = SteadyClock::now() - std::max(*node.ping_start, node.last_success);
+  const SteadyClock::time_point now = clock_.now();
+  // Earlier pings count only once the current one is overdue as well, since the node may have returned meanwhile.
+  const bool continues_silence = node.silence_start && now - *node.ping_start > kSuspectPingAllowance;
+  const SteadyClock::duration silence =
+      now - std::max(continues_silence ? *node.silence_start : *node.ping_start, node.last_success);
   if (silence <= allowance) return false;
   // Until another node has answered a ping, the delay may be this client's own.
   const SteadyClock::duration round_trip_time = find_round_trip_time();
@@ -110,7 +133,7 @@ Duration NodeHealth::get_attempt_timeout(const RequestClass& request_class) cons
                   std::chrono::ceil<Duration>(kAttemptTimeoutFactor * get_typical_latency(request_class)));
 }
 
-bool NodeHealth::is_overtaken(const RequestClass& request_class, SteadyClock::time_point start) const {
+bool NodeHealth::has_newer_success(const RequestClass& request_class, SteadyClock::time_point start) const {
   MutexLock lock(mutex_);
   const auto entry = latencies_.find(request_class);
   return entry != latencies_.end() && entry->second.newest_start + kSiblingStartSkew >= start;
@@ -118,7 +141,7 @@ bool NodeHealth::is_overtaken(const RequestClass& request_class, SteadyClock::ti
 
 SteadyClock::duration NodeHealth::find_round_trip_time() const {
   std::optional<SteadyClock::duration> lowest;
-  const SteadyClock::time_point oldest_end = SteadyClock::now() - kPingLifetime;
+  const SteadyClock::time_point oldest_end = clock_.now() - kPingLifetime;
   for (const auto& [index, node] : nodes_) {
     if (node.ping_latency && node.ping_end > oldest_end && (!lowest || node.ping_latency < lowest)) {
       lowest = node.ping_latency;
@@ -143,12 +166,16 @@ void NodeHealth::record_end(NodeIndex node) {
 }
 
 void NodeHealth::record_success(NodeIndex node, const RequestClass& request_class, SteadyClock::time_point start) {
-  const SteadyClock::duration latency = std::max<SteadyClock::duration>(SteadyClock::now() - start, 1us);
+  const SteadyClock::duration latency = std::max<SteadyClock::duration>(clock_.now() - start, 1us);
   MutexLock lock(mutex_);
   Node& state = nodes_[node];
   state.failure = {};
-  state.last_success = SteadyClock::now();
-  if (request_class.is_put) state.fullness = {};
+  state.last_success = clock_.now();
+  state.silence_start.reset();
+  if (request_class.is_put) {
+    state.fullness = state.put_failure = {};
+    state.put_failure_start.reset();
+  }
   if (latency <= compute_straggler_threshold(get_typical_latency(request_class))) {
     state.straggler_score = std::max(0, state.straggler_score - 1);
     if (state.straggler_score == 0) state.slowness = {};
@@ -160,12 +187,13 @@ void NodeHealth::record_success(NodeIndex node, const RequestClass& request_clas
   Latencies& latencies = latencies_[request_class];
   const double sample = std::log(Seconds(latency).count());
   const double mean = latencies.mean_log_seconds.value_or(sample);
-  latencies.mean_log_seconds = mean + (sample - mean) * kLatencyWeight / (state.slowness.is_active() ? 8 : 1);
+  latencies.mean_log_seconds =
+      mean + (sample - mean) * kLatencyWeight / (state.slowness.is_active(clock_.now()) ? 8 : 1);
   // A straggler among the newest requests would otherwise raise the threshold of all others.
   const bool is_newest = start > latencies.newest_start + kSiblingStartSkew ||
                          (start + kSiblingStartSkew >= latencies.newest_start &&
                           latency <= compute_straggler_threshold(latencies.newest_latency));
-  if (is_newest && !state.slowness.is_active()) latencies.newest_latency = latency;
+  if (is_newest && !state.slowness.is_active(clock_.now())) latencies.newest_latency = latency;
   latencies.newest_start = std::max(latencies.newest_start, start);
 }
 
@@ -173,54 +201,62 @@ void NodeHealth::record_straggler(NodeIndex node, size_t node_count) {
   MutexLock lock(mutex_);
   Node& state = nodes_[node];
   // A queue at the node confirms that the delay is the node's. In a large fleet each host sends it few requests.
-  const int increment = SteadyClock::now() < state.busy_until ? kSuspectScore : 1;
+  const int increment = clock_.now() < state.busy_until ? kSuspectScore : 1;
   state.straggler_score = std::min(kMaxScore, state.straggler_score + increment);
   if (state.straggler_score < kSuspectScore) return;
   // If many nodes look slow, the cause is load, and avoiding them would add to it.
   const size_t other_slow_count = std::ranges::count_if(
-      nodes_, [&](const auto& entry) { return entry.first != node && entry.second.slowness.is_active(); });
-  if (other_slow_count <= node_count / kNodesPerSlowNode) state.slowness.impose();
+      nodes_, [&](const auto& entry) { return entry.first != node && entry.second.slowness.is_active(clock_.now()); });
+  if (other_slow_count <= node_count / kNodesPerSlowNode) state.slowness.start_period(clock_.now());
 }
 
-void NodeHealth::record_failure(NodeIndex node) {
+void NodeHealth::record_failure(NodeIndex node, const RequestClass& request_class, SteadyClock::time_point start) {
   MutexLock lock(mutex_);
-  nodes_[node].failure.impose();
+  Node& state = nodes_[node];
+  state.failure.start_period(clock_.now());
+  if (!request_class.is_put) return;
+  state.last_put_failure = clock_.now();
+  if (!state.put_failure_start) state.put_failure_start = start;
+  if (clock_.now() - *state.put_failure_start >= kMinPutFailureDuration) state.put_failure.start_period(clock_.now());
 }
 
 void NodeHealth::record_busy(NodeIndex node) {
   MutexLock lock(mutex_);
-  nodes_[node].busy_until = make_deadline(2 * kMinPingInterval);
+  nodes_[node].busy_until = clock_.now() + 2 * kMinPingInterval;
 }
 
 void NodeHealth::record_full(NodeIndex node) {
   MutexLock lock(mutex_);
-  nodes_[node].fullness.impose();
+  nodes_[node].fullness.start_period(clock_.now());
 }
 
-bool NodeHealth::Node::can_start_ping() const {
-  return !ping_start && SteadyClock::now() >= ping_end + kMinPingInterval;
+bool NodeHealth::Node::can_start_ping(SteadyClock::time_point now) const {
+  return !ping_start && now >= ping_end + kMinPingInterval;
 }
 
 bool NodeHealth::can_start_ping(NodeIndex node) const {
   MutexLock lock(mutex_);
-  return nodes_[node].can_start_ping();
+  return nodes_[node].can_start_ping(clock_.now());
 }
 
 bool NodeHealth::try_start_ping(NodeIndex node) {
   MutexLock lock(mutex_);
   Node& state = nodes_[node];
-  if (!state.can_start_ping()) return false;
-  state.ping_start = SteadyClock::now();
+  if (!state.can_start_ping(clock_.now())) return false;
+  state.ping_start = clock_.now();
   return true;
 }
 
 void NodeHealth::finish_ping(NodeIndex node, bool is_answered) {
   MutexLock lock(mutex_);
   Node& state = nodes_[node];
-  const SteadyClock::time_point now = SteadyClock::now();
+  const SteadyClock::time_point now = clock_.now();
   state.ping_end = now;
   state.ping_latency = is_answered ? std::optional(now - *state.ping_start) : std::nullopt;
-  if (!is_answered) state.failure.impose();
+  if (!is_answered) state.failure.start_period(clock_.now());
+  // A refused connection is no silence: the node's next process may be slow from its start.
+  const bool has_timed_out = !is_answered && now - *state.ping_start > kSuspectPingAllowance;
+  state.silence_start = has_timed_out ? std::optional(state.silence_start.value_or(*state.ping_start)) : std::nullopt;
   state.ping_start.reset();
   if (state.ping_latency) {
     mean_ping_latency_ +=

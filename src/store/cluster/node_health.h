@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/call_context.h"
+#include "base/clock.h"
 #include "base/mutex.h"
 #include "store/cluster/placement.h"
 
@@ -19,9 +20,11 @@ struct RequestClass {
 };
 
 // One client's view of which nodes to avoid. A node is judged against the other nodes, never against a fixed latency,
-// so a saturated client link or a uniformly slow store makes no node suspect. Thread-safe.
+// so a saturated client link or a uniformly slow store makes no node suspect. No I/O. Thread-safe.
 class NodeHealth {
  public:
+  explicit NodeHealth(const Clock& clock) : clock_(clock) {}
+
   // A suspect node has failed, has not answered a ping, or is much slower than the others. Once its penalty
   // expires, it gets one real request at a time until it proves healthy.
   bool is_suspect(NodeIndex node) const;
@@ -31,8 +34,14 @@ class NodeHealth {
   bool is_unresponsive(NodeIndex node) const;
   // True if a recent reply said that requests wait for admission.
   bool is_busy(NodeIndex node) const;
-  bool is_full(NodeIndex node) const;
-  size_t count_running_requests(NodeIndex node) const;
+  // True if every put has failed for a second or more, the last one recently.
+  bool is_failing_puts(NodeIndex node) const;
+  // True if that has lasted so long that the node is hung and not merely slow, whether or not it answers pings.
+  bool is_hung(NodeIndex node) const;
+  // True if pings have gone unanswered for so long that the node is unreachable and not merely slow.
+  bool is_silent(NodeIndex node) const;
+  // False if a put should not wait for the node: it is full, failing puts or unresponsive.
+  bool is_usable(NodeIndex node) const;
 
   // The age past which a request of the class is a straggler. `sibling_latency` is that of a request sent with it.
   SteadyClock::duration get_straggler_threshold(const RequestClass& request_class,
@@ -40,7 +49,7 @@ class NodeHealth {
   // The age past which an attempt is abandoned.
   Duration get_attempt_timeout(const RequestClass& request_class) const;
   // True if a comparable request that started no earlier than `start` has succeeded.
-  bool is_overtaken(const RequestClass& request_class, SteadyClock::time_point start) const;
+  bool has_newer_success(const RequestClass& request_class, SteadyClock::time_point start) const;
   // The lowest recent ping latency: what a request costs without queueing or transfer.
   SteadyClock::duration get_round_trip_time() const;
 
@@ -48,7 +57,7 @@ class NodeHealth {
   void record_end(NodeIndex node);
   void record_success(NodeIndex node, const RequestClass& request_class, SteadyClock::time_point start);
   void record_straggler(NodeIndex node, size_t node_count);
-  void record_failure(NodeIndex node);
+  void record_failure(NodeIndex node, const RequestClass& request_class, SteadyClock::time_point start);
   void record_busy(NodeIndex node);
   void record_full(NodeIndex node);
   // Both return false if the node has a running or a recent ping.
@@ -66,27 +75,31 @@ class NodeHealth {
   bool try_consume_failover_token();
 
  private:
-  // Doubles each time that it is imposed again after it expired.
+  // Doubles each time that it starts again after it expired.
   struct Penalty {
     SteadyClock::time_point end;
     Duration length{};
 
-    bool is_active() const { return SteadyClock::now() < end; }
-    void impose();
+    bool is_active(SteadyClock::time_point now) const { return now < end; }
+    void start_period(SteadyClock::time_point now);
   };
   struct Node {
     Penalty failure;
     Penalty slowness;
     Penalty fullness;
+    Penalty put_failure;
+    std::optional<SteadyClock::time_point> put_failure_start;  // Of the first failed put since the last success.
+    SteadyClock::time_point last_put_failure;
     int straggler_score = 0;
     size_t running_request_count = 0;
     std::optional<SteadyClock::time_point> ping_start;
     SteadyClock::time_point ping_end;
+    std::optional<SteadyClock::time_point> silence_start;  // Of the first of a series of pings that timed out.
     SteadyClock::time_point last_success;
     Deadline busy_until;
     std::optional<SteadyClock::duration> ping_latency;
 
-    bool can_start_ping() const;
+    bool can_start_ping(SteadyClock::time_point now) const;
   };
   struct Latencies {
     std::optional<double> mean_log_seconds;  // A geometric mean, which one slow node moves little.
@@ -101,6 +114,7 @@ class NodeHealth {
   static constexpr double kMaxRetryTokens = 100;
   static constexpr double kMaxFailoverTokens = 64;
 
+  const Clock& clock_;
   mutable Mutex mutex_;
   mutable std::map<NodeIndex, Node> nodes_ GUARDED_BY(mutex_);
   std::map<RequestClass, Latencies> latencies_ GUARDED_BY(mutex_);

@@ -16,6 +16,8 @@ struct NodeStatus {
   uint64_t queued_request_count = 0;
   bool accepts_puts = false;  // False if the node is full or draining, or if its disk has failed.
   std::map<std::string, uint64_t> injected_fault_counts;  // By kind, since the node started.
+  uint64_t change_token = 0;  // Changes with the set of fragments or their damage, and at a restart. 0 is unknown.
+  std::string disk_error;     // Empty unless the disk has failed or the data directory is gone.
 };
 
 struct NodeReport {

@@ -18,12 +18,12 @@ constexpr std::array<std::string_view, 3> kServerStateNames = {"active", "draini
 uint64_t hash_group(uint32_t group, uint64_t seed) { return XXH3_64bits_withSeed(&group, sizeof group, seed); }
 
 // Gives each newly selected node the fragment index of a node that is no longer selected, or else a vacant index.
-void update_homes(std::vector<NodeIndex>& homes, std::span<const NodeIndex> selected) {
-  for (NodeIndex& home : homes) {
-    if (!std::ranges::contains(selected, home)) home = kNoNode;
+void update_primary_nodes(std::vector<NodeIndex>& primary_nodes, std::span<const NodeIndex> selected) {
+  for (NodeIndex& primary : primary_nodes) {
+    if (!std::ranges::contains(selected, primary)) primary = kNoNode;
   }
   for (const NodeIndex node : selected) {
-    if (!std::ranges::contains(homes, node)) *std::ranges::find(homes, kNoNode) = node;
+    if (!std::ranges::contains(primary_nodes, node)) *std::ranges::find(primary_nodes, kNoNode) = node;
   }
 }
 
@@ -45,7 +45,8 @@ Result<PlacementMap> PlacementMap::parse(std::string_view text) {
       const auto state = std::ranges::find(kServerStateNames, member.at("state").get<std::string>());
       if (state == kServerStateNames.end()) return make_error(ErrorCode::kCorrupt, "placement map: unknown node state");
       map.members_.push_back({member.at("name"), member.at("address"), member.at("rack"),
-                              static_cast<ServerState>(state - kServerStateNames.begin())});
+                              static_cast<ServerState>(state - kServerStateNames.begin()),
+                              member.value("path_in_filesystem", "")});
     }
   } catch (const nlohmann::json::exception& exception) {
     return make_error(ErrorCode::kCorrupt, "malformed placement map: {}", exception.what());
@@ -63,7 +64,8 @@ std::string PlacementMap::serialize() const {
     members.push_back({{"name", member.name},
                        {"address", member.address},
                        {"rack", member.rack},
-                       {"state", get_member_state_name(member.state)}});
+                       {"state", get_member_state_name(member.state)},
+                       {"path_in_filesystem", member.path_in_filesystem}});
   }
   return nlohmann::json{{"format", kPlacementFormatVersion},
                         {"cluster_id", cluster_id_},
@@ -135,8 +137,8 @@ std::vector<NodeIndex> PlacementMap::rank_nodes(std::span<const NodeIndex> nodes
   return ranked;
 }
 
-// Rendezvous hashing selects the set of homes. Replaying the transitions assigns their fragment indexes, so that the
-// nodes that stay in the set keep theirs (journal/placement.md).
+// Rendezvous hashing selects the set of primary nodes. Replaying the transitions assigns their fragment indexes, so
+// that the nodes that stay in the set keep theirs (journal/placement.md).
 Placement PlacementMap::place_chunk(const Hash& chunk_id, size_t fragment_count) const {
   const uint32_t group = get_placement_group(chunk_id);
   std::vector<uint64_t> scores(members_.size());
@@ -147,27 +149,29 @@ Placement PlacementMap::place_chunk(const Hash& chunk_id, size_t fragment_count)
 
   Placement placement{std::vector<NodeIndex>(fragment_count, kNoNode), {}};
   std::vector<uint8_t> is_active(members_.size());
-  uint64_t entry_score = UINT64_MAX;  // A node that joins with a higher score cannot become a home.
+  uint64_t entry_score = UINT64_MAX;  // A node that joins with a higher score cannot become a primary node.
   for (const NodeIndex node : transitions_) {
     is_active[node] ^= 1;
-    if (is_active[node] ? scores[node] > entry_score : !std::ranges::contains(placement.homes, node)) continue;
+    if (is_active[node] ? scores[node] > entry_score : !std::ranges::contains(placement.primary_nodes, node)) continue;
     const std::vector<NodeIndex> selected = rank_nodes(nodes_by_score, is_active, fragment_count);
-    update_homes(placement.homes, selected);
-    // If the last home is the best node of its rack, then so is every home, and none has a higher score.
-    const auto get_domain = [this](NodeIndex home) { return failure_domains_[home]; };
+    update_primary_nodes(placement.primary_nodes, selected);
+    // If the last primary node is the best node of its rack, then so is every primary node, and none has a higher
+    // score.
+    const auto get_domain = [this](NodeIndex primary) { return failure_domains_[primary]; };
     const bool has_distinct_racks =
         selected.size() == fragment_count && std::ranges::count(selected, get_domain(selected.back()), get_domain) == 1;
     entry_score = has_distinct_racks ? scores[selected.back()] : UINT64_MAX;
   }
   // Without the rotation, the first nodes to join would hold all data fragments and serve all reads.
-  std::ranges::rotate(placement.homes, placement.homes.begin() + hash_group(group, 0) % fragment_count);
+  std::ranges::rotate(placement.primary_nodes, placement.primary_nodes.begin() + hash_group(group, 0) % fragment_count);
   for (const NodeIndex node : rank_nodes(nodes_by_score, is_active, members_.size())) {
-    if (!std::ranges::contains(placement.homes, node)) placement.spares.push_back(node);
+    if (!std::ranges::contains(placement.primary_nodes, node)) placement.fallback_nodes.push_back(node);
   }
   return placement;
 }
 
-NodeIndex PlacementMap::select_spare(std::span<const NodeIndex> candidates, std::span<const NodeIndex> occupied) const {
+NodeIndex PlacementMap::select_fallback_node(std::span<const NodeIndex> candidates,
+                                             std::span<const NodeIndex> occupied) const {
   NodeIndex best_node = kNoNode;
   ptrdiff_t best_count = PTRDIFF_MAX;
   for (const NodeIndex candidate : candidates) {

@@ -39,11 +39,12 @@ struct StoreMember {
   std::string address;
   std::string rack;  // Empty: the node is its own failure domain.
   ServerState state = ServerState::kActive;
+  std::string path_in_filesystem;  // Of the data directory, from which the node tells that its disk is not mounted.
 };
 
 struct Placement {
-  std::vector<NodeIndex> homes;   // By fragment index; kNoNode where there are too few active nodes.
-  std::vector<NodeIndex> spares;  // The other active nodes, in failover order.
+  std::vector<NodeIndex> primary_nodes;   // By fragment index; kNoNode where there are too few active nodes.
+  std::vector<NodeIndex> fallback_nodes;  // The other active nodes, in failover order.
 };
 
 // The store nodes of a cluster and the history of their changes, from which every client derives the same placement.
@@ -60,11 +61,11 @@ class PlacementMap {
   std::vector<NodeIndex> list_serving_nodes() const;
   size_t count_active_nodes() const;
 
-  // Activating or deactivating one node changes at most one home of a chunk.
+  // Activating or deactivating one node changes at most one primary node of a chunk.
   Placement place_chunk(const Hash& chunk_id, size_t fragment_count) const;
   // Returns the first of `candidates` whose rack has the fewest of the `occupied` nodes, or kNoNode if all are
   // occupied.
-  NodeIndex select_spare(std::span<const NodeIndex> candidates, std::span<const NodeIndex> occupied) const;
+  NodeIndex select_fallback_node(std::span<const NodeIndex> candidates, std::span<const NodeIndex> occupied) const;
 
   const std::string& cluster_id() const { return cluster_id_; }
   uint64_t version() const { return version_; }

@@ -19,8 +19,9 @@ namespace sparsefs::store {
 namespace {
 
 constexpr std::string_view kTargetPrefix = "/v1/";
-constexpr std::array<std::string_view, 11> kOperationNames = {"put",   "get",    "locate", "check", "delete", "list",
-                                                              "sweep", "repair", "status", "ping",  "faults"};
+constexpr std::array<std::string_view, 13> kOperationNames = {"put",    "get",    "locate",   "check",  "delete",
+                                                              "list",   "sweep",  "repair",   "status", "ping",
+                                                              "faults", "digest", "supersede"};
 constexpr size_t kMaxErrorMessageSize = 1024;
 
 constexpr std::array<std::pair<ErrorCode, int>, 10> kErrorStatuses = {{{ErrorCode::kInvalidArgument, 400},
@@ -38,18 +39,19 @@ constexpr std::array<std::pair<ErrorCode, int>, 10> kErrorStatuses = {{{ErrorCod
 
 // A missing key keeps its default and an unknown one is ignored, so that adjacent versions interoperate.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GroupRange, begin, end)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ErasureScheme, data_fragments, parity_fragments)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RepairOptions, bytes_per_second, dead_node_timeout, min_chunk_age)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RepairRequest, groups, placement_version, dead_nodes, absent_nodes,
-                                                full_nodes, options, is_rebuild_only)
+                                                full_nodes, options, is_rebuild_only, scheme)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RepairResult, scanned_chunk_count, rebuilt_fragment_count,
                                                 moved_fragment_count, written_bytes, degraded_chunk_count,
                                                 incomplete_chunk_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RepairReply, next_group, result)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RepairReply, next_group, result, found_no_work)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SweepReply, next_group, deleted_fragment_count, deleted_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, placement_version, capacity_bytes, used_bytes,
                                                 available_bytes, fragment_count, damaged_fragment_count,
                                                 active_request_count, queued_request_count, accepts_puts,
-                                                injected_fault_counts)
+                                                injected_fault_counts, change_token, disk_error)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeFaults, latency_ms, bandwidth_mibps, error_rate, corrupt_rate,
                                                 drop_reply_rate, stall_puts, stall_gets)
 
@@ -126,6 +128,8 @@ Buffer encode_fragment_request(const FragmentRequest& request) {
   encoder.write_varint(request.range.offset);
   encoder.write_varint(request.range.length);
   encoder.write_varint(request.placement_version);
+  encoder.write_fixed(request.replacement.data_fragments);
+  encoder.write_fixed(request.replacement.parity_fragments);
   return Buffer::copy_from(encoder.get_bytes());
 }
 
@@ -137,6 +141,8 @@ Result<FragmentRequest> decode_fragment_request(const Buffer& body) {
   range.offset = decoder.read_varint(payload_size);
   range.length = decoder.read_varint(payload_size - range.offset);
   request.placement_version = decoder.read_varint();
+  if (decoder.get_remaining_size() > 0)
+    request.replacement = {decoder.read_fixed<uint8_t>(), decoder.read_fixed<uint8_t>()};
   if (!decoder.is_valid() || range.offset % format::kBlockSize != 0 ||
       (range.end() % format::kBlockSize != 0 && range.end() != payload_size)) {
     return make_error(ErrorCode::kInvalidArgument, "the range must be whole blocks of the {}-byte payload",

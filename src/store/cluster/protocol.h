@@ -11,7 +11,21 @@
 
 namespace sparsefs::store {
 
-enum class Operation { kPut, kGet, kLocate, kCheck, kDelete, kList, kSweep, kRepair, kStatus, kPing, kFaults };
+enum class Operation {
+  kPut,
+  kGet,
+  kLocate,
+  kCheck,
+  kDelete,
+  kList,
+  kSweep,
+  kRepair,
+  kStatus,
+  kPing,
+  kFaults,
+  kDigest,
+  kSupersede
+};
 
 std::string get_operation_target(Operation operation);
 std::optional<Operation> parse_operation_target(std::string_view target);
@@ -34,11 +48,12 @@ net::HttpResponse make_error_response(const Error& error);
 // Returns the body of a successful response, or the error that make_error_response encoded.
 Result<Buffer> parse_response(const net::HttpResponse& response);
 
-// The request of get, locate, check and delete. Locate uses only the chunk key.
+// The request of get, locate, check, delete and supersede. Locate uses only the chunk key.
 struct FragmentRequest {
   FragmentId id;
   ByteRange range;                 // For get: whole blocks of the payload.
-  uint64_t placement_version = 0;  // For check and delete.
+  uint64_t placement_version = 0;  // For check, delete and supersede.
+  ErasureScheme replacement;       // For supersede: the scheme under which the chunk is complete.
 };
 Buffer encode_fragment_request(const FragmentRequest& request);
 Result<FragmentRequest> decode_fragment_request(const Buffer& body);
@@ -52,6 +67,26 @@ struct StoredFragment {
 Buffer encode_fragment_list(std::span<const StoredFragment> fragments);
 Result<std::vector<StoredFragment>> decode_fragment_list(const Buffer& body);
 
+// The request of digest is a list of placement groups, and its reply a list of their digests.
+template <std::integral Integer>
+Buffer encode_integer_list(std::span<const Integer> values) {
+  format::ByteEncoder encoder;
+  for (const Integer value : values) encoder.write_fixed(value);
+  return Buffer::copy_from(encoder.get_bytes());
+}
+
+template <std::integral Integer>
+Result<std::vector<Integer>> decode_integer_list(const Buffer& body) {
+  if (body.size() % sizeof(Integer) != 0 || body.size() / sizeof(Integer) > kGroupCount) {
+    return make_error(ErrorCode::kInvalidArgument, "{} bytes are not a list of at most {} integers", body.size(),
+                      kGroupCount);
+  }
+  format::ByteDecoder decoder(body.span());
+  std::vector<Integer> values(body.size() / sizeof(Integer));
+  for (Integer& value : values) value = decoder.read_fixed<Integer>();
+  return values;
+}
+
 struct RepairRequest {
   GroupRange groups;
   uint64_t placement_version = 0;
@@ -60,12 +95,14 @@ struct RepairRequest {
   std::vector<NodeIndex> full_nodes;
   RepairOptions options;
   bool is_rebuild_only = false;  // Leaves the chunks alone whose fragments are only misplaced or surplus.
+  ErasureScheme scheme;          // The configured one.
 };
 
 // Sweep and repair return after a few seconds; the caller continues at `next_group`.
 struct RepairReply {
   uint32_t next_group = 0;
   RepairResult result;
+  bool found_no_work = false;  // Another request would do nothing either, until a fragment or a node changes.
 };
 struct SweepReply {
   uint32_t next_group = 0;

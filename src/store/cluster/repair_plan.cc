@@ -1,5 +1,6 @@
 #include "store/cluster/repair_plan.h"
 
+#include <ranges>
 #include <set>
 
 namespace sparsefs::store {
@@ -37,14 +38,15 @@ std::set<uint8_t> list_indexes(std::span<const FragmentHolder> holders, bool inc
   return indexes;
 }
 
-std::vector<NodeIndex> select_targets(const PlacementMap& map, const Placement& placement,
+std::vector<NodeIndex> select_targets(const PlacementMap& map, const ChunkLayout& layout, const Placement& placement,
                                       std::span<const NodeAvailability> availability,
                                       std::span<const FragmentHolder> holders) {
-  const auto is_writable = [&](NodeIndex node) { return availability[node] == NodeAvailability::kWritable; };
-  std::vector<NodeIndex> targets = placement.homes;
+  const auto is_writable = [&](NodeIndex node) { return availability[node] <= NodeAvailability::kSlow; };
+  std::vector<NodeIndex> targets = placement.primary_nodes;
   for (size_t index = 0; index < targets.size(); ++index) {
-    const NodeIndex home = targets[index];
-    if (home != kNoNode && !is_writable(home) && !holds_fragment(holders, index, home)) targets[index] = kNoNode;
+    const NodeIndex primary = targets[index];
+    if (primary != kNoNode && !is_writable(primary) && !holds_fragment(holders, index, primary))
+      targets[index] = kNoNode;
   }
   for (size_t index = 0; index < targets.size(); ++index) {
     if (targets[index] != kNoNode) continue;
@@ -52,46 +54,107 @@ std::vector<NodeIndex> select_targets(const PlacementMap& map, const Placement& 
       return map.members()[node].state == ServerState::kActive && !std::ranges::contains(targets, node);
     });
   }
-  // Waiting for an absent home saves a rebuild, but only while the chunk can afford one more loss.
-  const bool can_wait = list_indexes(holders, false).size() > holders.front().fragment.id.layout.count_data_fragments();
-  std::vector<NodeIndex> spares;
-  std::ranges::copy_if(placement.spares, std::back_inserter(spares), is_writable);
+  // Waiting for an absent primary node saves a rebuild, but only while the chunk can afford one more loss.
+  const bool can_wait = list_indexes(holders, false).size() > layout.count_data_fragments();
+  std::vector<NodeIndex> fallback_nodes;
+  std::ranges::copy_if(placement.fallback_nodes, std::back_inserter(fallback_nodes), is_writable);
+  std::ranges::stable_sort(fallback_nodes, {}, [&](NodeIndex node) { return availability[node]; });
   for (size_t index = 0; index < targets.size(); ++index) {
-    const NodeIndex home = placement.homes[index];
-    const bool is_deferred = can_wait && home != kNoNode && availability[home] == NodeAvailability::kAbsent;
-    if (targets[index] == kNoNode && !is_deferred) targets[index] = map.select_spare(spares, targets);
+    const NodeIndex primary = placement.primary_nodes[index];
+    const bool is_deferred = can_wait && primary != kNoNode && availability[primary] == NodeAvailability::kAbsent;
+    if (targets[index] == kNoNode && !is_deferred) targets[index] = map.select_fallback_node(fallback_nodes, targets);
   }
   return targets;
 }
 
-}  // namespace
-
-RepairPlan plan_repair(const PlacementMap& map, std::span<const NodeAvailability> availability,
-                       std::span<const FragmentHolder> holders) {
-  const ChunkLayout& layout = holders.front().fragment.id.layout;
-  RepairPlan plan;
-  // A damaged fragment still has intact blocks, which may be enough.
-  plan.is_recoverable = list_indexes(holders, true).size() >= layout.count_data_fragments();
-  if (!plan.is_recoverable) return plan;
-
+// `holders` are those of `layout`, and may be none.
+RepairPlan plan_layout(const PlacementMap& map, std::span<const NodeAvailability> availability,
+                       const ChunkLayout& layout, std::span<const FragmentHolder> holders) {
   const Placement placement = map.place_chunk(layout.chunk.key.id, layout.count_fragments());
-  plan.targets = select_targets(map, placement, availability, holders);
+  RepairPlan plan{.is_recoverable = true,
+                  .layout = layout,
+                  .targets = select_targets(map, layout, placement, availability, holders)};
   for (size_t index = 0; index < plan.targets.size(); ++index) {
     const NodeIndex target = plan.targets[index];
     if (target == kNoNode || holds_fragment(holders, index, target)) continue;
     plan.transfers.emplace_back(index, find_holder(holders, index, [](NodeIndex) { return true; }), target);
   }
   if (!plan.is_complete()) return plan;
-  // Two passes may pick different spares, so one spare's copy never justifies deleting another's. All passes under one
-  // version agree on the homes and on the inactive nodes.
+  // Two passes may pick different fallback nodes, so one fallback node's copy never justifies deleting another's. All
+  // passes under one version agree on the primary nodes and on the inactive nodes.
   for (const FragmentHolder& holder : holders) {
     const NodeIndex target = plan.targets[holder.fragment.id.index];
-    if (holder.node != target && (target == placement.homes[holder.fragment.id.index] ||
+    if (holder.node != target && (target == placement.primary_nodes[holder.fragment.id.index] ||
                                   map.members()[holder.node].state != ServerState::kActive)) {
       plan.surplus.push_back(holder);
     }
   }
   return plan;
+}
+
+ErasureScheme get_scheme(const FragmentHolder& holder) { return holder.fragment.id.layout.scheme; }
+
+bool have_same_scheme(const FragmentHolder& left, const FragmentHolder& right) {
+  return get_scheme(left) == get_scheme(right);
+}
+
+// Returns the schemes that the chunk has or should get, the greatest first.
+std::vector<ErasureScheme> list_candidate_schemes(std::span<const FragmentHolder> holders,
+                                                  ErasureScheme configured_scheme) {
+  std::vector<ErasureScheme> schemes;
+  const ChunkLayout& greatest = holders.back().fragment.id.layout;
+  if (configured_scheme.parity_fragments == greatest.scheme.parity_fragments && configured_scheme > greatest.scheme &&
+      configured_scheme.data_fragments <= kMaxDataFragments &&
+      ChunkLayout{greatest.chunk, configured_scheme}.count_fragments() > greatest.count_fragments()) {
+    schemes.push_back(configured_scheme);
+  }
+  for (const FragmentHolder& holder : holders | std::views::reverse) {
+    if (!std::ranges::contains(schemes, get_scheme(holder))) schemes.push_back(get_scheme(holder));
+  }
+  return schemes;
+}
+
+}  // namespace
+
+void sort_holders(std::vector<FragmentHolder>& holders) {
+  std::ranges::sort(holders, [](const FragmentHolder& left, const FragmentHolder& right) {
+    return left.fragment.id < right.fragment.id || (left.fragment.id == right.fragment.id && left.node < right.node);
+  });
+}
+
+// Only lesser schemes are ever deleted, so concurrent passes cannot delete each other's results.
+RepairPlan plan_repair(const PlacementMap& map, std::span<const NodeAvailability> availability,
+                       std::span<const FragmentHolder> holders, ErasureScheme configured_scheme) {
+  const Redundancy redundancy = assess_redundancy(holders);
+  if (!redundancy.is_readable()) return {};
+  RepairPlan best_plan;
+  for (const ErasureScheme scheme : list_candidate_schemes(holders, configured_scheme)) {
+    const auto scheme_holders = std::ranges::equal_range(holders, scheme, {}, get_scheme);
+    RepairPlan plan = plan_layout(map, availability, {redundancy.layout.chunk, scheme}, scheme_holders);
+    plan.restores_redundancy =
+        !redundancy.is_full() && std::ranges::contains(plan.transfers, kNoNode, &RepairPlan::Transfer::source);
+    if (plan.is_complete()) {
+      plan.superseded.assign(holders.begin(), scheme_holders.begin());
+      return plan;
+    }
+    if (scheme == redundancy.layout.scheme) best_plan = std::move(plan);
+  }
+  return best_plan;
+}
+
+Redundancy assess_redundancy(std::span<const FragmentHolder> holders) {
+  const auto get_rank = [](const Redundancy& state) {
+    return std::tuple(state.is_readable(), state.is_full(),
+                      static_cast<int64_t>(state.intact_count) - state.layout.count_data_fragments());
+  };
+  std::optional<Redundancy> best;
+  for (const auto scheme_holders : holders | std::views::chunk_by(have_same_scheme)) {
+    const Redundancy state{scheme_holders.front().fragment.id.layout, count_independent_fragments(scheme_holders),
+                           list_indexes(scheme_holders, true).size()};
+    if (!best || get_rank(state) >= get_rank(*best)) best = state;
+  }
+  CHECK(best.has_value());
+  return *best;
 }
 
 size_t count_independent_fragments(std::span<const FragmentHolder> holders) {

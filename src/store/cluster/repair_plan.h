@@ -6,6 +6,7 @@ namespace sparsefs::store {
 
 enum class NodeAvailability {
   kWritable,
+  kSlow,  // Writable, but the last choice among fallback nodes.
   kFull,
   kAbsent,  // Unreachable, but expected back with its fragments.
   kDead,
@@ -16,7 +17,13 @@ struct FragmentHolder {
   NodeIndex node = kNoNode;
 };
 
-// What brings one chunk to full redundancy at its homes.
+// Sorts by fragment ID, so by chunk and then by scheme.
+void sort_holders(std::vector<FragmentHolder>& holders);
+inline bool have_same_chunk(const FragmentHolder& left, const FragmentHolder& right) {
+  return left.fragment.id.layout.chunk == right.fragment.id.layout.chunk;
+}
+
+// What brings one chunk to full redundancy at its primary nodes.
 struct RepairPlan {
   struct Transfer {
     uint8_t index;
@@ -25,17 +32,37 @@ struct RepairPlan {
   };
 
   bool is_recoverable = false;
-  std::vector<NodeIndex> targets;  // By fragment index, all distinct; kNoNode where no node can take the fragment.
+  ChunkLayout layout;                // Of the fragments that the other fields name.
+  bool restores_redundancy = false;  // False if the plan only moves, converts or deletes fragments.
+  std::vector<NodeIndex> targets;    // By fragment index, all distinct; kNoNode where no node can take the fragment.
   std::vector<Transfer> transfers;
   // Copies that may be deleted once every transfer has succeeded, and their target has confirmed its own copy.
   std::vector<FragmentHolder> surplus;
+  // Fragments of lesser schemes, which may be deleted once every target has confirmed its fragment.
+  std::vector<FragmentHolder> superseded;
 
+  bool has_work() const { return !transfers.empty() || !surplus.empty() || !superseded.empty(); }
   bool is_complete() const { return is_recoverable && !std::ranges::contains(targets, kNoNode); }
 };
 
-// `holders` are the fragments of one layout on the reachable nodes; `availability` is by node index.
+// `holders` are the sorted fragments of one chunk on the reachable nodes; `availability` is by node index. The plan is
+// for the greatest scheme that can be completed. That may be `configured_scheme`, if the chunk has the same parity
+// count and fewer data fragments.
 RepairPlan plan_repair(const PlacementMap& map, std::span<const NodeAvailability> availability,
-                       std::span<const FragmentHolder> holders);
+                       std::span<const FragmentHolder> holders, ErasureScheme configured_scheme = {});
+
+struct Redundancy {
+  ChunkLayout layout;
+  size_t intact_count = 0;  // On pairwise distinct nodes.
+  size_t index_count = 0;   // With the damaged ones, whose intact blocks may be enough.
+
+  bool is_full() const { return intact_count == layout.count_fragments(); }
+  bool is_readable() const { return index_count >= layout.count_data_fragments(); }
+};
+
+// Returns the state of the scheme that survives the most losses. `holders` are the sorted fragments of one chunk, at
+// least one.
+Redundancy assess_redundancy(std::span<const FragmentHolder> holders);
 
 // Returns the largest number of different intact fragments that are on pairwise distinct nodes.
 size_t count_independent_fragments(std::span<const FragmentHolder> holders);

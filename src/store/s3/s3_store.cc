@@ -56,13 +56,9 @@ class S3Store : public StoreBackend {
     return read_blocks(chunk, range, /*checks_every_table=*/false, context);
   }
 
-  // Reads the last byte, which a truncated object lacks too.
+  // Downloads the object: its size and its stored checksum say nothing about the bytes that it holds now.
   bool is_stored(const format::ChunkRef& chunk, const CallContext& context) override {
-    const ByteRange last_byte{compute_object_range(chunk.length, {0, chunk.length}).end() - 1, 1};
-    const auto bytes = run_transfer(get_window_, last_byte.length, context, [&] {
-      return bucket_->get_object(format_object_key(chunk.key), last_byte, context);
-    });
-    return bytes && !bytes->empty();
+    return read_blocks(chunk, {0, chunk.length}, /*checks_every_table=*/true, context).has_value();
   }
 
   // A bucket has no capacity.

@@ -186,6 +186,20 @@ def test_fsck_names_files_with_damaged_or_missing_objects(start_s3_cluster, mini
         assert failure.value.errno == errno.EIO
 
 
+def test_good_copy_replaces_an_object_with_one_flipped_bit(start_s3_cluster, minio, prefix):
+    cluster = start_s3_cluster()
+    contents = publish_file(cluster.mounts[0] / "model", 8 * MIB)
+    sizes = minio.list_objects(f"{prefix}/chunks/")
+    key = max(sizes, key=sizes.get)
+    damaged = bytearray(minio.send_request("GET", key))
+    damaged[1000] ^= 1
+    minio.send_request("PUT", key, bytes(damaged))
+    (cluster.mounts[0] / "model").write_bytes(contents)
+    assert cluster.get_stats(0)["unchanged_bytes"] == 4 * MIB
+    is_equal = (cluster.mounts[1] / "model").read_bytes() == contents
+    assert is_equal
+
+
 def test_prefix_is_bound_to_one_cluster(start_s3_cluster, minio, prefix):
     owner = start_s3_cluster(mounts=1)
     publish_file(owner.mounts[0] / "file", MIB)

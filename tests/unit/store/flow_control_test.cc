@@ -1,9 +1,8 @@
 #include <gtest/gtest.h>
 
-#include <thread>
-
 #include "store/cluster/node_health.h"
 #include "store/transfer_window.h"
+#include "support/manual_clock.h"
 
 namespace sparsefs::store {
 namespace {
@@ -27,8 +26,83 @@ TEST(TransferWindow, ShrinksUnderQueueingButNeverCloses) {
   EXPECT_EQ(fill_window(window, 1s, 4 * kMiB), 4);
 }
 
-TEST(NodeHealth, OnlyAMinorityOfNodesIsEverSlow) {
-  NodeHealth health;
+TEST(WindowPolicy, GrowsOnlyWhileTransfersWait) {
+  WindowPolicy policy;
+  const uint64_t initial_limit = policy.limit_bytes();
+  for (const bool has_waiters : {false, true}) {
+    ASSERT_TRUE(policy.try_start_transfer(kMiB));
+    policy.finish_transfer({kMiB, 10ms, 400ms, has_waiters});
+    EXPECT_EQ(policy.limit_bytes(), initial_limit + (has_waiters ? kMiB : 0));
+  }
+}
+
+class NodeHealthTest : public testing::Test {
+ protected:
+  // Lets `duration` pass while node 1 answers its pings.
+  void advance_with_answers(Duration duration) {
+    clock.advance(duration - 1ms);
+    if (!health.try_start_ping(1)) return;
+    clock.advance(1ms);
+    health.finish_ping(1, true);
+  }
+
+  ManualClock clock;
+  NodeHealth health{clock};
+};
+
+TEST_F(NodeHealthTest, SlowNodeIsUnresponsiveLongBeforeItIsSilent) {
+  ASSERT_TRUE(health.try_start_ping(0));
+  advance_with_answers(3s);
+  EXPECT_TRUE(health.is_usable(0));
+  advance_with_answers(2s);
+  EXPECT_FALSE(health.is_usable(0));
+  EXPECT_FALSE(health.is_silent(0));
+  advance_with_answers(6s);
+  EXPECT_TRUE(health.is_silent(0));
+  health.finish_ping(0, true);
+  EXPECT_TRUE(health.is_usable(0));
+}
+
+TEST_F(NodeHealthTest, SilenceContinuesAcrossPingsThatTimeOutButNotAcrossRefusals) {
+  for (const Duration failure_delay : {Duration(15s), Duration(1ms)}) {
+    ASSERT_TRUE(health.try_start_ping(0));
+    clock.advance(failure_delay);
+    health.finish_ping(0, false);
+    clock.advance(1min);
+    ASSERT_TRUE(health.try_start_ping(0));
+    EXPECT_FALSE(health.is_silent(0));
+    advance_with_answers(1s);
+    EXPECT_EQ(health.is_silent(0), failure_delay == 15s);
+    health.finish_ping(0, true);
+    clock.advance(1min);
+  }
+}
+
+TEST_F(NodeHealthTest, OnlyLastingPutFailuresMakeANodeUnusable) {
+  const RequestClass put_class{.is_put = true};
+  health.record_failure(0, put_class, clock.now());
+  EXPECT_TRUE(health.is_usable(0));
+  clock.advance(1s);
+  health.record_failure(0, put_class, clock.now());
+  health.record_success(0, {}, clock.now());
+  EXPECT_FALSE(health.is_usable(0));
+  health.record_success(0, put_class, clock.now());
+  health.record_failure(0, put_class, clock.now());
+  EXPECT_TRUE(health.is_usable(0));
+}
+
+TEST_F(NodeHealthTest, NodeIsHungAfterTwoTimeoutsWithoutASuccessfulPut) {
+  for (const Duration timeout : {Duration(15s), Duration(30s)}) {
+    const SteadyClock::time_point start = clock.now();
+    clock.advance(timeout);
+    health.record_failure(0, {.is_put = true}, start);
+    EXPECT_EQ(health.is_hung(0), timeout == 30s);
+  }
+  health.record_success(0, {.is_put = true}, clock.now());
+  EXPECT_FALSE(health.is_hung(0));
+}
+
+TEST_F(NodeHealthTest, OnlyAMinorityOfNodesIsEverSlow) {
   for (NodeIndex node = 0; node < 4; ++node) {
     for (int count = 0; count < 10; ++count) health.record_straggler(node, 4);
   }
@@ -36,50 +110,44 @@ TEST(NodeHealth, OnlyAMinorityOfNodesIsEverSlow) {
   for (NodeIndex node = 1; node < 4; ++node) EXPECT_FALSE(health.is_suspect(node));
 }
 
-TEST(NodeHealth, ThresholdFollowsTheLatencyOfAllNodes) {
-  NodeHealth health;
-  for (NodeIndex node = 0; node < 6; ++node) health.record_success(node, {}, SteadyClock::now() - 10s);
+TEST_F(NodeHealthTest, ThresholdFollowsTheLatencyOfAllNodes) {
+  for (NodeIndex node = 0; node < 6; ++node) health.record_success(node, {}, clock.now() - 10s);
   EXPECT_GT(health.get_straggler_threshold({}, 0s), 20s);
   EXPECT_GT(health.get_attempt_timeout({}), 30s);
 }
 
-TEST(NodeHealth, OneSlowSiblingDoesNotSetTheThreshold) {
-  NodeHealth health;
-  const SteadyClock::time_point start = SteadyClock::now() - 200ms;
+TEST_F(NodeHealthTest, OneSlowSiblingDoesNotSetTheThreshold) {
+  const SteadyClock::time_point start = clock.now() - 200ms;
   for (NodeIndex node = 0; node < 5; ++node) health.record_success(node, {}, start);
-  std::this_thread::sleep_for(2s);
+  clock.advance(2s);
   health.record_success(5, {}, start);
   EXPECT_LT(health.get_straggler_threshold({}, 0s), 2s);
 }
 
-TEST(NodeHealth, OneStragglerSufficesAtANodeThatReportsAQueue) {
-  NodeHealth health;
+TEST_F(NodeHealthTest, OneStragglerSufficesAtANodeThatReportsAQueue) {
   health.record_busy(1);
   for (NodeIndex node = 0; node < 2; ++node) health.record_straggler(node, 12);
   EXPECT_FALSE(health.is_suspect(0));
   EXPECT_TRUE(health.is_suspect(1));
 }
 
-TEST(NodeHealth, SuccessesRefillTheRetryBudget) {
-  NodeHealth health;
+TEST_F(NodeHealthTest, SuccessesRefillTheRetryBudget) {
   while (health.try_consume_retry_token()) continue;
-  for (int count = 0; count < 15; ++count) health.record_success(0, {}, SteadyClock::now());
+  for (int count = 0; count < 15; ++count) health.record_success(0, {}, clock.now());
   EXPECT_TRUE(health.try_consume_retry_token());
   EXPECT_FALSE(health.try_consume_retry_token());
 }
 
-TEST(NodeHealth, SustainedFailoversAreOneInTwentySuccesses) {
-  NodeHealth health;
+TEST_F(NodeHealthTest, SustainedFailoversAreOneInTwentySuccesses) {
   while (health.try_consume_failover_token()) continue;
-  for (int count = 0; count < 30; ++count) health.record_success(0, {}, SteadyClock::now());
+  for (int count = 0; count < 30; ++count) health.record_success(0, {}, clock.now());
   EXPECT_TRUE(health.try_consume_failover_token());
   EXPECT_FALSE(health.try_consume_failover_token());
 }
 
-TEST(NodeHealth, HedgesAndRetriesShareOnePercentOfTheSuccesses) {
-  NodeHealth health;
+TEST_F(NodeHealthTest, HedgesAndRetriesShareOnePercentOfTheSuccesses) {
   EXPECT_FALSE(health.try_consume_hedge_token());
-  for (int count = 0; count < 250; ++count) health.record_success(0, {}, SteadyClock::now());
+  for (int count = 0; count < 250; ++count) health.record_success(0, {}, clock.now());
   EXPECT_TRUE(health.try_consume_retry_token());
   EXPECT_TRUE(health.try_consume_hedge_token());
   EXPECT_FALSE(health.try_consume_hedge_token());

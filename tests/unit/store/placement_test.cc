@@ -35,8 +35,8 @@ TEST(Placement, OneMembershipChangeMovesOnlyThatNodesFragments) {
       }
       map.update_member(member);
       for (uint32_t group = 0; group < 200; ++group) {
-        const auto before = previous.place_chunk(make_group_hash(group), 6).homes;
-        const auto after = map.place_chunk(make_group_hash(group), 6).homes;
+        const auto before = previous.place_chunk(make_group_hash(group), 6).primary_nodes;
+        const auto after = map.place_chunk(make_group_hash(group), 6).primary_nodes;
         for (size_t index = 0; index < 6; ++index) {
           ASSERT_TRUE(before[index] == after[index] || before[index] == node || after[index] == node);
         }
@@ -49,30 +49,31 @@ TEST(Placement, EveryNodeGetsAnEqualShareOfEachFragmentIndex) {
   const PlacementMap map = make_map(12);
   std::map<std::pair<NodeIndex, size_t>, int> counts;
   for (uint32_t group = 0; group < kGroupCount; ++group) {
-    const auto homes = map.place_chunk(make_group_hash(group), 6).homes;
-    for (size_t index = 0; index < 6; ++index) ++counts[{homes[index], index}];
+    const auto primary_nodes = map.place_chunk(make_group_hash(group), 6).primary_nodes;
+    for (size_t index = 0; index < 6; ++index) ++counts[{primary_nodes[index], index}];
   }
   ASSERT_EQ(counts.size(), 12 * 6);
   for (const auto& [key, count] : counts) EXPECT_NEAR(count, kGroupCount / 12.0, kGroupCount / 12.0 * 0.05);
 }
 
-TEST(Placement, FragmentsAndTheirSparesSpreadOverRacks) {
+TEST(Placement, FragmentsAndTheirFallbackNodesSpreadOverRacks) {
   const PlacementMap map = make_map(14, 3);
   for (uint32_t group = 0; group < 500; ++group) {
     Placement placement = map.place_chunk(make_group_hash(group), 6);
-    ASSERT_EQ(std::set(placement.homes.begin(), placement.homes.end()).size(), 6);
-    ASSERT_EQ(placement.spares.size(), 8);
+    ASSERT_EQ(std::set(placement.primary_nodes.begin(), placement.primary_nodes.end()).size(), 6);
+    ASSERT_EQ(placement.fallback_nodes.size(), 8);
     for (const NodeIndex rack : {0, 1, 2}) {
-      ASSERT_EQ(std::ranges::count_if(placement.homes, [&](NodeIndex node) { return node % 3 == rack; }), 2);
+      ASSERT_EQ(std::ranges::count_if(placement.primary_nodes, [&](NodeIndex node) { return node % 3 == rack; }), 2);
     }
-    const NodeIndex failed_node = std::exchange(placement.homes[0], kNoNode);
-    ASSERT_EQ(map.select_spare(placement.spares, placement.homes) % 3, failed_node % 3);
+    const NodeIndex failed_node = std::exchange(placement.primary_nodes[0], kNoNode);
+    ASSERT_EQ(map.select_fallback_node(placement.fallback_nodes, placement.primary_nodes) % 3, failed_node % 3);
   }
 }
 
 // Stored data depends on these values: a change of the hash or of the ranking would move every fragment.
 TEST(Placement, IsStableAcrossVersions) {
-  EXPECT_EQ(make_map(10).place_chunk(make_group_hash(12345), 6).homes, (std::vector<NodeIndex>{5, 0, 7, 2, 8, 6}));
+  EXPECT_EQ(make_map(10).place_chunk(make_group_hash(12345), 6).primary_nodes,
+            (std::vector<NodeIndex>{5, 0, 7, 2, 8, 6}));
 }
 
 TEST(Placement, MapSurvivesSerializationAndRefusesANewerFormat) {
@@ -81,7 +82,7 @@ TEST(Placement, MapSurvivesSerializationAndRefusesANewerFormat) {
   std::string text = map.serialize();
   const PlacementMap parsed = PlacementMap::parse(text).value();
   EXPECT_EQ(parsed.serialize(), text);
-  EXPECT_EQ(parsed.place_chunk({}, 6).homes, map.place_chunk({}, 6).homes);
+  EXPECT_EQ(parsed.place_chunk({}, 6).primary_nodes, map.place_chunk({}, 6).primary_nodes);
   EXPECT_TRUE(has_error_code(PlacementMap::parse(text.substr(1)), ErrorCode::kCorrupt));
   text.replace(text.find("\"format\":1"), 10, "\"format\":2");
   EXPECT_TRUE(has_error_code(PlacementMap::parse(text), ErrorCode::kUnsupported));
@@ -95,30 +96,31 @@ class RepairPlanTest : public testing::Test {
   const ChunkLayout layout{{{1, {}}, 100}, {1, 2}};
   const Placement placement = map.place_chunk({}, 3);
   std::vector<NodeAvailability> availability = std::vector(6, NodeAvailability::kWritable);
-  std::vector<FragmentHolder> holders = {make_holder(0, placement.homes[0]), make_holder(1, placement.homes[1])};
+  std::vector<FragmentHolder> holders = {make_holder(0, placement.primary_nodes[0]),
+                                         make_holder(1, placement.primary_nodes[1])};
 };
 
-TEST_F(RepairPlanTest, WaitsForAnAbsentHomeOnlyWhileASpareFragmentRemains) {
-  availability[placement.homes[2]] = NodeAvailability::kAbsent;
+TEST_F(RepairPlanTest, WaitsForAnAbsentPrimaryNodeOnlyWhileTheChunkSurvivesAnotherLoss) {
+  availability[placement.primary_nodes[2]] = NodeAvailability::kAbsent;
   EXPECT_TRUE(plan_repair(map, availability, holders).transfers.empty());
-  availability[placement.homes[1]] = NodeAvailability::kAbsent;
+  availability[placement.primary_nodes[1]] = NodeAvailability::kAbsent;
   holders.pop_back();
   EXPECT_EQ(plan_repair(map, availability, holders).transfers.size(), 2);
 }
 
 TEST_F(RepairPlanTest, OnlyTheHomesCopyJustifiesADeletion) {
-  holders.push_back(make_holder(2, placement.spares[0]));
-  holders.push_back(make_holder(2, placement.spares[1]));
+  holders.push_back(make_holder(2, placement.fallback_nodes[0]));
+  holders.push_back(make_holder(2, placement.fallback_nodes[1]));
   EXPECT_EQ(plan_repair(map, availability, holders).surplus.size(), 2);
-  availability[placement.homes[2]] = NodeAvailability::kDead;
+  availability[placement.primary_nodes[2]] = NodeAvailability::kDead;
   const RepairPlan plan = plan_repair(map, availability, holders);
   EXPECT_TRUE(plan.is_complete() && plan.transfers.empty() && plan.surplus.empty());
 }
 
 TEST_F(RepairPlanTest, TwoFragmentsOnOneNodeCountOnce) {
-  holders.push_back(make_holder(2, placement.homes[0]));
+  holders.push_back(make_holder(2, placement.primary_nodes[0]));
   EXPECT_EQ(count_independent_fragments(holders), 2);
-  holders.push_back(make_holder(0, placement.spares[0]));
+  holders.push_back(make_holder(0, placement.fallback_nodes[0]));
   EXPECT_EQ(count_independent_fragments(holders), 3);
 }
 

@@ -3,7 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <deque>
-#include <thread>
+
+#include "support/manual_clock.h"
 
 namespace sparsefs::store_server {
 namespace {
@@ -15,24 +16,25 @@ class AdmissionQueueTest : public testing::Test {
   void enqueue(const std::string& client, size_t count, Priority priority = Priority::kCommit,
                Deadline deadline = Deadline::max()) {
     for (size_t index = 0; index < count; ++index) {
-      queue->enqueue({client, priority, kMiB, deadline}, [this, client](AdmissionQueue::Ticket ticket) {
-        (ticket ? admitted : rejected) += client;
-        if (ticket) tickets.push_back(std::move(ticket));
+      queue->enqueue({client, priority, kMiB, deadline}, [this, client](AdmissionPermit permit) {
+        (permit ? admitted : rejected) += client;
+        if (permit) permits.push_back(std::move(permit));
       });
     }
   }
 
   void complete_requests(size_t count) {
     for (size_t index = 0; index < count; ++index) {
-      const AdmissionQueue::Ticket ticket = std::move(tickets.front());
-      tickets.pop_front();
+      const AdmissionPermit permit = std::move(permits.front());
+      permits.pop_front();
     }
   }
 
-  std::shared_ptr<AdmissionQueue> queue = std::make_shared<AdmissionQueue>(kMiB, 100);
+  ManualClock clock;
+  std::shared_ptr<AdmissionQueue> queue = std::make_shared<AdmissionQueue>(clock, AdmissionLimits{kMiB, 100});
   std::string admitted;
   std::string rejected;
-  std::deque<AdmissionQueue::Ticket> tickets;
+  std::deque<AdmissionPermit> permits;
 };
 
 TEST_F(AdmissionQueueTest, ClientsAlternateWhateverTheirBacklog) {
@@ -64,24 +66,25 @@ TEST_F(AdmissionQueueTest, FullQueueRejectsTheClientWithTheLongestBacklog) {
 
 TEST_F(AdmissionQueueTest, ExpiredRequestIsRejected) {
   enqueue("a", 1);
-  enqueue("b", 1, Priority::kCommit, SteadyClock::now() - Duration(1));
+  enqueue("b", 1, Priority::kCommit, clock.now() - Duration(1));
   complete_requests(1);
   EXPECT_EQ(admitted + rejected, "ab");
   EXPECT_EQ(queue->count_running(), 0);
 }
 
 TEST_F(AdmissionQueueTest, AdaptiveLimitShrinksAfterSlowRequests) {
-  queue = std::make_shared<AdmissionQueue>(32 * kMiB, 1000, true);
+  queue = std::make_shared<AdmissionQueue>(
+      clock, AdmissionLimits{.memory_bytes = 32 * kMiB, .queue_length = 1000, .is_adaptive = true});
   for (const char* client : {"a", "b", "c", "d"}) enqueue(client, 200);
   complete_requests(200);
   EXPECT_EQ(queue->count_running(), 32);
-  std::this_thread::sleep_for(Duration(1100));
+  clock.advance(Duration(1100));
   complete_requests(32);
   EXPECT_EQ(queue->count_running(), 16);
 }
 
 TEST_F(AdmissionQueueTest, StalledClientLeavesMemoryForOthers) {
-  queue = std::make_shared<AdmissionQueue>(6 * kMiB, 100);
+  queue = std::make_shared<AdmissionQueue>(clock, AdmissionLimits{6 * kMiB, 100});
   enqueue("a", 10);
   enqueue("b", 1);
   EXPECT_EQ(admitted, "aab");

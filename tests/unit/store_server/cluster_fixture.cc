@@ -1,7 +1,10 @@
 #include "store_server/cluster_fixture.h"
 
+#include <fcntl.h>
+
 #include <future>
 
+#include "base/file.h"
 #include "store/cluster/membership.h"
 
 namespace sparsefs::store_server {
@@ -111,6 +114,34 @@ size_t StoreClusterTest::count_fully_redundant_chunks() {
 
 store::RepairResult StoreClusterTest::run_repair() {
   return unwrap(store->repair({0, Duration(0), Duration(0)}, context));
+}
+
+void StoreClusterTest::put_settled_chunks(size_t count, format::UploadId upload_id) {
+  put_chunks(count, upload_id);
+  repair_until_settled();
+}
+
+uint64_t StoreClusterTest::repair_until_settled() {
+  uint64_t written_count = 0;
+  wait_until([&] {
+    const store::RepairResult result = run_repair();
+    written_count += result.rebuilt_fragment_count + result.moved_fragment_count;
+    return result.written_bytes == 0 && result.degraded_chunk_count == 0;
+  });
+  return written_count;
+}
+
+void StoreClusterTest::damage_data_files(size_t node, uint64_t offset) {
+  for (const auto& entry : std::filesystem::directory_iterator(nodes[node].options.data_directory)) {
+    if (entry.path().stem() != "data" || entry.file_size() == 0) continue;
+    unwrap(unwrap(File::open(entry.path(), O_WRONLY)).write_at(offset, as_byte_span("damage")));
+  }
+}
+
+void StoreClusterTest::replace_disk(size_t node) {
+  stop_node(node);
+  std::filesystem::remove_all(nodes[node].options.data_directory);
+  start_node(node);
 }
 
 }  // namespace sparsefs::store_server

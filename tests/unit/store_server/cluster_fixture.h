@@ -37,6 +37,13 @@ class StoreClusterTest : public MetadataTest {
   void expect_readable(store::StoreBackend& reader);
   size_t count_fully_redundant_chunks();
   store::RepairResult run_repair();
+  // Returns the number of fragments written.
+  uint64_t repair_until_settled();
+  // Starts from a state in which every fragment is at its primary node and nowhere else.
+  void put_settled_chunks(size_t count, format::UploadId upload_id = 1);
+  void damage_data_files(size_t node, uint64_t offset);
+  // Restarts the node with an empty directory.
+  void replace_disk(size_t node);
 
   const std::filesystem::path directory = server.directory / generate_random_id();
   std::vector<TestNode> nodes;

@@ -35,7 +35,7 @@ TEST_F(StoreClusterTest, SmallReadFetchesOneBlockAndPutSendsLittleOverhead) {
 TEST_F(StoreClusterTest, ReadsSurviveTwoLostNodesAndWaitAfterThree) {
   start_cluster(6, {4, 2});
   put_chunks(36);
-  wait_until([&] { return count_fully_redundant_chunks() == chunks.size(); });
+  ASSERT_EQ(count_fully_redundant_chunks(), chunks.size());
   stop_node(1);
   stop_node(4);
   expect_readable(*store);
@@ -45,7 +45,7 @@ TEST_F(StoreClusterTest, ReadsSurviveTwoLostNodesAndWaitAfterThree) {
   expect_readable(*store);
 }
 
-TEST_F(StoreClusterTest, PutNeedsOneSpareFragment) {
+TEST_F(StoreClusterTest, PutNeedsTwoCopies) {
   start_cluster(3, {1, 2});
   stop_node(0);
   put_chunks(6);
@@ -58,25 +58,11 @@ TEST_F(StoreClusterTest, PutNeedsOneSpareFragment) {
   EXPECT_TRUE(blocked_put.get());
 }
 
-TEST_F(StoreClusterTest, ChunkIsStoredWhileItHasOneSpareFragment) {
-  start_cluster(6, {4, 2});
-  put_chunks(8);
-  wait_until([&] { return count_fully_redundant_chunks() == chunks.size(); });
-  const format::ChunkRef chunk =
-      std::ranges::max(chunks, {}, [](const auto& entry) { return entry.first.length; }).first;
-  ASSERT_EQ((store::ChunkLayout{chunk, {4, 2}}.count_fragments()), 6);
-  EXPECT_FALSE(store->is_stored({{chunk.key.upload_id + 1, chunk.key.id}, chunk.length}, context));
-  stop_node(0);
-  EXPECT_TRUE(store->is_stored(chunk, context));
-  stop_node(1);
-  EXPECT_FALSE(store->is_stored(chunk, context));
-}
-
-TEST_F(StoreClusterTest, PutFailsOverToASpareNode) {
+TEST_F(StoreClusterTest, PutFailsOverToAFallbackNode) {
   start_cluster(8, {4, 2});
   stop_node(2);
   put_chunks(18);
-  wait_until([&] { return count_fully_redundant_chunks() == chunks.size(); });
+  ASSERT_EQ(count_fully_redundant_chunks(), chunks.size());
   stop_node(3);
   stop_node(5);
   expect_readable(*open_store({4, 2}));
@@ -106,7 +92,7 @@ TEST_F(StoreClusterTest, NotFoundNeedsAnAnswerFromEveryNode) {
   start_cluster(12, {1, 2});
   const format::ChunkRef absent = store::make_chunk_ref(store::make_random_chunk(10, 1));
   EXPECT_ERROR(store->get(absent, {0, 10}, context), kNotFound);
-  stop_node(unwrap(store::read_placement_map(etcd, context)).place_chunk(absent.key.id, 3).spares.back());
+  stop_node(unwrap(store::read_placement_map(etcd, context)).place_chunk(absent.key.id, 3).fallback_nodes.back());
   EXPECT_ERROR(store->get(absent, {0, 10}, make_context(300ms)), kUnavailable);
 }
 
@@ -125,7 +111,7 @@ TEST_F(StoreClusterTest, StalledNodeIsHedgedAround) {
   set_faults(3, {.stall_puts = true});
   put_chunks(24);
   EXPECT_EQ(get_node_status(3).fragment_count, 0);
-  wait_until([&] { return count_fully_redundant_chunks() == chunks.size(); });
+  ASSERT_EQ(count_fully_redundant_chunks(), chunks.size());
   set_faults(0, {.stall_gets = true});
   expect_readable(*open_store({4, 2}));
   EXPECT_GT(store::get_store_metrics().hedges.Value(), hedge_count);

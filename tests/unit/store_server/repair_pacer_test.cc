@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/manual_clock.h"
+
 namespace sparsefs::store_server {
 namespace {
 
@@ -14,7 +16,8 @@ void record_transfers(RepairPacer& pacer, uint64_t size, Duration duration) {
 }
 
 TEST(RepairPacer, RateFollowsTheThroughputBetweenItsBounds) {
-  RepairPacer pacer;
+  const ManualClock clock;
+  RepairPacer pacer(clock);
   EXPECT_EQ(pacer.compute_rate(kConfiguredRate), kConfiguredRate);
   record_transfers(pacer, 4 * kMiB, 100ms);
   EXPECT_NEAR(pacer.compute_rate(kConfiguredRate), 8 * kMiB, kKiB);
@@ -26,8 +29,18 @@ TEST(RepairPacer, RateFollowsTheThroughputBetweenItsBounds) {
   EXPECT_EQ(pacer.compute_rate(kConfiguredRate), kConfiguredRate);
 }
 
+TEST(RepairPacer, TransfersAreSpacedAndIdleTimeEarnsNoBurst) {
+  ManualClock clock;
+  RepairPacer pacer(clock);
+  EXPECT_EQ(pacer.reserve_transfer(8 * kMiB, kConfiguredRate), clock.now() + 250ms);
+  EXPECT_EQ(pacer.reserve_transfer(8 * kMiB, kConfiguredRate), clock.now() + 500ms);
+  clock.advance(1h);
+  EXPECT_EQ(pacer.reserve_transfer(8 * kMiB, kConfiguredRate), clock.now() + 250ms);
+}
+
 TEST(RepairPacer, SmallTransfersDoNotLowerTheRate) {
-  RepairPacer pacer;
+  const ManualClock clock;
+  RepairPacer pacer(clock);
   record_transfers(pacer, 64 * kKiB, 20ms);
   EXPECT_EQ(pacer.compute_rate(kConfiguredRate), kConfiguredRate);
 }

@@ -1,6 +1,3 @@
-#include <fcntl.h>
-
-#include "base/file.h"
 #include "store/cluster/node_lifecycle.h"
 #include "store/cluster/request_group.h"
 #include "store/cluster/sweep_filter.h"
@@ -11,32 +8,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-class RepairTest : public StoreClusterTest {
- protected:
-  // Starts from a state in which every fragment is at its home and nowhere else.
-  void put_settled_chunks(size_t count, format::UploadId upload_id = 1) {
-    put_chunks(count, upload_id);
-    repair_until_settled();
-  }
-
-  // Returns the number of fragments written.
-  uint64_t repair_until_settled() {
-    uint64_t written_count = 0;
-    wait_until([&] {
-      const store::RepairResult result = run_repair();
-      written_count += result.rebuilt_fragment_count + result.moved_fragment_count;
-      return result.written_bytes == 0 && result.degraded_chunk_count == 0;
-    });
-    return written_count;
-  }
-
-  void damage_data_files(size_t node, uint64_t offset) {
-    for (const auto& entry : std::filesystem::directory_iterator(nodes[node].options.data_directory)) {
-      if (entry.path().stem() != "data" || entry.file_size() == 0) continue;
-      unwrap(unwrap(File::open(entry.path(), O_WRONLY)).write_at(offset, as_byte_span("damage")));
-    }
-  }
-};
+using RepairTest = StoreClusterTest;
 
 TEST_F(RepairTest, SweepKeepsMarkedPinnedAndNewerChunks) {
   start_cluster(6, {4, 2});
@@ -174,7 +146,7 @@ TEST_F(RepairTest, ConcurrentPassesUnderMembershipChangesLoseNoSingleCopy) {
   expect_readable(*store);
 }
 
-TEST_F(RepairTest, DeletionIsRefusedAtTheHomeAndUnderAVersionOlderThanACheck) {
+TEST_F(RepairTest, DeletionIsRefusedAtThePrimaryNodeAndUnderAVersionOlderThanACheck) {
   start_cluster(1, {1, 0});
   put_chunks(1);
   store::PlacementCache placement(etcd, unwrap(store::read_placement_map(etcd, context)), 1h);

@@ -1,0 +1,71 @@
+#include "store/cluster/chunk_check.h"
+
+namespace sparsefs::store {
+namespace {
+
+// Sends the same request to each of `nodes`, and returns the fragments of all replies.
+std::vector<FragmentHolder> collect_holders(RequestGroup& group, Operation operation, const Buffer& body,
+                                            std::span<const NodeIndex> nodes) {
+  std::vector<FragmentHolder> holders;
+  for (const NodeIndex node : nodes) {
+    group.start({node, operation, {body}, 0, [&holders, node](const Buffer& reply) -> Status {
+                   for (const StoredFragment& fragment : TRY(decode_fragment_list(reply)))
+                     holders.push_back({fragment, node});
+                   return {};
+                 }});
+  }
+  group.wait_for_all();
+  sort_holders(holders);
+  return holders;
+}
+
+}  // namespace
+
+LocatedFragments locate_fragments(NodeClient& client, const std::shared_ptr<const PlacementMap>& map,
+                                  const format::ChunkRef& chunk, std::span<const NodeIndex> nodes,
+                                  const CallContext& context) {
+  RequestGroup group(client, map, context);
+  LocatedFragments located{collect_holders(group, Operation::kLocate, encode_fragment_request({{{chunk}}}), nodes)};
+  std::erase_if(located.holders,
+                [&](const FragmentHolder& holder) { return holder.fragment.id.layout.chunk != chunk; });
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    if (const Status status = group.get_status(index); !status) located.errors += "; " + status.error().message;
+  }
+  return located;
+}
+
+std::expected<ErasureScheme, std::string> check_redundancy(NodeClient& client,
+                                                           const std::shared_ptr<const PlacementMap>& map,
+                                                           const format::ChunkRef& chunk,
+                                                           std::span<const NodeIndex> nodes,
+                                                           const CallContext& context) {
+  auto [holders, reasons] = locate_fragments(client, map, chunk, nodes, context);
+  RequestGroup checks(client, map, context);
+  for (const auto& [fragment, node] : holders) {
+    checks.start({node, Operation::kCheck, {encode_fragment_request({fragment.id})}, fragment.id.get_payload_size()});
+  }
+  checks.wait_for_all();
+  for (size_t index = 0; index < holders.size(); ++index) {
+    const Status status = checks.get_status(index);
+    holders[index].fragment.is_damaged = !status;
+    if (!status) reasons += "; " + status.error().message;
+  }
+  if (holders.empty()) return std::unexpected("no fragment was found" + reasons);
+  const Redundancy redundancy = assess_redundancy(holders);
+  if (redundancy.is_full()) return redundancy.layout.scheme;
+  return std::unexpected(std::format("{} of {} fragments are intact on distinct nodes{}", redundancy.intact_count,
+                                     redundancy.layout.count_fragments(), reasons));
+}
+
+std::vector<FragmentHolder> list_fragments(NodeClient& client, const std::shared_ptr<const PlacementMap>& map,
+                                           GroupRange groups, std::span<const NodeIndex> nodes,
+                                           std::vector<NodeIndex>& failed_nodes, const CallContext& context) {
+  RequestGroup group(client, map, context);
+  std::vector<FragmentHolder> holders = collect_holders(group, Operation::kList, encode_json_message(groups), nodes);
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    if (!group.has_succeeded(index)) failed_nodes.push_back(nodes[index]);
+  }
+  return holders;
+}
+
+}  // namespace sparsefs::store

@@ -1,0 +1,34 @@
+#pragma once
+
+// Asks store nodes which fragments they hold, and whether those are intact.
+
+#include "store/cluster/repair_plan.h"
+#include "store/cluster/request_group.h"
+
+namespace sparsefs::store {
+
+struct LocatedFragments {
+  std::vector<FragmentHolder> holders;  // Of every scheme, sorted by sort_holders().
+  std::string errors;                   // "; " and the error, for each node that did not answer.
+};
+
+// Asks each of `nodes` which fragments of `chunk` it holds.
+LocatedFragments locate_fragments(NodeClient& client, const std::shared_ptr<const PlacementMap>& map,
+                                  const format::ChunkRef& chunk, std::span<const NodeIndex> nodes,
+                                  const CallContext& context);
+
+// Has each of `nodes` read back its fragments of `chunk`. Returns a scheme of which every fragment is intact on a node
+// of its own, or else a description of what is wrong.
+std::expected<ErasureScheme, std::string> check_redundancy(NodeClient& client,
+                                                           const std::shared_ptr<const PlacementMap>& map,
+                                                           const format::ChunkRef& chunk,
+                                                           std::span<const NodeIndex> nodes,
+                                                           const CallContext& context);
+
+// Asks each of `nodes` for all its fragments in `groups`, and returns them sorted by sort_holders(). Appends the nodes
+// that did not answer to `failed_nodes`.
+std::vector<FragmentHolder> list_fragments(NodeClient& client, const std::shared_ptr<const PlacementMap>& map,
+                                           GroupRange groups, std::span<const NodeIndex> nodes,
+                                           std::vector<NodeIndex>& failed_nodes, const CallContext& context);
+
+}  // namespace sparsefs::store

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "store/cluster/request_group.h"
+
+namespace sparsefs::store {
+
+// The client's half of repair: finds out which nodes are missing, and hands the placement groups to the others.
+// Thread-safe; passes run one at a time.
+class RepairCoordinator {
+ public:
+  // Chunks with the parity count of `scheme` and fewer data fragments are converted to it.
+  RepairCoordinator(NodeClient& client, ErasureScheme scheme) : client_(client), scheme_(scheme) {}
+
+  Result<RepairResult> run_pass(const RepairOptions& options, const CallContext& context) EXCLUDES(mutex_);
+
+ private:
+  struct Survey {
+    std::shared_ptr<const PlacementMap> map;
+    RepairRequest request;
+    std::vector<NodeIndex> workers;
+    uint64_t fragment_count = 0;
+    // Equal in two surveys only if a pass would find the same in both. Empty if a node cannot tell.
+    std::string fingerprint;
+  };
+  enum class ScanOutcome { kFoundNoWork, kFoundWork, kNodeDied };
+
+  Result<Survey> survey_nodes(const RepairOptions& options, const CallContext& context) REQUIRES(mutex_);
+  // Covers all placement groups once, unless another node dies first. After `move_deadline` it only rebuilds.
+  Result<ScanOutcome> scan_groups(const Survey& survey, Deadline move_deadline, RepairResult& total,
+                                  const CallContext& context) REQUIRES(mutex_);
+
+  NodeClient& client_;
+  const ErasureScheme scheme_;
+  Mutex mutex_;  // Held for a whole pass.
+  std::map<NodeIndex, SteadyClock::time_point> absence_starts_ GUARDED_BY(mutex_);
+  std::vector<NodeIndex> rebuilt_nodes_ GUARDED_BY(mutex_);  // The dead nodes of the last complete scan.
+  std::string idle_fingerprint_ GUARDED_BY(mutex_);          // Of the last scan, if it found no work.
+  RepairResult idle_result_ GUARDED_BY(mutex_);
+};
+
+}  // namespace sparsefs::store

@@ -1,0 +1,136 @@
+#include "store/cluster/request_policy.h"
+
+namespace sparsefs::store {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kMaxNodeFailures = 6;
+constexpr int kMaxTransportFailures = 2;  // The first may be a pooled connection to a process that has restarted.
+constexpr int kMaxTimeoutDoublings = 3;
+// A request this old starts a ping, unless its age is typical: an overloaded fleet would otherwise ping for each one.
+constexpr Duration kProbeAge = 400ms;
+// Without a hedge token, a straggler at a node that is otherwise healthy is hedged only this long after its threshold.
+constexpr Duration kLoneStragglerDelay = 2s;
+constexpr Duration kSmallGetHedgeDelay = 500ms;
+
+// The latency of these depends on the work that the node finds, so it says nothing about the node.
+bool is_long_operation(Operation operation) {
+  return operation == Operation::kSweep || operation == Operation::kRepair || operation == Operation::kList ||
+         operation == Operation::kCheck || operation == Operation::kDigest;
+}
+
+}  // namespace
+
+RequestPolicy::RequestPolicy(NodeHealth& health, const Clock& clock, size_t active_node_count, int round, uint32_t seed)
+    : health_(health), clock_(clock), active_node_count_(active_node_count), round_(round), random_(seed) {}
+
+RequestId RequestPolicy::add_request(const Request& request) {
+  requests_.push_back({request, health_.is_suspect(request.node), clock_.now()});
+  begin_attempt(requests_.back());
+  return requests_.size() - 1;
+}
+
+void RequestPolicy::begin_attempt(TrackedRequest& request) {
+  request.retry_time.reset();
+  request.attempt_start = clock_.now();
+  request.attempt_deadline = compute_attempt_deadline(request);
+}
+
+Deadline RequestPolicy::compute_attempt_deadline(const TrackedRequest& request) const {
+  if (is_long_operation(request.operation)) return clock_.now() + kMaxAttemptTimeout;
+  return clock_.now() +
+         health_.get_attempt_timeout(request.request_class) * (1 << std::min(round_, kMaxTimeoutDoublings));
+}
+
+RequestPolicy::Action RequestPolicy::poll_request(RequestId id) {
+  TrackedRequest& request = requests_[id];
+  Action action;
+  if (request.retry_time && *request.retry_time <= clock_.now()) {
+    action.sends_attempt = true;
+    begin_attempt(request);
+  }
+  if (!request.retry_time && !request.has_timed_out) {
+    // Resending a request that waits in a live node's queue would only add to the overload.
+    if (health_.is_busy(request.node)) request.attempt_deadline = compute_attempt_deadline(request);
+    const Deadline deadline = std::min(request.attempt_deadline, request.attempt_start + kMaxAttemptTimeout);
+    action.cancels_attempt = request.has_timed_out = clock_.now() >= deadline;
+  }
+  evaluate_latency(request, action);
+  action.next_poll_time = std::min(action.next_poll_time, request.retry_time.value_or(Deadline::max()));
+  return action;
+}
+
+void RequestPolicy::record_success(RequestId id, SteadyClock::time_point reply_time) {
+  max_latency_ = std::max(max_latency_, reply_time - requests_[id].attempt_start);
+  requests_[id].state = State::kSucceeded;
+}
+
+void RequestPolicy::record_failure(RequestId id, ErrorCode code, ReplySource source) {
+  TrackedRequest& request = requests_[id];
+  if (code == ErrorCode::kUnavailable && !request.has_timed_out && schedule_retry(request, source)) return;
+  request.state = State::kFailed;
+  if (code == ErrorCode::kUnavailable || code == ErrorCode::kIo) {
+    health_.record_failure(request.node, request.request_class, request.first_start);
+  }
+}
+
+bool RequestPolicy::schedule_retry(TrackedRequest& request, ReplySource source) {
+  SteadyClock::duration delay{};
+  if (source == ReplySource::kOverloadedNode) {
+    delay = request.overload_backoff.draw_delay(random_);
+  } else {
+    const bool is_transport = source == ReplySource::kTransport;
+    const bool is_known_down = is_transport && health_.is_suspect(request.node);
+    if (++request.failure_count >= (is_transport ? kMaxTransportFailures : kMaxNodeFailures) || is_known_down)
+      return false;
+    delay = request.error_backoff.draw_delay(random_);
+    if (health_.try_consume_retry_token()) delay = {};
+  }
+  request.retry_time = clock_.now() + delay;
+  return true;
+}
+
+bool RequestPolicy::has_succeeded_in_class(const RequestClass& request_class) const {
+  return std::ranges::any_of(requests_, [&](const TrackedRequest& request) {
+    return request.state == State::kSucceeded && request.request_class == request_class;
+  });
+}
+
+// Consumes a token if the answer depends on one.
+bool RequestPolicy::should_hedge(const TrackedRequest& request, SteadyClock::duration threshold, bool is_comparable) {
+  const NodeIndex node = request.node;
+  const SteadyClock::duration age = clock_.now() - request.first_start;
+  // A lone read has nothing to be compared with, but hedging one block is cheap even if it is in vain.
+  const bool is_small_get = request.operation == Operation::kGet && request.request_class.size_exponent == 0;
+  if (is_small_get && age > threshold + kSmallGetHedgeDelay) return true;
+  if (request.is_straggler && age > 2 * threshold + kLoneStragglerDelay) return true;
+  if ((is_comparable && health_.is_down(node)) || (age >= threshold && health_.is_suspect(node))) {
+    return request.was_suspect_at_start || health_.is_unresponsive(node) || health_.try_consume_failover_token();
+  }
+  return request.is_straggler && health_.try_consume_hedge_token();
+}
+
+void RequestPolicy::evaluate_latency(TrackedRequest& request, Action& action) {
+  const SteadyClock::duration threshold = health_.get_straggler_threshold(request.request_class, max_latency_);
+  const SteadyClock::time_point now = clock_.now();
+  const SteadyClock::duration age = now - request.first_start;
+  const SteadyClock::duration probe_age =
+      std::min(threshold, std::max<SteadyClock::duration>(kProbeAge, threshold / 3));
+  if (age < probe_age) {
+    action.next_poll_time = request.first_start + probe_age;
+    return;
+  }
+  action.probes_node = true;
+  action.next_poll_time = now + std::min<SteadyClock::duration>(age / 4, 100ms);
+  // A hedge may be the newest request of all, so it is also compared with the earlier requests of its call.
+  const bool is_comparable = health_.has_newer_success(request.request_class, request.first_start) ||
+                             has_succeeded_in_class(request.request_class);
+  if (age >= threshold && is_comparable && !request.is_straggler && !is_long_operation(request.operation)) {
+    request.is_straggler = true;
+    health_.record_straggler(request.node, active_node_count_);
+  }
+  request.needs_hedge = request.needs_hedge || should_hedge(request, threshold, is_comparable);
+}
+
+}  // namespace sparsefs::store

@@ -1,0 +1,34 @@
+#include "store/window_policy.h"
+
+#include <algorithm>
+
+namespace sparsefs::store {
+namespace {
+
+constexpr uint64_t kMinLimit = 4 * kMiB;
+constexpr uint64_t kMaxLimit = 512 * kMiB;
+// With fewer, the wait for one straggler halves the throughput of a host while the store has capacity to spare.
+constexpr size_t kMinConcurrency = 4;
+
+}  // namespace
+
+bool WindowPolicy::try_start_transfer(uint64_t size) {
+  if (running_count_ >= kMinConcurrency && running_bytes_ + size > limit_bytes_) return false;
+  running_bytes_ += size;
+  ++running_count_;
+  return true;
+}
+
+void WindowPolicy::finish_transfer(const Outcome& outcome) {
+  const auto& [size, latency, target_latency, has_waiters] = outcome;
+  // Over one window of transfers, the limit halves, grows by an eighth, or doubles.
+  if (latency == SteadyClock::duration::zero() || latency > target_latency) {
+    limit_bytes_ -= std::min(size / 2, limit_bytes_ - kMinLimit);
+  } else if (has_waiters) {
+    limit_bytes_ = std::min(kMaxLimit, limit_bytes_ + (latency > target_latency / 2 ? size / 8 : size));
+  }
+  running_bytes_ -= size;
+  --running_count_;
+}
+
+}  // namespace sparsefs::store

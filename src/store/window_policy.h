@@ -1,0 +1,32 @@
+#pragma once
+
+#include "base/units.h"
+
+namespace sparsefs::store {
+
+// How many bytes one client may have in flight in one direction. The limit follows latency: past the target, more
+// concurrency only lengthens a queue, in the client's own link or in the nodes. No I/O, clock or lock.
+class WindowPolicy {
+ public:
+  struct Outcome {
+    uint64_t size = 0;
+    SteadyClock::duration latency{};  // Zero for a transfer that failed.
+    SteadyClock::duration target_latency{};
+    bool has_waiters = false;  // Without them the limit was not what held the client back, so it does not grow.
+  };
+
+  // A tree node or a single block is bound by latency and adds little load, so it bypasses the window.
+  static bool is_exempt(uint64_t size) { return size <= 256 * kKiB; }
+
+  // Returns false if the transfer must wait until another finishes.
+  bool try_start_transfer(uint64_t size);
+  void finish_transfer(const Outcome& outcome);
+  uint64_t limit_bytes() const { return limit_bytes_; }
+
+ private:
+  uint64_t limit_bytes_ = 24 * kMiB;
+  uint64_t running_bytes_ = 0;
+  size_t running_count_ = 0;
+};
+
+}  // namespace sparsefs::store
