@@ -74,7 +74,7 @@ Status handle_readlink(Server& server, fuse_req_t request, fuse_ino_t node_id) {
 }
 
 Status handle_statfs(Server& server, fuse_req_t request, fuse_ino_t) {
-  const store::StoreUsage usage = TRY(server.filesystem.get_store_usage());
+  const store::StoreUsage usage = TRY(server.filesystem.get_store_usage(get_caller(request)));
   struct statvfs result{};
   result.f_bsize = result.f_frsize = kStatfsBlockSize;
   result.f_blocks = usage.capacity_bytes / kStatfsBlockSize;

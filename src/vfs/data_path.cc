@@ -62,7 +62,7 @@ Result<Buffer> DataPath::read_range(FileHandle& handle, ByteRange range, IoPath 
   handle.mark_accessed();
   if (path != IoPath::kDirect) {
     record_page_read(handle, range, caller);
-    return convert_io_result(handle.get_file()->read(range));
+    return convert_io_result(handle.get_file()->read(range, caller.stop_token));
   }
   handle.mark_active();
   KernelInode& node = *handle.get_node();
@@ -71,7 +71,7 @@ Result<Buffer> DataPath::read_range(FileHandle& handle, ByteRange range, IoPath 
       node.get_page_cache().may_have_cached_pages(range)) {
     kernel_cache_.invalidate_pages(node.get_id(), range);
   }
-  Buffer bytes = TRY(convert_io_result(handle.get_file()->read(range)));
+  Buffer bytes = TRY(convert_io_result(handle.get_file()->read(range, caller.stop_token)));
   if (mappable_files_.may_have_dirty_pages()) {
     TRY(convert_io_result(write_mapped_buffers(range.offset, {bytes.data(), bytes.size()}, caller)));
   }
@@ -119,7 +119,7 @@ Status DataPath::allocate_range(FileHandle& handle, ByteRange range, int mode, c
   const auto apply = [&](ByteRange) {
     return handle.get_file()->allocate_range(range, clear, (mode & FALLOC_FL_KEEP_SIZE) == 0);
   };
-  TRY(convert_io_result(handle.get_file()->wait_for_backlog()));
+  TRY(convert_io_result(handle.get_file()->wait_for_backlog(caller.stop_token)));
   return convert_io_result(clear ? apply_direct_change(*handle.get_node(), range, apply) : apply(range));
 }
 
@@ -197,10 +197,10 @@ Status DataPath::write_mapped_buffers(uint64_t source_offset, ByteSpan bytes, co
   return {};
 }
 
-Status DataPath::write_mapped_buffer(FileHandle& target, uint64_t offset, ByteSpan bytes, const Caller&) {
+Status DataPath::write_mapped_buffer(FileHandle& target, uint64_t offset, ByteSpan bytes, const Caller& caller) {
   TRY(target.check_usable());
   const auto file = target.get_file();
-  const overlay::StagedRange write{{offset, bytes.size()}, TRY(file->stage_bytes(bytes))};
+  const overlay::StagedRange write{{offset, bytes.size()}, TRY(file->stage_bytes(bytes, caller.stop_token))};
   return apply_direct_change(*target.get_node(), write.range, [&](ByteRange range) -> Status {
     // A mapping cannot extend its file.
     const uint64_t end = std::min(range.end(), file->get_state().size);
@@ -228,7 +228,7 @@ Status DataPath::stage_and_apply_write(FileHandle& handle, const WriteRequest& r
   }
   if (range.length == 0) return {};
   const auto file = handle.get_file();
-  const overlay::StagedRange write{range, TRY(convert_io_result(file->stage_bytes(request.bytes)))};
+  const overlay::StagedRange write{range, TRY(convert_io_result(file->stage_bytes(request.bytes, caller.stop_token)))};
   const auto apply = [&](ByteRange part) { return convert_io_result(apply_part(*file, write, part, writer)); };
   if (request.path == IoPath::kDirect) return apply_direct_change(node, range, std::ref(apply));
   if (request.path == IoPath::kWriteback) return node.get_page_cache().apply_writeback(range, std::ref(apply));
@@ -249,13 +249,13 @@ bool DataPath::may_have_dirty_pages(KernelInode& node, ByteRange range) {
 
 // Stores to a mapping are unknown until their pages are written back, and forcing that would drop pinned pages. So the
 // cached pages of a mappable file count as data.
-Result<uint64_t> DataPath::find_data_block(FileHandle& handle, uint64_t offset, const Caller&) {
+Result<uint64_t> DataPath::find_data_block(FileHandle& handle, uint64_t offset, const Caller& caller) {
   KernelInode& node = *handle.get_node();
   const uint64_t cached_offset =
       mappable_files_.is_mappable(node) ? node.get_page_cache().find_cached_offset(offset) : INT64_MAX;
   const auto file = handle.get_file();
   const uint64_t size = file->get_state().size;
-  const uint64_t data_offset = std::min(cached_offset, TRY(file->find_data(offset)));
+  const uint64_t data_offset = std::min(cached_offset, TRY(file->find_data(offset, caller.stop_token)));
   return data_offset < size ? round_down_to_block(data_offset) : INT64_MAX;
 }
 
@@ -264,7 +264,7 @@ Result<uint64_t> DataPath::find_hole_block(FileHandle& handle, uint64_t offset, 
   const auto file = handle.get_file();
   for (;; offset += kSeekBlockSize) {
     if (mappable_files_.is_mappable(node)) offset = node.get_page_cache().find_uncached_offset(offset);
-    offset = round_up_to_block(std::max(offset, TRY(file->find_hole(offset))));
+    offset = round_up_to_block(std::max(offset, TRY(file->find_hole(offset, caller.stop_token))));
     if (TRY(find_data_block(handle, offset, caller)) > offset) return offset;
   }
 }

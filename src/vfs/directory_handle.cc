@@ -56,7 +56,7 @@ Status DirectoryHandle::fetch_next_page(const Caller& caller) {
     page_ = {{std::string(kRevisionsDirectoryName), inode_}};
     is_at_end_ = true;
   } else if (kind == KernelInodeKind::kHistoryDirectory) {
-    page_ = TRY(history_.list_revisions(inode_));
+    page_ = TRY(history_.list_revisions(inode_, caller));
     is_at_end_ = true;
   } else {
     page_ =

@@ -71,8 +71,9 @@ Status Filesystem::truncate_file(KernelInodeId id, FileHandle* handle, uint64_t 
   return opened_handle ? data_path_.truncate_file(*opened_handle, size, caller) : truncate_by_path(node, size, caller);
 }
 
-Result<store::StoreUsage> Filesystem::get_store_usage() {
-  return convert_io_result(environment_.services.store.get_usage(environment_.contexts.make_context()));
+Result<store::StoreUsage> Filesystem::get_store_usage(const Caller& caller) {
+  return convert_io_result(
+      environment_.services.store.get_usage(environment_.contexts.make_caller_context(caller.stop_token)));
 }
 
 Status Filesystem::shut_down(bool is_connected) {

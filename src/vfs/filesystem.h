@@ -38,7 +38,7 @@ class Filesystem {
   std::shared_ptr<DirectoryHandle> open_directory(KernelInodeId id);
   // `handle` is that of ftruncate(2), and otherwise null. The kernel holds the inode lock, so no write() is running.
   Status truncate_file(KernelInodeId id, FileHandle* handle, uint64_t size, const Caller& caller);
-  Result<store::StoreUsage> get_store_usage();
+  Result<store::StoreUsage> get_store_usage(const Caller& caller);
 
   // Saves the unsynced changes of every open file within shutdown_timeout, and fails if some were lost. Without
   // `is_connected`, the kernel sends no more requests. On return, all I/O has been told to stop.

@@ -5,7 +5,7 @@ namespace sparsefs::vfs {
 HistoryView::HistoryView(const Environment& environment, InodeTable& inodes)
     : contexts_(environment.contexts), directory_tree_(environment.services.directory_tree), inodes_(inodes) {}
 
-Result<InodeDescription> HistoryView::lookup_entry(KernelInode& parent, std::string_view name) {
+Result<InodeDescription> HistoryView::lookup_entry(KernelInode& parent, std::string_view name, const Caller& caller) {
   const KernelInodeKind kind = parent.get_kind();
   const Inode inode = inodes_.get_inode(parent);
   if (kind == KernelInodeKind::kInode) return inodes_.lookup_virtual_node(KernelInodeKind::kControlDirectory, inode);
@@ -13,20 +13,22 @@ Result<InodeDescription> HistoryView::lookup_entry(KernelInode& parent, std::str
     return inodes_.lookup_virtual_node(KernelInodeKind::kRevisionsDirectory, inode);
   }
   if (kind == KernelInodeKind::kRevisionsDirectory) {
-    const Inode file = TRY(directory_tree_.lookup({inode.id, std::string(name)}, contexts_.make_context()));
+    const Inode file =
+        TRY(directory_tree_.lookup({inode.id, std::string(name)}, contexts_.make_caller_context(caller.stop_token)));
     if (S_ISREG(file.mode)) return inodes_.lookup_virtual_node(KernelInodeKind::kHistoryDirectory, file);
   }
   if (kind == KernelInodeKind::kHistoryDirectory) {
-    for (const metadata::DirectoryEntry& entry : TRY(list_revisions(inode))) {
+    for (const metadata::DirectoryEntry& entry : TRY(list_revisions(inode, caller))) {
       if (entry.name == name) return inodes_.lookup_virtual_node(KernelInodeKind::kRevisionFile, entry.inode);
     }
   }
   return make_error(ErrorCode::kNotFound, "no such entry");
 }
 
-Result<std::vector<metadata::DirectoryEntry>> HistoryView::list_revisions(const Inode& inode) {
+Result<std::vector<metadata::DirectoryEntry>> HistoryView::list_revisions(const Inode& inode, const Caller& caller) {
   std::vector<metadata::DirectoryEntry> entries;
-  for (const metadata::HistoryEntry& entry : TRY(directory_tree_.list_history(inode.id, contexts_.make_context()))) {
+  for (const metadata::HistoryEntry& entry :
+       TRY(directory_tree_.list_history(inode.id, contexts_.make_caller_context(caller.stop_token)))) {
     Inode& revision = entries.emplace_back(std::to_string(entry.head.sequence), inode).inode;
     revision.head = entry.head;
     revision.mtime = revision.ctime = entry.time;

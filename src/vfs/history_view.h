@@ -12,9 +12,9 @@ class HistoryView {
   HistoryView(const Environment& environment, InodeTable& inodes);
 
   // `parent` is virtual, or `name` is kControlDirectoryName.
-  Result<InodeDescription> lookup_entry(KernelInode& parent, std::string_view name);
+  Result<InodeDescription> lookup_entry(KernelInode& parent, std::string_view name, const Caller& caller);
   // One entry for each retained revision of the regular file `inode`.
-  Result<std::vector<metadata::DirectoryEntry>> list_revisions(const Inode& inode);
+  Result<std::vector<metadata::DirectoryEntry>> list_revisions(const Inode& inode, const Caller& caller);
 
  private:
   const ContextFactory& contexts_;

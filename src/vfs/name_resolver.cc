@@ -38,7 +38,7 @@ NameResolver::NameResolver(const Environment& environment, InodeTable& inodes, N
 Result<InodeDescription> NameResolver::lookup_entry(KernelInodeId parent_id, std::string_view name,
                                                     const Caller& caller) {
   const KernelInodePointer parent = inodes_.get_node(parent_id);
-  if (parent->is_virtual() || name == kControlDirectoryName) return history_.lookup_entry(*parent, name);
+  if (parent->is_virtual() || name == kControlDirectoryName) return history_.lookup_entry(*parent, name, caller);
   const Request request{TRY(make_entry_name(inodes_, parent_id, name)), caller.thread_id,
                         processes_.classify_path_call(caller.thread_id),
                         contexts_.make_caller_context(caller.stop_token)};
