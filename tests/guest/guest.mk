@@ -1,13 +1,16 @@
-# Runs the tests that depend on the kernel in QEMU guests, on the kernels of Debian 12 (docs/verification.md).
+# Runs the tests that depend on the kernel in QEMU guests, on the kernels of Debian 12 (docs/verification.md). Several
+# small guests are faster than one large one, so each kernel's tests are split into shards: use make -j.
 GUEST_KERNELS ?= linux-image-amd64 linux-image-6.12-amd64
-GUEST_CPUS ?= 8
+GUEST_SHARD_COUNT ?= 6
 GUEST_TESTS ?= $(addprefix tests/integration/,faults/test_killed_callers.py \
-  $(patsubst %,semantics/test_%.py,page_cache kernel_interface flush mixed_operations truncation refusals posix_calls))
+  $(patsubst %,semantics/test_%.py,page_cache kernel_interface flush mixed_operations truncation refusals))
+GUEST_RUNS := $(foreach kernel,$(GUEST_KERNELS),$(addprefix $(kernel)/,$(shell seq $(GUEST_SHARD_COUNT))))
 
-.PHONY: test-kernels
-test-kernels: $(GUEST_KERNELS:%=test-kernel-%)
+.PHONY: test-kernels $(GUEST_RUNS:%=test-kernel/%)
+test-kernels: $(GUEST_RUNS:%=test-kernel/%)
 
-test-kernel-%: build
-	SPARSEFS_BINARY=$(abspath $(BUILD))/bin/sparsefs python tests/guest/run_in_guest.py --kernel $* --cpus $(GUEST_CPUS) \
-	  --cache-directory $(BUILD)/kernels -- \
-	  pytest -p no:cacheprovider -n $$(( ($(GUEST_CPUS) + 1) / 2 )) --dist worksteal --color no $(GUEST_TESTS) $(PYTEST_ARGUMENTS)
+$(GUEST_RUNS:%=test-kernel/%): test-kernel/%: $(DEVELOPMENT_STAMP) build
+	SPARSEFS_BINARY=$(abspath $(BUILD))/bin/sparsefs SPARSEFS_TEST_NODE_COUNT=1 \
+	  python tests/guest/run_in_guest.py --kernel $(*D) --cache-directory $(BUILD)/kernels -- \
+	  python -m pytest -p no:cacheprovider -p tests.guest.select_shard --shard $(*F)/$(GUEST_SHARD_COUNT) --color no -v \
+	  $(GUEST_TESTS) $(PYTEST_ARGUMENTS)

@@ -5,6 +5,7 @@ qemu-system-x86, busybox-static and cpio, and no privileges.
 """
 
 import argparse
+import fcntl
 import lzma
 import os
 import re
@@ -47,8 +48,11 @@ def download_kernel(metapackage: str, cache_directory: Path) -> Path:
     if not match:
         sys.exit(f"{metapackage} depends on no linux-image package; run apt-get update on Debian 12")
     kernel_directory = cache_directory / match[1]
-    if not kernel_directory.exists():
-        cache_directory.mkdir(parents=True, exist_ok=True)
+    cache_directory.mkdir(parents=True, exist_ok=True)
+    with (cache_directory / "lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if kernel_directory.exists():
+            return kernel_directory
         with tempfile.TemporaryDirectory(dir=cache_directory) as directory:
             subprocess.run(["apt-get", "download", "--quiet", match[1]], cwd=directory, check=True)
             subprocess.run(["dpkg-deb", "--extract", *Path(directory).glob("*.deb"), "root"], cwd=directory, check=True)
@@ -96,11 +100,11 @@ def run_guest(kernel_directory: Path, command: list[str], cpu_count: int, work_d
         "-accel": "tcg,thread=multi",
         "-cpu": "Westmere",  # Has AES instructions, but no AVX, which is emulated slowly.
         "-smp": str(cpu_count),
-        "-m": f"{2 + cpu_count}G",
+        "-m": "3G",
         "-nic": "none",
         "-kernel": str(next(kernel_directory.glob("boot/vmlinuz-*"))),
         "-initrd": str(create_initramfs(kernel_directory, command, work_directory)),
-        "-append": "console=ttyS0 loglevel=1 panic=-1 mitigations=off",
+        "-append": "console=ttyS0 loglevel=1 panic=-1 mitigations=off norandmaps init_on_alloc=0",
         "-drive": f"file={create_disk(work_directory)},format=raw,if=virtio,cache=unsafe",
         "-virtfs": "local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap",
         "-display": "none",
@@ -120,7 +124,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--kernel", required=True, help="a Debian metapackage, such as linux-image-6.12-amd64")
     parser.add_argument("--cache-directory", type=Path, default=Path("build/kernels"), help="for downloaded kernels")
-    parser.add_argument("--cpus", type=int, default=4, help="the guest's CPU count")
+    parser.add_argument("--cpus", type=int, default=2, help="the guest's CPU count")
     parser.add_argument("command", nargs="+")
     arguments = parser.parse_args()
     kernel_directory = download_kernel(arguments.kernel, arguments.cache_directory.absolute())

@@ -26,7 +26,6 @@ from support.file_model import (
     expect_errno,
     generate_bytes,
     repeat_in_background,
-    requires_shared_mappings,
 )
 
 PAGE_SIZE = mmap.PAGESIZE
@@ -36,7 +35,6 @@ def wait_for_head(testbed, expected):
     wait_until(lambda: (testbed.cold / "model").read_bytes() == expected, "the commit at release", timeout=60)
 
 
-@requires_shared_mappings
 def test_mappings_and_every_kind_of_handle_agree(testbed):
     size = 256 * KIB
     file, _ = testbed.open_base_file(size=size)
@@ -92,7 +90,6 @@ def test_sendfile_sees_each_write(testbed, tmp_path):
         assert_same_bytes((tmp_path / "copy").read_bytes(), file.expected)
 
 
-@requires_shared_mappings
 def test_io_whose_buffer_is_a_mapping_of_the_same_file_completes(testbed):
     file, base = testbed.open_base_file()
     with Mapping(file.descriptor, FILE_SIZE) as mapping:
@@ -104,7 +101,6 @@ def test_io_whose_buffer_is_a_mapping_of_the_same_file_completes(testbed):
     testbed.assert_history(base, base[2 * CHUNK_SIZE :][: 2 * MIB] + base[: 2 * MIB] + base[4 * MIB :])
 
 
-@requires_shared_mappings
 def test_stores_after_close_are_committed_by_msync_and_by_munmap(testbed):
     file, base = testbed.open_base_file()
     with Mapping(file.descriptor, FILE_SIZE) as mapping:
@@ -127,7 +123,6 @@ def store_and_exit(connection, path, data):
 
 
 @pytest.mark.parametrize("has_reader", [False, True])
-@requires_shared_mappings
 def test_stores_of_an_exited_process_are_committed(testbed, has_reader):
     reader, base = testbed.open_base_file(os.O_RDONLY)
     if not has_reader:
@@ -138,7 +133,6 @@ def test_stores_of_an_exited_process_are_committed(testbed, has_reader):
     testbed.assert_history(base, data + base[MIB:])
 
 
-@requires_shared_mappings
 def test_reopen_racing_the_release_of_a_mapping_sees_its_stores(testbed):
     expected = bytearray(testbed.publish_file(size=MIB))
     for index in range(100):
@@ -151,7 +145,6 @@ def test_reopen_racing_the_release_of_a_mapping_sees_its_stores(testbed):
 
 
 @pytest.mark.parametrize("method", ["ftruncate", "O_TRUNC"])
-@requires_shared_mappings
 def test_truncation_discards_dirty_pages_past_the_end(testbed, method):
     file, _ = testbed.open_base_file(size=MIB)
     with Mapping(file.descriptor, MIB) as mapping:
@@ -167,7 +160,6 @@ def test_truncation_discards_dirty_pages_past_the_end(testbed, method):
 
 
 @pytest.mark.parametrize("remote_change", ["commit", "unlink"])
-@requires_shared_mappings
 def test_remote_change_during_a_stalled_page_fault_hangs_nothing(testbed, remote_change):
     file, base = testbed.open_base_file()
     file.assert_range(0, 1)
@@ -234,7 +226,6 @@ def store_counter_until_message(connection, path):
     connection.send(counter)
 
 
-@requires_shared_mappings
 def test_page_writeback_never_reverts_a_write(testbed):
     file, base = testbed.open_base_file(size=PAGE_SIZE)
     child = testbed.start_process(store_counter_until_message, file.path)
@@ -252,7 +243,6 @@ def test_page_writeback_never_reverts_a_write(testbed):
     assert counters == sorted(counters)
 
 
-@requires_shared_mappings
 def test_stores_and_writes_to_neighboring_bytes_are_all_kept(testbed):
     """Unlike an fsync, which takes the inode lock, these stores and reads run during the writes."""
     file, _ = testbed.open_base_file(size=4 * PAGE_SIZE)

@@ -21,7 +21,6 @@ from support.file_model import (
     expect_errno,
     libc,
     repeat_in_background,
-    requires_shared_mappings,
 )
 
 AT_FDCWD = -100
@@ -56,7 +55,6 @@ def test_copy_to_a_synchronous_handle_is_durable_on_return(testbed):
     testbed.assert_history(base, target.expected)
 
 
-@requires_shared_mappings
 def test_writeback_never_reverts_a_punched_hole(testbed):
     file, _ = testbed.open_base_file(size=4 * KIB)
     with Mapping(file.descriptor, 4 * KIB) as mapping:
@@ -168,7 +166,6 @@ def test_truncate_to_zero_by_path_commits_while_the_caller_has_a_handle(testbed)
     testbed.assert_history(base, b"")
 
 
-@requires_shared_mappings
 def test_stores_after_a_punch_and_a_clone_are_kept(testbed):
     file, _ = testbed.open_base_file(size=64 * KIB)
     source, _ = testbed.open_base_file(os.O_RDONLY, "source", 64 * KIB)
@@ -215,7 +212,6 @@ def test_commit_never_goes_to_a_symlink_that_took_the_name(testbed):
 
 
 @pytest.mark.parametrize("seed", range(3))
-@requires_shared_mappings
 def test_random_operations_match_the_model_in_every_revision(testbed, seed):
     """Small chunks and staging make the operations cross every state of a layer, while a remote host commits too."""
     testbed.use_private_mount({"mount.staging_size": "8MiB", "mount.chunk_size": "64KiB"})

@@ -222,6 +222,25 @@ def test_change_of_part_of_a_page_keeps_the_stores_to_its_other_bytes(testbed, c
     testbed.assert_head(file.expected)
 
 
+def test_synchronous_write_survives_a_page_that_is_read_again_while_it_waits(testbed):
+    testbed.use_private_mount({"mount.staging_size": "8MiB"})
+    file, base = testbed.open_base_file(size=MIB)
+    synchronous_file = testbed.open_file(file.path, os.O_RDWR | os.O_DSYNC, file.expected)
+    other_file = testbed.open_file(testbed.local / "other", os.O_WRONLY | os.O_CREAT)
+    with Mapping(file.descriptor, MIB) as mapping:
+        mapping.load()
+        with testbed.stall_call("puts", other_file.write_random, 0, 9 * MIB):
+            wait_until(lambda: testbed.local.get_stats()["dirty_bytes"] == 8 * MIB, "staging to fill")
+            write = BackgroundCall(synchronous_file.write_random, 0, MIB).wait_until_blocked()
+            map_privately(file)
+            assert_same_bytes(mapping.load(), base, "the page that was read again")
+        write.result()
+        assert_same_bytes(mapping.load(), file.expected, "the mapping")
+        mapping.store_random(file.expected, 150, 100)
+        mapping.msync()
+    testbed.assert_head(file.expected)
+
+
 def test_unaligned_copy_to_a_write_only_handle_shares_chunks(testbed):
     """This is what `cat shard-* > model` does."""
     shards = [testbed.publish_file(f"shard-{index}", MIB + 1) for index in range(3)]
