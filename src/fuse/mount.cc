@@ -83,7 +83,8 @@ Status run_mount(const MountOptions& options, const MountServices& services, con
 
   KernelNotifier notifier;
   Barrier barrier(mountpoint);
-  vfs::ProcfsInspector processes;
+  vfs::ProcfsInspector processes(notifier);
+  if (const auto limit = vfs::describe_inspection_limit()) spdlog::warn("{}", *limit);
   const vfs::Services filesystem_services{.directory_tree = *directory_tree,
                                           .session = *session,
                                           .store = services.store,

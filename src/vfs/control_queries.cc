@@ -19,12 +19,13 @@ json describe_metrics() {
 
 }  // namespace
 
-ControlQueries::ControlQueries(const Environment& environment, InodeTable& inodes)
+ControlQueries::ControlQueries(const Environment& environment, InodeTable& inodes, FileCommitter& committer)
     : contexts_(environment.contexts),
       directory_tree_(environment.services.directory_tree),
       session_(environment.services.session),
       trees_(environment.services.trees),
-      inodes_(inodes) {}
+      inodes_(inodes),
+      committer_(committer) {}
 
 std::string ControlQueries::answer_query(Handle& handle, std::string_view text) {
   const auto result = run_query(handle, text);
@@ -71,10 +72,11 @@ Result<json> ControlQueries::describe_differences(InodeId inode_id, const json& 
 }
 
 Result<json> ControlQueries::restore_revision(Handle& handle, InodeId inode_id, const json& sequence) {
-  const auto* file_handle = dynamic_cast<const FileHandle*>(&handle);
+  auto* file_handle = dynamic_cast<FileHandle*>(&handle);
   if (file_handle == nullptr || !is_open_for_writing(file_handle->get_open_flags()) || !sequence.is_number_unsigned()) {
     return make_error(ErrorCode::kInvalidArgument, "restore needs a writable handle and a sequence number");
   }
+  committer_.exempt_from_flush(*file_handle);
   const CallContext context = contexts_.make_context();
   const metadata::PinnedInode source = TRY(session_.pin_history(inode_id, sequence, context));
   const metadata::CommitRequest request{.commit_id = generate_random_id(),

@@ -9,7 +9,7 @@ namespace sparsefs::vfs {
 // Answers the queries of the command-line tools, which fuse/control_client.h lists. Thread-safe.
 class ControlQueries {
  public:
-  ControlQueries(const Environment& environment, InodeTable& inodes);
+  ControlQueries(const Environment& environment, InodeTable& inodes, FileCommitter& committer);
 
   // Runs the JSON query `text` on the file or directory of `handle`. Returns {"result": ...} or {"error": "..."}.
   std::string answer_query(Handle& handle, std::string_view text);
@@ -25,6 +25,7 @@ class ControlQueries {
   metadata::Session& session_;
   format::ExtentTrees& trees_;
   InodeTable& inodes_;
+  FileCommitter& committer_;
 };
 
 }  // namespace sparsefs::vfs

@@ -102,7 +102,7 @@ Status DataPath::truncate_file(FileHandle& handle, uint64_t size, const Caller& 
   // The result of a truncation to 0 does not depend on the contents, so it must only not race with their replacement.
   if (size > 0) handle.mark_accessed();
   const HandleSet::PendingOpen pending_open(handle.get_node()->get_handles());
-  TRY(committer_.begin_change(handle, caller));
+  TRY(committer_.begin_change(handle, caller, ChangeKind::kTruncation));
   // The kernel drops the pages itself. The guard's lock only excludes write_mapped_buffer(), which has no inode lock.
   const auto apply = [&](ByteRange) { return handle.get_file()->truncate(size); };
   return convert_io_result(apply_direct_change(*handle.get_node(), {size, 0}, apply));
@@ -198,7 +198,7 @@ Status DataPath::write_mapped_buffers(uint64_t source_offset, ByteSpan bytes, co
 }
 
 Status DataPath::write_mapped_buffer(FileHandle& target, uint64_t offset, ByteSpan bytes, const Caller& caller) {
-  TRY(target.check_usable());
+  TRY(committer_.begin_writeback(target));
   const auto file = target.get_file();
   const overlay::StagedRange write{{offset, bytes.size()}, TRY(file->stage_bytes(bytes, caller.stop_token))};
   return apply_direct_change(*target.get_node(), write.range, [&](ByteRange range) -> Status {

@@ -2,69 +2,66 @@
 
 #include <map>
 
-#include "base/metrics.h"
-#include "base/thread_pool.h"
-#include "vfs/environment.h"
-#include "vfs/handle.h"
-#include "vfs/inode_table.h"
+#include "vfs/flush_controller.h"
 
 namespace sparsefs::vfs {
 
-// Decides when the changes to an open file are committed: fsync, close, release and shutdown. Thread-safe.
+// Decides which requests move the head of a file: only a flush that the writer asked for, and that succeeds. It keeps
+// one FlushController for each open kernel inode. Thread-safe.
 class FileCommitter {
  public:
   FileCommitter(const Environment& environment, InodeTable& inodes);
 
+  // Keeps an open from joining changes that are about to be discarded. Waits only after a failure, and briefly.
+  void wait_for_pending_resolution(KernelInode& node) EXCLUDES(mutex_);
   // Takes over the caller's reference to the handle's node, also if it fails.
   Status add_handle(const FileHandlePointer& handle) EXCLUDES(mutex_);
-  // RELEASE. Never waits for the cluster: what the last writer leaves dirty is committed in the background.
-  void release_handle(FileHandle& handle) EXCLUDES(mutex_);
-  // The handles of `node` that `thread_id` opened, writable ones first.
-  std::vector<FileHandlePointer> list_opened_handles(KernelInode& node, ThreadId thread_id) EXCLUDES(mutex_);
-  // Makes the close of a read-only handle commit, because its open had O_TRUNC.
-  void mark_writable(FileHandle& handle) EXCLUDES(mutex_);
+  // RELEASE. Never waits: what the handle leaves dirty is committed or discarded in the background.
+  void release_handle(FileHandle& handle);
+  // The newest usable handle of `node` that `thread_id` opened, or null.
+  FileHandlePointer find_opened_handle(KernelInode& node, ThreadId thread_id) EXCLUDES(mutex_);
+  // The handle serves a control command, so its close must not commit the changes of other handles.
+  void exempt_from_flush(FileHandle& handle);
 
   // Must precede each write, truncation, fallocate and clone by a process.
-  Status begin_change(FileHandle& handle, const Caller& caller);
+  Status begin_change(FileHandle& handle, const Caller& caller, ChangeKind kind = ChangeKind::kWrite);
   // Must precede each page writeback.
   Status begin_writeback(FileHandle& handle);
-  // The kernel has marked the pages clean, so every flush of the file fails until its writable handles are released.
-  void record_failed_writeback(FileHandle& handle) EXCLUDES(mutex_);
+  // The kernel has marked the pages clean, so every flush of the file fails until its changes are discarded.
+  void record_failed_writeback(FileHandle& handle);
+  // The caller was granted an fcntl lock on part of a file. Such a program recovers from a crash by itself, so its
+  // changes are committed when it is killed.
+  void record_range_lock(const Caller& caller);
 
   // FSYNC. The kernel holds the inode lock exclusively, so no write() is running.
-  Status sync_file(FileHandle& handle, const Caller& caller) EXCLUDES(mutex_);
+  Status sync_file(FileHandle& handle, const Caller& caller);
+  // Like sync_file(), for a handle that is released next, so that a failure is that of a last close.
+  Status sync_and_close(FileHandle& handle, const Caller& caller);
   // A flush that the caller asked for in a request that does not hold the inode lock. It includes the stores to
   // mappings. The caller must hold no lock.
-  Status flush_file(FileHandle& handle, const Caller& caller) EXCLUDES(mutex_);
-  // FLUSH: every close of a descriptor, also by exec and exit.
-  Status close_descriptor(FileHandle& handle, const Caller& caller) EXCLUDES(mutex_);
+  Status flush_file(FileHandle& handle, const Caller& caller);
+  // FLUSH: every close of a descriptor, also by exec, exit and a fatal signal.
+  Status close_descriptor(FileHandle& handle, const Caller& caller);
+  // Calls `callback` once the commits and discards that earlier closes and releases of `node` left to the background
+  // have ended: at once if there are none, and otherwise on another thread, with no lock held.
+  void run_when_settled(KernelInode& node, std::function<void()> callback) EXCLUDES(mutex_);
 
-  // Refuses writable opens from now on, and commits every open file. Returns how many lost their changes.
-  size_t commit_at_shutdown(bool is_connected) EXCLUDES(mutex_);
+  // Refuses changes from now on, and treats every open file as if its writers had been killed. Does not wait.
+  void stop_files(bool is_connected) EXCLUDES(mutex_);
+  // Waits until no flush, discard or draft is running.
+  void wait_until_idle(Deadline deadline) EXCLUDES(mutex_);
+  // How often unsynced changes were neither committed nor saved as a draft.
+  size_t get_lost_draft_count() { return shared_.drafts.get_lost_draft_count(); }
 
  private:
-  struct FileRecord {
-    std::vector<FileHandlePointer> handles;
-    std::set<const FileHandle*> writable_handles;
-    bool has_failed_flush = false;
-    bool has_failed_writeback = false;
-  };
+  std::vector<std::shared_ptr<FlushController>> list_controllers() EXCLUDES(mutex_);
+  std::shared_ptr<FlushController> find_controller(KernelInode& node) EXCLUDES(mutex_);
 
-  Status flush_whole_writes(FileHandle& handle, const Caller& caller) EXCLUDES(mutex_);
-  Status flush_cut(FileHandle& handle, Result<overlay::Cut> cut) EXCLUDES(mutex_);
-  Result<overlay::Cut> take_cut_at_barrier(KernelInode& node, overlay::OpenFile& file, bool is_last_cut);
-  Status flush_at_shutdown(KernelInode& node, bool is_connected) EXCLUDES(mutex_);
-
-  const Options& options_;
-  const ContextFactory& contexts_;
-  KernelCache& kernel_cache_;
-  WriteBarrier& barrier_;
-  InodeTable& inodes_;
-  prometheus::Counter& lost_close_count_;
   Mutex mutex_;
-  std::map<KernelInodeId, FileRecord> files_ GUARDED_BY(mutex_);
-  bool is_shutting_down_ GUARDED_BY(mutex_) = false;
-  ThreadPool close_pool_;
+  std::map<KernelInodeId, std::weak_ptr<FlushController>> controllers_ GUARDED_BY(mutex_);
+  size_t cleanup_threshold_ GUARDED_BY(mutex_) = 0;
+  bool is_stopped_ GUARDED_BY(mutex_) = false;
+  FlushController::Shared shared_;
 };
 
 }  // namespace sparsefs::vfs

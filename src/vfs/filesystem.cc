@@ -17,12 +17,13 @@ Filesystem::Filesystem(const Options& options, const Services& services, const I
       names_(environment_, inodes_, name_locks_, lookups_, opener_),
       committer_(environment_, inodes_),
       data_path_(environment_, inodes_, attributes_, committer_),
-      control_queries_(environment_, inodes_) {}
+      control_queries_(environment_, inodes_, committer_) {}
 
 Result<FileHandlePointer> Filesystem::open_file(KernelInodeId id, int open_flags, const Caller& caller) {
   const KernelInodePointer node = inodes_.get_node(id);
   if (node->is_virtual() && is_open_for_writing(open_flags))
     return make_error(ErrorCode::kReadOnly, "history is read-only");
+  committer_.wait_for_pending_resolution(*node);
   const OpenedNode opened = TRY(opener_.open_node(node, open_flags, caller));
   return create_handle(node, open_flags, /*holds_directory_lock=*/false, caller);
 }
@@ -77,14 +78,15 @@ Result<store::StoreUsage> Filesystem::get_store_usage(const Caller& caller) {
 }
 
 Status Filesystem::shut_down(bool is_connected) {
-  const std::jthread timer([this](const std::stop_token& stop_token) {
-    sleep_unless_stopped(environment_.options.shutdown_timeout, stop_token);
-    environment_.contexts.cancel_calls();
-    for (const KernelInodePointer& node : inodes_.list_open_nodes()) {
-      if (const auto file = inodes_.get_file(*node)) file->abandon();
-    }
-  });
-  const size_t lost_file_count = committer_.commit_at_shutdown(is_connected);
+  const size_t earlier_lost_count = committer_.get_lost_draft_count();
+  committer_.stop_files(is_connected);
+  committer_.wait_until_idle(make_deadline(environment_.options.shutdown_timeout));
+  environment_.contexts.cancel_calls();
+  for (const KernelInodePointer& node : inodes_.list_open_nodes()) {
+    if (const auto file = inodes_.get_file(*node)) file->abandon();
+  }
+  committer_.wait_until_idle(make_deadline(environment_.options.shutdown_timeout));  // For the count of losses.
+  const size_t lost_file_count = committer_.get_lost_draft_count() - earlier_lost_count;
   if (lost_file_count == 0) return {};
   return make_error(ErrorCode::kIo,
                     "the unsynced writes to {} file(s) were lost at shutdown; each keeps its last revision",
@@ -105,22 +107,19 @@ Result<FileHandlePointer> Filesystem::create_handle(const KernelInodePointer& no
 // The request for O_TRUNC follows the OPEN and looks like truncate(2), but must only dirty the file. Truncating inside
 // OPEN instead would do without the inode lock, and tear running writes.
 FileHandlePointer Filesystem::find_handle_being_opened(KernelInode& node, ThreadId thread_id) {
-  const std::vector<FileHandlePointer> handles = committer_.list_opened_handles(node, thread_id);
-  if (handles.empty() || environment_.services.processes.is_truncating_by_path(thread_id)) return nullptr;
-  if (!is_open_for_writing(handles.front()->get_open_flags())) {
-    for (const FileHandlePointer& handle : handles) committer_.mark_writable(*handle);
-  }
-  return handles.front();
+  FileHandlePointer handle = committer_.find_opened_handle(node, thread_id);
+  return handle && !environment_.services.processes.is_truncating_by_path(thread_id) ? handle : nullptr;
 }
 
 Status Filesystem::truncate_by_path(const KernelInodePointer& node, uint64_t size, const Caller& caller) {
+  committer_.wait_for_pending_resolution(*node);
   const OpenedNode opened = TRY(opener_.open_for_truncation(node, caller));
   const auto handle =
       std::make_shared<FileHandle>(node, inodes_.get_file(*node), caller, O_WRONLY, HandleMode::kDirect);
   TRY(committer_.add_handle(handle));
   Status status = data_path_.truncate_file(*handle, size, caller);
   if (status) {
-    status = committer_.sync_file(*handle, caller);
+    status = committer_.sync_and_close(*handle, caller);
     if (!status) node->mark_kernel_size_unknown();
   }
   committer_.release_handle(*handle);

@@ -7,6 +7,8 @@
 
 namespace sparsefs::vfs {
 
+class FlushController;
+
 // An open file or directory: one open file description, however many descriptors and mappings share it. Thread-safe.
 class Handle {
  public:
@@ -54,6 +56,10 @@ class FileHandle : public Handle {
   Status check_usable() const;
   void mark_revoked() { is_revoked_ = true; }
 
+  // FileCommitter::add_handle() sets it, before any other thread has the handle.
+  FlushController& get_flush_controller() const { return *flush_controller_; }
+  void set_flush_controller(std::shared_ptr<FlushController> controller) { flush_controller_ = std::move(controller); }
+
  private:
   friend class HandleSet;
 
@@ -67,6 +73,7 @@ class FileHandle : public Handle {
   std::atomic<bool> is_active_ = false;
   std::atomic<bool> has_read_pages_ = false;
   std::atomic<bool> is_revoked_ = false;
+  std::shared_ptr<FlushController> flush_controller_;
 };
 
 using FileHandlePointer = std::shared_ptr<FileHandle>;

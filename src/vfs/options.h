@@ -19,7 +19,15 @@ struct Options {
 
   // How long an open waits for the RELEASE of handles that were closed before it.
   Duration release_timeout{250};
-  size_t close_thread_count = 32;
+  // How long a killed process, a failed close or an open waits until unflushed changes are committed or discarded.
+  Duration resolution_timeout{1000};
+  size_t close_thread_count = 256;
+  // For each handle, and for the owners of byte-range locks. Only processes that are done with a file are forgotten.
+  size_t max_tracked_process_count = 4096;
+
+  Duration draft_timeout = std::chrono::minutes(1);
+  size_t max_pending_draft_count = 1024;
+  size_t draft_thread_count = 16;
 };
 
 // Makes the contexts of calls to the cluster, and cancels them all at shutdown. Thread-safe.

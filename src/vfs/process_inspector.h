@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "vfs/caller.h"
@@ -14,6 +15,20 @@ enum class PathCall {
   kRename,
   kOther,
   kUnknown,
+};
+
+using ProcessId = uint32_t;
+inline constexpr ProcessId kUnknownProcess = 0;
+
+enum class ProcessPhase {
+  kRunning,
+  kExiting,  // Through exit().
+  kKilled,   // By a signal, or exiting in a way that cannot be told from that.
+};
+
+struct ProcessStatus {
+  ProcessId id = kUnknownProcess;
+  ProcessPhase phase = ProcessPhase::kRunning;
 };
 
 // What a request does not say about its caller. Each method names its result for a thread that cannot be inspected.
@@ -35,6 +50,22 @@ class ProcessInspector {
   virtual bool may_be_creating(ThreadId thread_id) = 0;
   // The supplementary groups. Empty if unknown.
   virtual std::vector<uint32_t> list_groups(ThreadId thread_id) = 0;
+
+  // The process of a thread that waits for a request. A default ProcessStatus if unknown.
+  virtual ProcessStatus get_process_status(ThreadId thread_id) = 0;
+  // For the file `inode_id` of this mount. 0 if the process is gone, and nothing if unknown.
+  virtual std::optional<size_t> count_writable_descriptors(ProcessId process_id, metadata::InodeId inode_id) = 0;
+  // Whether a descendant has a writable descriptor of the file that survives exec. Reads the status of every process.
+  // False if unknown.
+  virtual bool has_inheriting_descendant(ProcessId process_id, metadata::InodeId inode_id) = 0;
+
+  // The next two can block while the process is in an exec, which waits for the FLUSH of each descriptor that it
+  // closes. So no FLUSH may wait for them without a timeout, unless it is that of the process's own exit.
+
+  // Whether the process has a shared writable mapping of the file. False if it is gone, and nothing if unknown.
+  virtual std::optional<bool> has_writable_mapping(ProcessId process_id, metadata::InodeId inode_id) = 0;
+  // In clock ticks since boot. Nothing if the process is gone or unknown.
+  virtual std::optional<uint64_t> get_start_time(ProcessId process_id) = 0;
 };
 
 }  // namespace sparsefs::vfs

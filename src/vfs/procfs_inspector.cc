@@ -14,19 +14,10 @@ namespace {
 
 constexpr Duration kSleepTimeout{200};
 
-// Returns the rest of the line that starts with `key` and a colon. The first line is never matched.
-std::optional<std::string> find_field(const std::string& text, std::string_view key) {
-  const std::string prefix = std::format("\n{}:", key);
-  const size_t position = text.find(prefix);
-  if (position == std::string::npos) return std::nullopt;
-  const size_t begin = position + prefix.size();
-  return text.substr(begin, text.find('\n', begin) - begin);
-}
-
 }  // namespace
 
 PathCall ProcfsInspector::classify_path_call(ThreadId thread_id) {
-  if (thread_id == kUnknownThread) return PathCall::kUnknown;
+  if (!can_inspect(thread_id)) return PathCall::kUnknown;
   const std::optional<SystemCall> call = read_system_call(thread_id, kSleepTimeout);
   if (!call) return PathCall::kUnknown;
   switch (call->number) {
@@ -58,18 +49,46 @@ PathCall ProcfsInspector::classify_path_call(ThreadId thread_id) {
 }
 
 bool ProcfsInspector::is_truncating_by_path(ThreadId thread_id) {
-  return read_system_call(thread_id, kSleepTimeout).value_or(SystemCall{}).number == SYS_truncate;
+  return can_inspect(thread_id) &&
+         read_system_call(thread_id, kSleepTimeout).value_or(SystemCall{}).number == SYS_truncate;
 }
 
 bool ProcfsInspector::may_be_creating(ThreadId thread_id) {
+  if (!can_inspect(thread_id)) return true;
   const SystemCall call = read_system_call(thread_id, kSleepTimeout).value_or(SystemCall{});
   return call.number != SYS_openat || (call.arguments[2] & O_CREAT) != 0;
 }
 
 std::vector<uint32_t> ProcfsInspector::list_groups(ThreadId thread_id) {
+  if (!can_inspect(thread_id)) return {};
   const std::string status = read_file(std::format("/proc/{}/status", thread_id)).value_or("");
   std::istringstream groups(find_field(status, "Groups").value_or(""));
   return {std::istream_iterator<uint32_t>(groups), {}};
+}
+
+ProcessStatus ProcfsInspector::get_process_status(ThreadId thread_id) {
+  return can_inspect(thread_id) ? read_process_status(thread_id) : ProcessStatus{};
+}
+
+std::optional<size_t> ProcfsInspector::count_writable_descriptors(ProcessId process_id, metadata::InodeId inode_id) {
+  if (!can_inspect(process_id)) return std::nullopt;
+  return vfs::count_writable_descriptors(process_id, {kernel_cache_.get_device(), inode_id}, /*excluded_flags=*/0);
+}
+
+bool ProcfsInspector::has_inheriting_descendant(ProcessId process_id, metadata::InodeId inode_id) {
+  return can_inspect(process_id) && std::ranges::any_of(list_descendants(process_id), [&](ProcessId descendant) {
+           return vfs::count_writable_descriptors(descendant, {kernel_cache_.get_device(), inode_id}, O_CLOEXEC)
+                      .value_or(0) > 0;
+         });
+}
+
+std::optional<bool> ProcfsInspector::has_writable_mapping(ProcessId process_id, metadata::InodeId inode_id) {
+  return can_inspect(process_id) ? vfs::has_writable_mapping(process_id, {kernel_cache_.get_device(), inode_id})
+                                 : std::nullopt;
+}
+
+std::optional<uint64_t> ProcfsInspector::get_start_time(ProcessId process_id) {
+  return can_inspect(process_id) ? read_start_time(process_id) : std::nullopt;
 }
 
 }  // namespace sparsefs::vfs

@@ -1,14 +1,20 @@
 #pragma once
 
-#include "vfs/process_inspector.h"
+#include "vfs/kernel.h"
+#include "vfs/process_files.h"
 
 namespace sparsefs::vfs {
 
 // Reads /proc. Most of its files need permission to trace the thread, which root has.
 class ProcfsInspector final : public ProcessInspector {
  public:
-  bool is_in_read_call(ThreadId thread_id) override { return vfs::is_in_read_call(thread_id); }
+  explicit ProcfsInspector(const KernelCache& kernel_cache) : kernel_cache_(kernel_cache) {}
+
+  bool is_in_read_call(ThreadId thread_id) override {
+    return can_inspect(thread_id) && vfs::is_in_read_call(thread_id);
+  }
   std::vector<MappedBuffer> list_mapped_buffers(ThreadId thread_id, ByteRange source_range) override {
+    if (!can_inspect(thread_id)) return {};
     return vfs::list_mapped_buffers(thread_id, source_range);
   }
   PathCall classify_path_call(ThreadId thread_id) override;
@@ -18,6 +24,18 @@ class ProcfsInspector final : public ProcessInspector {
   bool is_truncating_by_path(ThreadId thread_id) override;
   bool may_be_creating(ThreadId thread_id) override;
   std::vector<uint32_t> list_groups(ThreadId thread_id) override;
+  ProcessStatus get_process_status(ThreadId thread_id) override;
+  std::optional<size_t> count_writable_descriptors(ProcessId process_id, metadata::InodeId inode_id) override;
+  bool has_inheriting_descendant(ProcessId process_id, metadata::InodeId inode_id) override;
+  std::optional<bool> has_writable_mapping(ProcessId process_id, metadata::InodeId inode_id) override;
+  std::optional<uint64_t> get_start_time(ProcessId process_id) override;
+
+ private:
+  // In the procfs of another PID namespace, the same number is another process.
+  bool can_inspect(uint32_t id) const { return id != 0 && is_procfs_usable_; }
+
+  const bool is_procfs_usable_ = is_procfs_of_own_namespace();
+  const KernelCache& kernel_cache_;
 };
 
 }  // namespace sparsefs::vfs

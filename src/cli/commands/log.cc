@@ -7,10 +7,10 @@
 namespace sparsefs::cli {
 namespace {
 
-std::string describe_conflict(const nlohmann::json& entry) {
+std::string make_note(const nlohmann::json& entry) {
   const auto base = entry.at("base_sequence").get<uint64_t>();
   const auto replaced = entry.at("replaced_sequence").get<uint64_t>();
-  if (!entry.at("was_head").get<bool>()) return "never the head: a late retry that lost to a newer commit";
+  if (!entry.at("was_head").get<bool>()) return "draft: never the head";
   if (base == replaced) return "";
   return std::format("replaced {}, but was based on {}", replaced, base == 0 ? "the empty file" : std::to_string(base));
 }
@@ -24,12 +24,12 @@ class LogCommand : public Command {
 
   Status run(const std::stop_token&) override {
     const nlohmann::json history = TRY(fuse::query_mount(path_, {{"command", "log"}}));
-    TableRows rows{{"SEQUENCE", "REVISION", "SIZE", "HOST", "TIME", "CONFLICT"}};
+    TableRows rows{{"SEQUENCE", "REVISION", "SIZE", "HOST", "TIME", "NOTE"}};
     for (const nlohmann::json& entry : history) {
       rows.push_back({entry.at("sequence").dump(),
                       entry.at("revision").get<std::string>().substr(0, kShortRevisionLength),
                       format_byte_size(entry.at("size").get<uint64_t>()), entry.at("host").get<std::string>(),
-                      entry.at("time").get<std::string>(), describe_conflict(entry)});
+                      entry.at("time").get<std::string>(), make_note(entry)});
     }
     output_.print(history, format_table(rows));
     return {};

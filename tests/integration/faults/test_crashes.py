@@ -134,27 +134,30 @@ def test_synced_revision_survives_power_loss_on_every_node(testbed, tmp_path):
 
 @pytest.mark.parametrize("with_helper", [False, True], ids=["daemon", "process group"])
 @requires_shared_mappings
-def test_sigterm_commits_dirty_files_and_unmounts(testbed, with_helper):
+def test_sigterm_saves_overwrites_as_drafts_and_commits_appends(testbed, with_helper):
     testbed.use_private_mount()
     file, base = testbed.open_base_file()
     mapped_file, mapped_base = testbed.open_base_file(name="mapped")
+    log_file, log_base = testbed.open_base_file(name="log")
     with Mapping(mapped_file.descriptor, FILE_SIZE) as mapping:
         mapping.store_random(mapped_file.expected, 5000, 100 * KIB)
         file.write_random()
+        log_file.write_random(FILE_SIZE)
         stop_mount(testbed, signal.SIGTERM, with_helper=with_helper)
     assert os.listdir(testbed.local.mountpoint) == []
-    testbed.assert_history(base, file.expected)
-    testbed.assert_history(mapped_base, mapped_file.expected, name="mapped")
+    testbed.assert_draft(base, file.expected)
+    testbed.assert_draft(mapped_base, mapped_file.expected, name="mapped")
+    testbed.assert_history(log_base, log_file.expected, name="log")
     assert_remount_works(testbed)
 
 
-def test_sigterm_under_running_writes_commits_every_acknowledged_one_whole(testbed):
+def test_sigterm_under_running_writes_saves_every_acknowledged_one_whole(testbed):
     testbed.use_private_mount({"mount.staging_size": "64MiB"})
     writers, file = open_slot_file(testbed, 4, 4 * MIB)
     with expect_errno(*DISCONNECTED_ERRNOS), writers.write_in_background(file.descriptor):
         wait_until(lambda: min(writers.get_acknowledged_counts()) >= 3, "the first writes")
         stop_mount(testbed, signal.SIGTERM)
-    writers.check_revision((testbed.cold / "model").read_bytes(), writers.get_acknowledged_counts())
+    writers.check_revision(list(testbed.read_history())[-1], writers.get_acknowledged_counts())
 
 
 def test_sigterm_lets_a_flush_in_flight_finish(testbed):
@@ -196,12 +199,11 @@ def test_lazy_unmount_commits_at_the_last_close_and_exits(testbed, writer):
     else:
         BackgroundCall(file.write_random).result()
     call_in_process(subprocess.run, ["umount", "--lazy", testbed.local.mountpoint], check=True)
-    try:
+    # The write barrier cannot reach a detached mount.
+    with contextlib.nullcontext() if writer == "closing thread" else expect_errno(errno.EIO):
         file.close()
-    except OSError as error:  # The write barrier cannot reach a detached mount.
-        assert error.errno == errno.EIO and writer == "other thread"
     wait_until(lambda: not list_live_threads(pid), "the daemon to exit")
-    testbed.assert_history(base, file.expected)
+    (testbed.assert_history if writer == "closing thread" else testbed.assert_draft)(base, file.expected)
     assert_remount_works(testbed)
 
 

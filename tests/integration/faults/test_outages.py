@@ -1,4 +1,4 @@
-"""Outages of the store and of the staging disk, and failed closes."""
+"""Outages of the store and of the staging disk."""
 
 import errno
 import os
@@ -18,7 +18,6 @@ from support.file_model import (
     MIB,
     BackgroundCall,
     Mapping,
-    assert_same_bytes,
     expect_errno,
     generate_bytes,
     requires_shared_mappings,
@@ -146,25 +145,6 @@ def test_upload_whose_request_hangs_is_sent_elsewhere(testbed):
     BackgroundCall(file.fsync).result()
     assert testbed.count_injected_faults("stall") > 0
     testbed.assert_history(base, file.expected)
-
-
-def fail_last_close(testbed):
-    """Leaves the store failing. Returns the base and the writes that the mount retries in the background."""
-    testbed.use_private_mount(SHORT_TIMEOUT_CONFIG)
-    file, base = testbed.open_base_file()
-    testbed.set_faults(error_rate=1)
-    file.write_random()
-    with expect_errno(errno.EIO):
-        file.close()
-    return base, bytes(file.expected)
-
-
-def test_failed_last_close_is_never_committed_later(testbed):
-    base, _ = fail_last_close(testbed)
-    testbed.set_faults()
-    wait_until(lambda: testbed.local.get_stats()["open_files"] == 0, "the release of the file")
-    testbed.assert_head(base)
-    assert_same_bytes((testbed.local / "model").read_bytes(), base)
 
 
 def test_metadata_outage_blocks_no_io_on_an_open_file(testbed):

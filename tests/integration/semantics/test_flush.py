@@ -168,28 +168,6 @@ def test_failed_flush_keeps_the_writes_and_affects_no_other_file(testbed):
     testbed.assert_history(base, file.expected)
 
 
-def write_around_a_fork(connection, path, parent_data, child_data):
-    descriptor = os.open(path, os.O_RDWR)
-    os.pwrite(descriptor, parent_data, 0)
-    if (child_pid := os.fork()) == 0:
-        os._exit(os.pwrite(descriptor, child_data, CHUNK_SIZE) != len(child_data))
-    assert os.waitpid(child_pid, 0)[1] == 0
-    os.pwrite(descriptor, parent_data, 2 * CHUNK_SIZE)
-    os.close(descriptor)
-
-
-@pytest.mark.parametrize("writer", ["parent", "child"])
-def test_close_in_a_forked_child_is_not_the_last_close(testbed, writer):
-    base = testbed.publish_file()
-    data = generate_bytes(5000)
-    arguments = (data, b"") if writer == "parent" else (b"", data)
-    assert testbed.start_process(write_around_a_fork, testbed.local / "model", *arguments).wait_for_exit() == 0
-    revisions = [base]
-    for offset in [0, 2 * CHUNK_SIZE] if writer == "parent" else [CHUNK_SIZE]:
-        revisions.append(revisions[-1][:offset] + data + revisions[-1][offset + len(data) :])
-    testbed.assert_history(*revisions)
-
-
 def test_close_of_a_read_only_handle_commits_nothing(testbed):
     file, base = testbed.open_base_file()
     file.write_random()
@@ -225,30 +203,6 @@ def test_signals_interrupt_no_read_fsync_or_close(testbed):
     assert_same_bytes(read_bytes, base[3 * CHUNK_SIZE :][:MIB])
     first_revision = data + base[MIB:]
     testbed.assert_history(base, first_revision, first_revision[:CHUNK_SIZE] + data + base[CHUNK_SIZE + MIB :])
-
-
-def write_and_wait(connection, path, data, has_fsync):
-    descriptor = os.open(path, os.O_RDWR)
-    BackgroundCall(os.pwrite, descriptor, data, 0).result()
-    connection.send("written")
-    if has_fsync:
-        os.fsync(descriptor)
-    signal.pause()
-
-
-@pytest.mark.parametrize("is_in_fsync", [False, True])
-def test_killed_writer_commits_its_acknowledged_writes(testbed, is_in_fsync):
-    base = testbed.publish_file()
-    data = generate_bytes(6 * MIB)
-    with testbed.stall_store("puts") as wait_for_stall:
-        child = testbed.start_process(write_and_wait, testbed.local / "model", data, is_in_fsync)
-        child.receive_message()
-        if is_in_fsync:
-            wait_for_stall()
-        child.process.kill()
-    assert child.wait_for_exit() == -signal.SIGKILL
-    testbed.assert_history(base, data + base[len(data) :])
-    assert_same_bytes((testbed.local / "model").read_bytes(), data + base[len(data) :])
 
 
 def test_commit_with_a_lost_reply_applies_once(testbed):

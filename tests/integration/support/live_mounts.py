@@ -94,6 +94,7 @@ class Testbed:
         self.cluster = cluster
         self.is_cluster_reusable = True
         self.exit_stack = contextlib.ExitStack()  # Unwinds after the private mounts have stopped.
+        self.child_stack = contextlib.ExitStack()  # Unwinds before the files are closed.
         self._has_faults = False
         self._files = []
         self._children = []
@@ -157,6 +158,12 @@ class Testbed:
         for index, actual in enumerate(self.read_history(name)):
             assert_same_bytes(actual, expected_revisions[index], f"revision {index} of {name}")
 
+    def assert_draft(self, expected_head, expected_draft, name="model"):
+        """Waits until the newest revision is a draft."""
+        wait_until(lambda: not self.get_log(name)[-1]["was_head"], f"a draft of {name}")
+        self.assert_head(expected_head, name)
+        assert_same_bytes(list(self.read_history(name))[-1], expected_draft, f"draft of {name}")
+
     def set_faults(self, **faults):
         self._has_faults = bool(faults)
         self.cluster.set_faults(**faults)
@@ -206,6 +213,7 @@ class Testbed:
             self.cluster.kill(name)
 
     def close_files(self):
+        self.child_stack.close()
         for child in self._children:
             child.process.kill()
         for file in self._files:

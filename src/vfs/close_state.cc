@@ -1,0 +1,55 @@
+#include "vfs/close_state.h"
+
+namespace sparsefs::vfs {
+
+std::optional<FlushEpoch> CloseState::begin_flush() {
+  if (phase_ == ClosePhase::kWritebackFailed) return std::nullopt;
+  ++flush_count_;
+  return epoch_++;
+}
+
+void CloseState::end_flush(FlushEpoch epoch, bool has_succeeded) {
+  CHECK(flush_count_ > 0 && epoch < epoch_);
+  --flush_count_;
+  if (has_succeeded) {
+    settled_epoch_ = std::max(settled_epoch_, epoch);
+    if (!is_pending(failure_epoch_)) phase_ = ClosePhase::kNormal;
+  }
+  check_invariants();
+}
+
+void CloseState::record_failure(ClosePhase phase) {
+  CHECK(phase != ClosePhase::kNormal);
+  phase_ = std::max(phase_, phase);
+  failure_epoch_ = epoch_;
+  check_invariants();
+}
+
+Resolution CloseState::resolve(const overlay::FileState& file, bool has_living_writer) {
+  if (phase_ == ClosePhase::kNormal || is_flushing()) return Resolution::kKeep;
+  if (phase_ != ClosePhase::kWritebackFailed && (!file.is_dirty || file.is_unlinked)) {
+    settle_pending_events();
+    return Resolution::kKeep;
+  }
+  if (has_living_writer) return Resolution::kKeep;
+  // Half of an append is a shorter file, but half of an overwrite is a damaged one that looks whole.
+  if (phase_ == ClosePhase::kWriterDied && !file.overwrites_committed_bytes) {
+    phase_ = ClosePhase::kNormal;
+    return Resolution::kCommit;
+  }
+  settle_pending_events();
+  return Resolution::kDiscard;
+}
+
+void CloseState::settle_pending_events() {
+  phase_ = ClosePhase::kNormal;
+  settled_epoch_ = epoch_++;
+  check_invariants();
+}
+
+void CloseState::check_invariants() const {
+  CHECK(settled_epoch_ < epoch_ && failure_epoch_ <= epoch_);
+  CHECK(phase_ == ClosePhase::kNormal || is_pending(failure_epoch_));
+}
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "overlay/open_file.h"
+
+namespace sparsefs::vfs {
+
+// What has happened to the unsynced changes of an open file, in order of severity.
+//
+//   From                       Event                                            To
+//   any                        record_failure() with a more severe phase        that phase
+//   kWriterDied, kCloseFailed  a flush that began after the failure succeeds    kNormal
+//   any but kNormal            resolve() returns anything but kKeep             kNormal
+//
+// No other transition exists. In particular, a failed fsync changes nothing.
+enum class ClosePhase {
+  kNormal,           // Every writer either lives or has closed the file successfully.
+  kWriterDied,       // A writer was killed, or the mount is stopping.
+  kCloseFailed,      // A close, or a commit that no process waited for, failed.
+  kWritebackFailed,  // Stores to a mapping are missing, so nothing may be committed.
+};
+
+enum class Resolution {
+  kKeep,     // Nothing is to be done now.
+  kCommit,   // The changes are committed on behalf of the dead writer.
+  kDiscard,  // The changes become a draft, and the file returns to its last commit.
+};
+
+// Orders changes and failures against flushes: a flush covers the events whose epoch is not above its own. 0 is before
+// all events.
+using FlushEpoch = uint64_t;
+
+// The state machine that decides what becomes of changes whose writer did not flush them. No I/O and no lock.
+//
+// Invariants:
+// - The phase is kNormal, or its last failure is not covered by a successful flush.
+// - No flush begins in kWritebackFailed.
+// - No failure is resolved while a flush is running.
+class CloseState {
+ public:
+  ClosePhase get_phase() const { return phase_; }
+  bool is_flushing() const { return flush_count_ > 0; }
+  // The epoch of an event that happens now.
+  FlushEpoch get_epoch() const { return epoch_; }
+  // Whether the event is neither committed nor discarded.
+  bool is_pending(FlushEpoch epoch) const { return epoch > settled_epoch_; }
+
+  // Must precede the flush's cut. Returns nothing in kWritebackFailed.
+  std::optional<FlushEpoch> begin_flush();
+  void end_flush(FlushEpoch epoch, bool has_succeeded);
+  void record_failure(ClosePhase phase);
+  // The caller must carry out the result before any other event.
+  Resolution resolve(const overlay::FileState& file, bool has_living_writer);
+
+ private:
+  void settle_pending_events();
+  void check_invariants() const;
+
+  ClosePhase phase_ = ClosePhase::kNormal;
+  size_t flush_count_ = 0;
+  FlushEpoch epoch_ = 1;
+  FlushEpoch settled_epoch_ = 0;
+  FlushEpoch failure_epoch_ = 0;
+};
+
+}  // namespace sparsefs::vfs

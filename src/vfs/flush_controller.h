@@ -1,0 +1,125 @@
+#pragma once
+
+#include "vfs/draft_saver.h"
+#include "vfs/inode_table.h"
+#include "vfs/process_registry.h"
+#include "vfs/writer_table.h"
+
+namespace sparsefs::vfs {
+
+// Applies the flush rules of docs/semantics.md to one kernel inode: it feeds each request to a CloseState and a
+// WriterTable, asks /proc what they cannot know, and commits or discards. FileCommitter documents the requests.
+//
+// Each handle that is neither released nor revoked, and each background task, holds a reference in InodeTable. The
+// mutex is never held across I/O, a read of /proc or a call to the kernel. Thread-safe.
+class FlushController : public std::enable_shared_from_this<FlushController> {
+ public:
+  // What the controllers of a mount share.
+  struct Shared {
+    const Environment& environment;
+    InodeTable& inodes;
+    ProcessRegistry process_registry{environment};
+    DraftSaver drafts{environment};
+    prometheus::Counter& lost_close_counter =
+        get_counter("lost_closes", "Closed files whose writes did not become the head");
+    prometheus::Counter& killed_writer_counter =
+        get_counter("unfinished_saves", "Files whose killed writer left changes that did not become the head");
+    ThreadPool pool{"close", environment.options.close_thread_count};
+  };
+
+  // How a flush gets a cut between whole writes.
+  enum class CutMode { kInodeIsLocked, kUseBarrier };
+
+  FlushController(Shared& shared, KernelInodePointer node);
+
+  void add_handle(const FileHandlePointer& handle) EXCLUDES(mutex_);
+  void release_handle(FileHandle& handle) EXCLUDES(mutex_);
+  FileHandlePointer find_opened_handle(ThreadId thread_id) EXCLUDES(mutex_);
+  void exempt_from_flush(FileHandle& handle) EXCLUDES(mutex_);
+
+  Status begin_change(FileHandle& handle, const Caller& caller, ChangeKind kind) EXCLUDES(mutex_);
+  Status begin_writeback(FileHandle& handle) EXCLUDES(mutex_);
+  void record_failed_writeback() EXCLUDES(mutex_);
+
+  void write_back_pages() EXCLUDES(mutex_);
+  Status sync_and_close(FileHandle& handle, const Caller& caller) EXCLUDES(mutex_);
+  Status flush_file(FileHandle& handle, const Caller& caller, CutMode mode) EXCLUDES(mutex_);
+  Status close_descriptor(FileHandle& handle, const Caller& caller) EXCLUDES(mutex_);
+
+  void wait_for_pending_resolution() EXCLUDES(mutex_);
+  void run_when_settled(std::function<void()> callback) EXCLUDES(mutex_);
+  void stop_file(bool is_connected) EXCLUDES(mutex_);
+  void wait_until_idle(Deadline deadline) EXCLUDES(mutex_);
+
+ private:
+  // The process behind a FLUSH.
+  struct Closer {
+    ProcessIdentity process;
+    ProcessPhase phase = ProcessPhase::kRunning;
+    Caller caller;
+  };
+
+  enum class CloseAction {
+    kIgnore,
+    kDefer,  // Until the first write's flush, or the last close.
+    kCommit,
+    kCommitAfterResolution,
+    kCommitInBackground,
+    kRecordDeath,
+  };
+
+  enum class TaskKind { kCommit, kResolution };
+
+  void release_writable_handle(FileHandle& handle) REQUIRES(mutex_);
+
+  CloseAction choose_close_action(FileHandle& handle, const Closer& closer) EXCLUDES(mutex_);
+  bool is_held_by_participant() EXCLUDES(mutex_);
+  bool has_duplicate(FileHandle& handle, const Closer& closer) EXCLUDES(mutex_);
+  Status close_without_flush(FileHandle& handle, const Closer& closer, CloseAction action) EXCLUDES(mutex_);
+  Status check_opener_may_commit(FileHandle& handle, const Closer& closer) EXCLUDES(mutex_);
+  Status commit_close(FileHandle& handle, const Closer& closer, CutMode mode) EXCLUDES(mutex_);
+  void record_close(FileHandle& handle, const Closer& closer) REQUIRES(mutex_);
+  void record_failure(FileHandle& handle, const Closer& closer, ClosePhase phase) REQUIRES(mutex_);
+
+  Result<FlushEpoch> begin_flush(FileHandle& handle) REQUIRES(mutex_);
+  void end_flush(FlushEpoch epoch, const Status& status) REQUIRES(mutex_);
+  Status commit_changes(overlay::OpenFile& file, const Caller& caller, CutMode mode) EXCLUDES(mutex_);
+  // Without `cut`, these two take one at a barrier.
+  Status commit_cut(overlay::OpenFile& file, std::optional<overlay::Cut> cut, const std::stop_token& stop_token)
+      EXCLUDES(mutex_);
+  void start_commit(std::optional<overlay::Cut> cut) REQUIRES(mutex_);
+  Status run_at_barrier(const std::function<void()>& action, const std::stop_token& stop_token) EXCLUDES(mutex_);
+
+  // Does nothing in ClosePhase::kNormal, and during a flush, whose end calls it again.
+  void start_resolution() REQUIRES(mutex_);
+  void resolve_failure() EXCLUDES(mutex_);
+  bool may_commit_at_stop() EXCLUDES(mutex_);
+  void record_stop(ClosePhase phase) EXCLUDES(mutex_);
+
+  void start_task(std::move_only_function<void()> task, TaskKind kind = TaskKind::kCommit) REQUIRES(mutex_);
+  void wait_for_tasks(Deadline deadline) REQUIRES(mutex_);
+  // Returns false if `deadline` passed first.
+  bool wait_for_resolution(Deadline deadline) REQUIRES(mutex_);
+  ProcessIdentity identify_process(const Caller& caller);
+  std::string describe_file();
+
+  Shared& shared_;
+  const Options& options_;
+  const Services& services_;
+  InodeTable& inodes_;
+  const KernelInodePointer node_;
+
+  Mutex mutex_;
+  ConditionVariable state_changed_;
+  CloseState state_ GUARDED_BY(mutex_);
+  WriterTable writers_ GUARDED_BY(mutex_);
+  std::vector<std::weak_ptr<FileHandle>> handles_ GUARDED_BY(mutex_);   // Read-only ones too, oldest first.
+  std::map<ThreadId, ProcessId> process_by_thread_ GUARDED_BY(mutex_);  // Saves a read of /proc for each write.
+  size_t task_count_ GUARDED_BY(mutex_) = 0;
+  size_t resolution_count_ GUARDED_BY(mutex_) = 0;  // Of the tasks.
+  std::vector<std::function<void()>> settled_callbacks_ GUARDED_BY(mutex_);
+  bool may_miss_close_ GUARDED_BY(mutex_) = false;
+  bool is_stopped_ GUARDED_BY(mutex_) = false;
+};
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,173 @@
+#include "vfs/writer_table.h"
+
+namespace sparsefs::vfs {
+namespace {
+
+// Returns nothing if the two have no known member in common.
+std::optional<bool> compare_processes(ProcessIdentity left, ProcessIdentity right) {
+  if (left.id != kUnknownProcess && right.id != kUnknownProcess) return left.id == right.id;
+  if (left.lock_owner != 0 && right.lock_owner != 0) return left.lock_owner == right.lock_owner;
+  return std::nullopt;
+}
+
+bool is_same_process(ProcessIdentity left, ProcessIdentity right) {
+  return compare_processes(left, right).value_or(left.id == right.id && left.lock_owner == right.lock_owner);
+}
+
+bool can_be_mapped_for_writing(const FileHandle& handle) { return (handle.get_open_flags() & O_ACCMODE) == O_RDWR; }
+
+}  // namespace
+
+void WriterTable::add_handle(FileHandle& handle, ProcessIdentity opener) {
+  handles_.try_emplace(&handle, HandleRecord{.processes = {{.process = opener, .is_opener = true}}});
+}
+
+void WriterTable::record_change(FileHandle& handle, ProcessIdentity process, ChangeKind kind) {
+  HandleRecord& record = handles_.at(&handle);
+  record.change_epoch = state_.get_epoch();
+  if (kind == ChangeKind::kWrite) record.deferred_close_epoch = record.killed_command_epoch = 0;
+  auto& processes = record.processes;
+  auto found =
+      std::ranges::find_if(processes, [&](const auto& other) { return is_same_process(other.process, process); });
+  if (found == processes.end()) {
+    if (processes.size() >= max_process_count_) {
+      std::erase_if(processes, [](const ProcessRecord& other) { return other.has_closed && !other.is_opener; });
+    }
+    found = processes.insert(processes.end(), {.process = process});
+  }
+  if (process.lock_owner != 0) found->process.lock_owner = process.lock_owner;
+  (kind == ChangeKind::kWrite ? found->has_written : found->has_truncated) = true;
+  found->has_closed = false;
+}
+
+void WriterTable::record_writeback(FileHandle& handle) {
+  writeback_epoch_ = state_.get_epoch();
+  if (const auto found = handles_.find(&handle); found != handles_.end()) found->second.change_epoch = writeback_epoch_;
+}
+
+void WriterTable::record_mapping(ProcessId process_id) {
+  for (auto& [handle, record] : handles_) {
+    for (ProcessRecord& process : record.processes) {
+      process.has_written |= process.process.id == process_id && can_be_mapped_for_writing(*handle);
+    }
+  }
+}
+
+void WriterTable::record_close(FileHandle& handle, ProcessIdentity process, bool is_exiting) {
+  for (auto& [other_handle, record] : handles_) {
+    if (other_handle != &handle && !is_exiting) continue;
+    for (ProcessRecord& other : record.processes) other.has_closed |= is_same_process(other.process, process);
+    // A lock owner alone is forgotten at once, because a later process may get the same one.
+    std::erase_if(record.processes, [&](const ProcessRecord& other) {
+      return is_same_process(other.process, process) && (is_exiting || other.process.id == kUnknownProcess);
+    });
+  }
+}
+
+void WriterTable::record_deferred_close(FileHandle& handle) {
+  handles_.at(&handle).deferred_close_epoch = state_.get_epoch();
+}
+
+void WriterTable::record_killed_inheritor(FileHandle& handle) {
+  HandleRecord& record = handles_.at(&handle);
+  record.killed_command_epoch = record.deferred_close_epoch;
+}
+
+void WriterTable::record_failed_writer(FileHandle& handle, ProcessIdentity process) {
+  const auto is_failed_writer = [&](const ProcessRecord& other) {
+    return compare_processes(other.process, process) == true;
+  };
+  for (auto& [other_handle, record] : handles_) {
+    if (other_handle == &handle || std::ranges::any_of(record.processes, is_failed_writer)) {
+      record.failure_epoch = state_.get_epoch();
+    }
+  }
+}
+
+bool WriterTable::record_failed_writeback() {
+  bool has_marked_handle = false;
+  for (auto& [handle, record] : handles_) {
+    if (!can_be_mapped_for_writing(*handle)) continue;
+    record.failure_epoch = state_.get_epoch();
+    has_marked_handle = true;
+  }
+  return has_marked_handle;
+}
+
+ProcessRole WriterTable::get_role(ProcessIdentity process) const {
+  bool is_opener = false;
+  bool may_be_opener = false;
+  bool has_other_writer = false;
+  for (const auto& [handle, record] : handles_) {
+    for (const ProcessRecord& other : record.processes) {
+      const std::optional<bool> is_same = compare_processes(other.process, process);
+      if (is_same.has_value() ? *is_same && is_writer(record, other) : other.has_written) return ProcessRole::kWriter;
+      is_opener |= is_same == true;
+      may_be_opener |= !is_same.has_value();
+      has_other_writer |= other.has_written && !other.has_closed;
+    }
+  }
+  return is_opener || (may_be_opener && !has_other_writer) ? ProcessRole::kOpener : ProcessRole::kInheritor;
+}
+
+std::vector<WriterTable::Participant> WriterTable::list_participants() const {
+  std::vector<Participant> participants;
+  for (const auto& [handle, record] : handles_) {
+    for (const ProcessRecord& process : record.processes) {
+      participants.push_back({.process = process.process,
+                              .is_writer = is_writer(record, process),
+                              .has_closed = process.has_closed,
+                              .may_map_for_writing = can_be_mapped_for_writing(*handle)});
+    }
+  }
+  return participants;
+}
+
+size_t WriterTable::count_other_open_handles(FileHandle& handle, ProcessIdentity process) const {
+  const auto is_holding_opener = [&](const ProcessRecord& other) {
+    return other.is_opener && !other.has_closed && is_same_process(other.process, process);
+  };
+  return std::ranges::count_if(handles_, [&](const auto& entry) {
+    return entry.first != &handle && std::ranges::any_of(entry.second.processes, is_holding_opener);
+  });
+}
+
+bool WriterTable::has_unclosed_process(FileHandle& handle) const {
+  return !std::ranges::all_of(handles_.at(&handle).processes, &ProcessRecord::has_closed);
+}
+
+bool WriterTable::has_pending_change(FileHandle& handle) const {
+  return state_.is_pending(handles_.at(&handle).change_epoch);
+}
+
+bool WriterTable::has_pending_change_on_other_handle(FileHandle& handle) const {
+  return std::ranges::any_of(handles_, [&](const auto& entry) {
+    return entry.first != &handle && state_.is_pending(entry.second.change_epoch);
+  });
+}
+
+bool WriterTable::has_failed_writer(FileHandle& handle) const {
+  return state_.is_pending(handles_.at(&handle).failure_epoch);
+}
+
+bool WriterTable::has_killed_command(FileHandle& handle) const {
+  return state_.is_pending(handles_.at(&handle).killed_command_epoch);
+}
+
+std::vector<FileHandle*> WriterTable::list_affected_handles() const {
+  std::vector<FileHandle*> handles;
+  for (const auto& [handle, record] : handles_) {
+    // Writeback does not say whose mapping the stores came from.
+    if (state_.is_pending(std::max(record.change_epoch, record.failure_epoch)) ||
+        (has_pending_writeback() && can_be_mapped_for_writing(*handle))) {
+      handles.push_back(handle);
+    }
+  }
+  return handles;
+}
+
+bool WriterTable::is_writer(const HandleRecord& handle, const ProcessRecord& process) const {
+  return process.has_written || (process.has_truncated && !state_.is_pending(handle.failure_epoch));
+}
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "vfs/close_state.h"
+#include "vfs/handle.h"
+#include "vfs/process_inspector.h"
+
+namespace sparsefs::vfs {
+
+// As much as is known of the process behind a request. Either member may be 0.
+struct ProcessIdentity {
+  ProcessId id = kUnknownProcess;
+  uint64_t lock_owner = 0;
+};
+
+enum class ChangeKind {
+  kWrite,  // Also fallocate and clone.
+  // Does not make the process a writer of a handle that a failed writer shares: the shell of `sh -c 'cmd > file'` has
+  // truncated the file, but cannot finish the save.
+  kTruncation,
+};
+
+enum class ProcessRole { kInheritor, kOpener, kWriter };
+
+// The writable handles of one file, and the processes that opened them or changed the file through them.
+//
+// The kernel sends FLUSH for every descriptor that goes away, so a process that has closed none since its open or its
+// last change still holds the file. Only for the others must /proc be asked. No I/O and no lock.
+class WriterTable {
+ public:
+  struct Participant {
+    ProcessIdentity process;
+    bool is_writer = false;
+    bool has_closed = false;
+    bool may_map_for_writing = false;
+  };
+
+  // Past `max_process_count` processes on one handle, those that wrote and then closed are forgotten.
+  WriterTable(const CloseState& state, size_t max_process_count)
+      : state_(state), max_process_count_(max_process_count) {}
+
+  size_t get_handle_count() const { return handles_.size(); }
+  bool has_handle(FileHandle& handle) const { return handles_.contains(&handle); }
+  void add_handle(FileHandle& handle, ProcessIdentity opener);
+  void remove_handle(FileHandle& handle) { handles_.erase(&handle); }
+
+  void record_change(FileHandle& handle, ProcessIdentity process, ChangeKind kind);
+  void record_writeback(FileHandle& handle);
+  // The process stores to a shared mapping, which makes it a writer.
+  void record_mapping(ProcessId process_id);
+  void record_close(FileHandle& handle, ProcessIdentity process, bool is_exiting);
+  // The close of a duplicate left a truncation uncommitted.
+  void record_deferred_close(FileHandle& handle);
+  void record_killed_inheritor(FileHandle& handle);
+  // Marks `handle`, and the handles of `process`, as shared with a writer that died or whose close failed.
+  void record_failed_writer(FileHandle& handle, ProcessIdentity process);
+  // Marks every handle that can be mapped for writing in the same way. Returns false if there is none.
+  bool record_failed_writeback();
+
+  // An unidentified process counts as a writer unless it certainly is none.
+  ProcessRole get_role(ProcessIdentity process) const;
+  // One entry for each process of each handle.
+  std::vector<Participant> list_participants() const;
+  // The handles but `handle` that `process` opened and certainly still holds.
+  size_t count_other_open_handles(FileHandle& handle, ProcessIdentity process) const;
+  bool has_unclosed_process(FileHandle& handle) const;
+  bool has_pending_change(FileHandle& handle) const;
+  bool has_pending_change_on_other_handle(FileHandle& handle) const;
+  bool has_pending_writeback() const { return state_.is_pending(writeback_epoch_); }
+  bool has_failed_writer(FileHandle& handle) const;
+  // True if the handle was prepared for a command, as by `> file`, and a command was killed before the first write.
+  bool has_killed_command(FileHandle& handle) const;
+  // The handles that must not be used after a discard: their own changes would be missing from their next flush.
+  std::vector<FileHandle*> list_affected_handles() const;
+
+ private:
+  struct ProcessRecord {
+    ProcessIdentity process;
+    bool is_opener = false;
+    bool has_written = false;
+    bool has_truncated = false;
+    bool has_closed = false;
+  };
+
+  // Each epoch is that of the last such event.
+  struct HandleRecord {
+    std::vector<ProcessRecord> processes;
+    FlushEpoch change_epoch = 0;
+    FlushEpoch failure_epoch = 0;
+    FlushEpoch deferred_close_epoch = 0;
+    FlushEpoch killed_command_epoch = 0;
+  };
+
+  bool is_writer(const HandleRecord& handle, const ProcessRecord& process) const;
+
+  const CloseState& state_;
+  const size_t max_process_count_;
+  std::map<FileHandle*, HandleRecord> handles_;
+  FlushEpoch writeback_epoch_ = 0;
+};
+
+}  // namespace sparsefs::vfs

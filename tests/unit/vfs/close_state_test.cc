@@ -1,0 +1,72 @@
+#include "vfs/close_state.h"
+
+#include <gtest/gtest.h>
+
+namespace sparsefs::vfs {
+namespace {
+
+constexpr std::array kFailurePhases{ClosePhase::kWriterDied, ClosePhase::kCloseFailed, ClosePhase::kWritebackFailed};
+
+overlay::FileState make_dirty_state(bool overwrites_committed_bytes) {
+  overlay::FileState state;
+  state.is_dirty = true;
+  state.overwrites_committed_bytes = overwrites_committed_bytes;
+  return state;
+}
+
+TEST(CloseStateTest, OnlyTheAppendOfADeadWriterIsCommitted) {
+  for (const ClosePhase phase : kFailurePhases) {
+    for (const bool overwrites : {false, true}) {
+      CloseState state;
+      state.record_failure(phase);
+      EXPECT_EQ(state.resolve(make_dirty_state(overwrites), true), Resolution::kKeep);
+      EXPECT_EQ(state.get_phase(), phase);
+      const bool is_committed = phase == ClosePhase::kWriterDied && !overwrites;
+      EXPECT_EQ(state.resolve(make_dirty_state(overwrites), false),
+                is_committed ? Resolution::kCommit : Resolution::kDiscard);
+      EXPECT_EQ(state.get_phase(), ClosePhase::kNormal);
+    }
+  }
+}
+
+TEST(CloseStateTest, PhaseNeverBecomesLessSevereThroughAFailure) {
+  for (const ClosePhase first : kFailurePhases) {
+    for (const ClosePhase second : kFailurePhases) {
+      CloseState state;
+      state.record_failure(first);
+      state.record_failure(second);
+      EXPECT_EQ(state.get_phase(), std::max(first, second));
+    }
+  }
+}
+
+TEST(CloseStateTest, OnlyASuccessfulFlushThatBeganAfterAFailureClearsIt) {
+  CloseState state;
+  const FlushEpoch earlier_flush = state.begin_flush().value();
+  state.record_failure(ClosePhase::kWriterDied);
+  EXPECT_EQ(state.resolve(make_dirty_state(true), false), Resolution::kKeep);
+  state.end_flush(earlier_flush, true);
+  EXPECT_EQ(state.get_phase(), ClosePhase::kWriterDied);
+  state.end_flush(state.begin_flush().value(), false);
+  EXPECT_EQ(state.get_phase(), ClosePhase::kWriterDied);
+  state.end_flush(state.begin_flush().value(), true);
+  EXPECT_EQ(state.get_phase(), ClosePhase::kNormal);
+}
+
+TEST(CloseStateTest, FailedWritebackRefusesFlushesAndIsDiscardedEvenIfNothingIsDirty) {
+  CloseState state;
+  state.record_failure(ClosePhase::kWritebackFailed);
+  EXPECT_FALSE(state.begin_flush());
+  EXPECT_EQ(state.resolve({}, false), Resolution::kDiscard);
+  EXPECT_TRUE(state.begin_flush());
+}
+
+TEST(CloseStateTest, DeathOfAWriterWithNothingUnsyncedHasNoEffect) {
+  CloseState state;
+  state.record_failure(ClosePhase::kWriterDied);
+  EXPECT_EQ(state.resolve({}, false), Resolution::kKeep);
+  EXPECT_EQ(state.get_phase(), ClosePhase::kNormal);
+}
+
+}  // namespace
+}  // namespace sparsefs::vfs

@@ -1,0 +1,308 @@
+#include "support/etcd_fixture.h"
+#include "vfs/simulated_host.h"
+
+namespace sparsefs::vfs {
+namespace {
+
+// The file `name` starts as "base". `observer` is a second host.
+class FileCommitterTest : public MetadataTest {
+ protected:
+  FileCommitterTest() { create_file(); }
+
+  void create_file() {
+    name = std::format("file-{}", ++file_count);
+    inode_id = create(metadata::kRootInodeId, name).id;
+    publish_text("base");
+  }
+
+  void publish_text(const std::string& text) {
+    const ProcessId process = observer.start_process();
+    const FileHandlePointer handle = unwrap(observer.open_file(process, name, O_WRONLY | O_TRUNC));
+    ASSERT_TRUE(observer.write_text(process, handle, 0, text));
+    ASSERT_TRUE(observer.close_descriptor(process, handle));
+    observer.deliver_releases();
+  }
+
+  std::string read_new_open(SimulatedHost& reader_host) {
+    const ProcessId process = reader_host.start_process();
+    std::string text = unwrap(reader_host.read_text(unwrap(reader_host.open_file(process, name, O_RDONLY))));
+    reader_host.end_process(process, ProcessPhase::kExiting);
+    return text;
+  }
+
+  std::string read_head() {
+    host.wait_until_settled();
+    std::string text = read_new_open(observer);
+    observer.deliver_releases();
+    return text;
+  }
+
+  size_t count_revisions(bool was_head) {
+    return std::ranges::count(unwrap(names->list_history(inode_id, context)), was_head,
+                              &metadata::HistoryEntry::was_head);
+  }
+
+  void expect_draft() {
+    EXPECT_EQ(read_head(), "base");
+    wait_until([&] { return count_revisions(false) == 1; });
+  }
+
+  FileHandlePointer open_and_write(ProcessId process, uint64_t offset, std::string_view text) {
+    FileHandlePointer handle = unwrap(host.open_file(process, name, O_RDWR));
+    EXPECT_TRUE(host.write_text(process, handle, offset, text));
+    return handle;
+  }
+
+  Status fail_close(ProcessId process, const FileHandlePointer& handle) {
+    host.get_kernel().fails_barriers = true;
+    Status status = host.close_descriptor(process, handle);
+    host.get_kernel().fails_barriers = false;
+    return status;
+  }
+
+  static constexpr Options kOptions{
+      .release_timeout = Duration{20}, .resolution_timeout = std::chrono::minutes(1), .max_tracked_process_count = 2};
+  static constexpr overlay::OverlayOptions kOverlayOptions{.staging_size = 8 * kMiB};
+
+  FaultyChunkStore store;
+  std::unique_ptr<metadata::Session> session = start_host(etcd, "host");
+  std::unique_ptr<metadata::Session> observer_session = start_host(etcd, "observer");
+  SimulatedHost host{*names, *session, store, kOptions, kOverlayOptions};
+  SimulatedHost observer{*names, *observer_session, store, kOptions, kOverlayOptions};
+  size_t file_count = 0;
+  std::string name;
+  InodeId inode_id = 0;
+};
+
+enum class WriterEnd { kClose, kExit, kKill, kFailedClose };
+enum class Event { kWriterEnds, kChildEnds, kReopen, kRelease };
+
+class EventOrderTest : public FileCommitterTest,
+                       public testing::WithParamInterface<std::tuple<WriterEnd, ProcessPhase>> {
+ protected:
+  void run_events(const std::array<Event, 4>& events) {
+    const auto [writer_end, child_phase] = GetParam();
+    const bool commits = writer_end == WriterEnd::kClose || writer_end == WriterEnd::kExit;
+    const ProcessId writer = host.start_process();
+    const FileHandlePointer handle = open_and_write(writer, 0, "BA");
+    const ProcessId child = host.fork_process(writer);
+    const ProcessId reopener = host.start_process();
+    FileHandlePointer reopened;
+    bool has_ended = false;
+    for (const Event event : events) {
+      if (event == Event::kWriterEnds) end_writer(writer, handle, writer_end);
+      if (event == Event::kChildEnds) host.end_process(child, child_phase);
+      if (event == Event::kReopen) reopened = unwrap(host.open_file(reopener, name, O_RDWR));
+      if (event == Event::kRelease) host.deliver_releases();
+      has_ended |= event == Event::kWriterEnds;
+      if (reopened) {
+        ASSERT_EQ(unwrap(host.read_text(reopened)), has_ended && !commits ? "base" : "BAse");
+      }
+      ASSERT_EQ(read_head(), has_ended && commits ? "BAse" : "base");
+    }
+    ASSERT_TRUE(host.write_text(reopener, reopened, 3, "!"));
+    ASSERT_TRUE(host.close_descriptor(reopener, reopened));
+    host.deliver_releases();
+    ASSERT_EQ(read_head(), commits ? "BAs!" : "bas!");
+    ASSERT_EQ(count_revisions(true), commits ? 3 : 2);
+    wait_until([&] { return count_revisions(false) == (commits ? 0 : 1); });
+    ASSERT_TRUE(host.get_filesystem().get_inodes().list_open_nodes().empty());
+  }
+
+  void end_writer(ProcessId writer, const FileHandlePointer& handle, WriterEnd end) {
+    if (end == WriterEnd::kClose || end == WriterEnd::kFailedClose) {
+      const Status status =
+          end == WriterEnd::kClose ? host.close_descriptor(writer, handle) : fail_close(writer, handle);
+      EXPECT_EQ(status.has_value(), end == WriterEnd::kClose);
+    } else {
+      host.end_process(writer, end == WriterEnd::kExit ? ProcessPhase::kExiting : ProcessPhase::kKilled);
+    }
+  }
+};
+
+TEST_P(EventOrderTest, OnlyASuccessfulFlushOfTheWriterMovesTheHead) {
+  std::array events{Event::kWriterEnds, Event::kChildEnds, Event::kReopen, Event::kRelease};
+  do {
+    SCOPED_TRACE(testing::PrintToString(events));
+    create_file();
+    ASSERT_NO_FATAL_FAILURE(run_events(events));
+  } while (std::ranges::next_permutation(events).found);
+}
+
+INSTANTIATE_TEST_SUITE_P(EachEnd, EventOrderTest,
+                         testing::Combine(testing::Values(WriterEnd::kClose, WriterEnd::kExit, WriterEnd::kKill,
+                                                          WriterEnd::kFailedClose),
+                                          testing::Values(ProcessPhase::kExiting, ProcessPhase::kKilled)));
+
+TEST_F(FileCommitterTest, DeltaCycleWithASubprocessReadsNoDescriptorTable) {
+  const ProcessId writer = host.start_process();
+  const FileHandlePointer handle = open_and_write(writer, 0, "BA");
+  host.end_process(host.fork_process(writer), ProcessPhase::kExiting);
+  ASSERT_TRUE(host.sync_file(writer, handle));
+  ASSERT_TRUE(host.write_text(writer, handle, 2, "SE"));
+  ASSERT_TRUE(host.close_descriptor(writer, handle));
+  host.deliver_releases();
+  EXPECT_EQ(read_head(), "BASE");
+  EXPECT_EQ(host.get_processes().table_read_count, 0);
+}
+
+TEST_F(FileCommitterTest, ReopenThatOvertakesTheReleaseOfAKilledWriterGetsTheHead) {
+  const ProcessId writer = host.start_process();
+  open_and_write(writer, 0, "BA");
+  publish_text("newer");
+  host.end_process(writer, ProcessPhase::kKilled);
+  EXPECT_EQ(read_new_open(host), "newer");
+  EXPECT_GT(host.get_kernel().page_invalidation_count, 0);
+}
+
+TEST_F(FileCommitterTest, LivingWriterDecidesOverTheChangesOfADeadOne) {
+  for (const ProcessPhase survivor_end : {ProcessPhase::kExiting, ProcessPhase::kKilled}) {
+    create_file();
+    const ProcessId shell = host.start_process();
+    const FileHandlePointer shared = unwrap(host.open_file(shell, name, O_RDWR));
+    const ProcessId victim = host.fork_process(shell);
+    const ProcessId survivor = host.start_process();
+    ASSERT_TRUE(host.write_text(victim, shared, 0, "B"));
+    open_and_write(survivor, 1, "A");
+    host.end_process(victim, ProcessPhase::kKilled);
+    EXPECT_FALSE(host.close_descriptor(shell, shared));
+    host.deliver_releases();
+    EXPECT_EQ(read_head(), "base");
+    host.end_process(survivor, survivor_end);
+    EXPECT_EQ(read_head(), survivor_end == ProcessPhase::kKilled ? "base" : "BAse");
+  }
+}
+
+TEST_F(FileCommitterTest, WriterThatHasClosedEveryDescriptorIsNotLiving) {
+  const ProcessId earlier = host.start_process();
+  ASSERT_TRUE(host.close_descriptor(earlier, open_and_write(earlier, 0, "b")));
+  const ProcessId victim = host.start_process();
+  open_and_write(victim, 1, "A");
+  host.end_process(victim, ProcessPhase::kKilled);
+  EXPECT_EQ(read_new_open(host), "base");
+  expect_draft();
+}
+
+TEST_F(FileCommitterTest, TruncationByALivingProcessSurvivesTheDeathOfAnother) {
+  const ProcessId victim = host.start_process();
+  open_and_write(victim, 0, "BA");
+  const ProcessId survivor = host.start_process();
+  const FileHandlePointer handle = unwrap(host.open_file(survivor, name, O_WRONLY | O_TRUNC));
+  host.end_process(victim, ProcessPhase::kKilled);
+  ASSERT_TRUE(host.write_text(survivor, handle, 0, "x"));
+  ASSERT_TRUE(host.close_descriptor(survivor, handle));
+  EXPECT_EQ(read_head(), "x");
+}
+
+TEST_F(FileCommitterTest, CloseFailsIfItsUnmappedStoresWereDiscarded) {
+  const ProcessId mapper = host.start_process();
+  const FileHandlePointer handle = unwrap(host.open_file(mapper, name, O_RDWR));
+  const ProcessId victim = host.start_process();
+  ASSERT_TRUE(host.store_text(open_and_write(victim, 0, "B"), 1, "A"));
+  host.end_process(victim, ProcessPhase::kKilled);
+  EXPECT_FALSE(host.close_descriptor(mapper, handle));
+  expect_draft();
+}
+
+TEST_F(FileCommitterTest, MappingThatOutlivesItsDescriptorCommitsAtItsRelease) {
+  const ProcessId idle = host.start_process();
+  unwrap(host.open_file(idle, name, O_RDWR));
+  const ProcessId mapper = host.start_process();
+  const FileHandlePointer handle = unwrap(host.open_file(mapper, name, O_RDWR));
+  host.map_file(mapper, handle);
+  ASSERT_TRUE(host.close_descriptor(mapper, handle));
+  ASSERT_TRUE(host.store_text(handle, 0, "BA"));
+  host.end_process(mapper, ProcessPhase::kKilled);
+  EXPECT_EQ(read_head(), "base");
+  host.deliver_releases();
+  EXPECT_EQ(read_head(), "BAse");
+}
+
+TEST_F(FileCommitterTest, LateReleaseDoesNotCommitTheWritesOfTheNextOpen) {
+  const ProcessId writer = host.start_process();
+  ASSERT_TRUE(host.close_descriptor(writer, open_and_write(writer, 0, "B")));
+  open_and_write(writer, 1, "A");
+  host.deliver_releases();
+  EXPECT_EQ(read_head(), "Base");
+}
+
+TEST_F(FileCommitterTest, NoFlushSucceedsAfterAFailedWriteback) {
+  const ProcessId writer = host.start_process();
+  const FileHandlePointer handle = open_and_write(writer, 0, "B");
+  const FileHandlePointer reader = unwrap(host.open_file(host.start_process(), name, O_RDONLY));
+  host.get_filesystem().get_committer().record_failed_writeback(*handle);
+  EXPECT_FALSE(host.sync_file(writer, handle));
+  EXPECT_FALSE(host.sync_file(writer, reader));
+  // The kernel fails the close by itself, and sends only RELEASE.
+  host.get_processes().update_process(writer, [](auto& process) { process.descriptors.clear(); });
+  host.deliver_releases();
+  expect_draft();
+  EXPECT_EQ(unwrap(host.read_text(reader)), "base");
+}
+
+TEST_F(FileCommitterTest, FailedCloseIsADraftAlthoughItOnlyAppends) {
+  const ProcessId writer = host.start_process();
+  EXPECT_FALSE(fail_close(writer, open_and_write(writer, 4, "tail")));
+  host.deliver_releases();
+  expect_draft();
+}
+
+TEST_F(FileCommitterTest, KillDuringACloseIsADeath) {
+  for (const auto& [offset, has_range_lock, expected] :
+       {std::tuple(0, false, "base"), {0, true, "xase"}, {4, false, "basex"}}) {
+    create_file();
+    const ProcessId writer = host.start_process();
+    if (has_range_lock) host.get_filesystem().get_committer().record_range_lock(host.make_caller(writer));
+    store.stalls_puts = true;
+    const FileHandlePointer handle = open_and_write(writer, offset, "x");
+    std::stop_source stop_source;
+    stop_source.request_stop();
+    host.set_stop_token(stop_source.get_token());
+    EXPECT_FALSE(host.close_descriptor(writer, handle));
+    host.set_stop_token({});
+    store.stalls_puts = false;
+    host.deliver_releases();
+    EXPECT_EQ(read_head(), expected);
+  }
+}
+
+TEST_F(FileCommitterTest, RangeLockOwnersAreRememberedPastTheProcessLimit) {
+  const ProcessId database = host.start_process();
+  FileCommitter& committer = host.get_filesystem().get_committer();
+  committer.record_range_lock(host.make_caller(database));
+  for (int index = 0; index < 10; ++index) committer.record_range_lock(host.make_caller(host.start_process()));
+  open_and_write(database, 0, "BA");
+  host.end_process(database, ProcessPhase::kKilled);
+  EXPECT_EQ(read_head(), "BAse");
+}
+
+TEST_F(FileCommitterTest, ProcessOutsideTheNamespaceIsToldFromItsChildByItsLockOwner) {
+  const ProcessId writer = host.start_process(/*is_in_namespace=*/false);
+  const FileHandlePointer handle = unwrap(host.open_file(writer, name, O_WRONLY | O_TRUNC));
+  host.end_process(host.fork_process(writer), ProcessPhase::kExiting);
+  ASSERT_TRUE(host.write_text(writer, handle, 0, "new"));
+  host.end_process(host.fork_process(writer), ProcessPhase::kExiting);
+  EXPECT_EQ(read_head(), "base");
+  ASSERT_TRUE(host.close_descriptor(writer, handle));
+  EXPECT_EQ(read_head(), "new");
+}
+
+TEST_F(FileCommitterTest, TruncationFromOutsideTheNamespaceIsCommittedAtTheRelease) {
+  const ProcessId shell = host.start_process(/*is_in_namespace=*/false);
+  ASSERT_TRUE(host.close_descriptor(shell, unwrap(host.open_file(shell, name, O_WRONLY | O_TRUNC))));
+  EXPECT_EQ(read_head(), "base");
+  host.deliver_releases();
+  EXPECT_EQ(read_head(), "");
+}
+
+TEST_F(FileCommitterTest, CloseAfterAStopFailsAndCommitsNothing) {
+  const ProcessId writer = host.start_process();
+  const FileHandlePointer handle = open_and_write(writer, 0, "BA");
+  ASSERT_TRUE(host.get_filesystem().shut_down(/*is_connected=*/true));
+  EXPECT_FALSE(host.write_text(writer, handle, 2, "SE"));
+  EXPECT_FALSE(host.close_descriptor(writer, handle));
+  expect_draft();
+}
+
+}  // namespace
+}  // namespace sparsefs::vfs

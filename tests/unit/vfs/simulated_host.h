@@ -1,0 +1,122 @@
+#pragma once
+
+#include <map>
+
+#include "support/faulty_chunk_store.h"
+#include "vfs/filesystem.h"
+
+namespace sparsefs::vfs {
+
+inline constexpr ThreadId kThreadIdStep = 1000000;
+
+// The descriptors and mappings of simulated processes, as /proc would show them. A thread ID is the process ID plus a
+// multiple of kThreadIdStep. Thread-safe.
+class FakeProcessTable final : public ProcessInspector {
+ public:
+  struct Process {
+    ProcessId parent_id = kUnknownProcess;
+    ProcessPhase phase = ProcessPhase::kRunning;
+    std::vector<FileHandlePointer> descriptors;
+    std::vector<FileHandlePointer> mappings;  // Shared and writable.
+  };
+
+  explicit FakeProcessTable(std::function<InodeId(const FileHandle&)> get_inode_id)
+      : get_inode_id_(std::move(get_inode_id)) {}
+
+  Process get_process(ProcessId id) EXCLUDES(mutex_);
+  void update_process(ProcessId id, const std::function<void(Process&)>& update) EXCLUDES(mutex_);
+  bool is_referenced(const FileHandlePointer& handle) EXCLUDES(mutex_);
+
+  bool is_in_read_call(ThreadId) override { return true; }
+  std::vector<MappedBuffer> list_mapped_buffers(ThreadId, ByteRange) override { return {}; }
+  PathCall classify_path_call(ThreadId) override { return PathCall::kOther; }
+  FileReferences find_file_references(dev_t device, ino_t inode_number) override;
+  bool is_truncating_by_path(ThreadId) override { return false; }
+  bool may_be_creating(ThreadId) override { return true; }
+  std::vector<uint32_t> list_groups(ThreadId) override { return {}; }
+  ProcessStatus get_process_status(ThreadId thread_id) override;
+  std::optional<size_t> count_writable_descriptors(ProcessId process_id, InodeId inode_id) override;
+  bool has_inheriting_descendant(ProcessId process_id, InodeId inode_id) override;
+  std::optional<bool> has_writable_mapping(ProcessId process_id, InodeId inode_id) override;
+  std::optional<uint64_t> get_start_time(ProcessId process_id) override;
+
+  std::atomic<size_t> table_read_count = 0;  // Reads of descriptors, mappings or descendants.
+
+ private:
+  size_t count_writable_handles(const std::vector<FileHandlePointer>& handles, InodeId inode_id);
+
+  const std::function<InodeId(const FileHandle&)> get_inode_id_;
+  Mutex mutex_;
+  std::map<ProcessId, Process> processes_ GUARDED_BY(mutex_);
+};
+
+// A kernel with no page cache, in which no write() is ever partly applied.
+class FakeKernel final : public KernelCache, public WriteBarrier {
+ public:
+  void invalidate_attributes(KernelInodeId) override {}
+  void invalidate_pages(KernelInodeId, ByteRange) override { ++page_invalidation_count; }
+  bool supports_direct_mappings() const override { return true; }
+  bool is_background_queue_congested() const override { return false; }
+  dev_t get_device() const override { return 1; }
+  Status run_between_writes(KernelInodeId, const std::function<void()>& action, const CallContext&) override {
+    if (fails_barriers) return make_error(ErrorCode::kIo, "injected barrier failure");
+    action();
+    return {};
+  }
+
+  std::atomic<bool> fails_barriers = false;
+  std::atomic<size_t> page_invalidation_count = 0;
+};
+
+// A Filesystem over the real overlay, driven by the requests that the kernel sends for each system call. RELEASE waits
+// for deliver_releases(). Files are in the root directory. For one thread.
+class SimulatedHost {
+ public:
+  SimulatedHost(metadata::Namespace& directory_tree, metadata::Session& session, FaultyChunkStore& store,
+                const Options& options, const overlay::OverlayOptions& overlay_options);
+  ~SimulatedHost();
+
+  // A process outside the mount's PID namespace has no thread ID in its requests.
+  ProcessId start_process(bool is_in_namespace = true);
+  ProcessId fork_process(ProcessId parent_id);
+  void end_process(ProcessId id, ProcessPhase phase);
+
+  Result<FileHandlePointer> open_file(ProcessId id, const std::string& name, int flags);
+  void duplicate_descriptor(ProcessId id, const FileHandlePointer& handle);
+  Status close_descriptor(ProcessId id, const FileHandlePointer& handle);
+  // Writes on another thread than the one that closes, so that a close needs the barrier.
+  Status write_text(ProcessId id, const FileHandlePointer& handle, uint64_t offset, std::string_view text);
+  Result<std::string> read_text(const FileHandlePointer& handle);
+  Status sync_file(ProcessId id, const FileHandlePointer& handle);
+  void map_file(ProcessId id, const FileHandlePointer& handle);
+  void unmap_files(ProcessId id);
+  // A store to a mapping, and the writeback of its page.
+  Status store_text(const FileHandlePointer& handle, uint64_t offset, std::string_view text);
+
+  void deliver_releases();
+  // Waits for every commit and discard in the background, but not for drafts.
+  void wait_until_settled();
+
+  // Later requests carry `stop_token`.
+  void set_stop_token(std::stop_token stop_token) { stop_token_ = std::move(stop_token); }
+  Caller make_caller(ProcessId id) const;
+  Filesystem& get_filesystem() { return *filesystem_; }
+  FakeProcessTable& get_processes() { return processes_; }
+  FakeKernel& get_kernel() { return kernel_; }
+
+ private:
+  std::unique_ptr<cache::ChunkReader> reader_;
+  format::ExtentTrees trees_;
+  std::filesystem::path staging_directory_;
+  std::unique_ptr<overlay::Overlay> overlay_;
+  FakeKernel kernel_;
+  std::unique_ptr<Filesystem> filesystem_;
+  FakeProcessTable processes_;
+  std::stop_token stop_token_;
+  ProcessId last_process_id_ = 100;
+  std::set<ProcessId> processes_outside_namespace_;
+  std::vector<FileHandlePointer> unreleased_handles_;
+  std::set<KernelInodePointer> nodes_;
+};
+
+}  // namespace sparsefs::vfs
