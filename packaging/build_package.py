@@ -90,8 +90,9 @@ def install_prefix(binary: Path, prefix: Path) -> None:
         if name.startswith("libstdc++"):  # The only one with much debug information: 20 MiB.
             run_tool(f"{TOOL_PREFIX}strip", "--strip-debug", prefix / "lib/sparsefs" / name)
         replace_embedded_prefix(prefix / "lib/sparsefs" / name)
-    for path in ("libexec/sparsefs/etcd", "libexec/sparsefs/etcdctl"):
-        install_file((binary.parent.parent / path).resolve(), prefix / path, 0o755)
+    etcd = (binary.parent.parent / "libexec/sparsefs/etcd").resolve()
+    for name in ("etcd", "etcdctl"):
+        install_file(etcd.with_name(name), prefix / "libexec/sparsefs" / name, 0o755)
     install_file(PACKAGING / "mount.sparsefs", prefix / "sbin/mount.sparsefs", 0o755)
     for directory, sources in {
         "lib/systemd/system": PACKAGING.glob("systemd/*"),
