@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.cluster import wait_until
+from harness.processes import wait_until
 from support.etcd_members import (
     MEMBERS,
     copy_disk,

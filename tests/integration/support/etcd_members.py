@@ -8,14 +8,17 @@ import os
 import shutil
 import signal
 import ssl
-import tomllib
 from pathlib import Path
 
 import pytest
 
-from harness.cluster import wait_until
+from harness.cluster import BINARY
+from harness.processes import wait_until
 
 MEMBERS = ["meta-0", "meta-1", "meta-2"]
+BUNDLED_ETCD_PROGRAM = BINARY.parents[1] / "libexec/sparsefs/etcd"
+# `make test-etcd-3.5` sets it, and `start_members` then runs that program.
+OTHER_ETCD_PROGRAM = os.environ.get("SPARSEFS_TEST_ETCD")
 
 
 class Etcd:
@@ -23,9 +26,7 @@ class Etcd:
 
     def __init__(self, cluster):
         self.addresses = {node["name"]: node["address"] for node in cluster.list_nodes("meta")}
-        tls = {
-            key: cluster.directory / path for key, path in tomllib.loads(cluster.config_path.read_text())["tls"].items()
-        }
+        tls = cluster.get_tls_files()
         self.tls_context = ssl.create_default_context(cafile=tls["ca_file"])
         self.tls_context.load_cert_chain(tls["certificate_file"], tls["key_file"])
         self.acknowledged_keys = set()
@@ -63,11 +64,14 @@ class Etcd:
         leaders = (name for name in self.addresses if self.get_status(name).get("leader") == self.get_member_id(name))
         return next(leaders, None)
 
+    def list_keys(self, name, prefix):
+        reply = self.call_until_success(name, "kv/range", key=encode(prefix + b"/"), range_end=encode(prefix + b"0"))
+        return {entry["key"] for entry in reply.get("kvs", [])}
+
     def assert_complete(self):
         """Every member is a voter and has every acknowledged write."""
         for name in self.addresses:
-            reply = self.call_until_success(name, "kv/range", key=encode(b"test/"), range_end=encode(b"test0"))
-            assert {entry["key"] for entry in reply.get("kvs", [])} >= self.acknowledged_keys
+            assert self.list_keys(name, b"test") >= self.acknowledged_keys
             members = self.call_until_success(name, "cluster/member/list")["members"]
             assert sorted(member["name"] for member in members if not member.get("isLearner")) == list(self.addresses)
 
@@ -92,6 +96,8 @@ def start_members(start_cluster):
     """A function that starts a cluster of metadata nodes, and returns it with a client."""
 
     def start(meta=3, mounts=0, maintenance=0, **settings):
+        if OTHER_ETCD_PROGRAM:
+            settings.setdefault("etcd_program", OTHER_ETCD_PROGRAM)
         config = {f"meta_node.{key}": value for key, value in settings.items()}
         cluster = start_cluster(meta=meta, stores=1, mounts=mounts, maintenance=maintenance, config=config)
         return cluster, Etcd(cluster)
@@ -134,3 +140,11 @@ def wait_for_log(cluster, name, text, previous_count=0):
 def request_recovery(cluster, name, option, **options):
     settings = [f"--set=meta_node.name={name}", f"--set=meta_node.data_directory={get_data_directory(cluster, name)}"]
     return cluster.run_with_config("metadata", "recover", option, *settings, **options)
+
+
+def run_status(cluster):
+    return json.loads(cluster.run_with_config("status", "--json", check=False).stdout)
+
+
+def list_metadata_problems(cluster):
+    return [problem for problem in run_status(cluster)["problems"] if problem.startswith("Metadata node")]

@@ -1,3 +1,4 @@
+#include "net/certificates.h"
 #include "net/socket.h"
 #include "support/etcd_fixture.h"
 
@@ -75,6 +76,42 @@ TEST_F(EtcdClientTest, FailsOverFromDeadAndSilentMembers) {
   const auto result = EtcdClient(*server.http, {{dead}}).get("key", make_context(Duration(200)));
   EXPECT_ERROR(result, kUnavailable);
   EXPECT_TRUE(result.error().message.contains("meta.endpoints"));
+}
+
+// Answers every request with `body` and an error status.
+std::unique_ptr<net::HttpServer> start_failing_gateway(const net::TlsOptions& tls, const std::string& body) {
+  return unwrap(net::HttpServer::start({"127.0.0.1:0", tls}, [body](std::unique_ptr<net::PendingRequest> request) {
+    request->reject({.status = 400, .body = {Buffer::copy_from(as_byte_span(body))}});
+  }));
+}
+
+TEST_F(EtcdClientTest, FailsOverFromAMemberWithABadCertificate) {
+  const auto tls = unwrap(net::issue_certificate(server.directory / "ca", "renamed", {"old-name"}, server.directory / "renamed"));
+  const auto renamed_member = start_failing_gateway(tls, "");
+  const std::string renamed = std::format("127.0.0.1:{}", renamed_member->get_port());
+  // A client starts at a random member.
+  for (bool was_resent = false; !was_resent;) {
+    EtcdClient client(*server.http, {{renamed, server.options.client_address}});
+    was_resent = unwrap(client.execute({.on_success = {Get{"key"}}}, context)).was_resent;
+  }
+  EXPECT_ERROR(EtcdClient(*server.http, {{renamed, renamed}}).get("key", context), kPermissionDenied);
+
+  // The member with the good certificate may return.
+  const TestEtcd stopped_member;
+  const auto result = EtcdClient(*server.http, {{renamed, stopped_member.options.client_address}})
+                          .get("key", make_context(std::chrono::seconds(1)));
+  EXPECT_ERROR(result, kUnavailable);
+}
+
+TEST_F(EtcdClientTest, ClassifiesTheErrorsOfAGatewayThatSendsOnlyTheMessageField) {
+  for (const auto& [message, expected] : std::map<std::string, ErrorCode>{
+           {"etcdserver: mvcc: database space exceeded", ErrorCode::kNoSpace},
+           {"etcdserver: mvcc: required revision has been compacted", ErrorCode::kConflict},
+           {"grpc: received message larger than max (5242880 vs. 4194304)", ErrorCode::kTooLarge}}) {
+    const auto gateway = start_failing_gateway(server.tls, std::format(R"({{"code":8,"message":"{}"}})", message));
+    EtcdClient client(*server.http, {{std::format("127.0.0.1:{}", gateway->get_port())}});
+    EXPECT_TRUE(has_error_code(client.get("key", make_context(std::chrono::seconds(2))), expected)) << message;
+  }
 }
 
 }  // namespace

@@ -1,0 +1,26 @@
+.PHONY: test-etcd-model test-etcd-leader-kills test-etcd-3.5 test-etcd-3.5-sample
+
+# The larger bounds of the model of restarts.
+test-etcd-model:
+	$(MAKE) build-all TARGET=metadata_server_test
+	$(BUILD)/bin/metadata_server_test --gtest_also_run_disabled_tests --gtest_filter='*StartupModelTest*'
+
+LEADER_KILLS ?= 200
+test-etcd-leader-kills:
+	SPARSEFS_TEST_LEADER_KILLS=$(LEADER_KILLS) $(MAKE) test-integration TEST_JOBS=0 \
+	  PYTEST_ARGUMENTS='-s tests/integration/faults/test_etcd_restarts.py -k leader_kills'
+
+# ETCD names another program to test. By default apt fetches Debian 13's, and installs nothing.
+DEBIAN_ETCD := $(CURDIR)/.env-etcd/usr/bin/etcd
+ETCD ?= $(DEBIAN_ETCD)
+ETCD_TESTS := tests/integration/faults/test_meta_nodes.py $(wildcard tests/integration/faults/test_etcd_*.py)
+
+test-etcd-3.5: $(ETCD)
+	SPARSEFS_TEST_ETCD=$(abspath $(ETCD)) $(MAKE) test-integration PYTEST_ARGUMENTS='$(ETCD_TESTS) $(PYTEST_ARGUMENTS)'
+
+# The part of test-etcd-3.5 that CI runs.
+test-etcd-3.5-sample:
+	$(MAKE) test-etcd-3.5 PYTEST_ARGUMENTS='-k "upgrade or old_or_empty_disk or default_timers"'
+
+$(DEBIAN_ETCD):
+	tests/integration/fetch_debian_etcd.sh $(CURDIR)/.env-etcd

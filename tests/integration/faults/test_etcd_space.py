@@ -1,0 +1,122 @@
+"""etcd stays under its quota, and recovers by itself if it does not, under `sparsefs meta` or on its own."""
+
+import os
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness.processes import wait_until
+from support.etcd_members import (
+    BUNDLED_ETCD_PROGRAM,
+    MEMBERS,
+    OTHER_ETCD_PROGRAM,
+    encode,
+    get_data_directory,
+    list_metadata_problems,
+    run_status,
+)
+
+QUOTA = 4 * 2**20
+
+
+def has_space_alarm(etcd):
+    return bool((etcd.call("meta-0", "maintenance/alarm", action="GET") or {}).get("alarms"))
+
+
+def fill_database(etcd, make_key):
+    def put_value():
+        etcd.call("meta-0", "kv/put", key=encode(make_key()), value=encode(os.urandom(2**18)))
+        return has_space_alarm(etcd)
+
+    wait_until(put_value, "the space alarm", interval=0)
+
+
+def test_read_only_opens_of_twice_the_quota_all_succeed(start_members):
+    cluster, etcd = start_members(mounts=1, quota=2**20)
+    paths = [cluster.mounts[0] / f"file-{index}" for index in range(4)]
+    for path in paths:
+        path.write_bytes(b"contents")
+
+    def open_repeatedly(path):
+        # Each open leaves over 512 bytes of old revisions.
+        for _ in range(1024):
+            os.close(os.open(path, os.O_RDONLY))
+
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(open_repeatedly, paths))
+    assert sum(cluster.get_metric(name, "etcd_compactions_total") for name in MEMBERS) > 0
+    paths[0].unlink()
+    assert paths[1].read_bytes() == b"contents"
+
+
+@pytest.mark.parametrize("has_dead_member", [False, True])
+def test_database_full_of_old_revisions_recovers_with_default_timers(start_members, has_dead_member):
+    cluster, etcd = start_members(mounts=1, quota=QUOTA)
+    (cluster.mounts[0] / "file").write_bytes(b"contents")
+    etcd.write_keys("meta-0")
+    if has_dead_member:
+        cluster.kill("meta-2")
+    fill_database(etcd, lambda: b"filler")
+    # These calls wait for the recovery.
+    assert (cluster.mounts[0] / "file").read_bytes() == b"contents"
+    (cluster.mounts[0] / "file").unlink()
+    if has_dead_member:
+        cluster.restart("meta-2")
+    wait_until(lambda: not list_metadata_problems(cluster), "a healthy status")
+    cluster.run_with_config("gc")
+    etcd.assert_complete()
+
+
+def test_status_reports_a_database_full_of_live_data_until_the_quota_is_raised(start_members):
+    cluster, etcd = start_members(meta=1, quota=QUOTA)
+    assert run_status(cluster)["meta"][0]["quota_bytes"] == QUOTA
+    fill_database(etcd, lambda: b"filler/" + os.urandom(8))
+    wait_until(lambda: any("full" in problem for problem in list_metadata_problems(cluster)), "the problem")
+    cluster.restart("meta-0", config={"meta_node.quota": 4 * QUOTA})
+    etcd.write_keys("meta-0")
+    wait_until(lambda: not list_metadata_problems(cluster), "a healthy status")
+
+
+def test_member_of_a_vulnerable_version_defragments_only_while_its_etcd_is_stopped(start_members):
+    """A stopped etcd receives no snapshot, which together with a defragmentation could corrupt its database."""
+    cluster, etcd = start_members(
+        etcd_program=BUNDLED_ETCD_PROGRAM,
+        compaction_retention="1s",
+        defragmentation_interval="1s",
+        defragmentation_threshold="1MiB",
+    )
+    pids = {name: cluster.get_etcd_pid(name) for name in MEMBERS}
+    databases = {name: get_data_directory(cluster, name) / "etcd/member/snap/db" for name in MEMBERS}
+    inodes = {name: path.stat().st_ino for name, path in databases.items()}
+    for _ in range(8):
+        etcd.call_until_success("meta-0", "kv/put", key=encode(b"filler"), value=encode(os.urandom(2**19)))
+    etcd.call_until_success("meta-0", "kv/deleterange", key=encode(b"filler"))
+    for name in MEMBERS:
+        wait_until(lambda name=name: databases[name].stat().st_ino != inodes[name], f"the defragmentation of {name}")
+        assert not Path(f"/proc/{pids[name]}").exists()
+        etcd.write_keys(name)
+    etcd.assert_complete()
+
+
+def test_maintenance_compacts_and_recovers_an_etcd_without_a_supervisor(start_members, request):
+    cluster, etcd = start_members(meta=1, mounts=1, maintenance=1, quota=QUOTA, compaction_retention="2s")
+    (cluster.mounts[0] / "file").write_bytes(b"contents")
+    arguments = Path(f"/proc/{cluster.get_etcd_pid('meta-0')}/cmdline").read_text().split("\0")[1:-1]
+    assert not any("compaction" in argument for argument in arguments)
+    cluster.kill("maintenance-0")
+    cluster.kill("meta-0")
+    process = subprocess.Popen([OTHER_ETCD_PROGRAM or BUNDLED_ETCD_PROGRAM, *arguments], env={})
+    request.addfinalizer(lambda: (process.kill(), process.wait()))
+    etcd.write_keys("meta-0")
+    fill_database(etcd, lambda: b"filler")
+    assert "full and refuses updates" in list_metadata_problems(cluster)[0]
+
+    cluster.restart("maintenance-0")
+    assert (cluster.mounts[0] / "file").read_bytes() == b"contents"
+    revision = etcd.get_status("meta-0")["header"]["revision"]
+    etcd.write_keys("meta-0")
+    wait_until(lambda: not etcd.call("meta-0", "kv/range", key=encode(b"key"), revision=revision), "a compaction")
+    assert list_metadata_problems(cluster) == []
+    etcd.assert_complete()
