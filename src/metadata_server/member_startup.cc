@@ -131,6 +131,10 @@ class MemberStartup {
       TRY(directory_.finish_join());
       return StartupPlan{recovery == RecoveryMode::kNewCluster ? Mode::kNewCluster : Mode::kVoter};
     }
+    if (const MemberIdentity& voter = view.states[view.own_index].voter; voter != listed_voter_) {
+      listed_voter_ = voter;
+      listing_time_ = environment_.clock.now();
+    }
     switch (choose_startup_step(view.states, view.own_index)) {
       case StartupStep::kWait:
         return std::nullopt;
@@ -155,14 +159,16 @@ class MemberStartup {
 
   // Two members can each be next in a view of their own. Each hides before it looks again, so at most one goes on.
   Result<std::optional<StartupPlan>> try_start_after_full_stop() const {
+    // While a member replays its log, it lists the voters of earlier times.
+    const bool has_data = disk_.log.position.has_data();
+    if (!has_data && environment_.clock.now() < listing_time_ + 2 * options_.election_timeout) return std::nullopt;
     server_->publish_state({});
     const ClusterView view = query_view();
     if (choose_startup_step(view.states, view.own_index) != StartupStep::kStartFromDisk) return std::nullopt;
     TRY(check_disk_unchanged());
     spdlog::info("{} starts from its disk after a full stop", options_.name);
     if (options_.members.size() > 1) {
-      const bool has_data = disk_.log.position.has_data();
-      TRY(directory_.prepare_voter(has_data ? disk_.log.identity : view.states[view.own_index].voter, full_stop_term_));
+      TRY(directory_.prepare_voter(has_data ? disk_.log.identity : listed_voter_, full_stop_term_));
     }
     return StartupPlan();
   }
@@ -181,10 +187,13 @@ class MemberStartup {
                       .log = disk_.log.position,
                       .term = disk_.log.term,
                       .is_joining = disk_.is_joining,
-                      .cluster_id = disk_.log.identity.cluster_id};
+                      .cluster_id = disk_.log.identity.cluster_id,
+                      .member_id = disk_.log.identity.member_id};
   std::unique_ptr<PeerStateServer> server_;
   uint64_t full_stop_term_ = 0;
   std::optional<uint64_t> first_barrier_term_;
+  MemberIdentity listed_voter_;           // At this member's address, by the running members.
+  SteadyClock::time_point listing_time_;  // Since when `listed_voter_` has not changed.
 };
 
 }  // namespace

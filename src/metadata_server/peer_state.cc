@@ -36,7 +36,8 @@ PeerReply decode_reply(const Json& json) {
              .has_seen_full_stop = waiting.at("has_seen_full_stop"),
              .is_joining = waiting.at("is_joining"),
              .bootstrap_token = waiting.at("bootstrap_token"),
-             .cluster_id = waiting.at("cluster_id")}};
+             .cluster_id = waiting.at("cluster_id"),
+             .member_id = waiting.at("member_id")}};
   }
   PeerReply reply{{Phase::kRunning}};
   for (const Json& member : json) {
@@ -138,7 +139,8 @@ net::HttpResponse PeerStateServer::make_response(const std::string& target) {
                         {"has_seen_full_stop", state_.has_seen_full_stop},
                         {"is_joining", state_.is_joining},
                         {"bootstrap_token", state_.bootstrap_token},
-                        {"cluster_id", state_.cluster_id}}}};
+                        {"cluster_id", state_.cluster_id},
+                        {"member_id", state_.member_id}}}};
   return {.body = {Buffer::copy_from(as_byte_span(reply.dump()))}};
 }
 

@@ -23,17 +23,20 @@ bool are_all_reachable(std::span<const StartupState> states) {
   return !std::ranges::contains(states, Phase::kUnreachable, &StartupState::phase);
 }
 
-// Returns the waiting member with the newest log. One without data comes last, and only if every committed entry is
-// still on some disk and a running member can tell it its identity.
+// Returns the waiting member with the newest log. Once that one runs, only those follow whose votes it counts. One
+// without data comes last, and only if every committed entry is still on some disk.
 std::optional<size_t> find_next_member(std::span<const StartupState> states) {
+  const bool is_first = std::ranges::none_of(states, is_running);
   std::optional<size_t> next;
   for (size_t index = 0; index < states.size(); ++index) {
     const StartupState& state = states[index];
-    if (is_waiting(state) && state.log.has_data() && (!next || state.log > states[*next].log)) next = index;
+    if (!is_waiting(state) || !state.log.has_data() || (!is_first && state.voter.member_id != state.member_id))
+      continue;
+    if (!next || state.log > states[*next].log) next = index;
   }
   if (next || !is_minority(states, has_lost_disk)) return next;
   for (size_t index = 0; index < states.size(); ++index) {
-    if (is_waiting(states[index]) && states[index].voter.member_id != 0) return index;
+    if (is_without_data(states[index]) && states[index].voter.member_id != 0) return index;
   }
   return std::nullopt;
 }

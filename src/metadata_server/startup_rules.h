@@ -22,6 +22,7 @@ struct StartupState {
   // If waiting, and not 0 once it has seen that no member has any data: what makes the new cluster's ID unique.
   uint64_t bootstrap_token = 0;
   uint64_t cluster_id = 0;  // If running, or waiting with a log.
+  uint64_t member_id = 0;   // If waiting with a log.
   MemberIdentity voter;     // The voter that a running member lists at this member's address, or zeros.
   std::string error;        // If unreachable.
 };

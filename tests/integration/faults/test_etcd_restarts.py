@@ -112,22 +112,22 @@ def test_five_members_return_with_one_down_and_after_a_full_stop_with_two_bad_di
 def test_interrupted_rejoin_of_version_0_1_0_ends_although_another_disk_is_empty(start_members, last_step):
     """That version set the data aside at every restart, removed the member and added it again as a learner."""
     cluster, etcd = start_members()
-    etcd.write_keys("meta-0")
-    member_id = etcd.get_member_id("meta-1")
-    members = etcd.call_until_success("meta-0", "cluster/member/list")["members"]
+    etcd.write_keys("meta-1")
+    member_id = etcd.get_member_id("meta-0")
+    members = etcd.call_until_success("meta-1", "cluster/member/list")["members"]
     peer_urls = next(member["peerURLs"] for member in members if member["ID"] == member_id)
-    cluster.kill("meta-1")
-    etcd.write_keys("meta-0")
-    directory = get_data_directory(cluster, "meta-1")
+    cluster.kill("meta-0")
+    etcd.write_keys("meta-1")
+    directory = get_data_directory(cluster, "meta-0")
     (directory / "etcd").rename(directory / "etcd.previous")
     (directory / "joining").touch()
     if last_step != "marked":
-        etcd.call_until_success("meta-0", "cluster/member/remove", ID=member_id)
+        etcd.call_until_success("meta-1", "cluster/member/remove", ID=member_id)
     if last_step == "added":
-        etcd.call_until_success("meta-0", "cluster/member/add", peerURLs=peer_urls, isLearner=True)
+        etcd.call_until_success("meta-1", "cluster/member/add", peerURLs=peer_urls, isLearner=True)
     etcd.write_keys("meta-2")
-    kill_members(cluster, ["meta-0", "meta-2"])
-    replace_disk(cluster, "meta-0")
+    kill_members(cluster, ["meta-1", "meta-2"])
+    replace_disk(cluster, "meta-1")
     cluster.restart(*MEMBERS)
     etcd.assert_complete()
 

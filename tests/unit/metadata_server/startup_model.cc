@@ -8,45 +8,10 @@
 #include <format>
 #include <numeric>
 
-#include "metadata_server/startup_rules.h"
+#include "metadata_server/supervisor_model.h"
 
 namespace sparsefs::metadata_server::model {
 namespace {
-
-using Phase = StartupState::Phase;
-
-enum class Activity : uint8_t { kIdle, kAwaitsBarrier, kPassedBarrier, kAwaitsSecondView, kPassedFullStop };
-
-// A StartupState in few bytes.
-struct Observation {
-  uint8_t phase = 0;
-  EntryId log = kEmptyLog;
-  uint8_t term = 0;
-  bool has_seen_full_stop = false;
-};
-
-// The memory of a supervisor while its etcd is stopped. A term of 0 is absent.
-struct Supervisor {
-  Activity activity = Activity::kIdle;
-  uint8_t full_stop_term = 0;
-  uint8_t first_barrier_term = 0;
-  bool has_failed_start = false;
-  EntryId barrier = kEmptyLog;
-  uint8_t start_term = 0;
-  uint8_t observed_member = 0;
-  Observation observation;  // Of `observed_member`, unless unreachable.
-};
-
-struct State {
-  RaftCluster raft;
-  std::array<Supervisor, kMaxMemberCount> supervisors{};
-  std::array<bool, kMaxMemberCount> is_damaged{};
-  // Each counts only if it is bounded.
-  uint8_t crash_count = 0;
-  uint8_t campaign_count = 0;
-};
-
-using View = std::array<Observation, kMaxMemberCount>;
 
 uint64_t hash_state(const State& state) {
   const auto hash_bytes = [](const auto* first, const auto* last) {
@@ -95,120 +60,6 @@ State sort_members(const State& state) {
   }
   return sorted;
 }
-
-// The steps of a supervisor, as in member_startup.cc, less the safeguard that the options remove.
-class SupervisorSteps {
- public:
-  explicit SupervisorSteps(const ModelOptions& options) : options_(options) {}
-
-  bool is_removed(Safeguard safeguard) const { return options_.removed_safeguard == safeguard; }
-
-  static void stop_member(State& state, size_t index) {
-    state.raft.set_role(index, Role::kStopped);
-    state.supervisors[index] = {};
-  }
-
-  static void send_heartbeat(State& state, size_t leader, size_t follower) {
-    if (state.raft.send_heartbeat(leader, follower)) return;
-    stop_member(state, follower);
-    state.supervisors[follower].has_failed_start = true;
-  }
-
-  View observe_members(const State& state) const {
-    View view{};
-    for (size_t index = 0; index < options_.member_count; ++index) {
-      if (state.raft.is_running(index)) {
-        view[index].phase = std::to_underlying(Phase::kRunning);
-      } else if (is_visible(state.supervisors[index].activity)) {
-        view[index] = describe_waiting_member(state, index);
-      }
-    }
-    return view;
-  }
-
-  std::span<StartupState> decode_view(const State& state, const View& view) {
-    const bool is_any_running = std::ranges::contains(view, std::to_underlying(Phase::kRunning), &Observation::phase);
-    for (size_t index = 0; index < options_.member_count; ++index) {
-      StartupState& member = states_[index];
-      member.phase = static_cast<Phase>(view[index].phase);
-      member.log = state.raft.get_position(view[index].log);
-      member.term = view[index].term;
-      member.has_seen_full_stop = view[index].has_seen_full_stop || is_removed(Safeguard::kFullStop);
-      member.voter.member_id = is_any_running ? 1 : 0;
-      if (is_removed(Safeguard::kNewestLogFirst) && member.log.has_data()) member.log = {kInitialTerm, 1};
-      if ((is_removed(Safeguard::kAllReachable) && member.phase == Phase::kUnreachable) ||
-          (is_removed(Safeguard::kExactlyAQuorum) && member.phase == Phase::kRunning && has_any_seen_full_stop(view))) {
-        member = {.phase = Phase::kWaiting, .has_seen_full_stop = true};
-      }
-    }
-    return std::span(states_).first(options_.member_count);
-  }
-
-  // With `comes_first`, the member wins every tie between equal logs.
-  void decide_without_quorum(State& state, size_t index, View view, bool comes_first) {
-    view[index] = describe_waiting_member(state, index);
-    const std::span<StartupState> states = decode_view(state, view);
-    if (comes_first) std::swap(states[0], states[index]);
-    Supervisor& supervisor = state.supervisors[index];
-    supervisor.observed_member = 0;
-    supervisor.observation = {};
-    const StartupStep step = choose_startup_step(states, comes_first ? 0 : index);
-    if (step == StartupStep::kRecordFullStop ||
-        (step == StartupStep::kStartFromDisk && supervisor.full_stop_term == 0)) {
-      supervisor.full_stop_term = get_highest_term(states);
-    }
-    const bool is_final = std::exchange(supervisor.activity, Activity::kIdle) == Activity::kAwaitsSecondView ||
-                          options_.max_stale_view_count == 0 || is_removed(Safeguard::kSecondView);
-    if (step != StartupStep::kStartFromDisk) return;
-    supervisor.activity = Activity::kAwaitsSecondView;
-    const uint8_t term = supervisor.full_stop_term;
-    if (is_final) supervisor = {.activity = Activity::kPassedFullStop, .full_stop_term = term, .start_term = term};
-  }
-
-  void finish_barrier(State& state, size_t index) const {
-    Supervisor& supervisor = state.supervisors[index];
-    const uint8_t term = state.raft.entries[std::exchange(supervisor.barrier, kEmptyLog)].term;
-    supervisor.activity = Activity::kIdle;
-    if (supervisor.first_barrier_term == 0) supervisor.first_barrier_term = term;
-    const bool has_failed_start = supervisor.has_failed_start && !is_removed(Safeguard::kNewLeaderAfterFailure);
-    if (is_removed(Safeguard::kNewLeader) && !has_failed_start) supervisor.first_barrier_term = 0;
-    const LogPosition log = state.raft.get_position(state.raft.members[index].log);
-    if (is_new_leader_needed(log, {supervisor.first_barrier_term, term}, has_failed_start)) return;
-    const uint8_t visible_term = is_removed(Safeguard::kHiddenDuringBarrier) ? supervisor.full_stop_term : 0;
-    supervisor = {.activity = Activity::kPassedBarrier, .full_stop_term = visible_term, .start_term = term};
-  }
-
-  void start_member(State& state, size_t index) const {
-    const uint8_t term = state.supervisors[index].start_term;
-    const bool has_barrier = state.supervisors[index].activity == Activity::kPassedBarrier;
-    if (!is_removed(has_barrier ? Safeguard::kTermAfterBarrier : Safeguard::kTermAfterFullStop) &&
-        state.raft.members[index].term <= term) {
-      state.raft.raise_term(index, term);
-      state.raft.members[index].has_voted = true;
-    }
-    state.raft.set_role(index, Role::kFollower);
-    state.supervisors[index] = {};
-  }
-
- private:
-  static Observation describe_waiting_member(const State& state, size_t index) {
-    const RaftMember& member = state.raft.members[index];
-    return {std::to_underlying(Phase::kWaiting), member.log, member.term, state.supervisors[index].full_stop_term != 0};
-  }
-
-  bool is_visible(Activity activity) const {
-    if (activity == Activity::kPassedFullStop) return is_removed(Safeguard::kSecondView);
-    return activity == Activity::kIdle ||
-           (activity != Activity::kAwaitsSecondView && is_removed(Safeguard::kHiddenDuringBarrier));
-  }
-
-  static bool has_any_seen_full_stop(const View& view) {
-    return std::ranges::any_of(view, &Observation::has_seen_full_stop);
-  }
-
-  const ModelOptions options_;
-  std::array<StartupState, kMaxMemberCount> states_;
-};
 
 // Runs every member in turn with no further fault and no bound on terms or entries.
 class RecoveryCheck {
@@ -325,13 +176,23 @@ class RecoveryCheck {
   boost::unordered_flat_set<uint64_t> recovering_states_;
 };
 
+State make_initial_state(const ModelOptions& options) {
+  RaftCluster raft(options.member_count);
+  if (!options.has_deposed_leader) return {raft};
+  raft.replicate_log(0, 1, raft.append_entry(0));
+  raft.start_campaign(2);
+  raft.request_vote(2, 3);
+  raft.request_vote(2, 4);
+  return {raft};
+}
+
 // A breadth-first search.
 class Explorer {
  public:
   explicit Explorer(const ModelOptions& options) : options_(options), steps_(options), recovery_(options) {}
 
   ModelResult explore_states() {
-    queue_.push_back({RaftCluster(options_.member_count)});
+    queue_.push_back(initial_state_);
     for (; !queue_.empty() && result_.violation == Violation::kNone; queue_.pop_front()) {
       current_hash_ = hash_state(queue_.front());
       for (size_t index = 0; index < options_.member_count; ++index) {
@@ -391,7 +252,8 @@ class Explorer {
     // An old disk has any log from before the member's term ended, and no memory of a vote or of later terms.
     const uint8_t own_term = current.raft.members[index].term;
     for (EntryId log = 0; log < current.raft.entry_count; ++log) {
-      for (uint8_t term = current.raft.entries[log].term; term <= (log == kEmptyLog ? 0 : own_term); ++term) {
+      const uint8_t last_term = log == kEmptyLog ? 0 : own_term;
+      for (uint8_t term = current.raft.entries[log].term; term <= last_term; ++term) {
         add_crash("disk fault", [&](State& state) {
           state.raft.members[index] = {term, false, log};
           state.is_damaged[index] = true;
@@ -401,12 +263,14 @@ class Explorer {
     }
   }
 
-  bool can_append() const { return queue_.front().raft.entry_count < 2 + options_.max_new_entry_count; }
+  bool can_append() const {
+    return queue_.front().raft.entry_count < initial_state_.raft.entry_count + options_.max_new_entry_count;
+  }
 
   void add_raft_steps(size_t index) {
     const RaftCluster& raft = queue_.front().raft;
     const RaftMember& member = raft.members[index];
-    if (member.log != kEmptyLog && member.term < kInitialTerm + options_.max_new_term_count &&
+    if (member.log != kEmptyLog && member.term < max_term_ &&
         queue_.front().campaign_count != options_.max_campaign_count) {
       add_step("campaign", [&](State& state) {
         state.raft.start_campaign(index);
@@ -481,6 +345,11 @@ class Explorer {
       View seen = view;
       seen[other] = supervisor.observed_member == other ? supervisor.observation : Observation();
       add_decision(seen);
+      if (view[other].phase == std::to_underlying(Phase::kWaiting)) {
+        seen[other] = view[other];
+        seen[other].is_unlisted = true;
+        add_decision(seen);
+      }
       if (!can_observe || view[other].phase == 0) continue;
       add_step("observe", [&](State& state) {
         state.supervisors[index].observed_member = other;
@@ -496,7 +365,10 @@ class Explorer {
   const bool checks_recovery_ = !steps_.is_removed(Safeguard::kFullStop);
   std::deque<State> queue_;
   boost::unordered_flat_map<uint64_t, Origin> origins_;
-  const uint64_t initial_hash_ = hash_state({RaftCluster(options_.member_count)});
+  const State initial_state_ = make_initial_state(options_);
+  const uint64_t initial_hash_ = hash_state(initial_state_);
+  const int max_term_ =
+      std::ranges::max(initial_state_.raft.members, {}, &RaftMember::term).term + options_.max_new_term_count;
   uint64_t current_hash_ = 0;
   ModelResult result_;
 };

@@ -36,6 +36,9 @@ struct ModelOptions {
   // and confirms in one step; states that differ only in the order of the members count as one; and any of the members
   // with equal logs may come first.
   uint8_t max_stale_view_count = 0;
+  // Starts five members from a later state, and counts terms and entries from there: a leader has a new entry on one
+  // follower, and does not know that the other three have elected a successor.
+  bool has_deposed_leader = false;
   Safeguard removed_safeguard = Safeguard::kNone;
 };
 

@@ -38,7 +38,7 @@ TEST_P(StartupModelTest, FindsAViolationOnlyWithoutASafeguard) {
 
 std::string get_case_name(const testing::TestParamInfo<ModelCase>& parameter) { return parameter.param.name; }
 
-// The options are: members, new terms, new entries, crashes, campaigns, stale views.
+// The options are: members, new terms, new entries, crashes, campaigns, stale views, a deposed leader.
 INSTANTIATE_TEST_SUITE_P(
     Short, StartupModelTest,
     testing::Values(ModelCase{"ThreeMembers", {3, 2, 2}}, ModelCase{"ThreeMembersWithAStaleView", {3, 1, 1, {}, {}, 1}},
@@ -57,13 +57,13 @@ INSTANTIATE_TEST_SUITE_P(
 // `make test-etcd-model` runs these.
 INSTANTIATE_TEST_SUITE_P(
     DISABLED_Long, StartupModelTest,
-    testing::Values(ModelCase{"ThreeMembers", {3, 2, 4}}, ModelCase{"ThreeMembersInThreeTerms", {3, 3, 2, {}, 3}},
-                    ModelCase{"ThreeMembersWithAStaleView", {3, 1, 2, {}, {}, 1}}, ModelCase{"FiveMembers", {5, 1, 2}},
-                    ModelCase{"FiveMembersInTwoTerms", {5, 2, 3, 1, 2}},
-                    ModelCase{"NoSecondView", remove_safeguard(kSecondView, {3, 1, 2, {}, {}, 1}), kCommitLost},
-                    ModelCase{"NoHiddenDuringBarrier", remove_safeguard(kHiddenDuringBarrier, {3, 3, 2, {}, 3}),
-                              kCommitLost},
-                    ModelCase{"NoTermAfterBarrier", remove_safeguard(kTermAfterBarrier, {5, 2, 3, 1, 2}), kCommitLost}),
+    testing::Values(
+        ModelCase{"ThreeMembers", {3, 2, 4}}, ModelCase{"ThreeMembersInThreeTerms", {3, 3, 2, {}, 3}},
+        ModelCase{"ThreeMembersWithAStaleView", {3, 1, 2, {}, {}, 1}}, ModelCase{"FiveMembers", {5, 1, 2}},
+        ModelCase{"FiveMembersWithADeposedLeader", {5, 1, 2, 1, 1, 0, true}},
+        ModelCase{"NoSecondView", remove_safeguard(kSecondView, {3, 1, 2, {}, {}, 1}), kCommitLost},
+        ModelCase{"NoHiddenDuringBarrier", remove_safeguard(kHiddenDuringBarrier, {3, 3, 2, {}, 3}), kCommitLost},
+        ModelCase{"NoTermAfterBarrier", remove_safeguard(kTermAfterBarrier, {5, 1, 2, 1, 1, 0, true}), kCommitLost}),
     get_case_name);
 
 }  // namespace

@@ -40,6 +40,14 @@ TEST(StartupRulesTest, MemberWithoutDataStartsOnlyAsAListedVoterAndIfAMinorityOf
   EXPECT_EQ(choose_steps({lost, lost, running}), (Steps{kWait, kWait}));
 }
 
+TEST(StartupRulesTest, OnlyTheFirstMemberStartsWithoutBeingListedAsAVoter) {
+  const StartupState unlisted{.phase = kWaiting, .log = {3, 50}, .has_seen_full_stop = true, .member_id = 1};
+  const StartupState lost{.phase = kWaiting, .has_seen_full_stop = true, .voter = {1, 2}};
+  const StartupState older{.phase = kWaiting, .log = {2, 900}, .has_seen_full_stop = true};
+  EXPECT_EQ(choose_steps({unlisted, lost, older}), (Steps{kStartFromDisk, kWait, kWait}));
+  EXPECT_EQ(choose_steps({unlisted, lost, {kRunning}}), (Steps{kWait, kStartFromDisk}));
+}
+
 TEST(StartupRulesTest, BootstrapNeedsEveryMemberToHaveSeenNoData) {
   const StartupState empty{kWaiting};
   const StartupState agreed{.phase = kWaiting, .bootstrap_token = 7};
