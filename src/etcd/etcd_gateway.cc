@@ -22,6 +22,8 @@ std::string decode_base64(std::string_view text) {
 
 namespace {
 
+constexpr size_t kMaxQuotedSize = 200;
+
 // gRPC status codes.
 constexpr int kInvalidArgument = 3;
 constexpr int kPermissionDenied = 7;
@@ -58,9 +60,10 @@ Result<std::string> call_gateway(net::HttpClient& http, const std::string& addre
       context));
   std::string body(response.body.empty() ? "" : as_string_view(response.body.front().span()));
   if (response.status == 200) return body;
-  const auto [code, message] = decode_json(body, "an etcd error", [](const Json& error) {
-                                 return std::pair(error.value("code", 0), error.value("message", ""));
-                               }).value_or(std::pair(0, std::format("HTTP status {}", response.status)));
+  const auto [code, message] =
+      decode_json(body, "an etcd error", [](const Json& error) {
+        return std::pair(error.value("code", 0), error.value("message", ""));
+      }).value_or(std::pair(0, std::format("HTTP status {}: {}", response.status, body.substr(0, kMaxQuotedSize))));
   return make_error(classify_gateway_error(code, message), "etcd at {}: {}", address, message);
 }
 

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <thread>
 
+#include "base/spawn.h"
 #include "base/units.h"
 
 namespace sparsefs::metadata_server {
@@ -29,6 +30,7 @@ Result<std::unique_ptr<EtcdProcess>> EtcdProcess::start(const std::filesystem::p
   // etcd takes options from ETCD_* variables, and sends peer traffic to a proxy that the environment names.
   char* const environment[] = {nullptr};
 
+  // Not spawn_process(), which cannot set a parent-death signal.
   const pid_t parent_pid = getpid();
   const pid_t pid = fork();
   if (pid < 0) return make_system_error("fork");
@@ -57,9 +59,7 @@ EtcdProcess::~EtcdProcess() {
 Status EtcdProcess::check_running() {
   if (pid_ != 0 && waitpid(pid_, &wait_status_, WNOHANG) == 0) return {};
   pid_ = 0;
-  if (WIFSIGNALED(wait_status_))
-    return make_error(ErrorCode::kUnavailable, "etcd died of signal {}", WTERMSIG(wait_status_));
-  return make_error(ErrorCode::kUnavailable, "etcd exited with status {}", WEXITSTATUS(wait_status_));
+  return make_error(ErrorCode::kUnavailable, "etcd {}", describe_wait_status(wait_status_));
 }
 
 std::optional<int> EtcdProcess::get_exit_status() const {

@@ -141,6 +141,8 @@ void replay_record(uint64_t type, const Message& fields, ReplayedLog& log) {
   }
   // etcd ignores a snapshot until the commit index has reached it.
   if (log.snapshot.index <= log.commit_index) log.summary.position = std::max(log.summary.position, log.snapshot);
+  log.summary.term = std::max(log.term, log.summary.position.term);
+  log.summary.was_promoted = log.promotion_index && log.promotion_index <= log.commit_index;
 }
 
 void replay_segment(std::string_view segment, ReplayedLog& log) {
@@ -173,8 +175,6 @@ Result<ReplayedLog> replay_log(const std::filesystem::path& etcd_directory) {
     log.last_segment = segment;
     replay_segment(TRY(read_file(segment)), log);
   }
-  log.summary.term = std::max(log.term, log.summary.position.term);
-  log.summary.was_promoted = log.promotion_index && log.promotion_index <= log.commit_index;
   return log;
 }
 
@@ -182,6 +182,12 @@ Result<ReplayedLog> replay_log(const std::filesystem::path& etcd_directory) {
 
 Result<LogSummary> read_log_summary(const std::filesystem::path& etcd_directory) {
   return TRY(replay_log(etcd_directory)).summary;
+}
+
+LogSummary summarize_log_segment(std::string_view segment) {
+  ReplayedLog log;
+  replay_segment(segment, log);
+  return log.summary;
 }
 
 Status create_empty_log(const std::filesystem::path& etcd_directory, const MemberIdentity& identity) {

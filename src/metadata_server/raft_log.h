@@ -38,6 +38,9 @@ struct LogSummary {
 // Reads up to the first torn or corrupt record. With no log, it returns zeros.
 Result<LogSummary> read_log_summary(const std::filesystem::path& etcd_directory);
 
+// Likewise, for the bytes of one file of the log.
+LogSummary summarize_log_segment(std::string_view segment);
+
 // Durably creates a log without entries, from which etcd starts as the member `identity`.
 Status create_empty_log(const std::filesystem::path& etcd_directory, const MemberIdentity& identity);
 

@@ -55,7 +55,7 @@ class Supervisor {
     }
     for (net::Backoff backoff;;) {
       has_served_ = false;
-      const Status status = run_etcd();
+      Status status = run_etcd();
       if (has_served_) {
         backoff = {};
         failed_start_count_ = 0;
@@ -101,7 +101,7 @@ class Supervisor {
     for (;;) {
       TRY(wait_while_running(kSupervisionInterval));
       TRY(check_recovery_request());
-      const auto status = self_.get_status(environment_.make_context(kProbeTimeout));
+      auto status = self_.get_status(environment_.make_context(kProbeTimeout));
       if (!status || status->leader_id == 0) {
         TRY(check_full_stop());
       } else if (defragmentation_schedule_.claim_turn(*status)) {

@@ -9,6 +9,7 @@
 #include "cache/peer/peer_protocol.h"
 #include "format/tree_node.h"
 #include "metadata/records.h"
+#include "metadata_server/raft_log.h"
 #include "net/http_codec.h"
 #include "store/cluster/node_faults.h"
 #include "store/cluster/protocol.h"
@@ -122,6 +123,9 @@ std::vector<Parser> list_parsers() {
       {parse_peer_messages,
        {cache::encode_peer_request({"host:1", kChunkRef, {0, kChunkRef.length}}),
         cache::encode_lookup_response({1, "host:1"})}},
+      // One frame: a checksum record, which accepts any data, with a message of two integers.
+      {[](const Buffer& input) { metadata_server::summarize_log_segment(as_string_view(input.span())); },
+       {make_buffer(std::string_view("\x0a\0\0\0\0\0\0\0\x08\x04\x10\0\x1a\x04\x08\x01\x10\x02", 18))}},
       {parse_config, {make_buffer("[mount]\r\nsize = 4 mib\ntimeout = \"5m\"\n"), make_buffer("1.5GiB")}},
       {[](const Buffer& input) { parse_http(input, net::MessageKind::kRequest); },
        {make_buffer("PUT /v1/put HTTP/1.1\r\nHost: a\r\nContent-Length: 3\r\n\r\nabc")}},

@@ -127,7 +127,7 @@ def test_single_member_survives_the_death_of_etcd_and_of_its_supervisor(start_me
     cluster, etcd = start_members(meta=1)
     etcd.write_keys("meta-0")
     os.kill(cluster.get_etcd_pid("meta-0"), signal.SIGKILL)
-    wait_for_log(cluster, "meta-0", "died of signal 9")
+    wait_for_log(cluster, "meta-0", "was ended by signal 9")
     etcd.write_keys("meta-0")
 
     pid = cluster.get_etcd_pid("meta-0")

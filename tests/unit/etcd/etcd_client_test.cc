@@ -86,7 +86,8 @@ std::unique_ptr<net::HttpServer> start_failing_gateway(const net::TlsOptions& tl
 }
 
 TEST_F(EtcdClientTest, FailsOverFromAMemberWithABadCertificate) {
-  const auto tls = unwrap(net::issue_certificate(server.directory / "ca", "renamed", {"old-name"}, server.directory / "renamed"));
+  const auto tls =
+      unwrap(net::issue_certificate(server.directory / "ca", "renamed", {"old-name"}, server.directory / "renamed"));
   const auto renamed_member = start_failing_gateway(tls, "");
   const std::string renamed = std::format("127.0.0.1:{}", renamed_member->get_port());
   // A client starts at a random member.

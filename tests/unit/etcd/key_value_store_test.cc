@@ -29,8 +29,8 @@ struct EtcdBackend {
 template <typename Backend>
 class KeyValueStoreTest : public testing::Test {
  protected:
-  Result<TransactionResult> execute_operations(std::vector<Operation> operations) {
-    return backend.store.execute({.on_success = std::move(operations)}, make_context());
+  Result<TransactionResult> execute_operations(const std::vector<Operation>& operations) {
+    return backend.store.execute({.on_success = operations}, make_context());
   }
 
   Backend backend;
@@ -67,6 +67,8 @@ TYPED_TEST(KeyValueStoreTest, RefusesWhatIsPastTheLimits) {
 
 class TransactionGenerator {
  public:
+  explicit TransactionGenerator(uint64_t seed) : generator_(seed) {}
+
   Transaction generate_transaction(Sequence revision) {
     revision_ = revision;
     Transaction transaction;
@@ -102,7 +104,7 @@ class TransactionGenerator {
     return Get{key, range_end, draw_number(3), draw_revision(), draw_number(5) == 0, draw_number(3) == 0};
   }
 
-  std::mt19937_64 generator_{1};
+  std::mt19937_64 generator_;
   Sequence revision_ = 0;
 };
 
@@ -121,7 +123,7 @@ std::string format_outcome(const Result<TransactionResult>& result) {
 TEST(MemoryKeyValueStoreTest, AnswersRandomTransactionsAsEtcdDoes) {
   EtcdBackend real;
   MemoryBackend fake;
-  TransactionGenerator generator;
+  TransactionGenerator generator(1);
   for (int step = 1; step <= 2000; ++step) {
     const Transaction transaction = generator.generate_transaction(fake.store.get_revision());
     ASSERT_EQ(format_outcome(fake.store.execute(transaction, make_context())),
