@@ -47,7 +47,7 @@ INSTANTIATE_TEST_SUITE_P(
                     ModelCase{"NoNewLeader", remove_safeguard(kNewLeader), kWrongEntryApplied},
                     ModelCase{"NoNewLeaderAfterFailure", remove_safeguard(kNewLeaderAfterFailure), kNoRecovery},
                     ModelCase{"NoAllReachable", remove_safeguard(kAllReachable), kCommitLost},
-                    ModelCase{"NoFullStop", remove_safeguard(kFullStop, {3, 2, 2}), kWrongEntryApplied},
+                    ModelCase{"NoFullStop", remove_safeguard(kFullStop, {3, 2, 2}), kCommitLost},
                     ModelCase{"NoStopForFullStop", remove_safeguard(kStopForFullStop), kNoRecovery},
                     ModelCase{"NoNewestLogFirst", remove_safeguard(kNewestLogFirst), kCommitLost},
                     ModelCase{"NoExactlyAQuorum", remove_safeguard(kExactlyAQuorum, {3, 1, 2}), kCommitLost},
