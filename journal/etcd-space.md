@@ -25,6 +25,10 @@ Three facts from etcd's source shaped the fix:
 With a quota of 64 MiB, four processes made 213,667 read-only opens in 240 s with no error. The file stopped at 45 MiB,
 and no defragmentation ran, since etcd reuses free pages (one run, on a loaded machine).
 
+The wrong guess was that only the collector and unresolved pins read old revisions. A test with a quota of 1 MiB then
+gave EIO from `open`: after a lost reply it reads the inode at the revision of its pin, and with no retention that was
+already gone. Lookups, listings, histories and attribute changes also read twice at one revision. They now read again.
+
 Live data that fills the quota still stops everything until an operator raises it. Refusing only the creation of files
 a little earlier would be kinder, and is not built.
 

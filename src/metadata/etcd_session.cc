@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/metrics.h"
+#include "etcd/compaction_retry.h"
 #include "metadata/commit.h"
 #include "metadata/history.h"
 #include "metadata/keys.h"
@@ -71,6 +72,11 @@ class EtcdSession final : public Session {
   // The pin is unresolved: it needs no condition on the head, so commits of other hosts cannot make it fail.
   Result<PinnedInode> pin_head(InodeId id, std::span<const EntryName> expected_names,
                                const CallContext& context) override {
+    return etcd::retry_while_compacted(context, [&] { return try_pin_head(id, expected_names, context); });
+  }
+
+  // After a lost reply, it reads the inode at the revision of the pin. If that is compacted, it releases the pin.
+  Result<PinnedInode> try_pin_head(InodeId id, std::span<const EntryName> expected_names, const CallContext& context) {
     PinRequest request{BasePinRecord{id}, {etcd::require_present(keys::format_head(id))}};
     request.reads_inode = true;
     for (const EntryName& name : expected_names.first(std::min(expected_names.size(), kMaxExpectedNameCount))) {

@@ -8,6 +8,7 @@
 
 #include "base/metrics.h"
 #include "base/thread_pool.h"
+#include "etcd/compaction_retry.h"
 #include "metadata/filesystem_binding.h"
 #include "metadata/format_version.h"
 #include "metadata/history.h"
@@ -225,6 +226,10 @@ Result<std::unique_ptr<Namespace>> Namespace::open(etcd::KeyValueStore& etcd, co
 
 Result<Inode> Namespace::lookup(const EntryName& name, const CallContext& context) {
   TRY(validate_name(name.name));
+  return etcd::retry_while_compacted(context, [&] { return read_entry(name, context); });
+}
+
+Result<Inode> Namespace::read_entry(const EntryName& name, const CallContext& context) {
   const std::optional<EntryRecord> hint = state_->hints.find_hint(name);
   etcd::Transaction read;
   const auto entry = read.add_get({keys::format_entry(name)});
@@ -290,11 +295,18 @@ Result<Inode> Namespace::set_attributes(InodeId id, const AttributeChange& chang
   const auto plan = [&](NamespaceTransaction& transaction) { return plan_attribute_change(transaction, id, change); };
   const etcd::Sequence sequence = TRY(state_->apply_plan<Inode>(plan, context)).sequence;
   // The plan's head, mtime and link count are not among its conditions, so they may be outdated.
-  return TRY(read_inode(state_->etcd, id, sequence, context)).inode;
+  auto stored = read_inode(state_->etcd, id, sequence, context);
+  if (has_error_code(stored, ErrorCode::kConflict)) return get_inode(id, context);  // `sequence` has been compacted.
+  return TRY(std::move(stored)).inode;
 }
 
 Result<std::vector<DirectoryEntry>> Namespace::list_directory(InodeId id, const std::string& after,
                                                               const CallContext& context) {
+  return etcd::retry_while_compacted(context, [&] { return read_directory_page(id, after, context); });
+}
+
+Result<std::vector<DirectoryEntry>> Namespace::read_directory_page(InodeId id, const std::string& after,
+                                                                   const CallContext& context) {
   etcd::Get page = etcd::make_prefix_get(keys::format_prefix(keys::kEntries, id));
   page.key += after + '\0';
   page.limit = kDirectoryPageSize;
@@ -318,7 +330,8 @@ Result<std::vector<DirectoryEntry>> Namespace::list_directory(InodeId id, const 
 }
 
 Result<std::vector<HistoryEntry>> Namespace::list_history(InodeId id, const CallContext& context) {
-  std::vector<StoredHistoryEntry> history = TRY(read_history(state_->etcd, id, 0, context));
+  std::vector<StoredHistoryEntry> history =
+      TRY(etcd::retry_while_compacted(context, [&] { return read_history(state_->etcd, id, 0, context); }));
   if (history.empty()) TRY(get_inode(id, context));
   std::vector<HistoryEntry> entries;
   entries.reserve(history.size());

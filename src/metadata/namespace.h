@@ -60,6 +60,11 @@ class Namespace {
   struct State;
   explicit Namespace(std::unique_ptr<State> state);
 
+  // One attempt each. They fail with kConflict if etcd compacts the revision of their first read.
+  Result<Inode> read_entry(const EntryName& name, const CallContext& context);
+  Result<std::vector<DirectoryEntry>> read_directory_page(InodeId id, const std::string& after,
+                                                          const CallContext& context);
+
   std::unique_ptr<State> state_;
 };
 
