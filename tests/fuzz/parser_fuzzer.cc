@@ -55,6 +55,7 @@ void parse_fragment_record(const Buffer& input) {
 void parse_store_messages(const Buffer& input) {
   std::ignore = store::decode_fragment_request(input);
   std::ignore = store::decode_fragment_list(input);
+  std::ignore = store::decode_integer_list<uint16_t>(input);
   if (const auto filter = store::SweepFilter::decode(input)) filter->is_garbage(kChunkRef.key);
 }
 

@@ -59,7 +59,7 @@ Status ClusterStore::put(format::UploadId upload_id, const format::VerifiedBlock
   std::optional<ChunkPut> put;  // Created inside the window, which thereby bounds the memory for parity.
   net::Backoff backoff;
   for (int round = 0;; ++round) {
-    const Status status = run_round(put_window_, size, round, context, [&](RequestGroup& group) {
+    Status status = run_round(put_window_, size, round, context, [&](RequestGroup& group) {
       if (!put) put.emplace(client_, layout, chunk);
       return put->run_round(group);
     });

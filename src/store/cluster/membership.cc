@@ -53,18 +53,14 @@ std::shared_ptr<const PlacementMap> PlacementCache::get_map() const {
 
 Status PlacementCache::refresh(Duration max_age, const CallContext& context) {
   const SteadyClock::time_point oldest_start = SteadyClock::now() - max_age;
-  MutexLock lock(mutex_);
-  while (is_reading_ && last_read_start_ < oldest_start) {
-    if (!changed_.wait_until(mutex_, context.deadline)) {
-      return make_error(ErrorCode::kUnavailable, "timed out reading the placement map");
-    }
+  while (!read_mutex_.try_lock_briefly()) {
+    if (context.is_expired()) return make_error(ErrorCode::kUnavailable, "timed out reading the placement map");
   }
+  const TimedMutexLock read_lock(read_mutex_, std::adopt_lock);
   if (last_read_start_ >= oldest_start) return last_read_status_;
-  is_reading_ = true;
-  const SteadyClock::time_point start = SteadyClock::now();
-  mutex_.unlock();
+  last_read_start_ = SteadyClock::now();
   auto map = read_placement_map(etcd_, context.with_timeout(kRefreshTimeout));
-  mutex_.lock();
+  MutexLock lock(mutex_);
   // Node indexes stay valid only within one cluster, and only while the list of members grows.
   if (map && map_->version() > 0 &&
       (map->cluster_id() != map_->cluster_id() || map->members().size() < map_->members().size())) {
@@ -72,9 +68,6 @@ Status PlacementCache::refresh(Duration max_age, const CallContext& context) {
   }
   last_read_status_ = map ? Status() : std::unexpected(map.error());
   if (map) map_ = std::make_shared<const PlacementMap>(*std::move(map));
-  last_read_start_ = start;
-  is_reading_ = false;
-  changed_.notify_all();
   return last_read_status_;
 }
 

@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "base/mutex.h"
+#include "base/timed_mutex.h"
 #include "etcd/key_value_store.h"
 #include "store/cluster/placement.h"
 
@@ -32,12 +32,12 @@ class PlacementCache {
   void run_refresh_loop(Duration poll_interval, const std::stop_token& stop_token) EXCLUDES(mutex_);
 
   etcd::KeyValueStore& etcd_;
+  TimedMutex read_mutex_;  // Held across a read from etcd, and taken before `mutex_`.
+  SteadyClock::time_point last_read_start_ GUARDED_BY(read_mutex_);
+  Status last_read_status_ GUARDED_BY(read_mutex_);
   mutable Mutex mutex_;
   ConditionVariable changed_;
   std::shared_ptr<const PlacementMap> map_ GUARDED_BY(mutex_);
-  SteadyClock::time_point last_read_start_ GUARDED_BY(mutex_);
-  Status last_read_status_ GUARDED_BY(mutex_);
-  bool is_reading_ GUARDED_BY(mutex_) = false;
   bool is_refresh_requested_ GUARDED_BY(mutex_) = false;
   std::jthread refresh_thread_;
 };

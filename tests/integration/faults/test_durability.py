@@ -45,10 +45,11 @@ def assert_file_equal(cluster, name, expected):
 def test_commit_survives_two_more_lost_disks(start_cluster, fault):
     cluster = start_cluster(stores=6, mounts=1, meta=1, maintenance=0, config=CONFIG)
     if fault == "slow":
-        cluster.set_faults("store-0", latency_ms=700)
+        cluster.set_faults("store-0", latency_ms=1000)
     else:
         (cluster.kill if fault == "dead" else cluster.pause)("store-0")
-    contents = publish_file(cluster.mounts[0] / "model", 32 * MIB)
+    # The first puts wait for a slow node in any case, because the client has yet to find it slow.
+    contents = publish_file(cluster.mounts[0] / "model", (256 if fault == "slow" else 32) * MIB)
     replace_disks(cluster, "store-1", "store-2")
     assert_file_equal(cluster, "model", contents)
 

@@ -39,10 +39,11 @@ std::vector<FragmentHolder> draw_holders(std::mt19937& random, NodeIndex node_co
   for (const ErasureScheme scheme : {ErasureScheme{1, 2}, {3, 2}, {4, 2}}) {
     if (random() % 2 == 0) continue;
     const ChunkLayout layout{kChunk, scheme};
-    for (uint8_t index = 0; index < layout.count_fragments(); ++index) {
-      if (random() % 8 > 0) holders.push_back({{{layout, index}, random() % 16 == 0}, index});
+    for (NodeIndex node = 0; node < layout.count_fragments(); ++node) {
+      const auto index = static_cast<uint8_t>(node);
+      if (random() % 8 > 0) holders.push_back({{{layout, index}, random() % 16 == 0}, node});
       const NodeIndex other_node = random() % node_count;
-      if (random() % 8 == 0 && other_node != index) holders.push_back({{{layout, index}}, other_node});
+      if (random() % 8 == 0 && other_node != node) holders.push_back({{{layout, index}}, other_node});
     }
   }
   sort_holders(holders);

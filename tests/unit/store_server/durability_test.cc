@@ -196,7 +196,7 @@ TEST_F(DurabilityTest, NodeThatDiesDuringAPassIsRebuiltByThatPass) {
   replace_disk(0);
   set_faults(0, {.stall_puts = true});
   std::stop_source stop_source;
-  const auto pass = std::async(std::launch::async, [&] {
+  auto pass = std::async(std::launch::async, [&] {
     return store->repair({0, 0s, 0s}, {context.deadline, Priority::kMaintenance, stop_source.get_token()});
   });
   wait_until([&] { return count_injected_faults("stall") > 0; });
@@ -205,6 +205,7 @@ TEST_F(DurabilityTest, NodeThatDiesDuringAPassIsRebuiltByThatPass) {
   stop_node(1);
   wait_until([&] { return count_fragments() > initial_count - lost_count; });
   stop_source.request_stop();
+  EXPECT_FALSE(pass.get()) << "the stalled puts should have kept the pass running";
   set_faults(0, {});
 }
 
