@@ -31,5 +31,31 @@ nodes are alive. A drain would have the same effect for hours.
 A pass now moves fragments for 30 s, in a random order of shards, and then only rebuilds. In the next run, the pass that started
 just after the faults took two minutes, because the slowed node is also a worker, and the rebuild began with the following one.
 With 12 nodes, that pass took five minutes: it rebuilt 2,167 fragments, but left 3,126 chunks degraded, since it had begun before the
-frozen node counted as dead. A slow node thus still delays a rebuild. Ending a pass when a node's absence reaches the timeout, or giving a
-slow worker's shard to another node, would shorten that; neither is built.
+frozen node counted as dead. A slow node thus still delayed a rebuild.
+
+## A slow node and a dead one
+
+A slow node delays a rebuild in four ways, each with its own remedy:
+
+| As | Remedy |
+|---|---|
+| The cause of a long pass, during which nobody notices the death | The coordinator asks for every node's status each 2 s, and starts again when one more is dead |
+| The target of moves that come before the rebuild | The first scan after a death only rebuilds |
+| A worker | An idle worker takes over a shard that is held for 3 s plus twice the mean. The limit doubles with each takeover, or one large shard would go round all workers |
+| The target of rebuilt fragments | A node that the worker finds slow is the last fallback node that it picks |
+
+Eight nodes on tmpfs with 512 MiB, `dead_node_timeout` 2 s; seconds from the kill until all fragments exist again, in three
+runs on a busy machine. The remedies were measured only together.
+
+| | 307d16b | Now |
+|---|---|---|
+| No slow node | 5.7 (one run) | 5.3, 5.3, 5.9 |
+| One node limited to 0.5 MiB/s | 66.5, 52.6, 60.7 | 11.0, 9.6, 37.3 |
+
+The 37.3 s run, at a load average of about 150, is not explained. Each worker has to find the slow node by itself, and a
+transfer that it has already sent there is not hedged, so a slow node can still hold a batch for the 30 s of a step's timeout.
+
+## An idle pass
+
+Every pass listed every fragment, every 10 s. Each node now reports a token that changes with its index. If the tokens, the map and the missing nodes are those of a pass that
+found no work, the pass ends there. The scrubber also started again a minute after it had finished, whatever its interval; it now waits.
