@@ -15,7 +15,7 @@ Status handle_ioctl(Server& server, fuse_req_t request, fuse_ino_t, unsigned com
   auto& handle = get_handle<vfs::Handle>(info);
   if (command == kQueryIoctl) {
     const std::string_view query(message.text, std::min(message.length, sizeof message.text));
-    handle.set_control_reply(server.filesystem.get_control_queries().answer_query(handle, query));
+    handle.set_control_reply(server.filesystem.get_control_queries().answer_query(handle, query, get_caller(request)));
   } else {
     message.length =
         handle.read_control_reply({message.offset, sizeof message.text}).copy(message.text, sizeof message.text);

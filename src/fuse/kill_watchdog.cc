@@ -3,6 +3,8 @@
 #include <csignal>
 #include <fstream>
 
+#include "vfs/process_files.h"
+
 namespace sparsefs::fuse {
 namespace {
 
@@ -13,6 +15,8 @@ thread_local std::stop_token current_stop_token;
 // Every fatal signal shows as a pending SIGKILL of each thread, until the thread starts to exit. A SIGKILL that was
 // sent to the process stays pending for the process after that.
 bool is_thread_killed(vfs::ThreadId thread_id) {
+  static const bool is_procfs_usable = vfs::is_procfs_of_own_namespace();
+  if (thread_id == vfs::kUnknownThread || !is_procfs_usable) return false;
   std::ifstream status(std::format("/proc/{}/status", thread_id));
   for (std::string line; std::getline(status, line);) {
     if (!line.starts_with("SigPnd:") && !line.starts_with("ShdPnd:")) continue;
@@ -60,7 +64,7 @@ void KillWatchdog::poll_requests(Shard& shard) {
     }
   }
   for (Entry& entry : slow_requests) {
-    if (stop_token_.stop_requested() || (entry.thread_id != vfs::kUnknownThread && is_thread_killed(entry.thread_id))) {
+    if (stop_token_.stop_requested() || is_thread_killed(entry.thread_id)) {
       entry.stop_source.request_stop();
     }
   }

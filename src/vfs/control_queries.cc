@@ -27,15 +27,15 @@ ControlQueries::ControlQueries(const Environment& environment, InodeTable& inode
       inodes_(inodes),
       committer_(committer) {}
 
-std::string ControlQueries::answer_query(Handle& handle, std::string_view text) {
-  const auto result = run_query(handle, text);
+std::string ControlQueries::answer_query(Handle& handle, std::string_view text, const Caller& caller) {
+  const auto result = run_query(handle, text, contexts_.make_caller_context(caller.stop_token));
   const json reply = result ? json{{"result", *result}} : json{{"error", result.error().message}};
   return reply.dump(-1, ' ', false, json::error_handler_t::replace);
 }
 
-Result<json> ControlQueries::describe_history(InodeId inode_id) {
+Result<json> ControlQueries::describe_history(InodeId inode_id, const CallContext& context) {
   json history = json::array();
-  for (const metadata::HistoryEntry& entry : TRY(directory_tree_.list_history(inode_id, contexts_.make_context()))) {
+  for (const metadata::HistoryEntry& entry : TRY(directory_tree_.list_history(inode_id, context))) {
     history.push_back({{"revision", encode_hex(format::compute_revision_id(entry.head.revision).bytes)},
                        {"sequence", entry.head.sequence},
                        {"size", entry.head.revision.size},
@@ -49,11 +49,11 @@ Result<json> ControlQueries::describe_history(InodeId inode_id) {
   return history;
 }
 
-Result<json> ControlQueries::describe_differences(InodeId inode_id, const json& from, const json& to) {
+Result<json> ControlQueries::describe_differences(InodeId inode_id, const json& from, const json& to,
+                                                  const CallContext& context) {
   if (!from.is_number_unsigned() || !to.is_number_unsigned()) {
     return make_error(ErrorCode::kInvalidArgument, "'from' and 'to' must be sequence numbers");
   }
-  const CallContext context = contexts_.make_context();
   const metadata::PinnedInode left = TRY(session_.pin_history(inode_id, from, context));
   const metadata::PinnedInode right = TRY(session_.pin_history(inode_id, to, context));
   const format::Revision& left_revision = left.inode.head.revision;
@@ -71,13 +71,13 @@ Result<json> ControlQueries::describe_differences(InodeId inode_id, const json& 
   return ranges;
 }
 
-Result<json> ControlQueries::restore_revision(Handle& handle, InodeId inode_id, const json& sequence) {
+Result<json> ControlQueries::restore_revision(Handle& handle, InodeId inode_id, const json& sequence,
+                                              const CallContext& context) {
   auto* file_handle = dynamic_cast<FileHandle*>(&handle);
   if (file_handle == nullptr || !is_open_for_writing(file_handle->get_open_flags()) || !sequence.is_number_unsigned()) {
     return make_error(ErrorCode::kInvalidArgument, "restore needs a writable handle and a sequence number");
   }
   committer_.exempt_from_flush(*file_handle);
-  const CallContext context = contexts_.make_context();
   const metadata::PinnedInode source = TRY(session_.pin_history(inode_id, sequence, context));
   const metadata::CommitRequest request{.commit_id = generate_random_id(),
                                         .base_pin = TRY(session_.pin_head(inode_id, {}, context)).pin,
@@ -87,15 +87,15 @@ Result<json> ControlQueries::restore_revision(Handle& handle, InodeId inode_id, 
   return TRY(session_.commit(request, context)).sequence;
 }
 
-Result<json> ControlQueries::run_query(Handle& handle, std::string_view text) {
+Result<json> ControlQueries::run_query(Handle& handle, std::string_view text, const CallContext& context) {
   json query = json::parse(text, nullptr, false);
   if (!query.is_object()) return make_error(ErrorCode::kInvalidArgument, "the query is not a JSON object");
   if (query["command"] == "stats") return describe_metrics();
   const Inode inode = inodes_.get_inode(*handle.get_node());
   if (!S_ISREG(inode.mode)) return make_error(ErrorCode::kInvalidArgument, "only a regular file has revisions");
-  if (query["command"] == "log") return describe_history(inode.id);
-  if (query["command"] == "diff") return describe_differences(inode.id, query["from"], query["to"]);
-  if (query["command"] == "restore") return restore_revision(handle, inode.id, query["sequence"]);
+  if (query["command"] == "log") return describe_history(inode.id, context);
+  if (query["command"] == "diff") return describe_differences(inode.id, query["from"], query["to"], context);
+  if (query["command"] == "restore") return restore_revision(handle, inode.id, query["sequence"], context);
   return make_error(ErrorCode::kInvalidArgument, "unknown command");
 }
 

@@ -12,13 +12,15 @@ class ControlQueries {
   ControlQueries(const Environment& environment, InodeTable& inodes, FileCommitter& committer);
 
   // Runs the JSON query `text` on the file or directory of `handle`. Returns {"result": ...} or {"error": "..."}.
-  std::string answer_query(Handle& handle, std::string_view text);
+  std::string answer_query(Handle& handle, std::string_view text, const Caller& caller);
 
  private:
-  Result<nlohmann::json> run_query(Handle& handle, std::string_view text);
-  Result<nlohmann::json> describe_history(InodeId inode_id);
-  Result<nlohmann::json> describe_differences(InodeId inode_id, const nlohmann::json& from, const nlohmann::json& to);
-  Result<nlohmann::json> restore_revision(Handle& handle, InodeId inode_id, const nlohmann::json& sequence);
+  Result<nlohmann::json> run_query(Handle& handle, std::string_view text, const CallContext& context);
+  Result<nlohmann::json> describe_history(InodeId inode_id, const CallContext& context);
+  Result<nlohmann::json> describe_differences(InodeId inode_id, const nlohmann::json& from, const nlohmann::json& to,
+                                              const CallContext& context);
+  Result<nlohmann::json> restore_revision(Handle& handle, InodeId inode_id, const nlohmann::json& sequence,
+                                          const CallContext& context);
 
   const ContextFactory& contexts_;
   metadata::Namespace& directory_tree_;

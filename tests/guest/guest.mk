@@ -3,7 +3,7 @@
 GUEST_KERNELS ?= linux-image-amd64 linux-image-6.12-amd64
 GUEST_SHARD_COUNT ?= 6
 GUEST_TESTS ?= $(addprefix tests/integration/,faults/test_killed_callers.py \
-  $(patsubst %,semantics/test_%.py,page_cache kernel_interface flush mixed_operations truncation refusals))
+  $(patsubst %,semantics/test_%.py,page_cache kernel_interface flush unfinished_saves mixed_operations truncation refusals))
 GUEST_RUNS := $(foreach kernel,$(GUEST_KERNELS),$(addprefix $(kernel)/,$(shell seq $(GUEST_SHARD_COUNT))))
 
 .PHONY: test-kernels $(GUEST_RUNS:%=test-kernel/%)

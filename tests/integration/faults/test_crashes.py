@@ -26,7 +26,6 @@ from support.file_model import (
     expect_errno,
     libc,
     repeat_in_background,
-    requires_shared_mappings,
 )
 from support.interceptors import use_intercepted_mount
 from support.live_mounts import call_in_process
@@ -133,7 +132,6 @@ def test_synced_revision_survives_power_loss_on_every_node(testbed, tmp_path):
 
 
 @pytest.mark.parametrize("with_helper", [False, True], ids=["daemon", "process group"])
-@requires_shared_mappings
 def test_sigterm_saves_overwrites_as_drafts_and_commits_appends(testbed, with_helper):
     testbed.use_private_mount()
     file, base = testbed.open_base_file()
@@ -244,7 +242,6 @@ def write_directly_forever(connection, path):
 
 
 @with_each_stop_signal
-@requires_shared_mappings
 def test_signal_during_writeback_and_invalidation_leaves_nothing_blocked(testbed, signal_number, with_helper):
     testbed.use_private_mount()
     base = testbed.publish_file()
@@ -269,7 +266,6 @@ def fault_in_page(connection, path):
 
 
 @with_each_stop_signal
-@requires_shared_mappings
 def test_signal_while_an_invalidation_waits_for_a_page_fault(testbed, signal_number, with_helper):
     """A punch makes the daemon invalidate its pages, one of which the stalled fault has locked."""
     testbed.use_private_mount({"mount.shutdown_timeout": "2s"})

@@ -20,7 +20,6 @@ from support.file_model import (
     Mapping,
     expect_errno,
     generate_bytes,
-    requires_shared_mappings,
     run_concurrently,
 )
 from support.interceptors import intercept_store_gets, use_intercepted_mount
@@ -85,7 +84,6 @@ def load_mapped_page(connection, path):
         connection.send(mapping.load(2 * CHUNK_SIZE, 4 * KIB))
 
 
-@requires_shared_mappings
 def test_lasting_fetch_failure_under_a_mapping_is_sigbus_and_never_zeros(testbed):
     testbed.use_private_mount({"mount.io_timeout": "2s"})
     testbed.publish_file()

@@ -21,7 +21,6 @@ from support.file_model import (
     assert_same_bytes,
     generate_bytes,
     repeat_in_background,
-    requires_shared_mappings,
     run_concurrently,
 )
 from support.interceptors import use_intercepted_mount
@@ -147,7 +146,6 @@ def test_rewriting_equal_bytes_still_commits(testbed):
     testbed.assert_history(base, remote_revision, base)
 
 
-@requires_shared_mappings
 def test_handles_and_mappings_pin_their_revision_until_the_last_is_gone(testbed):
     file, base = testbed.open_base_file(os.O_RDONLY)
     mapped_file, mapped_base = testbed.open_base_file(name="mapped")
@@ -166,7 +164,6 @@ def test_handles_and_mappings_pin_their_revision_until_the_last_is_gone(testbed)
     wait_for_visibility(file.path, base, remote_revision)
 
 
-@requires_shared_mappings
 def test_revision_with_the_same_size_and_mtime_replaces_cached_pages(testbed):
     path = testbed.local / "model"
     contents = testbed.publish_file()

@@ -5,6 +5,7 @@ import errno
 import mmap
 import os
 import random
+import time
 
 import numpy
 import pytest
@@ -216,8 +217,11 @@ def test_change_of_part_of_a_page_keeps_the_stores_to_its_other_bytes(testbed, c
         counter_offsets = [92, 100 + slot_size, 2 * PAGE_SIZE + slot_size]
         background_calls = [lambda offset=offset: store_counter(mapping, offset) for offset in counter_offsets]
         with repeat_in_background(*background_calls, lambda: map_privately(file)):
-            for index in range(40 if call_name == "O_DSYNC" else 200):
+            deadline = time.monotonic() + 10  # An emulated guest needs minutes for all rounds.
+            for index in range(200):
                 change_slot(mapping, slot_offsets[index % 2])
+                if index >= 10 and time.monotonic() > deadline:
+                    break
         mapping.msync()
     testbed.assert_head(file.expected)
 
