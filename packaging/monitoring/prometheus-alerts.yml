@@ -24,6 +24,10 @@ groups:
         expr: increase(sparsefs_lost_closes_total[10m]) > 0
         labels: {severity: critical}
         annotations: {summary: "Writes of a closed file on {{ $labels.instance }} did not become its head."}
+      - alert: SparsefsConflictingCommit
+        expr: increase(sparsefs_conflicting_commits_total[10m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "A commit on {{ $labels.instance }} dropped a newer commit; the mount's log names both."}
       - alert: SparsefsSlowFlushes
         expr: histogram_quantile(0.99, sum by (le) (rate(sparsefs_flush_total_seconds_bucket[10m]))) > 20
         for: 15m

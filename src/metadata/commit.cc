@@ -20,7 +20,7 @@ constexpr Duration kWaiterTimeout{2000};
 // commit is conditional on the pin's commit key and writes its record there. An empty value is a cancellation.
 class PinUpdater {
  public:
-  // The caller holds the update lock of `pin`.
+  // For use within BasePin::run_update.
   PinUpdater(const CommitEnvironment& environment, BasePin& pin, const CallContext& context)
       : environment_(environment), pin_(pin), context_(context), state_(pin.get_state()) {}
 
@@ -178,10 +178,8 @@ class Committer {
       if (conditions) {
         if (auto applied = TRY(send_attempt(*conditions))) return *std::move(applied);
         // One slow attempt is no evidence that another host has stopped.
-        if (round > 0 && SteadyClock::now() >= eviction_time) {
-          TRY(waiter_->evict_older_waiters(etcd_, start_revision_, context_));
-          continue;
-        }
+        const bool may_evict = waits_for_others_ && round > 0 && SteadyClock::now() >= eviction_time;
+        if (may_evict && TRY(waiter_->evict_older_waiters(etcd_, start_revision_, context_))) continue;
       }
       if (round > 0 && !backoff.wait(context_)) TRY(check_context(context_, "committing to a contended file"));
     }
@@ -201,11 +199,11 @@ class Committer {
 
     std::vector conditions{etcd::require_mod_revision(waiter_->get_key(), result.revision)};
     if (request_.is_draft) return conditions;
-    conditions.push_back(waiter_->require_no_older_waiter(start_revision_));
-    // A host of version 1 ignores waiters.
-    if (result.find_key(format) == nullptr || TRY(decode_format_version(result.find_key(format)->value)) < 2) {
-      conditions.push_back(etcd::require_unchanged_since(keys::format_head(id), result.revision));
-    }
+    // A host of version 1 ignores waiters, so until none is left, every attempt requires an unchanged head.
+    const etcd::KeyValue* version = result.find_key(format);
+    waits_for_others_ = version != nullptr && TRY(decode_format_version(version->value)) >= 2;
+    conditions.push_back(waits_for_others_ ? waiter_->require_no_older_waiter(start_revision_)
+                                           : etcd::require_unchanged_since(keys::format_head(id), result.revision));
     return conditions;
   }
 
@@ -313,6 +311,7 @@ class Committer {
   const BasePinState& base_;  // Follows the changes of `pin_`.
   CommitTarget target_;
   std::optional<CommitWaiter> waiter_;
+  bool waits_for_others_ = false;      // The last attempt depended on the other waiters.
   etcd::Sequence start_revision_ = 0;  // Not below the revision of any write that preceded this call. 0 until known.
 };
 
@@ -321,18 +320,18 @@ class Committer {
 Result<AppliedCommit> apply_commit(const CommitEnvironment& environment, const CommitRequest& request,
                                    const CallContext& context) {
   CHECK(!request.commit_id.empty() && request.base_pin != nullptr);
-  const BasePin::UpdateLock lock = TRY(request.base_pin->lock_updates(context));
-  return Committer(environment, request, context).commit();
+  return request.base_pin->run_update(context, [&] { return Committer(environment, request, context).commit(); });
 }
 
 Result<std::optional<AppliedCommit>> cancel_pending_commit(const CommitEnvironment& environment,
                                                            const CommitRequest& request, const CallContext& context) {
   CHECK(!request.commit_id.empty() && request.base_pin != nullptr);
-  const BasePin::UpdateLock lock = TRY(request.base_pin->lock_updates(context));
-  PinUpdater pin(environment, *request.base_pin, context);
-  const auto& pending = pin.get_state().pending_commit;
-  if (!pending || pending->commit_id != request.commit_id) return pin.find_last_commit(request.commit_id);
-  return pin.cancel_pending_commit();
+  return request.base_pin->run_update(context, [&]() -> Result<std::optional<AppliedCommit>> {
+    PinUpdater pin(environment, *request.base_pin, context);
+    const auto& pending = pin.get_state().pending_commit;
+    if (!pending || pending->commit_id != request.commit_id) return pin.find_last_commit(request.commit_id);
+    return pin.cancel_pending_commit();
+  });
 }
 
 }  // namespace sparsefs::metadata

@@ -28,8 +28,8 @@ etcd::Compare CommitWaiter::require_no_older_waiter(etcd::Sequence start_revisio
           .range_end = etcd::get_prefix_end(prefix_)};
 }
 
-Status CommitWaiter::evict_older_waiters(etcd::KeyValueStore& etcd, etcd::Sequence start_revision,
-                                         const CallContext& context) const {
+Result<bool> CommitWaiter::evict_older_waiters(etcd::KeyValueStore& etcd, etcd::Sequence start_revision,
+                                               const CallContext& context) const {
   static auto& evictions = get_counter("commit_waiter_evictions", "Unfinished commits of others that this host ended");
   std::vector<etcd::Operation> deletions;
   const auto check_waiter = [&](const etcd::KeyValue& key) {
@@ -39,7 +39,7 @@ Status CommitWaiter::evict_older_waiters(etcd::KeyValueStore& etcd, etcd::Sequen
   TRY(etcd.scan(prefix_, 0, check_waiter, context));
   TRY(etcd.execute_in_batches(deletions, context));
   evictions.Increment(deletions.size());
-  return {};
+  return !deletions.empty();
 }
 
 }  // namespace sparsefs::metadata

@@ -29,9 +29,10 @@ class CommitWaiter {
 
   // Holds if every waiter of the file was written after `start_revision`.
   etcd::Compare require_no_older_waiter(etcd::Sequence start_revision) const;
-  // Deletes the other waiters. That is always safe: an attempt that depends on one fails, and a living host repeats it.
-  Status evict_older_waiters(etcd::KeyValueStore& etcd, etcd::Sequence start_revision,
-                             const CallContext& context) const;
+  // Deletes the waiters that make that condition false, and returns whether there was one. It is always safe: an
+  // attempt that depends on one fails, and a living host repeats it.
+  Result<bool> evict_older_waiters(etcd::KeyValueStore& etcd, etcd::Sequence start_revision,
+                                   const CallContext& context) const;
 
  private:
   PinRegistry& registry_;

@@ -127,8 +127,7 @@ class EtcdSession final : public Session {
   }
 
   Status renew_pin(BasePin& pin, const CallContext& context) override {
-    const BasePin::UpdateLock lock = TRY(pin.lock_updates(context));
-    return renew_locked_pin(pin, context);
+    return pin.run_update(context, [&] { return renew_locked_pin(pin, context); });
   }
 
   Result<std::shared_ptr<UploadPin>> create_upload_pin(const CallContext& context) override {
@@ -347,9 +346,9 @@ class EtcdSession final : public Session {
     for (const auto& pin : list_base_pins()) {
       const BasePinState state = pin->get_state();
       if (state.is_lost || (state.create_revision != 0 && state.handle->get_registration() == registration)) continue;
-      const BasePin::UpdateLock lock = pin->try_lock_updates();
-      if (!lock) continue;
-      const Status status = renew_locked_pin(*pin, context);
+      // A commit may hold the pin for long, and must not delay the heartbeats. The next one tries again.
+      Status status;
+      std::ignore = pin->run_update({Deadline::min()}, [&] { return status = renew_locked_pin(*pin, context); });
       if (!has_error_code(status, ErrorCode::kFenced)) TRY(status);
     }
     return {};

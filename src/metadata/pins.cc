@@ -8,8 +8,6 @@
 namespace sparsefs::metadata {
 namespace {
 
-constexpr Duration kLockPollInterval{20};
-
 etcd::Compare require_base_key(const BasePinState& pin) {
   return etcd::require_create_revision(keys::format_base_pin(pin.handle->get_pin_id()), pin.create_revision);
 }
@@ -40,16 +38,6 @@ std::optional<std::string> BasePin::find_history_key(InodeId id, etcd::Sequence 
   const MutexLock lock(mutex_);
   if (state_.inode_id != id || state_.head.sequence != sequence) return std::nullopt;
   return state_.history_key;
-}
-
-Result<BasePin::UpdateLock> BasePin::lock_updates(const CallContext& context) {
-  UpdateLock lock = try_lock_updates();
-  while (!lock) {
-    TRY(check_context(context, "waiting for another update of a pin"));
-    // ThreadSanitizer intercepts only the wait on the system clock.
-    std::ignore = lock.try_lock_until(std::chrono::system_clock::now() + kLockPollInterval);
-  }
-  return lock;
 }
 
 bool have_one_registration(const BasePinState& base, std::span<const std::shared_ptr<UploadPin>> upload_pins,

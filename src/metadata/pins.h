@@ -1,15 +1,17 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 #include <optional>
 
-#include "base/mutex.h"
+#include "base/timed_mutex.h"
 #include "metadata/inode.h"
 
 namespace sparsefs::metadata {
 
 class PinHandle;
+
+// Fails with kCancelled or kUnavailable once `context` has expired.
+Status check_context(const CallContext& context, std::string_view activity);
 
 // Keeps every chunk stored under one upload ID from collection. Destruction unpins in the background.
 class UploadPin {
@@ -57,8 +59,6 @@ struct BasePinState {
 // session that created it. Thread-safe.
 class BasePin {
  public:
-  using UpdateLock = std::unique_lock<std::timed_mutex>;
-
   explicit BasePin(BasePinState state = {}) : state_(std::move(state)) {}
 
   BasePinState get_state() const EXCLUDES(mutex_);
@@ -66,19 +66,23 @@ class BasePin {
   // Returns the state's `history_key` if this pins that commit of that inode.
   std::optional<std::string> find_history_key(InodeId id, etcd::Sequence sequence) const EXCLUDES(mutex_);
 
-  // Serializes the commits, cancellations and renewals of this pin. The lock is held across their etcd requests, and
-  // ordered before every other lock of this module.
-  Result<UpdateLock> lock_updates(const CallContext& context);
-  UpdateLock try_lock_updates() { return {update_mutex_, std::try_to_lock}; }
+  // Returns update(), or fails if another update does not end within `context`. It serializes the commits,
+  // cancellations and renewals of this pin, with a lock that is ordered before every other one of this module.
+  template <typename Update>
+  auto run_update(const CallContext& context, Update update) -> decltype(update()) {
+    while (!update_mutex_.try_lock_briefly()) TRY(check_context(context, "waiting for another update of a pin"));
+    const TimedMutexLock lock(update_mutex_, std::adopt_lock);
+    return update();
+  }
 
  private:
-  std::timed_mutex update_mutex_;
+  TimedMutex update_mutex_;
   mutable Mutex mutex_;  // Ordered before PinRegistry's.
   BasePinState state_ GUARDED_BY(mutex_);
 };
 
-// Checks a transaction's dependence on pins other than its base. etcd limits the conditions of a transaction, so only
-// the first kMaxComparedPinCount pins are compared. A condition on the registration covers the fencing of the others.
+// etcd limits the conditions of a transaction, so it compares only this many pins besides its base. The condition on
+// the registration covers the fencing of the others.
 inline constexpr size_t kMaxComparedPinCount = 100;
 
 // True if `base` and all the other pins belong to one registration, and none is known to be invalid.
@@ -88,8 +92,5 @@ bool have_one_registration(const BasePinState& base, std::span<const std::shared
 std::vector<etcd::Compare> make_pin_conditions(const BasePinState& base,
                                                std::span<const std::shared_ptr<UploadPin>> upload_pins,
                                                std::span<const std::shared_ptr<BasePin>> source_pins);
-
-// Fails with kCancelled or kUnavailable once `context` has expired.
-Status check_context(const CallContext& context, std::string_view activity);
 
 }  // namespace sparsefs::metadata

@@ -1,11 +1,15 @@
+#include <spdlog/fmt/ranges.h>
+
 #include <future>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "cli/connection.h"
 #include "cli/output.h"
 #include "etcd/space_policy.h"
 #include "maintenance/redundancy_check.h"
 #include "metadata/collection_roots.h"
+#include "metadata/format_version.h"
 #include "store/cluster/node_status.h"
 
 namespace sparsefs::cli {
@@ -203,6 +207,22 @@ Status check_clients(etcd::KeyValueStore& etcd, const CallContext& context, Heal
   return {};
 }
 
+// An upgrade in progress is no problem: the operator restarts one node at a time, each once `status` succeeds.
+Status check_format(etcd::KeyValueStore& etcd, const CallContext& context, HealthReport& report) {
+  constexpr size_t kMaxListedCount = 5;
+  const auto state = metadata::read_format_state(etcd, context);
+  if (has_error_code(state, ErrorCode::kNotFound)) return {};
+  if (!state) return std::unexpected(state.error());
+  const std::vector<std::string>& outdated = state->outdated_processes;
+  report.details["format"] = {{"version", state->version}, {"outdated_processes", outdated}};
+  std::string& summary = report.summary.emplace_back(std::format("Format version: {}.", state->version));
+  if (outdated.empty()) return {};
+  summary += fmt::format(" It rises to {} once {} more processes are upgraded: {}{}.", etcd::kSupportedFormatVersion,
+                         outdated.size(), fmt::join(outdated | std::views::take(kMaxListedCount), ", "),
+                         outdated.size() > kMaxListedCount ? " and others" : "");
+  return {};
+}
+
 class StatusCommand : public Command {
  public:
   void define_arguments(Arguments& arguments) override {
@@ -219,6 +239,7 @@ class StatusCommand : public Command {
     Status status = make_error(ErrorCode::kUnavailable, "no metadata node has a leader");
     if (check_metadata(config, *connection.http, context, report))
       status = check_clients(*connection.etcd, context, report);
+    if (status) status = check_format(*connection.etcd, context, report);
     if (status) status = check_store(config, connection, context, report);
     if (!status) report.problems.push_back("Files cannot be opened or committed: " + status.error().message);
     print_report(report);

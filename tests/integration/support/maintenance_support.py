@@ -53,6 +53,11 @@ def commit_deltas(path, contents, generator, count, min_length, max_length):
         write_deltas(file.fileno(), contents, generator, count, min_length, max_length)
 
 
+def replace_file(path, contents):
+    path.with_suffix(".tmp").write_bytes(contents)
+    path.with_suffix(".tmp").replace(path)
+
+
 def assert_committed(cluster, name, contents):
     """Checks the file through a mount with empty caches, and returns that mount's counters."""
     with cluster.open_cold_mount() as mount:

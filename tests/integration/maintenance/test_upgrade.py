@@ -1,0 +1,138 @@
+"""A rolling upgrade from the previous release. `make test-upgrade` builds that release and runs these tests."""
+
+import json
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from threading import Event
+
+import pytest
+
+from harness.cluster import BINARY, run_sparsefs, wait_until
+from support.cold_files import compute_digest
+from support.live_mounts import IsolatedCluster
+from support.maintenance_support import collect_garbage, replace_file, run_fsck
+
+PREVIOUS_BINARY = Path(os.environ.get("SPARSEFS_PREVIOUS_BINARY", ""))
+REFUSAL = "the metadata has format version 2, and this sparsefs supports up to 1"
+
+pytestmark = pytest.mark.skipif(not PREVIOUS_BINARY.is_file(), reason="run `make test-upgrade`")
+
+
+@pytest.fixture
+def old_cluster():
+    """Runs the previous release. A node that is restarted afterwards runs the current one."""
+    config = {"maintenance.interval": "200ms"}
+    with IsolatedCluster(binary=PREVIOUS_BINARY, backend="nodes", config=config) as cluster:
+        cluster.restart("maintenance-0", config={"maintenance.keep_revisions": 100_000})
+        cluster.binary = BINARY
+        yield cluster
+
+
+def restart_with_old_binary(cluster, *arguments, check=True):
+    arguments = ["cluster", "restart", "--dir", cluster.directory, *arguments]
+    return run_sparsefs(*arguments, binary=PREVIOUS_BINARY, check=check)
+
+
+def get_format(cluster):
+    return json.loads(cluster.run_with_config("status", "--json", check=False).stdout)["format"]
+
+
+def list_revisions(cluster, path):
+    directory = path.parent / ".sparsefs/revisions" / path.name
+    return [(directory / str(entry["sequence"])).read_bytes() for entry in cluster.get_log(path)]
+
+
+def commit_until_stopped(path, stop_event):
+    """Returns the contents of each acknowledged commit."""
+    revisions = []
+    while not stop_event.wait(0.1):
+        revisions.append(os.urandom(20_000))
+        with path.open("r+b", buffering=0) as file:
+            file.write(revisions[-1])
+    return revisions
+
+
+def run_under_load(cluster, mount_indexes, action):
+    """Commits to one file from those mounts meanwhile, and returns the acknowledged revisions."""
+    stop_event = Event()
+    with ThreadPoolExecutor() as pool:
+        writers = [pool.submit(commit_until_stopped, cluster.mounts[i] / "model", stop_event) for i in mount_indexes]
+        try:
+            entry_count = len(cluster.get_log(cluster.mounts[mount_indexes[0]] / "model"))
+            action()
+            wait_until(lambda: len(cluster.get_log(cluster.mounts[0] / "model")) > entry_count + 10, "ten commits")
+        finally:
+            stop_event.set()
+        return [revision for writer in writers for revision in writer.result()]
+
+
+def test_rolling_upgrade_loses_nothing_and_raises_the_version_last(old_cluster):
+    cluster, (first, second) = old_cluster, old_cluster.mounts
+    (first / "model").touch()
+
+    def upgrade_servers():
+        for name in ["meta-0", "meta-1", "meta-2", "store-0", "store-1"]:
+            cluster.restart(name)
+
+    revisions = run_under_load(cluster, [0, 1], upgrade_servers)
+    # The old maintenance process has the only copy of its keep_revisions.
+    assert collect_garbage(cluster)["keep_revisions"] is None
+    revisions += run_under_load(cluster, [1], lambda: cluster.restart("mount-0"))
+    revisions += run_under_load(cluster, [0, 1], lambda: cluster.restart("maintenance-0"))
+    assert get_format(cluster) == {"version": 1, "outdated_processes": ["host mount-1", "store node store-2"]}
+    for contents in (b"first", b"second"):
+        replace_file(first / "replaced", contents)
+    assert list_revisions(cluster, second / "replaced") == [b"second"]
+
+    revisions += run_under_load(cluster, [0], lambda: cluster.restart("mount-1"))
+    assert get_format(cluster) == {"version": 1, "outdated_processes": ["store node store-2"]}
+
+    def finish_upgrade():
+        cluster.restart("store-2")
+        wait_until(lambda: get_format(cluster)["version"] == 2, "format version 2")
+
+    revisions += run_under_load(cluster, [0, 1], finish_upgrade)
+    replace_file(second / "replaced", b"third")
+    assert collect_garbage(cluster)["keep_revisions"] == 100_000
+    with cluster.open_cold_mount() as mount:
+        assert sorted(list_revisions(cluster, mount / "model")) == sorted(revisions)
+        assert list_revisions(cluster, mount / "replaced") == [b"third", b"second"]
+    wait_until(lambda: not run_fsck(cluster), "full redundancy")
+
+
+def test_old_processes_refuse_an_upgraded_cluster(old_cluster):
+    cluster, (first, second) = old_cluster, old_cluster.mounts
+    (first / "model").write_bytes(b"before")
+    restart_with_old_binary(cluster, "mount-1", "--set=mount.io_timeout=3s")
+    descriptor = os.open(second / "model", os.O_RDWR)
+    os.pwrite(descriptor, b"paused", 0)
+    cluster.pause("mount-1")
+    cluster.restart("store-0", "store-1", "store-2", "mount-0")
+    cluster.restart("maintenance-0", config={"maintenance.fence_timeout": "30s"})
+    wait_until(lambda: get_format(cluster)["version"] == 2, "the fencing of the paused mount")
+    cluster.resume("mount-1")
+    with pytest.raises(OSError, match="Input/output error"):
+        os.close(descriptor)
+    assert REFUSAL in cluster.read_node_log("mount-1")
+    assert (first / "model").read_bytes() == b"before"
+
+    for command in ("gc", "fsck"):
+        result = run_sparsefs(command, "--config", cluster.config_path, binary=PREVIOUS_BINARY, check=False)
+        assert (result.returncode, REFUSAL in result.stderr) == (1, True), result.stderr
+    cluster.kill("mount-1", signal.SIGKILL)
+    for name in ("mount-0", "store-0", "maintenance-0"):
+        result = restart_with_old_binary(cluster, name, check=False)
+        assert (result.returncode, REFUSAL in cluster.read_node_log(name)) == (1, True), result.stderr
+
+
+def test_old_mount_reads_what_a_new_one_stores_while_a_store_node_is_down():
+    with IsolatedCluster(binary=PREVIOUS_BINARY, backend="nodes", stores=6, meta=1) as cluster:
+        cluster.binary = BINARY
+        cluster.restart("mount-0")
+        cluster.kill("store-0")
+        contents = os.urandom(9 << 20)
+        (cluster.mounts[0] / "model").write_bytes(contents)
+        cluster.kill("store-1")
+        assert compute_digest((cluster.mounts[1] / "model").read_bytes()) == compute_digest(contents)

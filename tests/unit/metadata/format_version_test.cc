@@ -1,0 +1,64 @@
+#include "metadata/format_version.h"
+
+#include "metadata/keys.h"
+#include "support/etcd_fixture.h"
+#include "support/memory_key_value_store.h"
+
+namespace sparsefs::metadata {
+namespace {
+
+class FormatVersionTest : public testing::Test {
+ protected:
+  void put_key(const std::string& key, const std::string& value) {
+    unwrap(store.execute({.on_success = {etcd::Put{key, value}}}, context));
+  }
+  void register_old_host() { put_key(keys::format_host("old"), R"({"name":"gpu-7","peer_address":""})"); }
+  void unregister_old_host() {
+    unwrap(store.execute({.on_success = {etcd::Delete{keys::format_host("old")}}}, context));
+  }
+  FormatState raise_version() { return unwrap(raise_format_version(store, context)); }
+
+  const CallContext context = make_context();
+  MemoryKeyValueStore store;
+};
+
+TEST_F(FormatVersionTest, RisesOnlyWhenEveryHostAndStoreNodeSupportsIt) {
+  register_old_host();
+  put_key(keys::kStorePlacement, R"({"members":[{"name":"a","state":"draining"},{"name":"b","state":"removed"}]})");
+  unwrap(Namespace::open(store, context));
+  const auto session = unwrap(start_session(store, {"new"}, context));
+  EXPECT_EQ(raise_version().outdated_processes, (std::vector<std::string>{"host gpu-7", "store node a"}));
+  unregister_old_host();
+  EXPECT_EQ(raise_version().version, 1);
+  unwrap(announce_store_version(store, "a", context));
+  EXPECT_EQ(unwrap(read_format_state(store, context)).version, 1);
+  EXPECT_EQ(raise_version().version, etcd::kSupportedFormatVersion);
+  EXPECT_EQ(unwrap(read_format_version(store, context)), etcd::kSupportedFormatVersion);
+}
+
+TEST_F(FormatVersionTest, ProcessThatRegistersJustBeforeTheRisePreventsIt) {
+  register_old_host();
+  unwrap(Namespace::open(store, context));
+  unregister_old_host();
+  store.set_fault_hook([&](const etcd::Transaction& transaction) {
+    if (!transaction.conditions.empty()) register_old_host();
+    return MemoryKeyValueStore::Fault::kNone;
+  });
+  EXPECT_EQ(raise_version().version, 1);
+}
+
+TEST_F(FormatVersionTest, RunningClientFailsOnceTheVersionExceedsItsOwn) {
+  TestEtcd private_server;
+  private_server.start();
+  etcd::EtcdClient client(*private_server.http, {{private_server.options.client_address}});
+  const auto directory_tree = unwrap(Namespace::open(client, context));
+  auto generation =
+      unwrap(etcd::decode_restore_generation(unwrap(client.get(etcd::kRestoreGenerationKey, context))->value));
+  ++generation.min_format_version;
+  const etcd::Put rise{etcd::kRestoreGenerationKey, etcd::encode_restore_generation(generation)};
+  unwrap(client.execute({.on_success = {rise}}, context));
+  EXPECT_ERROR(directory_tree->get_inode(kRootInodeId, context), kUnsupported);
+}
+
+}  // namespace
+}  // namespace sparsefs::metadata
