@@ -257,7 +257,7 @@ bool LayerStack::has_excess_garbage() const {
 bool LayerStack::needs_fold(const RangeLimits& limits) const {
   const size_t range_count = count_uploaded_ranges() + (fold_ ? fold_->ranges.range_count() : 0);
   if (range_count < limits.fold_count && !has_excess_garbage()) return false;
-  return fold_ || !epochs_.front().uploaded.ranges.empty() || can_defer_oldest_epoch();
+  return fold_ || !epochs_.front().uploaded.ranges.empty() || can_defer_oldest_epoch() || has_unclaimed_commit();
 }
 
 std::shared_ptr<const Fold> LayerStack::begin_fold() {

@@ -126,6 +126,8 @@ class LayerStack {
   // True if the oldest epoch is uploaded, and the flush of `cut` need not leave it to that of an earlier cut.
   bool can_advance_to(ChangeNumber cut) const;
   const std::shared_ptr<PendingCommit>& get_pending_commit() const { return pending_commit_; }
+  // True if a commit is pending, and its flush has ended.
+  bool has_unclaimed_commit() const { return pending_commit_ && !held_cuts_.contains(epochs_.front().last_change); }
   // `commit` has the only tree, or is null if the pending commit will never apply.
   void set_pending_commit(std::shared_ptr<PendingCommit> commit) { pending_commit_ = std::move(commit); }
   // The pending commit has applied.

@@ -103,9 +103,12 @@ Status RevisionCommitter::run_background_fold() {
   const TimedMutexLock lock(operation_mutex_, std::adopt_lock);
   const CallContext limit{Deadline::max(), Priority::kCommit, state_->get_stop_token()};
   const RangeLimits limits = resources_.budget.get_limits();
-  const auto fold = state_->access(
-      [&](WriteState& state) { return state.layers.needs_fold(limits) ? state.layers.begin_fold() : nullptr; });
-  if (fold) {
+  if (!state_->access([&](const WriteState& state) { return state.layers.needs_fold(limits); })) return {};
+  // Otherwise the commit of a failed flush would keep all later epochs in memory until the next flush.
+  if (state_->access([](const WriteState& state) { return state.layers.has_unclaimed_commit(); })) {
+    TRY(cancel_pending_commit(limit));
+  }
+  if (const auto fold = state_->access([](WriteState& state) { return state.layers.begin_fold(); })) {
     TreeStack trees = TRY(TreeComposer(options_, services_, fold->upload_pin, limit).stack_fold(get_trees(), *fold));
     pin_trees(trees, limit);
     publish_trees(std::move(trees));
@@ -180,12 +183,23 @@ Status RevisionCommitter::resolve_discarded_commit(const CallContext& limit) {
   const auto discarded = state_->access([](const WriteState& state) { return state.discarded_commit; });
   if (!discarded) return {};
   if (const auto result = TRY(discarded->cancel(services_.session, make_context(limit)))) {
-    const auto error = make_error(ErrorCode::kIo, "commit {} applied after its changes were discarded; reopen the file",
-                                  result->sequence);
+    auto error = make_error(ErrorCode::kIo, "commit {} applied after its changes were discarded; reopen the file",
+                            result->sequence);
     state_->update([&](WriteState& state) { state.fail_permanently(error.error()); });
     return error;
   }
   state_->access([](WriteState& state) { state.discarded_commit.reset(); });
+  return {};
+}
+
+Status RevisionCommitter::cancel_pending_commit(const CallContext& limit) {
+  const auto pending = state_->access([](const WriteState& state) { return state.layers.get_pending_commit(); });
+  if (!pending) return {};
+  if (const auto result = TRY(pending->cancel(services_.session, make_context(limit)))) {
+    record_commit(*result, pending->get_request().mtime);
+  } else {
+    state_->access([](WriteState& state) { state.layers.set_pending_commit(nullptr); });
+  }
   return {};
 }
 
@@ -279,13 +293,7 @@ Status RevisionCommitter::detach_from_base_pin(const CallContext& limit) {
   while (!operation_mutex_.try_lock_briefly()) TRY(state_->check_progress(start, limit));
   const TimedMutexLock lock(operation_mutex_, std::adopt_lock);
   TRY(resolve_discarded_commit(limit));
-  if (const auto pending = state_->access([](const WriteState& state) { return state.layers.get_pending_commit(); })) {
-    if (const auto result = TRY(pending->cancel(services_.session, make_context(limit)))) {
-      record_commit(*result, pending->get_request().mtime);
-    } else {
-      state_->access([](WriteState& state) { state.layers.set_pending_commit(nullptr); });
-    }
-  }
+  TRY(cancel_pending_commit(limit));
   const CommittedBase base = get_base();
   const auto copy = services_.session.copy_pin(*base_pin_, base.revision, make_context(limit));
   if (!has_error_code(copy, ErrorCode::kConflict)) {

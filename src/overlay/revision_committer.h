@@ -48,6 +48,8 @@ class RevisionCommitter : public std::enable_shared_from_this<RevisionCommitter>
   Status commit_oldest_epoch(const CallContext& limit) REQUIRES(operation_mutex_);
   // Fails permanently if the discarded commit had applied, since the base pin then no longer covers the base.
   Status resolve_discarded_commit(const CallContext& limit) REQUIRES(operation_mutex_);
+  // Afterwards the oldest epoch is committed if that commit had applied, and can otherwise join the next epoch.
+  Status cancel_pending_commit(const CallContext& limit) REQUIRES(operation_mutex_);
   metadata::CommitRequest make_request() REQUIRES(operation_mutex_);
   Result<metadata::CommitResult> send_commit(metadata::CommitRequest& request, const CommitFunction& commit,
                                              const CallContext& limit) REQUIRES(operation_mutex_);

@@ -54,14 +54,14 @@ class SharedWriteState {
 
   // Returns function(WriteState&).
   template <typename Function>
-  auto access(Function function) EXCLUDES(mutex_) {
+  auto access(const Function& function) EXCLUDES(mutex_) {
     const MutexLock lock(mutex_);
     return function(state_);
   }
   // As access(), and then notify_change().
   template <typename Function>
-  void update(Function function) EXCLUDES(mutex_) {
-    access(std::move(function));
+  void update(const Function& function) EXCLUDES(mutex_) {
+    access(function);
     notify_change();
   }
   // Reports the range count to the memory budget, and wakes the callers of wait_until().

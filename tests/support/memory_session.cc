@@ -40,7 +40,7 @@ Result<std::shared_ptr<metadata::BasePin>> MemorySession::pin_uncommitted_revisi
   const auto& base_pin = static_cast<RevisionPin&>(*request.base_pin);
   if (base_pin.head.revision != request.base) return make_error(ErrorCode::kConflict, "the base pin has moved");
   TRY(check_pins(request));
-  const auto pin = add_pin(base_pin.inode_id, {request.revision});
+  auto pin = add_pin(base_pin.inode_id, {request.revision});
   pin->is_committed = false;
   return pin;
 }

@@ -133,13 +133,18 @@ class FaultyOpenFileModel : public OpenFileModel {
     ASSERT_TRUE(retry_call([&] { return flush(); }));
     ASSERT_FALSE(file->get_state().is_dirty);
     ASSERT_TRUE(get_head() == model);
-    committed_ = model;
+    record_head();
   }
 
  private:
   Bytes get_head() {
     const std::vector<Bytes> history = get_history();
     return history.empty() ? Bytes() : history.back();
+  }
+
+  void record_head() {
+    committed_ = model;
+    committed_head_count_ = get_history().size();
   }
 
   void flush_with_faults() {
@@ -152,10 +157,9 @@ class FaultyOpenFileModel : public OpenFileModel {
     ASSERT_TRUE(get_head() == (is_flushed || history.size() > head_count ? model : committed_));
     ASSERT_EQ(file->get_state().is_dirty, !is_flushed);
     if (is_flushed) {
-      committed_ = model;
+      record_head();
     } else if (pick_below(2) == 0) {
-      // A pending commit stops folds, so only a few changes fit before the next flush.
-      write(pick_below(kMaxModelSize), generate_bytes(10));
+      for (uint64_t step = pick_below(2) * pick_below(80); step > 0; --step) run_random_change_or_read();
       flush_until_success();
     } else {
       discard_changes();
@@ -172,12 +176,15 @@ class FaultyOpenFileModel : public OpenFileModel {
     }
     ASSERT_TRUE(get_head() == head);
     ASSERT_FALSE(file->get_state().is_dirty);
-    if (backend.session.get_head(kInodeId).sequence != 0 && (head != committed_ || pick_below(2) == 0)) reopen();
-    committed_ = model = head;
+    // A file whose discarded commit has applied must be reopened.
+    if (get_history().size() != committed_head_count_ || pick_below(2) == 0) reopen();
+    model = head;
+    record_head();
     check_read({0, 2 * kMaxModelSize});
   }
 
   Bytes committed_;
+  size_t committed_head_count_ = 0;
 };
 
 TEST(OpenFileTest, MatchesByteArrayModelUnderFaults) {
@@ -268,6 +275,27 @@ TEST(OpenFileTest, CommitWithLostReplyAppliesOnce) {
   fixture.write(50, fixture.generate_bytes(100));
   ASSERT_TRUE(fixture.flush());
   EXPECT_EQ(fixture.get_history(), (std::vector{first, fixture.model}));
+}
+
+TEST(OpenFileTest, CommitOfUnknownOutcomeDoesNotStopLaterWrites) {
+  for (const bool has_applied : {false, true}) {
+    OpenFileFixture fixture(3);
+    MemorySession& session = fixture.backend.session;
+    fixture.write(0, fixture.generate_bytes(100));
+    std::vector<Bytes> expected(has_applied ? 1 : 0, fixture.model);
+    session.drops_commit_replies = true;
+    if (!has_applied) session.commit_error = ErrorCode::kUnavailable;
+    EXPECT_FALSE(fixture.flush());
+    session.drops_commit_replies = false;
+    session.commit_error = std::nullopt;
+    for (size_t index = 0; index < 20 * kSmallLimits.max_uploaded_range_count && !HasFailure(); ++index) {
+      fixture.write(2 * index, {1});
+    }
+    EXPECT_EQ(fixture.get_history(), expected);
+    ASSERT_TRUE(fixture.flush());
+    expected.push_back(fixture.model);
+    EXPECT_EQ(fixture.get_history(), expected);
+  }
 }
 
 TEST(OpenFileTest, FencedUploadFailsEveryLaterFlush) {

@@ -50,9 +50,9 @@ class StagingAreaTest : public testing::Test {
 };
 
 TEST_F(StagingAreaTest, ConcurrentWritersReadBackAnyPartOfTheirBytes) {
-  std::vector<std::jthread> writers;
-  for (uint32_t seed = 0; seed < 6; ++seed) {
-    writers.emplace_back([&, seed] {
+  std::vector<std::jthread> writers(6);
+  for (uint32_t seed = 0; seed < writers.size(); ++seed) {
+    writers[seed] = std::jthread([&, seed] {
       std::mt19937 random(seed);
       for (int step = 0; step < 300; ++step) {
         const Bytes bytes = generate_bytes(1 + random() % (step % 50 == 0 ? kMiB : 9000), random());
