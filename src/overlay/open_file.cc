@@ -15,10 +15,9 @@ OpenFile::OpenFile(Overlay& overlay, metadata::PinnedInode base, CommitFunction 
       options_(overlay.get_options()),
       services_(overlay.get_services()),
       commit_(std::move(commit)),
-      base_pin_(std::move(base.pin)),
       reader_(services_, base.inode.id),
       pipeline_(overlay.create_pipeline(
-          {base.inode.head.revision, {base.inode.id, base.inode.head.sequence}, base.inode.mtime}, base_pin_,
+          {base.inode.head.revision, {base.inode.id, base.inode.head.sequence}, base.inode.mtime, std::move(base.pin)},
           commit_)) {}
 
 Result<StagedBytes> OpenFile::stage_bytes(ByteSpan bytes, const std::stop_token& stop_token) {
@@ -65,19 +64,19 @@ Status OpenFile::allocate_range(ByteRange range, bool clear, bool extend) {
 
 Result<PreparedClone> OpenFile::prepare_clone(OpenFile& source, ByteRange source_range,
                                               const std::stop_token& stop_token) {
-  const auto revision =
-      TRY(source.get_pipeline()->get_state().access([](WriteState& state) -> Result<format::Revision> {
-        if (!state.layers.is_dirty()) return state.layers.get_base();
+  const CommittedBase base =
+      TRY(source.get_pipeline()->get_state().access([](WriteState& state) -> Result<CommittedBase> {
+        if (!state.layers.is_dirty()) return state.get_committed_base();
         return make_error(ErrorCode::kUnsupported, "the source of a clone has uncommitted changes");
       }));
+  const format::Revision& revision = base.revision;
   if (source_range.offset >= revision.size) return PreparedClone{};
   source_range.length = std::min(source_range.length, revision.size - source_range.offset);
   auto pin =
       get_pipeline()->get_state().access([&](WriteState& state) { return state.layers.find_source_pin(revision); });
   if (!pin) {
     const StopTokenUnion stop(stop_source_.get_token(), stop_token);
-    pin =
-        TRY(services_.session.copy_pin(*source.base_pin_, revision, make_context(Priority::kCommit, stop.get_token())));
+    pin = TRY(services_.session.copy_pin(*base.pin, revision, make_context(Priority::kCommit, stop.get_token())));
   }
   return prepare_clone_remainder(
       {.source = {revision, pin}, .range = {source_range.offset, 0}, .remaining_length = source_range.length},
@@ -212,7 +211,7 @@ std::unique_ptr<DiscardedChanges> OpenFile::discard_changes() {
     return Survivor{state.get_committed_base(), state.layers.is_unlinked(), state.refuses_changes};
   });
   if (!survivor) return nullptr;
-  auto pipeline = overlay_.create_pipeline(survivor->base, base_pin_, commit_);
+  auto pipeline = overlay_.create_pipeline(survivor->base, commit_);
   pipeline->get_state().access([&](WriteState& state) {
     if (survivor->is_unlinked) state.layers.mark_unlinked();
     state.refuses_changes = survivor->refuses_changes;

@@ -66,8 +66,8 @@ class OpenFile {
 
   // Returns the file to its last successful commit or its base, in bytes, size and mtime, and clears the errors of the
   // changes. A concurrent change may be discarded too. No flush may be running. Returns null if the file was clean.
-  // A commit whose outcome is unknown is never sent again; if it turns out to have applied, the next flush of changes
-  // fails permanently.
+  // A commit whose outcome is unknown is never sent again; if it turns out to have applied, the file stays at the older
+  // commit, and fails permanently if the history no longer has that one.
   std::unique_ptr<DiscardedChanges> discard_changes() EXCLUDES(mutex_);
   // The file was unlinked on this host: from now on, flushes succeed and commit nothing.
   void mark_unlinked();
@@ -94,7 +94,6 @@ class OpenFile {
   const OverlayOptions& options_;
   const OverlayServices& services_;
   const CommitFunction commit_;
-  const std::shared_ptr<metadata::BasePin> base_pin_;
   const RangeReader reader_;
   std::stop_source stop_source_;
 

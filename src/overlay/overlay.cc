@@ -30,10 +30,8 @@ std::shared_ptr<OpenFile> Overlay::open_file(metadata::PinnedInode base, CommitF
   return std::make_shared<OpenFile>(*this, std::move(base), std::move(commit));
 }
 
-std::shared_ptr<WritePipeline> Overlay::create_pipeline(const CommittedBase& base,
-                                                        std::shared_ptr<metadata::BasePin> base_pin,
-                                                        CommitFunction commit) {
-  auto pipeline = std::make_shared<WritePipeline>(resources_, base, std::move(base_pin), std::move(commit));
+std::shared_ptr<WritePipeline> Overlay::create_pipeline(const CommittedBase& base, CommitFunction commit) {
+  auto pipeline = std::make_shared<WritePipeline>(resources_, base, std::move(commit));
   const MutexLock lock(mutex_);
   pipelines_.push_back(pipeline);
   return pipeline;

@@ -22,8 +22,7 @@ class Overlay {
   std::shared_ptr<OpenFile> open_file(metadata::PinnedInode base, CommitFunction commit) EXCLUDES(mutex_);
 
   // For OpenFile.
-  std::shared_ptr<WritePipeline> create_pipeline(const CommittedBase& base, std::shared_ptr<metadata::BasePin> base_pin,
-                                                 CommitFunction commit) EXCLUDES(mutex_);
+  std::shared_ptr<WritePipeline> create_pipeline(const CommittedBase& base, CommitFunction commit) EXCLUDES(mutex_);
   StagingArea& get_staging() const { return *staging_; }
   const OverlayOptions& get_options() const { return resources_.options; }
   const OverlayServices& get_services() const { return resources_.services; }

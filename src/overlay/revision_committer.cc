@@ -22,13 +22,12 @@ prometheus::Histogram& get_phase_histogram(const std::string& phase) {
 }  // namespace
 
 RevisionCommitter::RevisionCommitter(OverlayResources& resources, std::shared_ptr<SharedWriteState> state,
-                                     std::shared_ptr<metadata::BasePin> base_pin, CommitFunction commit)
+                                     CommitFunction commit)
     : resources_(resources),
       options_(resources.options),
       services_(resources.services),
       state_(std::move(state)),
       commit_(std::move(commit)),
-      base_pin_(std::move(base_pin)),
       last_compaction_check_time_(services_.clock.now()) {}
 
 Status RevisionCommitter::commit_through(ChangeNumber cut, const std::stop_token& stop_token) {
@@ -84,7 +83,9 @@ Status RevisionCommitter::fold_oldest_epoch(const CallContext& limit) {
 void RevisionCommitter::schedule_fold() {
   const RangeLimits limits = resources_.budget.get_limits();
   const bool is_needed = state_->access([&](WriteState& state) {
-    return !state.permanent_error && state.layers.needs_fold(limits) && !std::exchange(state.is_fold_scheduled, true);
+    if (!state.needs_background_fold(limits)) return false;
+    state.is_fold_scheduled = true;
+    return true;
   });
   if (!is_needed) return;
   resources_.tree_pool.submit([self = shared_from_this()] {
@@ -102,6 +103,7 @@ Status RevisionCommitter::run_background_fold() {
   if (!operation_mutex_.try_lock_briefly()) return {};
   const TimedMutexLock lock(operation_mutex_, std::adopt_lock);
   const CallContext limit{Deadline::max(), Priority::kCommit, state_->get_stop_token()};
+  TRY(resolve_discarded_commit(limit.with_timeout(kBestEffortTimeout)));
   const RangeLimits limits = resources_.budget.get_limits();
   if (!state_->access([&](const WriteState& state) { return state.layers.needs_fold(limits); })) return {};
   // Otherwise the commit of a failed flush would keep all later epochs in memory until the next flush.
@@ -123,7 +125,7 @@ void RevisionCommitter::pin_trees(TreeStack& trees, const CallContext& limit) {
   const CommittedBase base = get_base();
   for (PinnedTree& tree : trees) {
     if (tree.pins.uploads.empty()) continue;
-    const metadata::RevisionPinRequest request{base_pin_, base.revision, tree.revision, tree.pins.list_upload_pins(),
+    const metadata::RevisionPinRequest request{base.pin, base.revision, tree.revision, tree.pins.list_upload_pins(),
                                                tree.pins.list_revision_pins()};
     const auto pin = services_.session.pin_uncommitted_revision(request, limit.with_timeout(kBestEffortTimeout));
     if (!pin) return spdlog::debug("inode {} keeps its upload pins: {}", base.commit.inode_id, pin.error().message);
@@ -182,13 +184,27 @@ Status RevisionCommitter::commit_oldest_epoch(const CallContext& limit) {
 Status RevisionCommitter::resolve_discarded_commit(const CallContext& limit) {
   const auto discarded = state_->access([](const WriteState& state) { return state.discarded_commit; });
   if (!discarded) return {};
-  if (const auto result = TRY(discarded->cancel(services_.session, make_context(limit)))) {
-    auto error = make_error(ErrorCode::kIo, "commit {} applied after its changes were discarded; reopen the file",
-                            result->sequence);
-    state_->update([&](WriteState& state) { state.fail_permanently(error.error()); });
-    return error;
+  // A base without a root is in no history if the file is new, and has no chunk to lose.
+  if (TRY(discarded->cancel(services_.session, make_context(limit))) && get_base().revision.root) {
+    const Status status = pin_base_from_history(limit);
+    if (has_error_code(status, ErrorCode::kNotFound)) {
+      state_->update([&](WriteState& state) { state.fail_permanently(status.error()); });
+    }
+    TRY(status);
   }
   state_->access([](WriteState& state) { state.discarded_commit.reset(); });
+  return {};
+}
+
+Status RevisionCommitter::pin_base_from_history(const CallContext& limit) {
+  const CommittedBase base = get_base();
+  const auto retained =
+      TRY(services_.session.pin_history(base.commit.inode_id, base.commit.sequence, make_context(limit)));
+  if (retained.inode.head.revision != base.revision) {
+    return make_error(ErrorCode::kNotFound, "commit {}, the base of the open file, was compacted",
+                      base.commit.sequence);
+  }
+  state_->access([&](WriteState& state) { state.base_pin = retained.pin; });
   return {};
 }
 
@@ -206,7 +222,7 @@ Status RevisionCommitter::cancel_pending_commit(const CallContext& limit) {
 metadata::CommitRequest RevisionCommitter::make_request() {
   const PinnedTree tree = get_trees().front();
   return {.commit_id = generate_random_id(),
-          .base_pin = base_pin_,
+          .base_pin = get_base().pin,
           .revision = tree.revision,
           .mtime = state_->access([](const WriteState& state) { return state.mtime; }),
           .upload_pins = tree.pins.list_upload_pins(),
@@ -295,17 +311,10 @@ Status RevisionCommitter::detach_from_base_pin(const CallContext& limit) {
   TRY(resolve_discarded_commit(limit));
   TRY(cancel_pending_commit(limit));
   const CommittedBase base = get_base();
-  const auto copy = services_.session.copy_pin(*base_pin_, base.revision, make_context(limit));
-  if (!has_error_code(copy, ErrorCode::kConflict)) {
-    base_pin_ = TRY(copy);
-    return {};
-  }
-  const auto retained =
-      TRY(services_.session.pin_history(base.commit.inode_id, base.commit.sequence, make_context(limit)));
-  if (retained.inode.head.revision != base.revision) {
-    return make_error(ErrorCode::kConflict, "commit {}, the base of the draft, was compacted", base.commit.sequence);
-  }
-  base_pin_ = retained.pin;
+  const auto copy = services_.session.copy_pin(*base.pin, base.revision, make_context(limit));
+  if (has_error_code(copy, ErrorCode::kConflict)) return pin_base_from_history(limit);
+  const std::shared_ptr<metadata::BasePin> pin = TRY(copy);
+  state_->access([&](WriteState& state) { state.base_pin = pin; });
   return {};
 }
 

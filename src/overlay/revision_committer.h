@@ -12,8 +12,7 @@ namespace sparsefs::overlay {
 // time. Only commit_through() moves the head. Thread-safe; its tasks keep it alive.
 class RevisionCommitter : public std::enable_shared_from_this<RevisionCommitter> {
  public:
-  RevisionCommitter(OverlayResources& resources, std::shared_ptr<SharedWriteState> state,
-                    std::shared_ptr<metadata::BasePin> base_pin, CommitFunction commit);
+  RevisionCommitter(OverlayResources& resources, std::shared_ptr<SharedWriteState> state, CommitFunction commit);
 
   // Returns once every change up to `cut`, which the caller holds, is committed. After a failure they stay dirty.
   Status commit_through(ChangeNumber cut, const std::stop_token& stop_token) EXCLUDES(operation_mutex_);
@@ -21,7 +20,8 @@ class RevisionCommitter : public std::enable_shared_from_this<RevisionCommitter>
   // held, and nothing may be committed afterwards.
   Status save_draft(ChangeNumber cut, const CallContext& context) EXCLUDES(operation_mutex_);
 
-  // Starts a background fold if the file has too many uploaded ranges or overwritten chunks.
+  // Starts a background fold if the file has too many uploaded ranges or overwritten chunks, or a discarded commit
+  // to resolve.
   void schedule_fold();
   // Starts loading the tree nodes that a fold of `uploads` will need. Best effort.
   void schedule_prefetch(std::span<const Upload> uploads);
@@ -46,8 +46,11 @@ class RevisionCommitter : public std::enable_shared_from_this<RevisionCommitter>
   void publish_trees(TreeStack trees) REQUIRES(operation_mutex_);
 
   Status commit_oldest_epoch(const CallContext& limit) REQUIRES(operation_mutex_);
-  // Fails permanently if the discarded commit had applied, since the base pin then no longer covers the base.
+  // A discarded commit that had applied has moved the base pin. The base is then pinned again, and the file fails
+  // permanently if it is no longer retained.
   Status resolve_discarded_commit(const CallContext& limit) REQUIRES(operation_mutex_);
+  // Replaces the base pin by a new pin of its history entry. Fails with kNotFound if that no longer has the base.
+  Status pin_base_from_history(const CallContext& limit) REQUIRES(operation_mutex_);
   // Afterwards the oldest epoch is committed if that commit had applied, and can otherwise join the next epoch.
   Status cancel_pending_commit(const CallContext& limit) REQUIRES(operation_mutex_);
   metadata::CommitRequest make_request() REQUIRES(operation_mutex_);
@@ -76,7 +79,6 @@ class RevisionCommitter : public std::enable_shared_from_this<RevisionCommitter>
 
   // Held for a whole fold or commit, and ordered before the file's mutex.
   TimedMutex operation_mutex_;
-  std::shared_ptr<metadata::BasePin> base_pin_ GUARDED_BY(operation_mutex_);
   FoldTotals folded_ GUARDED_BY(operation_mutex_);  // Since the last commit.
   SteadyClock::time_point last_compaction_check_time_ GUARDED_BY(operation_mutex_);
 };

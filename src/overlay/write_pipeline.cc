@@ -6,11 +6,10 @@ Cut::~Cut() {
   if (state_) state_->update([&](WriteState& state) { state.layers.release_cut(last_change_); });
 }
 
-WritePipeline::WritePipeline(OverlayResources& resources, const CommittedBase& base,
-                             std::shared_ptr<metadata::BasePin> base_pin, CommitFunction commit)
+WritePipeline::WritePipeline(OverlayResources& resources, const CommittedBase& base, CommitFunction commit)
     : resources_(resources),
       state_(std::make_shared<SharedWriteState>(resources.options, resources.budget, base)),
-      committer_(std::make_shared<RevisionCommitter>(resources, state_, std::move(base_pin), std::move(commit))),
+      committer_(std::make_shared<RevisionCommitter>(resources, state_, std::move(commit))),
       uploader_(std::make_shared<ChunkUploader>(resources, state_,
                                                 [committer = committer_] { committer->schedule_fold(); })) {}
 
@@ -26,7 +25,7 @@ Status WritePipeline::check_change(const WriteState& state, ByteRange extent) {
 WritePipeline::Work WritePipeline::collect_work(WriteState& state) const {
   const RangeLimits limits = resources_.budget.get_limits();
   state.layers.seal_if_full(limits, uploader_->has_queued_uploads());
-  return {state.layers.take_new_uploads(), !state.is_fold_scheduled && state.layers.needs_fold(limits)};
+  return {state.layers.take_new_uploads(), state.needs_background_fold(limits)};
 }
 
 void WritePipeline::start_work(Work work) {

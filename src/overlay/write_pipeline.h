@@ -26,8 +26,7 @@ class Cut {
 // call decides under the file's mutex which work is due, and starts that work after releasing it. Thread-safe.
 class WritePipeline {
  public:
-  WritePipeline(OverlayResources& resources, const CommittedBase& base, std::shared_ptr<metadata::BasePin> base_pin,
-                CommitFunction commit);
+  WritePipeline(OverlayResources& resources, const CommittedBase& base, CommitFunction commit);
   ~WritePipeline() { state_->cancel(); }
 
   SharedWriteState& get_state() const { return *state_; }

@@ -16,6 +16,7 @@ struct CommittedBase {
   format::Revision revision;
   metadata::CommitResult commit;  // Names the history entry.
   Timestamp mtime;
+  std::shared_ptr<metadata::BasePin> pin;
   // A commit on the same pin whose changes were discarded while its outcome was unknown.
   std::shared_ptr<PendingCommit> discarded_commit;
 };
@@ -25,12 +26,16 @@ struct WriteState {
   WriteState(const OverlayOptions& options, const CommittedBase& base);
 
   CommittedBase get_committed_base() const;
+  bool needs_background_fold(const RangeLimits& limits) const {
+    return !permanent_error && !is_fold_scheduled && (discarded_commit || layers.needs_fold(limits));
+  }
   void record_progress();
   // The changes can never be committed. Keeps the first error.
   void fail_permanently(const Error& error);
 
   LayerStack layers;
   metadata::CommitResult base_commit;
+  std::shared_ptr<metadata::BasePin> base_pin;
   std::shared_ptr<PendingCommit> discarded_commit;
   Timestamp base_mtime;
   Timestamp mtime;

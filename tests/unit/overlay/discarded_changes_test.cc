@@ -111,18 +111,31 @@ TEST_F(DiscardedChangesTest, CommitThatAppliedNeedsNoDraft) {
   EXPECT_EQ(get_history(), (std::vector{base, changed}));
 }
 
-TEST_F(DiscardedChangesTest, FileDoesNotBuildOnABaseThatADiscardedCommitHasUnpinned) {
+TEST_F(DiscardedChangesTest, FilePinsItsBaseAgainAfterADiscardedCommitHasApplied) {
+  backend.session.kept_head_count = 2;
   write(0, generate_bytes(20000));
   fail_flush_with_lost_reply();
   discard_changes();
-  const Bytes head = changed;
+  const format::Revision head = backend.session.get_head(kInodeId).revision;
+  ASSERT_TRUE(wait_until([&] { return std::ranges::count(backend.session.list_roots().revisions, head) == 1; }));
+  const auto other_host = open_inode(kInodeId);
+  ASSERT_TRUE(other_host->truncate(0).and_then([&] { return other_host->flush(other_host->take_cut()); }));
+  check_read({0, kMaxModelSize});
+  write(0, generate_bytes(10));
+  ASSERT_TRUE(flush());
+  EXPECT_EQ(get_history(), (std::vector{base, changed, Bytes(), model}));
+}
+
+TEST_F(DiscardedChangesTest, FileDoesNotBuildOnABaseThatADiscardedCommitHasLost) {
+  write(0, generate_bytes(20000));
+  fail_flush_with_lost_reply();
+  discard_changes();
   for (int attempt = 0; attempt < 2; ++attempt) {
-    write(0, generate_bytes(10));
-    EXPECT_FALSE(flush());
+    EXPECT_FALSE(file->truncate(10).and_then([&] { return flush(); }));
     EXPECT_TRUE(file->has_failed());
-    discard_changes();
+    file->discard_changes();
   }
-  EXPECT_EQ(get_history(), (std::vector{base, head}));
+  EXPECT_EQ(get_history(), (std::vector{base, changed}));
 }
 
 TEST_F(DiscardedChangesTest, DiscardClearsTheErrorOfFencedUploads) {

@@ -42,11 +42,11 @@ class RevisionCommitterTest : public testing::Test {
   MemoryBackend backend;
   ManualClock clock;
   OverlayResources resources{kSmallLimits, {backend.store, backend.trees, backend, backend.session, clock}};
-  const std::shared_ptr<SharedWriteState> state =
-      std::make_shared<SharedWriteState>(kSmallLimits, resources.budget, CommittedBase{.commit = {kInodeId}});
+  const std::shared_ptr<SharedWriteState> state = std::make_shared<SharedWriteState>(
+      kSmallLimits, resources.budget,
+      CommittedBase{.commit = {kInodeId}, .pin = backend.session.pin_head(kInodeId, {}, {}).value().pin});
   const std::shared_ptr<RevisionCommitter> committer =
-      std::make_shared<RevisionCommitter>(resources, state, backend.session.pin_head(kInodeId, {}, {}).value().pin,
-                                          std::bind_front(&MemorySession::commit, &backend.session));
+      std::make_shared<RevisionCommitter>(resources, state, std::bind_front(&MemorySession::commit, &backend.session));
 };
 
 TEST_F(RevisionCommitterTest, AnyNumberOfFailedFlushesJoinsOneCommit) {
