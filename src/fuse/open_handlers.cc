@@ -5,7 +5,9 @@ namespace {
 
 void encode_handle(Server& server, const vfs::FileHandlePointer& handle, fuse_file_info* info) {
   server.handles.add_handle(handle, info);
-  info->direct_io = info->parallel_direct_writes = handle->get_mode() == vfs::HandleMode::kDirect;
+  info->direct_io = handle->get_mode() == vfs::HandleMode::kDirect;
+  // An older kernel crashes if two parallel writes meet the writeback of a mapping (journal/older-kernels.md).
+  info->parallel_direct_writes = info->direct_io && server.notifier.supports_direct_mappings();
   info->keep_cache = true;  // FileOpener has dropped the pages if they were those of another revision.
 }
 

@@ -104,7 +104,7 @@ def run_guest(kernel_directory: Path, command: list[str], cpu_count: int, work_d
         "-nic": "none",
         "-kernel": str(next(kernel_directory.glob("boot/vmlinuz-*"))),
         "-initrd": str(create_initramfs(kernel_directory, command, work_directory)),
-        "-append": "console=ttyS0 loglevel=1 panic=-1 mitigations=off norandmaps init_on_alloc=0",
+        "-append": "console=ttyS0 loglevel=1 oops=panic panic=-1 mitigations=off norandmaps init_on_alloc=0",
         "-drive": f"file={create_disk(work_directory)},format=raw,if=virtio,cache=unsafe",
         "-virtfs": "local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap",
         "-display": "none",
