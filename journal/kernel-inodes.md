@@ -63,3 +63,7 @@ An independent test suite, written from the promises, broke the first version in
 - **libfuse 3.18.2 built without `statx` never answers that request.** `stat(1)` and every Rust program, safetensors
   included, hung unkillably, while pjdfstest and fsx passed. The mount now rewrites the opcode so that libfuse answers
   ENOSYS.
+
+## Later
+
+A closed inode now moves to a new head in place, and the reservation is gone: see [path resolution](path-resolution.md).

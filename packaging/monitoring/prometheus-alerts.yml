@@ -28,6 +28,10 @@ groups:
         expr: increase(sparsefs_conflicting_commits_total[10m]) > 0
         labels: {severity: warning}
         annotations: {summary: "A commit on {{ $labels.instance }} dropped a newer commit; the mount's log names both."}
+      - alert: SparsefsLostLocks
+        expr: increase(sparsefs_lock_revocations_total[10m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} could not reach etcd in time, and lost its file locks."}
       - alert: SparsefsSlowFlushes
         expr: histogram_quantile(0.99, sum by (le) (rate(sparsefs_flush_total_seconds_bucket[10m]))) > 20
         for: 15m

@@ -41,7 +41,6 @@ void initialize_connection(void* user_data, fuse_conn_info* connection) {
   connection->max_write = overlay::StagingArea::kSegmentSize;
   connection->max_background = kMaxBackgroundCount;
   connection->congestion_threshold = kCongestionThreshold;
-  connection->no_interrupt = 1;  // An interrupted close cannot be repeated.
 }
 
 // libfuse reports a closed connection only after every handler has returned. And a libfuse 3.18 that was built without
@@ -75,6 +74,7 @@ fuse_lowlevel_ops make_operations() {
   register_data_handlers(operations);
   register_directory_handlers(operations);
   register_control_handlers(operations);
+  register_lock_handlers(operations);
   return operations;
 }
 

@@ -81,12 +81,15 @@ Status run_mount(const MountOptions& options, const MountServices& services, con
   const auto overlay = TRY(overlay::Overlay::create(
       overlay_options, {services.store, read_path->get_trees(), *read_path, *session}, options.data_directory));
 
+  metadata::ClusterLocks cluster_locks(services.etcd, get_system_clock(), options.host_name);
+  cluster_locks.start();
   KernelNotifier notifier;
   Barrier barrier(mountpoint);
   vfs::ProcfsInspector processes(notifier);
   if (const auto limit = vfs::describe_inspection_limit()) spdlog::warn("{}", *limit);
   const vfs::Services filesystem_services{.directory_tree = *directory_tree,
                                           .session = *session,
+                                          .cluster_locks = cluster_locks,
                                           .store = services.store,
                                           .trees = read_path->get_trees(),
                                           .overlay = *overlay,

@@ -64,6 +64,10 @@ int convert_to_errno(const Error& error) {
       return EOPNOTSUPP;
     case ErrorCode::kStale:
       return ESTALE;
+    case ErrorCode::kWouldBlock:
+      return EAGAIN;
+    case ErrorCode::kDeadlock:
+      return EDEADLK;
     default:
       io_error_count.Increment();
       spdlog::error("returning EIO: {}", error.message);

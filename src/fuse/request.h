@@ -60,5 +60,6 @@ void register_open_handlers(fuse_lowlevel_ops& operations);
 void register_data_handlers(fuse_lowlevel_ops& operations);
 void register_directory_handlers(fuse_lowlevel_ops& operations);
 void register_control_handlers(fuse_lowlevel_ops& operations);
+void register_lock_handlers(fuse_lowlevel_ops& operations);
 
 }  // namespace sparsefs::fuse

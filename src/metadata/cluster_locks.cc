@@ -46,10 +46,13 @@ void advance_heartbeat(LockHolder& holder, etcd::Sequence heartbeat) {
   }
 }
 
+prometheus::Counter& get_revocation_counter() {
+  return get_counter("lock_revocations", "Times that this host found its file locks released");
+}
+
 void mark_revoked(LockHolder& holder) {
-  static auto& loss_count = get_counter("lock_revocations", "Times that this host found its file locks released");
   if (holder.is_revoked.exchange(true)) return;
-  loss_count.Increment();
+  get_revocation_counter().Increment();
   spdlog::error("this host lost its file locks: its heartbeats did not reach etcd for {} ms",
                 LockReaper::kHolderTimeout.count());
 }
@@ -63,7 +66,9 @@ LockKey::~LockKey() {
 }
 
 ClusterLocks::ClusterLocks(etcd::KeyValueStore& etcd, Clock& clock, std::string host_name)
-    : etcd_(etcd), clock_(clock), host_name_(std::move(host_name)), reaper_(etcd, clock) {}
+    : etcd_(etcd), clock_(clock), host_name_(std::move(host_name)), reaper_(etcd, clock) {
+  get_revocation_counter();  // An alert on its increase needs a 0 before the first revocation.
+}
 
 ClusterLocks::~ClusterLocks() {
   background_thread_ = {};

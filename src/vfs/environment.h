@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/clock.h"
+#include "metadata/cluster_locks.h"
 #include "metadata/namespace.h"
 #include "overlay/overlay.h"
 #include "vfs/kernel.h"
@@ -13,6 +14,7 @@ namespace sparsefs::vfs {
 struct Services {
   metadata::Namespace& directory_tree;
   metadata::Session& session;
+  metadata::ClusterLocks& cluster_locks;
   store::ChunkStore& store;
   format::ExtentTrees& trees;
   overlay::Overlay& overlay;

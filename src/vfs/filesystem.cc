@@ -15,6 +15,8 @@ Filesystem::Filesystem(const Options& options, const Services& services, const I
       history_(environment_, inodes_),
       resolver_(environment_, inodes_, name_locks_, lookups_, close_detector_, history_),
       names_(environment_, inodes_, name_locks_, lookups_, opener_),
+      lock_validator_(environment_, inodes_, name_locks_, opener_),
+      file_locks_(environment_, inodes_, committer_, lock_validator_),
       committer_(environment_, inodes_),
       data_path_(environment_, inodes_, attributes_, committer_),
       control_queries_(environment_, inodes_, committer_) {}
@@ -52,12 +54,12 @@ Status Filesystem::sync_file(FileHandle& handle, const Caller& caller) {
 
 Status Filesystem::close_descriptor(FileHandle& handle, const Caller& caller) {
   data_path_.finish_cached_writes(*handle.get_node(), /*holds_inode_lock=*/false);
-  return committer_.close_descriptor(handle, caller);
+  return file_locks_.close_descriptor(handle, caller, committer_.close_descriptor(handle, caller));
 }
 
 void Filesystem::release_handle(FileHandle& handle) {
   data_path_.remove_handle(handle);
-  committer_.release_handle(handle);
+  file_locks_.release_handle(handle);
 }
 
 std::shared_ptr<DirectoryHandle> Filesystem::open_directory(KernelInodeId id) {

@@ -3,6 +3,7 @@
 #include "vfs/control_queries.h"
 #include "vfs/data_path.h"
 #include "vfs/directory_handle.h"
+#include "vfs/file_locks.h"
 #include "vfs/name_operations.h"
 #include "vfs/name_resolver.h"
 
@@ -25,6 +26,7 @@ class Filesystem {
   NameOperations& get_name_operations() { return names_; }
   DataPath& get_data_path() { return data_path_; }
   FileCommitter& get_committer() { return committer_; }
+  FileLocks& get_file_locks() { return file_locks_; }
   ControlQueries& get_control_queries() { return control_queries_; }
 
   // Each handle must be passed to release_handle(). The kernel follows an open that has O_TRUNC with a
@@ -64,6 +66,9 @@ class Filesystem {
   HistoryView history_;
   NameResolver resolver_;
   NameOperations names_;
+  LockValidator lock_validator_;
+  // Precedes the committer, whose background tasks release locks until it is destroyed.
+  FileLocks file_locks_;
   FileCommitter committer_;
   DataPath data_path_;
   ControlQueries control_queries_;

@@ -38,6 +38,14 @@ void LocalLocks::apply_request(const FileLock& request) {
   locks_ = std::move(locks);
 }
 
+void LocalLocks::transfer_locks(const std::function<bool(const FileLock&)>& is_selected, uint64_t owner) {
+  for (FileLock& lock : locks_) {
+    if (!is_selected(lock)) continue;
+    lock.owner = owner;
+    lock.handle = nullptr;
+  }
+}
+
 std::optional<LockMode> LocalLocks::get_strongest_mode() const {
   if (locks_.empty()) return std::nullopt;
   return std::ranges::contains(locks_, LockMode::kExclusive, &FileLock::mode) ? LockMode::kExclusive

@@ -41,6 +41,8 @@ class LocalLocks {
   bool releases_exclusive_lock(const FileLock& request) const;
   // Replaces what the owner of `request` holds in its range. There must be no conflict.
   void apply_request(const FileLock& request);
+  // Gives the selected locks to `owner`, with no handle.
+  void transfer_locks(const std::function<bool(const FileLock&)>& is_selected, uint64_t owner);
 
   const std::vector<FileLock>& list_locks() const { return locks_; }
   std::optional<LockMode> get_strongest_mode() const;

@@ -1,8 +1,6 @@
 """Mappings, the page cache, and the kernel's locks."""
 
 import ctypes
-import errno
-import fcntl
 import itertools
 import mmap
 import os
@@ -23,7 +21,6 @@ from support.file_model import (
     BackgroundCall,
     Mapping,
     assert_same_bytes,
-    expect_errno,
     generate_bytes,
     repeat_in_background,
 )
@@ -269,18 +266,3 @@ def test_stores_and_writes_to_neighboring_bytes_are_all_kept(testbed):
                     break
         mapping.msync()
     testbed.assert_head(file.expected)
-
-
-def test_locks_exclude_within_a_host_only(testbed):
-    file, _ = testbed.open_base_file(size=1000)
-    local_file, remote_file = testbed.open_file(file.path), testbed.open_file(testbed.remote / "model")
-
-    def take_record_lock(descriptor):
-        write_lock = fcntl.F_WRLCK.to_bytes(2, "little") + bytes(30)  # A struct flock for the whole file.
-        fcntl.fcntl(descriptor, fcntl.F_OFD_SETLK, write_lock)
-
-    for take_lock in (lambda descriptor: fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB), take_record_lock):
-        take_lock(file.descriptor)
-        take_lock(remote_file.descriptor)
-        with expect_errno(errno.EAGAIN):
-            take_lock(local_file.descriptor)

@@ -67,8 +67,10 @@ class FileCommitterTest : public MetadataTest {
   FaultyChunkStore store;
   std::unique_ptr<metadata::Session> session = start_host(etcd, "host");
   std::unique_ptr<metadata::Session> observer_session = start_host(etcd, "observer");
-  SimulatedHost host{*names, *session, store, kOptions, kOverlayOptions};
-  SimulatedHost observer{*names, *observer_session, store, kOptions, kOverlayOptions};
+  metadata::ClusterLocks locks{etcd, get_system_clock(), "host"};
+  metadata::ClusterLocks observer_locks{etcd, get_system_clock(), "observer"};
+  SimulatedHost host{*names, *session, locks, store, kOptions, kOverlayOptions};
+  SimulatedHost observer{*names, *observer_session, observer_locks, store, kOptions, kOverlayOptions};
   size_t file_count = 0;
   std::string name;
   InodeId inode_id = 0;

@@ -106,8 +106,9 @@ size_t FakeProcessTable::count_writable_handles(const std::vector<FileHandlePoin
   });
 }
 
-SimulatedHost::SimulatedHost(metadata::Namespace& directory_tree, metadata::Session& session, FaultyChunkStore& store,
-                             const Options& options, const overlay::OverlayOptions& overlay_options)
+SimulatedHost::SimulatedHost(metadata::Namespace& directory_tree, metadata::Session& session,
+                             metadata::ClusterLocks& cluster_locks, FaultyChunkStore& store, const Options& options,
+                             const overlay::OverlayOptions& overlay_options)
     : reader_(std::make_unique<UncachedReader>(store)),
       trees_([&store](const format::ChunkRef& chunk, const CallContext&) { return read_chunk(store, chunk); }, kMiB),
       staging_directory_(std::filesystem::temp_directory_path() / ("sparsefs-vfs-" + generate_random_id())),
@@ -117,6 +118,7 @@ SimulatedHost::SimulatedHost(metadata::Namespace& directory_tree, metadata::Sess
   overlay_ = unwrap(overlay::Overlay::create(overlay_options, {store, trees_, *reader_, session}, staging_directory_));
   const Services services{.directory_tree = directory_tree,
                           .session = session,
+                          .cluster_locks = cluster_locks,
                           .store = store,
                           .trees = trees_,
                           .overlay = *overlay_,

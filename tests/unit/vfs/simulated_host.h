@@ -72,8 +72,8 @@ class FakeKernel final : public KernelCache, public WriteBarrier {
 // for deliver_releases(). Files are in the root directory. For one thread.
 class SimulatedHost {
  public:
-  SimulatedHost(metadata::Namespace& directory_tree, metadata::Session& session, FaultyChunkStore& store,
-                const Options& options, const overlay::OverlayOptions& overlay_options);
+  SimulatedHost(metadata::Namespace& directory_tree, metadata::Session& session, metadata::ClusterLocks& cluster_locks,
+                FaultyChunkStore& store, const Options& options, const overlay::OverlayOptions& overlay_options);
   ~SimulatedHost();
 
   // A process outside the mount's PID namespace has no thread ID in its requests.

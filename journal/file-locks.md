@@ -1,0 +1,44 @@
+# Locks between hosts
+
+## Problem
+
+The kernel kept `flock` and `fcntl` locks per host, so they succeeded everywhere at once: a locked counter lost half its
+updates, and SQLite lost transactions, with no error.
+
+## Whole files
+
+Byte ranges between hosts would be false safety. The last commit wins as a whole, so two hosts that write disjoint ranges
+still lose one's changes. A host holds one lock per file in etcd, and keeps the ranges to itself.
+
+## Finding a dead host
+
+| Option | Why not |
+|---|---|
+| etcd leases | The obvious tool. But a leader change renews every lease, and etcd 3.4.16 revokes live leases when a paused leader resumes. They also need calls beyond the transaction, in the client and in its fake |
+| The session's registration | Fencing takes 10 minutes, and must: it discards unsynced writes |
+| A wall-clock time in the key | A skewed clock would take a lock from a live host |
+| A heartbeat key that others watch | Chosen. It needs an observer who was there for the 20 s, hence the reaper in maintenance as well as in the waiters |
+
+The timeout protects only progress. Safety comes from the commit, which is conditional on a key that is never reused.
+
+## Details that came from working through the orderings
+
+- **Delayed copies.** A resent acquisition can apply after its release, and leave a lock that nobody holds. Each one is
+  conditional on the holder's heartbeat, and a key that may have a copy in flight is deleted again after the next.
+- **A failed unlock.** Keeping the lock would let a program that ignores the error block the cluster. The lock is
+  released, and the dirty bytes stay conditional on the old key, so they can become a draft but never the head.
+- **Owners are reused.** A lock owner is a hashed kernel address. A dead process's locks wait until its changes have been
+  committed or discarded, by which time a new process may have the same owner, so they first go to an owner of their own.
+- **Starvation.** With polling alone, the host that releases a lock takes it again before any other looks. Blocked
+  exclusive requests therefore queue in etcd. Shared ones pass the queue, as on Linux, where a reader that waits for
+  another reader does not deadlock behind a writer.
+- **A queue entry that was dropped lazily.** A waiter that met a local conflict left its entry to the background
+  thread, which held up the queue for a second. 80 increments by four processes on two hosts took 38 to 76 s, and 3 to
+  9 s with the entry deleted at once (one run of each of four cases, at a load of 150).
+- **Lock files are truncated.** `open(path, "w")` before the lock is a write, and each close is a commit, so comparing
+  sequences would give every waiter ESTALE. The check compares contents, and a truncation to 0 uses none.
+- **A replaced file.** A lock on a file that another host has replaced is granted, as on a local disk. But its commit
+  would go to the replacement, which the lock does not cover, so the lock call unbinds the name.
+- **`close` returns before RELEASE**, which is what ends a `flock`. A nonblocking attempt right after it would fail where
+  a local disk succeeds, so such an attempt retries for 250 ms. Upgrades were exempt at first, so that two SQLite readers
+  would not hold each other up, and a test of close and upgrade failed at once under load.

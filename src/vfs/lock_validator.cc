@@ -1,0 +1,74 @@
+#include "vfs/lock_validator.h"
+
+#include "vfs/handle.h"
+
+namespace sparsefs::vfs {
+namespace {
+
+constexpr Duration kPollInterval{1};
+// How many times release_timeout a lock call waits for handles that have been closed.
+constexpr int kClosedHandleTimeoutFactor = 20;
+
+}  // namespace
+
+LockValidator::LockValidator(const Environment& environment, InodeTable& inodes, NameLocks& name_locks,
+                             FileOpener& opener)
+    : options_(environment.options),
+      contexts_(environment.contexts),
+      clock_(environment.services.clock),
+      directory_tree_(environment.services.directory_tree),
+      inodes_(inodes),
+      name_locks_(name_locks),
+      opener_(opener) {}
+
+Status LockValidator::validate_base(const KernelInodePointer& node, const Caller& caller) {
+  const CallContext context = contexts_.make_caller_context(caller.stop_token);
+  // Otherwise a commit of this host that has applied, but is not recorded yet, would look like another host's.
+  auto name_lock = TRY(name_locks_.lock_name(inodes_.get_commit_name(*node), context));
+  const InodeState state = inodes_.get_state(*node);
+  const Result<Inode> current = directory_tree_.get_inode(state.inode.id, context);
+  name_lock.unlock();
+
+  Status status = current.transform([](const Inode&) {});
+  if (current && current->head.get_order() > state.inode.head.get_order() &&
+      current->head.revision != state.inode.head.revision) {
+    status = move_to_head(node, caller);
+  }
+  if (!has_error_code(status, ErrorCode::kNotFound)) return status;
+  if (state.open.was_opened_after_removal) {
+    return make_error(ErrorCode::kStale, "inode {} was removed before it was opened", state.inode.id);
+  }
+  // The lock on a removed file is granted, as on a local disk. But it does not cover the file that now has the name,
+  // so no commit may go there, and a program that checks the name again must find that file.
+  inodes_.unbind_node(*node);
+  return {};
+}
+
+// Fails with kNotFound if the file was removed meanwhile.
+Status LockValidator::move_to_head(const KernelInodePointer& node, const Caller& caller) {
+  const auto start_time = clock_.now();
+  HandleSet& handles = node->get_handles();
+  while (!node->get_page_cache().may_have_cached_pages()) {
+    Duration timeout = options_.io_timeout;  // Pending opens end by themselves.
+    const auto file = inodes_.get_file(*node);
+    if (!file) break;
+    if (handles.has_handle([](const FileHandle& handle) { return handle.has_accessed(); })) {
+      // The previous holder on this host may be about to close its handle, or its RELEASE may be on the way.
+      const bool is_in_use =
+          handles.has_handle([](const FileHandle& handle) { return handle.has_accessed() && handle.is_active(); });
+      timeout = options_.release_timeout * (is_in_use ? 1 : kClosedHandleTimeoutFactor);
+    } else if (const overlay::FileState contents = file->get_state(); contents.is_dirty) {
+      if (contents.size == 0) return {};  // O_TRUNC would have given the same file after a later open.
+      break;
+    } else {
+      const Result<bool> has_moved = opener_.try_move_to_head(node, caller);
+      if (has_error_code(has_moved, ErrorCode::kStale)) return make_error(ErrorCode::kNotFound, "the file was removed");
+      if (TRY(has_moved)) return {};
+    }
+    if (clock_.now() - start_time >= timeout || !clock_.sleep_for(kPollInterval, caller.stop_token)) break;
+  }
+  return make_error(ErrorCode::kStale, "another host changed inode {} after a handle on this host had used it",
+                    inodes_.get_inode(*node).id);
+}
+
+}  // namespace sparsefs::vfs

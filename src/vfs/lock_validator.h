@@ -1,0 +1,28 @@
+#pragma once
+
+#include "vfs/file_opener.h"
+
+namespace sparsefs::vfs {
+
+// Makes sure that the holder of a new lock works on what the previous holder committed. Thread-safe.
+class LockValidator {
+ public:
+  LockValidator(const Environment& environment, InodeTable& inodes, NameLocks& name_locks, FileOpener& opener);
+
+  // Call once the host holds the lock. If the contents have changed since `node` was opened, it moves the node to the
+  // head, or fails with kStale if a handle has used the old contents.
+  Status validate_base(const KernelInodePointer& node, const Caller& caller);
+
+ private:
+  Status move_to_head(const KernelInodePointer& node, const Caller& caller);
+
+  const Options& options_;
+  const ContextFactory& contexts_;
+  Clock& clock_;
+  metadata::Namespace& directory_tree_;
+  InodeTable& inodes_;
+  NameLocks& name_locks_;
+  FileOpener& opener_;
+};
+
+}  // namespace sparsefs::vfs

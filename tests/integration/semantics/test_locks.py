@@ -1,0 +1,350 @@
+"""flock and fcntl locks, within a host and across hosts."""
+
+import contextlib
+import errno
+import fcntl
+import mmap
+import os
+import signal
+import sqlite3
+import struct
+
+import pytest
+
+from harness.processes import wait_until
+from support.file_model import BackgroundCall, Mapping, expect_errno
+from support.live_mounts import SHORT_TIMEOUT_CONFIG
+
+DEAD_HOST_SECONDS = 30
+MAX_LOCK_COUNT = 4096
+FLOCK_FORMAT = "hhqqi4x"
+RECORD_TYPES = {fcntl.LOCK_SH: fcntl.F_RDLCK, fcntl.LOCK_EX: fcntl.F_WRLCK, fcntl.LOCK_UN: fcntl.F_UNLCK}
+
+
+def pack_range(operation, start=0, length=0):
+    return struct.pack(FLOCK_FORMAT, RECORD_TYPES[operation & ~fcntl.LOCK_NB], os.SEEK_SET, start, length, 0)
+
+
+def lock_description(descriptor, operation, start=0, length=0):
+    """Like fcntl.lockf, but the lock belongs to the open file description."""
+    command = fcntl.F_OFD_SETLK if operation & fcntl.LOCK_NB else fcntl.F_OFD_SETLKW
+    fcntl.fcntl(descriptor, command, pack_range(operation, start, length))
+
+
+def find_conflict(descriptor, operation, start=0, length=0):
+    """Returns the type, start and length that F_OFD_GETLK reports."""
+    reply = struct.unpack(
+        FLOCK_FORMAT, fcntl.fcntl(descriptor, fcntl.F_OFD_GETLK, pack_range(operation, start, length))
+    )
+    return reply[0], reply[2], reply[3]
+
+
+def try_lock(set_lock, descriptor, operation=fcntl.LOCK_EX, *range_arguments):
+    try:
+        set_lock(descriptor, operation | fcntl.LOCK_NB, *range_arguments)
+    except BlockingIOError:
+        return False
+    return True
+
+
+each_lock_call = pytest.mark.parametrize("set_lock", [fcntl.flock, fcntl.lockf, lock_description])
+
+
+def open_on_both_hosts(testbed):
+    file, base = testbed.open_base_file(size=1000)
+    return file, testbed.open_file(testbed.remote / "model", expected=base)
+
+
+@each_lock_call
+def test_locks_exclude_across_hosts(testbed, set_lock):
+    file, remote_file = open_on_both_hosts(testbed)
+    set_lock(file.descriptor, fcntl.LOCK_SH)
+    assert try_lock(set_lock, remote_file.descriptor, fcntl.LOCK_SH)
+    assert not try_lock(set_lock, file.descriptor)
+    set_lock(remote_file.descriptor, fcntl.LOCK_UN)
+    assert try_lock(set_lock, file.descriptor)
+    assert not try_lock(set_lock, remote_file.descriptor, fcntl.LOCK_SH)
+    set_lock(file.descriptor, fcntl.LOCK_SH)
+    assert not try_lock(set_lock, remote_file.descriptor)
+    assert try_lock(set_lock, remote_file.descriptor, fcntl.LOCK_SH)
+    file.close()
+    assert try_lock(set_lock, remote_file.descriptor)
+
+
+def test_byte_ranges_are_exact_within_a_host_and_cover_the_file_across_hosts(testbed):
+    file, remote_file = open_on_both_hosts(testbed)
+    other = testbed.open_file(file.path).descriptor
+    lock_description(file.descriptor, fcntl.LOCK_EX, 100, 100)
+    lock_description(file.descriptor, fcntl.LOCK_UN, 140, 10)
+    assert try_lock(lock_description, other, fcntl.LOCK_EX, 140, 10)
+    assert not try_lock(lock_description, other, fcntl.LOCK_SH, 199, 5)
+    assert find_conflict(other, fcntl.LOCK_SH, 145, 100) == (fcntl.F_WRLCK, 150, 50)
+    assert find_conflict(other, fcntl.LOCK_EX, 200, 100)[0] == fcntl.F_UNLCK
+    assert try_lock(fcntl.flock, other)
+    assert not try_lock(fcntl.flock, file.descriptor)
+    assert not try_lock(lock_description, remote_file.descriptor, fcntl.LOCK_SH, 500, 1)
+    assert find_conflict(remote_file.descriptor, fcntl.LOCK_SH, 500, 1) == (fcntl.F_WRLCK, 0, 0)
+
+
+def test_number_of_locked_ranges_is_limited(testbed):
+    file, _ = testbed.open_base_file(size=10)
+    for index in range(MAX_LOCK_COUNT):
+        fcntl.lockf(file.descriptor, fcntl.LOCK_SH, 1, 2 * index)
+    with expect_errno(errno.ENOLCK):
+        fcntl.lockf(file.descriptor, fcntl.LOCK_SH, 1, 2 * MAX_LOCK_COUNT)
+    fcntl.lockf(file.descriptor, fcntl.LOCK_SH)
+
+
+@each_lock_call
+@pytest.mark.parametrize("release", [fcntl.LOCK_UN, fcntl.LOCK_SH])
+def test_releasing_a_write_lock_is_a_flush(testbed, set_lock, release):
+    file, remote_file = open_on_both_hosts(testbed)
+    set_lock(file.descriptor, fcntl.LOCK_EX)
+    remote_file.expected[:] = file.write_random(900, 500)
+    waiter = BackgroundCall(set_lock, remote_file.descriptor, fcntl.LOCK_SH).wait_until_blocked()
+    set_lock(file.descriptor, release)
+    waiter.result()
+    remote_file.assert_contents()
+
+
+def test_releasing_a_write_lock_commits_the_stores_to_a_mapping(testbed):
+    file, _ = testbed.open_base_file(size=1000)
+    with Mapping(file.descriptor, 1000) as mapping:
+        fcntl.flock(file.descriptor, fcntl.LOCK_EX)
+        mapping.store_random(file.expected, 10, 20)
+        fcntl.flock(file.descriptor, fcntl.LOCK_UN)
+        assert (testbed.remote / "model").read_bytes() == file.expected
+
+
+@each_lock_call
+def test_close_that_releases_a_write_lock_flushes_the_other_handles(testbed, set_lock):
+    """Closing any descriptor of the file releases a process's fcntl locks."""
+    file, remote_file = open_on_both_hosts(testbed)
+    closed_file = testbed.open_file(file.path, os.O_RDWR if set_lock is lock_description else os.O_RDONLY)
+    set_lock((file if set_lock is fcntl.lockf else closed_file).descriptor, fcntl.LOCK_EX)
+    remote_file.expected[:] = file.write_random(0, 100)
+    closed_file.close()
+    set_lock(remote_file.descriptor, fcntl.LOCK_EX)
+    remote_file.assert_contents()
+
+
+def increment_counter(connection, path, set_lock, count):
+    for _ in range(count):
+        with open(path, "r+b", buffering=0) as file:
+            set_lock(file.fileno(), fcntl.LOCK_EX)
+            os.pwrite(file.fileno(), b"%08d" % (int(file.read()) + 1), 0)
+
+
+def increment_counter_under_lock_file(connection, path, set_lock, count):
+    for _ in range(count):
+        with open(path.with_suffix(".lock"), "wb") as lock_file:
+            set_lock(lock_file.fileno(), fcntl.LOCK_EX)
+            lock_file.write(b"%d" % os.getpid())
+            path.with_suffix(".tmp").write_bytes(b"%08d" % (int(path.read_bytes()) + 1))
+            path.with_suffix(".tmp").rename(path)
+
+
+@pytest.mark.parametrize("set_lock", [fcntl.flock, fcntl.lockf])
+@pytest.mark.parametrize("increment", [increment_counter, increment_counter_under_lock_file])
+def test_locked_counter_loses_no_update(testbed, increment, set_lock):
+    (testbed.remote / "counter").write_bytes(b"%08d" % 0)
+    hosts = [testbed.local, testbed.remote] * 2
+    children = [testbed.start_process(increment, host / "counter", set_lock, 20) for host in hosts]
+    assert [child.wait_for_exit() for child in children] == [0] * len(hosts)
+    testbed.assert_head(b"%08d" % 80, "counter")
+
+
+def insert_rows(connection, path, writer, count):
+    """SQLite reads the header before its first lock, so a commit in between gives an I/O error and needs a reopen."""
+    for index in range(count):
+        while True:
+            with contextlib.closing(sqlite3.connect(path, timeout=60, isolation_level=None)) as database:
+                try:
+                    database.execute("BEGIN IMMEDIATE")
+                except sqlite3.OperationalError as error:
+                    assert error.sqlite_errorname.startswith("SQLITE_IOERR"), error
+                    continue
+                database.execute("INSERT INTO rows SELECT count(*), ?, ? FROM rows", (writer, index))
+                database.execute("COMMIT")
+                break
+
+
+def test_sqlite_keeps_every_transaction_of_two_hosts(testbed):
+    with contextlib.closing(sqlite3.connect(testbed.remote / "database")) as database:
+        database.execute("CREATE TABLE rows (number PRIMARY KEY, writer, writer_index)")
+    hosts = [testbed.local, testbed.remote]
+    children = [testbed.start_process(insert_rows, host / "database", host.name, 15) for host in hosts]
+    assert [child.wait_for_exit() for child in children] == [0, 0]
+    with contextlib.closing(sqlite3.connect(testbed.cold / "database")) as database:
+        assert database.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+        rows = database.execute("SELECT writer, writer_index FROM rows").fetchall()
+    assert sorted(rows) == sorted((host.name, index) for host in hosts for index in range(15))
+
+
+@pytest.mark.parametrize("size", [100, 5000])
+def test_lock_moves_unused_handles_to_the_head(testbed, size):
+    file, _ = testbed.open_base_file(os.O_RDWR | os.O_APPEND, size=1000)
+    reader = testbed.open_file(file.path, os.O_RDONLY)
+    reader.expected[:] = testbed.publish_file(size=size) + b"appended"
+    fcntl.flock(file.descriptor, fcntl.LOCK_EX)
+    os.write(file.descriptor, b"appended")
+    assert os.lseek(file.descriptor, 0, os.SEEK_CUR) == len(reader.expected)
+    reader.assert_contents()
+    file.close()
+    testbed.assert_head(reader.expected)
+
+
+@pytest.mark.parametrize("access", ["read", "write", "map", "truncate"])
+def test_lock_gives_estale_if_a_handle_has_used_older_contents(testbed, access):
+    file, base = testbed.open_base_file(size=1000)
+    other = testbed.open_file(file.path, expected=base)
+    if access == "map":
+        with Mapping(other.descriptor, 1000, mmap.MAP_PRIVATE) as mapping:
+            mapping.load()
+    else:
+        {"read": other.assert_contents, "write": other.write_random, "truncate": lambda: other.truncate(10)}[access]()
+        other.fsync()
+    contents = testbed.publish_file(size=2000)
+    for _ in range(2):
+        with expect_errno(errno.ESTALE):
+            fcntl.flock(file.descriptor, fcntl.LOCK_EX)
+    other.assert_contents()
+    with open(testbed.remote / "model", "rb") as remote_file:
+        fcntl.flock(remote_file, fcntl.LOCK_EX)
+    file.close()
+    other.close()
+    file = testbed.open_file(file.path, expected=contents)
+    fcntl.flock(file.descriptor, fcntl.LOCK_EX)
+    file.assert_contents()
+
+
+def test_lock_on_a_file_that_another_host_replaced_never_overwrites_the_replacement(testbed):
+    file, _ = testbed.open_base_file(size=1000)
+    replacement = testbed.publish_file("tmp", 10)
+    (testbed.remote / "tmp").rename(testbed.remote / "model")
+    fcntl.flock(file.descriptor, fcntl.LOCK_EX)
+    assert file.path.stat().st_ino != os.fstat(file.descriptor).st_ino
+    file.write_random(0, 10)
+    with expect_errno(errno.ESTALE):
+        file.close()
+    testbed.assert_head(replacement)
+
+
+def wait_for_lock_until_signal(connection, path):
+    def raise_timeout(*_):
+        raise TimeoutError
+
+    signal.signal(signal.SIGALRM, raise_timeout)
+    with open(path, "r+b") as file:
+        for set_lock in (fcntl.flock, fcntl.lockf):
+            signal.setitimer(signal.ITIMER_REAL, 0.3)
+            with pytest.raises(TimeoutError):
+                set_lock(file, fcntl.LOCK_EX)
+        connection.send("interrupted")
+        fcntl.flock(file, fcntl.LOCK_EX)
+
+
+@pytest.mark.parametrize("host_name", ["local", "remote"])
+def test_signal_ends_the_wait_for_a_lock(testbed, host_name):
+    file, remote_file = open_on_both_hosts(testbed)
+    fcntl.flock(file.descriptor, fcntl.LOCK_EX)
+    fcntl.lockf(file.descriptor, fcntl.LOCK_EX)
+    child = testbed.start_process(wait_for_lock_until_signal, getattr(testbed, host_name) / "model")
+    assert child.receive_message() == "interrupted"
+    child.process.kill()
+    assert child.wait_for_exit() == -signal.SIGKILL
+    file.close()
+    BackgroundCall(fcntl.flock, remote_file.descriptor, fcntl.LOCK_EX).result()
+
+
+def lock_in_turn(connection, first_path, first_operation, second_path):
+    """Sends the errno of the second lock call, which is exclusive, or 0."""
+    with open(first_path, "r+b") as first, open(second_path, "r+b") as second:
+        fcntl.lockf(first, first_operation)
+        connection.send("locked")
+        connection.recv()
+        try:
+            fcntl.lockf(second, fcntl.LOCK_EX)
+            connection.send(0)
+        except OSError as error:
+            connection.send(error.errno)
+
+
+@pytest.mark.parametrize("cycle", ["two files on one host", "upgrades on two hosts"])
+def test_deadlock_gives_edeadlk_to_one_process(testbed, cycle):
+    for name in "ab":
+        testbed.publish_file(name, 10)
+    if cycle == "two files on one host":
+        plans = [(testbed.local / first, fcntl.LOCK_EX, testbed.local / second) for first, second in ("ab", "ba")]
+    else:
+        plans = [(host / "a", fcntl.LOCK_SH, host / "a") for host in (testbed.local, testbed.remote)]
+    children = [testbed.start_process(lock_in_turn, *plan) for plan in plans]
+    assert [child.receive_message() for child in children] == ["locked"] * 2
+    for child in children:
+        child.connection.send("continue")
+    assert sorted(child.receive_message() for child in children) == [0, errno.EDEADLK]
+
+
+def write_under_lock(connection, path, set_lock, *range_arguments):
+    descriptor = os.open(path, os.O_RDWR)
+    set_lock(descriptor, fcntl.LOCK_EX, *range_arguments)
+    os.pwrite(descriptor, b"unsynced", 0)
+    connection.send("written")
+    connection.recv()
+
+
+@pytest.mark.parametrize(
+    "lock_arguments, is_committed", [((fcntl.flock,), False), ((fcntl.lockf,), False), ((fcntl.lockf, 1, 500), True)]
+)
+def test_killed_holder_releases_its_lock_and_commits_only_under_a_byte_range(testbed, lock_arguments, is_committed):
+    base = testbed.publish_file(size=1000)
+    child = testbed.start_process(write_under_lock, testbed.local / "model", *lock_arguments)
+    assert child.receive_message() == "written"
+    file = testbed.open_file(testbed.remote / "model", expected=b"unsynced" + base[8:] if is_committed else base)
+    waiter = BackgroundCall(fcntl.flock, file.descriptor, fcntl.LOCK_EX).wait_until_blocked()
+    child.process.kill()
+    waiter.result()
+    file.assert_contents()
+
+
+def test_writes_of_a_failed_unlock_never_overwrite_the_next_holder(testbed):
+    testbed.use_private_mount(SHORT_TIMEOUT_CONFIG)
+    file, remote_file = open_on_both_hosts(testbed)
+    fcntl.flock(file.descriptor, fcntl.LOCK_EX)
+    with testbed.stall_store("puts"):
+        file.write_random(0, 10)
+        with expect_errno(errno.EIO):
+            fcntl.flock(file.descriptor, fcntl.LOCK_UN)
+    fcntl.flock(remote_file.descriptor, fcntl.LOCK_EX)
+    remote_file.write_random(500, 10)
+    remote_file.close()
+    for call in (file.fsync, lambda: fcntl.flock(file.descriptor, fcntl.LOCK_EX), file.close):
+        with expect_errno(errno.ESTALE):
+            call()
+    testbed.assert_head(remote_file.expected)
+
+
+def test_silent_host_loses_its_lock_within_30_seconds_and_cannot_commit_under_it(testbed):
+    testbed.use_private_mount()
+    file, remote_file = open_on_both_hosts(testbed)
+    live_file, _ = testbed.open_base_file(name="live", size=10)
+    live_holder = testbed.open_file(testbed.remote / "live")
+    fcntl.flock(live_holder.descriptor, fcntl.LOCK_EX)
+    fcntl.flock(file.descriptor, fcntl.LOCK_EX)
+    file.write_random(0, 10)
+    testbed.cluster.pause(testbed.local.name)
+    try:
+        wait_until(lambda: try_lock(fcntl.flock, remote_file.descriptor), "the lock", timeout=DEAD_HOST_SECONDS)
+        remote_file.write_random(500, 10)
+        remote_file.close()
+    finally:
+        testbed.cluster.resume(testbed.local.name)
+    with expect_errno(errno.ESTALE):
+        file.fsync()
+    assert not try_lock(fcntl.flock, live_file.descriptor)
+    with expect_errno(errno.ESTALE):
+        file.close()
+    testbed.assert_head(remote_file.expected)
+    file = testbed.open_file(file.path, expected=remote_file.expected)
+    fcntl.flock(file.descriptor, fcntl.LOCK_EX)
+    file.assert_contents()
