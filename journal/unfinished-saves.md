@@ -71,3 +71,17 @@ the draft nor, beyond one second for all its files, the commit of an append.
 
 After `umount --lazy` the barrier cannot reach the mount, so the close of a file that other threads wrote fails. The
 retry used to commit it anyway; now it is a draft.
+
+One read of `/proc/TID/status` took 20 µs of CPU from Python on the development machine. A unit test checks that a delta
+cycle with a subprocess reads no descriptor table.
+
+## What the tests found
+
+Of 52 live cases that were run against the previous commit rule, 37 failed. The first run of the new rule failed only at
+shutdown: a wait with no deadline spun while holding its mutex, because this libstdc++ converts a steady deadline to the
+system clock, and the maximum overflows.
+
+The test for an fsync that joins a late retry could not be kept as it was. It reopened the file during a partition,
+which only adoption had made possible. Its replacement holds the failed close's commit in a proxy, and found one more
+fault: if that commit applied while a reader kept the host at the old base, the base lost its pin, and every flush
+failed until the reader closed. The overlay now pins that base again from the history.

@@ -22,6 +22,7 @@ from support.file_model import (
     assert_same_bytes,
     expect_errno,
 )
+from support.interceptors import use_intercepted_mount
 from support.live_mounts import SHORT_TIMEOUT_CONFIG
 
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="PID namespaces need root")
@@ -345,6 +346,27 @@ def test_failed_last_close_leaves_a_draft_and_new_opens_get_the_head(testbed, ot
     if other_holder == "idle child":
         job.run_statements("child.communicate()")
     assert_unpublished(testbed, base, apply_delta(base))
+
+
+@pytest.mark.parametrize("has_reader", [False, True])
+@pytest.mark.parametrize("is_applied", [False, True])
+def test_commit_of_a_failed_close_overwrites_no_later_commit(testbed, is_applied, has_reader):
+    interceptor = use_intercepted_mount(testbed, SHORT_TIMEOUT_CONFIG)
+    file, base = testbed.open_base_file()
+    if has_reader:
+        testbed.open_file(file.path, os.O_RDONLY)
+    file.write_random()
+    with interceptor.hold_commits(is_applied=is_applied) as wait_for_commit:
+        with expect_errno(errno.EIO):
+            file.close()
+        newer = testbed.publish_file()
+        wait_for_commit()()
+        testbed.assert_head(newer)
+    next_file = testbed.open_file(file.path, expected=base if has_reader else newer)
+    next_file.assert_contents()
+    next_file.write_random(0, 100)
+    next_file.fsync()
+    testbed.assert_head(next_file.expected)
 
 
 def test_failed_close_of_a_duplicate_keeps_the_writes(testbed):

@@ -164,7 +164,7 @@ Result<FileHandlePointer> SimulatedHost::open_file(ProcessId id, const std::stri
   };
   Result<FileHandlePointer> result = lookup_and_open();
   if (has_error_code(result, ErrorCode::kStale)) result = lookup_and_open();
-  const FileHandlePointer handle = TRY(result);
+  FileHandlePointer handle = TRY(result);
   unreleased_handles_.push_back(handle);
   nodes_.insert(handle->get_node());
   if ((flags & O_TRUNC) != 0) TRY(filesystem_->truncate_file(handle->get_node()->get_id(), nullptr, 0, caller));
