@@ -138,7 +138,6 @@ def test_killed_writer_commits_a_new_file_or_an_append(testbed, is_new):
         ("fcntl.lockf(fd, fcntl.LOCK_EX, 1, 100)", True),
         ("fcntl.lockf(other, fcntl.LOCK_EX, 1, 100); other.close()", True),
         ("fcntl.lockf(other, fcntl.LOCK_EX, 1, 100); fcntl.lockf(other, fcntl.LOCK_UN, 1, 100)", True),
-        ("fcntl.lockf(fd, fcntl.LOCK_EX, 1, 100)", True),
         ("fcntl.lockf(fd, fcntl.LOCK_EX)", False),
         ("fcntl.flock(fd, fcntl.LOCK_EX)", False),
     ],
