@@ -3,30 +3,58 @@
 Raft assumes that a disk keeps what it acknowledged. A member restarted from a copy breaks that: with a lagging member
 it forms a quorum that has lost a commit. A member cannot tell that its disk is a copy, so no restart may trust it.
 
-## With a quorum
+## The first design, and why it failed
 
-The member discards its data and joins as a learner under a new ID. It first has the others commit an entry, which
-proves that they need nothing of its log. etcd's own reconfiguration check is off, because it refuses changes for 5 s
-after any member connects.
+At 307d16b every restart discarded the disk, removed the member and added it again as a learner. Three random runs with
+66 faults lost none of 45,470 acknowledged directories. Aimed faults then broke it three ways:
 
-A rejoin took 0.6 s when the learner replayed the log, and 8.4 s when it needed a snapshot. That matches etcd's request
-timeout (5 s plus two election timeouts); the likely cause is that the learner's announcement arrives inside the
-snapshot, so it waits for the timeout and announces itself again. Promoting at etcd's own threshold, 90% of the log,
-would restore redundancy sooner, but the member would vote before it had caught up. The 8 s stay.
+- A member counted as empty until its supervisor had removed a marker, but it voted a moment earlier. One old disk
+  then rolled back an acknowledged commit.
+- During each rejoin the cluster had two voters and one disk fewer. A second leader death, or a power loss with one
+  empty disk, left no quorum until an operator forced a new cluster.
+- Every restart copied the whole database, and took 8 s when that needed a snapshot.
+
+The common cause: the cure for a rare fault made every ordinary restart into that fault.
+
+## An idea that is two thirds right
+
+Once the others have committed an entry without a member (a barrier), every quorum holds all that this member ever
+acknowledged. So it may start from its own disk and identity, and needs replacing only if etcd rejects that disk. That
+is right about the log. Reading etcd 3.4.16's `raft.go` showed two holes, and the model confirmed both.
+
+**etcd does not always reject an old disk.** The leader remembers how much a follower has acknowledged (`Match`), and a
+heartbeat says "commit up to there" with no check of the entries. If the old log is too short, etcd panics, which is
+harmless. If it is long enough, because it has an uncommitted tail from an earlier term, the member commits the wrong
+entries. Three members and one old disk are enough. A new leader starts with `Match` at zero, so the supervisor has the
+leadership moved, unless its log ends in the leader's term and is thus a prefix of the leader's. With that rule
+removed from the real program, the member in `test_old_disk_never_applies_its_uncommitted_entries` never served again.
+
+**Forgotten terms and votes.** With five members, a deposed leader can sit outside the barrier's quorum with an entry
+that one follower has acknowledged. A member that has forgotten the later term gives it the third acknowledgement, and
+a client is told of a commit that is lost. A forgotten vote likewise elects two leaders in one term.
+
+| Option | Verdict |
+|---|---|
+| Require every other member in the barrier | With five members and one dead, no other could restart |
+| A new identity whenever a member is unreachable | Brings back the membership changes |
+| Keep the member from voting until it has caught up | etcd has no switch for it, and it dials its peers itself, so it would take a proxy |
+| Append a `HardState` record with the barrier's term to the log | Chosen. About 50 lines beside the parser. An empty disk gets a log of three records with its old ID, so it needs no membership change either |
+
+The restarted member can vote before it has caught up. That decides nothing, since each quorum also has a member with
+the barrier. It answers no client before, because reads and writes go through the leader's commit index.
 
 ## Without a quorum
 
 | Option | Verdict |
 |---|---|
 | Start all members together | The old disk and the lagging member can win the election |
-| `--force-new-cluster` on the newest, then the others join | It drops entries past the stored commit index, which etcd does not fsync, so a power loss could cost acknowledged commits. Kept only as the operator's last resort |
-| Start members by each one's view of the membership | Views differ in the middle of a rejoin; each rule tried on paper could either stall or start too many |
-| Start exactly a quorum, newest log first | Chosen. A leader needs the vote of every running member, so its log is at least the newest |
+| `--force-new-cluster` on the newest | It drops entries past the stored commit index, which etcd does not fsync. Kept as the operator's last resort |
+| Start exactly a quorum, newest log first, beside whoever still runs | The first design's rule. A survivor may be a leader or candidate that counts on the old disk's past |
+| Ask the survivor for its term | Its status has the term of the last applied entry, and a member that has never had a quorum serves no status |
+| Stop the survivors, then start exactly a quorum, newest log first | Chosen. All terms are then on disk. It costs a few seconds when two members die together |
 
 A stopped etcd cannot be asked for its log position, so the supervisor reads the write-ahead log, checking each CRC so
-that a torn tail does not count. It answers on the peer port while etcd is stopped, which needs no further port. Two
-rules make the views unnecessary: a learner's disk counts as empty until its promotion, and a learner stops when the
-quorum does.
+that a torn tail does not count. It answers on the peer port while etcd is stopped, which needs no further port.
 
 A new cluster needs two steps. If a member started as soon as it saw that all were empty, the others would see "one
 runs, and my disk is empty", which is also what a lost disk looks like.
@@ -47,29 +75,61 @@ have deleted the last copies.
 
 The members already agreed on a bootstrap in two steps, so the flag of that agreement became the first member's token.
 
-## Results
+## The model
 
-Three members: a new cluster served after 1.3 to 1.5 s, and a full restart took 3.6 to 4.1 s, or 11 to 12 s when the
-third member needed a snapshot.
+`startup_model.cc` searches breadth first, and calls the product's `startup_rules.h` for every decision. In each state
+any member may crash, or return with any earlier log and term. From each state it also runs a fair schedule without
+faults, which must end with every member serving.
 
-Three random runs of 4 minutes (3, 3 and 5 members; load average about 70 on 32 cores) made directories through two
-mounts during 66 faults: one, two or all members killed with one disk emptied or replaced by an older copy, a lagging
-member first, kills in the middle of a rejoin, and killed or paused leaders. None of 45,470 acknowledged directories was
-lost, no call failed, and no operator was needed. These were process kills, not power losses.
+| Members | New terms | New entries | Other bounds | States |
+|---|---|---|---|---|
+| 3 | 2 | 4 | | 43,238,990 |
+| 3 | 3 | 2 | 3 campaigns | 14,699,874 |
+| 3 | 1 | 2 | One supervisor at a time acts on a partly stale view | 9,957,675 |
+| 5 | 1 | 2 | | 12,176,536 |
+| 5 | 1 | 2 | From a state with a deposed leader; 1 crash, 1 campaign | 5,611,396 |
 
-The longest stall of a call was 2.0 to 3.0 s with the leader paused (6 times) and 2.1 to 4.1 s with it killed (9 times),
-at an election timeout of 1.5 s. etcd's default of 1 s was not measured; the margin is for a leader whose fsync shares a
-disk with store nodes.
+None has a violation. Five members with two new terms from the initial state did not finish in 8 minutes and 9 GiB,
+even with one crash, which is why the last row starts later.
 
-The runs showed two things:
+| Without | The model finds |
+|---|---|
+| The barrier; waiting for every member; the full stop; newest log first; exactly a quorum | A lost commit |
+| Showing as unreachable during a barrier; the second view before a start | A lost commit |
+| The raised term after a barrier (five members) | A lost commit |
+| The raised term after a full stop | Two leaders in one term |
+| The new leader | A wrong entry applied |
+| A new leader after etcd has exited; survivors that stop | No recovery |
 
-- A second rejoin right after the first fails with "member not found" and succeeds on a later try. etcd derives a
-  member ID from the address and the time in seconds, which would explain it: it refuses an ID that was removed.
-- etcd 3.4 allows one learner, so with five members a learner that died would block every other rejoin. A joining
-  member now removes a learner whose etcd has not answered for 10 s.
+The second view was not in the design on paper. The model found two supervisors that each came next in a view of their
+own, read at different times, so that three members ran instead of two. Each now hides before it looks again.
 
-## Defragmentation
+The model leaves out the first start of a cluster, learners, snapshots, and a message that is delivered after its sender
+has stopped. It damages one disk at a time. On paper, five members can lose a commit if two disks fail in turn while a
+third member is frozen in the middle of a campaign; `status` reports a problem throughout.
 
-The first version went by etcd's `dbSizeInUse` alone, and a test then waited for ever for an emptied database to
-shrink. That figure is updated only by writes, and an idle or a full cluster has none. The supervisor now makes one write
-per check, and from 90% of the quota it defragments whatever the figure says.
+## Directories of the first design
+
+They can hold a marker, a learner's log, or a membership of two voters. A marked log counts if it has its own committed
+promotion. A member without data may complete a quorum under the ID that a running member lists for it, unless a
+majority of the disks is lost.
+
+To check that, clusters of 307d16b were killed at random moments of a rejoin, half or more then lost one disk, and the new
+program started them. One of the first 24 never elected a leader: a former learner had taken the second place in the
+quorum. The log fitted two causes, a member list that was still being replayed, and a promotion that only the learner
+knew to be committed; neither could be reproduced on purpose. A member without data now waits for a stable list, and a
+member follows the first only if that one lists its ID. With both rules, 60 of 60 such clusters came back whole.
+
+## Leader kills
+
+200 kills in a row with three members, under four writers on two mounts. Every other kill took the supervisor too. Each
+came 0 to 1.2 s after a member had committed as leader, whether or not the last victim was back.
+
+| Run | Full stops | Commits | Without a leader: median, longest | Slowest commit |
+|---|---|---|---|---|
+| Before the two rules above | 90 | 4,937 | 3.1 s, 10.4 s | 41.9 s |
+| With them | 86 | 5,298 | 3.1 s, 9.5 s | 40.9 s |
+
+No acknowledged write was lost, no call failed, no operator acted, and every member kept its ID and its directory. The
+slowest commit spans several kills, probably because a client that backs off misses a leader that lives for an instant. The load
+average was 30 to 175 on 32 cores. These were process kills, not power losses.
