@@ -15,16 +15,21 @@ struct CompactionPolicy {
   // the windows with the highest fraction are rewritten until the target is reached.
   double max_garbage_ratio = 0.45;
   double target_garbage_ratio = 0.38;
-  uint64_t min_garbage_bytes = kMiB;
+  uint64_t min_garbage_bytes = 4 * kKiB;
   // These bound the time and the memory of one batch.
   size_t max_batch_window_count = 1024;
   size_t max_batch_extent_count = 4000000;
+  uint64_t max_batch_bytes = UINT64_MAX;  // Of new chunks.
 };
 
 struct CompactionPlan {
   std::vector<ByteRange> windows;  // Sorted.
   bool is_partial = false;         // A batch limit left some out.
 };
+
+// Visits every extent in offset order, with bounded memory.
+Status scan_extents(ExtentTrees& trees, const Revision& revision, const CallContext& context,
+                    const std::function<void(const Extent&)>& visitor);
 
 // Reads the whole tree, and no file data.
 Result<CompactionPlan> plan_compaction(ExtentTrees& trees, const Revision& revision, const CompactionPolicy& policy,
@@ -47,6 +52,9 @@ struct RewrittenWindow {
 
 // Returns at least `range` of the chunk.
 using BlockReader = std::function<Result<VerifiedBlocks>(const ChunkRef&, ByteRange range)>;
+
+// Returns the bytes of `extents`, concatenated. It makes one request per chunk.
+Result<Buffer> read_extents(std::span<const Extent> extents, const BlockReader& reader);
 
 // Copies the data in `window`, of which there must be some, to a chunk that `writer` stores under `upload_id`.
 Result<RewrittenWindow> rewrite_window(ExtentTrees& trees, const Revision& revision, ByteRange window,

@@ -76,16 +76,6 @@ class UsageTable {
   uint64_t previous_end_ = 0;
 };
 
-Status scan_extents(ExtentTrees& trees, const Revision& revision, UsageTable& table, const CallContext& context) {
-  constexpr size_t kPageExtentCount = 65536;
-  for (uint64_t offset = 0;;) {
-    const auto extents = TRY(trees.find_extents(revision, {offset, revision.size - offset}, context, kPageExtentCount));
-    for (const Extent& extent : extents) table.add_extent(extent);
-    if (extents.size() < kPageExtentCount) return {};
-    offset = extents.back().range.end();
-  }
-}
-
 // Moves the windows to rewrite to the front, most urgent first, and returns their count.
 size_t select_windows(std::vector<WindowUsage>& windows, uint64_t data_bytes, const CompactionPolicy& policy) {
   const auto others = std::ranges::partition(windows, [&](const WindowUsage& window) {
@@ -108,18 +98,31 @@ size_t select_windows(std::vector<WindowUsage>& windows, uint64_t data_bytes, co
 
 }  // namespace
 
+Status scan_extents(ExtentTrees& trees, const Revision& revision, const CallContext& context,
+                    const std::function<void(const Extent&)>& visitor) {
+  constexpr size_t kPageExtentCount = 65536;
+  for (uint64_t offset = 0;;) {
+    const auto extents = TRY(trees.find_extents(revision, {offset, revision.size - offset}, context, kPageExtentCount));
+    std::ranges::for_each(extents, visitor);
+    if (extents.size() < kPageExtentCount) return {};
+    offset = extents.back().range.end();
+  }
+}
+
 Result<CompactionPlan> plan_compaction(ExtentTrees& trees, const Revision& revision, const CompactionPolicy& policy,
                                        const CallContext& context) {
   UsageTable table(policy.window_size);
-  TRY(scan_extents(trees, revision, table, context));
+  TRY(scan_extents(trees, revision, context, [&](const Extent& extent) { table.add_extent(extent); }));
   std::vector<WindowUsage> windows = table.take_windows();
   windows.resize(select_windows(windows, revision.data_bytes, policy));
 
   CompactionPlan plan;
   size_t extent_count = 0;
+  uint64_t byte_count = 0;
   for (const WindowUsage& window : windows) {
-    plan.is_partial =
-        plan.windows.size() >= policy.max_batch_window_count || extent_count >= policy.max_batch_extent_count;
+    byte_count += window.data_bytes;
+    plan.is_partial = byte_count > policy.max_batch_bytes || plan.windows.size() >= policy.max_batch_window_count ||
+                      extent_count >= policy.max_batch_extent_count;
     if (plan.is_partial) break;
     plan.windows.push_back({window.index * policy.window_size, policy.window_size});
     extent_count += window.extent_count;

@@ -5,7 +5,7 @@
 namespace sparsefs::format {
 namespace {
 
-// An extent of a window, and where its bytes go in the new chunk.
+// An extent, and where its bytes go in the result.
 struct Copy {
   const Extent* extent;
   uint64_t target_offset;
@@ -75,11 +75,7 @@ size_t count_extents_after_edits(const std::vector<Extent>& extents, const std::
 
 }  // namespace
 
-Result<RewrittenWindow> rewrite_window(ExtentTrees& trees, const Revision& revision, ByteRange window,
-                                       const BlockReader& reader, UploadId upload_id, const TreeNodeWriter& writer,
-                                       const CallContext& context) {
-  const std::vector<Extent> extents = TRY(trees.find_extents(revision, window, context));
-  RewrittenWindow result{.range = window, .pieces = std::vector<RewrittenWindow::Piece>(extents.size())};
+Result<Buffer> read_extents(std::span<const Extent> extents, const BlockReader& reader) {
   std::map<ChunkRef, std::vector<Copy>> copies_by_chunk;
   uint64_t length = 0;
   for (const Extent& extent : extents) {
@@ -87,20 +83,26 @@ Result<RewrittenWindow> rewrite_window(ExtentTrees& trees, const Revision& revis
     length += extent.range.length;
   }
   const Buffer data = Buffer::allocate(length);
-  for (const auto& [chunk, copies] : copies_by_chunk) {
-    TRY(copy_from_chunk(chunk, copies, reader, data.span()));
-    for (const Copy& copy : copies) {
-      RewrittenWindow::Piece& piece = result.pieces[copy.extent - extents.data()];
-      piece.window_offset = copy.extent->range.offset - window.offset;
-      piece.length = copy.extent->range.length;
-      piece.source_index = result.source_chunk_ids.size();
-      piece.source_offset = copy.extent->chunk_offset;
-    }
-    result.source_chunk_ids.push_back(chunk.key.id);
+  for (const auto& [chunk, copies] : copies_by_chunk) TRY(copy_from_chunk(chunk, copies, reader, data.span()));
+  return data;
+}
+
+Result<RewrittenWindow> rewrite_window(ExtentTrees& trees, const Revision& revision, ByteRange window,
+                                       const BlockReader& reader, UploadId upload_id, const TreeNodeWriter& writer,
+                                       const CallContext& context) {
+  const std::vector<Extent> extents = TRY(trees.find_extents(revision, window, context));
+  RewrittenWindow result{.range = window};
+  std::map<Hash, uint32_t> source_indexes;
+  for (const Extent& extent : extents) {
+    const auto [source, is_new] = source_indexes.emplace(extent.chunk.key.id, source_indexes.size());
+    if (is_new) result.source_chunk_ids.push_back(source->first);
+    result.pieces.push_back({static_cast<uint32_t>(extent.range.offset - window.offset),
+                             static_cast<uint32_t>(extent.range.length), source->second, extent.chunk_offset});
   }
+  const Buffer data = TRY(read_extents(extents, reader));
   const auto chunk = VerifiedBlocks::create_chunk(data);
   TRY(writer(chunk));
-  result.chunk = {{upload_id, chunk.chunk_id()}, static_cast<uint32_t>(length)};
+  result.chunk = {{upload_id, chunk.chunk_id()}, static_cast<uint32_t>(data.size())};
   return result;
 }
 
