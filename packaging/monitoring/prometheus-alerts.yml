@@ -17,7 +17,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The database of {{ $labels.instance }} is above 80% of meta_node.quota."}
       - alert: SparsefsApplicationErrors
-        expr: increase(sparsefs_io_errors_total[10m]) > 0
+        # increase() cannot see an error from before the mount's first scrape.
+        expr: >-
+          increase(sparsefs_io_errors_total[10m]) > 0
+          or (sparsefs_io_errors_total > 0 unless max_over_time(sparsefs_io_errors_total[1d] offset 10m))
         labels: {severity: critical}
         annotations: {summary: "Applications on {{ $labels.instance }} got EIO; the mount's log has the cause."}
       - alert: SparsefsLostClose
@@ -53,8 +56,10 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} chunks have too few fragments; sparsefs fsck names the damaged files."}
       - alert: SparsefsMaintenanceStalled
+        # The gauge is 0 from the start of the process until its first success.
         expr: >-
-          time() - max by (task) (sparsefs_maintenance_last_success_timestamp_seconds) > 3600
+          (time() - max by (task) (max_over_time(sparsefs_maintenance_last_success_timestamp_seconds[1h])) > 3600
+          and on (task) max_over_time(sparsefs_maintenance_last_success_timestamp_seconds[1d] offset 1h))
           or absent(sparsefs_maintenance_last_success_timestamp_seconds)
         for: 15m
         labels: {severity: critical}
