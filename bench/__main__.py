@@ -10,6 +10,7 @@ MODULES = {
     "suite": "run_suite",
     "s3": "run_s3",
     "aging": "aging",
+    "idle": "idle_cluster",
     "membership": "membership",
     "operations": "time_operations",
     "model-loading": "time_model_loading",

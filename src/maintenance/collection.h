@@ -5,23 +5,41 @@
 
 namespace sparsefs::maintenance {
 
+// A file as the snapshot of a collection saw it.
+struct MarkedFile {
+  metadata::InodeId inode_id = 0;
+  format::Revision head;
+  uint64_t stored_bytes = 0;  // With its history and its pins, before redundancy.
+
+  bool operator==(const MarkedFile&) const = default;
+};
+
 struct CollectionReport {
   metadata::TrimReport trimmed;
   uint64_t root_count = 0;
+  uint64_t image_key_count = 0;
   uint64_t marked_chunk_count = 0;
   uint64_t marked_bytes = 0;  // Before redundancy. A chunk counts once for each file that references it.
+  uint64_t backup_bytes = 0;  // The part of `marked_bytes` that only backups retain.
   double mark_seconds = 0;
   double sweep_seconds = 0;
   store::SweepResult sweep;
+  std::vector<MarkedFile> files;  // Those that have data.
 };
 
-// Called from one thread at a time, after each file and before the sweep.
-using CollectionProgress = std::function<void(uint64_t marked_bytes, bool is_sweeping)>;
+struct CollectionOptions {
+  std::optional<metadata::RetentionPolicy> retention;  // If absent, no history is trimmed.
+  // Replaces or deletes the automatic backup. It is called at most once, before the sweep, if that backup is damaged or
+  // if it alone retains more than `max_automatic_backup_ratio` times the bytes that the other roots do.
+  std::function<Status()> release_automatic_backup;
+  double max_automatic_backup_ratio = 0;
+  // Called from one thread at a time, after each file and before the sweep.
+  std::function<void(uint64_t marked_bytes, bool is_sweeping)> progress;
+};
 
-// One full collection: trims each history by `retention`, if given, takes a snapshot of the roots, marks and
-// sweeps. Deletes nothing unless the whole mark succeeded.
+// One full collection: trims each history, takes a snapshot of the roots, marks and sweeps. Deletes nothing unless the
+// whole mark succeeded.
 Result<CollectionReport> collect_garbage(etcd::KeyValueStore& etcd, store::StoreBackend& store,
-                                         const std::optional<metadata::RetentionPolicy>& retention,
-                                         const MaintenanceContexts& contexts, const CollectionProgress& progress = {});
+                                         const CollectionOptions& options, const MaintenanceContexts& contexts);
 
 }  // namespace sparsefs::maintenance

@@ -71,13 +71,13 @@ Result<FsckReport> check_roots(std::span<const metadata::CollectionRoot> roots, 
     for (const format::ChunkRef& chunk : chunks) chunk_set.insert(chunk);
   };
   std::set<metadata::InodeId> unmarked_files;
-  TRY(marker.mark_files(roots,
-                        [&](metadata::InodeId id, const Result<std::vector<format::ChunkRef>>& chunks) -> Status {
-                          if (!chunks && !is_damage(chunks.error())) return std::unexpected(chunks.error());
-                          MutexLock lock(mutex);
-                          chunks ? add_chunks(*chunks) : void(unmarked_files.insert(id));
-                          return {};
-                        }));
+  const auto add_file = [&](metadata::InodeId id, const std::expected<FileMark, MarkFailure>& mark) -> Status {
+    if (!mark && !is_damage(mark.error().error)) return std::unexpected(mark.error().error);
+    MutexLock lock(mutex);
+    mark ? add_chunks(mark->chunks) : void(unmarked_files.insert(id));
+    return {};
+  };
+  TRY(marker.mark_files(roots, add_file));
   // One unreadable tree must not hide the state of the file's other revisions.
   for (const metadata::CollectionRoot& root : roots) {
     if (!unmarked_files.contains(root.inode_id)) continue;

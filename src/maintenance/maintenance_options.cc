@@ -1,5 +1,6 @@
 #include "maintenance/maintenance_options.h"
 
+#include "metadata/etcd_session.h"
 #include "metadata/retention.h"
 
 namespace sparsefs::maintenance {
@@ -12,7 +13,10 @@ MaintenanceOptions MaintenanceOptions::parse(ConfigReader& reader, bool uses_s3)
   // Each sweep of a bucket lists every object, and S3 bills each page (journal/s3-backend.md).
   options.collection_interval = uses_s3 ? Duration(30min) : options.interval;
   reader.read_duration("maintenance.collection_interval", options.collection_interval, 10ms, 24h);
-  reader.read_duration("maintenance.fence_timeout", options.fence_timeout, 1s, 30 * 24h);
+  reader.read_duration("maintenance.backup_interval", options.backup_interval, 0ms, 30 * 24h);
+  // With less, one late heartbeat would fence a living host.
+  const Duration min_fence_timeout = 3 * metadata::HostInfo().heartbeat_interval;
+  reader.read_duration("maintenance.fence_timeout", options.fence_timeout, min_fence_timeout, 30 * 24h);
   reader.read_duration("maintenance.io_timeout", options.io_timeout, 100ms, 24h);
   reader.read_boolean("maintenance.compaction", options.compaction);
   reader.read_byte_size("maintenance.repair_rate", options.repair.bytes_per_second, 0, 1024 * kGiB);

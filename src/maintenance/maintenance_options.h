@@ -8,9 +8,10 @@ namespace sparsefs::maintenance {
 // The [maintenance] section.
 struct MaintenanceOptions {
   std::optional<uint64_t> keep_revisions;  // The cluster has the value in effect; see metadata/retention.h.
-  // The least pause between two passes of repair, and of the search for files to compact.
+  // The least pause between two passes of repair, and of the search for changed files.
   Duration interval = std::chrono::seconds(10);
   Duration collection_interval = interval;
+  Duration backup_interval = std::chrono::hours(1);  // 0: this process takes no automatic backup.
   Duration fence_timeout = std::chrono::minutes(10);
   // Bounds the retries of one request to etcd, or for one chunk.
   Duration io_timeout = std::chrono::minutes(1);

@@ -1,5 +1,6 @@
 #include "maintenance/mark.h"
 
+#include <ranges>
 #include <unordered_set>
 
 #include "base/metrics.h"
@@ -14,8 +15,29 @@ constexpr size_t kFileConcurrency = 16;
 // The breadth-first traversal of some revisions.
 class Traversal {
  public:
-  Traversal(const format::TreeNodeLoader& loader, const CallContext& context) : loader_(loader), context_(context) {}
+  Traversal(const format::TreeNodeLoader& loader, ThreadPool& pool, const CallContext& context)
+      : loader_(loader), pool_(pool), context_(context) {}
 
+  // Returns the total length of the chunks that no earlier call has reached.
+  Result<uint64_t> add_revisions(std::span<const format::Revision> revisions) EXCLUDES(mutex_) {
+    TRY(pool_.run_parallel(revisions.size(), kThreadCount, [&](size_t index) { return visit_root(revisions[index]); }));
+    for (auto level = take_next_level(); !level.empty(); level = take_next_level()) {
+      TRY(pool_.run_parallel(level.size(), kThreadCount, [&](size_t index) { return visit_child(level[index]); }));
+    }
+    MutexLock lock(mutex_);
+    uint64_t byte_count = 0;
+    for (; counted_chunk_count_ < chunks_.get_chunks().size(); ++counted_chunk_count_) {
+      byte_count += chunks_.get_chunks()[counted_chunk_count_].length;
+    }
+    return byte_count;
+  }
+
+  std::vector<format::ChunkRef> take_chunks() EXCLUDES(mutex_) {
+    MutexLock lock(mutex_);
+    return chunks_.take_chunks();
+  }
+
+ private:
   Status visit_root(const format::Revision& revision) {
     if (!revision.root) return {};
     return format::check_root_summary(revision, TRY(visit_node(*revision.root)));
@@ -30,12 +52,6 @@ class Traversal {
     return std::exchange(next_level_, {});
   }
 
-  std::vector<format::ChunkRef> take_chunks() EXCLUDES(mutex_) {
-    MutexLock lock(mutex_);
-    return chunks_.take_chunks();
-  }
-
- private:
   Result<format::SubtreeSummary> visit_node(const format::ChunkRef& chunk) EXCLUDES(mutex_) {
     static auto& read_bytes = get_counter("mark_read_bytes", "Bytes of tree nodes that marks have read");
     const format::TreeNode node = TRY(format::decode_node(TRY(loader_(chunk, context_)).span()));
@@ -52,13 +68,20 @@ class Traversal {
   }
 
   const format::TreeNodeLoader& loader_;
+  ThreadPool& pool_;
   const CallContext& context_;
   Mutex mutex_;
   // Separate from `chunks_`: file data can equal a node byte for byte, and the node must still be traversed.
   std::unordered_set<format::ChunkKey> scheduled_nodes_ GUARDED_BY(mutex_);
   std::vector<format::Subtree> next_level_ GUARDED_BY(mutex_);
   format::ChunkSet chunks_ GUARDED_BY(mutex_);
+  size_t counted_chunk_count_ GUARDED_BY(mutex_) = 0;
 };
+
+Retainer get_retainer(const metadata::CollectionRoot& root) {
+  if (root.kind == metadata::CollectionRoot::Kind::kAutomaticImage) return Retainer::kAutomaticImage;
+  return root.kind == metadata::CollectionRoot::Kind::kImage ? Retainer::kImage : Retainer::kFilesystem;
+}
 
 }  // namespace
 
@@ -68,34 +91,53 @@ format::TreeNodeLoader make_store_loader(store::ChunkStore& store, Duration io_t
   };
 }
 
+format::TreeNodeWriter make_store_writer(store::ChunkStore& store, format::UploadId upload_id,
+                                         const MaintenanceContexts& contexts) {
+  return [&store, upload_id, &contexts](const format::VerifiedBlocks& chunk) {
+    return store.put(upload_id, chunk, contexts.make_request_context());
+  };
+}
+
 Marker::Marker(format::TreeNodeLoader loader, CallContext context)
     : loader_(std::move(loader)), context_(std::move(context)), pool_("mark", kThreadCount) {}
 
 Result<std::vector<format::ChunkRef>> Marker::mark_revisions(std::span<const format::Revision> revisions) {
-  Traversal traversal(loader_, context_);
-  TRY(pool_.run_parallel(revisions.size(), kThreadCount,
-                         [&](size_t index) { return traversal.visit_root(revisions[index]); }));
-  for (auto level = traversal.take_next_level(); !level.empty(); level = traversal.take_next_level()) {
-    TRY(pool_.run_parallel(level.size(), kThreadCount,
-                           [&](size_t index) { return traversal.visit_child(level[index]); }));
-  }
+  Traversal traversal(loader_, pool_, context_);
+  TRY(traversal.add_revisions(revisions));
   return traversal.take_chunks();
 }
 
-Status Marker::mark_files(std::span<const metadata::CollectionRoot> roots, const FileVisitor& visitor) {
-  std::map<metadata::InodeId, std::map<format::ChunkRef, format::Revision>> revisions_by_inode;
-  for (const metadata::CollectionRoot& root : roots) {
-    const format::Revision& revision = root.head.revision;
-    if (revision.root) revisions_by_inode[root.inode_id].emplace(*revision.root, revision);
-  }
-  std::vector<metadata::InodeId> inode_ids;
-  inode_ids.reserve(revisions_by_inode.size());
-  for (const auto& entry : revisions_by_inode) inode_ids.push_back(entry.first);
-  // A pool of its own: the node tasks of `pool_` would otherwise queue behind file tasks that last the whole mark.
-  return ThreadPool("mark-file", kFileConcurrency).run_parallel(inode_ids.size(), kFileConcurrency, [&](size_t index) {
+std::expected<FileMark, MarkFailure> Marker::mark_file(std::span<const metadata::CollectionRoot* const> roots) {
+  Traversal traversal(loader_, pool_, context_);
+  FileMark mark;
+  std::set<format::ChunkRef> root_nodes;
+  for (auto root = roots.begin(); root != roots.end();) {
+    const Retainer retainer = get_retainer(**root);
     std::vector<format::Revision> revisions;
-    for (const auto& entry : revisions_by_inode.at(inode_ids[index])) revisions.push_back(entry.second);
-    return visitor(inode_ids[index], mark_revisions(revisions));
+    for (; root != roots.end() && get_retainer(**root) == retainer; ++root) {
+      const format::Revision& revision = (*root)->head.revision;
+      if (root_nodes.insert(revision.root.value()).second) revisions.push_back(revision);
+    }
+    const Result<uint64_t> byte_count = traversal.add_revisions(revisions);
+    if (!byte_count) return std::unexpected(MarkFailure{roots.front()->inode_id, byte_count.error(), retainer});
+    mark.retained_bytes.at(std::to_underlying(retainer)) = *byte_count;
+  }
+  mark.chunks = traversal.take_chunks();
+  return mark;
+}
+
+Status Marker::mark_files(std::span<const metadata::CollectionRoot> roots, const FileVisitor& visitor) {
+  std::vector<const metadata::CollectionRoot*> sorted_roots;
+  for (const metadata::CollectionRoot& root : roots) {
+    if (root.head.revision.root) sorted_roots.push_back(&root);
+  }
+  std::ranges::sort(sorted_roots, {}, [](const auto* root) { return std::pair(root->inode_id, get_retainer(*root)); });
+  const auto is_same_file = [](const auto* left, const auto* right) { return left->inode_id == right->inode_id; };
+  std::vector<std::span<const metadata::CollectionRoot* const>> files;
+  for (const auto file : sorted_roots | std::views::chunk_by(is_same_file)) files.emplace_back(file);
+  // A pool of its own: the node tasks of `pool_` would otherwise queue behind file tasks that last the whole mark.
+  return ThreadPool("mark-file", kFileConcurrency).run_parallel(files.size(), kFileConcurrency, [&](size_t index) {
+    return visitor(files[index].front()->inode_id, mark_file(files[index]));
   });
 }
 
@@ -106,23 +148,26 @@ std::expected<MarkedKeys, MarkFailure> Marker::mark_keys(std::span<const metadat
   std::optional<MarkFailure> failure;
   size_t key_count = 0;
   std::vector<std::vector<format::ChunkKey>> keys_by_file;
-  const Status status =
-      mark_files(roots, [&](metadata::InodeId id, const Result<std::vector<format::ChunkRef>>& chunks) -> Status {
-        if (!chunks) {
-          MutexLock lock(mutex);
-          if (!failure) failure = {id, chunks.error()};
-          return std::unexpected(chunks.error());
-        }
-        std::vector<format::ChunkKey> keys(chunks->size());
-        std::ranges::transform(*chunks, keys.begin(), &format::ChunkRef::key);
-        MutexLock lock(mutex);
-        for (const format::ChunkRef& chunk : *chunks) marked.byte_count += chunk.length;
-        key_count += keys.size();
-        keys_by_file.push_back(std::move(keys));
-        if (progress) progress(marked.byte_count);
-        return {};
-      });
-  if (!status) return std::unexpected(failure.value());
+  const auto add_file = [&](metadata::InodeId id, const std::expected<FileMark, MarkFailure>& mark) -> Status {
+    if (!mark) {
+      MutexLock lock(mutex);
+      if (!failure) failure = mark.error();
+      return std::unexpected(mark.error().error);
+    }
+    std::vector<format::ChunkKey> keys(mark->chunks.size());
+    std::ranges::transform(mark->chunks, keys.begin(), &format::ChunkRef::key);
+    const auto [filesystem_bytes, image_bytes, automatic_image_bytes] = mark->retained_bytes;
+    MutexLock lock(mutex);
+    marked.byte_count += filesystem_bytes + image_bytes + automatic_image_bytes;
+    marked.image_bytes += image_bytes + automatic_image_bytes;
+    marked.automatic_image_bytes += automatic_image_bytes;
+    if (filesystem_bytes > 0) marked.files.push_back({id, filesystem_bytes});
+    key_count += keys.size();
+    keys_by_file.push_back(std::move(keys));
+    if (progress) progress(marked.byte_count);
+    return {};
+  };
+  if (!mark_files(roots, add_file)) return std::unexpected(failure.value());
   // Each file's keys are freed as they are copied, so the peak stays near one copy.
   marked.keys.reserve(key_count);
   for (; !keys_by_file.empty(); keys_by_file.pop_back()) {

@@ -13,23 +13,46 @@ namespace sparsefs::maintenance {
 // Reads whole chunks from `store`, each within `io_timeout`.
 format::TreeNodeLoader make_store_loader(store::ChunkStore& store, Duration io_timeout);
 
+// Stores chunks under `upload_id`. The result refers to `store` and `contexts`.
+format::TreeNodeWriter make_store_writer(store::ChunkStore& store, format::UploadId upload_id,
+                                         const MaintenanceContexts& contexts);
+
+// What the head, the history and the pins of one file occupy, before redundancy.
+struct FileUsage {
+  metadata::InodeId inode_id = 0;
+  uint64_t stored_bytes = 0;
+};
+
 // A chunk appears, and counts, once for each file that references it.
 struct MarkedKeys {
   std::vector<format::ChunkKey> keys;
   uint64_t byte_count = 0;
+  // The parts of `byte_count` that only images retain, and that only automatic images retain.
+  uint64_t image_bytes = 0;
+  uint64_t automatic_image_bytes = 0;
+  std::vector<FileUsage> files;
 };
+
+// Which roots retain a chunk. The first one that applies counts.
+enum class Retainer { kFilesystem, kImage, kAutomaticImage };
 
 // The first file with a tree that could not be read.
 struct MarkFailure {
   metadata::InodeId inode_id = 0;
   Error error;
+  Retainer retainer = Retainer::kFilesystem;
+};
+
+struct FileMark {
+  std::vector<format::ChunkRef> chunks;
+  std::array<uint64_t, 3> retained_bytes{};  // By Retainer.
 };
 
 // Finds the chunks that revisions reference, tree nodes included. It caches no node, and reads a node once per call.
 class Marker {
  public:
   // Receives the result for one file; an error that it returns ends the mark. Called from several threads at once.
-  using FileVisitor = std::function<Status(metadata::InodeId, Result<std::vector<format::ChunkRef>>)>;
+  using FileVisitor = std::function<Status(metadata::InodeId, const std::expected<FileMark, MarkFailure>&)>;
 
   Marker(format::TreeNodeLoader loader, CallContext context);
 
@@ -42,6 +65,9 @@ class Marker {
                                                    const std::function<void(uint64_t)>& progress = {});
 
  private:
+  // `roots` are those of one file, sorted by Retainer.
+  std::expected<FileMark, MarkFailure> mark_file(std::span<const metadata::CollectionRoot* const> roots);
+
   const format::TreeNodeLoader loader_;
   const CallContext context_;
   ThreadPool pool_;

@@ -20,16 +20,15 @@ Status check_retained_revisions(const std::set<format::ChunkRef>& incomplete_chu
   std::vector<metadata::CollectionRoot> roots = TRY(std::move(snapshot)).roots;
   std::erase_if(roots, [](const auto& root) { return root.kind == metadata::CollectionRoot::Kind::kBasePin; });
   Marker marker(make_store_loader(store, contexts.io_timeout), contexts.make_pass_context());
-  return marker.mark_files(roots,
-                           [&](metadata::InodeId, const Result<std::vector<format::ChunkRef>>& chunks) -> Status {
-                             for (const format::ChunkRef& chunk : TRY(chunks)) {
-                               if (incomplete_chunks.contains(chunk)) {
-                                 return make_error(ErrorCode::kCorrupt, "chunk {} has too few fragments",
-                                                   format::format_chunk_key(chunk.key));
-                               }
-                             }
-                             return {};
-                           });
+  return marker.mark_files(roots, [&](metadata::InodeId, const std::expected<FileMark, MarkFailure>& mark) -> Status {
+    if (!mark) return std::unexpected(mark.error().error);
+    for (const format::ChunkRef& chunk : mark->chunks) {
+      if (incomplete_chunks.contains(chunk)) {
+        return make_error(ErrorCode::kCorrupt, "chunk {} has too few fragments", format::format_chunk_key(chunk.key));
+      }
+    }
+    return {};
+  });
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "etcd/etcd_client.h"
 
+// Copies the metadata out of etcd and back. What retains the file data of a backup is in metadata/image_roots.h.
 namespace sparsefs::metadata {
 
 struct BackupSummary {
@@ -11,13 +12,33 @@ struct BackupSummary {
   uint64_t key_count = 0;
 };
 
-// Writes the names, attributes, heads, histories and store membership to `path`, atomically. Hosts and pins are left
-// out.
-Result<BackupSummary> write_backup(etcd::KeyValueStore& etcd, const std::filesystem::path& path,
-                                   const CallContext& context);
+struct BackupContents {
+  etcd::Sequence sequence = 0;
+  std::vector<etcd::Put> keys;
+};
 
-// Replaces all metadata by the backup at `path`, which fences every host, and starts a new epoch. Clients wait until it
-// is complete; after a failure, run it again. Fails with kExists if the cluster holds a filesystem, unless `overwrite`.
+using BackupKeyVisitor = std::function<Status(const etcd::Put&)>;
+
+// Visits, in key order, the names, attributes, heads, histories and store membership as of `sequence`. It leaves out
+// the keys of running processes and the list of backups.
+Status scan_backup_keys(etcd::KeyValueStore& etcd, etcd::Sequence sequence, const BackupKeyVisitor& visitor,
+                        const CallContext& context);
+
+// Writes those keys to `path`, atomically. A `sequence` of 0 is the current one.
+Result<BackupSummary> write_backup(etcd::KeyValueStore& etcd, const std::filesystem::path& path,
+                                   const CallContext& context, etcd::Sequence sequence = 0);
+Result<BackupContents> read_backup(const std::filesystem::path& path);
+
+// Returns a string that is equal for two sets of keys if they describe the same chunk store.
+Result<std::string> get_store_identity(std::span<const etcd::Put> keys);
+
+// Replaces the metadata by `backup`, which fences every host, and starts a new restore generation. If etcd describes
+// the same chunk store as `backup`, the store's membership and the list of backups stay as they are. Clients wait until
+// the restore is complete; after a failure, run it again. Fails with kExists if etcd holds a filesystem, unless
+// `overwrite`.
+Result<BackupSummary> restore_contents(net::HttpClient& http, etcd::EtcdOptions options, BackupContents backup,
+                                       bool overwrite, const CallContext& context);
+// Restores the backup file at `path`.
 Result<BackupSummary> restore_backup(net::HttpClient& http, etcd::EtcdOptions options,
                                      const std::filesystem::path& path, bool overwrite, const CallContext& context);
 

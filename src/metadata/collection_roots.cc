@@ -29,6 +29,20 @@ Status add_base_pin(etcd::KeyValueStore& etcd, const etcd::KeyValue& key, RootSn
   return {};
 }
 
+// Requires the snapshot's pinned upload IDs.
+Status add_image_root(const etcd::KeyValue& key, RootSnapshot& snapshot) {
+  ImageRoot root = TRY(decode_image_root(key));
+  if (root.image) {
+    snapshot.image_roots.push_back(std::move(root));
+  } else if (snapshot.pinned_upload_ids.contains(root.upload_id)) {
+    snapshot.has_pending_image_root = true;
+    snapshot.min_upload_id = std::max(snapshot.min_upload_id, root.sequence);
+  } else {
+    snapshot.abandoned_image_roots.push_back(std::move(root));
+  }
+  return {};
+}
+
 }  // namespace
 
 Status prune_abandoned_keys(etcd::KeyValueStore& etcd, const CallContext& context) {
@@ -84,6 +98,8 @@ Result<RootSnapshot> read_root_snapshot(etcd::KeyValueStore& etcd, const CallCon
   RootSnapshot snapshot{
       TRY(etcd.execute({.on_success = {etcd::Put{keys::kCollection}}}, timeout.make_context())).revision};
   std::map<InodeId, Head> heads;
+  // Only groups and names the roots, so it need not be of the same sequence.
+  const std::map<InodeId, InodeId> segment_owners = TRY(read_segment_owners(etcd, timeout.make_context()));
   const auto add_head = [&](const etcd::KeyValue& key) -> Status {
     if (!key.key.ends_with("/head")) return {};
     const CommitRecord commit = TRY(decode_commit(key));
@@ -96,7 +112,9 @@ Result<RootSnapshot> read_root_snapshot(etcd::KeyValueStore& etcd, const CallCon
     const CommitRecord commit = TRY(decode_commit(key));
     const Head& head = heads[commit.inode_id];
     if (head.sequence != commit.entry.head.sequence || head.revision != commit.entry.head.revision) {
-      snapshot.roots.push_back({CollectionRoot::Kind::kHistory, commit.inode_id, commit.entry.head});
+      const auto owner = segment_owners.find(commit.inode_id);
+      snapshot.roots.push_back({CollectionRoot::Kind::kHistory,
+                                owner != segment_owners.end() ? owner->second : commit.inode_id, commit.entry.head});
     }
     return {};
   };
@@ -108,6 +126,8 @@ Result<RootSnapshot> read_root_snapshot(etcd::KeyValueStore& etcd, const CallCon
   TRY(etcd.scan(std::string(keys::kInodes), snapshot.sequence, add_head, timeout.make_context()));
   TRY(etcd.scan(std::string(keys::kHistories), snapshot.sequence, add_history_entry, timeout.make_context()));
   TRY(etcd.scan(std::string(keys::kPins), snapshot.sequence, add_pin, timeout.make_context()));
+  const auto add_image = [&](const etcd::KeyValue& key) { return add_image_root(key, snapshot); };
+  TRY(etcd.scan(std::string(keys::kImageRoots), snapshot.sequence, add_image, timeout.make_context()));
   return snapshot;
 }
 
@@ -135,6 +155,29 @@ Status replace_head_revision(etcd::KeyValueStore& etcd, InodeId id, const Head& 
     if (TRY(etcd.execute(transaction, context)).succeeded) return {};
   }
   return make_error(ErrorCode::kConflict, "the head of inode {} is no longer commit {}", id, expected.sequence);
+}
+
+Status replace_history_revision(etcd::KeyValueStore& etcd, StoredHistoryEntry& stored,
+                                const format::Revision& replacement, const StoredHistoryEntry& reference,
+                                const UploadPin& upload_pin, const CallContext& context) {
+  if (const std::optional<etcd::KeyValue> key = TRY(etcd.get(stored.key, context))) {
+    CommitRecord commit = TRY(decode_commit(*key));
+    commit.entry.head.revision = replacement;
+    const std::string value = encode_commit(commit);
+    etcd::Transaction transaction{
+        {etcd::require_mod_revision(stored.key, stored.mod_revision),
+         etcd::require_mod_revision(reference.key, reference.mod_revision), upload_pin.make_condition()},
+        {etcd::Put{stored.key, value}}};
+    const auto current = transaction.add_get({stored.key}, etcd::Branch::kBoth);
+    const auto result = TRY(etcd.execute(transaction, context));
+    if (const etcd::KeyValue* replaced = result.find_key(current); replaced != nullptr && replaced->value == value) {
+      stored.entry.head.revision = replacement;
+      stored.mod_revision = replaced->mod_revision;
+      return {};
+    }
+  }
+  return make_error(ErrorCode::kConflict, "commit {} or {} has changed, or the upload pin is invalid",
+                    stored.entry.head.sequence, reference.entry.head.sequence);
 }
 
 Result<std::map<InodeId, std::string>> find_inode_paths(etcd::KeyValueStore& etcd, const std::set<InodeId>& ids,

@@ -4,7 +4,8 @@
 #include <set>
 
 #include "base/role.h"
-#include "metadata/session.h"
+#include "metadata/history.h"
+#include "metadata/image_roots.h"
 
 // The metadata side of collection, compaction and fsck. Every function is safe to run concurrently with itself.
 // In those that read every file, each request has the whole timeout of `context`.
@@ -28,7 +29,8 @@ Result<std::vector<HostRegistration>> list_hosts(etcd::KeyValueStore& etcd, cons
 Result<bool> fence_host(etcd::KeyValueStore& etcd, const HostRegistration& host, const CallContext& context);
 
 struct CollectionRoot {
-  enum class Kind { kHead, kHistory, kBasePin };
+  // The last two are the revisions that an image references, and the image itself under inode ID 0.
+  enum class Kind { kHead, kHistory, kBasePin, kImage, kAutomaticImage };
 
   Kind kind = Kind::kHead;
   InodeId inode_id = 0;
@@ -41,7 +43,11 @@ struct RootSnapshot {
   etcd::Sequence sequence = 0;
   std::vector<CollectionRoot> roots;  // A head is listed once, as kHead; pins may repeat a revision.
   std::set<format::UploadId> pinned_upload_ids;
-  // Above 0 if `roots` lacks a base pin: its host stopped before resolving it, and etcd has compacted that head.
+  std::vector<ImageRoot> image_roots;            // The finished ones. `roots` lacks what their images reference.
+  std::vector<ImageRoot> abandoned_image_roots;  // Pending, with an upload ID that is no longer pinned.
+  bool has_pending_image_root = false;
+  // Above 0 while an image root is pending, or if `roots` lacks a base pin: its host stopped before resolving it, and
+  // etcd has compacted that head.
   format::UploadId min_upload_id = 0;
 };
 
@@ -55,6 +61,13 @@ Result<RootSnapshot> read_root_snapshot(etcd::KeyValueStore& etcd, const CallCon
 Status replace_head_revision(etcd::KeyValueStore& etcd, InodeId id, const Head& expected,
                              const format::Revision& replacement,
                              std::span<const std::shared_ptr<UploadPin>> upload_pins, const CallContext& context);
+
+// Replaces the revision of an entry that is not the head by `replacement`, which has the same bytes, and updates
+// `stored`. `replacement` may reference the chunks of both entries and of `upload_pin`. They need no other pin, because
+// it fails with kConflict unless both entries are unchanged.
+Status replace_history_revision(etcd::KeyValueStore& etcd, StoredHistoryEntry& stored,
+                                const format::Revision& replacement, const StoredHistoryEntry& reference,
+                                const UploadPin& upload_pin, const CallContext& context);
 
 // Returns one path from the root, such as "/a/b", for each of `ids` that has a name. Reads every directory entry.
 Result<std::map<InodeId, std::string>> find_inode_paths(etcd::KeyValueStore& etcd, const std::set<InodeId>& ids,

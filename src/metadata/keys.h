@@ -29,6 +29,7 @@ inline constexpr std::string_view kReaders = "sparsefs/reader/";
 inline constexpr std::string_view kRequestSlots = "sparsefs/slot/";
 inline constexpr std::string_view kChanges = "sparsefs/change/";
 inline constexpr std::string_view kImageRoots = "sparsefs/root/";
+inline constexpr std::string_view kBackupCopies = "sparsefs/backup-copy/";
 inline constexpr const char* kSpaceRequest = "sparsefs/space-request";
 // Outside kAll: store nodes write these keys to an etcd cluster that has lost the filesystem.
 inline constexpr const char* kRecoveryOffers = "sparsefs-recovery/";
@@ -55,6 +56,11 @@ inline std::string format_history_link(InodeId owner_id, InodeId segment_id) {
 inline std::string format_removed_history(InodeId id) { return std::format("{}{:016x}", kRemovedHistories, id); }
 inline bool is_trimmed_head(std::string_view key) {
   return key.substr(kHistories.size() + kNumberLength) == "/trimmed";
+}
+
+// Whether the value of `key` is the commit record of a head or of a history entry.
+inline bool is_head_or_history_entry(std::string_view key) {
+  return key.starts_with(kInodes) ? key.ends_with("/head") : key.starts_with(kHistories) && !is_trimmed_head(key);
 }
 
 // Every transaction that changes or removes the file's head or history puts this empty key, except those of

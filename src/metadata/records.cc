@@ -26,26 +26,13 @@ etcd::Json encode_host_fields(const HostInfo& host) {
 }
 
 etcd::Json encode_head(const Head& head) {
-  const format::Revision& revision = head.revision;
-  etcd::Json json = {
-      {"size", revision.size}, {"data_bytes", revision.data_bytes}, {"extent_count", revision.extent_count}};
-  if (revision.root) {
-    json["root"] = {{"upload_id", revision.root->key.upload_id},
-                    {"id", encode_hex(revision.root->key.id.bytes)},
-                    {"length", revision.root->length}};
-  }
+  etcd::Json json = encode_revision(head.revision);
   if (head.sequence != 0) json["sequence"] = head.sequence;
   return json;
 }
 
 Head decode_head(const etcd::Json& json, const etcd::KeyValue& key) {
-  Head head{{json.at("size"), json.at("data_bytes"), json.at("extent_count")},
-            json.value("sequence", key.mod_revision)};
-  if (const auto root = json.find("root"); root != json.end()) {
-    head.revision.root = {{root->at("upload_id"), parse_hash(root->at("id").get<std::string>()).value()},
-                          root->at("length")};
-  }
-  return head;
+  return {decode_revision(json), json.value("sequence", key.mod_revision)};
 }
 
 Result<Inode> decode_attributes(InodeId id, const etcd::KeyValue& key) {
@@ -79,6 +66,26 @@ std::string quote_name(std::string_view name) { return fmt::format("{:?}", name)
 InodeId generate_inode_id() {
   constexpr InodeId kTopBit = InodeId{1} << 61;
   return kTopBit | (std::stoull(generate_random_id().substr(0, keys::kNumberLength), nullptr, 16) & (kTopBit - 1));
+}
+
+etcd::Json encode_revision(const format::Revision& revision) {
+  etcd::Json json = {
+      {"size", revision.size}, {"data_bytes", revision.data_bytes}, {"extent_count", revision.extent_count}};
+  if (revision.root) {
+    json["root"] = {{"upload_id", revision.root->key.upload_id},
+                    {"id", encode_hex(revision.root->key.id.bytes)},
+                    {"length", revision.root->length}};
+  }
+  return json;
+}
+
+format::Revision decode_revision(const etcd::Json& json) {
+  format::Revision revision{json.at("size"), json.at("data_bytes"), json.at("extent_count")};
+  if (const auto root = json.find("root"); root != json.end()) {
+    revision.root = {{root->at("upload_id"), parse_hash(root->at("id").get<std::string>()).value()},
+                     root->at("length")};
+  }
+  return revision;
 }
 
 std::string encode_entry(const EntryRecord& entry) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
+
 #include "metadata/etcd_session.h"
 
 // The values stored under the keys of metadata/keys.h.
@@ -10,6 +12,10 @@ std::string quote_name(std::string_view name);
 
 // Random IDs need no shared counter.
 InodeId generate_inode_id();
+
+nlohmann::json encode_revision(const format::Revision& revision);
+// Throws on a malformed value, so call it within etcd::decode_json().
+format::Revision decode_revision(const nlohmann::json& json);
 
 struct EntryRecord {
   InodeId id = 0;

@@ -5,6 +5,7 @@
 #include "metadata/format_version.h"
 #include "net/socket.h"
 #include "store_server/data_directory.h"
+#include "store_server/recovery_agent.h"
 #include "store_server/scrubber.h"
 #include "store_server/store_service.h"
 
@@ -77,10 +78,24 @@ Status register_node(store::PlacementMap& map, store::StoreMember member, const 
   return {};
 }
 
+Result<store::PlacementMap> join_cluster(etcd::KeyValueStore& etcd, RecoveryAgent& recovery_agent,
+                                         const store::StoreMember& member, const StoreNodeOptions& options,
+                                         const std::string& identity, const CallContext& context) {
+  if (auto saved_map = TRY(recovery_agent.offer_record_if_etcd_is_empty(context))) {
+    store::PlacementMap checked_map = *saved_map;  // Only etcd may give the map a new version.
+    TRY(register_node(checked_map, member, options, identity));
+    return *std::move(saved_map);
+  }
+  TRY(metadata::announce_store_version(etcd, options.name, context));
+  return store::update_placement_map(
+      etcd, [&](store::PlacementMap& current) { return register_node(current, member, options, identity); }, context);
+}
+
 }  // namespace
 
 StoreNodeOptions StoreNodeOptions::parse(ConfigReader& reader) {
   StoreNodeOptions options;
+  reader.read_string_list("meta.endpoints", options.meta_endpoints);
   reader.read_string("store_node.name", options.name);
   net::read_address(reader, "store_node.listen_address", options.listen_address);
   net::read_address(reader, "store_node.advertise_address", options.advertise_address);
@@ -117,10 +132,8 @@ Status run_store_node(const StoreNodeOptions& options, const net::TlsOptions& tl
     member.address += std::to_string(server->get_port());
   }
   const CallContext context{make_deadline(kRegistrationTimeout), Priority::kCommit, stop_token};
-  auto map = metadata::announce_store_version(etcd, options.name, context).and_then([&] {
-    return store::update_placement_map(
-        etcd, [&](store::PlacementMap& current) { return register_node(current, member, options, identity); }, context);
-  });
+  RecoveryAgent recovery_agent(options.name, options.data_directory, http, etcd, options.meta_endpoints);
+  auto map = join_cluster(etcd, recovery_agent, member, options, identity, context);
   if (stop_token.stop_requested()) return {};
   placement.emplace(etcd, TRY(std::move(map)), kPlacementPollInterval);
   service.emplace(options, *disk, http, etcd, *placement);
@@ -130,6 +143,9 @@ Status run_store_node(const StoreNodeOptions& options, const net::TlsOptions& tl
   is_serving = true;
   const std::jthread scrubber(
       [&](const std::stop_token& token) { run_scrubber(*disk, options.scrub_interval, token); });
+  const std::jthread recovery_thread([&](const std::stop_token& token) {
+    recovery_agent.run_until_stopped(placement->get_map()->cluster_id(), token);
+  });
   spdlog::info("store node {} serves {} fragments at {}", options.name, disk->get_usage().fragment_count,
                member.address);
   on_ready();

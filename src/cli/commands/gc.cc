@@ -4,6 +4,7 @@
 #include "base/progress_line.h"
 #include "cli/connection.h"
 #include "cli/output.h"
+#include "maintenance/backup_manager.h"
 #include "maintenance/collection.h"
 #include "metadata/records.h"
 
@@ -36,6 +37,7 @@ nlohmann::json encode_result(const GcResult& result) {
           {"roots", report.root_count},
           {"live_chunks", report.marked_chunk_count},
           {"live_bytes", report.marked_bytes},
+          {"backup_bytes", report.backup_bytes},
           {"deleted_objects", report.sweep.deleted_object_count},
           {"deleted_bytes", report.sweep.deleted_bytes},
           {"skipped_nodes", report.sweep.skipped_nodes},
@@ -68,10 +70,24 @@ std::string describe_result(const GcResult& result) {
       "Marked {} live chunks ({} before redundancy) in {:.2f} s.\nDeleted {} stored objects ({}) in {:.2f} s.\n",
       report.marked_chunk_count, format_byte_size(report.marked_bytes), report.mark_seconds,
       report.sweep.deleted_object_count, format_byte_size(report.sweep.deleted_bytes), report.sweep_seconds);
+  if (report.backup_bytes >= kMiB) {
+    text += std::format("Backups alone retain {}; `sparsefs metadata backups` lists them.\n",
+                        format_byte_size(report.backup_bytes));
+  }
   for (const std::string& node : report.sweep.skipped_nodes) {
     text += std::format("Store node {} was unreachable; its garbage stays until a later collection.\n", node);
   }
   return text;
+}
+
+Status release_automatic_backup(const config::Config& config, const Connection& connection,
+                                const maintenance::MaintenanceContexts& contexts) {
+  const CallContext context = contexts.make_request_context();
+  const auto catalog = TRY(store::open_backup_catalog(config.store, *connection.http, *connection.etcd, context));
+  const auto session =
+      TRY(metadata::start_session(*connection.etcd, {.name = "gc", .role = Role::kMaintenance}, context));
+  return maintenance::BackupManager(*connection.etcd, *connection.store, *catalog, contexts)
+      .release_automatic_backup(*session);
 }
 
 class GcCommand : public Command {
@@ -87,14 +103,15 @@ class GcCommand : public Command {
     if (keep_count_) TRY(metadata::validate_keep_revisions(*keep_count_, "--keep"));
     const config::Config config = TRY(load_config(config_arguments_));
     const Connection connection = TRY(connect_to_cluster(config, stop_token));
-    const GcResult result = TRY(run_collection(config.maintenance, connection, stop_token));
+    const GcResult result = TRY(run_collection(config, connection, stop_token));
     output_.print(encode_result(result), describe_result(result));
     return {};
   }
 
  private:
-  Result<GcResult> run_collection(const maintenance::MaintenanceOptions& options, const Connection& connection,
+  Result<GcResult> run_collection(const config::Config& config, const Connection& connection,
                                   const std::stop_token& stop_token) const {
+    const maintenance::MaintenanceOptions& options = config.maintenance;
     const maintenance::MaintenanceContexts contexts{options.io_timeout, stop_token};
     etcd::KeyValueStore& etcd = *connection.etcd;
     GcResult result{keep_count_};
@@ -102,13 +119,15 @@ class GcCommand : public Command {
       result.keep_revisions =
           TRY(metadata::resolve_retention(etcd, options.keep_revisions, contexts.make_request_context()));
     }
-    const auto policy =
-        result.keep_revisions.transform([](uint64_t count) { return metadata::RetentionPolicy{count}; });
     ProgressLine line;
-    result.report = TRY(maintenance::collect_garbage(
-        etcd, *connection.store, policy, contexts, [&](uint64_t marked_bytes, bool is_sweeping) {
-          line.update(std::format("Marked {}{}", format_byte_size(marked_bytes), is_sweeping ? "; sweeping" : ""));
-        }));
+    const maintenance::CollectionOptions collection{
+        .retention = result.keep_revisions.transform([](uint64_t count) { return metadata::RetentionPolicy{count}; }),
+        .release_automatic_backup = [&] { return release_automatic_backup(config, connection, contexts); },
+        .progress =
+            [&](uint64_t marked_bytes, bool is_sweeping) {
+              line.update(std::format("Marked {}{}", format_byte_size(marked_bytes), is_sweeping ? "; sweeping" : ""));
+            }};
+    result.report = TRY(maintenance::collect_garbage(etcd, *connection.store, collection, contexts));
     if (const auto ids = result.report.trimmed.files | std::views::keys; !ids.empty()) {
       result.paths = TRY(metadata::find_inode_paths(etcd, {ids.begin(), ids.end()}, contexts.make_request_context()));
     }

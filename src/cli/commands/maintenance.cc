@@ -17,12 +17,15 @@ class MaintenanceCommand : public ServerCommand {
     const etcd::SpaceManagerOptions space_options{config.etcd.endpoints, config.meta_node.compaction_retention};
     const std::jthread space_manager(etcd::run_space_manager, std::ref(*http), std::cref(space_options));
     const Connection connection = TRY(connect_to_cluster(config, stop_token));
-    return maintenance::run_maintenance(config.maintenance, *connection.store, *connection.http, *connection.etcd,
-                                        on_ready, stop_token);
+    const auto catalog = TRY(store::open_backup_catalog(config.store, *connection.http, *connection.etcd,
+                                                        {make_deadline(config.connect_timeout), {}, stop_token}));
+    return maintenance::run_maintenance(config.maintenance, *connection.store, *catalog, *connection.etcd, on_ready,
+                                        stop_token);
   }
 };
 
-const CommandRegistration<MaintenanceCommand> registration("maintenance", "Run collection, repair and compaction");
+const CommandRegistration<MaintenanceCommand> registration("maintenance",
+                                                           "Run collection, repair, compaction and backups");
 
 }  // namespace
 }  // namespace sparsefs::cli

@@ -4,6 +4,7 @@
 
 #include "base/process.h"
 #include "cli/server_command.h"
+#include "store/reclaiming_store.h"
 
 namespace sparsefs::cli {
 namespace {
@@ -46,7 +47,8 @@ class MountCommand : public ServerCommand {
       return make_error(device.error().code, "{} ({})", device.error().message, remedy);
     }
     const Connection connection = TRY(connect_to_cluster(config, stop_token));
-    const fuse::MountServices services{config.tls, config.cache, *connection.http, *connection.etcd, *connection.store};
+    store::ReclaimingStore store(*connection.store, *connection.etcd);
+    const fuse::MountServices services{config.tls, config.cache, *connection.http, *connection.etcd, store};
     return fuse::run_mount(config.mount, services, on_ready, stop_token);
   }
 

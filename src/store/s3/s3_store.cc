@@ -125,4 +125,9 @@ Result<std::unique_ptr<StoreBackend>> open_s3_store(const S3Options& options, et
   return std::make_unique<S3Store>(std::move(bucket), etcd, std::move(marker));
 }
 
+Result<std::unique_ptr<ChunkStore>> open_unbound_s3_store(const S3Options& options, etcd::KeyValueStore& etcd,
+                                                          const CallContext& context) {
+  return std::make_unique<S3Store>(TRY(open_s3_bucket(options, context)), etcd, std::string());
+}
+
 }  // namespace sparsefs::store

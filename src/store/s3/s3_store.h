@@ -10,4 +10,8 @@ namespace sparsefs::store {
 Result<std::unique_ptr<StoreBackend>> open_s3_store(const S3Options& options, etcd::KeyValueStore& etcd,
                                                     const CallContext& context);
 
+// Does not check the binding, which `etcd` may have lost. The store refuses to sweep.
+Result<std::unique_ptr<ChunkStore>> open_unbound_s3_store(const S3Options& options, etcd::KeyValueStore& etcd,
+                                                          const CallContext& context);
+
 }  // namespace sparsefs::store

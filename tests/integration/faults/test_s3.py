@@ -221,7 +221,7 @@ def test_prefix_is_bound_to_one_cluster(start_s3_cluster, minio, prefix):
 
 
 def test_running_collector_stops_deleting_when_the_marker_changes(start_s3_cluster, minio, prefix):
-    cluster = start_s3_cluster({"maintenance.collection_interval": "1s"}, mounts=1)
+    cluster = start_s3_cluster({"maintenance.collection_interval": "1s", "maintenance.backup_interval": "0s"}, mounts=1)
     name = cluster.add_node("maintenance")["name"]
     minio.send_request("PUT", f"{prefix}/cluster.json", b'{"version":1,"cluster_id":"other"}')
 

@@ -153,7 +153,7 @@ def test_file_that_is_renamed_during_marks_survives(manual_cluster):
 
 
 def test_fenced_host_loses_its_upload_and_cannot_commit_missing_chunks(start_cluster):
-    config = make_interval_config("200ms") | {"maintenance.keep_revisions": 1, "maintenance.fence_timeout": "12s"}
+    config = make_interval_config("200ms") | {"maintenance.keep_revisions": 1, "maintenance.fence_timeout": "15s"}
     cluster = start_cluster(meta=1, config=NO_PEERS | config)
     first, second = (mount / "file" for mount in cluster.mounts)
     publish_file(second, FILE_SIZE)
@@ -172,7 +172,7 @@ def test_fenced_host_loses_its_upload_and_cannot_commit_missing_chunks(start_clu
 
 
 def test_pins_of_a_killed_and_restarted_mount_go_when_it_is_fenced(start_cluster):
-    cluster = start_cluster(meta=1, config={"maintenance.interval": "200ms", "maintenance.fence_timeout": "12s"})
+    cluster = start_cluster(meta=1, config={"maintenance.interval": "200ms", "maintenance.fence_timeout": "15s"})
     path = cluster.mounts[0] / "file"
     publish_file(path, FILE_SIZE)
     with DetachedWriter(path, random.Random(1).randbytes(FILE_SIZE // 2)):

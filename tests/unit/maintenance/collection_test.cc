@@ -49,8 +49,9 @@ class RetainedFiles : public MetadataTest {
     for (const format::Subtree& child : node.children) add_subtree(child.node, chunks);
   }
 
-  Result<CollectionReport> run_collection(const CollectionProgress& progress = {}) {
-    return collect_garbage(etcd, store_, 4, contexts_, progress);
+  Result<CollectionReport> run_collection(std::function<void(uint64_t, bool)> progress = {}) {
+    return collect_garbage(etcd, store_, {.retention = metadata::RetentionPolicy{4}, .progress = std::move(progress)},
+                           contexts_);
   }
 
   Result<FsckReport> run_check() {

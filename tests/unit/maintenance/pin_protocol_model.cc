@@ -39,10 +39,19 @@ struct Repairer {
   auto operator<=>(const Repairer&) const = default;
 };
 
+struct Backups {
+  Chunks pending = 0;  // What the keys of the backup in progress reference.
+  Chunks held = 0;     // The upload IDs from before it began; 0 once its process is fenced.
+  Chunks newer = 0;    // Finished, and not yet the only one.
+  Chunks older = 0;
+  Chunks listed = 0;  // By the store.
+};
+
 struct State {
   std::array<File, 2> files{{{.head = 1}, {}}};
   std::array<Host, 2> hosts;
   std::array<Repairer, 2> repairers;
+  Backups backups;
   std::array<Chunks, 2> nodes{1, 0};
   uint8_t home_node = 0;  // The membership changes once, which moves every chunk's home.
   Chunks issued_ids = 1;
@@ -70,6 +79,7 @@ class Transitions {
     }
     if (scope_.has_compactor) visit_compaction_actions();
     for (size_t repairer = 0; repairer < scope_.repairer_count; ++repairer) visit_repair_actions(repairer);
+    if (scope_.has_backups) visit_backup_actions();
     visit_collection_actions();
   }
 
@@ -183,6 +193,36 @@ class Transitions {
     add_action("compact",
                state_.compaction_source != 0 && is_current && host.is_put_acknowledged && host.has_upload_pin,
                [&](State& next) { next.files[0].head = std::exchange(next.compaction_source, 0) | host.upload; });
+    const bool is_reference_retained = is_retained(state_.compaction_source) || !is_enabled(Safeguard::kReferenceCheck);
+    add_action("share chunks with an older entry",
+               state_.compaction_source != 0 && state_.files[0].history != 0 && is_reference_retained,
+               [&](State& next) { next.files[0].history |= std::exchange(next.compaction_source, 0); });
+  }
+
+  // The backup's own chunks are an ordinary upload, and are left out.
+  void visit_backup_actions() const {
+    const Backups backups = state_.backups;
+    Chunks retained = 0;
+    for (const File file : state_.files) retained |= file.head | file.history;
+    add_action("begin backup", backups.pending == 0 && backups.newer == 0 && retained != 0, [&](State& next) {
+      next.backups.pending = retained;
+      next.backups.held = state_.issued_ids;
+    });
+    add_action("fence backup", backups.held != 0, [&](State& next) { next.backups.held = 0; });
+    add_action("finish backup", backups.pending != 0, [&](State& next) {
+      if (backups.held != 0 || !is_enabled(Safeguard::kFencingCheckOnBackup)) next.backups.newer = backups.pending;
+      next.backups.pending = next.backups.held = 0;
+    });
+    add_action("publish backup", backups.newer != 0, [&](State& next) { next.backups.listed = backups.newer; });
+    const bool is_published = backups.listed == backups.newer || !is_enabled(Safeguard::kPublishBeforeDelete);
+    add_action("delete older backup", backups.newer != 0 && is_published,
+               [&](State& next) { next.backups.older = std::exchange(next.backups.newer, 0); });
+    // Hosts keep running, and so do the sweeps that have begun. Upload IDs are never issued again.
+    add_action("lose etcd and restore", backups.listed != 0, [&](State& next) {
+      next.files = {{{.head = backups.listed}, {}}};
+      for (Host& host : next.hosts) host.has_base_pin = host.has_upload_pin = false;
+      next.backups = {.pending = backups.pending, .older = backups.listed, .listed = backups.listed};
+    });
   }
 
   // A repairer holds a chunk that it has read, so its copy can arrive after a sweep.
@@ -216,6 +256,8 @@ class Transitions {
       if (host.has_tree_pin) unreached &= ~host.tree;
       if (host.has_upload_pin && is_enabled(Safeguard::kUploadPin)) unreached &= ~host.upload;
     }
+    if (is_enabled(Safeguard::kPendingBackupHold)) unreached &= ~state_.backups.held;
+    if (is_enabled(Safeguard::kBackupRoot)) unreached &= ~(state_.backups.newer | state_.backups.older);
     unreached &= ~(state_.files[0].head | state_.files[0].history);
     const Chunks second_file = state_.files[1].head | state_.files[1].history;
     add_action("snapshot and mark", true, [&](State& next) { next.selected |= unreached & ~second_file; });
@@ -240,7 +282,7 @@ class Transitions {
 };
 
 bool satisfies_invariant(const State& state) {
-  Chunks required = 0;
+  Chunks required = state.backups.newer | state.backups.older | state.backups.listed;
   for (const File file : state.files) required |= file.head | file.history;
   for (const Host& host : state.hosts) {
     required |= (host.has_base_pin ? host.base : 0) | (host.has_tree_pin ? host.tree : 0);

@@ -13,6 +13,7 @@
 // set: a chunk that some snapshot has selected may be deleted from any node at any later time, repeatedly.
 //
 // Invariant: every chunk of a head, of a history entry, of a pinned base and of a pinned tree is on some store node.
+// So is every chunk of a finished backup, and of the backup that the store lists.
 namespace sparsefs::maintenance::pin_protocol {
 
 enum class Safeguard : uint8_t {
@@ -30,6 +31,11 @@ enum class Safeguard : uint8_t {
   kNoTreePinRenewal,       // It is not pinned again after fencing.
   kReuseOnlyThroughPin,    // A chunk is not referenced merely because the store has it.
   kHeadCheckOnCompaction,  // Compaction replaces only the head that it has read.
+  kReferenceCheck,         // An older entry shares chunks only with a revision that is still retained.
+  kBackupRoot,             // A finished backup is a root.
+  kPendingBackupHold,      // A pending backup keeps every chunk from before it began.
+  kFencingCheckOnBackup,   // A backup is finished only while it is still pending.
+  kPublishBeforeDelete,    // A backup is deleted only after the store lists its successor.
   kCopyBeforeDelete,       // Repair deletes a misplaced copy only after the home node has stored it.
   kMembershipCheck,        // It does so only under the membership version with which it chose the home node.
 };
@@ -39,6 +45,7 @@ struct Scope {
   size_t upload_count = 0;    // At most 7.
   size_t repairer_count = 0;  // At most 2. With none, the membership never changes.
   bool has_compactor = false;
+  bool has_backups = false;
   bool has_folds = false;  // Hosts replace their upload pins by pins of uncommitted trees.
 };
 

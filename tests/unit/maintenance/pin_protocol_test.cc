@@ -10,6 +10,7 @@ namespace {
 constexpr Scope kTwoHosts{.host_count = 2, .upload_count = 2};
 constexpr Scope kCompaction{.host_count = 1, .upload_count = 2, .has_compactor = true};
 constexpr Scope kFolds{.host_count = 1, .upload_count = 3, .has_folds = true};
+constexpr Scope kBackups{.host_count = 1, .upload_count = 1, .has_backups = true};
 constexpr Scope kRepair{.host_count = 1, .upload_count = 1, .repairer_count = 2};
 
 void expect_invariant(Scope scope, const std::vector<std::string>& specific_actions) {
@@ -23,7 +24,12 @@ void expect_invariant(Scope scope, const std::vector<std::string>& specific_acti
 }
 
 TEST(PinProtocol, LosesNoChunkWithTwoHosts) { expect_invariant(kTwoHosts, {}); }
-TEST(PinProtocol, LosesNoChunkWithCompaction) { expect_invariant(kCompaction, {"compact"}); }
+TEST(PinProtocol, LosesNoChunkWithCompaction) {
+  expect_invariant(kCompaction, {"compact", "share chunks with an older entry"});
+}
+TEST(PinProtocol, LosesNoChunkWithBackups) {
+  expect_invariant(kBackups, {"delete older backup", "lose etcd and restore"});
+}
 TEST(PinProtocol, LosesNoChunkWithFolds) { expect_invariant(kFolds, {"pin tree", "commit tree"}); }
 TEST(PinProtocol, LosesNoChunkWithTwoRepairers) { expect_invariant(kRepair, {"delete misplaced copy"}); }
 
@@ -42,6 +48,11 @@ TEST(PinProtocol, LosesAChunkWithoutAnyOneSafeguard) {
       {"no tree pin renewal", Safeguard::kNoTreePinRenewal, kFolds},
       {"reuse only through a pin", Safeguard::kReuseOnlyThroughPin, kTwoHosts},
       {"head check on compaction", Safeguard::kHeadCheckOnCompaction, kCompaction},
+      {"reference check", Safeguard::kReferenceCheck, kCompaction},
+      {"backup root", Safeguard::kBackupRoot, kBackups},
+      {"pending backup hold", Safeguard::kPendingBackupHold, kBackups},
+      {"fencing check on backup", Safeguard::kFencingCheckOnBackup, kBackups},
+      {"publish before delete", Safeguard::kPublishBeforeDelete, kBackups},
       {"copy before delete", Safeguard::kCopyBeforeDelete, kRepair},
       {"membership check", Safeguard::kMembershipCheck, kRepair}};
   for (const auto& [name, safeguard, scope] : cases) {

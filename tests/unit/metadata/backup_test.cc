@@ -75,10 +75,11 @@ TEST_F(BackupTest, DelayedDuplicateDeletesNoRestoredKey) {
   unwrap(restore_backup(*server.http, {{proxy.get_address()}}, path, true, context));
   const etcd::Sequence restored_sequence = unwrap(etcd.get(keys::kFormat, context)).value().create_revision;
   // Returns to the state just before the last transaction of the restore.
-  const etcd::Json epoch = etcd::Json::parse(unwrap(etcd.get(etcd::kRestoreGenerationKey, context)).value().value);
-  unwrap(etcd.execute({.on_success = {etcd::Put{etcd::kRestoreGenerationKey,
-                                                etcd::encode_restore_generation({epoch.at("sequence_offset"), true})}}},
-                      context));
+  auto generation =
+      unwrap(etcd::decode_restore_generation(unwrap(etcd.get(etcd::kRestoreGenerationKey, context)).value().value));
+  generation.is_restoring = true;
+  unwrap(etcd.execute(
+      {.on_success = {etcd::Put{etcd::kRestoreGenerationKey, etcd::encode_restore_generation(generation)}}}, context));
   proxy.replay_writes();
   EXPECT_EQ(unwrap(etcd.get(keys::kFormat, context)).value().create_revision, restored_sequence);
 }
@@ -105,6 +106,22 @@ TEST_F(BackupTest, RunningClientWaitsWhileEtcdIsEmptyOrHoldsANewFilesystem) {
   EXPECT_ERROR(read_root_snapshot(etcd, make_context(Duration(200))), kUnavailable);
   unwrap(restore_into(server, true));
   EXPECT_TRUE(lookup(kRootInodeId, "\xff"));
+}
+
+TEST_F(BackupTest, RestoreKeepsThePresentMembershipOnlyOfTheSameStore) {
+  const auto put_placement = [&](const std::string& cluster_id, int version) {
+    const std::string value = etcd::Json{{"cluster_id", cluster_id}, {"version", version}}.dump();
+    unwrap(etcd.execute({.on_success = {etcd::Put{keys::kStorePlacement, value}}}, context));
+    return value;
+  };
+  const std::string backed_up = put_placement("a", 1);
+  unwrap(write_backup(etcd, path, context));
+  const std::string present = put_placement("a", 2);
+  unwrap(restore_into(server, true));
+  EXPECT_EQ(unwrap(etcd.get(keys::kStorePlacement, context)).value().value, present);
+  put_placement("b", 3);
+  unwrap(restore_into(server, true));
+  EXPECT_EQ(unwrap(etcd.get(keys::kStorePlacement, context)).value().value, backed_up);
 }
 
 TEST_F(BackupTest, DamagedOrNewerBackupChangesNothing) {

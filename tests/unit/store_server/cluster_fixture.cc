@@ -26,6 +26,7 @@ std::unique_ptr<store::StoreBackend> StoreClusterTest::open_store(store::Erasure
 }
 
 void StoreClusterTest::add_node(StoreNodeOptions options) {
+  options.meta_endpoints = {server.options.client_address};
   options.name = std::format("store-{}", nodes.size());
   options.listen_address = server.options.client_address.substr(0, server.options.client_address.find(':')) + ":0";
   options.data_directory = directory / options.name;

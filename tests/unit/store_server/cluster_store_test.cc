@@ -153,7 +153,8 @@ TEST_F(StoreClusterTest, NodeRefusesALockedOrForeignDirectory) {
   options.name = "other";
   EXPECT_TRUE(run_server().error().message.contains("belongs to store node"));
   options.name = "store-0";
-  unwrap(etcd.execute({.on_success = {etcd::Delete{"sparsefs/store/placement"}}}, context));
+  const etcd::Put foreign_map{"sparsefs/store/placement", store::PlacementMap("foreign").serialize()};
+  unwrap(etcd.execute({.on_success = {foreign_map}}, context));
   EXPECT_TRUE(run_server().error().message.contains("belongs to store node"));
 }
 

@@ -1,0 +1,94 @@
+#include "metadata/image_roots.h"
+
+#include "etcd/etcd_gateway.h"
+#include "metadata/keys.h"
+#include "metadata/records.h"
+
+namespace sparsefs::metadata {
+namespace {
+
+std::string format_root_key(std::string_view name) { return std::format("{}{}", keys::kImageRoots, name); }
+
+// Returns the key as it is afterwards, if it exists.
+Result<std::optional<ImageRoot>> put_root(etcd::KeyValueStore& etcd, const ImageRoot& root, const UploadPin& pin,
+                                          etcd::Sequence expected_mod_revision, const CallContext& context) {
+  const etcd::Put put = make_image_root_put(root);
+  etcd::Transaction transaction{{etcd::require_mod_revision(put.key, expected_mod_revision), pin.make_condition()},
+                                {put}};
+  const auto stored = transaction.add_get({put.key}, etcd::Branch::kBoth);
+  const auto result = TRY(etcd.execute(transaction, context));
+  if (result.find_key(stored) == nullptr) return std::nullopt;
+  return TRY(decode_image_root(*result.find_key(stored)));
+}
+
+std::unexpected<Error> make_fenced_error(const ImageRoot& root) {
+  return make_error(ErrorCode::kFenced, "{} was deleted, or this process was fenced, before its image was stored",
+                    root.name);
+}
+
+}  // namespace
+
+etcd::Put make_image_root_put(const ImageRoot& root) {
+  etcd::Json json = {{"upload_id", root.upload_id},
+                     {"time", root.time.time_since_epoch().count()},
+                     {"label", etcd::encode_base64(root.label)},
+                     {"is_automatic", root.is_automatic},
+                     {"key_count", root.key_count}};
+  if (root.sequence != 0) json["sequence"] = root.sequence;
+  if (root.image) json["image"] = encode_revision(*root.image);
+  return {format_root_key(root.name), json.dump()};
+}
+
+Result<ImageRoot> decode_image_root(const etcd::KeyValue& key) {
+  if (!key.key.starts_with(keys::kImageRoots)) return make_error(ErrorCode::kCorrupt, "{} is no image root", key.key);
+  return etcd::decode_json(key.value, key.key, [&](const etcd::Json& json) {
+    ImageRoot root{.name = key.key.substr(keys::kImageRoots.size()),
+                   .upload_id = json.at("upload_id"),
+                   .sequence = json.value("sequence", key.create_revision),
+                   .time = Timestamp(std::chrono::nanoseconds(json.at("time").get<int64_t>())),
+                   .label = etcd::decode_base64(json.at("label").get<std::string>()),
+                   .is_automatic = json.at("is_automatic"),
+                   .key_count = json.at("key_count")};
+    if (json.contains("image")) root.image = decode_revision(json.at("image"));
+    return root;
+  });
+}
+
+Result<ImageRootList> list_image_roots(etcd::KeyValueStore& etcd, std::string_view name_prefix,
+                                       const CallContext& context) {
+  etcd::Transaction read;
+  const auto stored = read.add_get(etcd::make_prefix_get(format_root_key(name_prefix)));
+  const auto result = TRY(etcd.execute(read, context));
+  ImageRootList list{result.revision};
+  for (const etcd::KeyValue& key : result.get_keys(stored)) list.roots.push_back(TRY(decode_image_root(key)));
+  std::ranges::sort(list.roots, {}, &ImageRoot::sequence);
+  return list;
+}
+
+Result<ImageRoot> begin_image_root(etcd::KeyValueStore& etcd, ImageRoot root, const UploadPin& pin,
+                                   const CallContext& context) {
+  CHECK(root.sequence == 0 && !root.image);
+  root.upload_id = pin.get_upload_id();
+  const std::optional<ImageRoot> stored = TRY(put_root(etcd, root, pin, 0, context));
+  if (!stored) return make_fenced_error(root);
+  if (stored->upload_id != root.upload_id) return make_error(ErrorCode::kExists, "{} already exists", root.name);
+  return *stored;
+}
+
+Status finish_image_root(etcd::KeyValueStore& etcd, const ImageRoot& root, const UploadPin& pin,
+                         const CallContext& context) {
+  CHECK(root.image.has_value());
+  if (TRY(put_root(etcd, root, pin, root.sequence, context)) != root) return make_fenced_error(root);
+  return {};
+}
+
+Status delete_image_root(etcd::KeyValueStore& etcd, const ImageRoot& root, const CallContext& context) {
+  const std::string key = format_root_key(root.name);
+  const std::optional<etcd::KeyValue> stored = TRY(etcd.get(key, context));
+  if (!stored || TRY(decode_image_root(*stored)).upload_id != root.upload_id) return {};
+  // The condition keeps a delayed copy from deleting a later root of the same name.
+  TRY(etcd.execute({{etcd::require_create_revision(key, stored->create_revision)}, {etcd::Delete{key}}}, context));
+  return {};
+}
+
+}  // namespace sparsefs::metadata

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "metadata/session.h"
+
+// An image is a copy of metadata keys as of one sequence, stored as a file in the chunk store. An image root is the
+// etcd key that retains an image and every revision that the image's keys reference. Its name starts with its user,
+// such as kBackupRootPrefix.
+//
+// A root is created in two steps. While it is pending, no collector deletes a chunk from before its sequence, so the
+// keys can be read at that sequence for as long as needed. A pending root lapses with the upload pin of its image.
+namespace sparsefs::metadata {
+
+inline constexpr uint64_t kMinImageRootFormatVersion = 2;
+inline constexpr std::string_view kBackupRootPrefix = "backup/";
+
+struct ImageRoot {
+  std::string name;                // The key is keys::kImageRoots + name.
+  format::UploadId upload_id = 0;  // Of the image's chunks.
+  etcd::Sequence sequence = 0;
+  Timestamp time;
+  std::string label;          // For display.
+  bool is_automatic = false;  // Maintenance may replace it by a newer one at any time.
+  uint64_t key_count = 0;
+  std::optional<format::Revision> image;  // Absent while the root is pending.
+
+  bool operator==(const ImageRoot&) const = default;
+};
+
+etcd::Put make_image_root_put(const ImageRoot& root);
+Result<ImageRoot> decode_image_root(const etcd::KeyValue& key);
+
+struct ImageRootList {
+  etcd::Sequence sequence = 0;   // At which the list was read.
+  std::vector<ImageRoot> roots;  // Oldest first, pending ones included.
+};
+Result<ImageRootList> list_image_roots(etcd::KeyValueStore& etcd, std::string_view name_prefix,
+                                       const CallContext& context);
+
+// Stores `root` as pending, and returns it with its sequence and the upload ID of `pin`. Fails with kExists if the name
+// is in use, and with kFenced if `pin` is invalid.
+Result<ImageRoot> begin_image_root(etcd::KeyValueStore& etcd, ImageRoot root, const UploadPin& pin,
+                                   const CallContext& context);
+// Stores the image of a pending root. Fails with kFenced if `pin` is invalid or the root was deleted.
+Status finish_image_root(etcd::KeyValueStore& etcd, const ImageRoot& root, const UploadPin& pin,
+                         const CallContext& context);
+Status delete_image_root(etcd::KeyValueStore& etcd, const ImageRoot& root, const CallContext& context);
+
+}  // namespace sparsefs::metadata

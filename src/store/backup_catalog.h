@@ -1,0 +1,31 @@
+#pragma once
+
+#include "metadata/image_roots.h"
+#include "store/store_factory.h"
+
+namespace sparsefs::store {
+
+// What a restore needs to start from the chunk store alone.
+struct RecoverySource {
+  std::vector<metadata::ImageRoot> backups;  // Finished ones, oldest first.
+  std::vector<etcd::Put> store_keys;         // Newer than the same keys in any backup.
+  std::unique_ptr<ChunkStore> store;         // Can be read while etcd is empty.
+};
+
+// The chunk store's own copy of the list of backups, which outlives etcd. Thread-safe.
+class BackupCatalog {
+ public:
+  virtual ~BackupCatalog() = default;
+
+  // Returns once the copy durably lists every finished backup of `backups`, which was read from etcd.
+  virtual Status publish_backups(const metadata::ImageRootList& backups, const CallContext& context) = 0;
+
+  // Waits up to `node_timeout` for store nodes that have not reported yet. Fails with kNotFound if none has.
+  virtual Result<RecoverySource> read_recovery_source(Duration node_timeout, const CallContext& context) = 0;
+};
+
+// Sends no request to etcd or to the store.
+Result<std::unique_ptr<BackupCatalog>> open_backup_catalog(const StoreOptions& options, net::HttpClient& http,
+                                                           etcd::KeyValueStore& etcd, const CallContext& context);
+
+}  // namespace sparsefs::store

@@ -1,0 +1,152 @@
+#include "store/cluster/node_backup_catalog.h"
+
+#include <charconv>
+
+#include "etcd/etcd_gateway.h"
+#include "metadata/keys.h"
+#include "store/cluster/cluster_store.h"
+
+namespace sparsefs::store {
+namespace {
+
+constexpr uint64_t kRecordVersion = 1;
+constexpr Duration kPollInterval{100};
+// A running node confirms within this time. If too few have, fewer copies suffice, as they do for a put.
+constexpr Duration kConfirmationTimeout = std::chrono::seconds(3);
+constexpr size_t kMinCopyCount = 2;
+
+class NodeBackupCatalog final : public BackupCatalog {
+ public:
+  NodeBackupCatalog(net::HttpClient& http, etcd::KeyValueStore& etcd, ErasureScheme scheme)
+      : http_(http), etcd_(etcd), scheme_(scheme) {}
+
+  Status publish_backups(const metadata::ImageRootList& backups, const CallContext& context) override {
+    etcd::Sequence newest_sequence = 0;
+    for (const metadata::ImageRoot& backup : backups.roots) {
+      if (backup.image) newest_sequence = backup.sequence;
+    }
+    const PlacementMap map = TRY(read_placement_map(etcd_, context));
+    size_t required_count = std::min<size_t>(scheme_.parity_fragments + 1, map.list_serving_nodes().size());
+    for (const Deadline deadline = make_deadline(kConfirmationTimeout);;) {
+      if (SteadyClock::now() >= deadline) required_count = std::min(required_count, kMinCopyCount);
+      const size_t count = TRY(count_confirmations(map, newest_sequence, context));
+      if (newest_sequence == 0 || count >= required_count) return {};
+      if (!sleep_unless_stopped(kPollInterval, context.stop_token) || context.is_expired()) {
+        return make_error(ErrorCode::kUnavailable, "only {} of the required {} store nodes have recorded backup {}",
+                          count, required_count, newest_sequence);
+      }
+    }
+  }
+
+  Result<RecoverySource> read_recovery_source(Duration node_timeout, const CallContext& context) override {
+    const CallContext wait_context = context.with_timeout(node_timeout);
+    for (;;) {
+      const std::vector<RecoveryRecord> records = TRY(read_records(context));
+      if (!records.empty()) {
+        const RecoveryRecord& newest = *std::ranges::max_element(records, {}, &RecoveryRecord::sequence);
+        PlacementMap map = TRY(PlacementMap::parse(newest.placement_map));
+        TRY(check_same_cluster(records, map.cluster_id()));
+        if (records.size() >= map.list_serving_nodes().size() || wait_context.is_expired()) {
+          return make_source(newest, std::move(map));
+        }
+      } else if (const auto placement = TRY(etcd_.get(metadata::keys::kStorePlacement, context))) {
+        // Nodes make no offer to an etcd cluster that is intact.
+        auto backups = TRY(metadata::list_image_roots(etcd_, metadata::kBackupRootPrefix, context)).roots;
+        std::erase_if(backups, [](const metadata::ImageRoot& backup) { return !backup.image; });
+        return make_source({0, placement->value, std::move(backups)}, TRY(PlacementMap::parse(placement->value)));
+      } else if (wait_context.is_expired()) {
+        return make_error(ErrorCode::kNotFound,
+                          "no store node has reported its backups to this etcd cluster: start the store nodes with "
+                          "meta.endpoints set to it");
+      }
+      sleep_unless_stopped(kPollInterval, context.stop_token);
+    }
+  }
+
+ private:
+  Result<size_t> count_confirmations(const PlacementMap& map, etcd::Sequence sequence, const CallContext& context) {
+    size_t count = 0;
+    const auto count_key = [&](const etcd::KeyValue& key) {
+      const std::optional<NodeIndex> node = map.find_member(key.key.substr(metadata::keys::kBackupCopies.size()));
+      etcd::Sequence confirmed = 0;
+      std::from_chars(key.value.data(), key.value.data() + key.value.size(), confirmed);
+      if (node && map.members()[*node].state != ServerState::kRemoved && confirmed >= sequence) ++count;
+      return Status();
+    };
+    TRY(etcd_.scan(std::string(metadata::keys::kBackupCopies), 0, count_key, context));
+    return count;
+  }
+
+  Result<std::vector<RecoveryRecord>> read_records(const CallContext& context) {
+    std::vector<RecoveryRecord> records;
+    const auto add_record = [&](const etcd::KeyValue& key) -> Status {
+      records.push_back(TRY(decode_recovery_record(key.value, key.key)));
+      return {};
+    };
+    TRY(etcd_.scan(metadata::keys::kRecoveryOffers, 0, add_record, context));
+    return records;
+  }
+
+  static Status check_same_cluster(const std::vector<RecoveryRecord>& records, const std::string& cluster_id) {
+    for (const RecoveryRecord& record : records) {
+      const std::string other_id = TRY(PlacementMap::parse(record.placement_map)).cluster_id();
+      if (other_id == cluster_id) continue;
+      return make_error(ErrorCode::kConflict,
+                        "store nodes of the clusters {} and {} use this etcd cluster: correct meta.endpoints on the "
+                        "foreign ones, and empty etcd again",
+                        cluster_id, other_id);
+    }
+    return {};
+  }
+
+  RecoverySource make_source(const RecoveryRecord& record, PlacementMap map) {
+    return {record.backups,
+            {{metadata::keys::kStorePlacement, record.placement_map}},
+            std::make_unique<ClusterStore>(http_, etcd_, std::move(map), scheme_)};
+  }
+
+  net::HttpClient& http_;
+  etcd::KeyValueStore& etcd_;
+  const ErasureScheme scheme_;
+};
+
+}  // namespace
+
+std::string encode_recovery_record(const RecoveryRecord& record) {
+  etcd::Json backups = etcd::Json::object();
+  for (const metadata::ImageRoot& backup : record.backups) {
+    const etcd::Put root = metadata::make_image_root_put(backup);
+    backups[root.key] = root.value;
+  }
+  return etcd::Json{{"version", kRecordVersion},
+                    {"sequence", record.sequence},
+                    {"placement_map", record.placement_map},
+                    {"backups", std::move(backups)}}
+      .dump();
+}
+
+Result<RecoveryRecord> decode_recovery_record(std::string_view text, std::string_view description) {
+  RecoveryRecord record;
+  std::map<std::string, std::string> roots;
+  const uint64_t version = TRY(etcd::decode_json(text, description, [&](const etcd::Json& json) {
+    if (json.at("version") == kRecordVersion) {
+      record = {json.at("sequence"), json.at("placement_map")};
+      json.at("backups").get_to(roots);
+    }
+    return json.at("version").get<uint64_t>();
+  }));
+  if (version != kRecordVersion) {
+    return make_error(ErrorCode::kUnsupported, "{} has version {}, and this sparsefs supports up to {}", description,
+                      version, kRecordVersion);
+  }
+  for (const auto& [key, value] : roots) record.backups.push_back(TRY(metadata::decode_image_root({key, value})));
+  std::ranges::sort(record.backups, {}, &metadata::ImageRoot::sequence);
+  return record;
+}
+
+std::unique_ptr<BackupCatalog> create_node_backup_catalog(net::HttpClient& http, etcd::KeyValueStore& etcd,
+                                                          ErasureScheme scheme) {
+  return std::make_unique<NodeBackupCatalog>(http, etcd, scheme);
+}
+
+}  // namespace sparsefs::store

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <atomic>
+
+#include "etcd/key_value_store.h"
+#include "store/chunk_store.h"
+
+namespace sparsefs::store {
+
+// Reports kNoSpace only after maintenance has had the chance to free garbage, and the space that compaction, drafts and
+// the automatic backup take.
+class ReclaimingStore final : public ChunkStore {
+ public:
+  ReclaimingStore(ChunkStore& store, etcd::KeyValueStore& etcd) : store_(store), etcd_(etcd) {}
+
+  Status put(format::UploadId upload_id, const format::VerifiedBlocks& chunk, const CallContext& context) override;
+  Result<format::VerifiedBlocks> get(const format::ChunkRef& chunk, ByteRange range,
+                                     const CallContext& context) override {
+    return store_.get(chunk, range, context);
+  }
+  bool is_stored(const format::ChunkRef& chunk, const CallContext& context) override {
+    return store_.is_stored(chunk, context);
+  }
+  Result<StoreUsage> get_usage(const CallContext& context) override { return store_.get_usage(context); }
+
+ private:
+  ChunkStore& store_;
+  etcd::KeyValueStore& etcd_;
+  std::atomic<Deadline> next_request_time_;  // Later than now if a request has just been in vain.
+};
+
+}  // namespace sparsefs::store

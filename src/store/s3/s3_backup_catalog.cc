@@ -1,0 +1,104 @@
+#include "store/s3/s3_backup_catalog.h"
+
+#include <charconv>
+#include <set>
+
+#include "etcd/etcd_gateway.h"
+#include "net/retry.h"
+#include "store/s3/s3_binding.h"
+#include "store/s3/s3_store.h"
+
+namespace sparsefs::store {
+namespace {
+
+constexpr std::string_view kObjectPrefix = "backups/";
+constexpr uint64_t kObjectVersion = 1;
+constexpr uint64_t kMaxObjectSize = 64 * kKiB;
+
+std::string format_backup_key(etcd::Sequence sequence) { return std::format("{}{}.json", kObjectPrefix, sequence); }
+
+class S3BackupCatalog final : public BackupCatalog {
+ public:
+  S3BackupCatalog(S3Options options, std::unique_ptr<S3Bucket> bucket, etcd::KeyValueStore& etcd)
+      : options_(std::move(options)), bucket_(std::move(bucket)), etcd_(etcd) {}
+
+  Status publish_backups(const metadata::ImageRootList& backups, const CallContext& context) override {
+    // A copy of the metadata in another etcd cluster must not replace the owner's backups.
+    const std::optional<std::string> marker = TRY(read_s3_binding(etcd_, context));
+    if (!marker) return make_error(ErrorCode::kConflict, "etcd is not bound to {}", options_.format_location());
+    TRY(check_s3_binding(*bucket_, etcd_, *marker, context));
+
+    std::set<etcd::Sequence> unlisted = TRY(list_sequences(context));
+    for (const metadata::ImageRoot& backup : backups.roots) {
+      if (unlisted.erase(backup.sequence) == 0 && backup.image) TRY(put_backup(backup, context));
+    }
+    for (const etcd::Sequence sequence : unlisted) {
+      if (sequence > backups.sequence) break;  // Begun after `backups` was read.
+      std::vector<std::string> keys{format_backup_key(sequence)};
+      TRY(net::retry_while_unavailable(context, [&] { return bucket_->delete_objects(keys, context); }));
+    }
+    return {};
+  }
+
+  Result<RecoverySource> read_recovery_source(Duration /*node_timeout*/, const CallContext& context) override {
+    RecoverySource source{.store = TRY(open_unbound_s3_store(options_, etcd_, context))};
+    for (const etcd::Sequence sequence : TRY(list_sequences(context))) {
+      Result<metadata::ImageRoot> backup = read_backup(sequence, context);
+      if (!has_error_code(backup, ErrorCode::kNotFound)) source.backups.push_back(TRY(std::move(backup)));
+    }
+    return source;
+  }
+
+ private:
+  Result<std::set<etcd::Sequence>> list_sequences(const CallContext& context) {
+    std::set<etcd::Sequence> sequences;
+    std::string continuation_token;
+    do {
+      const ObjectPage page = TRY(net::retry_while_unavailable(
+          context, [&] { return bucket_->list_objects(std::string(kObjectPrefix), continuation_token, context); }));
+      for (const ObjectPage::Object& object : page.objects) {
+        const std::string_view name = std::string_view(object.key).substr(kObjectPrefix.size());
+        etcd::Sequence sequence = 0;
+        std::from_chars(name.begin(), name.end(), sequence);
+        if (object.key == format_backup_key(sequence)) sequences.insert(sequence);
+      }
+      continuation_token = page.continuation_token;
+    } while (!continuation_token.empty());
+    return sequences;
+  }
+
+  Status put_backup(const metadata::ImageRoot& backup, const CallContext& context) {
+    const etcd::Put root = metadata::make_image_root_put(backup);
+    const Buffer body = Buffer::copy_from(
+        as_byte_span(etcd::Json{{"version", kObjectVersion}, {"key", root.key}, {"value", root.value}}.dump()));
+    return net::retry_while_unavailable(context, [&] {
+      return bucket_->put_object(format_backup_key(backup.sequence), body, /*only_if_absent=*/false, context);
+    });
+  }
+
+  Result<metadata::ImageRoot> read_backup(etcd::Sequence sequence, const CallContext& context) {
+    const std::string key = format_backup_key(sequence);
+    const Buffer body = TRY(
+        net::retry_while_unavailable(context, [&] { return bucket_->get_object(key, {0, kMaxObjectSize}, context); }));
+    const std::optional<etcd::KeyValue> root =
+        TRY(etcd::decode_json(as_string_view(body.span()), key, [](const etcd::Json& json) {
+          return json.at("version") == kObjectVersion ? std::optional(etcd::KeyValue{json.at("key"), json.at("value")})
+                                                      : std::nullopt;
+        }));
+    if (!root) return make_error(ErrorCode::kUnsupported, "the object {} has a version above {}", key, kObjectVersion);
+    return metadata::decode_image_root(*root);
+  }
+
+  const S3Options options_;
+  const std::unique_ptr<S3Bucket> bucket_;
+  etcd::KeyValueStore& etcd_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<BackupCatalog>> open_s3_backup_catalog(const S3Options& options, etcd::KeyValueStore& etcd,
+                                                              const CallContext& context) {
+  return std::make_unique<S3BackupCatalog>(options, TRY(open_s3_bucket(options, context)), etcd);
+}
+
+}  // namespace sparsefs::store

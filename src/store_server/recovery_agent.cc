@@ -1,0 +1,106 @@
+#include "store_server/recovery_agent.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/file.h"
+#include "metadata/format_version.h"
+#include "metadata/keys.h"
+
+namespace sparsefs::store_server {
+namespace {
+
+namespace keys = metadata::keys;
+
+constexpr Duration kPollInterval = std::chrono::seconds(1);
+constexpr Duration kRequestTimeout = std::chrono::seconds(2);
+
+}  // namespace
+
+RecoveryAgent::RecoveryAgent(std::string node_name, const std::filesystem::path& data_directory, net::HttpClient& http,
+                             etcd::KeyValueStore& etcd, std::vector<std::string> endpoints)
+    : node_name_(std::move(node_name)),
+      path_(data_directory / "recovery.json"),
+      etcd_(etcd),
+      unbound_etcd_(http, {.endpoints = std::move(endpoints), .is_restorer = true}) {
+  auto record = read_file(path_).and_then(
+      [&](const std::string& text) { return store::decode_recovery_record(text, path_.string()); });
+  if (record) {
+    record_ = *std::move(record);
+  } else if (record.error().code != ErrorCode::kNotFound) {
+    spdlog::warn("{}; it will be copied from etcd again", record.error().message);
+  }
+}
+
+Result<std::optional<store::PlacementMap>> RecoveryAgent::offer_record_if_etcd_is_empty(const CallContext& context) {
+  if (!record_) return std::nullopt;
+  const std::string offer_key = keys::kRecoveryOffers + node_name_;
+  etcd::Transaction read;
+  const auto placement = read.add_get({.key = keys::kStorePlacement, .count_only = true});
+  const auto offer = read.add_get({.key = offer_key, .count_only = true});
+  const auto state = TRY(unbound_etcd_.execute(read, context));
+  if (state.get_count(placement) > 0) return std::nullopt;
+  if (state.get_count(offer) == 0) {
+    TRY(unbound_etcd_.execute({{etcd::require_absent(keys::kStorePlacement)},
+                               {etcd::Put{offer_key, store::encode_recovery_record(*record_)}}},
+                              context));
+    spdlog::warn(
+        "etcd has lost the cluster's metadata; this node lists {} backups for `sparsefs metadata restore "
+        "--from-store`",
+        record_->backups.size());
+  }
+  return TRY(store::PlacementMap::parse(record_->placement_map));
+}
+
+Result<bool> RecoveryAgent::copy_record(const std::string& cluster_id, const CallContext& context) {
+  // The map is large and rarely changes, so it is read only if it has.
+  etcd::Transaction read{{etcd::require_present(keys::kStorePlacement),
+                          etcd::require_mod_revision(keys::kStorePlacement, placement_revision_)}};
+  const std::string confirmation_key = std::string(keys::kBackupCopies) + node_name_;
+  const auto placement = read.add_get({keys::kStorePlacement}, etcd::Branch::kFailure);
+  const auto confirmation = read.add_get({confirmation_key}, etcd::Branch::kBoth);
+  const auto roots = read.add_get(
+      etcd::make_prefix_get(std::format("{}{}", keys::kImageRoots, metadata::kBackupRootPrefix)), etcd::Branch::kBoth);
+  const auto state = TRY(etcd_.execute(read, context));
+  const etcd::KeyValue* changed_map = state.succeeded ? nullptr : state.find_key(placement);
+  if (!state.succeeded && changed_map == nullptr) return false;
+  if (changed_map != nullptr && TRY(store::PlacementMap::parse(changed_map->value)).cluster_id() != cluster_id) {
+    return true;
+  }
+
+  store::RecoveryRecord record{state.revision, changed_map != nullptr ? changed_map->value : record_->placement_map};
+  for (const etcd::KeyValue& key : state.get_keys(roots)) {
+    if (auto root = TRY(metadata::decode_image_root(key)); root.image) record.backups.push_back(std::move(root));
+  }
+  std::ranges::sort(record.backups, {}, &metadata::ImageRoot::sequence);
+  if (changed_map != nullptr || record.backups != record_->backups) {
+    TRY(write_file(path_, store::encode_recovery_record(record)));
+    record_ = record;
+  }
+  if (changed_map != nullptr) placement_revision_ = changed_map->mod_revision;
+
+  const etcd::KeyValue* confirmed = state.find_key(confirmation);
+  // A restore deletes the confirmation, and may bring back an announcement from before an upgrade.
+  if (confirmed == nullptr) TRY(metadata::announce_store_version(etcd_, node_name_, context));
+  if (confirmed == nullptr || confirmed->value != record.format_confirmation()) {
+    TRY(etcd_.execute({.on_success = {etcd::Put{confirmation_key, record.format_confirmation()}}}, context));
+  }
+  return true;
+}
+
+void RecoveryAgent::run_until_stopped(const std::string& cluster_id, const std::stop_token& stop_token) {
+  const auto make_context = [&] {
+    return CallContext{make_deadline(kRequestTimeout), Priority::kMaintenance, stop_token};
+  };
+  bool was_successful = true;
+  do {
+    const Result<bool> has_placement_map = copy_record(cluster_id, make_context());
+    // After a failure, the next round repeats the offer.
+    if (!has_placement_map.value_or(false)) std::ignore = offer_record_if_etcd_is_empty(make_context());
+    if (!has_placement_map && was_successful && !stop_token.stop_requested()) {
+      spdlog::warn("cannot update {}: {}", path_.string(), has_placement_map.error().message);
+    }
+    was_successful = has_placement_map.has_value();
+  } while (sleep_unless_stopped(kPollInterval, stop_token));
+}
+
+}  // namespace sparsefs::store_server

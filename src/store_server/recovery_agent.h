@@ -1,0 +1,37 @@
+#pragma once
+
+#include <filesystem>
+
+#include "store/cluster/node_backup_catalog.h"
+#include "store/cluster/placement.h"
+
+namespace sparsefs::store_server {
+
+// Keeps the node's RecoveryRecord equal to etcd's state, and offers it to an etcd cluster that has lost that state.
+// Not thread-safe.
+class RecoveryAgent {
+ public:
+  // `etcd` is the node's own client, which never sees a partial restore. `endpoints` are its endpoints.
+  RecoveryAgent(std::string node_name, const std::filesystem::path& data_directory, net::HttpClient& http,
+                etcd::KeyValueStore& etcd, std::vector<std::string> endpoints);
+
+  // If the node has a record and etcd has no placement map, makes the offer and returns the record's map. The node must
+  // then serve with that map, so that a restore can read the backup.
+  Result<std::optional<store::PlacementMap>> offer_record_if_etcd_is_empty(const CallContext& context);
+
+  // Polls etcd until a stop is requested. It ignores a placement map with another ID than `cluster_id`.
+  void run_until_stopped(const std::string& cluster_id, const std::stop_token& stop_token);
+
+ private:
+  // Returns false if etcd has no placement map.
+  Result<bool> copy_record(const std::string& cluster_id, const CallContext& context);
+
+  const std::string node_name_;
+  const std::filesystem::path path_;
+  etcd::KeyValueStore& etcd_;
+  etcd::EtcdClient unbound_etcd_;  // Also reaches an etcd cluster that `etcd_` refuses.
+  std::optional<store::RecoveryRecord> record_;
+  etcd::Sequence placement_revision_ = 0;  // Of `record_`, once this process has confirmed it.
+};
+
+}  // namespace sparsefs::store_server

@@ -1,0 +1,209 @@
+"""Backups retain their file data, and bring a cluster back after the loss of every etcd disk."""
+
+import errno
+import json
+import os
+import random
+import shutil
+
+import pytest
+
+from harness.cluster import wait_until
+from support.cold_files import MIB, publish_file
+from support.maintenance_support import (
+    assert_committed,
+    collect_garbage,
+    commit_deltas,
+    get_maintenance_metric,
+    measure_stored_bytes,
+    run_fsck,
+)
+
+CONFIG = {"maintenance.interval": "100ms", "maintenance.collection_interval": "100ms", "mount.io_timeout": "2s"}
+STORE_NODES = ["store-0", "store-1", "store-2"]
+
+
+def list_backups(cluster, *arguments):
+    return json.loads(cluster.run_with_config("metadata", "backups", "--json", *arguments).stdout)
+
+
+def take_backup(cluster, *arguments):
+    return json.loads(cluster.run_with_config("metadata", "backup", "--json", *arguments).stdout)["id"]
+
+
+def wait_for_new_automatic_backup(cluster):
+    """Returns once the store lists an automatic backup that began after this call."""
+    # The first one may have begun earlier, and a backup is deleted only after its successor is published.
+    for _ in range(2):
+        known_ids = {backup["id"] for backup in list_backups(cluster)}
+
+        def has_only_new_backups(known_ids=known_ids):
+            ids = {backup["id"] for backup in list_backups(cluster) if backup["kind"] == "automatic"}
+            return ids and not ids & known_ids
+
+        wait_until(has_only_new_backups, "an automatic backup")
+
+
+def lose_etcd_disks(cluster):
+    nodes = cluster.list_nodes("meta")
+    for node in nodes:
+        if node["running"]:
+            cluster.kill(node["name"])
+    for node in nodes:
+        shutil.rmtree(node["data_dir"])
+    cluster.restart(*(node["name"] for node in nodes))
+
+
+def count_collections(cluster, outcome):
+    return get_maintenance_metric(cluster, f'maintenance_{outcome}_total{{task="collection"}}')
+
+
+def wait_for_failed_collection(cluster):
+    failure_count = count_collections(cluster, "failures")
+    wait_until(lambda: count_collections(cluster, "failures") > failure_count, "a collection to fail")
+
+
+def list_stored_objects(cluster):
+    """Returns the bucket's chunks, or the number of fragments on each store node."""
+    if cluster.minio:
+        return cluster.minio.list_objects("sparsefs/chunks/")
+    return [cluster.get_metric(name, "node_fragments") for name in STORE_NODES]
+
+
+def has_contents(path, contents):
+    try:
+        return path.read_bytes() == contents
+    except OSError:
+        return False
+
+
+@pytest.mark.parametrize("backend", ["nodes", "s3"])
+def test_running_mounts_recover_from_the_store_alone(start_cluster, backend):
+    config = CONFIG | {"maintenance.backup_interval": "1s", "maintenance.io_timeout": "2s"}
+    cluster = start_cluster(meta=1, backend=backend, config=config)
+    directory, remote_directory = (mount / "run" for mount in cluster.mounts)
+    directory.mkdir()
+    first = publish_file(directory / "model", 6 * MIB)
+    manual_id = take_backup(cluster)
+    second = publish_file(directory / "model", 5 * MIB)
+    history = cluster.get_log(directory / "model")
+    wait_for_new_automatic_backup(cluster)
+    cluster.restart("maintenance-0", config={"maintenance.backup_interval": "1h"})
+    publish_file(directory / "model", MIB)
+    (directory / "late").write_bytes(b"after the last backup")
+    assert len((remote_directory / "model").read_bytes()) == MIB
+
+    lose_etcd_disks(cluster)
+    wait_for_failed_collection(cluster)
+    stored_objects = list_stored_objects(cluster)
+    for operation in (os.listdir, lambda path: open(path / "model", "rb"), lambda path: open(path / "new", "wb")):
+        with pytest.raises(OSError) as failure:
+            operation(directory)
+        assert failure.value.errno == errno.EIO
+    assert cluster.run_with_config("gc", check=False).returncode == 1
+    assert manual_id in [backup["id"] for backup in list_backups(cluster, "--from-store")]
+    with pytest.raises(RuntimeError, match="restore"):
+        cluster.add_mount()
+    wait_for_failed_collection(cluster)
+    assert list_stored_objects(cluster) == stored_objects
+
+    cluster.run_with_config("metadata", "restore", "--from-store")
+    if cluster.minio:
+        cluster.minio.send_request("DELETE", "sparsefs/owner.json")
+    for path in (directory, remote_directory):
+        wait_until(lambda path=path: has_contents(path / "model", second), "the restored revision")
+        assert os.listdir(path) == ["model"]
+    assert cluster.get_log(directory / "model") == history
+    third = publish_file(directory / "model", 2 * MIB)
+    collect_garbage(cluster, "--keep", 1)
+    assert has_contents(remote_directory / "model", third)
+    assert run_fsck(cluster) == []
+
+    cluster.run_with_config("metadata", "restore", "--from-store", "--id", manual_id, "--overwrite")
+    wait_until(lambda: has_contents(remote_directory / "model", first), "the revision of the manual backup")
+    assert run_fsck(cluster) == []
+
+
+def test_recovery_after_a_power_loss_finds_data_on_a_node_that_joined_after_the_backup(start_cluster):
+    cluster = start_cluster(meta=1, stores=1, config=CONFIG | {"store.parity_fragments": 0})
+    contents = publish_file(cluster.mounts[0] / "model", 16 * MIB)
+    take_backup(cluster)
+    cluster.add_node("store")
+    cluster.run_with_config("nodes", "drain", "store-0")
+    wait_until(lambda: cluster.run_with_config("nodes", "remove", "store-0", check=False).returncode == 0, "the drain")
+    for name in cluster.get_running_pids():
+        cluster.kill(name)
+    lose_etcd_disks(cluster)
+    cluster.restart("store-1")
+    cluster.run_with_config("metadata", "restore", "--from-store")
+    cluster.restart("mount-0", "mount-1", "maintenance-0")
+    assert_committed(cluster, "model", contents)
+    assert run_fsck(cluster) == []
+
+
+def test_backup_outlives_commits_compaction_and_removal_until_it_is_deleted(start_cluster, tmp_path):
+    cluster = start_cluster(meta=1, config=CONFIG)
+    path = cluster.mounts[0] / "model"
+    contents = bytearray(publish_file(path, 8 * MIB))
+    cluster.kill("maintenance-0")
+    commit_deltas(path, contents, random.Random(1), 2000, 1, 64)
+    replaced_id = take_backup(cluster, tmp_path / "backup")
+    backup_id = take_backup(cluster, tmp_path / "backup")
+    assert [backup["id"] for backup in list_backups(cluster) if backup["kind"] == "manual"] == [backup_id]
+    assert str(replaced_id) in cluster.run_with_config("metadata", "delete-backup", replaced_id, check=False).stderr
+    cluster.restart("maintenance-0")
+    wait_until(lambda: get_maintenance_metric(cluster, "compaction_replaced_heads_total") > 0, "compaction")
+    for _ in range(9):
+        publish_file(path, MIB)
+    path.unlink()
+    assert collect_garbage(cluster, "--keep", 1)["backup_bytes"] > 8 * MIB
+
+    cluster.run_with_config("metadata", "restore", "--overwrite", tmp_path / "backup")
+    assert_committed(cluster, "model", contents)
+    wait_until(lambda: has_contents(path, contents), "the restored file on the running mount")
+    assert run_fsck(cluster) == []
+
+    path.unlink()
+    cluster.run_with_config("metadata", "delete-backup", backup_id)
+    wait_until(lambda: measure_stored_bytes(cluster) < MIB, "the backup's data to be collected")
+
+
+def test_automatic_backup_is_replaced_early_once_it_alone_retains_much_data(start_cluster):
+    cluster = start_cluster(meta=1, maintenance=0, config=CONFIG)
+    publish_file(cluster.mounts[0] / "kept", 4 * MIB)
+    publish_file(cluster.mounts[0] / "removed", 8 * MIB)
+    cluster.add_node("maintenance")
+    (first,) = wait_until(lambda: list_backups(cluster), "the first automatic backup")
+    (cluster.mounts[0] / "removed").unlink()
+    wait_until(lambda: measure_stored_bytes(cluster) < 5 * MIB, "the removed file to be collected")
+    (second,) = list_backups(cluster)
+    assert second["id"] > first["id"]
+    pass_count = count_collections(cluster, "passes")
+    wait_until(lambda: count_collections(cluster, "passes") > pass_count + 3, "more collections")
+    assert list_backups(cluster) == [second]
+
+
+def test_writer_gets_the_space_of_garbage_and_of_the_automatic_backup(start_cluster):
+    config = {"store.parity_fragments": 0, "store_node.capacity": "64MiB", "maintenance.collection_interval": "1h"}
+    cluster = start_cluster(meta=1, stores=1, maintenance=0, config=config)
+    publish_file(cluster.mounts[0] / "removed", 40 * MIB)
+    cluster.add_node("maintenance")
+    wait_until(lambda: list_backups(cluster) and count_collections(cluster, "passes"), "a backup and a collection")
+    (cluster.mounts[0] / "removed").unlink()
+    assert_committed(cluster, "model", publish_file(cluster.mounts[0] / "model", 40 * MIB))
+    assert cluster.get_stats(0)["space_requests"] > 0
+    assert list_backups(cluster)
+
+
+def test_backup_file_is_written_while_the_store_is_down(start_cluster, tmp_path):
+    cluster = start_cluster(meta=1, maintenance=0, config={"maintenance.io_timeout": "1s"})
+    contents = publish_file(cluster.mounts[0] / "model", MIB)
+    for name in STORE_NODES:
+        cluster.kill(name)
+    result = cluster.run_with_config("metadata", "backup", tmp_path / "backup", check=False)
+    assert result.returncode == 1
+    assert "collection may delete" in result.stderr
+    assert list_backups(cluster) == []
+    cluster.restart(*STORE_NODES)
+    cluster.run_with_config("metadata", "restore", "--overwrite", tmp_path / "backup")
+    assert_committed(cluster, "model", contents)

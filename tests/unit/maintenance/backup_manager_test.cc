@@ -1,0 +1,165 @@
+#include "maintenance/collector.h"
+#include "maintenance/memory_cluster.h"
+#include "maintenance/metadata_image.h"
+#include "metadata/keys.h"
+#include "store/reclaiming_store.h"
+#include "support/manual_clock.h"
+
+namespace sparsefs::maintenance {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kFileSize = 256 * kKiB;
+
+class Backups : public testing::Test, protected MemoryCluster {
+ protected:
+  Backups() : MemoryCluster(4 * kFileSize) {}
+
+  std::vector<metadata::ImageRoot> list_backups() {
+    return unwrap(metadata::list_image_roots(etcd, metadata::kBackupRootPrefix, context)).roots;
+  }
+
+  // Returns the contents of the file's head in `backup`.
+  std::string read_from_backup(const metadata::ImageRoot& backup) {
+    std::string contents;
+    const auto read_head = [&](const etcd::Put& key) -> Status {
+      if (key.key != metadata::keys::format_head(id)) return {};
+      contents = read_revision(TRY(metadata::decode_commit({key.key, key.value})).entry.head.revision);
+      return {};
+    };
+    unwrap(read_image(store, backup.image.value(), read_head, contexts));
+    return contents;
+  }
+
+  // Runs `action` once, inside the next store request.
+  void run_in_next_request(std::function<void()> action) {
+    store.before_request = [action = std::move(action), has_run = false]() mutable {
+      if (!std::exchange(has_run, true)) action();
+      return Status();
+    };
+  }
+
+  const metadata::InodeId id = create_file("file");
+  const std::string first_contents = overwrite_file(id, kFileSize);
+};
+
+TEST_F(Backups, PendingRootRetainsOlderChunksUntilItsProcessIsFenced) {
+  auto backup_session = unwrap(metadata::start_session(etcd, {"backup"}, context));
+  const auto pin = unwrap(backup_session->create_upload_pin(context));
+  metadata::ImageRoot root = unwrap(metadata::begin_image_root(etcd, {"snapshot/1"}, *pin, context));
+  EXPECT_ERROR(metadata::begin_image_root(etcd, {"snapshot/1"}, *unwrap(session->create_upload_pin(context)), context),
+               kExists);
+  overwrite_file(id, kFileSize);
+  unwrap(names->unlink({metadata::kRootInodeId, "file"}, context));
+  wait_for_unpinning();
+  unwrap(collect_garbage(etcd, store, {}, {100ms}));
+  EXPECT_EQ(store.count_stored_bytes() / kFileSize, 1);
+
+  backup_session.reset();
+  collect_unpinned_garbage();
+  EXPECT_EQ(store.count_stored_bytes(), 0);
+  root.image = format::Revision();
+  EXPECT_ERROR(metadata::finish_image_root(etcd, root, *pin, context), kFenced);
+  EXPECT_TRUE(unwrap(metadata::list_image_roots(etcd, "", context)).roots.empty());
+}
+
+TEST_F(Backups, BackupIsWholeIfItsFileIsRemovedAndCollectedWhileItIsTaken) {
+  run_in_next_request([&] {
+    unwrap(names->unlink({metadata::kRootInodeId, "file"}, context));
+    wait_for_unpinning();
+    unwrap(collect_garbage(etcd, store, {}, {100ms}));
+  });
+  const metadata::ImageRoot backup = unwrap(backups.take_manual_backup(*session, ""));
+  EXPECT_GT(collect_unpinned_garbage().backup_bytes, kFileSize);
+  EXPECT_TRUE(read_from_backup(backup) == first_contents);
+  unwrap(backups.delete_backup(backup.sequence));
+  collect_unpinned_garbage();
+  EXPECT_EQ(store.count_stored_bytes(), 0);
+  EXPECT_TRUE(catalog.backups.empty());
+}
+
+TEST_F(Backups, ResentTransactionsLeaveOneBackup) {
+  etcd.set_fault_hook([](const etcd::Transaction&) { return MemoryKeyValueStore::Fault::kResent; });
+  unwrap(backups.replace_automatic_backup(*session));
+  unwrap(backups.replace_automatic_backup(*session));
+  ASSERT_EQ(list_backups().size(), 1);
+  EXPECT_EQ(catalog.backups, list_backups());
+}
+
+TEST_F(Backups, AutomaticBackupIsDueAfterItsIntervalAndStaysUntilTheStoreListsItsSuccessor) {
+  EXPECT_TRUE(unwrap(backups.replace_automatic_backup_if_due(*session, 1h, get_wall_time())));
+  const metadata::ImageRoot first = list_backups().at(0);
+  EXPECT_FALSE(unwrap(backups.replace_automatic_backup_if_due(*session, 1h, first.time + 59min)));
+  const std::string second_contents = overwrite_file(id, kFileSize);
+  catalog.refuses_changes = true;
+  EXPECT_ERROR(backups.replace_automatic_backup_if_due(*session, 1h, first.time + 1h), kUnavailable);
+  collect_unpinned_garbage({.retention = metadata::RetentionPolicy{1}});
+  EXPECT_TRUE(read_from_backup(catalog.backups.at(0)) == first_contents);
+
+  catalog.refuses_changes = false;
+  unwrap(backups.delete_replaced_backups());
+  ASSERT_EQ(catalog.backups.size(), 1);
+  EXPECT_TRUE(read_from_backup(catalog.backups[0]) == second_contents);
+}
+
+TEST_F(Backups, LostImageStopsCollectionUnlessTheBackupIsAutomatic) {
+  const CollectionOptions options{
+      .release_automatic_backup = [&] { return backups.release_automatic_backup(*session); }};
+  unwrap(backups.replace_automatic_backup(*session));
+  store.unreadable_chunk = list_backups().at(0).image->root;
+  EXPECT_TRUE(collect_garbage(etcd, store, options, contexts));
+
+  const metadata::ImageRoot manual = unwrap(backups.take_manual_backup(*session, ""));
+  store.unreadable_chunk = manual.image->root;
+  const auto report = collect_garbage(etcd, store, options, contexts);
+  ASSERT_FALSE(report);
+  EXPECT_TRUE(report.error().message.contains(std::format("backup {}", manual.sequence)));
+  EXPECT_EQ(store.sweeps.size(), 1);
+}
+
+TEST_F(Backups, PutThatFindsTheStoreFullGetsTheSpaceOfTheAutomaticBackupAndOfDrafts) {
+  overwrite_file(create_file("removed"), kFileSize);
+  commit_writes(unwrap(session->pin_head(id, {}, context)), {{{0, kFileSize}, generate_bytes(kFileSize)}}, kFileSize,
+                true);
+  unwrap(backups.replace_automatic_backup(*session));
+  unwrap(names->unlink({metadata::kRootInodeId, "removed"}, context));
+  wait_for_unpinning();
+
+  ManualClock clock;
+  Collector collector({etcd, *session, store, backups, nullptr, clock}, {}, contexts);
+  const std::jthread maintenance([&](const std::stop_token& stop_token) {
+    while (sleep_unless_stopped(10ms, stop_token)) EXPECT_TRUE(collector.serve_space_request());
+  });
+  store::ReclaimingStore reclaiming_store(store, etcd);
+  const auto pin = unwrap(session->create_upload_pin(context));
+  const auto put_chunk = [&] {
+    const Buffer bytes = Buffer::copy_from(as_byte_span(generate_bytes(kFileSize / 4)));
+    return reclaiming_store.put(pin->get_upload_id(), format::VerifiedBlocks::create_chunk(bytes), context);
+  };
+  for (int index = 0; index < 11; ++index) ASSERT_TRUE(put_chunk()) << index;
+  EXPECT_ERROR(put_chunk(), kNoSpace);
+  EXPECT_TRUE(read_from_backup(list_backups().at(0)) == first_contents);
+}
+
+TEST_F(Backups, ImageKeepsKeysAcrossPagesAndRefusesDamagedOnes) {
+  std::vector<std::pair<std::string, std::string>> expected;
+  ImageWriter writer(store, 1, contexts, 100);
+  for (size_t index = 0; index < 200; ++index) {
+    const auto& [key, value] = expected.emplace_back(generate_bytes(1 + index % 7), generate_bytes(index));
+    unwrap(writer.add_key({key, value}));
+  }
+  decltype(expected) actual;
+  const auto add_key = [&](const etcd::Put& key) {
+    actual.emplace_back(key.key, key.value);
+    return Status();
+  };
+  unwrap(read_image(store, unwrap(writer.finish_image()), add_key, contexts));
+  EXPECT_EQ(actual, expected);
+  EXPECT_ERROR(decode_image_page(as_byte_span("SFMI\x02"), add_key), kUnsupported);
+  EXPECT_ERROR(decode_image_page(as_byte_span("SFMI\x01\x01k\x05val"), add_key), kCorrupt);
+  EXPECT_ERROR(decode_image_page(as_byte_span("SFTN\x01"), add_key), kCorrupt);
+}
+
+}  // namespace
+}  // namespace sparsefs::maintenance
