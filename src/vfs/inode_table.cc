@@ -196,7 +196,7 @@ bool InodeTable::try_replace_base(const KernelInodePointer& node, const metadata
                                   const FileFactory& create_file) {
   MutexLock lock(mutex_);
   InodeState& state = access_state(*node);
-  return node->get_handles().try_replace_file([&]() -> std::shared_ptr<overlay::OpenFile> {
+  return node->get_handles().try_replace_file([&]() REQUIRES(mutex_) -> std::shared_ptr<overlay::OpenFile> {
     if (!state.open.file || state.open.file->get_state().is_dirty) return nullptr;
     if (base.inode.id != state.inode.id || base.inode.head.get_order() < state.min_base_order) return nullptr;
     set_base(*node, base.inode);
