@@ -52,13 +52,16 @@ void raise_descriptor_limit() {
   ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-// glibc reserves 8 MiB for each thread's stack and 64 MiB for each of hundreds of arenas. Under RLIMIT_AS those would
-// leave nothing for buffers, and a failed allocation ends the process.
-void fit_address_space_limit() {
+// glibc creates up to 8 malloc arenas per core, and each keeps the memory that its threads have freed
+// (journal/write-memory.md). Each also reserves 64 MiB, and each stack 8 MiB. Under RLIMIT_AS that would leave nothing
+// for buffers, and a failed allocation ends the process.
+void limit_thread_memory() {
   constexpr uint64_t kArenaSize = 64 * kMiB;
-  rlimit limit = {};
-  if (::getrlimit(RLIMIT_AS, &limit) != 0 || limit.rlim_cur == RLIM_INFINITY) return;
-  ::mallopt(M_ARENA_MAX, static_cast<int>(std::clamp<uint64_t>(limit.rlim_cur / 8 / kArenaSize, 1, 256)));
+  constexpr uint64_t kMaxArenaCount = 16;
+  rlimit limit = {RLIM_INFINITY, RLIM_INFINITY};
+  ::getrlimit(RLIMIT_AS, &limit);
+  ::mallopt(M_ARENA_MAX, static_cast<int>(std::clamp<uint64_t>(limit.rlim_cur / 8 / kArenaSize, 1, kMaxArenaCount)));
+  if (limit.rlim_cur == RLIM_INFINITY) return;
   pthread_attr_t attributes;
   ::pthread_attr_init(&attributes);
   ::pthread_attr_setstacksize(&attributes, kMiB);
@@ -70,7 +73,7 @@ void fit_address_space_limit() {
 }  // namespace sparsefs::cli
 
 int main(int argc, char** argv) {
-  sparsefs::cli::fit_address_space_limit();
+  sparsefs::cli::limit_thread_memory();
   if (argc == 2 && argv[1] == sparsefs::fuse::kBarrierHelperCommand) return sparsefs::fuse::run_barrier_helper();
   std::signal(SIGPIPE, SIG_IGN);
   sparsefs::cli::raise_descriptor_limit();
