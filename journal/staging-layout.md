@@ -39,8 +39,8 @@ reads. Truncation needs no mechanism of its own: it is a range of zeros over the
 - Overwritten bytes hold their space until their segment has no reference left. Layers are therefore sealed by bytes
   written, not by bytes live.
 - A reused segment holds old data. If the kernel fails to write a page back and drops it, a later read would return
-  that old data with no error. Each read therefore asks the stripe for writeback errors (`sync_file_range` on a range
-  past the end reports them without waiting), and fails if there was one since the segment was allocated.
+  that old data with no error. Each read at first asked the stripe for writeback errors (`sync_file_range` on a range
+  past the end reports them without waiting). It now verifies a checksum; see the last section.
 - The kernel writes the pool back every 30 s while the mount is busy. The pool is truncated after 5 idle seconds.
 
 ## Where layers are cut
@@ -52,3 +52,22 @@ leaves the unfinished last window of the 32 most recent runs in the new layer. A
 
 Layer size adapts: 16 MiB while the uploads keep up, so that an fsync has little left to wait for, and a quarter of the
 staging area while they do not, so that fewer runs are cut.
+
+## Checksums in place of writeback errors
+
+Asking for writeback errors trusts the filesystem. On overlayfs under Linux 6.12, `sync_file_range` reports none, and a
+failing disk committed a reused segment's old bytes. A disk that returns wrong bytes without an error was never covered.
+
+| Option | Why not |
+|---|---|
+| `fdatasync` before each read | Writes every staged byte to the disk, and still trusts it |
+| One checksum per write, in the range map | A 4 KiB read would verify 1 MiB, and adjacent writes could no longer merge into one range |
+| One checksum per segment | The same for every tiny piece |
+| **A CRC-64 of each 4 KiB page, in memory** | Chosen: 2 KiB per segment, and a read verifies at most two pages more than it returns |
+
+Small writes share a page, so its checksum must be extended in order. Writers used to reserve offsets in 16 shared
+segments and copy concurrently. Now a writer takes a partly filled segment for itself, appends, and puts it back. The
+checksum is computed from the application's bytes and never from the disk, so a later append cannot hide damage.
+
+A read no longer makes the extra system call. The two passes were not measurable in the mount's CPU time
+([figures](open-file-classes.md#speed)).
