@@ -42,3 +42,8 @@ The timeout protects only progress. Safety comes from the commit, which is condi
 - **`close` returns before RELEASE**, which is what ends a `flock`. A nonblocking attempt right after it would fail where
   a local disk succeeds, so such an attempt retries for 250 ms. Upgrades were exempt at first, so that two SQLite readers
   would not hold each other up, and a test of close and upgrade failed at once under load.
+
+## Under faults
+
+Six processes on three mounts incremented one counter under `flock` while etcd's leader was killed four times. All 527
+increments succeeded and were counted, 85 to 93 for each process (one run).

@@ -8,6 +8,7 @@ import os
 import signal
 import sqlite3
 import struct
+import time
 
 import pytest
 
@@ -348,3 +349,16 @@ def test_silent_host_loses_its_lock_within_30_seconds_and_cannot_commit_under_it
     file = testbed.open_file(file.path, expected=remote_file.expected)
     fcntl.flock(file.descriptor, fcntl.LOCK_EX)
     file.assert_contents()
+
+
+def test_maintenance_releases_the_locks_of_a_dead_host_that_nobody_waits_for(cluster):
+    holder = os.open(cluster.mounts[0] / "lock", os.O_RDONLY | os.O_CREAT)
+    fcntl.flock(holder, fcntl.LOCK_EX)
+    cluster.kill("mount-0")
+    deadline = time.monotonic() + DEAD_HOST_SECONDS
+    with contextlib.suppress(OSError):
+        os.close(holder)
+    maintenance = cluster.list_nodes("maintenance")[0]["name"]
+    wait_until(lambda: "releasing the file locks" in cluster.read_node_log(maintenance), timeout=DEAD_HOST_SECONDS)
+    with open(cluster.mounts[1] / "lock", "rb") as file:
+        wait_until(lambda: try_lock(fcntl.flock, file.fileno()), "the lock", timeout=deadline - time.monotonic())
