@@ -1,6 +1,7 @@
 # Metadata transactions: no conflicts, exactly once, few round trips
 
-Figures are from three etcd members on one shared 32-core virtual machine, with the load average given.
+Figures are from three etcd members on one shared 32-core virtual machine, with the load average given. A commit has
+since gained a condition on the order of commits: see [delayed-commits.md](delayed-commits.md).
 
 ## Pinning the head of a hot file
 

@@ -13,8 +13,11 @@
 namespace sparsefs::metadata {
 namespace {
 
-// How long a commit lets an older attempt of another host finish, at most.
+// How long a commit lets an older attempt of another host finish.
 constexpr Duration kWaiterTimeout{2000};
+// When etcd is overloaded, the other hosts are as slow as this one, and the timeout alone is no evidence that they have
+// stopped.
+constexpr size_t kMinRoundsBeforeEviction = 3;
 
 // Learns the outcome of the commits that were sent on one pin, and keeps the pin's state in step with etcd. Each
 // commit is conditional on the pin's commit key and writes its record there. An empty value is a cancellation.
@@ -177,8 +180,8 @@ class Committer {
       needs_check = !conditions;
       if (conditions) {
         if (auto applied = TRY(send_attempt(*conditions))) return *std::move(applied);
-        // One slow attempt is no evidence that another host has stopped.
-        const bool may_evict = waits_for_others_ && round > 0 && SteadyClock::now() >= eviction_time;
+        const bool may_evict =
+            waits_for_others_ && round >= kMinRoundsBeforeEviction && SteadyClock::now() >= eviction_time;
         if (may_evict && TRY(waiter_->evict_older_waiters(etcd_, start_revision_, context_))) continue;
       }
       if (round > 0 && !backoff.wait(context_)) TRY(check_context(context_, "committing to a contended file"));

@@ -71,7 +71,7 @@ class CommitOrderTest : public testing::Test {
   // A short timeout makes a commit evict a waiter soon. On a slow machine it may need several calls.
   etcd::Sequence commit(Host& host, const CommitRequest& request) {
     Result<CommitResult> result;
-    wait_until([&] { return (result = host.session->commit(request, make_context(Duration(40)))).has_value(); });
+    wait_until([&] { return (result = host.session->commit(request, make_context(Duration(100)))).has_value(); });
     return result->sequence;
   }
 
@@ -231,7 +231,7 @@ TEST_F(CommitOrderTest, RandomSchedulesKeepTheOrderOfCallsThatDoNotOverlap) {
       return generator() % 4 != 0;
     };
     call.start_time = ++time;
-    call.has_succeeded = call.host->session->commit(call.request, make_context(Duration(40))).has_value();
+    call.has_succeeded = call.host->session->commit(call.request, make_context(Duration(100))).has_value();
     call.end_time = ++time;
   };
   wait_until([&] {
