@@ -181,8 +181,9 @@ Result<std::unique_ptr<LockKey>> ClusterLocks::create_key(InodeId id, std::strin
     const std::string key = std::format("{}{}/{}", format_kind_prefix(id, kind), holder->id, ++key_count_);
     const etcd::Sequence heartbeat = holder->heartbeat;
     etcd::Transaction transaction{{etcd::require_mod_revision(holder_key, heartbeat), etcd::require_absent(key)},
-                                  {etcd::Put{key, holder->id}},
-                                  {etcd::Get{holder_key}, etcd::Get{key}}};
+                                  {etcd::Put{key, holder->id}}};
+    const auto stored_holder = transaction.add_get({holder_key}, etcd::Branch::kFailure);
+    const auto stored_lock = transaction.add_get({key}, etcd::Branch::kFailure);
     for (const std::string_view conflicting_kind : conflicting_kinds) {
       const std::string prefix = format_kind_prefix(id, conflicting_kind);
       const std::string own_prefix = prefix + holder->id + "/";
@@ -196,13 +197,13 @@ Result<std::unique_ptr<LockKey>> ClusterLocks::create_key(InodeId id, std::strin
     if (result.succeeded) return lock_key;
 
     lock_key->is_deleted_ = !result.was_resent;
-    const std::vector<etcd::KeyValue>& stored = result.results.at(0);
+    const std::vector<etcd::KeyValue>& stored = result.get_keys(stored_holder);
     if (stored.empty() || stored.front().create_revision != holder->create_revision ||
         stored.front().value != keys::kLiveHolderValue) {
       mark_revoked(*holder);
       continue;
     }
-    if (!result.results.at(1).empty()) return lock_key;
+    if (result.find_key(stored_lock) != nullptr) return lock_key;
     if (stored.front().mod_revision == heartbeat) return nullptr;
     advance_heartbeat(*holder, stored.front().mod_revision);
   }
@@ -217,9 +218,10 @@ Result<std::shared_ptr<LockHolder>> ClusterLocks::get_or_register_holder(const C
   }
   auto holder = std::make_shared<LockHolder>(std::format("{}-{}", generate_random_id(), host_name_));
   const std::string key = keys::format_lock_holder(holder->id);
-  const auto result = TRY(etcd_.execute(
-      {{etcd::require_absent(key)}, {etcd::Put{key, keys::kLiveHolderValue}}, {etcd::Get{key}}}, context));
-  holder->create_revision = result.succeeded ? result.revision : result.results.at(0).at(0).create_revision;
+  etcd::Transaction transaction{{etcd::require_absent(key)}, {etcd::Put{key, keys::kLiveHolderValue}}};
+  const auto stored_holder = transaction.add_get({key}, etcd::Branch::kBoth);
+  const auto result = TRY(etcd_.execute(transaction, context));
+  holder->create_revision = result.get_keys(stored_holder).at(0).create_revision;
   holder->heartbeat = holder->create_revision;
   const MutexLock lock(mutex_);
   if (!holder_ || holder_->is_revoked) {

@@ -1,20 +1,24 @@
 """Data stored by a release opens, whole, in every later one.
 
 Each archive in stored_clusters/ holds the data directories and a metadata backup of one format version. Never change
-one. After a format change, add one: `python tests/integration/maintenance/test_stored_clusters.py NAME.tar.xz`.
+one. After a format change, add one:
+`PYTHONPATH=.:tests/integration python tests/integration/maintenance/test_stored_clusters.py NAME.tar.xz`.
 """
 
+import json
 import os
 import shutil
 import stat
 import struct
+import subprocess
 import sys
 import tarfile
 from pathlib import Path
 
 import pytest
 
-from harness.cluster import Cluster
+from harness.cluster import Cluster, wait_until
+from support.maintenance_support import replace_file
 
 ARCHIVE_DIRECTORY = Path(__file__).parent / "stored_clusters"
 LAYOUT = {"stores": 6, "mounts": 1, "meta": 1, "maintenance": 0}
@@ -61,9 +65,32 @@ def check_files(cluster, root):
         assert os.pread(file.fileno(), 100, FAR_OFFSET - 2) == b"\0\0far"
 
 
+def write_version_2_structures(cluster, root):
+    cluster.run_with_config("retention", "--keep", 20)
+    for contents in (b"replaced", b"head"):
+        replace_file(root / "directory/saved", contents)
+    writer = "import os, sys; os.write(os.open(sys.argv[1], os.O_RDWR), b'draft'); os.kill(os.getpid(), 9)"
+    subprocess.run([sys.executable, "-c", writer, root / "directory/saved"], check=False)
+    wait_until(lambda: len(cluster.get_log(root / "directory/saved")) == 3, "the draft")
+    # With a store node down, this file has one data fragment fewer.
+    cluster.kill("store-0")
+    (root / "directory/narrow").write_bytes(FIRST_REVISION[::-1])
+    cluster.restart("store-0")
+
+
+def check_version_2_structures(cluster, root):
+    assert json.loads(cluster.run_with_config("retention", "--json").stdout)["keep_revisions"] == 20
+    directory = root / "directory/.sparsefs/revisions/saved"
+    log = cluster.get_log(root / "directory/saved")
+    history = [((directory / str(entry["sequence"])).read_bytes(), entry["was_head"]) for entry in log]
+    assert history == [(b"draft", False), (b"head", True), (b"replaced", True)]
+    assert (root / "directory/narrow").read_bytes() == FIRST_REVISION[::-1]
+
+
 def write_archive(path):
     with Cluster(**LAYOUT) as cluster:
         write_files(cluster.mounts[0])
+        write_version_2_structures(cluster, cluster.mounts[0])
         cluster.run_with_config("metadata", "backup", cluster.directory / "data/backup")
         cluster.down()
         with tarfile.open(path, "w:xz") as archive:
@@ -88,6 +115,8 @@ def test_stored_cluster_opens_and_accepts_commits(start_cluster, archive_name, m
         cluster.run_with_config("metadata", "recover", directory_setting, "--new-cluster")
     cluster.up()
     check_files(cluster, cluster.mounts[0])
+    if archive_name != "format-1.tar.xz":
+        check_version_2_structures(cluster, cluster.mounts[0])
     cluster.run_with_config("fsck")
 
     with (cluster.mounts[0] / "hard").open("ab") as file:
