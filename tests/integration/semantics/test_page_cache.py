@@ -264,9 +264,10 @@ def test_no_flush_succeeds_after_a_failed_page_writeback(testbed):
     file = create_sparse_file(testbed, size)
     other_file = testbed.open_file(file.path)
     with Mapping(file.descriptor, size) as mapping:
-        mapping.store(0, generate_bytes(size))
-        with testbed.stall_store("puts"), expect_errno(errno.EIO):
-            mapping.msync()
+        with testbed.stall_store("puts"):
+            mapping.store(0, generate_bytes(size))  # With little memory, the kernel starts writeback at once.
+            with expect_errno(errno.EIO):
+                mapping.msync()
         for flush in 2 * (mapping.msync, file.fsync, other_file.fsync, other_file.close_duplicate):
             with expect_errno(errno.EIO):
                 flush()

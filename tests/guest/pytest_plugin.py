@@ -1,4 +1,4 @@
-"""A pytest plugin that runs one of several disjoint parts of the collected tests."""
+"""Runs one of several disjoint parts of the collected tests, and prints each failure at once."""
 
 import pytest
 
@@ -10,3 +10,9 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
     number, count = map(int, config.getoption("shard").split("/"))
     items[:] = items[number - 1 :: count]
+
+
+def pytest_runtest_logreport(report: pytest.TestReport) -> None:
+    """A guest whose kernel crashes never reaches the summary."""
+    if report.failed:
+        print(f"\n{report.longreprtext}", flush=True)
