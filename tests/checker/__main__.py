@@ -5,33 +5,29 @@ import re
 import signal
 import sys
 import tempfile
-import threading
 from pathlib import Path
 
 from checker import layout
-from checker.analysis import Report, analyze_directory
-from checker.auditor import run_auditor
-from checker.records import AUDITOR_INDEX, Recorder
-from checker.worker import Host, run_worker
-
-
-def create_host(arguments: argparse.Namespace, name: str, index: int) -> Host:
-    host = Host(arguments.mountpoint, Recorder(arguments.output / f"{name}.jsonl", index), threading.Event())
-    signal.signal(signal.SIGTERM, lambda *_: host.stop_event.set())
-    return host
+from checker.analysis import analyze_directory
+from checker.processes import Supervisor, audit_workload, create_files, run_workload
+from checker.records import AUDITOR_INDEX
+from checker.report import Report
+from checker.workloads import WORKLOAD_NAMES
 
 
 def set_up_files(arguments: argparse.Namespace) -> None:
-    layout.create_files(arguments.mountpoint)
+    create_files(arguments.mountpoint, arguments.workers)
     print(f"maintenance.keep_revisions must be at least {layout.get_required_retention(arguments.workers)}")
 
 
 def start_worker(arguments: argparse.Namespace) -> None:
-    run_worker(create_host(arguments, f"worker-{arguments.index}", arguments.index), arguments.seed)
+    supervisor = Supervisor(arguments.mountpoint, arguments.output, arguments.index)
+    supervisor.run_processes(lambda host, name: run_workload(host, name, arguments.seed), arguments.workloads)
 
 
 def start_auditor(arguments: argparse.Namespace) -> None:
-    run_auditor(create_host(arguments, "auditor", AUDITOR_INDEX), arguments.program, arguments.final)
+    supervisor = Supervisor(arguments.mountpoint, arguments.output, AUDITOR_INDEX, arguments.program)
+    supervisor.run_processes(lambda host, name: audit_workload(host, name, arguments.final), arguments.workloads)
 
 
 def exit_with_report(report: Report) -> None:
@@ -57,7 +53,7 @@ def run_locally(arguments: argparse.Namespace) -> None:
     with tempfile.TemporaryDirectory(prefix="sparsefs-check-") as directory:
         options = TestbedOptions(arguments.program.absolute(), arguments.output.absolute(), Path(directory))
         options.seed, options.worker_count = arguments.seed, arguments.workers
-        options.backend = arguments.backend
+        options.backend, options.workloads = arguments.backend, arguments.workloads
         options.data_fragments, options.parity_fragments = map(int, arguments.redundancy.split("+"))
         options.has_private_disks = any(fault in PRIVATE_DISK_FAULTS for fault in faults)
         exit_with_report(run_check(options, faults, LONG_FAULT_SECONDS, arguments.duration))
@@ -67,7 +63,8 @@ OPTIONS = {
     "--mountpoint": {"type": Path, "required": True},
     "--output": {"type": Path, "required": True, "help": "directory of the record files"},
     "--program": {"type": Path, "default": Path("build/bin/sparsefs"), "help": "the sparsefs executable"},
-    "--index": {"type": int, "required": True, "choices": range(AUDITOR_INDEX), "metavar": "N", "help": "unique"},
+    "--index": {"type": int, "required": True, "choices": range(AUDITOR_INDEX), "metavar": "N", "help": "from 0"},
+    "--workloads": {"nargs": "+", "default": WORKLOAD_NAMES, "choices": WORKLOAD_NAMES},
     "--seed": {"default": "1"},
     "--workers": {"type": int, "default": 3, "help": "number of writing hosts"},
     "--final": {"action": "store_true", "help": "read every retained revision once, then exit"},
@@ -81,11 +78,11 @@ SUBCOMMANDS = {
     "run": (
         run_locally,
         "run a whole check on a local cluster",
-        "output program seed workers duration faults redundancy backend",
+        "output program seed workers duration faults redundancy backend workloads",
     ),
     "setup": (set_up_files, "create the files, once for a cluster", "mountpoint workers"),
-    "work": (start_worker, "run one host's workload until SIGTERM", "mountpoint output index seed"),
-    "audit": (start_auditor, "record every revision until SIGTERM", "mountpoint output program final"),
+    "work": (start_worker, "run one host's workloads until SIGTERM", "mountpoint output index seed workloads"),
+    "audit": (start_auditor, "record every revision until SIGTERM", "mountpoint output program final workloads"),
     "analyze": (analyze_records, "check all record files below a directory", "output clock-skew"),
 }
 

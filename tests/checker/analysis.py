@@ -3,33 +3,18 @@
 import bisect
 import itertools
 import math
-from collections import Counter, defaultdict
-from dataclasses import dataclass, field
+from collections import defaultdict
 from pathlib import Path
 
 from checker.content import CELL_BYTES, Content
 from checker.model import Revision, SessionModel
 from checker.records import AUDITOR_INDEX, Call, get_process_index, load_calls
+from checker.report import Report
+from checker.workloads import SESSION_WORKLOAD, WORKLOADS
 
 VISIBILITY_SECONDS = 10
 RECOVERY_SECONDS = 30  # Calls may still fail this long after a fault ends.
 FAULT_ERRORS = {"EIO", "ENOSPC", "ENOTCONN", "ECONNABORTED", "UNFINISHED"}
-
-
-@dataclass
-class Report:
-    violations: list[tuple[str, str]] = field(default_factory=list)  # rule, description
-    counts: Counter[str] = field(default_factory=Counter)
-
-    def add_violation(self, rule: str, description: str) -> None:
-        self.violations.append((rule, description))
-
-    def format_text(self) -> str:
-        lines = [f"{name}: {count}" for name, count in sorted(self.counts.items())]
-        for rule, count in Counter(rule for rule, _ in self.violations).items():
-            lines.append(f"VIOLATION {rule} ({count}):")
-            lines += [f"  {description}" for name, description in self.violations if name == rule][:5]
-        return "\n".join([*lines, f"violations: {len(self.violations)}"])
 
 
 def is_mount_shutdown(call: Call) -> bool:
@@ -64,12 +49,11 @@ class FileAnalysis:
         self._attribute_revisions()
         for session in self._sessions:
             self._check_commits(session)
+            self._check_drafts(session)
             self._check_flushes(session)
         self._check_commit_order()
-        adoptable_by_host: dict[int, list[Content]] = defaultdict(list)
         for session in self._sessions:
-            host = get_process_index(session.id)
-            adoptable_by_host[host] = self._check_contents(session, adoptable_by_host[host])
+            self._check_contents(session)
         self._report.counts["sessions"] += len(self._sessions)
         self._report.counts["revisions"] += len(self._revisions)
 
@@ -87,15 +71,18 @@ class FileAnalysis:
             is_different = any(revision.content.find_differences(call["extents"]))
             if is_different or size != revision.content.size or size * CELL_BYTES != revision.entry["size"]:
                 self._add_violation("durable", f"revision {sequence} changed, or differs from its listed size")
+        listings = self._calls_by_kind["list_history"]
         for sequence in sorted(entries.keys() - self._revisions.keys()):
-            self._add_violation("durable", f"revision {sequence} is listed but was never readable")
+            # Few drafts are retained, so one can be trimmed before the auditor reads it.
+            if entries[sequence]["was_head"] or sequence in listings[-1]["draft_sequences"]:
+                self._add_violation("durable", f"revision {sequence} is listed but was never readable")
         self._revisions = dict(sorted(self._revisions.items()))
         if not self._calls_by_kind["final_audit"]:
             self._add_violation("durable", "the retained revisions were not all readable after the last fault")
 
     def _check_listings(self) -> None:
-        """Every listing must be a contiguous part of one history, in which only the oldest entries are trimmed."""
-        sequences = list(self._revisions)
+        """The heads of every listing must be a contiguous part of one history, of which only the oldest are trimmed."""
+        sequences = [sequence for sequence, revision in self._revisions.items() if revision.entry["was_head"]]
         for listing in self._calls_by_kind["list_history"]:
             listed = listing["sequences"]
             if not listed:
@@ -122,28 +109,41 @@ class FileAnalysis:
                 self._add_violation("exact-revision", f"revision {revision.sequence} has unknown marker {marker}")
 
     def _check_commits(self, session: SessionModel) -> None:
-        for previous, revision in itertools.pairwise(session.revisions):
-            # A reopen can adopt and commit writes that a late retry has put in history only.
-            may_repeat = session.has_failed_mutation or not previous.entry["was_head"]
-            if not (previous.cut <= revision.cut if may_repeat else previous.cut < revision.cut):
+        for previous, head in itertools.pairwise(session.heads):
+            if not (previous.cut <= head.cut if session.has_failed_mutation else previous.cut < head.cut):
                 self._add_violation(
-                    "exactly-once", f"revision {revision.sequence} repeats or reverts revision {previous.sequence}"
+                    "exactly-once", f"revision {head.sequence} repeats or reverts revision {previous.sequence}"
                 )
-        mount_name = f"mount-{get_process_index(session.id)}"
-        shutdowns = [call for call in self._calls_by_kind["fault"] if mount_name in call["targets"]]
-        for revision in session.revisions:
-            commit_start = session.find_commit_start(revision, shutdowns)
-            if commit_start is None:
-                self._add_violation("commit-point", f"no flush can have taken the cut of revision {revision.sequence}")
+        for previous, head in itertools.pairwise([None, *session.heads]):
+            # _check_contents verifies the base, and only an empty one permits a first head without a flush.
+            committed = previous or self._revisions.get(head.entry["base_sequence"], Revision({}, Content()))
+            flushes = session.find_possible_flushes(head)
+            if session.is_final_append(head, committed):
+                head.earliest_commit_time = head.cut_time
+                self._report.counts["appends committed without a flush"] += not flushes
+            elif flushes:
+                head.earliest_commit_time = max(head.cut_time, flushes[0]["start"])
+                head.latest_request_time = max(flush["end"] for flush in flushes)
             else:
-                revision.earliest_commit_time = commit_start
+                self._add_violation("commit-point", f"no flush can have taken the cut of revision {head.sequence}")
+
+    def _check_drafts(self, session: SessionModel) -> None:
+        self._report.counts["drafts"] += len(session.drafts)
+        self._report.counts["writing sessions without a clean close"] += bool(
+            session.mutations and not session.is_closed_cleanly
+        )
+        for index, draft in enumerate(session.drafts):
+            if session.is_closed_cleanly or index > 0:
+                self._add_violation("draft", f"draft {draft.sequence} is from a cleanly closed session, or its second")
+            elif not session.has_every_acknowledged_mutation(draft):
+                self._add_violation("draft", f"draft {draft.sequence} lacks an acknowledged change")
 
     def _check_flushes(self, session: SessionModel) -> None:
         for flush in session.flushes:
             required = session.get_required_mutations(flush)
             if flush["error"] or not required or (flush["kind"] == "write" and session.has_failed_mutation):
                 continue
-            revision = next((r for r in session.revisions if required <= r.cut and r.entry["was_head"]), None)
+            revision = next((head for head in session.heads if required <= head.cut), None)
             if revision:
                 revision.latest_commit_time = min(revision.latest_commit_time, flush["end"])
             else:
@@ -165,12 +165,13 @@ class FileAnalysis:
                     "last-commit-wins", f"revision {revision.sequence} replaced {replaced}, not {previous.sequence}"
                 )
             self._report.counts["revisions that replaced another base"] += replaced != revision.entry["base_sequence"]
-        replacement_time = math.inf
+        replacement_time = request_time = math.inf
         for revision in reversed(self._heads):
             self._replacement_times.append(replacement_time)
-            if replacement_time + self._clock_skew < revision.earliest_commit_time:
+            if min(replacement_time, request_time) + self._clock_skew < revision.earliest_commit_time:
                 self._add_violation("last-commit-wins", f"revision {revision.sequence} precedes an earlier commit")
             replacement_time = min(replacement_time, revision.latest_commit_time)
+            request_time = min(request_time, revision.latest_request_time)
         self._replacement_times.reverse()
         for listing in self._calls_by_kind["list_history"]:
             oldest_head = self._heads[self._find_oldest_possible_head(listing["start"])]
@@ -188,22 +189,11 @@ class FileAnalysis:
             heads.append(self._heads[index])
         return heads
 
-    def _check_contents(self, session: SessionModel, adoptable: list[Content]) -> list[Content]:
-        """Requires one base that explains all revisions and reads. Returns what the host's next session can adopt."""
+    def _check_contents(self, session: SessionModel) -> None:
+        """Requires one base that explains all revisions and reads."""
         heads = self._find_possible_heads(session.open_call)
-        bases = [head.content for head in heads] + adoptable
-        matching_bases = [base for base in bases if not find_mismatch(session, base)]
-        if not matching_bases:
+        if all(find_mismatch(session, head.content) for head in heads):
             self._diagnose_mismatch(session, heads)
-        if not session.mutations:
-            return adoptable
-        if session.is_closed_cleanly and session.revisions:
-            return []
-        self._report.counts["sessions with a failed last close"] += 1
-        contents = [content for base in matching_bases for content in session.get_final_contents(base)]
-        if not session.revisions:
-            contents += adoptable
-        return list({tuple(content.iterate_extents()): content for content in contents}.values())
 
     def _diagnose_mismatch(self, session: SessionModel, heads: list[Revision]) -> None:
         context = f"session {session.id} at {session.open_call['start']:.3f}, heads {[h.sequence for h in heads]}"
@@ -244,14 +234,16 @@ def check_published_file(calls: list[Call], report: Report) -> None:
             report.add_violation("atomic-rename", f"read {read['id']} returned replaced file {read['stamp']}")
 
 
-def check_errors(calls: list[Call], report: Report) -> None:
+def check_errors(workload: str, calls: list[Call], faults: list[Call], report: Report) -> None:
     """A call may fail only with an I/O error, and, if faults were recorded, only in a session that overlaps one."""
-    faults = [call for call in calls if call["kind"] == "fault"]
-    session_starts = {call["session"]: call["start"] for call in calls if call["kind"] == "open"}
+    session_starts = {call.get("session"): call["start"] for call in calls if call["kind"] == "open"}
+    session_starts.pop(None, None)
     for call in calls:
-        if not call["error"] or call["kind"] in ("fault", "final_audit"):
+        if not call["error"] or call["kind"] == "final_audit":
             continue
-        report.counts[f"errors {call['kind']} {call['error']}"] += 1
+        report.counts[f"errors {workload} {call['kind']} {call['error']}"] += 1
+        if call["error"] in call.get("expected_errors", ()):
+            continue
         if get_process_index(call["id"]) == AUDITOR_INDEX and call["error"] in ("ENOENT", "EAGAIN"):
             continue  # The file was renamed or the revision trimmed.
         if call["error"] == "EROFS" and any(
@@ -263,28 +255,56 @@ def check_errors(calls: list[Call], report: Report) -> None:
         is_explained = not faults or any(
             fault["start"] < call["end"] and start < fault["end"] + RECOVERY_SECONDS for fault in faults
         )
-        if call["error"] not in FAULT_ERRORS or not is_explained:
-            report.add_violation("errors", f"{call['kind']} {call['id']} at {call['start']:.3f}: {call['error']}")
+        if call["error"] not in {*FAULT_ERRORS, *call.get("fault_errors", ())} or not is_explained:
+            description = f"{workload}: {call['kind']} {call['id']} at {call['start']:.3f}: {call['error']}"
+            report.add_violation("errors", description)
 
 
-def analyze_calls(calls: list[Call], clock_skew: float) -> Report:
-    report = Report()
-    calls = sorted(calls, key=lambda call: call["start"])
+def check_sessions(calls: list[Call], clock_skew: float, report: Report) -> None:
     for file in sorted({call["file"] for call in calls if "file" in call}):
-        file_calls = [call for call in calls if call.get("file") == file or is_mount_shutdown(call)]
-        FileAnalysis(file, file_calls, clock_skew, report).run_checks()
+        FileAnalysis(file, [call for call in calls if call.get("file") == file], clock_skew, report).run_checks()
     check_published_file(calls, report)
-    check_errors(calls, report)
-    for call in calls:
-        if call["kind"] == "fault" and call.get("has_fired"):
-            report.counts.update(["faults", f"faults {call['name']}"])
-        elif call["kind"] != "fault" and not call["error"]:
-            report.counts[f"calls {call['kind']}"] += 1
     if not report.counts["revisions"]:
         report.add_violation("progress", "the records contain no revision")
+
+
+def check_workload(workload: str, calls: list[Call], clock_skew: float, report: Report) -> None:
+    WORKLOADS[workload].check_calls(calls, clock_skew, report)
+    for call in calls:
+        if call.get("mismatch"):
+            report.add_violation("exact-read", f"{workload}: {call['kind']} {call['id']}: {call['mismatch']}")
+    successful_kinds = {call["kind"] for call in calls if not call["error"]}
+    if "final_audit" not in successful_kinds:
+        report.add_violation("durable", f"{workload}: the files were not all readable after the last fault")
+    if WORKLOADS[workload].PROGRESS_KIND not in successful_kinds:
+        report.add_violation("progress", f"{workload}: no {WORKLOADS[workload].PROGRESS_KIND} call succeeded")
+
+
+def analyze_calls(calls_by_workload: dict[str, list[Call]], faults: list[Call], clock_skew: float) -> Report:
+    report = Report()
+    for workload, unsorted_calls in calls_by_workload.items():
+        calls = sorted(unsorted_calls, key=lambda call: call["start"])
+        if workload == SESSION_WORKLOAD:
+            check_sessions(calls, clock_skew, report)
+        else:
+            check_workload(workload, calls, clock_skew, report)
+        check_errors(workload, calls, faults, report)
+        report.counts.update(f"calls {workload} {call['kind']}" for call in calls if not call["error"])
+    for fault in faults:
+        if fault.get("has_fired"):
+            report.counts.update(["faults", f"faults {fault['name']}"])
+        report.counts["revisions read after the loss of a store disk"] += fault.get("readable_count", 0)
+        for path in fault.get("unreadable_paths", ()):
+            report.add_violation("redundancy", f"{path} was unreadable after fault {fault['id']}, {fault['name']}")
+    if not calls_by_workload:
+        report.add_violation("progress", "there are no records")
     return report
 
 
 def analyze_directory(directory: Path, clock_skew: float) -> Report:
-    """Merges every *.jsonl file below `directory`."""
-    return analyze_calls([call for path in directory.rglob("*.jsonl") for call in load_calls(path)], clock_skew)
+    """Merges every file below `directory` that is named WORKLOAD-*.jsonl or faults.jsonl."""
+    calls_by_workload: dict[str, list[Call]] = defaultdict(list)
+    for path in sorted(directory.rglob("*.jsonl")):
+        calls_by_workload[path.stem.partition("-")[0]] += load_calls(path)
+    faults = calls_by_workload.pop("faults", [])
+    return analyze_calls(calls_by_workload, faults, clock_skew)

@@ -2,25 +2,21 @@
 
 import contextlib
 import errno
-import json
 import os
 import random
-import subprocess
 import time
-from pathlib import Path
 
 from checker import layout
 from checker.content import decode_cells
+from checker.host import Host
 from checker.records import Call
-from checker.worker import Host
 
 FINAL_AUDIT_TIMEOUT_SECONDS = 90
 
 
 class FileAuditor:
-    def __init__(self, host: Host, program: Path, file: str):
+    def __init__(self, host: Host, file: str):
         self._host = host
-        self._program = program
         self._file = file
         self._directory = host.mountpoint / layout.WORK_DIRECTORY
         self._names = list(layout.HOT_FILES[file])  # The name that was last found comes first.
@@ -29,15 +25,14 @@ class FileAuditor:
     def _list_history(self) -> list[Call]:
         with self._host.recorder.record_call("list_history", file=self._file) as result:
             for name in list(self._names):
-                command = [self._program, "log", self._directory / name, "--json"]
-                process = subprocess.run(command, capture_output=True, text=True, check=False)
-                if process.returncode == 0:
-                    entries = json.loads(process.stdout)
-                    result["sequences"] = [entry["sequence"] for entry in entries]
+                with contextlib.suppress(BlockingIOError):
+                    entries = self._host.list_history(name)
+                    result["sequences"] = [entry["sequence"] for entry in entries if entry["was_head"]]
+                    result["draft_sequences"] = [entry["sequence"] for entry in entries if not entry["was_head"]]
                     result["new_entries"] = [e for e in entries if self._audited.get(e["sequence"]) != e]
                     return entries
                 self._names.reverse()
-            raise OSError(errno.EAGAIN, process.stderr)
+            raise OSError(errno.EAGAIN, f"`sparsefs log` failed for each of {self._names}")
 
     def _read_revision(self, entry: Call) -> None:
         path = self._directory / ".sparsefs" / "revisions" / self._names[0] / str(entry["sequence"])
@@ -80,7 +75,7 @@ class FileAuditor:
                     time.sleep(0.5)
 
 
-def run_auditor(host: Host, program: Path, is_final: bool) -> None:
+def run_auditor(host: Host, is_final: bool) -> None:
     """Audits until the stop event, or, if `is_final`, reads every retained revision once."""
-    auditors = [FileAuditor(host, program, file) for file in layout.HOT_FILES]
+    auditors = [FileAuditor(host, file) for file in layout.HOT_FILES]
     host.run_loops([a.audit_retained_revisions if is_final else a.audit_continuously for a in auditors])

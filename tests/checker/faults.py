@@ -6,11 +6,13 @@ import random
 import shutil
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from checker.testbed import Testbed
+from checker import layout
+from checker.records import Call, get_time
+from checker.testbed import IO_TIMEOUT_SECONDS, Testbed
 from harness.cluster import wait_until
 from harness.disk import allocate_free_space
 from harness.proxy import Proxy
@@ -92,6 +94,64 @@ def partition_nodes(injection: Injection, is_done: Callable[[], bool] | None = N
     return has_fired
 
 
+def _watch_for_failed_flush(testbed: Testbed) -> Callable[[], bool]:
+    """Returns a function that tells whether a flush that began after this call has timed out."""
+    start_time = get_time()
+
+    def has_flush_failed() -> bool:
+        calls = testbed.load_worker_calls(start_time - 1)
+        return any(call["error"] == "EIO" and (call.get("is_flush") or call["kind"] == "save") for call in calls)
+
+    return has_flush_failed
+
+
+def outlast_timeout(injection: Injection) -> bool:
+    """Partitions the targets until a flush has failed."""
+    injection.seconds += IO_TIMEOUT_SECONDS
+    return partition_nodes(injection, _watch_for_failed_flush(injection.testbed))
+
+
+def hold_commit_request(injection: Injection) -> bool:
+    """Delivers a commit after its flush has failed, and after the other hosts have committed again."""
+    proxies = injection.testbed.etcd_proxies[
+        f"mount-{injection.generator.randrange(injection.testbed.options.worker_count)}"
+    ]
+    initial_count = sum(proxy.commit_fault_count for proxy in proxies)
+    has_flush_failed = _watch_for_failed_flush(injection.testbed)
+    for proxy in proxies:
+        proxy.commit_fault = "hold_request"
+    has_fired = injection.wait_for_evidence(
+        lambda: sum(proxy.commit_fault_count for proxy in proxies) > initial_count and has_flush_failed()
+    )
+    time.sleep(2)
+    for proxy in proxies:
+        proxy.commit_fault = None
+    time.sleep(0.5)
+    return has_fired
+
+
+def pause_lock_holder(injection: Injection) -> bool:
+    """Pauses a mount between a lock call and its commit, until another host has taken the lock over."""
+    testbed, cluster = injection.testbed, injection.testbed.cluster
+    indexes = range(testbed.options.worker_count)
+    index = injection.generator.choice(indexes)
+
+    def is_holding_lock() -> bool:
+        last_call = testbed.load_calls("locks", index, get_time() - 1)[-1:]
+        return any(call["kind"] == "lock" and not call["error"] for call in last_call)
+
+    def has_other_host_updated() -> bool:
+        calls = [call for other in indexes for call in testbed.load_calls("locks", other, pause_time)]
+        return any(call["kind"] == "update" and not call["error"] for call in calls)
+
+    wait_until(is_holding_lock, f"a lock call of worker {index}", timeout=REPAIR_TIMEOUT_SECONDS, interval=0.01)
+    cluster.pause(f"mount-{index}")
+    pause_time = get_time()
+    has_fired = injection.wait_for_evidence(has_other_host_updated)
+    cluster.resume(f"mount-{index}")
+    return has_fired
+
+
 def fence_host(injection: Injection) -> bool:
     def count_fenced_hosts() -> int:
         return injection.testbed.cluster.read_node_log("maintenance-0").lower().count("fenced")
@@ -170,31 +230,69 @@ def cut_power(injection: Injection) -> bool:
     return True
 
 
-def wait_for_redundancy(testbed: Testbed) -> None:
-    def is_redundant() -> bool:
-        result = testbed.cluster.run_with_config("fsck", check=False)
-        (testbed.options.output_directory / "fsck.txt").write_text(result.stdout + result.stderr)
+def wait_for_success(testbed: Testbed, subcommand: str) -> None:
+    """Repeats `sparsefs status` or `sparsefs fsck`, and keeps its last output."""
+
+    def has_succeeded() -> bool:
+        result = testbed.cluster.run_with_config(subcommand, check=False)
+        (testbed.options.output_directory / f"{subcommand}.txt").write_text(result.stdout + result.stderr)
         return result.returncode == 0
 
-    wait_until(is_redundant, "`sparsefs fsck` to succeed", REPAIR_TIMEOUT_SECONDS, interval=1)
+    wait_until(has_succeeded, f"`sparsefs {subcommand}` to succeed", REPAIR_TIMEOUT_SECONDS, interval=0.2)
 
 
-def _replace_disk(injection: Injection, replacement: Path | None) -> bool:
-    name, directory = injection.targets[0], injection.get_data_directory()
-    injection.testbed.cluster.kill(name)
-    shutil.rmtree(directory)
-    if replacement:
-        replacement.rename(directory)
-    else:
-        directory.mkdir(mode=0o700)
-    if name in injection.testbed.disks:
-        injection.testbed.disks[name].sync_filesystem()
-    injection.testbed.cluster.restart(name)
+def read_retained_revisions(testbed: Testbed) -> Call:
+    """Reads the revisions of the edited files from the store, before trimming can hide the loss of a chunk."""
+    result: Call = {"readable_count": 0, "unreadable_paths": []}
+    with testbed.cluster.open_cold_mount({"cache.use_peers": False, "mount.io_timeout": "30s"}) as mountpoint:
+        directory = mountpoint / layout.WORK_DIRECTORY
+        names = [name for names in layout.HOT_FILES.values() for name in names]
+        patterns = [*(f".sparsefs/revisions/{name}/*" for name in names), "edits/.sparsefs/revisions/*/*"]
+        for path in (path for pattern in patterns for path in directory.glob(pattern)):
+            try:
+                layout.read_file(path)
+                result["readable_count"] += 1
+            except FileNotFoundError:
+                continue  # The file was renamed or the revision trimmed.
+            except OSError as error:
+                result["unreadable_paths"].append(f"{path.relative_to(directory)} ({error.strerror})")
+                return result
+    assert result["readable_count"] > 0, "the cold mount lists no revision"
+    return result
+
+
+def _replace_disks(injection: Injection, replacement: Path | None = None, stopped_names: Sequence[str] = ()) -> bool:
+    """Kills the targets, replaces their data, and starts them together with `stopped_names`."""
+    testbed = injection.testbed
+    for name in injection.targets:
+        testbed.cluster.kill(name)
+    for name in injection.targets:
+        directory = Path(testbed.nodes[name]["data_dir"]).resolve()
+        shutil.rmtree(directory)
+        if replacement:
+            replacement.rename(directory)
+        else:
+            directory.mkdir(mode=0o700)
+        if name in testbed.disks:
+            testbed.disks[name].sync_filesystem()
+    testbed.cluster.restart(*injection.targets, *stopped_names)
     return True
 
 
 def erase_disk(injection: Injection) -> bool:
-    return _replace_disk(injection, None)
+    return _replace_disks(injection)
+
+
+def erase_disks_after_outage(injection: Injection) -> bool:
+    """A chunk acknowledged while other nodes were down must survive the loss of the targets, with no repair."""
+    testbed = injection.testbed
+    other_names = [name for name in testbed.list_names("store") if name not in injection.targets]
+    # More than m nodes stay reachable.
+    stopped_names = injection.generator.sample(other_names, min(2, len(other_names) - 1))
+    for name in stopped_names:
+        testbed.cluster.kill(name)
+    time.sleep(injection.seconds + 3)
+    return _replace_disks(injection, stopped_names=stopped_names)
 
 
 def restore_old_disk(injection: Injection) -> bool:
@@ -204,7 +302,7 @@ def restore_old_disk(injection: Injection) -> bool:
     subprocess.run(["cp", "-a", directory, snapshot], check=True)
     injection.testbed.cluster.resume(injection.targets[0])
     time.sleep(injection.seconds + 2)
-    return _replace_disk(injection, snapshot)
+    return _replace_disks(injection, snapshot)
 
 
 def corrupt_disk(injection: Injection) -> bool:
@@ -259,7 +357,7 @@ class Fault:
     inject: Callable[[Injection], bool]
     roles: tuple[str, ...]  # The targets have these roles. Faults that share a role do not overlap.
     target_count: int | None = 1  # None: all.
-    # Destroys the data of one node, so it starts only at full redundancy and while the other nodes are healthy.
+    # Destroys data, so it starts only after `sparsefs status` has succeeded, and while no other server has a fault.
     is_destructive: bool = False
 
     @property
@@ -275,10 +373,12 @@ SHORT_RUN_FAULTS = [
     Fault(corrupt_payloads, ("store",), None),
     Fault(partition_nodes, ("mount",)),
     Fault(pause_nodes, ("meta",)),
-    Fault(partition_nodes, ("store",), None),
     Fault(delay_commit_requests, ("mount",)),
     Fault(kill_nodes, ("maintenance",)),
     Fault(pause_nodes, ("mount",)),
+    Fault(kill_worker, ("mount",)),
+    Fault(outlast_timeout, ("store",), None),
+    Fault(erase_disk, ("store",), 2, is_destructive=True),
 ]
 S3_FAULTS = [
     Fault(kill_minio, ("store",), None),
@@ -295,13 +395,16 @@ ALL_FAULTS = [
     *(
         Fault(inject, (role,), count)
         for inject in (kill_nodes, pause_nodes, partition_nodes)
-        for role, counts in (("store", (1, 2, None)), ("meta", (1, 2)), ("mount", (1, 2)), ("maintenance", (1,)))
+        for role, counts in (("store", (1, 2, None)), ("meta", (1, 2, None)), ("mount", (1, 2)), ("maintenance", (1,)))
         for count in counts
     ),
     *(Fault(restart_nodes, (role,)) for role in ("store", "meta", "mount")),
     *(Fault(inject, ("store",), count) for inject in (corrupt_payloads, fail_requests) for count in (1, None)),
     *(Fault(inject, ("mount",)) for inject in (drop_commit_replies, delay_commit_requests, kill_worker) * 2),
     Fault(fence_host, ("mount",)),
+    *(Fault(inject, ("mount",)) for inject in (hold_commit_request, pause_lock_holder)),
+    *(Fault(outlast_timeout, (role,), None) for role in ("store", "meta")),
+    *(Fault(inject, ("store",), 2, is_destructive=True) for inject in (erase_disk, erase_disks_after_outage)),
     *(
         Fault(inject, (role,), is_destructive=True)
         for inject in (erase_disk, restore_old_disk)

@@ -23,33 +23,47 @@ def get_required_retention(worker_count: int) -> int:
     return worker_count * (3 * COMMITS_PER_PASS + 5)
 
 
-def create_files(mountpoint: Path) -> None:
-    directory = mountpoint / WORK_DIRECTORY
-    directory.mkdir()
+def create_hot_files(directory: Path) -> None:
     for file, names in HOT_FILES.items():
         (directory / names[0]).touch()
         (directory / get_progress_name(file)).touch()
     (directory / PUBLISHED_NAME).touch()
 
 
-def open_work_directory(mountpoint: Path) -> int:
+def open_work_directory(mountpoint: Path, subdirectory: str) -> int:
     """Returns a directory descriptor. Paths relative to it cannot reach a later mount or the underlying directory."""
     root = os.open(mountpoint, os.O_PATH)
     try:
         if os.fstat(root).st_dev == mountpoint.parent.stat().st_dev:
             raise OSError(errno.ENOTCONN, f"{mountpoint} is not mounted")
-        return os.open(WORK_DIRECTORY, os.O_PATH, dir_fd=root)
+        return os.open(f"{WORK_DIRECTORY}/{subdirectory}", os.O_PATH, dir_fd=root)
     finally:
         os.close(root)
 
 
-def read_cells(descriptor: int, start: int = 0, end: int = MAX_FILE_CELLS + 1) -> bytes:
+def list_directory(directory: int) -> list[str]:
+    descriptor = os.open(".", os.O_RDONLY, dir_fd=directory)
+    try:
+        return sorted(os.listdir(descriptor))
+    finally:
+        os.close(descriptor)
+
+
+def read_bytes(descriptor: int, start: int, end: int) -> bytes:
     """Reads until `end` or EOF. The kernel reports an error in the middle of a read as a short count, so continue."""
     data = b""
-    size = (end - start) * CELL_BYTES
-    while len(data) < size and (piece := os.pread(descriptor, size - len(data), start * CELL_BYTES + len(data))):
+    while start + len(data) < end and (piece := os.pread(descriptor, end - start - len(data), start + len(data))):
         data += piece
     return data
+
+
+def read_cells(descriptor: int, start: int = 0, end: int = MAX_FILE_CELLS + 1) -> bytes:
+    return read_bytes(descriptor, start * CELL_BYTES, end * CELL_BYTES)
+
+
+def create_file(path: str, directory: int, data: bytes) -> None:
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o644, dir_fd=directory), "wb") as file:
+        file.write(data)
 
 
 def read_file(path: Path | str, directory: int | None = None) -> bytes:

@@ -1,7 +1,6 @@
 """The reference model of one session: which revisions and reads its recorded mutations permit."""
 
 import math
-from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from checker.content import CELL_BYTES, ZERO_STAMP, Content
@@ -32,10 +31,17 @@ class Revision:
     cut: frozenset[Mutation] = frozenset()  # The mutations of its session that it includes.
     earliest_commit_time: float = -math.inf
     latest_commit_time: float = math.inf
+    # When its last possible flush returned. A failed one may still apply, but not over a commit that began later.
+    latest_request_time: float = math.inf
 
     @property
     def sequence(self) -> int:
         return self.entry["sequence"]
+
+    @property
+    def cut_time(self) -> float:
+        """The earliest time at which its cut can have been taken."""
+        return max(mutation.start for mutation in self.cut)
 
 
 def create_mutations(call: Call) -> list[Mutation]:
@@ -46,13 +52,6 @@ def create_mutations(call: Call) -> list[Mutation]:
     split = low + call.get("byte_count", 0) // CELL_BYTES
     pieces = [(call["end"], low, split), (math.inf, split, high)]
     return [Mutation(call["id"], call["start"], *piece) for piece in pieces if piece[1] < piece[2]]
-
-
-def apply_mutations(base: Content, mutations: Iterable[Mutation]) -> Content:
-    content = base.copy()
-    for mutation in sorted(mutations, key=lambda mutation: mutation.start):
-        mutation.apply_to(content)
-    return content
 
 
 def describe_difference(start: int, end: int, expected: int, observed: int) -> str:
@@ -91,27 +90,30 @@ class SessionModel:
     def get_required_mutations(self, flush: Call) -> set[Mutation]:
         return {m for m in self.mutations if m.end < flush["start"] or (m.stamp == flush["id"] and m.end < math.inf)}
 
-    def find_commit_start(self, revision: Revision, shutdowns: list[Call]) -> float | None:
-        """Returns the earliest time at which a flush could have taken the cut of `revision`, or None if none could.
+    @property
+    def heads(self) -> list[Revision]:
+        return [revision for revision in self.revisions if revision.entry["was_head"]]
 
-        Each of `shutdowns` is a SIGTERM to this host's mount, which commits all acknowledged mutations.
-        """
-        last_start = max(mutation.start for mutation in revision.cut)
-        first_excluded_end = min((m.end for m in self.mutations if m not in revision.cut), default=math.inf)
-        commit_points = [call for call in self.calls if call.get("is_flush") or call.get("is_copy")]
-        if first_excluded_end == math.inf:
-            commit_points += [call for call in shutdowns if call["start"] < self.calls[-1]["start"]]
-        for call in sorted(commit_points, key=lambda call: call["start"]):
-            if call["start"] < first_excluded_end and (call["error"] or last_start < call["end"]):
-                return max(call["start"], last_start)
-        if not self.is_closed_cleanly and first_excluded_end == math.inf:
-            return last_start  # The exit of a killed worker closed the file.
-        return None
+    @property
+    def drafts(self) -> list[Revision]:
+        return [revision for revision in self.revisions if not revision.entry["was_head"]]
 
-    def get_final_contents(self, base: Content) -> list[Content]:
-        """Returns what a reopen can adopt after a failed last close."""
-        acknowledged = apply_mutations(base, (m for m in self.mutations if m.end < math.inf))
-        return [acknowledged, apply_mutations(base, self.mutations)] if self.has_failed_mutation else [acknowledged]
+    def _find_first_excluded_end(self, revision: Revision) -> float:
+        return min((m.end for m in self.mutations if m not in revision.cut), default=math.inf)
+
+    def has_every_acknowledged_mutation(self, revision: Revision) -> bool:
+        return self._find_first_excluded_end(revision) == math.inf
+
+    def find_possible_flushes(self, head: Revision) -> list[Call]:
+        """Returns the flushes, failed ones too, that were running at some instant at which `head` was the content."""
+        first_excluded_end = self._find_first_excluded_end(head)
+        return [call for call in self.flushes if call["start"] < first_excluded_end and head.cut_time < call["end"]]
+
+    def is_final_append(self, head: Revision, committed: Revision) -> bool:
+        """Tells whether a killed writer or a stopped mount may commit `head`, after the revision `committed`."""
+        changed_offsets = [m.high if m.low is None else m.low for m in head.cut - committed.cut]
+        is_append = all(offset >= committed.content.size for offset in changed_offsets)
+        return is_append and not self.is_closed_cleanly and self.has_every_acknowledged_mutation(head)
 
     def find_revision_mismatch(self, base: Content, revision: Revision) -> str | None:
         expected = base.copy()

@@ -17,6 +17,7 @@ Call = dict[str, Any]
 _COUNTER_BITS = 26
 AUDITOR_INDEX = 62
 FAULT_INJECTOR_INDEX = 63
+RECENT_RECORD_BYTES = 2**19
 
 _CLOCK_OFFSET = time.time() - time.monotonic()
 
@@ -30,10 +31,21 @@ def get_process_index(call_id: int) -> int:
     return call_id >> _COUNTER_BITS
 
 
+def _read_lines(path: Path, max_byte_count: int | None) -> list[bytes]:
+    """Returns the lines at the end of `path`, of which the first may be incomplete."""
+    with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+        file.seek(max(0, path.stat().st_size - max_byte_count) if max_byte_count else 0)
+        return file.read().splitlines()[1:]
+    return []
+
+
 def load_calls(path: Path, start_time: float = 0) -> list[Call]:
-    """Returns the calls that began after `start_time`. One that never returned has end=inf and error="UNFINISHED"."""
+    """Returns all calls, or those in the last RECENT_RECORD_BYTES that began after `start_time`.
+
+    One that never returned has end=inf and error="UNFINISHED".
+    """
     calls: dict[int, Call] = {}
-    for line in path.read_bytes().splitlines() if path.exists() else []:
+    for line in _read_lines(path, RECENT_RECORD_BYTES if start_time else None):
         try:
             record = json.loads(line)
         except ValueError:
@@ -52,9 +64,13 @@ class Recorder:
         path.parent.mkdir(parents=True, exist_ok=True)
         self._descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
         os.write(self._descriptor, b"\n")
-        # Every ID accounts for more than 64 bytes of records.
-        used_id_bound = os.fstat(self._descriptor).st_size // 64
-        self._ids = itertools.count((process_index << _COUNTER_BITS) + used_id_bound + 1)
+        self._process_index = process_index
+        self.skip_used_ids()
+
+    def skip_used_ids(self) -> None:
+        """Continues after the IDs of every earlier process that wrote to the file, such as a forked child."""
+        used_id_bound = os.fstat(self._descriptor).st_size // 64  # Every ID accounts for more than 64 bytes.
+        self._ids = itertools.count((self._process_index << _COUNTER_BITS) + used_id_bound + 1)
 
     def _append(self, record: Call) -> None:
         os.write(self._descriptor, json.dumps(record, separators=(",", ":")).encode() + b"\n")

@@ -1,6 +1,7 @@
 """One complete check on one machine: cluster, workload, faults, recovery, final audit and analysis."""
 
 import contextlib
+import functools
 import itertools
 import random
 import re
@@ -11,11 +12,13 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from checker import layout
-from checker.analysis import Report, analyze_directory
-from checker.faults import Fault, Injection, wait_for_redundancy
-from checker.records import FAULT_INJECTOR_INDEX, Recorder, get_time, load_calls
+from checker.analysis import analyze_directory
+from checker.faults import Fault, Injection, read_retained_revisions, wait_for_success
+from checker.host import run_concurrently
+from checker.records import FAULT_INJECTOR_INDEX, Recorder, get_time
+from checker.report import Report
 from checker.testbed import Testbed, TestbedOptions
-from checker.worker import run_concurrently
+from checker.workloads import SESSION_WORKLOAD, WORKLOADS
 from harness.cluster import wait_until
 
 CONCURRENT_FAULT_COUNT = 2
@@ -61,10 +64,12 @@ class FaultScheduler:
             # A restart that is part of the fault would hide an earlier crash.
             for name in self._testbed.list_exited_nodes():
                 assert self._testbed.nodes[name]["role"] not in fault.roles, f"{name} exited without being stopped"
-            if fault.is_destructive and "store" in fault.roles:
-                wait_for_redundancy(self._testbed)
+            if fault.is_destructive:
+                wait_for_success(self._testbed, "status")
             with self._recorder.record_call("fault", name=fault.name, targets=injection.targets) as result:
                 result["has_fired"] = fault.inject(injection)
+                if fault.is_destructive and "store" in fault.roles:
+                    result.update(read_retained_revisions(self._testbed))
 
     def _inject_faults(self) -> None:
         while True:
@@ -84,18 +89,21 @@ class FaultScheduler:
 
 
 def wait_for_commits(testbed: Testbed) -> None:
-    """Waits until every worker has completed a new writing session on every file."""
+    """Waits until every worker has completed a new writing session on every file, and a step of each workload."""
     start_time = get_time()
 
-    def has_committed(index: int) -> bool:
+    def has_committed(workload: str, index: int) -> bool:
         testbed.assert_processes_running()
-        calls = load_calls(testbed.options.output_directory / f"worker-{index}.jsonl", start_time)
+        calls = testbed.load_calls(workload, index, start_time)
+        if workload != SESSION_WORKLOAD:
+            return any(call["kind"] == WORKLOADS[workload].PROGRESS_KIND and not call["error"] for call in calls)
         sessions = {call["session"] for call in calls if call["kind"] == "write" and not call["error"]}
         files = {c["file"] for c in calls if c.get("is_last") and not c["error"] and c["session"] in sessions}
         return files == set(layout.HOT_FILES)
 
-    for index in range(testbed.options.worker_count):
-        wait_until(lambda index=index: has_committed(index), f"commits of worker {index}", timeout=180, interval=0.5)
+    for workload, index in itertools.product(testbed.options.workloads, range(testbed.options.worker_count)):
+        condition = functools.partial(has_committed, workload, index)
+        wait_until(condition, f"progress of {workload} on worker {index}", timeout=180, interval=0.5)
 
 
 def run_workload(testbed: Testbed, faults: list[Fault], fault_seconds: list[float], duration: float) -> None:
@@ -114,7 +122,7 @@ def run_workload(testbed: Testbed, faults: list[Fault], fault_seconds: list[floa
     testbed.cluster.restart(*testbed.list_names("mount"))
     testbed.start_client(auditor_index, "--final")
     testbed.wait_for_client(auditor_index)
-    wait_for_redundancy(testbed)
+    wait_for_success(testbed, "fsck")
 
 
 def count_maintenance_work(log_directory: Path) -> dict[str, int]:

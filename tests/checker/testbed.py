@@ -1,18 +1,29 @@
 """A local cluster with proxies and private disks, and the worker and auditor processes on its mounts."""
 
 import contextlib
+import itertools
 import os
 import subprocess
 import sys
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from checker import layout
+from checker.holding_proxy import HoldingEtcdProxy
+from checker.processes import create_files, get_record_path
+from checker.records import Call, load_calls
+from checker.workloads import WORKLOAD_NAMES
 from harness.cluster import Cluster
 from harness.disk import Disk
-from harness.proxy import EtcdProxy, Proxy, run_event_loop
+from harness.proxy import Proxy, run_event_loop
 
 EXIT_TIMEOUT_SECONDS = 180
+IO_TIMEOUT_SECONDS = 8
+# Files this small reach these limits only at their minimums.
+MOUNT_OVERRIDES: dict[str, dict[str, object]] = {
+    "mount-0": {"mount.upload_concurrency": 1},
+    "mount-1": {"mount.write_memory_size": "1MiB", "mount.staging_size": "8MiB", "mount.chunk_size": "256KiB"},
+}
 
 
 @dataclass
@@ -28,13 +39,14 @@ class TestbedOptions:
     parity_fragments: int = 2
     has_private_disks: bool = False
     backend: str = "nodes"
+    workloads: list[str] = field(default_factory=WORKLOAD_NAMES.copy)
 
     def create_config(self) -> dict[str, object]:
         """Small budgets and short timeouts, so that eviction, sealing, failed flushes and fencing all occur."""
         return {
             "store.data_fragments": self.data_fragments,
             "store.parity_fragments": self.parity_fragments,
-            "mount.io_timeout": "8s",
+            "mount.io_timeout": f"{IO_TIMEOUT_SECONDS}s",
             "mount.staging_size": "64MiB",
             "cache.size": "32MiB",
             "cache.memory_size": "16MiB",
@@ -61,7 +73,7 @@ class Testbed(contextlib.ExitStack):
         )
         self.nodes: dict[str, dict] = {}
         self.store_proxies: dict[str, Proxy] = {}
-        self.etcd_proxies: dict[str, list[EtcdProxy]] = {}  # By client: one proxy for each member.
+        self.etcd_proxies: dict[str, list[HoldingEtcdProxy]] = {}  # By client: one proxy for each member.
         self.disks: dict[str, Disk] = {}
         self._clients: dict[int, subprocess.Popen] = {}
         self._start_count = 0
@@ -84,12 +96,11 @@ class Testbed(contextlib.ExitStack):
             self.cluster.restart(name, config={"store_node.advertise_address": proxy.address})
         config, tls_files = self.cluster.read_config(), self.cluster.get_tls_files()
         for name in self.list_names("mount", "maintenance"):
-            proxies = self.etcd_proxies[name] = [EtcdProxy(loop, e, tls_files) for e in config["meta"]["endpoints"]]
-            overrides: dict[str, object] = {"meta.endpoints": [proxy.address for proxy in proxies]}
-            if name == "mount-0":
-                overrides["mount.upload_concurrency"] = 1  # Files this small never queue uploads at the default.
+            proxies = self.etcd_proxies[name] = []
+            proxies += [HoldingEtcdProxy(loop, address, tls_files, proxies) for address in config["meta"]["endpoints"]]
+            overrides = {"meta.endpoints": [proxy.address for proxy in proxies], **MOUNT_OVERRIDES.get(name, {})}
             self.cluster.restart(name, config=overrides)
-        layout.create_files(self.cluster.mounts[0])
+        create_files(self.cluster.mounts[0], self.options.worker_count)
 
     def _tear_down(self) -> None:
         for process in self._clients.values():
@@ -110,9 +121,17 @@ class Testbed(contextlib.ExitStack):
             arguments = ["audit", f"--program={self.options.program}"]
         arguments += [f"--mountpoint={self.cluster.mounts[index]}", f"--output={self.options.output_directory}"]
         self._clients[index] = subprocess.Popen(
-            [sys.executable, "-m", "checker", *arguments, *extra_arguments],
+            [sys.executable, "-m", "checker", *arguments, *extra_arguments, "--workloads", *self.options.workloads],
             env={**os.environ, "PYTHONPATH": str(Path(__file__).resolve().parents[1])},
         )
+
+    def load_calls(self, workload: str, index: int, start_time: float) -> list[Call]:
+        return load_calls(get_record_path(self.options.output_directory, workload, index), start_time)
+
+    def load_worker_calls(self, start_time: float) -> list[Call]:
+        """Returns the calls of all workloads and workers that began after `start_time`."""
+        pairs = itertools.product(self.options.workloads, range(self.options.worker_count))
+        return [call for workload, index in pairs for call in self.load_calls(workload, index, start_time)]
 
     def list_exited_nodes(self) -> list[str]:
         return [

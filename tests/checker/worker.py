@@ -1,4 +1,4 @@
-"""The workload of one host: random multi-threaded sessions on the hot files, with every call recorded.
+"""The main workload of one host: random multi-threaded sessions on the hot files, with every call recorded.
 
 A session spans from the first open of a file on the host to its last close. Its first write puts a marker in cell 0,
 which attributes each revision to one session. Mutations that do not commute never run concurrently on one host, so
@@ -6,48 +6,33 @@ the expected content is exact; everything else races.
 """
 
 import contextlib
-import ctypes
 import errno
+import math
 import os
 import random
+import subprocess
 import threading
 import time
 import zlib
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
-from pathlib import Path
 
 from checker import layout
 from checker.content import CELL_BYTES, CELLS_PER_MIB, MAX_FILE_CELLS, decode_cells, encode_cells
-from checker.records import Recorder, get_time
+from checker.host import Host, run_concurrently
+from checker.records import get_time
+from checker.system_calls import copy_range
 
 THREADS_PER_SESSION = 4
 MAX_THINK_SECONDS = 0.08
 
 
-def run_concurrently(functions: list[Callable[[], None]]) -> None:
-    with ThreadPoolExecutor(len(functions)) as executor:
-        for future in [executor.submit(function) for function in functions]:
-            future.result()
-
-
-def copy_file(source: int, target: int) -> None:
-    """Calls copy_file_range, which the os module lacks in builds of Python for old versions of glibc."""
-    copy_file_range = ctypes.CDLL(None, use_errno=True).copy_file_range
-    offsets = [ctypes.byref(ctypes.c_int64()) for _ in range(2)]
-    while count := copy_file_range(source, offsets[0], target, offsets[1], ctypes.c_size_t(2**30), 0):
-        if count < 0:
-            raise OSError(ctypes.get_errno(), "copy_file_range failed")
-
-
 class RangeLock:
     def __init__(self) -> None:
         self._condition = threading.Condition()
-        self._held: set[tuple[int, int]] = set()
+        self._held: set[tuple[int, float]] = set()
 
     @contextlib.contextmanager
-    def lock_range(self, start: int, end: int) -> Iterator[None]:
+    def lock_range(self, start: int, end: float) -> Iterator[None]:
         with self._condition:
             self._condition.wait_for(lambda: all(end <= low or high <= start for low, high in self._held))
             self._held.add((start, end))
@@ -57,6 +42,10 @@ class RangeLock:
             with self._condition:
                 self._held.remove((start, end))
                 self._condition.notify_all()
+
+
+# A forked child holds the descriptors of all sessions, so no session may end while one runs. The index is a session ID.
+FORK_LOCK = RangeLock()
 
 
 class CommitBudget:
@@ -78,34 +67,6 @@ class CommitBudget:
                 return False
             self._remaining -= count
             return True
-
-
-@dataclass
-class Host:
-    mountpoint: Path
-    recorder: Recorder
-    stop_event: threading.Event
-
-    def run_loops(self, loops: list[Callable[[], None]]) -> None:
-        """Runs `loops` concurrently. An exception in one stops all, so that the process exits with it."""
-
-        def run_loop(loop: Callable[[], None]) -> None:
-            try:
-                loop()
-            except Exception:
-                self.stop_event.set()
-                raise
-
-        run_concurrently([lambda loop=loop: run_loop(loop) for loop in loops])
-
-    @contextlib.contextmanager
-    def open_directory(self) -> Iterator[int]:
-        with self.recorder.record_call("open_directory"):
-            directory = layout.open_work_directory(self.mountpoint)
-        try:
-            yield directory
-        finally:
-            os.close(directory)
 
 
 def choose_length(generator: random.Random) -> int:
@@ -157,6 +118,7 @@ class Session:
                     self._write_during_flush: 4,
                     self._write_synchronously: 1,
                     self._write_through_new_handle: 1,
+                    self._fork: 1,
                     self._rename: 0.3,
                     self._publish_copy: 0.3,
                 }
@@ -194,8 +156,9 @@ class Session:
         try:
             yield descriptor
         finally:
-            with self._record("close", is_flush=bool(flags & os.O_RDWR), is_last=is_first):
-                os.close(descriptor)
+            with FORK_LOCK.lock_range(self._id, self._id + 1) if is_first else contextlib.nullcontext():
+                with self._record("close", is_flush=bool(flags & os.O_RDWR), is_last=is_first):
+                    os.close(descriptor)
 
     @contextlib.contextmanager
     def _lock_for_mutation(self, start: int, end: int) -> Iterator[None]:
@@ -307,6 +270,11 @@ class Session:
         with self._record("stat") as result:
             result["byte_count"] = os.fstat(self._descriptor).st_size
 
+    def _fork(self, generator: random.Random) -> None:
+        """The child closes the descriptors itself or at its exec, and neither is a flush."""
+        with FORK_LOCK.lock_range(0, math.inf), self._record("fork"):
+            subprocess.run(["true"], check=True, close_fds=generator.random() < 0.5)
+
     def _rename(self, generator: random.Random) -> None:
         names = layout.HOT_FILES[self._file]
         if len(names) > 1:
@@ -318,8 +286,8 @@ class Session:
         with self._record("create"):
             target = os.open(name, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o644, dir_fd=self._directory)
         try:
-            with self._record("read", range=(0, MAX_FILE_CELLS), is_copy=True) as result:
-                copy_file(self._descriptor, target)
+            with self._record("read", range=(0, MAX_FILE_CELLS)) as result:
+                copy_range(self._descriptor, target, 0, 0, MAX_FILE_CELLS * CELL_BYTES)
                 data = layout.read_cells(target)
                 result["extents"] = decode_cells(data, 0)
             header = encode_cells(0, 1, stamp)
@@ -371,10 +339,6 @@ def poll_published_file(host: Host) -> None:
 
 
 def run_worker(host: Host, seed: str) -> None:
-    # On separate machines a worker can start before `setup` has created its last file.
-    while not os.path.exists(host.mountpoint / layout.WORK_DIRECTORY / layout.PUBLISHED_NAME):
-        if host.stop_event.wait(0.2):
-            return
     budgets = {file: CommitBudget() for file in layout.HOT_FILES}
     host.run_loops(
         [lambda: poll_auditor_progress(host, budgets), lambda: poll_published_file(host)]

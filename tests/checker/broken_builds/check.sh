@@ -3,27 +3,34 @@
 # Usage, from the repository root and as root: check.sh SCRATCH_DIRECTORY [PATCH_NAME...]
 set -euo pipefail
 
-declare -A expected_rules=(
-  [no-barrier]=exact-revision [no-fsync]=durable [commit-twice]=exactly-once [base-swap]='exact-(read|revision)'
-  [drop-across-cut]=exact-revision
-)
-declare -A fault_patterns=(
-  [no-barrier]=kill_worker [no-fsync]=cut_power:store:all [commit-twice]=drop_commit_replies [base-swap]=kill_worker
-  [drop-across-cut]=kill_worker
+# For each patch: the rule that must reject it, the faults, and the workload.
+declare -A checks=(
+  [base-swap]='exact-(read|revision) kill_worker sessions'
+  [cached-names]='rotation kill_worker rotation'
+  [commit-at-death]='commit-point kill_worker sessions'
+  [commit-at-fork]='commit-point kill_worker sessions'
+  [commit-twice]='exactly-once drop_commit_replies sessions'
+  [drop-across-cut]='exact-revision kill_worker sessions'
+  [no-barrier]='exact-revision kill_worker sessions'
+  [no-fsync]='durable cut_power:store:all sessions'
+  [two-copies]='redundancy erase_disks_after_outage sessions'
+  [unfenced-lock]='locks pause_lock_holder locks'
+  [unordered-commit]='last-commit-wins hold_commit_request sessions'
 )
 scratch=$(realpath -m "$1")
 shift
 names=("$@")
-((${#names[@]})) || names=("${!expected_rules[@]}")
+((${#names[@]})) || names=("${!checks[@]}")
 
 git clone --quiet . "$scratch/clone"
 ln -s "$PWD/.env" "$scratch/clone/.env"
 for name in "${names[@]}"; do
+  read -r rule faults workload <<<"${checks[$name]}"
   git -C "$scratch/clone" reset --quiet --hard
   git -C "$scratch/clone" apply "$PWD/tests/checker/broken_builds/$name.patch"
   make -C "$scratch/clone" build >"$scratch/$name.build.log"
   PYTHONPATH=.:tests .env/bin/python -m checker run --program "$scratch/clone/build/bin/sparsefs" \
-    --faults "${fault_patterns[$name]}" --duration 20 --output "$scratch/$name" >/dev/null || true
+    --faults "$faults" --workloads "$workload" --duration 20 --output "$scratch/$name" >/dev/null || true
   echo "$name:"
-  grep -E -A1 "^VIOLATION ${expected_rules[$name]}" "$scratch/$name/report.txt" || { echo "not detected"; exit 1; }
+  grep -E -A1 "^VIOLATION $rule" "$scratch/$name/report.txt" || { echo "not detected"; exit 1; }
 done

@@ -1,0 +1,175 @@
+"""Each rule of the history checker's session model must reject a synthetic history that breaks it."""
+
+import math
+
+import pytest
+
+from checker.analysis import analyze_calls
+from checker.content import CELL_BYTES, GARBAGE_STAMP, decode_cells, encode_cells
+
+SECOND_HOST = 1 << 26
+FAILED = {"error": "EIO"}
+
+
+def test_decoding_detects_each_inverted_byte_and_a_wrong_offset():
+    data = encode_cells(5, 9, 77) + encode_cells(9, 11, 0) + encode_cells(11, 12, 78)
+    extents = [(5, 9, 77), (9, 11, 0), (11, 12, 78)]
+    assert decode_cells(data, 5) == extents
+    assert decode_cells(data, 6) == [(6, 13, GARBAGE_STAMP)]
+    for index in range(len(data)):
+        assert decode_cells(data[:index] + bytes([data[index] ^ 1]) + data[index + 1 :], 5) != extents
+
+
+def create_call(call_id, kind, start, end=None, **fields):
+    return {"id": call_id, "kind": kind, "file": "f", "start": start, "end": end or start + 1, "error": None, **fields}
+
+
+def create_write(call_id, session, start, end, low, high):
+    byte_count = (high - low) * CELL_BYTES
+    return create_call(call_id, "write", start, end, session=session, range=(low, high), byte_count=byte_count)
+
+
+def create_valid_history():
+    """Host 0 commits twice, once during a write. Host 1 opens between the commits, and commits last."""
+    other = SECOND_HOST
+    calls = [
+        create_call(1, "open", 0, session=1),
+        create_write(2, 1, 2, 3, 0, 1),
+        create_write(3, 1, 4, 5, 1, 10),
+        create_write(4, 1, 6, 12, 4, 8),
+        create_call(5, "fsync", 7, 9, session=1, is_flush=True),
+        create_call(6, "read", 13, session=1, range=(2, 20), extents=[(2, 4, 3), (4, 8, 4), (8, 10, 3)]),
+        create_call(7, "close", 15, session=1, is_flush=True, is_last=True),
+        create_call(other, "open", 10, session=other),
+        create_write(other + 1, other, 12, 13, 0, 1),
+        create_call(other + 2, "close", 20, session=other, is_flush=True, is_last=True),
+    ]
+    revisions = [
+        [(0, 1, 2), (1, 10, 3)],
+        [(0, 1, 2), (1, 4, 3), (4, 8, 4), (8, 10, 3)],
+        [(0, 1, other + 1), (1, 10, 3)],
+    ]
+    return {call["id"]: call for call in calls}, revisions
+
+
+def find_violated_rules(calls, revisions, draft_sequences=(), faults=()):
+    entries, audit, head_sequence = [], [], 0
+    for sequence, extents in enumerate(revisions, 1):
+        was_head = sequence not in draft_sequences
+        entry = {"sequence": sequence, "size": extents[-1][1] * CELL_BYTES, "host": "", "was_head": was_head}
+        entries.insert(0, entry | {"base_sequence": head_sequence, "replaced_sequence": head_sequence})
+        audit.append(create_call(100 + sequence, "read_revision", 101, sequence=sequence, extents=extents))
+        head_sequence = sequence if was_head else head_sequence
+    sequences = [entry["sequence"] for entry in entries if entry["was_head"]]
+    audit.append(create_call(99, "final_audit", 99))
+    audit.append(create_call(100, "list_history", 100, sequences=sequences, draft_sequences=[], new_entries=entries))
+    report = analyze_calls({"sessions": [*calls.values(), *audit]}, list(faults), clock_skew=0)
+    return {rule for rule, _ in report.violations}
+
+
+def test_oracle_accepts_a_valid_history():
+    assert find_violated_rules(*create_valid_history()) == set()
+
+
+@pytest.mark.parametrize(
+    ("rule", "start", "end", "replacement"),
+    [
+        ("exact-revision", 0, 1, [[(0, 1, 2), (1, 4, 3), (4, 6, 4), (6, 10, 3)]]),  # A torn write.
+        ("exact-revision", 2, 3, [[(0, 1, SECOND_HOST + 1), (1, 9, 3), (9, 10, 0)]]),  # An unfilled hole.
+        ("exact-revision", 2, 3, [[(0, 1, SECOND_HOST + 1), (1, 4, 3), (4, 6, 4), (6, 10, 3)]]),  # Two bases.
+        ("flush-commits", 1, 2, []),
+        ("exactly-once", 2, 2, [[(0, 1, 2), (1, 10, 3)]]),
+        ("commit-point", 0, 0, [[(0, 1, 2)]]),
+    ],
+)
+def test_oracle_rejects_wrong_revisions(rule, start, end, replacement):
+    calls, revisions = create_valid_history()
+    revisions[start:end] = replacement
+    assert rule in find_violated_rules(calls, revisions)
+
+
+def test_oracle_rejects_commits_out_of_real_time_order():
+    calls, revisions = create_valid_history()
+    assert "last-commit-wins" in find_violated_rules(calls, [revisions[0], revisions[2], revisions[1]])
+
+
+@pytest.mark.parametrize(("draft_sequences", "expected_rules"), [([2], set()), ([], {"commit-point"})])
+def test_overwrite_by_a_killed_writer_may_only_be_a_draft(draft_sequences, expected_rules):
+    calls, revisions = create_valid_history()
+    calls[4].update(start=10)
+    del calls[7]
+    assert find_violated_rules(calls, revisions, draft_sequences) == expected_rules
+
+
+def test_append_by_a_killed_writer_may_be_a_head():
+    calls, revisions = create_valid_history()
+    calls[4] = create_write(4, 1, 10, 12, 10, 14)
+    del calls[6], calls[7]
+    revisions[1] = [(0, 1, 2), (1, 10, 3), (10, 14, 4)]
+    assert find_violated_rules(calls, revisions) == set()
+
+
+def test_failed_fsync_does_not_explain_a_head_with_later_writes():
+    calls, revisions = create_valid_history()
+    calls[8] = create_call(8, "fsync", 9.2, 9.5, session=1, is_flush=True) | FAILED
+    calls[4].update(start=10)
+    del calls[7]
+    assert find_violated_rules(calls, revisions) == {"commit-point"}
+
+
+def test_close_by_a_forked_child_does_not_explain_a_head():
+    calls, revisions = create_valid_history()
+    calls[5].update(kind="fork", is_flush=False)
+    assert find_violated_rules(calls, revisions) == {"commit-point"}
+
+
+@pytest.mark.parametrize(("close_end", "expected_rules"), [(16, {"last-commit-wins"}), (20.5, set())])
+def test_failed_close_may_not_apply_over_a_commit_that_began_after_it(close_end, expected_rules):
+    calls, revisions = create_valid_history()
+    calls[7].update(FAILED, end=close_end)
+    assert find_violated_rules(calls, [revisions[0], revisions[2], revisions[1]]) == expected_rules
+
+
+@pytest.mark.parametrize(("stamp", "expected_rules"), [(3, set()), (4, {"exact-read"})])
+def test_open_after_a_failed_close_gets_the_head_and_not_the_draft(stamp, expected_rules):
+    calls, revisions = create_valid_history()
+    calls[7].update(FAILED)
+    calls[8] = create_call(8, "open", 17, session=8)
+    calls[9] = create_call(9, "read", 18, session=8, range=(4, 8), extents=[(4, 8, stamp)])
+    assert find_violated_rules(calls, revisions, [2]) == expected_rules
+
+
+def test_oracle_rejects_wrong_drafts():
+    calls, revisions = create_valid_history()
+    assert find_violated_rules(calls, [*revisions, revisions[1]], [4]) == {"draft"}  # After a clean close.
+    calls[7].update(FAILED)
+    assert find_violated_rules(calls, [*revisions, revisions[1]], [2, 4]) == {"draft"}  # Twice.
+    assert find_violated_rules(calls, [revisions[0], revisions[0], revisions[2]], [2]) == {"draft"}  # Incomplete.
+    torn = [(0, 1, 2), (1, 4, 3), (4, 6, 4), (6, 10, 3)]
+    assert find_violated_rules(calls, [revisions[0], torn, revisions[2]], [2]) == {"exact-revision"}
+
+
+def test_oracle_rejects_a_revision_that_is_unreadable_after_the_loss_of_a_disk():
+    fault = create_call(200, "fault", 0, math.inf, name="erase_disk:store:2", unreadable_paths=["fixed/7"])
+    assert find_violated_rules(*create_valid_history(), faults=[fault]) == {"redundancy"}
+
+
+@pytest.mark.parametrize(
+    ("rule", "call_id", "changes"),
+    [
+        ("exact-read", 6, {"extents": [(2, 10, 3)]}),  # Lacks the host's own write.
+        ("exact-read", 6, {"extents": [(2, 4, 3), (4, 8, 4)]}),  # A false EOF.
+        ("errors", 5, {"error": "ESTALE"}),
+    ],
+)
+def test_oracle_rejects_wrong_results(rule, call_id, changes):
+    calls, revisions = create_valid_history()
+    calls[call_id].update(changes)
+    assert find_violated_rules(calls, revisions) == {rule}
+
+
+def test_oracle_rejects_an_open_of_a_replaced_revision():
+    calls, revisions = create_valid_history()
+    calls[8] = create_call(8, "open", 30, session=8)
+    calls[9] = create_call(9, "read", 32, session=8, range=(0, 1), extents=[(0, 1, 2)])
+    assert find_violated_rules(calls, revisions) == {"close-to-open"}

@@ -1,0 +1,108 @@
+"""Each rule of the history checker's single-threaded workloads must reject a synthetic history that breaks it."""
+
+import pytest
+
+from checker.analysis import analyze_calls
+from checker.workloads.editor import describe_mismatch
+
+
+def create_call(call_id, kind, **fields):
+    """Each call runs from `call_id` for half a second."""
+    return {"id": call_id, "kind": kind, "start": call_id, "end": call_id + 0.5, "error": None, **fields}
+
+
+def create_head(sequence, checksum):
+    entry = {"sequence": sequence, "replaced_sequence": sequence - 1, "size": 1, "was_head": True}
+    return create_call(20 + sequence, "read_revision", name="f", entry=entry, checksum=checksum)
+
+
+VALID_HISTORIES = {
+    "edits": [
+        create_call(1, "save", name="f", checksum="first"),
+        create_call(2, "save", name="f", checksum="failed", error="EIO"),
+        create_call(3, "open", name="f", checksum="first"),
+        create_call(4, "save", name="f", checksum="second"),
+        create_call(5, "load", name="f", mismatch=None),
+        create_call(6, "abandon", name="f", checksum="abandoned"),
+        create_call(7, "open", name="f", checksum="second"),
+        create_head(1, "first"),
+        create_head(2, "second"),
+    ],
+    "locks": [
+        create_call(1, "update", index=0),
+        create_call(2, "update", index=1, error="ESTALE", fault_errors=["ESTALE"]),
+        create_call(3, "update", index=1),
+        create_call(4, "lock", error="EAGAIN", expected_errors=["EAGAIN"]),
+        create_call(20, "read_list", ids=[1, 3]),
+    ],
+    "rotation": [
+        create_call(1, "write_latest", generation=100),
+        create_call(2, "rotate"),
+        create_call(3, "rotate", error="ENOENT", expected_errors=["ENOENT"]),
+        create_call(4, "write_latest", generation=200),
+        create_call(5, "rotate"),
+        create_call(20, "read_rotated", files=[[2, 100, 1], [5, 200, 4]]),
+    ],
+    "removals": [
+        create_call(1, "open_remote", name="a"),
+        create_call(2, "remove", name="a"),
+        create_call(3, "use_removed", mismatch=None),
+        create_call(4, "open_remote", name="b"),
+        create_call(5, "list", names=["b"]),
+    ],
+}
+
+
+def find_violated_rules(workload, changes_by_id, faults=()):
+    calls = [*VALID_HISTORIES[workload], create_call(99, "final_audit")]
+    calls = [call | changes_by_id.get(call["id"], {}) for call in calls]
+    return {rule for rule, _ in analyze_calls({workload: calls}, list(faults), clock_skew=0).violations}
+
+
+@pytest.mark.parametrize("workload", VALID_HISTORIES)
+def test_oracle_accepts_a_valid_history_only_with_a_final_audit(workload):
+    assert find_violated_rules(workload, {}) == set()
+    assert find_violated_rules(workload, {99: {"error": "EIO"}}) == {"durable"}
+
+
+@pytest.mark.parametrize(
+    ("workload", "rule", "changes_by_id"),
+    [
+        ("edits", "exact-read", {5: {"mismatch": "1 wrong byte"}}),
+        ("edits", "exact-revision", {22: {"checksum": "unknown"}}),
+        ("edits", "exact-revision", {7: {"checksum": "abandoned"}}),  # An open sees what a killed job wrote.
+        ("edits", "exact-revision", {3: {"checksum": "second"}}),  # Before its flush.
+        ("edits", "commit-point", {22: {"checksum": "abandoned"}}),
+        ("edits", "close-to-open", {7: {"checksum": "first"}}),
+        ("edits", "close-to-open", {7: {"checksum": "failed"}}),  # A late retry.
+        ("edits", "exactly-once", {22: {"checksum": "first"}}),
+        ("edits", "flush-commits", {2: {"error": None}, 3: {"checksum": "failed"}}),
+        ("edits", "durable", {22: create_head(1, "second")}),
+        ("locks", "locks", {20: {"ids": [1, 2]}}),  # A host that lost its lock overwrites the next holder's update.
+        ("locks", "locks", {3: {"index": 0}, 20: {"ids": [3]}}),  # The next holder reads an old revision.
+        ("locks", "locks", {20: {"ids": [1, 3, 3]}}),
+        ("locks", "errors", {4: {"error": "ENOLCK"}}),
+        ("locks", "progress", {1: {"error": "EIO"}, 3: {"error": "EIO"}}),
+        ("rotation", "rotation", {4: {"generation": 100}}),  # A write to the rotated copy.
+        ("rotation", "rotation", {3: {"error": None}}),  # Two hosts win one rename.
+        ("rotation", "rotation", {5: {"error": "ENOENT", "expected_errors": ["ENOENT"]}}),
+        ("rotation", "rotation", {20: {"files": [[2, 100, 1], [5, 100, 1]]}}),  # A commit reaches another file.
+        ("rotation", "flush-commits", {20: {"files": [[2, 100, 0], [5, 200, 4]]}}),
+        ("removals", "removal", {4: {"name": "a"}}),
+        ("removals", "removal", {5: {"names": ["a"]}}),
+        ("removals", "exact-read", {3: {"mismatch": "1 wrong byte"}}),
+    ],
+)
+def test_oracle_rejects_a_wrong_history(workload, rule, changes_by_id):
+    assert find_violated_rules(workload, changes_by_id) == {rule}
+
+
+@pytest.mark.parametrize(("fault_id", "expected_rules"), [(1, set()), (50, {"errors"})])
+def test_lock_may_be_lost_only_near_a_fault(fault_id, expected_rules):
+    assert find_violated_rules("locks", {}, [create_call(fault_id, "fault")]) == expected_rules
+
+
+def test_comparison_reports_wrong_bytes_and_a_wrong_length():
+    assert describe_mismatch(b"abcd", b"abcd") is None
+    assert describe_mismatch(b"abcd", b"aXcX", 10) == "2 wrong bytes from offset 11 to 13"
+    assert describe_mismatch(b"abcd", b"abc") == "3 bytes at offset 0, expected 4"
