@@ -139,3 +139,9 @@ A flag on `metadata restore` would have served both, but it would be copied from
 The restore had a race of its own. Its first transaction sets the epoch and deletes every key. After a lost reply the client
 learns the new epoch and sends it again under that one, so a late copy could delete keys in the middle of the restore. It
 is now conditional on the epoch key that it replaces.
+
+## Cycles during a rebuild
+
+Cycle p99 while a dead node is rebuilt, over the healthy p99: 9 nodes on tmpfs, 4+2, 80 to 180 cycles a sample, on a
+shared and heavily loaded machine. Three runs gave 0.99, 1.18 and 1.25 with nodes limited to 1 Gbit/s, and 0.86, 1.06 and
+1.30 without a limit.

@@ -120,6 +120,7 @@ Result<std::filesystem::path> prepare_mountpoint(const std::filesystem::path& mo
 
 Result<std::unique_ptr<KernelSession>> KernelSession::start(Server& server, const MountOptions& options,
                                                             const std::filesystem::path& mountpoint) {
+  get_io_error_counter();
   std::string program = "sparsefs";
   std::string flags = std::format("-ofsname=sparsefs,subtype=sparsefs,default_permissions,noatime{}{}",
                                   options.allow_other ? ",allow_other" : "", options.read_only ? ",ro" : "");

@@ -35,8 +35,12 @@ fuse_entry_param encode_entry(const vfs::InodeDescription& description) {
           .entry_timeout = 0};  // Every path is resolved anew (journal/path-resolution.md).
 }
 
+prometheus::Counter& get_io_error_counter() {
+  static auto& counter = get_counter("io_errors", "Requests that failed with EIO");
+  return counter;
+}
+
 int convert_to_errno(const Error& error) {
-  static auto& io_error_count = get_counter("io_errors", "Requests that failed with EIO");
   switch (error.code) {
     case ErrorCode::kInvalidArgument:
       return EINVAL;
@@ -69,7 +73,7 @@ int convert_to_errno(const Error& error) {
     case ErrorCode::kDeadlock:
       return EDEADLK;
     default:
-      io_error_count.Increment();
+      get_io_error_counter().Increment();
       spdlog::error("returning EIO: {}", error.message);
       return EIO;
   }

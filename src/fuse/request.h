@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/metrics.h"
 #include "fuse/barrier.h"
 #include "fuse/kernel_notifier.h"
 #include "fuse/kill_watchdog.h"
@@ -37,6 +38,8 @@ T& get_handle(const fuse_file_info* info) {
 
 vfs::Caller get_caller(fuse_req_t request, const fuse_file_info* info = nullptr);
 fuse_entry_param encode_entry(const vfs::InodeDescription& description);
+// Call it before the first request: an alert cannot see the increase that creates a counter.
+prometheus::Counter& get_io_error_counter();
 int convert_to_errno(const Error& error);
 void reply_failure(Server& server, fuse_req_t request, const Error& error);
 

@@ -46,16 +46,14 @@ bool is_branch_tip(const metadata::HistoryEntry& entry, const std::vector<Stored
          });
 }
 
-}  // namespace
-
-Result<CompactionOutcome> compact_history(CompactionServices& services, metadata::InodeId id,
+// Updates each element of `entries` that it replaces.
+Result<CompactionOutcome> compact_entries(CompactionServices& services, metadata::InodeId id,
+                                          std::vector<StoredHistoryEntry>& entries,
                                           format::DuplicateRatios& known_ratios) {
   static auto& rewritten_bytes = get_counter("compaction_rewritten_bytes", "Bytes of file data that compaction copied");
   static auto& replaced_count =
       get_counter("compaction_replaced_entries", "Older history entries that compaction replaced");
   const MaintenanceContexts& contexts = services.contexts;
-  auto entries = TRY(metadata::read_history(services.etcd, id, 0, contexts.make_request_context()));
-  if (entries.size() < 2) return CompactionOutcome::kCompact;
   sort_entries(entries);
   const std::vector<format::RetainedRevision> history = link_revisions(entries);
   const store::StoreUsage usage = TRY(services.store.get_usage(contexts.make_request_context()));
@@ -92,6 +90,26 @@ Result<CompactionOutcome> compact_history(CompactionServices& services, metadata
     }
   }
   return outcome;
+}
+
+}  // namespace
+
+Result<CompactionOutcome> compact_history(CompactionServices& services, metadata::InodeId id,
+                                          format::DuplicateRatios& known_ratios) {
+  const auto read_entries = [&] {
+    return metadata::read_history(services.etcd, id, 0, services.contexts.make_request_context());
+  };
+  std::vector<StoredHistoryEntry> entries = TRY(read_entries());
+  if (entries.size() < 2) return CompactionOutcome::kCompact;
+  const Result<CompactionOutcome> outcome = compact_entries(services, id, entries, known_ratios);
+  if (!has_error_code(outcome, ErrorCode::kNotFound) && !has_error_code(outcome, ErrorCode::kCorrupt)) return outcome;
+  // The entries are not pinned, so a missing chunk is no damage if one of them was trimmed or replaced meanwhile.
+  std::set<std::pair<std::string, etcd::Sequence>> current;
+  for (const StoredHistoryEntry& stored : TRY(read_entries())) current.emplace(stored.key, stored.mod_revision);
+  const auto is_current = [&](const StoredHistoryEntry& stored) {
+    return current.contains({stored.key, stored.mod_revision});
+  };
+  return std::ranges::all_of(entries, is_current) ? outcome : CompactionOutcome::kRewritten;
 }
 
 }  // namespace sparsefs::maintenance

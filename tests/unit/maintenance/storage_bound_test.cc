@@ -171,6 +171,20 @@ TEST(HistoryCompaction, CopiesNoDataOfLargeDeltasAndSamplesEachPairOnce) {
   EXPECT_EQ(file.cluster.store.get_count, get_count);
 }
 
+TEST(HistoryCompaction, GoesOnIfAnEntryIsTrimmedAndCollectedWhileItIsRead) {
+  ModelledFile file(5, kMiB);
+  for (int commit = 0; commit < 8; ++commit) file.commit_pattern(file.pin_head(), Pattern::kRewrite);
+  file.cluster.wait_for_unpinning();
+  std::atomic<bool> has_collected = false;
+  file.cluster.store.before_request = [&] {
+    if (!has_collected.exchange(true)) file.cluster.collect_unpinned_garbage();
+    return Status();
+  };
+  format::DuplicateRatios ratios;
+  EXPECT_EQ(unwrap(compact_history(file.cluster.services, file.id, ratios)), CompactionOutcome::kRewritten);
+  EXPECT_EQ(unwrap(compact_history(file.cluster.services, file.id, ratios)), CompactionOutcome::kCompact);
+}
+
 TEST(HistoryCompaction, ReplacesNoEntryWhoseReferenceWasTrimmedOrReplacedMeanwhile) {
   ModelledFile file(3, kMiB);
   file.commit_pattern(file.pin_head(), Pattern::kScattered);

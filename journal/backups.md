@@ -1,0 +1,71 @@
+# Backups
+
+## Problem
+
+A backup was a file of etcd keys that retained nothing. Forty idle seconds of compaction, or eight commits, deleted the
+chunks that it referenced, and nobody took one unless an operator had set up a job. During the recovery, running mounts
+showed an empty filesystem. Afterwards they ignored the restored head, because its sequence was lower than the one they
+had seen, and gave EIO.
+
+## What retains the data
+
+| Option | Why not |
+|---|---|
+| Keep etcd's old revision, and read the roots at it | Stops etcd's compaction for an hour, or for good, and does not survive etcd |
+| Copy each head into a key of the backup | A million more keys per backup, written in 8,000 transactions that race with collection |
+| Keep every chunk whose upload ID is below the backup's sequence | One key, but it also keeps all garbage that was not yet swept |
+| **One key that names an image of the keys in the chunk store** | |
+
+The third option is used while the image is being written: the root is first stored as pending, and a collector that
+sees it deletes nothing from before its sequence. That is the existing lower bound on upload IDs. It lapses with the
+image's upload pin, so a killed backup needs no timeout of its own.
+
+Nothing in `metadata/image_roots.h` or `maintenance/metadata_image.h` knows what a backup is. A directory snapshot is a
+root with another name prefix and fewer keys; the pages are in key order, so a mount can search them. One thing is left
+for it: the mark must follow image roots that appear inside an image, since a backup will contain snapshots.
+
+The model has 30,959 states with backups and the loss of etcd. Each safeguard is needed:
+
+| Removed | Trace to a lost chunk |
+|---|---|
+| A finished backup is a root | begin, unlink, finish, snapshot, sweep |
+| A pending one retains older chunks | begin, unlink, snapshot, finish, sweep |
+| Finishing checks the pin | begin, unlink, fence, snapshot, finish, sweep |
+| The older one is deleted after the store lists the newer | a second backup, delete the first, snapshot, sweep: the store still names the first |
+
+## What an hourly backup keeps alive
+
+By calculation: the main job overwrites 3% of a file every 3 minutes. After an hour, 1 - 0.97^20 = 46% of the backup's
+head is gone from the live head, and all 8 of its history entries are gone from the live history. That is about 46% of
+the file on top of the live 1.4 + 0.24, since the live history holds later versions in place of the backup's. With
+whole-file publishing the backup holds 8 revisions that nothing else does, and doubles the store.
+
+Leaving history out of automatic backups would save part of it, but then the loss of etcd costs more than an hour. The
+answer is that a new backup retains nothing, and costs less than the collection that notices the need. So the mark
+counts the bytes that only the automatic backup reaches, and past a sixteenth of the rest it is replaced before the
+sweep. An hour is then the longest interval, and a busy cluster loses minutes. The price is that the automatic backup
+cannot undo a `rm -r`; a manual one can.
+
+## Finding the backup without etcd
+
+A bucket gets one object per backup. A single `newest.json` would let a paused process overwrite it with a backup that
+has been deleted.
+
+Store nodes cannot be found without the placement map, which is in etcd. An operator could name a node, but that node's
+list may be stale, and after a power loss no node would start. Writing the map into the empty etcd first is dangerous: a
+new mount would create a filesystem beside it, whose collector the nodes would obey. So each node copies the map and the
+list to its disk, offers them under a key outside the filesystem when etcd has no map, and serves with its copy. The
+restore reads the whole image before it changes etcd.
+
+## An empty etcd is not an empty filesystem
+
+Every transaction was already conditional on the restore generation, but that key was absent until the first restore, as
+it is in an empty etcd. It now exists from the start, with a random ID, and a client follows only a greater offset. This
+one check covers mounts, collectors and store nodes.
+
+Giving restored heads new sequences would have fixed the mounts' ordering, but changes `log` and breaks the pins of
+files that the restore did not change. The head key's creation revision already grows in a restore and never otherwise,
+so heads are ordered by the greater of the two.
+
+A restore in place used to bring back the old membership, which is why the store nodes had to be stopped. Membership
+describes the disks as they are now, so it stays.
