@@ -10,6 +10,7 @@ import base64
 import contextlib
 import http.client
 import json
+import os
 import random
 import ssl
 import tempfile
@@ -93,11 +94,12 @@ def load_files(cluster: Cluster, file_count: int) -> None:
 
 
 def measure_cpu(cluster: Cluster, action: Callable[[], object]) -> dict[str, float]:
-    """Returns the duration of `action`, and the CPU time of every node and its children meanwhile."""
+    """Returns the duration of `action`, and the CPU time of every node and of finished commands meanwhile."""
 
     def sum_cpu_seconds() -> float:
         node_pids = cluster.get_running_pids().values()
-        return sum(get_cpu_seconds(pid) for node_pid in node_pids for pid in [node_pid, *list_child_pids(node_pid)])
+        pids = [pid for node_pid in node_pids for pid in [node_pid, *list_child_pids(node_pid)]]
+        return sum(map(get_cpu_seconds, pids)) + os.times().children_user + os.times().children_system
 
     start_cpu_seconds, start_time = sum_cpu_seconds(), time.monotonic()
     action()
@@ -112,33 +114,23 @@ def main(argument_list: list[str]) -> None:
         cluster = cleanups.enter_context(Cluster(directory / "cluster", maintenance=0, binary=arguments.binary))
         load_files(cluster, arguments.files)
 
-        def run_first_pass(task: str, backup_interval: str) -> None:
-            config = {"maintenance.backup_interval": backup_interval}
-            if cluster.list_nodes("maintenance"):
-                cluster.restart("maintenance-0", config=config)
-            else:
-                cluster.add_node("maintenance", config)
-            for name in dict.fromkeys([task, "collection"]):
-                metric = f'maintenance_passes_total{{task="{name}"}}'
-                wait_until(lambda metric=metric: cluster.get_metric("maintenance-0", metric), name, TIMEOUT_SECONDS, 2)
+        def run_first_pass(task: str, config: dict[str, object]) -> None:
+            name = cluster.add_node("maintenance", config)["name"]
+            metric = f'maintenance_passes_total{{task="{task}"}}'
+            wait_until(lambda: cluster.get_metric(name, metric), task, TIMEOUT_SECONDS, 1)
 
-        # Each start of the process collects once. The last one also reads the backup.
-        first_collection = measure_cpu(cluster, lambda: run_first_pass("collection", "0s"))
-        cluster.kill("maintenance-0")
-        both = measure_cpu(cluster, lambda: run_first_pass("backup", "1h"))
-        cluster.kill("maintenance-0")
-        collection = measure_cpu(cluster, lambda: run_first_pass("collection", "1h"))
+        backup = measure_cpu(cluster, lambda: cluster.run_with_config("metadata", "backup", timeout=TIMEOUT_SECONDS))
+        collection = measure_cpu(cluster, lambda: run_first_pass("collection", {"maintenance.backup_interval": "0s"}))
         time.sleep(10)
         idle = measure_cpu(cluster, lambda: time.sleep(arguments.idle_seconds))
-        backup_cpu_seconds = both["cpu_seconds"] - first_collection["cpu_seconds"]
         pause_seconds = cluster.get_metric("maintenance-0", "collection_idle_pause_seconds")
         steady_cores = idle["cpu_seconds"] / idle["seconds"]
-        periodic_cores = collection["cpu_seconds"] / pause_seconds + backup_cpu_seconds / BACKUP_INTERVAL_SECONDS
+        periodic_cores = collection["cpu_seconds"] / pause_seconds + backup["cpu_seconds"] / BACKUP_INTERVAL_SECONDS
         report = {
             "files": arguments.files,
             "collection": collection,
             "collection_idle_pause_seconds": pause_seconds,
-            "backup_cpu_seconds": round(backup_cpu_seconds, 1),
+            "backup": backup,
             "maintenance_peak_mib": get_peak_memory_bytes(cluster.get_running_pids()["maintenance-0"]) >> 20,
             "steady_cores": round(steady_cores, 3),
             "long_run_cores": round(steady_cores + periodic_cores, 3),

@@ -6,6 +6,7 @@ namespace sparsefs::etcd {
 namespace {
 
 constexpr uint64_t kScanPageSize = 2000;
+constexpr int kMaxWideningCount = 3;
 
 }  // namespace
 
@@ -33,6 +34,10 @@ Status KeyValueStore::scan(const std::string& prefix, Sequence revision,
                            const std::function<Status(const KeyValue&)>& visitor, const CallContext& context) {
   Get page = make_prefix_get(prefix, revision);
   page.limit = kScanPageSize;
+  // etcd walks the whole range of a request to count its keys, whatever the limit, which would make a scan quadratic.
+  // So a page covers only the keys that start with `window`: what the keys of the last full page had in common.
+  std::string window = prefix;
+  int widening_count = 0;
   for (const RequestTimeout timeout(context);;) {
     const auto result = execute({.on_success = {page}}, timeout.make_context());
     if (has_error_code(result, ErrorCode::kTooLarge) && page.limit > 1) {
@@ -47,8 +52,17 @@ Status KeyValueStore::scan(const std::string& prefix, Sequence revision,
     }
     const std::vector<KeyValue>& keys = result->results.at(0);
     for (const KeyValue& key : keys) TRY(visitor(key));
-    if (keys.size() < page.limit) return {};
-    page.key = keys.back().key + '\0';
+    if (keys.size() == page.limit) {
+      page.key = keys.back().key + '\0';
+      window.assign(keys.back().key.begin(), std::ranges::mismatch(keys.back().key, keys.front().key).in1);
+      widening_count = 0;
+    } else if (page.range_end == get_prefix_end(prefix)) {
+      return {};
+    } else {
+      page.key = page.range_end;
+      window.resize(++widening_count > kMaxWideningCount ? prefix.size() : window.size() - 1);
+    }
+    page.range_end = get_prefix_end(window);
   }
 }
 

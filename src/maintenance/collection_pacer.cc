@@ -14,6 +14,11 @@ constexpr uint64_t kBytesPerFile = 256 * kKiB;
 
 uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
+// Unlike the available bytes, these do not change with other users of the store's disks.
+uint64_t count_used_bytes(const store::StoreUsage& usage) {
+  return subtract_saturating(usage.capacity_bytes, usage.available_bytes);
+}
+
 }  // namespace
 
 void CollectionPacer::begin_collection() {
@@ -50,8 +55,8 @@ bool CollectionPacer::has_much_garbage() const {
   // Each written byte may have replaced another. A bucket reports no usage, so there each change counts as a rewrite.
   uint64_t written_bytes = changed_data_bytes_;
   uint64_t limit = garbage_limit_;
-  if (usage_ && usage_after_collection_ && usage_->available_bytes < usage_->capacity_bytes) {
-    written_bytes = subtract_saturating(usage_after_collection_->available_bytes, usage_->available_bytes);
+  if (usage_ && usage_after_collection_ && count_used_bytes(*usage_) > 0) {
+    written_bytes = subtract_saturating(count_used_bytes(*usage_), count_used_bytes(*usage_after_collection_));
     if (written_bytes + released_bytes_ > usage_after_collection_->available_bytes / 4) limit = 0;
   }
   return written_bytes + released_bytes_ + changed_file_count_ * kBytesPerFile > limit;

@@ -105,6 +105,8 @@ TEST(CollectionPacer, NearlyFullStoreIsCollectedAfterFewBytes) {
   pacer.finish_collection({.root_count = 100000, .marked_bytes = 990 * kGiB}, {{1000 * kGiB, 8 * kGiB}});
   pacer.record_usage({1000 * kGiB, 7 * kGiB});
   EXPECT_FALSE(pacer.is_collection_due());
+  pacer.record_usage({997 * kGiB, 4 * kGiB});  // Another program has written to the disks.
+  EXPECT_FALSE(pacer.is_collection_due());
   pacer.record_usage({1000 * kGiB, 5 * kGiB});
   EXPECT_TRUE(pacer.is_collection_due());
 }
