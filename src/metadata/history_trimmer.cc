@@ -39,6 +39,9 @@ class FileTrimmer {
   Status trim_segments(const RetentionPolicy& policy) {
     batch_ = {};
     batch_counts_ = {};
+    const std::optional<etcd::KeyValue> head = TRY(etcd_.get(keys::format_head(id_), timeout_.make_context()));
+    if (!head) return {};
+    head_creation_ = head->create_revision;
     std::vector<HistorySegment> segments = TRY(read_history_segments(etcd_, id_, 0, timeout_.make_context()));
     const std::set<InodeId> removed_ids = remove_retained_entries(segments, policy);
     for (const HistorySegment& segment : segments | std::views::reverse) {
@@ -105,7 +108,8 @@ class FileTrimmer {
 
   Result<etcd::Sequence> send_batch() {
     if (batch_.on_success.empty()) return 0;
-    batch_.conditions.push_back(etcd::require_present(keys::format_head(id_)));
+    // A metadata restore creates the head again, and may turn a linked segment back into the history of a file.
+    batch_.conditions.push_back(etcd::require_create_revision(keys::format_head(id_), head_creation_));
     const auto result = TRY(etcd_.execute(std::exchange(batch_, {}), timeout_.make_context()));
     if (!result.succeeded) return make_error(ErrorCode::kConflict, "the history of inode {} has changed", id_);
     add_counts(counts_, std::exchange(batch_counts_, {}));
@@ -115,6 +119,7 @@ class FileTrimmer {
   etcd::KeyValueStore& etcd_;
   const InodeId id_;
   const etcd::RequestTimeout timeout_;
+  etcd::Sequence head_creation_ = 0;
   etcd::Transaction batch_;
   TrimCounts batch_counts_;
   TrimCounts counts_;
@@ -146,14 +151,12 @@ Result<std::set<InodeId>> find_candidate_files(etcd::KeyValueStore& etcd, const 
 Result<TrimCounts> trim_file_history(etcd::KeyValueStore& etcd, InodeId id, const RetentionPolicy& policy,
                                      const CallContext& context) {
   TRY(validate_keep_revisions(policy.keep_revisions, "keep_revisions"));
-  const etcd::RequestTimeout timeout(context);
   FileTrimmer trimmer(etcd, id, context);
   // After that many conflicts, another trimmer is at work on the file.
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     const Status status = trimmer.trim_segments(policy);
     if (status) break;
     if (status.error().code != ErrorCode::kConflict) return std::unexpected(status.error());
-    if (!TRY(etcd.get(keys::format_head(id), timeout.make_context()))) break;
   }
   return trimmer.get_counts();
 }
@@ -169,7 +172,12 @@ Status delete_removed_histories(etcd::KeyValueStore& etcd, const CallContext& co
       add_segment_deletion(deletions, segment.link);
     }
     deletions.emplace_back(etcd::Delete{marker.key});
-    TRY(etcd.execute_in_batches(deletions, timeout.make_context()));
+    for (const auto batch : deletions | std::views::chunk(etcd::kMaxOperationCount)) {
+      // A metadata restore may have brought the file back.
+      const etcd::Transaction deletion{{etcd::require_mod_revision(marker.key, marker.mod_revision)},
+                                       {batch.begin(), batch.end()}};
+      if (!TRY(etcd.execute(deletion, timeout.make_context())).succeeded) break;
+    }
     return {};
   };
   return etcd.scan(std::string(keys::kRemovedHistories), 0, delete_history, context);

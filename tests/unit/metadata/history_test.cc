@@ -3,6 +3,7 @@
 #include <random>
 #include <ranges>
 
+#include "metadata/backup.h"
 #include "metadata/format_version.h"
 #include "metadata/history_trimmer.h"
 #include "metadata/keys.h"
@@ -63,6 +64,31 @@ class HistoryTest : public testing::Test {
     EXPECT_TRUE(unwrap(store.execute(check, context)).succeeded);
   }
 
+  std::vector<etcd::Operation> take_backup() {
+    std::vector<etcd::Operation> puts;
+    const auto add_key = [&](const etcd::Put& key) {
+      puts.emplace_back(key);
+      return Status();
+    };
+    unwrap(scan_backup_keys(store, 0, add_key, context));
+    return puts;
+  }
+
+  // Restores `backup` just before the next transaction that deletes history entries.
+  void restore_before_next_deletion(std::vector<etcd::Operation> backup) {
+    const auto deletes_entries = [](const etcd::Operation& operation) {
+      const auto* deletion = std::get_if<etcd::Delete>(&operation);
+      return deletion != nullptr && deletion->key.starts_with(keys::kHistories);
+    };
+    store.set_fault_hook([=, this, backup = std::move(backup)](const etcd::Transaction& transaction) {
+      if (std::ranges::any_of(transaction.on_success, deletes_entries) && !std::exchange(is_restored, true)) {
+        unwrap(store.execute({.on_success = {etcd::make_prefix_delete(keys::kAll)}}, context));
+        unwrap(store.execute_in_batches(backup, context));
+      }
+      return Fault::kNone;
+    });
+  }
+
   TrimCounts trim(uint64_t keep_revisions) { return unwrap(trim_history(store, {keep_revisions}, context)).total; }
 
   const CallContext context = make_context();
@@ -70,7 +96,30 @@ class HistoryTest : public testing::Test {
   std::unique_ptr<Namespace> names = unwrap(Namespace::open(store, context));
   std::unique_ptr<Session> session = unwrap(start_session(store, {"host", "", std::chrono::hours(1)}, context));
   uint64_t revision_count = 0;
+  bool is_restored = false;
 };
+
+TEST_F(HistoryTest, DeletionOfARemovedHistorySparesTheFileThatARestoreBringsBack) {
+  commit("model");
+  replace("model");
+  const auto backup = take_backup();
+  unwrap(names->unlink({kRootInodeId, "model"}, context));
+  restore_before_next_deletion(backup);
+  unwrap(delete_removed_histories(store, context));
+  ASSERT_TRUE(is_restored);
+  EXPECT_EQ(list_history("model"), (Numbers{2, 1}));
+}
+
+TEST_F(HistoryTest, TrimmingSparesAReplacedFileThatARestoreBringsBack) {
+  commit("model");
+  commit("temporary");
+  const auto backup = take_backup();
+  rename("temporary", "model");
+  restore_before_next_deletion(backup);
+  trim(1);
+  ASSERT_TRUE(is_restored);
+  EXPECT_EQ(list_history("model"), Numbers{1});
+}
 
 TEST_F(HistoryTest, RenameOverAFileContinuesItsHistory) {
   commit("model");
