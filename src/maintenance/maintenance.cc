@@ -8,6 +8,7 @@
 #include "maintenance/collector.h"
 #include "maintenance/fencing.h"
 #include "maintenance/repair_task.h"
+#include "maintenance/task_health.h"
 #include "metadata/etcd_session.h"
 #include "metadata/filesystem_binding.h"
 #include "metadata/format_version.h"
@@ -35,12 +36,15 @@ std::jthread start_periodic_task(const std::string& name, Duration interval, con
   auto& success_time = get_gauge("maintenance_last_success_timestamp_seconds",
                                  "Unix time at which a pass last succeeded, or none was due", labels);
   return std::jthread([=, &success_count, &failure_count, &success_time, run_pass = std::move(run_pass)] {
+    TaskHealth health(name, get_system_clock());
     do {
       if (const Result<bool> has_run = run_pass(); has_run) {
         if (*has_run) success_count.Increment();
         success_time.SetToCurrentTime();
+        health.record_success();
       } else if (!stop_token.stop_requested()) {
         failure_count.Increment();
+        health.record_failure(has_run.error());
         spdlog::warn("{} failed and will be repeated: {}", name, has_run.error().message);
       }
     } while (sleep_unless_stopped(interval, stop_token));
