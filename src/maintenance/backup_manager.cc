@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "base/metrics.h"
-#include "maintenance/metadata_image.h"
 #include "metadata/format_version.h"
 
 namespace sparsefs::maintenance {
@@ -35,11 +34,17 @@ Result<ImageRoot> BackupManager::take_manual_backup(metadata::Session& session, 
         "the cluster has {} backups, which is the limit: remove one with `sparsefs metadata delete-backup`",
         kMaxBackupCount);
   }
-  return take_backup(session, {.label = label}, path);
+  bool is_store_full = false;
+  return take_backup(session, {.label = label}, path, is_store_full);
 }
 
 Status BackupManager::replace_automatic_backup(metadata::Session& session) {
-  const ImageRoot backup = TRY(take_backup(session, {.is_automatic = true}, {}));
+  bool is_store_full = false;
+  return take_automatic_backup(session, is_store_full);
+}
+
+Status BackupManager::take_automatic_backup(metadata::Session& session, bool& is_store_full) {
+  const ImageRoot backup = TRY(take_backup(session, {.is_automatic = true}, {}, is_store_full));
   get_counter("automatic_backups", "Automatic metadata backups that this process took").Increment();
   spdlog::info("took automatic backup {} of {} keys", backup.sequence, backup.key_count);
   return {};
@@ -60,15 +65,16 @@ Result<bool> BackupManager::replace_automatic_backup_if_due(metadata::Session& s
 Status BackupManager::release_automatic_backup(metadata::Session& session) {
   const std::vector<ImageRoot> backups = TRY(list_backups()).roots;
   if (std::ranges::none_of(backups, &ImageRoot::is_automatic)) return {};
-  const Status status = replace_automatic_backup(session);
-  if (!has_error_code(status, ErrorCode::kNoSpace)) return status;
+  bool is_store_full = false;
+  const Status status = take_automatic_backup(session, is_store_full);
+  if (!is_store_full) return status;
   spdlog::warn("the store is full, so the automatic backup is deleted before its successor is taken");
   TRY(delete_backups(backups, &ImageRoot::is_automatic));
   return {};
 }
 
 Result<ImageRoot> BackupManager::take_backup(metadata::Session& session, ImageRoot prototype,
-                                             const std::filesystem::path& path) {
+                                             const std::filesystem::path& path, bool& is_store_full) {
   const CallContext context = contexts_.make_request_context();
   // An older collector would delete the backup's chunks.
   if (const auto format = TRY(metadata::raise_format_version(etcd_, context));
@@ -82,7 +88,9 @@ Result<ImageRoot> BackupManager::take_backup(metadata::Session& session, ImageRo
   prototype.name = std::format("{}{:016x}", metadata::kBackupRootPrefix, pin->get_upload_id());
   prototype.time = get_wall_time();
   const ImageRoot pending = TRY(metadata::begin_image_root(etcd_, std::move(prototype), *pin, context));
-  const Result<ImageRoot> backup = store_image(pending, *pin, path);
+  ImageWriter writer(store_, pending.upload_id, contexts_);
+  const Result<ImageRoot> backup = store_image(pending, *pin, writer, path);
+  is_store_full = writer.is_store_full();
   // If this fails too, the next collection deletes the root.
   if (!backup) std::ignore = metadata::delete_image_root(etcd_, pending, contexts_.make_request_context());
   TRY(backup);
@@ -90,10 +98,9 @@ Result<ImageRoot> BackupManager::take_backup(metadata::Session& session, ImageRo
   return backup;
 }
 
-Result<ImageRoot> BackupManager::store_image(ImageRoot root, const metadata::UploadPin& pin,
+Result<ImageRoot> BackupManager::store_image(ImageRoot root, const metadata::UploadPin& pin, ImageWriter& writer,
                                              const std::filesystem::path& path) {
   if (!path.empty()) TRY(metadata::write_backup(etcd_, path, contexts_.make_request_context(), root.sequence));
-  ImageWriter writer(store_, root.upload_id, contexts_);
   const auto add_key = [&](const etcd::Put& key) {
     ++root.key_count;
     return writer.add_key(key);

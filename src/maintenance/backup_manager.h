@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "maintenance/maintenance_options.h"
+#include "maintenance/metadata_image.h"
 #include "store/backup_catalog.h"
 
 namespace sparsefs::maintenance {
@@ -41,9 +42,12 @@ class BackupManager {
   using BackupPredicate = std::function<bool(const metadata::ImageRoot&)>;
 
   Result<metadata::ImageRootList> list_backups();
+  // These set `is_store_full` if the chunk store has no space for the image. kNoSpace may also come from etcd.
+  Status take_automatic_backup(metadata::Session& session, bool& is_store_full);
   Result<metadata::ImageRoot> take_backup(metadata::Session& session, metadata::ImageRoot prototype,
-                                          const std::filesystem::path& path);
-  Result<metadata::ImageRoot> store_image(metadata::ImageRoot root, const metadata::UploadPin& pin,
+                                          const std::filesystem::path& path, bool& is_store_full);
+
+  Result<metadata::ImageRoot> store_image(metadata::ImageRoot root, const metadata::UploadPin& pin, ImageWriter& writer,
                                           const std::filesystem::path& path);
   // Returns how many it deleted.
   Result<size_t> delete_backups(const std::vector<metadata::ImageRoot>& backups, const BackupPredicate& is_selected);

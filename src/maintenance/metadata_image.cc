@@ -31,9 +31,15 @@ Status ImageWriter::add_key(const etcd::Put& key) {
                     format::kMaxChunkSize);
 }
 
+Status ImageWriter::put_chunk(const format::VerifiedBlocks& chunk) {
+  Status status = store_.put(upload_id_, chunk, contexts_.make_request_context());
+  if (has_error_code(status, ErrorCode::kNoSpace)) is_store_full_ = true;
+  return status;
+}
+
 Status ImageWriter::store_page() {
   const auto chunk = format::VerifiedBlocks::create_chunk(Buffer::copy_from(page_));
-  TRY(store_.put(upload_id_, chunk, contexts_.make_request_context()));
+  TRY(put_chunk(chunk));
   stored_pages_.push_back(
       {{size_, page_.size()}, format::ChunkRef{{upload_id_, chunk.chunk_id()}, static_cast<uint32_t>(page_.size())}});
   size_ += page_.size();
@@ -44,8 +50,8 @@ Status ImageWriter::store_page() {
 Result<format::Revision> ImageWriter::finish_image() {
   if (!page_.empty()) TRY(store_page());
   format::ExtentTrees trees(make_store_loader(store_, contexts_.io_timeout), kTreeCacheSize);
-  return trees.compose({}, stored_pages_, size_, upload_id_, make_store_writer(store_, upload_id_, contexts_),
-                       contexts_.make_pass_context());
+  const auto write_node = [this](const format::VerifiedBlocks& node) { return put_chunk(node); };
+  return trees.compose({}, stored_pages_, size_, upload_id_, write_node, contexts_.make_pass_context());
 }
 
 Status decode_image_page(ByteSpan page, const metadata::BackupKeyVisitor& visitor) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "format/chunk_set.h"
 #include "format/extent_tree.h"
 #include "maintenance/maintenance_options.h"
@@ -19,9 +21,12 @@ class ImageWriter {
   Status add_key(const etcd::Put& key);
   // Returns once the image is durable.
   Result<format::Revision> finish_image();
+  // Whether the store has refused a chunk with kNoSpace.
+  bool is_store_full() const { return is_store_full_; }
 
  private:
   Status store_page();
+  Status put_chunk(const format::VerifiedBlocks& chunk);
 
   store::ChunkStore& store_;
   const format::UploadId upload_id_;
@@ -30,6 +35,7 @@ class ImageWriter {
   std::vector<uint8_t> page_;
   std::vector<format::RangeEdit> stored_pages_;
   uint64_t size_ = 0;
+  std::atomic<bool> is_store_full_ = false;  // Tree nodes are stored in parallel.
 };
 
 // Fails with kUnsupported for a newer version, and otherwise with kCorrupt.

@@ -87,7 +87,9 @@ Status delete_image_root(etcd::KeyValueStore& etcd, const ImageRoot& root, const
   const std::optional<etcd::KeyValue> stored = TRY(etcd.get(key, context));
   if (!stored || TRY(decode_image_root(*stored)).upload_id != root.upload_id) return {};
   // The condition keeps a delayed copy from deleting a later root of the same name.
-  TRY(etcd.execute({{etcd::require_create_revision(key, stored->create_revision)}, {etcd::Delete{key}}}, context));
+  const etcd::Compare condition = root.image ? etcd::require_create_revision(key, stored->create_revision)
+                                             : etcd::require_mod_revision(key, stored->create_revision);
+  TRY(etcd.execute({{condition}, {etcd::Delete{key}}}, context));
   return {};
 }
 

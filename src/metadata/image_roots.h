@@ -43,6 +43,7 @@ Result<ImageRoot> begin_image_root(etcd::KeyValueStore& etcd, ImageRoot root, co
 // Stores the image of a pending root. Fails with kFenced if `pin` is invalid or the root was deleted.
 Status finish_image_root(etcd::KeyValueStore& etcd, const ImageRoot& root, const UploadPin& pin,
                          const CallContext& context);
+// If `root` is pending, it stays once it has been finished: another process may have deleted its predecessor by then.
 Status delete_image_root(etcd::KeyValueStore& etcd, const ImageRoot& root, const CallContext& context);
 
 }  // namespace sparsefs::metadata

@@ -77,6 +77,11 @@ Result<etcd::TransactionResult> MemoryKeyValueStore::execute(const etcd::Transac
   const Fault fault = hook ? hook(transaction) : Fault::kNone;
   const MutexLock lock(mutex_);
   if (fault == Fault::kNone) return apply_transaction(transaction);
+  if (fault == Fault::kNoSpace) {
+    const auto is_put = [](const etcd::Operation& operation) { return std::holds_alternative<etcd::Put>(operation); };
+    if (std::ranges::none_of(transaction.on_success, is_put)) return apply_transaction(transaction);
+    return make_error(ErrorCode::kNoSpace, "injected: database space exceeded");
+  }
   if (fault == Fault::kRequestDelayed) delayed_requests_.push_back(transaction);
   if (fault == Fault::kReplyLost || fault == Fault::kResent) std::ignore = apply_transaction(transaction);
   if (fault != Fault::kResent) return make_error(ErrorCode::kUnavailable, "injected metadata fault");

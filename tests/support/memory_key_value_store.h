@@ -17,6 +17,7 @@ class MemoryKeyValueStore final : public etcd::KeyValueStore {
     kReplyLost,       // kUnavailable; applied.
     kRequestDelayed,  // kUnavailable; applied by deliver_delayed_requests().
     kResent,          // Applied twice, as after a lost reply; the caller gets the second result, with `was_resent`.
+    kNoSpace,         // kNoSpace if it has a put. etcd still serves reads and deletions at its quota.
   };
   // Runs before each transaction, on its thread and with no lock held, so it may block or use this store.
   using FaultHook = std::function<Fault(const etcd::Transaction&)>;

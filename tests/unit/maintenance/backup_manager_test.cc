@@ -103,6 +103,33 @@ TEST_F(Backups, AutomaticBackupIsDueAfterItsIntervalAndStaysUntilTheStoreListsIt
   EXPECT_TRUE(read_from_backup(catalog.backups[0]) == second_contents);
 }
 
+TEST_F(Backups, FullEtcdIsNoReasonToDeleteTheAutomaticBackup) {
+  unwrap(backups.replace_automatic_backup(*session));
+  const std::vector<metadata::ImageRoot> expected = list_backups();
+  etcd.set_fault_hook([](const etcd::Transaction&) { return MemoryKeyValueStore::Fault::kNoSpace; });
+  EXPECT_FALSE(backups.release_automatic_backup(*session));
+  EXPECT_EQ(list_backups(), expected);
+}
+
+TEST_F(Backups, BackupWhoseLastReplyWasLostOutlivesItsPredecessor) {
+  unwrap(backups.take_manual_backup(*session, "file"));
+  const auto finishes_root = [](const etcd::Operation& operation) {
+    const auto* put = std::get_if<etcd::Put>(&operation);
+    return put != nullptr && put->key.starts_with(metadata::keys::kImageRoots) && put->value.contains("\"image\"");
+  };
+  bool is_reply_lost = false;
+  etcd.set_fault_hook([&, test_thread = std::this_thread::get_id()](const etcd::Transaction& transaction) {
+    if (std::this_thread::get_id() != test_thread) return MemoryKeyValueStore::Fault::kNone;
+    if (std::exchange(is_reply_lost, false)) unwrap(backups.delete_replaced_backups());  // By another process.
+    is_reply_lost = std::ranges::any_of(transaction.on_success, finishes_root);
+    return is_reply_lost ? MemoryKeyValueStore::Fault::kReplyLost : MemoryKeyValueStore::Fault::kNone;
+  });
+  EXPECT_ERROR(backups.take_manual_backup(*session, "file"), kUnavailable);
+  etcd.set_fault_hook(nullptr);
+  ASSERT_EQ(list_backups().size(), 1);
+  EXPECT_TRUE(read_from_backup(list_backups()[0]) == first_contents);
+}
+
 TEST_F(Backups, LostImageStopsCollectionUnlessTheBackupIsAutomatic) {
   const CollectionOptions options{
       .release_automatic_backup = [&] { return backups.release_automatic_backup(*session); }};
