@@ -65,14 +65,15 @@ Result<std::optional<std::set<std::string>>> list_retained_keys(etcd::KeyValueSt
 
 // Stores `generation` and deletes the filesystem but for `retained_prefixes`, once. `previous` is the generation key as
 // last read, or null. A resent copy may already carry the new generation, and without its own condition would delete
-// restored keys if it arrived late.
+// restored keys if it arrived late. `root_key` must still exist, or collection may have deleted the backup's data.
 Status begin_restore(etcd::KeyValueStore& etcd, const etcd::KeyValue* previous,
                      const etcd::RestoreGeneration& generation, const std::vector<std::string>& retained_prefixes,
-                     const CallContext& context) {
+                     const std::optional<std::string>& root_key, const CallContext& context) {
   const std::string value = etcd::encode_restore_generation(generation);
   etcd::Transaction transaction{
       {etcd::require_mod_revision(etcd::kRestoreGenerationKey, previous == nullptr ? 0 : previous->mod_revision)},
       {etcd::Put{etcd::kRestoreGenerationKey, value}}};
+  if (root_key) transaction.conditions.push_back(etcd::require_present(*root_key));
   std::string range_begin = keys::kAll;
   for (const std::string& prefix : retained_prefixes) {
     transaction.on_success.emplace_back(etcd::Delete{std::exchange(range_begin, etcd::get_prefix_end(prefix)), prefix});
@@ -81,6 +82,10 @@ Status begin_restore(etcd::KeyValueStore& etcd, const etcd::KeyValue* previous,
   const auto stored = transaction.add_get({etcd::kRestoreGenerationKey}, etcd::Branch::kFailure);
   const auto result = TRY(etcd.execute(transaction, context));
   if (result.succeeded || (result.find_key(stored) != nullptr && result.find_key(stored)->value == value)) return {};
+  if (root_key && !TRY(etcd.get(*root_key, context))) {
+    return make_error(ErrorCode::kConflict,
+                      "nothing was restored, because the backup has just been replaced or deleted");
+  }
   return make_error(ErrorCode::kConflict, "another metadata restore has just started");
 }
 
@@ -197,18 +202,21 @@ Result<BackupSummary> restore_contents(net::HttpClient& http, etcd::EtcdOptions 
     return make_error(ErrorCode::kExists, "the etcd cluster already holds a filesystem");
   }
   const etcd::KeyValue* previous = current.find_key(generation_key);
-  if (previous != nullptr) {
-    // An older collector would ignore the backups that stay.
-    generation.min_format_version = std::max(generation.min_format_version,
-                                             TRY(etcd::decode_restore_generation(previous->value)).min_format_version);
-  }
+  const auto previous_generation = TRY(etcd::decode_restore_generation(previous == nullptr ? "" : previous->value));
+  // An older collector would ignore the backups that stay.
+  generation.min_format_version = std::max(generation.min_format_version, previous_generation.min_format_version);
   generation.sequence_offset = choose_sequence_offset(std::max(backup.sequence, current.revision));
 
   const BackupSummary summary{backup.sequence, backup.keys.size()};
   const auto retained_keys = TRY(list_retained_keys(etcd, backup, context));
+  // The list of an intact cluster is newer than the one in `backup`, which may have a root that was deleted since.
+  if (retained_keys && current.find_key(format_key) != nullptr && !previous_generation.is_restoring) {
+    std::erase_if(backup.keys,
+                  [prefix = format_backup_root_prefix()](const etcd::Put& key) { return key.key.starts_with(prefix); });
+  }
   if (retained_keys) std::erase_if(backup.keys, [&](const etcd::Put& key) { return retained_keys->contains(key.key); });
   TRY(begin_restore(etcd, previous, generation, retained_keys ? list_store_prefixes() : std::vector<std::string>(),
-                    context));
+                    backup.root_key, context));
   TRY(put_keys(etcd, std::move(backup.keys), context));
   TRY(finish_restore(etcd, generation, context));
   return summary;

@@ -15,6 +15,7 @@ struct BackupSummary {
 struct BackupContents {
   etcd::Sequence sequence = 0;
   std::vector<etcd::Put> keys;
+  std::optional<std::string> root_key;  // Of its image root, if etcd had that before `keys` were read.
 };
 
 using BackupKeyVisitor = std::function<Status(const etcd::Put&)>;
@@ -35,7 +36,7 @@ Result<std::string> get_store_identity(std::span<const etcd::Put> keys);
 // Replaces the metadata by `backup`, which fences every host, and starts a new restore generation. If etcd describes
 // the same chunk store as `backup`, the store's membership and the list of backups stay as they are. Clients wait until
 // the restore is complete; after a failure, run it again. Fails with kExists if etcd holds a filesystem, unless
-// `overwrite`.
+// `overwrite`, and with kConflict if `backup.root_key` has been deleted.
 Result<BackupSummary> restore_contents(net::HttpClient& http, etcd::EtcdOptions options, BackupContents backup,
                                        bool overwrite, const CallContext& context);
 // Restores the backup file at `path`.

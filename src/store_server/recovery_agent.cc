@@ -35,20 +35,29 @@ Result<std::optional<store::PlacementMap>> RecoveryAgent::offer_record_if_etcd_i
   if (!record_) return std::nullopt;
   const std::string offer_key = keys::kRecoveryOffers + node_name_;
   etcd::Transaction read;
-  const auto placement = read.add_get({.key = keys::kStorePlacement, .count_only = true});
+  const auto placement = read.add_get({keys::kStorePlacement});
+  const auto format = read.add_get({keys::kFormat});
   const auto offer = read.add_get({.key = offer_key, .count_only = true});
   const auto state = TRY(unbound_etcd_.execute(read, context));
-  if (state.get_count(placement) > 0) return std::nullopt;
+  store::PlacementMap own_map = TRY(store::PlacementMap::parse(record_->placement_map));
+  const etcd::KeyValue* stored_map = state.find_key(placement);
+  // A foreign map without a filesystem is that of a node with an empty disk that started before any offer was made.
+  if (stored_map != nullptr &&
+      (state.find_key(format) != nullptr ||
+       TRY(store::PlacementMap::parse(stored_map->value)).cluster_id() == own_map.cluster_id())) {
+    return std::nullopt;
+  }
   if (state.get_count(offer) == 0) {
-    TRY(unbound_etcd_.execute({{etcd::require_absent(keys::kStorePlacement)},
-                               {etcd::Put{offer_key, store::encode_recovery_record(*record_)}}},
-                              context));
+    TRY(unbound_etcd_.execute(
+        {{etcd::require_mod_revision(keys::kStorePlacement, stored_map == nullptr ? 0 : stored_map->mod_revision)},
+         {etcd::Put{offer_key, store::encode_recovery_record(*record_)}}},
+        context));
     spdlog::warn(
         "etcd has lost the cluster's metadata; this node lists {} backups for `sparsefs metadata restore "
         "--from-store`",
         record_->backups.size());
   }
-  return TRY(store::PlacementMap::parse(record_->placement_map));
+  return own_map;
 }
 
 Result<bool> RecoveryAgent::copy_record(const std::string& cluster_id, const CallContext& context) {
@@ -64,7 +73,7 @@ Result<bool> RecoveryAgent::copy_record(const std::string& cluster_id, const Cal
   const etcd::KeyValue* changed_map = state.succeeded ? nullptr : state.find_key(placement);
   if (!state.succeeded && changed_map == nullptr) return false;
   if (changed_map != nullptr && TRY(store::PlacementMap::parse(changed_map->value)).cluster_id() != cluster_id) {
-    return true;
+    return false;
   }
 
   store::RecoveryRecord record{state.revision, changed_map != nullptr ? changed_map->value : record_->placement_map};

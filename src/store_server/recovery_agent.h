@@ -15,15 +15,15 @@ class RecoveryAgent {
   RecoveryAgent(std::string node_name, const std::filesystem::path& data_directory, net::HttpClient& http,
                 etcd::KeyValueStore& etcd, std::vector<std::string> endpoints);
 
-  // If the node has a record and etcd has no placement map, makes the offer and returns the record's map. The node must
+  // If the node has a record and etcd has lost the cluster, makes the offer and returns the record's map. The node must
   // then serve with that map, so that a restore can read the backup.
   Result<std::optional<store::PlacementMap>> offer_record_if_etcd_is_empty(const CallContext& context);
 
-  // Polls etcd until a stop is requested. It ignores a placement map with another ID than `cluster_id`.
+  // Polls etcd until a stop is requested. It never copies a placement map with another ID than `cluster_id`.
   void run_until_stopped(const std::string& cluster_id, const std::stop_token& stop_token);
 
  private:
-  // Returns false if etcd has no placement map.
+  // Returns false if etcd has no placement map with that ID.
   Result<bool> copy_record(const std::string& cluster_id, const CallContext& context);
 
   const std::string node_name_;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "metadata/filesystem_binding.h"
 #include "metadata/format_version.h"
 #include "net/socket.h"
 #include "store_server/data_directory.h"
@@ -86,6 +87,8 @@ Result<store::PlacementMap> join_cluster(etcd::KeyValueStore& etcd, RecoveryAgen
     TRY(register_node(checked_map, member, options, identity));
     return *std::move(saved_map);
   }
+  // A node with an empty disk would found a new cluster.
+  TRY(metadata::check_filesystem_not_lost(etcd, context));
   TRY(metadata::announce_store_version(etcd, options.name, context));
   return store::update_placement_map(
       etcd, [&](store::PlacementMap& current) { return register_node(current, member, options, identity); }, context);

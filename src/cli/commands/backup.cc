@@ -172,9 +172,8 @@ class RestoreBackupCommand : public Command {
     config.etcd.is_restorer = true;
     const BackupConnection connection = TRY(BackupConnection::open(config, stop_token));
     const CallContext context{make_deadline(kRestoreTimeout), Priority::kMaintenance, stop_token};
-    const auto summary = metadata::restore_contents(
-        *connection.cluster.http, config.etcd,
-        TRY(is_from_store_ ? read_from_store(connection) : read_from_file(connection)), overwrite_, context);
+    const auto summary = metadata::restore_contents(*connection.cluster.http, config.etcd,
+                                                    TRY(read_contents(connection)), overwrite_, context);
     if (has_error_code(summary, ErrorCode::kExists)) {
       return make_error(ErrorCode::kExists, "{}; --overwrite discards it", summary.error().message);
     }
@@ -188,6 +187,15 @@ class RestoreBackupCommand : public Command {
   }
 
  private:
+  Result<metadata::BackupContents> read_contents(const BackupConnection& connection) const {
+    const metadata::ImageRootList listed = TRY(metadata::list_image_roots(
+        *connection.cluster.etcd, metadata::kBackupRootPrefix, connection.contexts.make_request_context()));
+    metadata::BackupContents backup = TRY(is_from_store_ ? read_from_store(connection) : read_from_file(connection));
+    const auto root = std::ranges::find(listed.roots, backup.sequence, &metadata::ImageRoot::sequence);
+    if (root != listed.roots.end()) backup.root_key = metadata::make_image_root_put(*root).key;
+    return backup;
+  }
+
   Result<metadata::BackupContents> read_from_store(const BackupConnection& connection) const {
     const store::RecoverySource source =
         TRY(connection.catalog->read_recovery_source(kNodeReportTimeout, connection.contexts.make_request_context()));
@@ -200,7 +208,7 @@ class RestoreBackupCommand : public Command {
   Result<metadata::BackupContents> read_from_file(const BackupConnection& connection) const {
     metadata::BackupContents backup = TRY(metadata::read_backup(path_));
     const auto source = connection.catalog->read_recovery_source(
-        Duration::zero(), connection.contexts.make_request_context().with_timeout(kNodeReportTimeout));
+        kNodeReportTimeout, connection.contexts.make_request_context().with_timeout(2 * kNodeReportTimeout));
     if (source) {
       TRY(maintenance::add_store_state(*source, backup));
     } else {

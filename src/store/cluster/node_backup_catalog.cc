@@ -49,8 +49,9 @@ class NodeBackupCatalog final : public BackupCatalog {
         if (records.size() >= map.list_serving_nodes().size() || wait_context.is_expired()) {
           return make_source(newest, std::move(map));
         }
-      } else if (const auto placement = TRY(etcd_.get(metadata::keys::kStorePlacement, context))) {
-        // Nodes make no offer to an etcd cluster that is intact.
+      } else if (const auto placement = TRY(etcd_.get(metadata::keys::kStorePlacement, context));
+                 placement && (wait_context.is_expired() || TRY(etcd_.get(metadata::keys::kFormat, context)))) {
+        // Nodes make no offer to an etcd cluster that is intact, or whose rollback was interrupted.
         auto backups = TRY(metadata::list_image_roots(etcd_, metadata::kBackupRootPrefix, context)).roots;
         std::erase_if(backups, [](const metadata::ImageRoot& backup) { return !backup.image; });
         return make_source({0, placement->value, std::move(backups)}, TRY(PlacementMap::parse(placement->value)));

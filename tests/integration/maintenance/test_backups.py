@@ -5,6 +5,7 @@ import json
 import os
 import random
 import shutil
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -139,6 +140,45 @@ def test_recovery_after_a_power_loss_finds_data_on_a_node_that_joined_after_the_
     cluster.restart("mount-0", "mount-1", "maintenance-0")
     assert_committed(cluster, "model", contents)
     assert run_fsck(cluster) == []
+
+
+@pytest.mark.parametrize("is_empty_node_first", [True, False])
+def test_store_node_with_an_empty_disk_does_not_obstruct_recovery(start_cluster, is_empty_node_first):
+    cluster = start_cluster(meta=1, config=CONFIG)
+    contents = publish_file(cluster.mounts[0] / "model", 4 * MIB)
+    take_backup(cluster)
+    for name in cluster.get_running_pids():
+        cluster.kill(name)
+    empty_directory = cluster.list_nodes("store")[0]["data_dir"]
+    shutil.rmtree(empty_directory)
+    lose_etcd_disks(cluster)
+    if is_empty_node_first:
+        cluster.restart("store-0")  # It cannot tell this from a new cluster.
+        cluster.restart("store-1", "store-2")
+        cluster.kill("store-0")
+        shutil.rmtree(empty_directory)
+    else:
+        cluster.restart("store-1")
+        with pytest.raises(RuntimeError, match="restore"):
+            cluster.restart("store-0")
+        cluster.restart("store-2")
+    cluster.run_with_config("metadata", "restore", "--from-store")
+    cluster.restart("store-0", "mount-0", "mount-1", "maintenance-0")
+    assert_committed(cluster, "model", contents)
+
+
+def test_restore_of_a_file_waits_for_the_list_of_backups(start_cluster, tmp_path):
+    cluster = start_cluster(meta=1, maintenance=0, config=CONFIG)
+    backup_ids = [take_backup(cluster, tmp_path / "backup"), take_backup(cluster)]
+    for name in STORE_NODES:
+        cluster.kill(name)
+    lose_etcd_disks(cluster)
+    with ThreadPoolExecutor() as executor:
+        restore = executor.submit(cluster.run_with_config, "metadata", "restore", tmp_path / "backup")
+        wait([restore], timeout=1)  # The restore must find no offer at first.
+        cluster.restart(*STORE_NODES)
+        restore.result()
+    assert [backup["id"] for backup in reversed(list_backups(cluster))] == backup_ids
 
 
 def test_backup_outlives_commits_compaction_and_removal_until_it_is_deleted(start_cluster, tmp_path):

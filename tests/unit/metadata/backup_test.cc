@@ -59,6 +59,28 @@ TEST_F(BackupTest, RestoreInPlaceFencesRunningHosts) {
   create(kRootInodeId, "new");
 }
 
+TEST_F(BackupTest, RollbackIsRefusedIfItsBackupWasDeletedAfterItWasRead) {
+  commit_revision(*host, id, 1);
+  unwrap(write_backup(etcd, path, context));
+  BackupContents backup = unwrap(read_backup(path));
+  const etcd::Put root =
+      make_image_root_put({.name = "backup/1", .sequence = backup.sequence, .image = make_revision(1)});
+  backup.root_key = root.key;
+  backup.keys.push_back(root);
+  backup.keys.push_back(make_image_root_put({.name = "backup/deleted", .sequence = 1, .image = make_revision(1)}));
+  commit_revision(*host, id, 2);
+  const auto roll_back = [&] {
+    return restore_contents(*server.http, {{server.options.client_address}}, backup, true, context);
+  };
+  EXPECT_ERROR(roll_back(), kConflict);
+  EXPECT_EQ(get_inode(id).head.revision, make_revision(2));
+
+  unwrap(etcd.execute({.on_success = {root}}, context));
+  unwrap(roll_back());
+  EXPECT_EQ(get_inode(id).head.revision, make_revision(1));
+  EXPECT_EQ(unwrap(list_image_roots(etcd, kBackupRootPrefix, context)).roots.size(), 1);
+}
+
 TEST_F(BackupTest, ClientsWaitForAnInterruptedRestore) {
   const etcd::Sequence sequence = unwrap(write_backup(etcd, path, context)).sequence;
   unwrap(etcd.execute({.on_success = {etcd::Put{etcd::kRestoreGenerationKey,

@@ -154,7 +154,7 @@ TEST_F(StoreClusterTest, NodeRefusesALockedOrForeignDirectory) {
   EXPECT_TRUE(run_server().error().message.contains("belongs to store node"));
   options.name = "store-0";
   const etcd::Put foreign_map{"sparsefs/store/placement", store::PlacementMap("foreign").serialize()};
-  unwrap(etcd.execute({.on_success = {foreign_map}}, context));
+  unwrap(etcd.execute({.on_success = {foreign_map, etcd::Put{"sparsefs/format", R"({"version":2})"}}}, context));
   EXPECT_TRUE(run_server().error().message.contains("belongs to store node"));
 }
 
