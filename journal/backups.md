@@ -69,3 +69,22 @@ so heads are ordered by the greater of the two.
 
 A restore in place used to bring back the old membership, which is why the store nodes had to be stopped. Membership
 describes the disks as they are now, so it stays.
+
+## Found by an independent reading
+
+The model covers which roots exist. All of these were in the steps around it, and each has a test that failed first.
+
+| Fault | Why no test met it | Now |
+|---|---|---|
+| At etcd's quota, the automatic backup was deleted: etcd and the chunk store both say `kNoSpace`, and etcd still accepts deletions | The fake etcd had no quota | Only a refused put of the image counts |
+| A backup whose last reply was lost was deleted, after another process had seen it finished and deleted its predecessor | Lost replies were tested with one process | The cleanup deletes only a root that is still pending |
+| A rollback read its image, maintenance replaced that backup, and the rollback then discarded a working filesystem for collected data | The restore was assumed to be instant. Early replacement makes the window recur at every busy collection | The first transaction requires the root |
+| A store node with an empty disk founded a new cluster in the empty etcd, and the surviving nodes refused to start | Tests lost etcd's disks alone, but a lost machine takes its store disk too | The node refuses once there is an offer, and survivors also offer beside a foreign map that has no filesystem |
+| A restore from a file did not wait for offers, so the manual backups were dropped from the list and collected | The nodes were always up first | It waits 10 s, like `--from-store` |
+| Collection or backups could fail for good under a healthy `status` | Only the alert covered it | A task that has failed for 5 minutes is a problem of its host |
+
+The first fix for the rollback required the root whenever the store listed it. That refuses a repeated restore into a
+test cluster on S3, whose etcd never had the root. So the condition applies only if etcd had the root before the read.
+
+`fsck` and `status` still do not read the images or the revisions that only backups retain. Collection reads their
+trees, but not their data.

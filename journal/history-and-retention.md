@@ -56,3 +56,10 @@ A 4-byte write and `fsync`, median of 7, one etcd member, load average 90 to 140
 | 200,000 | 15,849 ms | 14 ms |
 
 `log`, and opening an old revision, still read the whole history.
+
+## Trimming across a restore
+
+The etcd client resends a transaction in the new restore generation, and relies on its conditions to fail there. Those
+on a revision do. "The head exists" does not, and the deletion of removed histories had no condition, because a removed
+inode never returns. A rollback is the one event that brings it back, and `rm -r` is when an operator rolls back. Both
+deletions now compare a revision: the head's creation, or the marker's.
