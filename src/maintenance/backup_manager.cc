@@ -66,7 +66,7 @@ Status BackupManager::release_automatic_backup(metadata::Session& session) {
   const std::vector<ImageRoot> backups = TRY(list_backups()).roots;
   if (std::ranges::none_of(backups, &ImageRoot::is_automatic)) return {};
   bool is_store_full = false;
-  const Status status = take_automatic_backup(session, is_store_full);
+  Status status = take_automatic_backup(session, is_store_full);
   if (!is_store_full) return status;
   spdlog::warn("the store is full, so the automatic backup is deleted before its successor is taken");
   TRY(delete_backups(backups, &ImageRoot::is_automatic));
@@ -89,7 +89,7 @@ Result<ImageRoot> BackupManager::take_backup(metadata::Session& session, ImageRo
   prototype.time = get_wall_time();
   const ImageRoot pending = TRY(metadata::begin_image_root(etcd_, std::move(prototype), *pin, context));
   ImageWriter writer(store_, pending.upload_id, contexts_);
-  const Result<ImageRoot> backup = store_image(pending, *pin, writer, path);
+  Result<ImageRoot> backup = store_image(pending, *pin, writer, path);
   is_store_full = writer.is_store_full();
   // If this fails too, the next collection deletes the root.
   if (!backup) std::ignore = metadata::delete_image_root(etcd_, pending, contexts_.make_request_context());
