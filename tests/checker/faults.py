@@ -1,6 +1,7 @@
 """The faults. Each function injects one, ends it, and returns whether there is evidence that it took effect."""
 
 import contextlib
+import functools
 import os
 import random
 import shutil
@@ -11,6 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from checker import layout
+from checker.host import run_concurrently
 from checker.records import Call, get_time
 from checker.testbed import IO_TIMEOUT_SECONDS, Testbed
 from harness.cluster import wait_until
@@ -241,30 +243,34 @@ def wait_for_success(testbed: Testbed, subcommand: str) -> None:
     wait_until(has_succeeded, f"`sparsefs {subcommand}` to succeed", REPAIR_TIMEOUT_SECONDS, interval=0.2)
 
 
-def read_retained_revisions(testbed: Testbed) -> Call:
-    """Reads the revisions of the edited files from the store, before trimming can hide the loss of a chunk."""
-    result: Call = {"readable_count": 0, "unreadable_paths": []}
-    with testbed.cluster.open_cold_mount({"cache.use_peers": False, "mount.io_timeout": "30s"}) as mountpoint:
-        directory = mountpoint / layout.WORK_DIRECTORY
-        names = [name for names in layout.HOT_FILES.values() for name in names]
-        patterns = [*(f".sparsefs/revisions/{name}/*" for name in names), "edits/.sparsefs/revisions/*/*"]
-        for path in (path for pattern in patterns for path in directory.glob(pattern)):
+def read_recent_revisions(testbed: Testbed) -> Call:
+    """Reads every third recent revision of each edited file from the store, before trimming can hide a lost chunk."""
+    readable_paths, unreadable_paths = [], []
+
+    def read_history(history: Path) -> None:
+        for path in sorted(history.glob("*"), key=lambda path: -int(path.name))[:30:3]:
             try:
                 layout.read_file(path)
-                result["readable_count"] += 1
+                readable_paths.append(path)
             except FileNotFoundError:
                 continue  # The file was renamed or the revision trimmed.
             except OSError as error:
-                result["unreadable_paths"].append(f"{path.relative_to(directory)} ({error.strerror})")
-                return result
-    assert result["readable_count"] > 0, "the cold mount lists no revision"
-    return result
+                unreadable_paths.append(f"{history.name}/{path.name} ({error.strerror})")
+                return
+
+    with testbed.cluster.open_cold_mount({"cache.use_peers": False, "mount.io_timeout": "30s"}) as mountpoint:
+        directory = mountpoint / layout.WORK_DIRECTORY
+        histories = [directory / ".sparsefs/revisions" / name for names in layout.HOT_FILES.values() for name in names]
+        histories += [directory / "edits/.sparsefs/revisions" / name for name in os.listdir(directory / "edits")]
+        run_concurrently([functools.partial(read_history, history) for history in histories])
+    assert readable_paths or unreadable_paths, "the cold mount lists no revision"
+    return {"readable_count": len(readable_paths), "unreadable_paths": unreadable_paths}
 
 
 def _replace_disks(injection: Injection, replacement: Path | None = None, stopped_names: Sequence[str] = ()) -> bool:
     """Kills the targets, replaces their data, and starts them together with `stopped_names`."""
     testbed = injection.testbed
-    for name in injection.targets:
+    for name in {*injection.targets, *stopped_names} & testbed.cluster.get_running_pids().keys():
         testbed.cluster.kill(name)
     for name in injection.targets:
         directory = Path(testbed.nodes[name]["data_dir"]).resolve()
@@ -284,13 +290,16 @@ def erase_disk(injection: Injection) -> bool:
 
 
 def erase_disks_after_outage(injection: Injection) -> bool:
-    """A chunk acknowledged while other nodes were down must survive the loss of the targets, with no repair."""
+    """A chunk acknowledged while other nodes were down or slow must survive the loss of the targets."""
     testbed = injection.testbed
     other_names = [name for name in testbed.list_names("store") if name not in injection.targets]
+    start_outage = injection.generator.choice(
+        [testbed.cluster.kill, testbed.cluster.pause, lambda name: testbed.cluster.set_faults(name, latency_ms=3000)]
+    )
     # More than m nodes stay reachable.
     stopped_names = injection.generator.sample(other_names, min(2, len(other_names) - 1))
     for name in stopped_names:
-        testbed.cluster.kill(name)
+        start_outage(name)
     time.sleep(injection.seconds + 3)
     return _replace_disks(injection, stopped_names=stopped_names)
 

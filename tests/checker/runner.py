@@ -13,7 +13,7 @@ from pathlib import Path
 
 from checker import layout
 from checker.analysis import analyze_directory
-from checker.faults import Fault, Injection, read_retained_revisions, wait_for_success
+from checker.faults import Fault, Injection, read_recent_revisions, wait_for_success
 from checker.host import run_concurrently
 from checker.records import FAULT_INJECTOR_INDEX, Recorder, get_time
 from checker.report import Report
@@ -69,7 +69,7 @@ class FaultScheduler:
             with self._recorder.record_call("fault", name=fault.name, targets=injection.targets) as result:
                 result["has_fired"] = fault.inject(injection)
                 if fault.is_destructive and "store" in fault.roles:
-                    result.update(read_retained_revisions(self._testbed))
+                    result.update(read_recent_revisions(self._testbed))
 
     def _inject_faults(self) -> None:
         while True:
