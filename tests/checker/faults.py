@@ -96,21 +96,16 @@ def partition_nodes(injection: Injection, is_done: Callable[[], bool] | None = N
     return has_fired
 
 
-def _watch_for_failed_flush(testbed: Testbed) -> Callable[[], bool]:
-    """Returns a function that tells whether a flush that began after this call has timed out."""
-    start_time = get_time()
-
-    def has_flush_failed() -> bool:
-        calls = testbed.load_worker_calls(start_time - 1)
-        return any(call["error"] == "EIO" and (call.get("is_flush") or call["kind"] == "save") for call in calls)
-
-    return has_flush_failed
+def _watch_for_timeout(testbed: Testbed) -> Callable[[], bool]:
+    """Returns a function that tells whether a worker's call that began about now, or later, has given EIO."""
+    start_time = get_time() - 1
+    return lambda: any(call["error"] == "EIO" for call in testbed.load_worker_calls(start_time))
 
 
 def outlast_timeout(injection: Injection) -> bool:
-    """Partitions the targets until a flush has failed."""
+    """Partitions the targets until a call has timed out."""
     injection.seconds += IO_TIMEOUT_SECONDS
-    return partition_nodes(injection, _watch_for_failed_flush(injection.testbed))
+    return partition_nodes(injection, _watch_for_timeout(injection.testbed))
 
 
 def hold_commit_request(injection: Injection) -> bool:
@@ -119,11 +114,11 @@ def hold_commit_request(injection: Injection) -> bool:
         f"mount-{injection.generator.randrange(injection.testbed.options.worker_count)}"
     ]
     initial_count = sum(proxy.commit_fault_count for proxy in proxies)
-    has_flush_failed = _watch_for_failed_flush(injection.testbed)
+    has_timed_out = _watch_for_timeout(injection.testbed)
     for proxy in proxies:
         proxy.commit_fault = "hold_request"
     has_fired = injection.wait_for_evidence(
-        lambda: sum(proxy.commit_fault_count for proxy in proxies) > initial_count and has_flush_failed()
+        lambda: sum(proxy.commit_fault_count for proxy in proxies) > initial_count and has_timed_out()
     )
     time.sleep(2)
     for proxy in proxies:

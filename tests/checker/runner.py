@@ -107,8 +107,7 @@ def wait_for_commits(testbed: Testbed) -> None:
 
 
 def run_workload(testbed: Testbed, faults: list[Fault], fault_seconds: list[float], duration: float) -> None:
-    auditor_index = testbed.options.worker_count
-    for index in range(auditor_index + 1):
+    for index in range(testbed.options.worker_count + 1):
         testbed.start_client(index)
     wait_for_commits(testbed)
     if faults:
@@ -116,6 +115,10 @@ def run_workload(testbed: Testbed, faults: list[Fault], fault_seconds: list[floa
     else:
         time.sleep(duration)
     wait_for_commits(testbed)
+
+
+def run_final_audit(testbed: Testbed) -> None:
+    auditor_index = testbed.options.worker_count
     testbed.stop_clients(range(auditor_index))
     testbed.stop_clients(range(auditor_index, auditor_index + 1))
     # Restarts discard every cache, so the final audit reads from the store.
@@ -133,19 +136,20 @@ def count_maintenance_work(log_directory: Path) -> dict[str, int]:
 def run_check(options: TestbedOptions, faults: list[Fault], fault_seconds: list[float], duration: float) -> Report:
     """Leaves the records, the node logs and report.txt in options.output_directory, which must not exist."""
     options.output_directory.mkdir(parents=True)
-    failure = None
+    failures = []
     with Testbed(options) as testbed:
         testbed.start_cluster()
-        try:
-            run_workload(testbed, faults, fault_seconds, duration)
-        except Exception:
-            failure = traceback.format_exc()
+        for step in (lambda: run_workload(testbed, faults, fault_seconds, duration), lambda: run_final_audit(testbed)):
+            try:
+                step()
+            except Exception:
+                failures.append(traceback.format_exc())
     report = analyze_directory(options.output_directory, LOCAL_CLOCK_SKEW_SECONDS)
     report.counts.update(count_maintenance_work(options.output_directory / "logs"))
-    if failure:
-        report.add_violation("progress", f"the audit is incomplete, which can cause other violations:\n{failure}")
+    for failure in failures:
+        report.add_violation("progress", f"the run is incomplete, which can cause other violations:\n{failure}")
     for name in sorted({fault.name for fault in faults}):
-        if not failure and not report.counts[f"faults {name}"]:
+        if not failures and not report.counts[f"faults {name}"]:
             report.add_violation("coverage", f"fault {name} never took effect")
     (options.output_directory / "report.txt").write_text(report.format_text() + "\n")
     return report

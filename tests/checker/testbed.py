@@ -53,6 +53,7 @@ class TestbedOptions:
             "maintenance.keep_revisions": layout.get_required_retention(self.worker_count),
             "maintenance.interval": "2s",
             "maintenance.collection_interval": "2s",
+            "maintenance.repair_rate": 0,  # Every destructive fault waits for the repair of the previous one.
             "maintenance.fence_timeout": "15s",
         }
 
