@@ -8,6 +8,7 @@ import sys
 # A module is imported only when it is chosen, because one of them needs PyTorch. Each has main(argument_list).
 MODULES = {
     "suite": "run_suite",
+    "cycle": "time_cycle",
     "s3": "run_s3",
     "aging": "aging",
     "idle": "idle_cluster",

@@ -95,11 +95,16 @@ class Session:
         command = [str(self.bench_binary), "bench", str(mount.path), f"--workload={workload}", f"--file={file_name}"]
         reset_peak_memory(mount.pid)
         initial_cpu_seconds = get_cpu_seconds(mount.pid)
+        store_pids = self.system.list_store_pids()
+        initial_node_cpu_seconds = sum(map(get_cpu_seconds, store_pids))
         report = json.loads(run_on_mount([*command, "--cycles=1", "--json", *arguments], mount, self.timeout))
         record = flatten_record(report["cycles"][0] if "cycles" in report else report.get(workload, report))
         moved_bytes = record.get("written_bytes") or record["read_bytes"]
         record["digest"] = report["digest"]
         record["mount_cpu_seconds_per_gib"] = (get_cpu_seconds(mount.pid) - initial_cpu_seconds) * GIB / moved_bytes
+        if store_pids:
+            node_cpu_seconds = sum(map(get_cpu_seconds, store_pids)) - initial_node_cpu_seconds
+            record["node_cpu_seconds_per_gib"] = node_cpu_seconds * GIB / moved_bytes
         record["mount_peak_memory_bytes"] = get_peak_memory_bytes(mount.pid)
         if "store_sent_bytes" in record:
             record["sent_bytes_per_second"] = record["store_sent_bytes"] / record["elapsed_seconds"]

@@ -43,6 +43,9 @@ class System(ABC):
     def open_mount(self) -> contextlib.AbstractContextManager[Mount]:
         """Starts a mount with an empty cache."""
 
+    def list_store_pids(self) -> list[int]:
+        return []
+
     def inject_faults(self, *arguments: str) -> contextlib.AbstractContextManager[None]:
         raise NotImplementedError(f"{type(self).__name__} has no fault injection")
 
@@ -95,6 +98,9 @@ class SparseFs(System):
             directory / "cluster", stores=store_count, mounts=1, config=config, binary=binary, backend="nodes"
         )
         self.cluster = cleanups.enter_context(cluster)
+
+    def list_store_pids(self) -> list[int]:
+        return [pid for name, pid in self.cluster.get_running_pids().items() if name.startswith("store-")]
 
     def move_stores(self, parent_directory: Path) -> None:
         """Moves only the store nodes' data, so that staging files and etcd stay on the disk."""

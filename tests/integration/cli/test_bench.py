@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 import sys
 import time
@@ -11,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.cluster import REPOSITORY, run_sparsefs
+from harness.processes import run_command
 
 MIB = 1 << 20
 FILE_SIZE = 16 * MIB + 13
@@ -146,3 +148,11 @@ def test_fleet_on_hot_files_verifies_and_a_lost_commit_is_reported(shared_direct
     stale_verifications = [record | {"digest": initial_digests[record["file"]]} for record in verifications]
     exit_status, summary = merge_fleet_records(cycles + stale_verifications, tmp_path)
     assert (exit_status, len(summary["violations"])) == (1, 3)
+
+
+def test_cycle_benchmark_reports_the_cpu_time_of_mount_and_nodes(tmp_path):
+    options = ["--count=12", "--rounds=1", f"--data-directory={tmp_path}", f"--tmpfs-directory={tmp_path}"]
+    output = run_command(sys.executable, "-m", "bench", "cycle", *options, cwd=REPOSITORY).stdout
+    rows = re.findall(r"^(\w+) .* GiB/s; CPU s/GiB: mount ([\d.]+) .* nodes ([\d.]+) ", output, re.MULTILINE)
+    assert [row[0] for row in rows] == ["discard", "tmpfs"]
+    assert all(float(cpu_seconds) > 0 for row in rows for cpu_seconds in row[1:])
