@@ -118,7 +118,7 @@ Result<std::unique_ptr<PeerStateServer>> PeerStateServer::start(const std::strin
                                                                 const net::TlsOptions& tls) {
   auto owner = std::make_unique<PeerStateServer>();
   owner->server_ = TRY(net::HttpServer::start({listen_address, tls}, [self = owner.get()](auto request) {
-    request->reject(self->make_response(request->get_header().target));
+    request->discard_body_and_respond(self->make_response(request->get_header().target));
   }));
   return owner;
 }

@@ -73,7 +73,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     enter_phase(Phase::kReadBody, resources_.options.stall_timeout);
   }
 
-  void reject_request(HttpResponse response) {
+  void discard_body_and_respond(HttpResponse response) {
     if (prepare_response(std::move(response))) enter_phase(Phase::kDiscardBody, resources_.options.stall_timeout);
   }
 
@@ -222,9 +222,9 @@ class SuspendedRequest final : public PendingRequest {
     });
   }
 
-  void reject(HttpResponse response) override {
+  void discard_body_and_respond(HttpResponse response) override {
     handle_.resume([response = std::move(response)](Connection& connection) mutable {
-      connection.reject_request(std::move(response));
+      connection.discard_body_and_respond(std::move(response));
     });
   }
 

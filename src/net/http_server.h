@@ -26,8 +26,8 @@ class PendingRequest {
   virtual uint64_t get_content_length() const = 0;
   // Reads the body and calls `handler` on an I/O thread, which it must not block.
   virtual void accept(HttpHandler handler) = 0;
-  // Discards the body and sends `response`.
-  virtual void reject(HttpResponse response) = 0;
+  // For a refusal, or for a request whose header is enough.
+  virtual void discard_body_and_respond(HttpResponse response) = 0;
 };
 
 // Called on an I/O thread, which it must not block.

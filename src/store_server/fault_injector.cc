@@ -89,6 +89,13 @@ void FaultInjector::corrupt_bytes(MutableByteSpan bytes) {
   bytes[bit / 8] ^= 1 << bit % 8;
 }
 
+bool FaultInjector::should_discard_fragment(const store::FragmentId& id) {
+  MutexLock lock(mutex_);
+  if (!faults_.discard || id.layout.chunk.length < store::kMinDiscardedChunkSize) return false;
+  count_fault("discard");
+  return true;
+}
+
 bool FaultInjector::draw_fault(double store::NodeFaults::* rate, const char* kind) {
   MutexLock lock(mutex_);
   if (faults_.*rate == 0 || !std::bernoulli_distribution(faults_.*rate)(get_random_engine())) return false;

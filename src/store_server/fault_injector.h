@@ -24,6 +24,7 @@ class FaultInjector {
   void throttle_transfer(uint64_t size, Task task) EXCLUDES(mutex_);
   bool should_fail_request() { return draw_fault(&store::NodeFaults::error_rate, "error"); }
   bool should_drop_reply() { return draw_fault(&store::NodeFaults::drop_reply_rate, "drop_reply"); }
+  bool should_discard_fragment(const store::FragmentId& id) EXCLUDES(mutex_);
   // May flip one bit of `bytes`, in place.
   void corrupt_bytes(MutableByteSpan bytes);
   std::map<std::string, uint64_t> get_fault_counts() const EXCLUDES(mutex_);

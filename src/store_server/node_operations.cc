@@ -39,12 +39,16 @@ NodeOperations::NodeOperations(std::string name, FragmentDisk& disk, net::HttpCl
   get_node_metrics();
 }
 
-Result<net::HttpBody> NodeOperations::put_fragment(const Buffer& record) {
+Result<store::FragmentId> NodeOperations::verify_put(const Buffer& record) {
   const Result<store::FragmentId> id = verify_whole_record(record);
   // The record was probably damaged in transit, so the client should send it again.
   if (!id) return make_error(ErrorCode::kUnavailable, "{}", id.error().message);
+  return *id;
+}
+
+Result<net::HttpBody> NodeOperations::put_fragment(const store::FragmentId& id, const Buffer& record) {
   const ScopedTimer timer(get_node_metrics().write_seconds);
-  TRY(disk_.write(*id, record));
+  TRY(disk_.write(id, record));
   get_node_metrics().written_bytes.Increment(record.size());
   return net::HttpBody();
 }

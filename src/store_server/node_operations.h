@@ -11,7 +11,9 @@ class NodeOperations {
   NodeOperations(std::string name, FragmentDisk& disk, net::HttpClient& http, etcd::KeyValueStore& etcd,
                  store::PlacementCache& placement);
 
-  Result<net::HttpBody> put_fragment(const Buffer& record);
+  // Returns the ID of the record that a put carries. Does not block.
+  static Result<store::FragmentId> verify_put(const Buffer& record);
+  Result<net::HttpBody> put_fragment(const store::FragmentId& id, const Buffer& record);
   // `read_size` is what the request was admitted for.
   Result<net::HttpBody> get_fragment(const Buffer& body, uint64_t read_size);
   Result<net::HttpBody> check_fragment(const Buffer& body, uint64_t read_size) EXCLUDES(fence_mutex_);

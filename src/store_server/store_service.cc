@@ -93,7 +93,9 @@ store::NodeStatus StoreService::get_status() const {
 }
 
 void StoreService::dispatch_request(std::unique_ptr<net::PendingRequest> request) {
-  const auto reject = [&](std::unexpected<Error> error) { request->reject(make_response(std::move(error))); };
+  const auto reject = [&](std::unexpected<Error> error) {
+    request->discard_body_and_respond(make_response(std::move(error)));
+  };
   const net::HttpRequest& header = request->get_header();
   const std::optional<store::Operation> operation = store::parse_operation_target(header.target);
   if (!operation || header.method != "PUT") return reject(make_error(ErrorCode::kUnsupported, "unknown operation"));
@@ -128,7 +130,7 @@ StoreService::RequestQueue& StoreService::select_queue(store::Operation operatio
 
 void StoreService::admit_request(store::Operation operation, std::unique_ptr<net::PendingRequest> request) {
   if (faults_.should_fail_request()) {
-    return request->reject(make_response(make_error(ErrorCode::kUnavailable, "injected error")));
+    return request->discard_body_and_respond(make_response(make_error(ErrorCode::kUnavailable, "injected error")));
   }
   // A ping skips the queues: it tells a busy node from a dead one.
   if (operation == store::Operation::kPing) {
@@ -143,7 +145,7 @@ void StoreService::admit_request(store::Operation operation, std::unique_ptr<net
         if (!permit) {
           static auto& rejections = get_counter("node_rejected_requests", "Requests refused because of overload");
           rejections.Increment();
-          return request->reject(
+          return request->discard_body_and_respond(
               {store::kOverloadedStatus, {}, {Buffer::copy_from(as_byte_span("the node is overloaded"))}});
         }
         request->accept([this, &queue, operation, permit = std::move(permit)](net::HttpRequest message,
@@ -173,9 +175,11 @@ Result<net::HttpBody> StoreService::execute_operation(store::Operation operation
   const Buffer body = store::get_received_body(request.body);
   const uint64_t read_size = store::get_integer_header(request.headers, store::kReadSizeHeader);
   switch (operation) {
-    case store::Operation::kPut:
+    case store::Operation::kPut: {
       faults_.corrupt_bytes(body.span());
-      return operations_.put_fragment(body);
+      const store::FragmentId id = TRY(NodeOperations::verify_put(body));
+      return faults_.should_discard_fragment(id) ? net::HttpBody() : operations_.put_fragment(id, body);
+    }
     case store::Operation::kGet: {
       net::HttpBody reply = TRY(operations_.get_fragment(body, read_size));
       faults_.corrupt_bytes(reply.front().span());

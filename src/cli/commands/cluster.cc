@@ -238,6 +238,8 @@ class FaultCommand : public ClusterCommand {
     arguments.add_optional("--drop-reply-rate", &faults_.drop_reply_rate, "Fraction of replies that are lost, 0 to 1");
     arguments.add_optional("--stall-puts", &faults_.stall_puts, "Hold every put until the faults are replaced");
     arguments.add_optional("--stall-gets", &faults_.stall_gets, "Hold every get until the faults are replaced");
+    arguments.add_optional("--discard", &faults_.discard,
+                           "Acknowledge chunks of 512 KiB or more without storing them; for benchmarks, loses data");
   }
 
  private:

@@ -4,6 +4,9 @@
 
 namespace sparsefs::store {
 
+// Tree nodes are smaller, so commits still work while fragments are discarded.
+inline constexpr uint64_t kMinDiscardedChunkSize = 512 * kKiB;
+
 // Faults that a store node injects into its requests. The defaults inject none.
 struct NodeFaults {
   double latency_ms = 0;
@@ -13,6 +16,9 @@ struct NodeFaults {
   double drop_reply_rate = 0;  // Applies the request, then closes the connection.
   bool stall_puts = false;     // Holds each request until the flag is cleared.
   bool stall_gets = false;
+  // Verifies and acknowledges, but does not store, the fragments of chunks of kMinDiscardedChunkSize or more. This
+  // loses data; it lets a benchmark measure a mount without the nodes' disks.
+  bool discard = false;
 };
 
 // Replaces the faults of the node at `address`. Fails with kPermissionDenied unless the node has

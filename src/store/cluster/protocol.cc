@@ -53,7 +53,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, placement_version, c
                                                 active_request_count, queued_request_count, accepts_puts,
                                                 injected_fault_counts, change_token, disk_error)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeFaults, latency_ms, bandwidth_mibps, error_rate, corrupt_rate,
-                                                drop_reply_rate, stall_puts, stall_gets)
+                                                drop_reply_rate, stall_puts, stall_gets, discard)
 
 template <typename Message>
 Buffer encode_json_message(const Message& message) {

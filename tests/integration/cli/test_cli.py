@@ -129,6 +129,7 @@ def test_faults_apply_and_clear_and_need_permission(start_cluster):
     assert_fails_with("error_rate", "cluster", "fault", "--dir", cluster.directory, "--error-rate=2")
     cluster.restart("store-0", config={"store_node.allow_fault_injection": False})
     assert_fails_with("allow_fault_injection", "cluster", "fault", "--dir", cluster.directory, "--latency-ms=1")
+    assert_fails_with("allow_fault_injection", "cluster", "fault", "--dir", cluster.directory, "--discard")
 
 
 def test_log_marks_a_commit_that_replaced_another(shared_cluster, shared_directories):

@@ -61,7 +61,7 @@ class PeerCacheTest : public net::HttpFixture {
     start_server([this, response](std::unique_ptr<net::PendingRequest> pending) {
       MutexLock lock(mutex_);
       ++faulty_request_count_;
-      response ? pending->reject(*response) : unanswered_.push_back(std::move(pending));
+      response ? pending->discard_body_and_respond(*response) : unanswered_.push_back(std::move(pending));
     });
     PeerClient client(*client_, cache_options_.peers.timeouts);
     for (const format::RangeEdit& edit : edits_) {
@@ -186,7 +186,7 @@ TEST_F(PeerCacheTest, SkipsAPeerThatReportsAFetchForever) {
 TEST_F(PeerCacheTest, UsesAnExcludedPeerAgainAfterAProbeSucceeds) {
   std::atomic<bool> is_healthy = false;
   start_server([&](std::unique_ptr<net::PendingRequest> pending) {
-    if (is_healthy) pending->reject({200, {}, {encode_lookup_response({1})}});
+    if (is_healthy) pending->discard_body_and_respond({200, {}, {encode_lookup_response({1})}});
   });
   PeerClient client(*client_, cache_options_.peers.timeouts);
   const PeerRequest request{"host:1", *edits_.front().chunk, {0, kChunkSize}};

@@ -81,7 +81,7 @@ TEST_F(EtcdClientTest, FailsOverFromDeadAndSilentMembers) {
 // Answers every request with `body` and an error status.
 std::unique_ptr<net::HttpServer> start_failing_gateway(const net::TlsOptions& tls, const std::string& body) {
   return unwrap(net::HttpServer::start({"127.0.0.1:0", tls}, [body](std::unique_ptr<net::PendingRequest> request) {
-    request->reject({.status = 400, .body = {Buffer::copy_from(as_byte_span(body))}});
+    request->discard_body_and_respond({.status = 400, .body = {Buffer::copy_from(as_byte_span(body))}});
   }));
 }
 

@@ -48,7 +48,8 @@ TEST_F(HttpTest, ResolvesHostNames) {
 
 TEST_F(HttpTest, OmitsBodyForHeadAndNoContent) {
   start_server([](std::unique_ptr<PendingRequest> pending) {
-    pending->reject({pending->get_header().method == "DELETE" ? 204 : 200, {}, {make_random_buffer(10)}});
+    pending->discard_body_and_respond(
+        {pending->get_header().method == "DELETE" ? 204 : 200, {}, {make_random_buffer(10)}});
   });
   const HttpResponse response = get_value(send_request({"HEAD", "/"}));
   EXPECT_EQ(response.headers.at("content-length"), "10");
@@ -61,7 +62,7 @@ TEST_F(HttpTest, RejectDiscardsBodyAndKeepsConnection) {
   options_.max_connection_count = 1;
   start_server([](std::unique_ptr<PendingRequest> pending) {
     EXPECT_EQ(pending->get_content_length(), 3 * kMiB);
-    pending->reject({503});
+    pending->discard_body_and_respond({503});
   });
   for (int index = 0; index < 3; ++index) {
     EXPECT_EQ(get_value(send_request({"POST", "/", {}, {make_random_buffer(3 * kMiB)}})).status, 503);

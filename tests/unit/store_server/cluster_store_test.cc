@@ -88,6 +88,21 @@ TEST_F(StoreClusterTest, CorruptionInTransitIsNeverReportedAsDataLoss) {
   EXPECT_EQ(count_fragments(), 1);
 }
 
+TEST_F(StoreClusterTest, DiscardingNodeVerifiesLargeFragmentsAndStoresOnlySmallOnes) {
+  start_cluster(1, {1, 0});
+  const format::VerifiedBlocks large_chunk = store::make_random_chunk(store::kMinDiscardedChunkSize, 1);
+  set_faults(0, {.discard = true});
+  unwrap(store->put(1, large_chunk, context));
+  EXPECT_EQ(count_fragments(), 0);
+  unwrap(store->put(1, store::make_random_chunk(store::kMinDiscardedChunkSize - 1, 2), context));
+  EXPECT_EQ(count_fragments(), 1);
+  set_faults(0, {.corrupt_rate = 1, .discard = true});
+  EXPECT_ERROR(store->put(1, large_chunk, make_context(300ms)), kUnavailable);
+  set_faults(0, {});
+  unwrap(store->put(1, large_chunk, context));
+  EXPECT_EQ(count_fragments(), 2);
+}
+
 TEST_F(StoreClusterTest, NotFoundNeedsAnAnswerFromEveryNode) {
   start_cluster(12, {1, 2});
   const format::ChunkRef absent = store::make_chunk_ref(store::make_random_chunk(10, 1));
