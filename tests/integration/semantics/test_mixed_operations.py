@@ -105,7 +105,7 @@ def retry_on_eio(function):
 
 def test_commit_after_remote_rotations_goes_to_the_opened_name(testbed):
     """The host also learns the file's second name from a listing, but never opens it."""
-    file, _ = testbed.open_base_file(size=1000)
+    file, base = testbed.open_base_file(size=1000)
     file.write_random(0, 100)
     replacements = []
     for _ in range(2):
@@ -114,7 +114,7 @@ def test_commit_after_remote_rotations_goes_to_the_opened_name(testbed):
         for entry in os.scandir(testbed.local.directory):
             entry.stat()
     file.close()
-    testbed.assert_history(replacements[0], name="backup")
+    testbed.assert_history(base, replacements[0], name="backup")
     testbed.assert_history(replacements[1], file.expected)
 
 
@@ -132,8 +132,8 @@ def test_commit_after_all_hard_links_are_replaced_goes_to_the_opened_name(testbe
     file.write_random(0, 100)
     backup, model = replace_remotely(testbed, "backup"), replace_remotely(testbed, "model")
     file.close()
-    testbed.assert_history(backup, name="backup")
-    testbed.assert_history(model, file.expected)
+    testbed.assert_history(base, backup, name="backup")
+    testbed.assert_history(base, model, file.expected)
 
 
 def test_commit_goes_to_the_name_that_the_writer_opened_and_not_to_a_readers(testbed):
@@ -145,7 +145,7 @@ def test_commit_goes_to_the_name_that_the_writer_opened_and_not_to_a_readers(tes
     backup = replace_remotely(testbed, "backup")
     file.close()
     testbed.assert_history(model)
-    testbed.assert_history(backup, file.expected, name="backup")
+    testbed.assert_history(base, backup, file.expected, name="backup")
 
 
 def test_unlink_of_a_former_name_does_not_hide_a_remote_removal(testbed):
