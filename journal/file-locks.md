@@ -47,3 +47,20 @@ The timeout protects only progress. Safety comes from the commit, which is condi
 
 Six processes on three mounts incremented one counter under `flock` while etcd's leader was killed four times. All 527
 increments succeeded and were counted, 85 to 93 for each process (one run).
+
+## What an independent reading found
+
+- **A lock was released before the files that it protects were committed.** An exit closes descriptors in the order of
+  their numbers, and the first close of the locked file ends an `fcntl` lock. A lock file is opened first, so the next
+  holder ran while the data file was still uploading, and the late commit would then replace that holder's. A killed
+  process's append is committed in the background, which outlasted `flock` too; and a read-only descriptor of the locked
+  file itself had the same effect. Four of eight combinations failed with stalled puts. The close that ends a write lock
+  in an exit now first closes the process's other files, and after a kill the lock waits for every background commit of
+  the mount. Waiting for the lock handle's RELEASE was rejected, because a living child may share that handle. Waiting
+  only for the dead process's own commits would need a record that outlives it, and background commits are rare.
+- **ESTALE could last for ever.** SQLite reads its header before it locks. With two processes on each of two hosts, one
+  host failed 54 of 54 transactions in 15 s: each process reconnected while the other was still waiting for its ESTALE,
+  so the file was never closed there. The test had one process a host. Giving the new open the head would break
+  promise 3, so it waits instead, for at most a second after the last ESTALE and ten in all.
+- **WAL mode does not give one host the database at a time**, as the manual had said. Readers take shared locks, so a
+  second host gets in. Then neither host can write, or the second finds an index that points past its copy of the log.

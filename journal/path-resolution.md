@@ -81,3 +81,8 @@ threshold.
 
 The scan runs on its own thread with a timeout. Reading `maps` waits for a process in `exec`, which waits for its
 FLUSH, which may wait for a barrier, whose lookup needs the directory lock that the scanning rename holds.
+
+Read-ahead delays RELEASE too: each request holds the handle, and `close` does not wait for it. This came with read-only
+handles on the page cache, and was found by reading the two changes together. With stalled gets, an open after a remote
+commit joined the closed file's old base, from which a writer would have undone that commit. A running page read now
+counts like a congested queue.

@@ -85,3 +85,16 @@ The test for an fsync that joins a late retry could not be kept as it was. It re
 which only adoption had made possible. Its replacement holds the failed close's commit in a proxy, and found one more
 fault: if that commit applied while a reader kept the host at the old base, the base lost its pin, and every flush
 failed until the reader closed. The overlay now pins that base again from the history.
+
+An independent reading found two more:
+
+- `fdinfo` names a descriptor's mount by an ID that `mountinfo` no longer lists after `unshare --mount` or `chroot`. The
+  holder then seemed to have closed the file, and the exit of its first child published the empty file of
+  `unshare -m script > model`. An unlisted mount now counts as ours; inode numbers are random, so they decide alone.
+- A mapping with no descriptor kept a killed process's changes, as a living writer should, but its `munmap` then counted
+  as that writer's departure, and everything became a draft with no error. The killed process only had to have the
+  file open for writing. That RELEASE now commits.
+
+A rename is not a flush. A program that renames its temporary file over the model before it closes it shows other hosts
+an empty model until the close. NFS writes back before a rename, but here that would block a rename behind a stalled
+upload, and let log rotation publish half a save. The manual says to close first.

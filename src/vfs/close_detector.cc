@@ -12,6 +12,8 @@ namespace {
 
 // RELEASE usually arrives within this time, which is less than a scan takes.
 constexpr Duration kPromptReleaseTimeout{5};
+// How many times reopen_timeout an open waits while lock calls keep failing.
+constexpr int kMaxReopenTimeoutFactor = 10;
 constexpr size_t kScanThreadCount = 8;
 constexpr size_t kMaxScanCount = 1024;
 
@@ -40,6 +42,10 @@ CloseDetector::CloseDetector(const Environment& environment, InodeTable& inodes)
       scan_pool_("proc-scan", kScanThreadCount) {}
 
 void CloseDetector::check_node(KernelInode& node, Duration release_timeout) {
+  // Programs that reopen after ESTALE would otherwise keep the file open for one another, and never reach the head.
+  if (release_timeout > Duration()) {
+    inodes_.wait_for_reopen(node, make_deadline(kMaxReopenTimeoutFactor * options_.reopen_timeout));
+  }
   const uint64_t open_count = node.get_handles().get_open_count();
   if (inodes_.wait_for_release(node, make_deadline(std::min(release_timeout, kPromptReleaseTimeout)))) return;
   const std::optional<FileReferences> references = scan_references(inodes_.get_inode(node).id);
@@ -50,9 +56,13 @@ void CloseDetector::check_node(KernelInode& node, Duration release_timeout) {
     inodes_.supersede_closed_node(node, open_count);
     if (inodes_.is_superseded(node)) return;
   }
+  const bool had_page_reads = node.has_running_page_reads();
   if (inodes_.wait_for_release(node, make_deadline(release_timeout))) return;
+  const bool is_release_delayed = node.has_running_page_reads() || kernel_cache_.is_background_queue_congested();
+  // The last read may have ended just before the timeout.
+  if (had_page_reads && !is_release_delayed) inodes_.wait_for_release(node, make_deadline(release_timeout));
   // Otherwise something that /proc does not show holds the handle, such as a loop device or a message in a socket.
-  if (is_certain && kernel_cache_.is_background_queue_congested()) inodes_.supersede_closed_node(node, open_count);
+  if (is_certain && is_release_delayed) inodes_.supersede_closed_node(node, open_count);
 }
 
 // The scan can block on a process that waits for this mount, which may in turn wait for the caller's directory lock.

@@ -7,7 +7,7 @@
 namespace sparsefs::vfs {
 
 // Keeps a file that no process has open from holding its host at an old revision. RELEASE, the only request that says
-// so, comes after close() has returned, waits behind page writeback, and does not come while a mapping lives.
+// so, comes after close() has returned, waits behind read-ahead and writeback, and does not come while a mapping lives.
 // Thread-safe.
 class CloseDetector {
  public:

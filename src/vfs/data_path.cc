@@ -61,8 +61,11 @@ Result<Buffer> DataPath::read_range(FileHandle& handle, ByteRange range, IoPath 
   TRY(handle.check_usable());
   handle.mark_accessed();
   if (path != IoPath::kDirect) {
+    handle.get_node()->begin_page_read();
     record_page_read(handle, range, caller);
-    return convert_io_result(handle.get_file()->read(range, caller.stop_token));
+    Result<Buffer> bytes = handle.get_file()->read(range, caller.stop_token);
+    handle.get_node()->end_page_read();
+    return convert_io_result(std::move(bytes));
   }
   handle.mark_active();
   KernelInode& node = *handle.get_node();

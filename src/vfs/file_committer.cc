@@ -72,9 +72,23 @@ Status FileCommitter::close_descriptor(FileHandle& handle, const Caller& caller)
   return status;
 }
 
+void FileCommitter::close_remaining_files(ProcessId process_id, const Caller& caller) {
+  for (const auto& controller : list_controllers()) controller->close_held_handle(process_id, caller);
+}
+
 void FileCommitter::run_when_settled(KernelInode& node, std::function<void()> callback) {
   const auto controller = find_controller(node);
   controller ? controller->run_when_settled(std::move(callback)) : callback();
+}
+
+void FileCommitter::run_when_all_settled(std::function<void()> callback) {
+  const auto controllers = list_controllers();
+  const auto count_down = [remaining_count = std::make_shared<std::atomic<size_t>>(controllers.size() + 1),
+                           callback = std::make_shared<std::function<void()>>(std::move(callback))] {
+    if (--*remaining_count == 0) (*callback)();
+  };
+  for (const auto& controller : controllers) controller->run_when_settled(count_down);
+  count_down();
 }
 
 void FileCommitter::stop_files(bool is_connected) {

@@ -42,9 +42,13 @@ class FileCommitter {
   Status flush_file(FileHandle& handle, const Caller& caller);
   // FLUSH: every close of a descriptor, also by exec, exit and a fatal signal.
   Status close_descriptor(FileHandle& handle, const Caller& caller);
+  // For a FLUSH of a process that is exiting or killed: does now what the closes of its remaining files would do.
+  void close_remaining_files(ProcessId process_id, const Caller& caller) EXCLUDES(mutex_);
   // Calls `callback` once the commits and discards that earlier closes and releases of `node` left to the background
   // have ended: at once if there are none, and otherwise on another thread, with no lock held.
   void run_when_settled(KernelInode& node, std::function<void()> callback) EXCLUDES(mutex_);
+  // The same for every open file.
+  void run_when_all_settled(std::function<void()> callback) EXCLUDES(mutex_);
 
   // Refuses changes from now on, and treats every open file as if its writers had been killed. Does not wait.
   void stop_files(bool is_connected) EXCLUDES(mutex_);

@@ -100,14 +100,19 @@ Status FileLocks::close_descriptor(FileHandle& handle, const Caller& caller, Sta
   if (!file) return close_status;
   const FileLock unlock{LockFamily::kRecord, caller.lock_owner};
   const LocalLocks locks = get_locks(*file);
-  const bool is_killed = processes_.get_process_status(caller.thread_id).phase == ProcessPhase::kKilled;
+  const ProcessStatus process = processes_.get_process_status(caller.thread_id);
+  const bool is_killed = process.phase == ProcessPhase::kKilled;
+  // An exit closes descriptors in the order of their numbers, and the lock may protect the files that come later.
+  if (process.phase != ProcessPhase::kRunning && locks.releases_exclusive_lock(unlock))
+    committer_.close_remaining_files(process.id, caller);
   if (!is_killed && close_status && locks.releases_exclusive_lock(unlock)) close_status = flush_changes(handle, caller);
   const CloseOutcome outcome = is_killed      ? CloseOutcome::kKilled
                                : close_status ? CloseOutcome::kSucceeded
                                               : CloseOutcome::kFailed;
   if (std::ranges::contains(locks.list_locks(), &handle, &FileLock::handle)) {
     MutexLock lock(mutex_);
-    file->closed_handles[&handle] = outcome;
+    ClosedHandle& closed_handle = file->closed_handles[&handle];
+    closed_handle = {outcome, closed_handle.had_killed_process || is_killed};
   }
   if (!holds_any_lock(locks, unlock)) {
     remove_if_unused(std::move(file));
@@ -117,6 +122,8 @@ Status FileLocks::close_descriptor(FileHandle& handle, const Caller& caller, Sta
   std::function<void()> release_locks = detach_locks(std::move(file), is_selected, outcome);
   if (outcome == CloseOutcome::kSucceeded) {
     release_locks();
+  } else if (is_killed) {
+    committer_.run_when_all_settled(std::move(release_locks));
   } else {
     committer_.run_when_settled(*handle.get_node(), std::move(release_locks));
   }
@@ -127,11 +134,12 @@ void FileLocks::release_handle(FileHandle& handle) {
   const KernelInodePointer node = handle.get_node();
   LockedFilePointer file = find_file(*node);
   if (!file) return committer_.release_handle(handle);
-  CloseOutcome outcome = CloseOutcome::kFailed;  // The kernel sends no FLUSH after a failed page writeback.
+  ClosedHandle closed_handle;  // The kernel sends no FLUSH after a failed page writeback.
   {
     MutexLock lock(mutex_);
-    if (const auto closed = file->closed_handles.extract(&handle)) outcome = closed.mapped();
+    if (const auto closed = file->closed_handles.extract(&handle)) closed_handle = closed.mapped();
   }
+  CloseOutcome outcome = closed_handle.outcome;
   const auto is_selected = [&](const FileLock& lock) { return lock.handle == &handle; };
   const LocalLocks locks = get_locks(*file);
   const bool has_exclusive_lock = std::ranges::any_of(
@@ -147,6 +155,8 @@ void FileLocks::release_handle(FileHandle& handle) {
   }
   std::function<void()> release_locks = detach_locks(std::move(file), is_selected, outcome);
   committer_.release_handle(handle);
+  // The lock may protect other files, whose commits on behalf of a killed process must precede the next holder's.
+  if (closed_handle.had_killed_process) return committer_.run_when_all_settled(std::move(release_locks));
   committer_.run_when_settled(*node, std::move(release_locks));
 }
 

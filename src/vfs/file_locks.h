@@ -38,6 +38,10 @@ class FileLocks {
 
   enum class CloseOutcome { kSucceeded, kFailed, kKilled };
 
+  struct ClosedHandle {
+    CloseOutcome outcome = CloseOutcome::kFailed;  // Of its last close.
+    bool had_killed_process = false;
+  };
   // What the host holds in the cluster.
   struct Grant {
     LockKeyPointer shared_key;
@@ -53,7 +57,7 @@ class FileLocks {
     // The rest is guarded by FileLocks::mutex_; locks are added and removed only under both.
     LocalLocks locks;
     std::set<KernelInodePointer> nodes;
-    std::map<const void*, CloseOutcome> closed_handles;  // Those that hold a lock, and their last close.
+    std::map<const void*, ClosedHandle> closed_handles;  // Those that hold a lock.
   };
   // The last pointer to a file that has no lock removes it.
   using LockedFilePointer = std::shared_ptr<LockedFile>;

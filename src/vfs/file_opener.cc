@@ -103,6 +103,11 @@ Result<OpenedNode> FileOpener::open_by_path(const KernelInodePointer& node, int 
     }
   }
   TRY(status);
+  // Another lookup may have superseded it before this open was counted. One host must not have a file open twice.
+  if (!has_no_name && inodes_.is_superseded(*node)) {
+    inodes_.remove_reference(*node);
+    return request_retry("the kernel inode was superseded during the open");
+  }
   if (is_open_for_writing(open_flags) && inodes_.get_state(*node).open.is_pinned_by_successor) {
     inodes_.remove_reference(*node);
     return make_error(ErrorCode::kStale, "the file was replaced, and can only be read");

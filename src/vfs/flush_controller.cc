@@ -62,9 +62,13 @@ void FlushController::release_writable_handle(FileHandle& handle) {
   // The kernel fails one close after a failed writeback by itself, and sends no FLUSH for it.
   if (may_miss_close_ && owns_changes && writers_.has_unclosed_process(handle))
     state_.record_failure(ClosePhase::kCloseFailed);
+  const bool is_flush_of_living_writer = state_.get_phase() == ClosePhase::kWriterDied &&
+                                         writers_.has_surviving_mapping(handle) && writers_.has_pending_writeback();
   writers_.remove_handle(handle);
   const auto file = handle.get_file();
-  if (state_.get_phase() != ClosePhase::kNormal) {
+  if (is_flush_of_living_writer) {
+    start_commit(is_last ? file->take_cut() : file->try_take_cut(kUnknownThread));
+  } else if (state_.get_phase() != ClosePhase::kNormal) {
     start_resolution();
   } else if (is_last && file->get_state().is_dirty) {
     start_commit(file->take_cut());
@@ -161,6 +165,23 @@ Status FlushController::close_descriptor(FileHandle& handle, const Caller& calle
   return close_without_flush(handle, closer, action);
 }
 
+// The handle's own FLUSH follows, and is then like that of a duplicate.
+void FlushController::close_held_handle(ProcessId process_id, const Caller& caller) {
+  FileHandlePointer handle;
+  {
+    MutexLock lock(mutex_);
+    const FileHandle* held_handle = writers_.find_held_handle(process_id);
+    for (const auto& weak_handle : handles_) {
+      if (FileHandlePointer other = weak_handle.lock(); other.get() == held_handle) handle = std::move(other);
+    }
+    if (!handle) return;
+    inodes_.copy_reference(*node_);
+  }
+  if ((handle->get_open_flags() & O_ACCMODE) == O_RDWR) write_back_pages();
+  std::ignore = close_descriptor(*handle, caller);  // An exit sees no error.
+  inodes_.remove_reference(*node_);
+}
+
 FlushController::CloseAction FlushController::choose_close_action(FileHandle& handle, const Closer& closer) {
   ProcessRole role = ProcessRole::kInheritor;
   ClosePhase phase = ClosePhase::kNormal;
@@ -252,7 +273,10 @@ Status FlushController::commit_close(FileHandle& handle, const Closer& closer, C
   }
   Status status = epoch ? commit_changes(*handle.get_file(), closer.caller, mode) : std::unexpected(epoch.error());
   MutexLock lock(mutex_);
-  if (!writers_.has_handle(handle) || (!epoch && is_stopped_)) return status;
+  if (!writers_.has_handle(handle) || (!epoch && is_stopped_)) {
+    if (epoch) end_flush(*epoch, status);
+    return status;
+  }
   if (!status && !closer.caller.stop_token.stop_requested()) {
     record_failure(handle, closer, ClosePhase::kCloseFailed);
   } else if (!status && shared_.process_registry.may_have_taken_range_lock(closer.process.id)) {

@@ -46,6 +46,7 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   Status flush_file(FileHandle& handle, const Caller& caller, CutMode mode) EXCLUDES(mutex_);
   Status close_descriptor(FileHandle& handle, const Caller& caller) EXCLUDES(mutex_);
 
+  void close_held_handle(ProcessId process_id, const Caller& caller) EXCLUDES(mutex_);
   void wait_for_pending_resolution() EXCLUDES(mutex_);
   void run_when_settled(std::function<void()> callback) EXCLUDES(mutex_);
   void stop_file(bool is_connected) EXCLUDES(mutex_);

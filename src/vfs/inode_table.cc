@@ -344,6 +344,21 @@ void InodeTable::record_lock_request(KernelInode& node) {
   access_state(node).open.has_lock_requests = true;
 }
 
+void InodeTable::record_stale_lock_request(KernelInode& node, Duration timeout) {
+  MutexLock lock(mutex_);
+  InodeState::Open& open = access_state(node).open;
+  if (open.file) open.reopen_deadline = make_deadline(timeout);
+}
+
+void InodeTable::wait_for_reopen(KernelInode& node, Deadline deadline) {
+  MutexLock lock(mutex_);
+  while (true) {
+    const Deadline wake_time = std::min(deadline, access_state(node).open.reopen_deadline);
+    if (SteadyClock::now() >= wake_time) return;
+    node_closed_.wait_until(mutex_, wake_time);
+  }
+}
+
 void InodeTable::set_lock_key(KernelInode& node, std::string lock_key) {
   MutexLock lock(mutex_);
   InodeState::Open& open = access_state(node).open;

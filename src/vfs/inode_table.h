@@ -114,6 +114,11 @@ class InodeTable {
   void record_commit(const KernelInodePointer& node, const metadata::CommitRequest& request,
                      const Result<metadata::CommitResult>& result) EXCLUDES(mutex_);
   void record_lock_request(KernelInode& node) EXCLUDES(mutex_);
+  // A lock call has told its caller to reopen the file. That reaches the head only once every handle is closed, so
+  // wait_for_reopen() holds back new opens for `timeout`.
+  void record_stale_lock_request(KernelInode& node, Duration timeout) EXCLUDES(mutex_);
+  // Returns when the node is closed, at the end of the last such timeout, or at `deadline`.
+  void wait_for_reopen(KernelInode& node, Deadline deadline) EXCLUDES(mutex_);
   // See InodeState::Open::lock_key.
   void set_lock_key(KernelInode& node, std::string lock_key) EXCLUDES(mutex_);
 

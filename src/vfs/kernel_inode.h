@@ -36,6 +36,7 @@ struct InodeState {
     // If not empty, commits are conditional on this key: the changes were made under that lock.
     std::string lock_key;
     bool has_lock_requests = false;
+    Deadline reopen_deadline;  // See InodeTable::record_stale_lock_request().
     // The base comes from the history of the file that replaced this one, which a commit would overwrite.
     bool is_pinned_by_successor = false;
     bool was_opened_after_removal = false;  // By a name that leads to this file only because it was already open.
@@ -65,6 +66,10 @@ class KernelInode {
   HandleSet& get_handles() { return handles_; }
 
   bool has_active_handles() const { return handles_.has_active_handles(); }
+  // The kernel does not wait for read-ahead in a close, but sends the handle's RELEASE only after it.
+  bool has_running_page_reads() const { return page_read_count_ > 0; }
+  void begin_page_read() { ++page_read_count_; }
+  void end_page_read() { --page_read_count_; }
   bool has_set_id_bits() const { return has_set_id_bits_; }
   // The size changed without a successful reply that says so, and the kernel may append at the old size.
   bool has_unknown_kernel_size() const { return has_unknown_kernel_size_ || has_stale_kernel_cache_; }
@@ -78,6 +83,7 @@ class KernelInode {
   const KernelInodeKind kind_;
   PageCacheGuard page_cache_;
   HandleSet handles_;
+  std::atomic<size_t> page_read_count_ = 0;
   std::atomic<bool> has_set_id_bits_ = false;
   std::atomic<bool> has_unknown_kernel_size_ = false;
   // The kernel's pages and size may be those of another revision. FileOpener clears it under `refresh_mutex_`.

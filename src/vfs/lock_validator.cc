@@ -67,6 +67,7 @@ Status LockValidator::move_to_head(const KernelInodePointer& node, const Caller&
     }
     if (clock_.now() - start_time >= timeout || !clock_.sleep_for(kPollInterval, caller.stop_token)) break;
   }
+  inodes_.record_stale_lock_request(*node, options_.reopen_timeout);
   return make_error(ErrorCode::kStale, "another host changed inode {} after a handle on this host had used it",
                     inodes_.get_inode(*node).id);
 }

@@ -19,6 +19,8 @@ struct Options {
 
   // How long an open waits for the RELEASE of handles that were closed before it.
   Duration release_timeout{250};
+  // After a lock call has failed with ESTALE, how long an open waits for the other users of the file to close it.
+  Duration reopen_timeout{1000};
   // How long a killed process, a failed close or an open waits until unflushed changes are committed or discarded.
   Duration resolution_timeout{1000};
   size_t close_thread_count = 256;

@@ -69,8 +69,8 @@ std::optional<std::vector<uint64_t>> list_numbered_entries(const std::filesystem
   return error ? std::nullopt : std::optional(numbers);
 }
 
-// False also for a mount that the process does not list: that of pipes, or one removed by `umount --lazy`.
-bool is_on_device(ProcessId process_id, uint64_t mount_id, dev_t device) {
+// True for a mount that the process does not list: it may have changed its root or its mount namespace since the open.
+bool may_be_on_device(ProcessId process_id, uint64_t mount_id, dev_t device) {
   std::istringstream lines(read_file(std::format("/proc/{}/mountinfo", process_id)).value_or(""));
   for (std::string line; std::getline(lines, line);) {
     std::istringstream fields(line);
@@ -81,7 +81,7 @@ bool is_on_device(ProcessId process_id, uint64_t mount_id, dev_t device) {
       return device_text == std::format("{}:{}", major(device), minor(device));
     }
   }
-  return false;
+  return true;
 }
 
 }  // namespace
@@ -148,7 +148,7 @@ std::optional<size_t> count_writable_descriptors(ProcessId process_id, FileLocat
     if (!flags || !mount_id || !inode_number) return std::nullopt;
     if ((*flags & O_ACCMODE) == O_RDONLY || (*flags & excluded_flags) != 0 || *inode_number != file.inode_number)
       continue;
-    if (is_on_device(process_id, *mount_id, file.device)) ++descriptor_count;
+    if (may_be_on_device(process_id, *mount_id, file.device)) ++descriptor_count;
   }
   return descriptor_count;
 }

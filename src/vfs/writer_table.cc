@@ -48,7 +48,9 @@ void WriterTable::record_writeback(FileHandle& handle) {
 void WriterTable::record_mapping(ProcessId process_id) {
   for (auto& [handle, record] : handles_) {
     for (ProcessRecord& process : record.processes) {
-      process.has_written |= process.process.id == process_id && can_be_mapped_for_writing(*handle);
+      if (process.process.id != process_id || !can_be_mapped_for_writing(*handle)) continue;
+      process.has_written = true;
+      record.mapping_epoch = state_.get_epoch();
     }
   }
 }
@@ -132,6 +134,16 @@ size_t WriterTable::count_other_open_handles(FileHandle& handle, ProcessIdentity
   });
 }
 
+FileHandle* WriterTable::find_held_handle(ProcessId process_id) const {
+  const auto is_holder = [&](const ProcessRecord& other) {
+    return other.process.id == process_id && !other.has_closed;
+  };
+  for (const auto& [handle, record] : handles_) {
+    if (std::ranges::any_of(record.processes, is_holder)) return handle;
+  }
+  return nullptr;
+}
+
 bool WriterTable::has_unclosed_process(FileHandle& handle) const {
   return !std::ranges::all_of(handles_.at(&handle).processes, &ProcessRecord::has_closed);
 }
@@ -144,6 +156,10 @@ bool WriterTable::has_pending_change_on_other_handle(FileHandle& handle) const {
   return std::ranges::any_of(handles_, [&](const auto& entry) {
     return entry.first != &handle && state_.is_pending(entry.second.change_epoch);
   });
+}
+
+bool WriterTable::has_surviving_mapping(FileHandle& handle) const {
+  return state_.is_pending(handles_.at(&handle).mapping_epoch) && !has_failed_writer(handle);
 }
 
 bool WriterTable::has_failed_writer(FileHandle& handle) const {

@@ -65,10 +65,14 @@ class WriterTable {
   std::vector<Participant> list_participants() const;
   // The handles but `handle` that `process` opened and certainly still holds.
   size_t count_other_open_handles(FileHandle& handle, ProcessIdentity process) const;
+  // A handle that the process certainly still holds, or null.
+  FileHandle* find_held_handle(ProcessId process_id) const;
   bool has_unclosed_process(FileHandle& handle) const;
   bool has_pending_change(FileHandle& handle) const;
   bool has_pending_change_on_other_handle(FileHandle& handle) const;
   bool has_pending_writeback() const { return state_.is_pending(writeback_epoch_); }
+  // True if a process kept the changes of a failed writer by mapping the file, and has not failed itself.
+  bool has_surviving_mapping(FileHandle& handle) const;
   bool has_failed_writer(FileHandle& handle) const;
   // True if the handle was prepared for a command, as by `> file`, and a command was killed before the first write.
   bool has_killed_command(FileHandle& handle) const;
@@ -89,6 +93,7 @@ class WriterTable {
     std::vector<ProcessRecord> processes;
     FlushEpoch change_epoch = 0;
     FlushEpoch failure_epoch = 0;
+    FlushEpoch mapping_epoch = 0;
     FlushEpoch deferred_close_epoch = 0;
     FlushEpoch killed_command_epoch = 0;
   };

@@ -9,11 +9,12 @@ import signal
 import sqlite3
 import struct
 import time
+from concurrent.futures import wait
 
 import pytest
 
 from harness.processes import wait_until
-from support.file_model import BackgroundCall, Mapping, expect_errno
+from support.file_model import BackgroundCall, Mapping, assert_same_bytes, expect_errno
 from support.live_mounts import SHORT_TIMEOUT_CONFIG
 
 DEAD_HOST_SECONDS = 30
@@ -219,6 +220,23 @@ def test_lock_gives_estale_if_a_handle_has_used_older_contents(testbed, access):
     file.assert_contents()
 
 
+def test_overlapping_reopens_after_estale_reach_the_head(testbed):
+    """Like two SQLite processes: each reopens the file while the other still has it open, and reads before it locks."""
+    file, base = testbed.open_base_file(size=1000)
+    contents = testbed.publish_file(size=2000)
+    for _ in range(10):
+        if file.read(0, 2000) != base:
+            break
+        with expect_errno(errno.ESTALE):
+            fcntl.flock(file.descriptor, fcntl.LOCK_EX)
+        reopen = BackgroundCall(testbed.open_file, file.path)
+        wait([reopen], timeout=0.5)
+        file.close()
+        file = reopen.result()
+    assert_same_bytes(file.read(0, 2000), contents)
+    fcntl.flock(file.descriptor, fcntl.LOCK_EX)
+
+
 def test_lock_on_a_file_that_another_host_replaced_never_overwrites_the_replacement(testbed):
     file, _ = testbed.open_base_file(size=1000)
     replacement = testbed.publish_file("tmp", 10)
@@ -306,6 +324,38 @@ def test_killed_holder_releases_its_lock_and_commits_only_under_a_byte_range(tes
     child.process.kill()
     waiter.result()
     file.assert_contents()
+
+
+def append_under_lock(connection, lock_path, path, set_lock):
+    """The exit closes the descriptor of `lock_path` first. If that is `path`, it is not the one that has the lock."""
+    descriptors = [os.open(lock_path, os.O_RDONLY if lock_path == path else os.O_RDWR)]
+    descriptors.append(os.open(path, os.O_WRONLY | os.O_APPEND))
+    set_lock(descriptors[lock_path == path], fcntl.LOCK_EX)
+    os.write(descriptors[1], b"appended")
+    connection.send("written")
+    connection.recv()
+    os._exit(0)
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+@pytest.mark.parametrize("lock_name", ["lock", "model"])
+@pytest.mark.parametrize("set_lock", [fcntl.flock, fcntl.lockf])
+def test_lock_of_an_ended_process_is_released_after_all_its_files_are_committed(
+    testbed, set_lock, lock_name, is_killed
+):
+    base = testbed.publish_file(size=1000)
+    (testbed.remote / "lock").touch()
+    child = testbed.start_process(append_under_lock, testbed.local / lock_name, testbed.local / "model", set_lock)
+    assert child.receive_message() == "written"
+    lock_file = testbed.open_file(testbed.remote / lock_name)
+    with testbed.stall_store("puts") as wait_for_stall:
+        child.process.kill() if is_killed else child.connection.send("exit")
+        wait_for_stall()
+        if is_killed:
+            child.wait_for_exit()
+        assert not try_lock(set_lock, lock_file.descriptor)
+    set_lock(lock_file.descriptor, fcntl.LOCK_EX)
+    assert (testbed.remote / "model").read_bytes() == base + b"appended"
 
 
 def test_writes_of_a_failed_unlock_never_overwrite_the_next_holder(testbed):

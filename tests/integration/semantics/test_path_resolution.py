@@ -323,6 +323,17 @@ def test_closed_file_is_not_stale_while_blocked_writeback_delays_its_release(tes
     assert child.wait_for_exit() == 0
 
 
+def test_closed_file_is_not_stale_while_read_ahead_delays_its_release(testbed):
+    testbed.publish_file(size=MIB)
+    with testbed.stall_store("gets") as wait_for_stall:
+        with open(testbed.local / "model", "rb") as file:
+            os.posix_fadvise(file.fileno(), 0, MIB, os.POSIX_FADV_WILLNEED)
+            wait_for_stall()
+        contents = testbed.publish_file(size=10)
+        reopened_file = testbed.open_file(testbed.local / "model", expected=contents)
+    reopened_file.assert_contents()
+
+
 def test_stat_of_a_listed_name_reads_no_metadata(testbed):
     interceptor = use_intercepted_mount(testbed)
     (testbed.remote / "a/b").mkdir(parents=True)

@@ -225,6 +225,20 @@ def test_living_mapping_keeps_its_stores_when_another_writer_is_killed(testbed):
     testbed.assert_history(base, apply_delta(bytes(file.expected)))
 
 
+@pytest.mark.parametrize("has_written", [False, True])
+def test_munmap_commits_although_another_holder_was_killed(testbed, has_written):
+    file, _ = testbed.open_base_file()
+    job = Job(testbed).run_statements(WRITE_DELTA if has_written else "fd = os.open(path, os.O_RDWR)")
+    with Mapping(file.descriptor, FILE_SIZE) as mapping:
+        file.close()
+        job.run_statements("os.pwrite(fd, b'y', 0)" if has_written else "pass")
+        mapping.store_random(file.expected, 2 * CHUNK_SIZE, MIB)
+        job.kill_process()
+        mapping.store_random(file.expected, 3 * CHUNK_SIZE, MIB)
+    expected = apply_delta(bytes(file.expected), b"y".ljust(MIB, b"x") if has_written else b"")
+    wait_until(lambda: (testbed.remote / "model").read_bytes() == expected, "the commit of the stores")
+
+
 @pytest.mark.parametrize("keeps_descriptor", [True, False])
 def test_stores_of_a_killed_process_commit_only_if_it_had_closed_the_file(testbed, keeps_descriptor):
     base = testbed.publish_file()
@@ -287,6 +301,14 @@ def test_redirection_publishes_no_empty_head(testbed, command):
     with subprocess.Popen([*command, path], stdin=subprocess.PIPE) as process:
         wait_until(lambda: path.stat().st_size == 0, "the truncation")
         process.communicate(b"output", TIMEOUT_SECONDS)
+    testbed.assert_history(base, b"output")
+
+
+@requires_root
+def test_redirection_into_a_new_mount_namespace_publishes_no_empty_head(testbed):
+    base = testbed.publish_file()
+    script = 'unshare --mount sh -c "/bin/true; echo -n output" > "$0"'
+    subprocess.run(["bash", "-c", script, testbed.local / "model"], check=True)
     testbed.assert_history(base, b"output")
 
 
