@@ -3,7 +3,9 @@
 #include <spawn.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
+#include <unistd.h>
 
 #include <charconv>
 
@@ -17,8 +19,9 @@ namespace {
 
 constexpr Duration kStopPollPeriod{100};
 
-bool send_request(const File& socket, const std::string& token, const std::string& path) {
-  BarrierRequest request{};
+bool send_request(const File& socket, const std::string& token, const std::string& path,
+                  bool writes_back_pages = false) {
+  BarrierRequest request{.writes_back_pages = writes_back_pages};
   token.copy(request.token, sizeof request.token - 1);
   path.copy(request.path, sizeof request.path - 1);
   return TEMP_FAILURE_RETRY(send(socket.descriptor(), &request, sizeof request, MSG_NOSIGNAL)) == sizeof request;
@@ -79,6 +82,7 @@ Status Barrier::run_helper() {
   }
   const auto socket = std::make_shared<File>(descriptors[0]);
   const pid_t pid = TRY(spawn_helper(File(descriptors[1])));
+  helper_pid_ = pid;
   send_request(*socket, "", mountpoint_);
   {
     MutexLock lock(mutex_);
@@ -101,6 +105,7 @@ Status Barrier::run_helper() {
     socket_.reset();
     for (const auto& [token, request] : requests_) fail_request(*request, "the helper process exited");
   }
+  helper_pid_ = 0;
   TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0));
   return {};
 }
@@ -112,6 +117,19 @@ void Barrier::fail_request(Request& request, const std::string& reason) {
 
 Status Barrier::run_between_writes(vfs::KernelInodeId node_id, const std::function<void()>& action,
                                    const CallContext& context) {
+  return run_request(node_id, /*writes_back_pages=*/false, action, context);
+}
+
+Status Barrier::write_back_pages(vfs::KernelInodeId node_id, const CallContext& context) {
+  return run_request(node_id, /*writes_back_pages=*/true, [] {}, context);
+}
+
+bool Barrier::is_helper_thread(pid_t thread_id) const {
+  return syscall(SYS_tgkill, helper_pid_.load(), thread_id, 0) == 0;
+}
+
+Status Barrier::run_request(vfs::KernelInodeId node_id, bool writes_back_pages, const std::function<void()>& action,
+                            const CallContext& context) {
   static auto& barrier_time = get_latency_histogram("barrier_seconds", "Time that a close waits for running writes");
   const ScopedTimer timer(barrier_time);
   const std::string token = generate_random_id();
@@ -122,7 +140,8 @@ Status Barrier::run_between_writes(vfs::KernelInodeId node_id, const std::functi
   requests_[token] = &request;
   const std::shared_ptr<File> socket = socket_;
   mutex_.unlock();
-  const bool is_sent = send_request(*socket, token, mountpoint_ / (alias_prefix_ + std::to_string(node_id)));
+  const bool is_sent =
+      send_request(*socket, token, mountpoint_ / (alias_prefix_ + std::to_string(node_id)), writes_back_pages);
   mutex_.lock();
   if (!is_sent) fail_request(request, "the helper process exited");
   while (!request.result && !context.is_expired()) request.completed.wait_until(mutex_, make_deadline(kStopPollPeriod));

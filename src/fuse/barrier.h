@@ -27,7 +27,10 @@ class Barrier final : public vfs::WriteBarrier {
 
   Status run_between_writes(vfs::KernelInodeId node_id, const std::function<void()>& action,
                             const CallContext& context) override EXCLUDES(mutex_);
+  Status write_back_pages(vfs::KernelInodeId node_id, const CallContext& context) override EXCLUDES(mutex_);
 
+  // The helper's opens need no handle, because it only closes the file again.
+  bool is_helper_thread(pid_t thread_id) const;
   std::optional<vfs::KernelInodeId> parse_alias(std::string_view name) const;
   // Handles the helper's SETXATTR. Fails for any other caller.
   Status handle_attribute(vfs::KernelInodeId node_id, std::string_view value) EXCLUDES(mutex_);
@@ -40,12 +43,15 @@ class Barrier final : public vfs::WriteBarrier {
     ConditionVariable completed;
   };
 
+  Status run_request(vfs::KernelInodeId node_id, bool writes_back_pages, const std::function<void()>& action,
+                     const CallContext& context) EXCLUDES(mutex_);
   void supervise_helper(const std::stop_token& stop_token) EXCLUDES(mutex_);
   Status run_helper() EXCLUDES(mutex_);
   void fail_request(Request& request, const std::string& reason) REQUIRES(mutex_);
 
   const std::filesystem::path mountpoint_;
   const std::string alias_prefix_;
+  std::atomic<pid_t> helper_pid_ = 0;  // Until the helper is reaped.
   Mutex mutex_;
   ConditionVariable helper_changed_;
   std::shared_ptr<File> socket_ GUARDED_BY(mutex_);

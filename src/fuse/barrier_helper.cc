@@ -83,6 +83,11 @@ int run_barrier_helper() {
   while (receive_request(request)) {
     pool.submit([request] {
       const std::string name(kBarrierAttributeName);
+      // A close waits for the writeback of all the file's pages.
+      if (request.writes_back_pages && File(open(request.path, O_RDONLY | O_CLOEXEC)).descriptor() < 0) {
+        send_reply(request, errno);
+        return;
+      }
       if (setxattr(request.path, name.c_str(), request.token, std::strlen(request.token), 0) != 0) {
         send_reply(request, errno);
       }

@@ -9,6 +9,7 @@ namespace sparsefs::fuse {
 // The first request has the mountpoint as its path; each later one has the alias of a file.
 struct BarrierRequest {
   char token[33];
+  bool writes_back_pages;  // The helper first opens and closes the file.
   char path[PATH_MAX];
 };
 

@@ -3,6 +3,8 @@
 namespace sparsefs::fuse {
 namespace {
 
+constexpr uint64_t kHelperHandle = 0;
+
 void encode_handle(Server& server, const vfs::FileHandlePointer& handle, fuse_file_info* info) {
   server.handles.add_handle(handle, info);
   info->direct_io = handle->get_mode() == vfs::HandleMode::kDirect;
@@ -17,6 +19,12 @@ void destroy_handle(Server& server, const fuse_file_info* info) {
 }
 
 Status handle_open(Server& server, fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
+  if (server.barrier.is_helper_thread(fuse_req_ctx(request)->pid)) {
+    info->fh = kHelperHandle;
+    info->direct_io = info->keep_cache = true;  // Any other open waits for running writes, or drops pages.
+    fuse_reply_open(request, info);
+    return {};
+  }
   encode_handle(server, TRY(server.filesystem.open_file(node_id, info->flags, get_caller(request))), info);
   if (fuse_reply_open(request, info) != 0) destroy_handle(server, info);
   return {};
@@ -33,7 +41,7 @@ Status handle_create(Server& server, fuse_req_t request, fuse_ino_t parent_id, c
 }
 
 Status handle_flush(Server& server, fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
-  TRY(server.filesystem.close_descriptor(get_handle(info), get_caller(request, info)));
+  if (info->fh != kHelperHandle) TRY(server.filesystem.close_descriptor(get_handle(info), get_caller(request, info)));
   return reply_success(request);
 }
 
@@ -43,7 +51,7 @@ Status handle_fsync(Server& server, fuse_req_t request, fuse_ino_t, int, fuse_fi
 }
 
 Status handle_release(Server& server, fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
-  destroy_handle(server, info);
+  if (info->fh != kHelperHandle) destroy_handle(server, info);
   return reply_success(request);
 }
 

@@ -72,7 +72,8 @@ Result<Buffer> DataPath::read_range(FileHandle& handle, ByteRange range, IoPath 
   // Such a kernel does not write back dirty pages before a direct read.
   if (!kernel_cache_.supports_direct_mappings() && mappable_files_.has_page_cache_handle(node) &&
       node.get_page_cache().may_have_cached_pages(range)) {
-    kernel_cache_.invalidate_pages(node.get_id(), range);
+    const CallContext context{Deadline::max(), Priority::kCommit, caller.stop_token};
+    if (!barrier_.write_back_pages(node.get_id(), context)) kernel_cache_.invalidate_pages(node.get_id(), range);
   }
   Buffer bytes = TRY(convert_io_result(handle.get_file()->read(range, caller.stop_token)));
   if (mappable_files_.may_have_dirty_pages()) {

@@ -62,7 +62,7 @@ Status FileCommitter::sync_and_close(FileHandle& handle, const Caller& caller) {
 }
 
 Status FileCommitter::flush_file(FileHandle& handle, const Caller& caller) {
-  handle.get_flush_controller().write_back_pages();
+  handle.get_flush_controller().write_back_pages(caller.stop_token);
   return handle.get_flush_controller().flush_file(handle, caller, FlushController::CutMode::kUseBarrier);
 }
 

@@ -463,9 +463,13 @@ void FlushController::record_stop(ClosePhase phase) {
   start_resolution();
 }
 
-void FlushController::write_back_pages() {
-  if (node_->get_page_cache().may_have_cached_pages())
+void FlushController::write_back_pages(const std::stop_token& stop_token) {
+  if (!node_->get_page_cache().may_have_cached_pages()) return;
+  const StopTokenUnion stop_tokens(shared_.environment.contexts.get_stop_token(), stop_token);
+  const CallContext context{Deadline::max(), Priority::kCommit, stop_tokens.get_token()};
+  if (!services_.barrier.write_back_pages(node_->get_id(), context) && !context.is_expired()) {
     services_.kernel_cache.invalidate_pages(node_->get_id(), kWholeFile);
+  }
 }
 
 void FlushController::start_task(std::move_only_function<void()> task, TaskKind kind) {

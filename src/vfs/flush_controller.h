@@ -41,7 +41,7 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   Status begin_writeback(FileHandle& handle) EXCLUDES(mutex_);
   void record_failed_writeback() EXCLUDES(mutex_);
 
-  void write_back_pages() EXCLUDES(mutex_);
+  void write_back_pages(const std::stop_token& stop_token = {}) EXCLUDES(mutex_);
   Status sync_and_close(FileHandle& handle, const Caller& caller) EXCLUDES(mutex_);
   Status flush_file(FileHandle& handle, const Caller& caller, CutMode mode) EXCLUDES(mutex_);
   Status close_descriptor(FileHandle& handle, const Caller& caller) EXCLUDES(mutex_);

@@ -38,6 +38,10 @@ class WriteBarrier {
   // caller must hold neither a lock of this module nor the kernel's inode lock. On failure, `action` was not called.
   virtual Status run_between_writes(KernelInodeId id, const std::function<void()>& action,
                                     const CallContext& context) = 0;
+  // Returns once every earlier store to a mapping of the open inode `id` has reached the mount. An invalidation is no
+  // substitute: before Linux 6.16 it overtakes writeback that has already begun. The caller is restricted as above. It
+  // fails if the mount's user may not read the file.
+  virtual Status write_back_pages(KernelInodeId id, const CallContext& context) = 0;
 };
 
 }  // namespace sparsefs::vfs

@@ -3,14 +3,14 @@
 GUEST_KERNELS ?= linux-image-amd64 linux-image-6.12-amd64
 GUEST_SHARD_COUNT ?= 6
 GUEST_TESTS ?= $(addprefix tests/integration/,semantics/test_unfinished_saves.py faults/test_killed_callers.py \
-  $(patsubst %,semantics/test_%.py,flush kernel_interface page_cache mixed_operations truncation refusals))
+  $(patsubst %,semantics/test_%.py,flush kernel_interface page_cache mixed_operations truncation refusals locks))
 GUEST_RUNS := $(foreach kernel,$(GUEST_KERNELS),$(addprefix $(kernel)/,$(shell seq $(GUEST_SHARD_COUNT))))
 
 .PHONY: test-kernels $(GUEST_RUNS:%=test-kernel/%)
 test-kernels: $(GUEST_RUNS:%=test-kernel/%)
 
 $(GUEST_RUNS:%=test-kernel/%): test-kernel/%: $(DEVELOPMENT_STAMP) build
-	SPARSEFS_BINARY=$(abspath $(BUILD))/bin/sparsefs SPARSEFS_TEST_NODE_COUNT=1 \
+	SPARSEFS_BINARY=$(abspath $(BUILD))/bin/sparsefs SPARSEFS_TEST_SERVER_COUNT=1 \
 	  python tests/guest/run_in_guest.py --kernel $(*D) --cache-directory $(BUILD)/kernels -- \
 	  python -m pytest -p no:cacheprovider -p tests.guest.pytest_plugin --shard $(*F)/$(GUEST_SHARD_COUNT) --color no -v \
 	  $(GUEST_TESTS) $(PYTEST_ARGUMENTS)

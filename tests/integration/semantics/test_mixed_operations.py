@@ -12,6 +12,7 @@ from support.file_model import (
     FALLOC_FL_KEEP_SIZE,
     FALLOC_FL_PUNCH_HOLE,
     KIB,
+    MAPPING_OPEN_FLAGS,
     MIB,
     Mapping,
     apply_write,
@@ -218,6 +219,7 @@ def test_random_operations_match_the_model_in_every_revision(testbed, seed):
     generator = random.Random(seed)
     file, base = testbed.open_base_file(size=MIB)
     source, _ = testbed.open_base_file(os.O_RDONLY, "source", MIB)
+    mapped_file = testbed.open_file(file.path, MAPPING_OPEN_FLAGS)
     revisions = [base]
     for _ in range(600):
         offset, length = generator.randrange(MIB), round(2 ** generator.uniform(0, 19))
@@ -238,7 +240,7 @@ def test_random_operations_match_the_model_in_every_revision(testbed, seed):
         elif operation == "read" or mapped_length <= 0:
             file.assert_range(offset, length)
         else:
-            with Mapping(file.descriptor, len(file.expected)) as mapping:
+            with Mapping(mapped_file.descriptor, len(file.expected)) as mapping:
                 if operation == "store":
                     mapping.store_random(file.expected, offset, mapped_length)
                 assert_same_bytes(mapping.load(), file.expected, "mapping")

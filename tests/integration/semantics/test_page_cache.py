@@ -2,10 +2,13 @@
 
 import ctypes
 import errno
+import fcntl
 import mmap
 import os
 import random
 import time
+from concurrent.futures import wait
+from functools import partial
 
 import numpy
 import pytest
@@ -14,8 +17,8 @@ from harness.cluster import wait_until
 from support.file_model import (
     FALLOC_FL_KEEP_SIZE,
     FALLOC_FL_PUNCH_HOLE,
-    KERNEL_VERSION,
     KIB,
+    MAPPING_OPEN_FLAGS,
     MIB,
     BackgroundCall,
     Mapping,
@@ -31,6 +34,7 @@ from support.file_model import (
 
 PAGE_SIZE = mmap.PAGESIZE
 FALLOC_FL_ZERO_RANGE = 16
+SYNC_FILE_RANGE_WRITE = 2
 SOURCE_FLAGS = {"O_RDONLY": os.O_RDONLY, "O_RDWR": os.O_RDWR, "O_DIRECT": os.O_RDONLY | os.O_DIRECT}
 
 
@@ -115,10 +119,9 @@ def test_read_into_a_private_mapping_changes_no_file(testbed):
 
 
 def merge_tensors(connection, directory, worker_index, tensor_count, tensor_size, source_mode):
-    """Uses one mapping per tensor, and the O_DSYNC handle that older kernels need for it."""
-    flags = os.O_RDWR | (os.O_DSYNC if KERNEL_VERSION < (6, 6) else 0)
+    """Uses one mapping per tensor."""
     with open(directory / f"shard-{worker_index}", source_mode, buffering=0) as shard:
-        with open(os.open(directory / "model", flags), "r+b") as model:
+        with open(os.open(directory / "model", MAPPING_OPEN_FLAGS), "r+b") as model:
             for index in range(worker_index * tensor_count, (worker_index + 1) * tensor_count):
                 tensor = numpy.memmap(model, mode="r+", offset=index * tensor_size, shape=tensor_size)
                 assert shard.readinto(tensor) == tensor_size
@@ -282,6 +285,29 @@ def test_no_flush_succeeds_after_a_failed_page_writeback(testbed):
     file.write_random(0, 100)
     file.close()
     testbed.assert_head(file.expected)
+
+
+@pytest.mark.parametrize("call_name", ["pread", "unlock"])
+def test_read_and_unlock_include_stores_whose_writeback_has_begun(testbed, call_name):
+    """Full staging holds the writeback. The call has to wait for it, although the kernel's pages are clean."""
+    testbed.use_private_mount({"mount.staging_size": "8MiB"})
+    file, _ = testbed.open_base_file(size=MIB)
+    other_file = testbed.open_file(testbed.local / "other", os.O_WRONLY | os.O_CREAT)
+    with Mapping(file.descriptor, MIB) as mapping:
+        if call_name == "unlock":
+            fcntl.flock(file.descriptor, fcntl.LOCK_EX)
+        mapping.load()
+        with testbed.stall_call("puts", other_file.write_random, 0, 9 * MIB):
+            wait_until(lambda: testbed.local.get_stats()["dirty_bytes"] == 8 * MIB, "staging to fill")
+            mapping.store_random(file.expected, 0, MIB)
+            check_libc_result(libc.sync_file_range(file.descriptor, 0, MIB, SYNC_FILE_RANGE_WRITE))
+            wait_until(lambda: testbed.local.get_stats()["background_requests"] > 0, "the writeback")
+            unlock = partial(fcntl.flock, file.descriptor, fcntl.LOCK_UN)
+            call = BackgroundCall(unlock if call_name == "unlock" else file.assert_contents)
+            assert not wait([call], timeout=1).done, f"the call returned, with exception {call.exception()!r}"
+        call.result()
+        if call_name == "unlock":
+            testbed.assert_head(file.expected)
 
 
 def list_data_ranges(descriptor):

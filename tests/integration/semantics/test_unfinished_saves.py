@@ -16,6 +16,7 @@ from harness.processes import wait_until
 from support.file_model import (
     CHUNK_SIZE,
     FILE_SIZE,
+    MAPPING_OPEN_FLAGS,
     MIB,
     TIMEOUT_SECONDS,
     Mapping,
@@ -243,7 +244,7 @@ def test_munmap_commits_although_another_holder_was_killed(testbed, has_written)
 def test_stores_of_a_killed_process_commit_only_if_it_had_closed_the_file(testbed, keeps_descriptor):
     base = testbed.publish_file()
     job = Job(testbed).run_statements(
-        "fd = os.open(path, os.O_RDWR); libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p\n"
+        f"fd = os.open(path, {MAPPING_OPEN_FLAGS}); libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p\n"
         f"address = libc.mmap(None, {MIB}, {mmap.PROT_READ | mmap.PROT_WRITE}, {mmap.MAP_SHARED}, fd, 0)"
     )
     if not keeps_descriptor:

@@ -26,6 +26,7 @@ PROT_READ_WRITE = mmap.PROT_READ | mmap.PROT_WRITE
 FALLOC_FL_KEEP_SIZE = 1
 FALLOC_FL_PUNCH_HOLE = 2
 KERNEL_VERSION = tuple(int(number) for number in re.findall(r"\d+", os.uname().release)[:2])
+MAPPING_OPEN_FLAGS = os.O_RDWR | (os.O_DSYNC if KERNEL_VERSION < (6, 6) else 0)
 
 requires_shared_mappings = pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="shared mappings need Linux 6.6")
 
@@ -36,6 +37,7 @@ libc.msync.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
 libc.munmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t]
 libc.read.argtypes = [ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t]
 libc.pread.argtypes = [ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_long]
+libc.sync_file_range.argtypes = [ctypes.c_int, ctypes.c_long, ctypes.c_long, ctypes.c_uint]
 libc.fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_long, ctypes.c_long]
 libc.copy_file_range.argtypes = [ctypes.c_int, ctypes.c_void_p] * 2 + [ctypes.c_size_t, ctypes.c_uint]
 

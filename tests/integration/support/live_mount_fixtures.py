@@ -7,7 +7,7 @@ import pytest
 from support.live_mounts import IsolatedCluster, Testbed
 
 # Of store nodes and of etcd members. An emulated guest is too slow for three of each.
-NODE_COUNT = int(os.environ.get("SPARSEFS_TEST_NODE_COUNT", 3))
+SERVER_COUNT = int(os.environ.get("SPARSEFS_TEST_SERVER_COUNT", 3))
 
 
 @pytest.fixture(scope="session")
@@ -25,7 +25,7 @@ def testbed(request, idle_clusters):
     It has no maintenance node, so every revision stays readable and only the test's own requests meet injected faults.
     """
     if not idle_clusters:
-        idle_clusters.append(IsolatedCluster(stores=NODE_COUNT, meta=NODE_COUNT, maintenance=0).__enter__())
+        idle_clusters.append(IsolatedCluster(stores=SERVER_COUNT, meta=SERVER_COUNT, maintenance=0).__enter__())
     cluster = idle_clusters.pop()
     failure_count = request.session.testsfailed
     testbed = None

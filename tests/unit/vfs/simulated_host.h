@@ -63,6 +63,10 @@ class FakeKernel final : public KernelCache, public WriteBarrier {
     action();
     return {};
   }
+  Status write_back_pages(KernelInodeId id, const CallContext&) override {
+    invalidate_pages(id, kWholeFile);
+    return {};
+  }
 
   std::atomic<bool> fails_barriers = false;
   std::atomic<size_t> page_invalidation_count = 0;
