@@ -21,7 +21,6 @@ constexpr size_t kMaxPooledSize = 0;  // A slab would hide overflows and uses af
 #else
 constexpr size_t kMaxPooledSize = 8 * kMiB;
 #endif
-constexpr size_t kMaxIdleBytes = 256 * kMiB;
 
 std::shared_ptr<uint8_t> allocate_aligned(size_t size, size_t alignment) {
   return {static_cast<uint8_t*>(::operator new(size, std::align_val_t{alignment})),
@@ -44,8 +43,17 @@ class BlockPool {
         continue;
       }
       slab->used_bytes += size;
-      idle_bytes_ -= size;
+      slab->is_recently_used = true;
       return {slab->memory.get() + block.offset, [this, slab, block](uint8_t*) { release_block(slab, block); }};
+    }
+  }
+
+  void trim_slabs() EXCLUDES(mutex_) {
+    Slabs surplus;  // Freed after the lock is released.
+    MutexLock lock(mutex_);
+    for (auto next = slabs_.begin(); next != slabs_.end();) {
+      const auto slab = next++;
+      if (!std::exchange(slab->is_recently_used, slab->used_bytes > 0)) surplus.splice(surplus.end(), slabs_, slab);
     }
   }
 
@@ -54,30 +62,24 @@ class BlockPool {
     std::shared_ptr<uint8_t> memory;
     ExtentAllocator allocator;
     size_t used_bytes = 0;
+    bool is_recently_used = true;
   };
   using Slabs = std::list<Slab>;
 
   Slabs::iterator add_slab() REQUIRES(mutex_) {
     auto memory = allocate_aligned(kSlabSize, kHugePageSize);
     ::madvise(memory.get(), kSlabSize, MADV_HUGEPAGE);  // Only a hint, so it may fail.
-    idle_bytes_ += kSlabSize;
     return slabs_.insert(slabs_.end(), {std::move(memory), ExtentAllocator()});
   }
 
   void release_block(Slabs::iterator slab, ByteRange block) EXCLUDES(mutex_) {
-    Slabs surplus;  // Freed after the lock is released.
     MutexLock lock(mutex_);
     slab->allocator.release(block);
     slab->used_bytes -= block.length;
-    idle_bytes_ += block.length;
-    if (slab->used_bytes > 0 || idle_bytes_ <= kMaxIdleBytes) return;
-    idle_bytes_ -= kSlabSize;
-    surplus.splice(surplus.end(), slabs_, slab);
   }
 
   Mutex mutex_;
   Slabs slabs_ GUARDED_BY(mutex_);
-  size_t idle_bytes_ GUARDED_BY(mutex_) = 0;
 };
 
 BlockPool& get_block_pool() {
@@ -95,6 +97,8 @@ Buffer Buffer::allocate(size_t size) {
   if (size < kMinPooledSize || size > kMaxPooledSize) return {allocate_aligned(size, kPageSize), size};
   return {get_block_pool().allocate_block((size + kPageSize - 1) / kPageSize * kPageSize), size};
 }
+
+void trim_buffer_pool() { get_block_pool().trim_slabs(); }
 
 Buffer Buffer::copy_from(ByteSpan bytes) {
   Buffer buffer = allocate(bytes.size());

@@ -18,7 +18,7 @@ inline std::string_view as_string_view(ByteSpan bytes) {
 }
 
 // A reference-counted view of a heap block. Copies and slices share the bytes, so write only before sharing.
-// Blocks of 4 KiB or more are 4 KiB-aligned (for O_DIRECT). Large ones are recycled through a bounded pool, because
+// Blocks of 4 KiB or more are 4 KiB-aligned (for O_DIRECT). Large ones are recycled through a pool, because
 // faulting in new pages costs more than copying into them.
 class Buffer {
  public:
@@ -39,5 +39,8 @@ class Buffer {
   std::shared_ptr<uint8_t> data_;
   size_t size_ = 0;
 };
+
+// Returns to the system the pool's slabs that have been unused since the previous call. Call it every few seconds.
+void trim_buffer_pool();
 
 }  // namespace sparsefs

@@ -22,7 +22,10 @@ Status ServerCommand::run(const std::stop_token& stop_token) {
     metrics_server = TRY(net::start_metrics_server(config.metrics_listen_address));
   // glibc keeps the peak of each thread's arena, so large commits on changing threads would add up to gigabytes.
   const std::jthread heap_trimmer([](const std::stop_token& token) {
-    while (sleep_unless_stopped(std::chrono::seconds(5), token)) malloc_trim(0);
+    while (sleep_unless_stopped(std::chrono::seconds(5), token)) {
+      trim_buffer_pool();
+      malloc_trim(0);
+    }
   });
   const auto on_ready = [&] {
     spdlog::info("{} is ready", get_role_name(role_));

@@ -14,10 +14,12 @@ uint64_t count_blocks(uint64_t length) { return (length + kBlockSize - 1) / kBlo
 
 Hash hash_block(ByteSpan data, size_t block_index) {
   const size_t offset = block_index * kBlockSize;
-  return compute_hash({data.subspan(offset, std::min<size_t>(kBlockSize, data.size() - offset))});
+  return compute_block_hash(data.subspan(offset, std::min<size_t>(kBlockSize, data.size() - offset)));
 }
 
 }  // namespace
+
+Hash compute_block_hash(ByteSpan block) { return compute_hash({block}); }
 
 std::vector<Hash> compute_block_hashes(ByteSpan data) {
   std::vector<Hash> hashes(count_blocks(data.size()));

@@ -29,6 +29,7 @@ struct ChunkRef {
   auto operator<=>(const ChunkRef&) const = default;
 };
 
+Hash compute_block_hash(ByteSpan block);
 std::vector<Hash> compute_block_hashes(ByteSpan data);
 Hash compute_chunk_id(uint32_t length, std::span<const Hash> block_hashes);
 // Widens `range` to block boundaries, clipped to `chunk_length`.

@@ -1,4 +1,5 @@
 #include "fuse/request.h"
+#include "fuse/write_receiver.h"
 
 namespace sparsefs::fuse {
 namespace {
@@ -21,10 +22,13 @@ Status handle_read(Server& server, fuse_req_t request, fuse_ino_t, size_t size, 
 
 Status handle_write(Server& server, fuse_req_t request, fuse_ino_t, const char* data, size_t size, off_t offset,
                     fuse_file_info* info) {
+  const Buffer payload = take_write_payload();
+  CHECK(payload.empty() || payload.size() == size);
   const vfs::WriteRequest write{.offset = static_cast<uint64_t>(offset),
-                                .bytes = as_byte_span({data, size}),
+                                .bytes = payload.empty() ? as_byte_span({data, size}) : payload.span(),
                                 .path = decode_io_path(*info),
-                                .flags = info->flags};
+                                .flags = info->flags,
+                                .buffer = payload};
   std::optional<KernelNotifier::BackgroundRequest> background_request;
   if (write.path == vfs::IoPath::kWriteback) background_request.emplace(server.notifier);
   TRY(server.filesystem.get_data_path().write_range(get_handle(info), write, get_caller(request, info)));

@@ -10,6 +10,7 @@
 #include <sys/wait.h>
 
 #include "fuse/worker_limit.h"
+#include "fuse/write_receiver.h"
 
 namespace sparsefs::fuse {
 namespace {
@@ -49,7 +50,7 @@ ssize_t read_request(int descriptor, void* buffer, size_t capacity, void* user_d
   constexpr uint32_t kStatxOpcode = 52;
   constexpr ssize_t kMaxSmallWriteSize = 32 * kKiB;
   begin_request_read();
-  const ssize_t length = read(descriptor, buffer, capacity);
+  const ssize_t length = receive_request(descriptor, buffer, capacity);
   const bool has_request = length >= static_cast<ssize_t>(sizeof(fuse_in_header));
   uint32_t& opcode = static_cast<fuse_in_header*>(buffer)->opcode;
   end_request_read(has_request && opcode == FUSE_WRITE && length <= kMaxSmallWriteSize);

@@ -21,6 +21,7 @@ struct MountOptions {
   uint64_t chunk_size = format::kMaxChunkSize;
   uint64_t upload_concurrency = 64;
   uint64_t write_memory_size = 256 * kMiB;
+  uint64_t staging_memory_size = 512 * kMiB;
 
   static MountOptions parse(ConfigReader& reader);
 };

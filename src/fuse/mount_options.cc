@@ -21,6 +21,7 @@ MountOptions MountOptions::parse(ConfigReader& reader) {
   reader.read_duration("mount.io_timeout", options.io_timeout, Duration{100}, hours(24 * 30));
   reader.read_duration("mount.shutdown_timeout", options.shutdown_timeout, Duration{100}, hours(24));
   reader.read_byte_size("mount.staging_size", options.staging_size, 8 * kMiB, 1024 * kGiB);
+  reader.read_byte_size("mount.staging_memory_size", options.staging_memory_size, 0, 1024 * kGiB);
   reader.read_byte_size("mount.chunk_size", options.chunk_size, format::kBlockSize, format::kMaxChunkSize);
   reader.read_integer("mount.upload_concurrency", options.upload_concurrency, 1, 1024);
   reader.read_byte_size("mount.write_memory_size", options.write_memory_size, kMiB, 1024 * kGiB);

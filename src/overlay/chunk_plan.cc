@@ -58,14 +58,21 @@ std::optional<ByteRange> ChunkPlan::find_contiguous_range() const {
   return pieces.back().range.end() == range.end() ? std::optional(range) : std::nullopt;
 }
 
-Result<Buffer> ChunkPlan::read_data() const {
+Result<BufferList> ChunkPlan::read_data() const {
+  // Each part of a request body is at least one TLS record.
+  constexpr size_t kMinAveragePartSize = 32 * kKiB;
+  if (pieces.size() * kMinAveragePartSize <= length) {
+    BufferList parts;
+    for (const StagedRange& piece : pieces) parts.append(TRY(piece.bytes.load(piece.range.length)));
+    return parts;
+  }
   Buffer data = Buffer::allocate(length);
   size_t position = 0;
   for (const StagedRange& piece : pieces) {
     TRY(piece.bytes.read(data.span().subspan(position, piece.range.length)));
     position += piece.range.length;
   }
-  return data;
+  return BufferList(std::move(data));
 }
 
 std::vector<ChunkPlan> plan_chunks(const DirtyRangeMap& layer, uint32_t chunk_size) {

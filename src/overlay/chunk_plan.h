@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/buffer_list.h"
 #include "overlay/dirty_range_map.h"
 
 namespace sparsefs::overlay {
@@ -13,7 +14,8 @@ struct ChunkPlan {
 
   // Returns the range of the file that the chunk holds, if the pieces are adjacent.
   std::optional<ByteRange> find_contiguous_range() const;
-  Result<Buffer> read_data() const;
+  // Shares the pieces that are staged in memory, unless they are tiny.
+  Result<BufferList> read_data() const;
 };
 
 // Divides the staged ranges of `layer` into chunks of at most `chunk_size` bytes. Long runs are cut at multiples of

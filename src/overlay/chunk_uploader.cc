@@ -62,7 +62,7 @@ void ChunkUploader::run_upload(QueuedUpload queued) {
   Upload& upload = queued.upload;
   drop_overwritten_bytes(upload);
   if (upload.plan.length == 0) return finish_upload(upload, {});
-  const Result<Buffer> data = upload.plan.read_data();
+  const Result<BufferList> data = upload.plan.read_data();
   if (!data) return state_->update([&](WriteState& state) { state.fail_permanently(data.error()); });
   const Result<format::ChunkRef> chunk = store_chunk(upload, *data);
   if (!chunk) return retry_upload(std::move(queued), chunk.error());
@@ -77,30 +77,30 @@ void ChunkUploader::drop_overwritten_bytes(Upload& upload) {
   upload.plan = std::move(remainder);
 }
 
-Result<format::ChunkRef> ChunkUploader::store_chunk(const Upload& upload, const Buffer& data) {
+Result<format::ChunkRef> ChunkUploader::store_chunk(const Upload& upload, const BufferList& data) {
   static auto& uploaded_bytes = get_counter("uploaded_bytes", "File bytes stored, before redundancy");
   static auto& unchanged_bytes = get_counter("unchanged_bytes", "Bytes not uploaded because the base has them");
-  const auto chunk = format::VerifiedBlocks::create_chunk(data);
-  if (const auto existing = find_in_base(upload, chunk)) {
+  const auto chunk = resources_.services.store.prepare_chunk(data);
+  if (const auto existing = find_in_base(upload, chunk->get_id())) {
     unchanged_bytes.Increment(upload.plan.length);
     return *existing;
   }
   const auto upload_id = TRY(upload.pin->get_upload_id(resources_.services.session, state_->make_context()));
   CallContext context = state_->make_context();
   context.deadline += kExtraPutTime;
-  TRY(resources_.services.store.put(upload_id, chunk, context));
+  TRY(chunk->put(upload_id, context));
   uploaded_bytes.Increment(upload.plan.length);
-  return format::ChunkRef{{upload_id, chunk.chunk_id()}, upload.plan.length};
+  return format::ChunkRef{{upload_id, chunk->get_id()}, upload.plan.length};
 }
 
-std::optional<format::ChunkRef> ChunkUploader::find_in_base(const Upload& upload, const format::VerifiedBlocks& chunk) {
+std::optional<format::ChunkRef> ChunkUploader::find_in_base(const Upload& upload, const Hash& chunk_id) {
   // Looking costs a tree lookup before the upload, which a short chunk does not repay.
   const auto range = upload.plan.find_contiguous_range();
   if (!range || range->length < resources_.options.chunk_size / 8) return std::nullopt;
   const auto base = state_->access([&](const WriteState& state) { return state.layers.find_reusable_base(upload); });
   if (!base || range->offset >= base->size) return std::nullopt;
   const auto extents = resources_.services.trees.find_extents(*base, *range, state_->make_context(), 1);
-  if (!extents || extents->empty() || extents->front().chunk.key.id != chunk.chunk_id()) return std::nullopt;
+  if (!extents || extents->empty() || extents->front().chunk.key.id != chunk_id) return std::nullopt;
   // Writing a good copy over a damaged file must repair it.
   const CallContext context = state_->make_context().with_timeout(kReuseCheckTimeout);
   if (!resources_.services.store.is_stored(extents->front().chunk, context)) return std::nullopt;

@@ -33,8 +33,8 @@ class ChunkUploader : public std::enable_shared_from_this<ChunkUploader> {
   std::optional<QueuedUpload> take_upload() EXCLUDES(mutex_);
   void run_upload(QueuedUpload queued) EXCLUDES(mutex_);
   void drop_overwritten_bytes(Upload& upload);
-  Result<format::ChunkRef> store_chunk(const Upload& upload, const Buffer& data);
-  std::optional<format::ChunkRef> find_in_base(const Upload& upload, const format::VerifiedBlocks& chunk);
+  Result<format::ChunkRef> store_chunk(const Upload& upload, const BufferList& data);
+  std::optional<format::ChunkRef> find_in_base(const Upload& upload, const Hash& chunk_id);
   void finish_upload(const Upload& upload, const format::ChunkRef& chunk);
   void retry_upload(QueuedUpload queued, const Error& error) EXCLUDES(mutex_);
 

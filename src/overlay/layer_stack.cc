@@ -169,8 +169,10 @@ void LayerStack::seal_if_full(const RangeLimits& limits, bool has_queued_uploads
 
 void LayerStack::seal_if_idle(TimePoint now, bool is_short_of_space) {
   if (active_layer_.ranges().empty() || count_sealed_layers() >= options_.max_sealed_layer_count) return;
-  if (is_short_of_space || now - active_layer_.last_update_time() >= kLayerIdleTime ||
-      now - active_layer_.first_update_time() >= kMaxLayerAge) {
+  if (is_short_of_space && active_layer_.staged_bytes() >= options_.chunk_size) {
+    seal_layer(active_layer_.take_finished_ranges(options_.chunk_size));
+  } else if (is_short_of_space || now - active_layer_.last_update_time() >= kLayerIdleTime ||
+             now - active_layer_.first_update_time() >= kMaxLayerAge) {
     seal_layer(active_layer_.take_ranges());
   }
 }

@@ -20,12 +20,12 @@ OpenFile::OpenFile(Overlay& overlay, metadata::PinnedInode base, CommitFunction 
           {base.inode.head.revision, {base.inode.id, base.inode.head.sequence}, base.inode.mtime, std::move(base.pin)},
           commit_)) {}
 
-Result<StagedBytes> OpenFile::stage_bytes(ByteSpan bytes, const std::stop_token& stop_token) {
+Result<StagedBytes> OpenFile::stage_bytes(const WriteData& data, const std::stop_token& stop_token) {
   TRY(wait_for_backlog(stop_token));
-  Result<StagedBytes> staged = overlay_.get_staging().try_write(bytes);
+  Result<StagedBytes> staged = overlay_.get_staging().try_write(data);
   if (!has_error_code(staged, ErrorCode::kNoSpace)) return staged;
   const StopTokenUnion stop(stop_source_.get_token(), stop_token);
-  staged = overlay_.get_staging().write_when_free(bytes, options_.io_timeout, stop.get_token());
+  staged = overlay_.get_staging().write_when_free(data, options_.io_timeout, stop.get_token());
   if (!has_error_code(staged, ErrorCode::kUnavailable)) return staged;
   const auto cause = get_pipeline()->get_state().access([](WriteState& state) { return state.last_background_error; });
   if (cause && cause->code == ErrorCode::kNoSpace) return std::unexpected(*cause);
@@ -33,8 +33,13 @@ Result<StagedBytes> OpenFile::stage_bytes(ByteSpan bytes, const std::stop_token&
 }
 
 Status OpenFile::apply_write(const StagedRange& write, std::optional<WriterId> writer) {
+  DeferredWork work;
+  return apply_write(write, writer, work);
+}
+
+Status OpenFile::apply_write(const StagedRange& write, std::optional<WriterId> writer, DeferredWork& work) {
   static auto& written_bytes = get_counter("written_bytes", "Bytes that applications have written");
-  TRY(get_pipeline()->apply_change(write.range, [&](WriteState& state, LayerStack::TimePoint now) {
+  TRY(get_pipeline()->apply_change(write.range, work, [&](WriteState& state, LayerStack::TimePoint now) {
     if (writer) state.writer = state.writer.value_or(*writer) == *writer ? *writer : kUnknownWriter;
     state.layers.write(write, now);
   }));

@@ -30,9 +30,11 @@ class OpenFile {
   OpenFile(Overlay& overlay, metadata::PinnedInode base, CommitFunction commit);
 
   // A write is stage_bytes(), then apply_write(), which is atomic.
-  Result<StagedBytes> stage_bytes(ByteSpan bytes, const std::stop_token& stop_token = {});
+  Result<StagedBytes> stage_bytes(const WriteData& data, const std::stop_token& stop_token = {});
   // `writer` is absent for page writeback, which no application expects to be atomic.
   Status apply_write(const StagedRange& write, std::optional<WriterId> writer);
+  // For a caller that holds a lock which other writers need: the uploads that fall due start when `work` is destroyed.
+  Status apply_write(const StagedRange& write, std::optional<WriterId> writer, DeferredWork& work);
   Status truncate(uint64_t size);
   // Waits until the file has room for more ranges.
   Status wait_for_backlog(const std::stop_token& stop_token = {});

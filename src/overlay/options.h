@@ -17,6 +17,8 @@ struct OverlayOptions {
   uint64_t upload_concurrency = 64;
   // The memory of the range maps of all files.
   uint64_t write_memory_size = 256 * kMiB;
+  // The part of staging_size that is in memory.
+  uint64_t staging_memory_size = 512 * kMiB;
   // A layer is sealed at this size if the file's uploads have caught up, and otherwise at a quarter of staging_size.
   uint64_t min_layer_bytes = 16 * kMiB;
   // Also limits the extents of one clone, and of one step of a seek or a tree merge.

@@ -13,7 +13,7 @@ constexpr Duration kStagingIdleTime{5000};
 
 Result<std::unique_ptr<Overlay>> Overlay::create(const OverlayOptions& options, const OverlayServices& services,
                                                  const std::filesystem::path& staging_directory) {
-  auto staging = TRY(StagingArea::create(staging_directory, options.staging_size));
+  auto staging = TRY(StagingArea::create(staging_directory, options.staging_size, options.staging_memory_size));
   return std::unique_ptr<Overlay>(new Overlay(options, services, std::move(staging)));
 }
 

@@ -3,28 +3,51 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "base/metrics.h"
+
 namespace sparsefs::overlay {
 namespace {
 
 // A waiting writer also tries again after this time, since the disk or a partial segment may have room by then.
 constexpr Duration kSpacePollInterval{50};
 
+// Writes go to the files once memory has been full for this long. Until then they wait, because a writer that is faster
+// than the uploads would otherwise send nearly every byte through the files, and finish no sooner.
+constexpr Duration kMemoryStallTime{100};
+
 }  // namespace
 
-StagingArea::StagingArea(uint32_t segment_count) : segment_count_(segment_count) {
+StagingArea::StagingArea(uint32_t segment_count, uint32_t max_memory_segment_count)
+    : segment_count_(segment_count), max_memory_segment_count_(max_memory_segment_count) {
   for (uint32_t index = 0; index < segment_count; ++index) free_segments_.push_front(index);
 }
 
-Result<std::unique_ptr<StagingArea>> StagingArea::create(const std::filesystem::path& directory, uint64_t size) {
-  std::unique_ptr<StagingArea> area(new StagingArea(size / kSegmentSize));
+Result<std::unique_ptr<StagingArea>> StagingArea::create(const std::filesystem::path& directory, uint64_t size,
+                                                         uint64_t memory_size) {
+  std::unique_ptr<StagingArea> area(
+      new StagingArea(size / kSegmentSize, std::min(memory_size, size / 2) / kSegmentSize));
   for (File& stripe : area->stripes_) stripe = TRY(File::open(directory, O_TMPFILE | O_RDWR | O_NOATIME));
   return area;
 }
 
-Result<StagedBytes> StagingArea::try_write(ByteSpan bytes) {
+Result<StagedBytes> StagingArea::try_write(const WriteData& data) {
+  static auto& spilled_bytes = get_counter("spilled_bytes", "Staging space that was taken on disk and not in memory");
+  const ByteSpan bytes = data.get_bytes();
   CHECK(!bytes.empty() && bytes.size() <= kSegmentSize);
-  std::shared_ptr<StagingSegment> segment = take_segment(bytes.size());
-  if (!segment) return make_error(ErrorCode::kNoSpace, "the staging area is full");
+  std::shared_ptr<StagingSegment> segment =
+      bytes.size() <= kMaxSharedWriteSize ? take_partial_segment(bytes.size()) : nullptr;
+  if (!segment) {
+    const Slot slot = TRY(take_slot());
+    if (!slot.is_in_memory) {
+      const uint64_t file_offset = uint64_t{slot.index} / kStripeCount * kSegmentSize;
+      segment = share_segment(std::make_unique<FileSegment>(stripes_[slot.index % kStripeCount], file_offset), slot);
+      spilled_bytes.Increment(kSegmentSize);
+    } else if (data.get_buffer().size() > kMaxSharedWriteSize) {
+      return StagedBytes{share_segment(std::make_unique<MemorySegment>(data.get_buffer(), bytes.size()), slot)};
+    } else {
+      segment = share_segment(std::make_unique<MemorySegment>(Buffer::allocate(kSegmentSize), 0), slot);
+    }
+  }
   const uint32_t offset = TRY(segment->append(bytes));
   if (bytes.size() <= kMaxSharedWriteSize) {
     const MutexLock lock(mutex_);
@@ -33,7 +56,7 @@ Result<StagedBytes> StagingArea::try_write(ByteSpan bytes) {
   return StagedBytes{std::move(segment), offset};
 }
 
-Result<StagedBytes> StagingArea::write_when_free(ByteSpan bytes, Duration io_timeout,
+Result<StagedBytes> StagingArea::write_when_free(const WriteData& data, Duration io_timeout,
                                                  const std::stop_token& stop_token) {
   const auto start = SteadyClock::now();
   while (!stop_token.stop_requested()) {
@@ -44,7 +67,7 @@ Result<StagedBytes> StagingArea::write_when_free(ByteSpan bytes, Duration io_tim
       release_count = release_count_;
       was_empty = is_empty();
     }
-    Result<StagedBytes> staged = try_write(bytes);
+    Result<StagedBytes> staged = try_write(data);
     if (!has_error_code(staged, ErrorCode::kNoSpace)) return staged;
     const MutexLock lock(mutex_);
     if (release_count_ != release_count) continue;
@@ -58,30 +81,49 @@ Result<StagedBytes> StagingArea::write_when_free(ByteSpan bytes, Duration io_tim
   return make_error(ErrorCode::kCancelled, "the wait for staging space was cancelled");
 }
 
-std::shared_ptr<StagingSegment> StagingArea::take_segment(size_t length) {
-  uint32_t index = 0;
-  {
-    const MutexLock lock(mutex_);
-    while (length <= kMaxSharedWriteSize && !partial_segments_.empty()) {
-      const PartialSegment partial = std::move(partial_segments_.back());
-      partial_segments_.pop_back();
-      if (partial.free_bytes < length) continue;
-      if (auto segment = partial.segment.lock()) return segment;
-    }
-    if (free_segments_.empty()) return nullptr;
-    index = free_segments_.back();
-    free_segments_.pop_back();
+std::shared_ptr<StagingSegment> StagingArea::take_partial_segment(size_t length) {
+  const MutexLock lock(mutex_);
+  while (!partial_segments_.empty()) {
+    const PartialSegment partial = std::move(partial_segments_.back());
+    partial_segments_.pop_back();
+    if (partial.free_bytes < length) continue;
+    if (auto segment = partial.segment.lock()) return segment;
   }
-  return std::make_shared<StagingSegment>(stripes_[index % kStripeCount], uint64_t{index} / kStripeCount * kSegmentSize,
-                                          std::bind_front(&StagingArea::release_segment, this, index));
+  return nullptr;
 }
 
-void StagingArea::release_segment(uint32_t index, bool is_used) {
+Result<StagingArea::Slot> StagingArea::take_slot() {
+  const auto now = SteadyClock::now();
+  const MutexLock lock(mutex_);
+  if (free_segments_.empty() || should_wait_for_memory(now))
+    return make_error(ErrorCode::kNoSpace, "the staging area is full");
+  const Slot slot{free_segments_.back(), memory_segment_count_ < max_memory_segment_count_};
+  free_segments_.pop_back();
+  if (slot.is_in_memory) {
+    ++memory_segment_count_;
+    last_memory_segment_time_ = now;
+  }
+  return slot;
+}
+
+bool StagingArea::should_wait_for_memory(SteadyClock::time_point now) const {
+  return memory_segment_count_ == max_memory_segment_count_ && now < last_memory_segment_time_ + kMemoryStallTime;
+}
+
+std::shared_ptr<StagingSegment> StagingArea::share_segment(std::unique_ptr<StagingSegment> segment, Slot slot) {
+  return {segment.release(), [this, slot](StagingSegment* released) {
+            const bool is_used = std::unique_ptr<StagingSegment>(released)->get_size() > 0;
+            release_slot(slot, is_used);
+          }};
+}
+
+void StagingArea::release_slot(Slot slot, bool is_used) {
   {
     const MutexLock lock(mutex_);
+    if (slot.is_in_memory) --memory_segment_count_;
     // The disk had no room for an unused segment: prefer those that already have their blocks.
-    if (!is_used) return free_segments_.push_front(index);
-    free_segments_.push_back(index);
+    if (!is_used) return free_segments_.push_front(slot.index);
+    free_segments_.push_back(slot.index);
     ++release_count_;
     last_release_time_ = SteadyClock::now();
   }

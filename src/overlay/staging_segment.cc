@@ -22,7 +22,23 @@ uint32_t extend_checksums(std::span<uint64_t> checksums, uint32_t page_size, uin
 
 }  // namespace
 
-Result<uint32_t> StagingSegment::append(ByteSpan bytes) {
+Result<uint32_t> MemorySegment::append(ByteSpan bytes) {
+  std::ranges::copy(bytes, memory_.slice(size_, bytes.size()).data());
+  return size_.fetch_add(bytes.size());
+}
+
+Status MemorySegment::read(uint32_t offset, MutableByteSpan output) const {
+  CHECK(offset + output.size() <= size_);
+  std::copy_n(memory_.data() + offset, output.size(), output.data());
+  return {};
+}
+
+Result<Buffer> MemorySegment::load(uint32_t offset, uint32_t length) const {
+  CHECK(offset + length <= size_);
+  return memory_.slice(offset, length);
+}
+
+Result<uint32_t> FileSegment::append(ByteSpan bytes) {
   const uint32_t offset = get_size();
   CHECK(bytes.size() <= kCapacity - offset);
   if (const Status status = file_.write_at(file_offset_ + offset, bytes); !status) {
@@ -33,7 +49,7 @@ Result<uint32_t> StagingSegment::append(ByteSpan bytes) {
   return offset;
 }
 
-Status StagingSegment::read(uint32_t offset, MutableByteSpan output) const {
+Status FileSegment::read(uint32_t offset, MutableByteSpan output) const {
   const uint32_t output_end = offset + output.size();
   const uint32_t first_page = offset / kChecksumPageSize;
   const uint32_t page_count = (output_end + kChecksumPageSize - 1) / kChecksumPageSize - first_page;
@@ -72,7 +88,13 @@ Status StagingSegment::read(uint32_t offset, MutableByteSpan output) const {
                     end - begin, file_offset_ + begin);
 }
 
-uint32_t StagingSegment::get_size() const {
+Result<Buffer> FileSegment::load(uint32_t offset, uint32_t length) const {
+  Buffer bytes = Buffer::allocate(length);
+  TRY(read(offset, bytes.span()));
+  return bytes;
+}
+
+uint32_t FileSegment::get_size() const {
   const MutexLock lock(mutex_);
   return size_;
 }

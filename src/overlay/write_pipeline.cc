@@ -29,7 +29,7 @@ WritePipeline::Work WritePipeline::collect_work(WriteState& state) const {
 }
 
 void WritePipeline::start_work(Work work) {
-  if (work.uploads.empty() && !work.needs_fold) return;
+  if (work.is_empty()) return;
   state_->notify_change();
   if (!work.uploads.empty()) {
     committer_->schedule_prefetch(work.uploads);

@@ -22,9 +22,25 @@ class Cut {
   ChangeNumber last_change_;
 };
 
+// Runs tasks when it is destroyed, which its owner arranges to be after it has released its locks.
+class DeferredWork {
+ public:
+  DeferredWork() = default;
+  ~DeferredWork() {
+    for (auto& task : tasks_) task();
+  }
+  DeferredWork(const DeferredWork&) = delete;
+  DeferredWork& operator=(const DeferredWork&) = delete;
+
+  void add_task(std::move_only_function<void()> task) { tasks_.push_back(std::move(task)); }
+
+ private:
+  std::vector<std::move_only_function<void()>> tasks_;
+};
+
 // The changes of one file on their way to the store: a LayerStack, its ChunkUploader and its RevisionCommitter. Each
 // call decides under the file's mutex which work is due, and starts that work after releasing it. Thread-safe.
-class WritePipeline {
+class WritePipeline : public std::enable_shared_from_this<WritePipeline> {
  public:
   WritePipeline(OverlayResources& resources, const CommittedBase& base, CommitFunction commit);
   ~WritePipeline() { state_->cancel(); }
@@ -35,6 +51,11 @@ class WritePipeline {
   // that the file must hold afterwards, is too large. Never waits.
   template <typename Change>
   Status apply_change(ByteRange extent, Change change) {
+    DeferredWork deferred;
+    return apply_change(extent, deferred, std::move(change));
+  }
+  template <typename Change>
+  Status apply_change(ByteRange extent, DeferredWork& deferred, Change change) {
     const auto now = resources_.services.clock.now();
     const Timestamp wall_time = get_wall_time();
     Work work;
@@ -46,7 +67,9 @@ class WritePipeline {
       work = collect_work(state);
       return {};
     }));
-    start_work(std::move(work));
+    if (work.is_empty()) return {};
+    deferred.add_task(
+        [self = shared_from_this(), work = std::move(work)]() mutable { self->start_work(std::move(work)); });
     return {};
   }
   // Waits until the file has room for more ranges.
@@ -64,6 +87,8 @@ class WritePipeline {
   struct Work {
     std::vector<Upload> uploads;
     bool needs_fold = false;
+
+    bool is_empty() const { return uploads.empty() && !needs_fold; }
   };
 
   static Status check_change(const WriteState& state, ByteRange extent);

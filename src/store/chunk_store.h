@@ -1,5 +1,8 @@
 #pragma once
 
+#include <memory>
+
+#include "base/buffer_list.h"
 #include "base/call_context.h"
 #include "format/chunk.h"
 
@@ -10,6 +13,16 @@ struct StoreUsage {
   uint64_t available_bytes = 0;
 };
 
+// A new chunk that has been hashed, and made ready for one store. Not thread-safe.
+class PreparedChunk {
+ public:
+  virtual ~PreparedChunk() = default;
+
+  virtual const Hash& get_id() const = 0;
+  // As ChunkStore::put().
+  virtual Status put(format::UploadId upload_id, const CallContext& context) = 0;
+};
+
 // Immutable, durable chunks. Calls fail over and retry until their context expires. Thread-safe.
 class ChunkStore {
  public:
@@ -18,6 +31,9 @@ class ChunkStore {
   // Stores a whole chunk under (upload_id, chunk.chunk_id()) and returns once it is durable. Idempotent.
   // Fails with kNoSpace if the store is full.
   virtual Status put(format::UploadId upload_id, const format::VerifiedBlocks& chunk, const CallContext& context) = 0;
+  // For a chunk of 1 to kMaxChunkSize bytes. Does no I/O. The default joins and hashes `data`; a store may instead
+  // encode it in the same pass, and send it from its parts.
+  virtual std::unique_ptr<PreparedChunk> prepare_chunk(const BufferList& data);
 
   // Returns align_to_blocks(range, chunk.length). Fails with kNotFound or kCorrupt only if every place that could
   // hold the chunk has answered.

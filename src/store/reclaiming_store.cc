@@ -14,15 +14,38 @@ constexpr Duration kPauseAfterFailure = std::chrono::seconds(2);
 
 }  // namespace
 
+class ReclaimingStore::ReclaimingChunk final : public PreparedChunk {
+ public:
+  ReclaimingChunk(ReclaimingStore& store, std::unique_ptr<PreparedChunk> chunk)
+      : store_(store), chunk_(std::move(chunk)) {}
+
+  const Hash& get_id() const override { return chunk_->get_id(); }
+  Status put(format::UploadId upload_id, const CallContext& context) override {
+    return store_.run_put([&] { return chunk_->put(upload_id, context); }, context);
+  }
+
+ private:
+  ReclaimingStore& store_;
+  const std::unique_ptr<PreparedChunk> chunk_;
+};
+
 Status ReclaimingStore::put(format::UploadId upload_id, const format::VerifiedBlocks& chunk,
                             const CallContext& context) {
+  return run_put([&] { return store_.put(upload_id, chunk, context); }, context);
+}
+
+std::unique_ptr<PreparedChunk> ReclaimingStore::prepare_chunk(const BufferList& data) {
+  return std::make_unique<ReclaimingChunk>(*this, store_.prepare_chunk(data));
+}
+
+Status ReclaimingStore::run_put(const std::function<Status()>& put, const CallContext& context) {
   static auto& request_count = get_counter("space_requests", "Times that a put waited for maintenance to free space");
-  Status status = store_.put(upload_id, chunk, context);
+  Status status = put();
   if (!has_error_code(status, ErrorCode::kNoSpace) || SteadyClock::now() < next_request_time_.load()) return status;
   for (int count = 0; count < kMaxRequestCount; ++count) {
     request_count.Increment();
     if (metadata::request_space(etcd_, kAcceptanceTimeout, context.with_timeout(kCollectionTimeout)) != true) break;
-    status = store_.put(upload_id, chunk, context);
+    status = put();
     if (!has_error_code(status, ErrorCode::kNoSpace)) return status;
   }
   next_request_time_ = make_deadline(kPauseAfterFailure);

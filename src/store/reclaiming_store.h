@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 
 #include "etcd/key_value_store.h"
 #include "store/chunk_store.h"
@@ -14,6 +15,7 @@ class ReclaimingStore final : public ChunkStore {
   ReclaimingStore(ChunkStore& store, etcd::KeyValueStore& etcd) : store_(store), etcd_(etcd) {}
 
   Status put(format::UploadId upload_id, const format::VerifiedBlocks& chunk, const CallContext& context) override;
+  std::unique_ptr<PreparedChunk> prepare_chunk(const BufferList& data) override;
   Result<format::VerifiedBlocks> get(const format::ChunkRef& chunk, ByteRange range,
                                      const CallContext& context) override {
     return store_.get(chunk, range, context);
@@ -24,6 +26,10 @@ class ReclaimingStore final : public ChunkStore {
   Result<StoreUsage> get_usage(const CallContext& context) override { return store_.get_usage(context); }
 
  private:
+  class ReclaimingChunk;
+
+  Status run_put(const std::function<Status()>& put, const CallContext& context);
+
   ChunkStore& store_;
   etcd::KeyValueStore& etcd_;
   std::atomic<Deadline> next_request_time_;  // Later than now if a request has just been in vain.

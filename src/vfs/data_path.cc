@@ -20,10 +20,10 @@ bool covers_whole_pages(ByteRange range, uint64_t size) {
 
 // `writer` is absent for stores to a mapping.
 Status apply_part(overlay::OpenFile& file, const overlay::StagedRange& write, ByteRange part,
-                  std::optional<ThreadId> writer) {
+                  std::optional<ThreadId> writer, overlay::DeferredWork& work) {
   overlay::StagedRange piece{part, write.bytes};
   piece.bytes.offset += part.offset - write.range.offset;
-  return file.apply_write(piece, writer);
+  return file.apply_write(piece, writer, work);
 }
 
 }  // namespace
@@ -205,10 +205,11 @@ Status DataPath::write_mapped_buffer(FileHandle& target, uint64_t offset, ByteSp
   TRY(committer_.begin_writeback(target));
   const auto file = target.get_file();
   const overlay::StagedRange write{{offset, bytes.size()}, TRY(file->stage_bytes(bytes, caller.stop_token))};
+  overlay::DeferredWork work;
   return apply_direct_change(*target.get_node(), write.range, [&](ByteRange range) -> Status {
     // A mapping cannot extend its file.
     const uint64_t end = std::min(range.end(), file->get_state().size);
-    return end > offset ? apply_part(*file, write, {offset, end - offset}, std::nullopt) : Status{};
+    return end > offset ? apply_part(*file, write, {offset, end - offset}, std::nullopt, work) : Status{};
   });
 }
 
@@ -232,8 +233,10 @@ Status DataPath::stage_and_apply_write(FileHandle& handle, const WriteRequest& r
   }
   if (range.length == 0) return {};
   const auto file = handle.get_file();
-  const overlay::StagedRange write{range, TRY(convert_io_result(file->stage_bytes(request.bytes, caller.stop_token)))};
-  const auto apply = [&](ByteRange part) { return convert_io_result(apply_part(*file, write, part, writer)); };
+  const auto data = request.buffer.empty() ? overlay::WriteData(request.bytes) : overlay::WriteData(request.buffer);
+  const overlay::StagedRange write{range, TRY(convert_io_result(file->stage_bytes(data, caller.stop_token)))};
+  overlay::DeferredWork work;  // Every write needs the lock of the page cache guard.
+  const auto apply = [&](ByteRange part) { return convert_io_result(apply_part(*file, write, part, writer, work)); };
   if (request.path == IoPath::kDirect) return apply_direct_change(node, range, std::ref(apply));
   if (request.path == IoPath::kWriteback) return node.get_page_cache().apply_writeback(range, std::ref(apply));
   const Status status = node.get_page_cache().apply_cached_write(range, std::ref(apply));

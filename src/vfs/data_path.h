@@ -18,6 +18,7 @@ struct WriteRequest {
   ByteSpan bytes;
   IoPath path = IoPath::kDirect;
   int flags = 0;  // The status flags of the descriptor, plus those of this call.
+  Buffer buffer;  // If not empty it is `bytes`, and the file may keep it.
 };
 
 enum class SeekTarget { kData, kHole };

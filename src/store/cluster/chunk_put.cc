@@ -1,7 +1,6 @@
 #include "store/cluster/chunk_put.h"
 
 #include "store/cluster/chunk_check.h"
-#include "store/cluster/erasure_code.h"
 #include "store/cluster/put_policy.h"
 #include "store/store_metrics.h"
 
@@ -52,7 +51,12 @@ ErasureScheme ChunkPut::select_scheme(const PlacementMap& map) const {
 void ChunkPut::encode_fragments(ErasureScheme scheme) {
   layout_ = {configured_layout_.chunk, scheme};
   fragments_.clear();
-  for (FragmentRecord& record : encode_chunk(layout_, chunk_)) fragments_.push_back({std::move(record)});
+  chunk_.encode_fragments(scheme);
+  for (const auto& [payload, checksums] : chunk_.fragments) {
+    net::HttpBody record = payload.get_parts();
+    record.push_back(build_trailer({layout_, static_cast<uint8_t>(fragments_.size())}, chunk_.block_hashes, checksums));
+    fragments_.push_back({std::move(record)});
+  }
 }
 
 void ChunkPut::collect_acknowledgements(const RequestGroup& group) {
@@ -83,8 +87,7 @@ void ChunkPut::start_missing_fragments(RequestGroup& group) {
     if (node == kNoNode) continue;
     if (has_pending_attempt([](const Attempt&) { return true; })) get_store_metrics().hedges.Increment();
     target_nodes_[index] = node;
-    const FragmentRecord& record = fragments_[index].record;
-    attempts_.push_back({index, node, group.start({node, Operation::kPut, {record.payload, record.trailer}})});
+    attempts_.push_back({index, node, group.start({node, Operation::kPut, fragments_[index].record})});
   }
 }
 

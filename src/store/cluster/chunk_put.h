@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/cluster/erasure_code.h"
 #include "store/cluster/request_group.h"
 
 namespace sparsefs::store {
@@ -7,8 +8,8 @@ namespace sparsefs::store {
 // Stores the fragments of one chunk on distinct nodes, over one or more rounds, under the rule of put_policy.h.
 class ChunkPut {
  public:
-  // `chunk` must outlive the put.
-  ChunkPut(NodeClient& client, const ChunkLayout& configured_layout, const format::VerifiedBlocks& chunk)
+  // `chunk` has its block hashes, and must outlive the put.
+  ChunkPut(NodeClient& client, const ChunkLayout& configured_layout, EncodedChunk& chunk)
       : client_(client), configured_layout_(configured_layout), chunk_(chunk) {}
 
   // Sends the fragments that are still missing. Fails with kUnavailable if another round may succeed.
@@ -21,7 +22,7 @@ class ChunkPut {
     RequestId request;
   };
   struct Fragment {
-    FragmentRecord record;
+    net::HttpBody record;
     NodeIndex stored_node = kNoNode;
     SteadyClock::time_point store_time;
   };
@@ -43,7 +44,7 @@ class ChunkPut {
 
   NodeClient& client_;
   const ChunkLayout configured_layout_;
-  const format::VerifiedBlocks& chunk_;
+  EncodedChunk& chunk_;
   ChunkLayout layout_;
   std::vector<Fragment> fragments_;  // By index in `layout_`.
 

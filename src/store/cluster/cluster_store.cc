@@ -4,6 +4,7 @@
 #include "store/cluster/chunk_check.h"
 #include "store/cluster/chunk_get.h"
 #include "store/cluster/chunk_put.h"
+#include "store/cluster/put_policy.h"
 #include "store/store_metrics.h"
 
 namespace sparsefs::store {
@@ -48,15 +49,49 @@ Status ClusterStore::run_round(TransferWindow& window, uint64_t size, int round,
   return status;
 }
 
+class ClusterStore::PreparedFragments final : public PreparedChunk {
+ public:
+  PreparedFragments(ClusterStore& store, EncodedChunk chunk)
+      : store_(store),
+        chunk_(std::move(chunk)),
+        id_(format::compute_chunk_id(chunk_.data.size(), chunk_.block_hashes)) {}
+
+  const Hash& get_id() const override { return id_; }
+  Status put(format::UploadId upload_id, const CallContext& context) override {
+    return store_.put_fragments({upload_id, id_}, chunk_, context);
+  }
+
+ private:
+  ClusterStore& store_;
+  EncodedChunk chunk_;
+  const Hash id_;
+};
+
+std::unique_ptr<PreparedChunk> ClusterStore::prepare_chunk(const BufferList& data) {
+  CHECK(data.size() > 0 && data.size() <= format::kMaxChunkSize);
+  // The put encodes the chunk again if it finds fewer usable nodes.
+  const ChunkLayout layout{{{}, static_cast<uint32_t>(data.size())}, write_scheme_};
+  EncodedChunk chunk{data};
+  chunk.encode_fragments(select_write_scheme(layout, placement_.get_map()->count_active_nodes()));
+  return std::make_unique<PreparedFragments>(*this, std::move(chunk));
+}
+
 Status ClusterStore::put(format::UploadId upload_id, const format::VerifiedBlocks& chunk, const CallContext& context) {
+  CHECK(chunk.offset() == 0);
+  EncodedChunk encoded{BufferList(chunk.data()), chunk.block_hashes()};
+  return put_fragments({upload_id, chunk.chunk_id()}, encoded, context);
+}
+
+Status ClusterStore::put_fragments(const format::ChunkKey& key, EncodedChunk& chunk, const CallContext& context) {
   const ScopedTimer timer(get_store_metrics().put_seconds);
-  const ChunkLayout layout{{{upload_id, chunk.chunk_id()}, static_cast<uint32_t>(chunk.data().size())}, write_scheme_};
+  const ChunkLayout layout{{key, static_cast<uint32_t>(chunk.data.size())}, write_scheme_};
   if (placement_.get_map()->count_active_nodes() < layout.count_fragments()) {
     // The cluster may still be starting. If the refresh fails, the cached map is the best there is.
     std::ignore = placement_.refresh(1s, context.with_timeout(500ms));
   }
   const uint64_t size = layout.chunk.length + layout.scheme.parity_fragments * layout.get_payload_size(0);
-  std::optional<ChunkPut> put;  // Created inside the window, which thereby bounds the memory for parity.
+  std::optional<ChunkPut>
+      put;  // Created inside the window, which bounds the memory of parity that is not computed yet.
   net::Backoff backoff;
   for (int round = 0;; ++round) {
     Status status = run_round(put_window_, size, round, context, [&](RequestGroup& group) {

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "store/cluster/cluster_maintenance.h"
+#include "store/cluster/erasure_code.h"
 #include "store/cluster/repair_coordinator.h"
 #include "store/transfer_window.h"
 
@@ -15,6 +16,7 @@ class ClusterStore final : public StoreBackend {
   ClusterStore(net::HttpClient& http, etcd::KeyValueStore& etcd, PlacementMap map, ErasureScheme scheme);
 
   Status put(format::UploadId upload_id, const format::VerifiedBlocks& chunk, const CallContext& context) override;
+  std::unique_ptr<PreparedChunk> prepare_chunk(const BufferList& data) override;
   Result<format::VerifiedBlocks> get(const format::ChunkRef& chunk, ByteRange range,
                                      const CallContext& context) override;
   bool is_stored(const format::ChunkRef& chunk, const CallContext& context) override;
@@ -24,6 +26,9 @@ class ClusterStore final : public StoreBackend {
   Result<RepairResult> repair(const RepairOptions& options, const CallContext& context) override;
 
  private:
+  class PreparedFragments;
+
+  Status put_fragments(const format::ChunkKey& key, EncodedChunk& chunk, const CallContext& context);
   // Sets layout.scheme to the scheme that the chunk was found with.
   Result<format::VerifiedBlocks> read_chunk(ChunkLayout& layout, ByteRange range, int max_round_count,
                                             const CallContext& context);

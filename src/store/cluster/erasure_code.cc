@@ -47,28 +47,80 @@ std::vector<Buffer> multiply_buffers(Matrix matrix, std::vector<Buffer> inputs, 
   return outputs;
 }
 
+// Returns the coefficients of the parity fragments, in the form that ec_encode_data() takes.
+std::vector<uint8_t> build_parity_tables(const ChunkLayout& layout) {
+  const size_t data_count = layout.count_data_fragments();
+  Matrix matrix = build_generator_matrix(layout);
+  std::vector<uint8_t> tables(layout.scheme.parity_fragments * data_count * kTableBytesPerCoefficient);
+  ec_init_tables(data_count, layout.scheme.parity_fragments, matrix.data() + data_count * data_count, tables.data());
+  return tables;
+}
+
+// Returns kBlockSize readable bytes: the `length` bytes of `payload` at `offset`, and then zeros.
+const uint8_t* load_block(const BufferList& payload, size_t offset, size_t length, Buffer& scratch) {
+  if (length == format::kBlockSize) {
+    if (const ByteSpan block = payload.find_contiguous({offset, length}); !block.empty()) return block.data();
+  }
+  if (scratch.empty()) scratch = Buffer::allocate(format::kBlockSize);
+  if (length > 0) payload.copy_to(offset, scratch.span().first(length));
+  std::ranges::fill(scratch.span().subspan(length), 0);
+  return scratch.data();
+}
+
 }  // namespace
+
+void EncodedChunk::encode_fragments(ErasureScheme new_scheme) {
+  if (!fragments.empty() && scheme == new_scheme) return;
+  scheme = new_scheme;
+  const ChunkLayout layout{{{}, static_cast<uint32_t>(data.size())}, scheme};
+  const size_t data_count = layout.count_data_fragments();
+  const size_t stride = layout.get_stride();
+  // With one data fragment, the others are copies of it.
+  const size_t parity_count = data_count > 1 ? scheme.parity_fragments : 0;
+  const bool needs_hashes = block_hashes.empty();
+  block_hashes.resize((data.size() + format::kBlockSize - 1) / format::kBlockSize);
+  fragments.clear();
+  for (size_t index = 0; index < data_count; ++index) {
+    fragments.push_back({data.slice({index * stride, layout.get_payload_size(index)})});
+  }
+  for (size_t index = 0; index < parity_count; ++index) fragments.push_back({BufferList(Buffer::allocate(stride))});
+
+  std::vector<uint8_t> tables = build_parity_tables(layout);
+  std::vector<Buffer> scratch_blocks(data_count);
+  std::vector<uint8_t*> blocks(fragments.size());
+  for (size_t offset = 0; offset < stride; offset += format::kBlockSize) {
+    for (size_t index = 0; index < data_count; ++index) {
+      const BufferList& payload = fragments[index].payload;
+      const size_t length = std::min<size_t>(format::kBlockSize, payload.size() - std::min(offset, payload.size()));
+      ByteSpan block = parity_count == 0 && length > 0 ? payload.find_contiguous({offset, length}) : ByteSpan();
+      if (block.empty()) block = {load_block(payload, offset, length, scratch_blocks[index]), length};
+      blocks[index] = const_cast<uint8_t*>(block.data());
+      if (length == 0) continue;
+      // The checksum goes first: it reads sequentially, and so loads the block faster than the 16 streams of BLAKE3.
+      fragments[index].checksums.push_back(compute_crc32c(block));
+      if (needs_hashes)
+        block_hashes[(index * stride + offset) / format::kBlockSize] = format::compute_block_hash(block);
+    }
+    if (parity_count == 0) continue;
+    for (size_t index = data_count; index < blocks.size(); ++index) {
+      blocks[index] = fragments[index].payload.get_parts().front().data() + offset;
+    }
+    ec_encode_data(format::kBlockSize, data_count, parity_count, tables.data(), blocks.data(), &blocks[data_count]);
+    for (size_t index = data_count; index < blocks.size(); ++index) {
+      fragments[index].checksums.push_back(compute_crc32c({blocks[index], format::kBlockSize}));
+    }
+  }
+  fragments.resize(layout.count_fragments(), Fragment(fragments.front()));
+}
 
 std::vector<FragmentRecord> encode_chunk(const ChunkLayout& layout, const format::VerifiedBlocks& chunk) {
   CHECK(chunk.offset() == 0 && chunk.data().size() == layout.chunk.length);
-  const uint32_t data_count = layout.count_data_fragments();
-  std::vector<Buffer> payloads;
-  payloads.reserve(layout.count_fragments());
-  for (uint32_t index = 0; index < data_count; ++index) {
-    payloads.push_back(chunk.data().slice(index * layout.get_stride(), layout.get_payload_size(index)));
-  }
-  Matrix parity_rows = build_generator_matrix(layout);
-  parity_rows.erase(parity_rows.begin(), parity_rows.begin() + data_count * data_count);
-  for (Buffer& parity : multiply_buffers(std::move(parity_rows), payloads, layout.get_payload_size(0))) {
-    payloads.push_back(std::move(parity));
-  }
-
+  EncodedChunk encoded{BufferList(chunk.data()), chunk.block_hashes()};
+  encoded.encode_fragments(layout.scheme);
   std::vector<FragmentRecord> records;
-  std::vector<uint32_t> checksums;
-  for (size_t index = 0; index < payloads.size(); ++index) {
-    if (index == 0 || data_count > 1) checksums = compute_block_checksums(payloads[index].span());
-    const FragmentId id{layout, static_cast<uint8_t>(index)};
-    records.push_back({payloads[index], build_trailer(id, chunk.block_hashes(), checksums)});
+  for (const auto& [payload, checksums] : encoded.fragments) {
+    const FragmentId id{layout, static_cast<uint8_t>(records.size())};
+    records.push_back({payload.join(), build_trailer(id, encoded.block_hashes, checksums)});
   }
   return records;
 }

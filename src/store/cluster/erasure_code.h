@@ -1,8 +1,26 @@
 #pragma once
 
+#include "base/buffer_list.h"
 #include "store/cluster/fragment.h"
 
 namespace sparsefs::store {
+
+// A whole chunk, and its fragments under one scheme. They do not depend on the upload ID.
+struct EncodedChunk {
+  struct Fragment {
+    BufferList payload;  // That of a data fragment shares the chunk's buffers.
+    std::vector<uint32_t> checksums;
+  };
+
+  // Computes the fragments unless they have `new_scheme` already, and the block hashes if they are missing. One pass
+  // does all of it for one block of each fragment at a time, while those are in the processor's cache.
+  void encode_fragments(ErasureScheme new_scheme);
+
+  BufferList data;
+  std::vector<Hash> block_hashes;
+  ErasureScheme scheme;
+  std::vector<Fragment> fragments;  // By index.
+};
 
 // Returns the records of a whole chunk by fragment index. The data fragments share the chunk's buffer.
 std::vector<FragmentRecord> encode_chunk(const ChunkLayout& layout, const format::VerifiedBlocks& chunk);

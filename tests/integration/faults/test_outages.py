@@ -212,7 +212,9 @@ def test_full_store_gives_enospc(testbed):
 def test_small_or_full_staging_disk_loses_no_acknowledged_byte(testbed, tmp_path):
     call_in_process(subprocess.run, ["mount", "-t", "tmpfs", "-o", "size=12m", "tmpfs", tmp_path], check=True)
     testbed.exit_stack.callback(subprocess.run, ["umount", "--lazy", tmp_path], check=True)
-    testbed.use_private_mount({"mount.data_directory": tmp_path / "data", **SHORT_TIMEOUT_CONFIG})
+    testbed.use_private_mount(
+        {"mount.data_directory": tmp_path / "data", "mount.staging_memory_size": "4MiB", **SHORT_TIMEOUT_CONFIG}
+    )
     file, base = testbed.open_base_file()
     first_revision = file.write_random(1000, 40 * MIB)
     file.fsync()
@@ -228,7 +230,7 @@ def test_staging_disk_with_no_free_space_gives_enospc(testbed, tmp_path):
     call_in_process(subprocess.run, ["mount", "-t", "tmpfs", "-o", "size=4m", "tmpfs", tmp_path], check=True)
     testbed.exit_stack.callback(subprocess.run, ["umount", "--lazy", tmp_path], check=True)
     (tmp_path / "filler").write_bytes(bytes(4 * MIB))
-    testbed.use_private_mount({"mount.data_directory": tmp_path / "data"})
+    testbed.use_private_mount({"mount.data_directory": tmp_path / "data", "mount.staging_memory_size": 0})
     file, base = testbed.open_base_file()
     with expect_errno(errno.ENOSPC):
         file.write_random()
@@ -244,7 +246,9 @@ def test_failing_staging_disk_commits_no_wrong_byte(testbed, tmp_path):
     (tmp_path / "data").mkdir(0o700)
     disk = call_in_process(Disk, tmp_path / "data", tmp_path / "disk")
     testbed.exit_stack.callback(disk.unmount)
-    testbed.use_private_mount({"mount.data_directory": tmp_path / "data", "mount.upload_concurrency": 1})
+    testbed.use_private_mount(
+        {"mount.data_directory": tmp_path / "data", "mount.upload_concurrency": 1, "mount.staging_memory_size": "4MiB"}
+    )
     file, base = testbed.open_base_file()
     with testbed.stall_store("puts"):
         file.write_random(0, 40 * MIB)

@@ -92,7 +92,7 @@ def test_one_call_clones_more_extents_than_one_layer_holds(testbed):
 
 
 def test_corrupt_staging_files_are_neither_read_nor_committed(testbed):
-    testbed.use_private_mount({"mount.upload_concurrency": 1})
+    testbed.use_private_mount({"mount.upload_concurrency": 1, "mount.staging_memory_size": "2MiB"})
     file, base = testbed.open_base_file()
     with testbed.stall_store("puts") as wait_for_stall:
         file.write_random(0, 16 * MIB)

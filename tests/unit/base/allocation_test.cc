@@ -31,6 +31,16 @@ TEST(ExtentAllocator, AllocationsAreDisjointAndFreeSpaceCoalesces) {
   EXPECT_EQ(allocator.allocate(kGiB), 0);
 }
 
+TEST(Buffer, TrimmingKeepsLiveBlocks) {
+  std::vector<Buffer> buffers(24);
+  for (Buffer& buffer : buffers) std::ranges::fill((buffer = Buffer::allocate(4 * kMiB)).span(), 7);
+  const Buffer survivor = buffers[12];
+  buffers.clear();
+  for (int round = 0; round < 3; ++round) trim_buffer_pool();
+  std::ranges::fill(Buffer::allocate(4 * kMiB).span(), 8);
+  EXPECT_EQ(std::ranges::count(survivor.span(), 7), 4 * kMiB);
+}
+
 TEST(Buffer, LiveBlocksAreAlignedAndKeepTheirBytes) {
   std::mt19937 random(1);
   std::vector<std::pair<Buffer, uint8_t>> blocks;

@@ -41,7 +41,7 @@ class ChunkUploaderTest : public testing::Test {
   MemoryBackend backend;
   format::ChunkRef base_chunk;
   std::atomic<int> uploaded_layer_count = 0;
-  const std::unique_ptr<StagingArea> staging = StagingArea::create(testing::TempDir(), 8 * kMiB).value();
+  const std::unique_ptr<StagingArea> staging = StagingArea::create(testing::TempDir(), 8 * kMiB, kMiB).value();
   OverlayResources resources{kSmallLimits, backend.get_services()};
   const std::shared_ptr<SharedWriteState> state =
       std::make_shared<SharedWriteState>(kSmallLimits, resources.budget, CommittedBase{create_base()});

@@ -192,6 +192,7 @@ TEST(OpenFileTest, MatchesByteArrayModelUnderFaults) {
     SCOPED_TRACE(seed);
     OverlayOptions options = kSmallLimits;
     if (seed % 2 == 0) options.write_memory_size = 24 * MemoryBudget::kBytesPerRange;
+    if (seed % 3 == 0) options.staging_memory_size = 0;
     FaultyOpenFileModel model(seed, options);
     for (int step = 0; step < 200 && !HasFailure(); ++step) model.run_faulty_operation();
     model.flush_until_success();

@@ -46,10 +46,11 @@ class StagingAreaTest : public testing::Test {
     return bytes;
   }
 
-  const std::unique_ptr<StagingArea> area = StagingArea::create(testing::TempDir(), 8 * kMiB).value();
+  const std::unique_ptr<StagingArea> area = StagingArea::create(testing::TempDir(), 8 * kMiB, 0).value();
 };
 
 TEST_F(StagingAreaTest, ConcurrentWritersReadBackAnyPartOfTheirBytes) {
+  const auto area = StagingArea::create(testing::TempDir(), 8 * kMiB, 2 * kMiB).value();
   std::vector<std::jthread> writers(6);
   for (uint32_t seed = 0; seed < writers.size(); ++seed) {
     writers[seed] = std::jthread([&, seed] {
@@ -111,8 +112,25 @@ TEST_F(StagingAreaTest, WaitForAFullAreaEndsWithATimeoutOrAStop) {
                              ErrorCode::kCancelled));
 }
 
+TEST_F(StagingAreaTest, MemoryKeepsALargeBufferAndTheFilesTakeTheRest) {
+  const auto area = StagingArea::create(testing::TempDir(), 8 * kMiB, 2 * kMiB).value();
+  std::vector<StagedBytes> pieces(8);
+  for (uint32_t index = 0; index < pieces.size(); ++index) {
+    const Buffer buffer = Buffer::copy_from(generate_bytes(kMiB - index, index));
+    pieces[index] = area->write_when_free(WriteData(buffer), std::chrono::minutes(1), {}).value();
+    EXPECT_EQ(pieces[index].load(buffer.size()).value().data() == buffer.data(), index < 2);
+  }
+  EXPECT_EQ(open_staging_files().size(), 6);
+  EXPECT_TRUE(has_error_code(area->try_write(Bytes(1)), ErrorCode::kNoSpace));
+  for (uint32_t index = 0; index < pieces.size(); ++index) {
+    EXPECT_TRUE(read_staged(pieces[index], {0, kMiB - index}).value() == generate_bytes(kMiB - index, index));
+  }
+}
+
 TEST(OpenFileTest, DamagedStagingFileIsNeitherReadNorCommitted) {
-  OpenFileFixture fixture(1);
+  OverlayOptions options = kSmallLimits;
+  options.staging_memory_size = 0;
+  OpenFileFixture fixture(1, options);
   const StagedBytes staged = fixture.file->stage_bytes(fixture.generate_bytes(100)).value();
   flip_staged_bit(50);
   ASSERT_TRUE(fixture.file->apply_write({{0, 100}, staged}, 1));

@@ -82,5 +82,29 @@ TEST(FragmentRecord, NewerFormatAndUnalignedRangeAreRefused) {
   EXPECT_TRUE(has_error_code(decode_fragment_request(body), ErrorCode::kUnsupported));
 }
 
+TEST(ErasureCode, ChunkInPartsGivesTheSameHashesAndFragments) {
+  std::mt19937 random(1);
+  for (const size_t size : {1, 65535, 65536, 65537, 3 * 65536, 300001, 1000000}) {
+    for (const ErasureScheme scheme : {ErasureScheme{1, 0}, {1, 2}, {3, 0}, {4, 2}, {16, 8}}) {
+      const format::VerifiedBlocks chunk = make_random_chunk(size, random());
+      EncodedChunk encoded;
+      while (encoded.data.size() < size) {
+        const size_t length =
+            std::min<size_t>(size - encoded.data.size(), 1 + random() % (random() % 2 ? 200000 : 900));
+        encoded.data.append(Buffer::copy_from(chunk.data().span().subspan(encoded.data.size(), length)));
+      }
+      encoded.encode_fragments({2, 1});
+      ASSERT_EQ(encoded.block_hashes, chunk.block_hashes());
+      encoded.encode_fragments(scheme);
+      const std::vector<FragmentRecord> expected = encode_chunk({make_chunk_ref(chunk), scheme}, chunk);
+      ASSERT_EQ(encoded.fragments.size(), expected.size());
+      for (size_t index = 0; index < expected.size(); ++index) {
+        ASSERT_TRUE(have_equal_bytes(encoded.fragments[index].payload.join(), expected[index].payload));
+        ASSERT_EQ(encoded.fragments[index].checksums, compute_block_checksums(expected[index].payload.span()));
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace sparsefs::store

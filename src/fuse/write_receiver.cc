@@ -1,0 +1,62 @@
+#include "fuse/write_receiver.h"
+
+#include <linux/fuse.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <cerrno>
+
+#include "overlay/staging_area.h"
+
+namespace sparsefs::fuse {
+namespace {
+
+constexpr size_t kHeaderSize = sizeof(fuse_in_header) + sizeof(fuse_write_in);
+constexpr size_t kMaxPayloadSize = overlay::StagingArea::kSegmentSize;
+constexpr int kRequestsAfterLargeWrite = 1024;
+
+// Only this many further requests are read with a pooled buffer, so a mount without large writes does not pay for one.
+std::atomic<int> remaining_pooled_reads = 0;
+thread_local Buffer payload;
+
+bool is_large_write(const void* buffer, ssize_t length) {
+  return length > static_cast<ssize_t>(kHeaderSize + overlay::StagingArea::kMaxSharedWriteSize) &&
+         static_cast<const fuse_in_header*>(buffer)->opcode == FUSE_WRITE;
+}
+
+}  // namespace
+
+ssize_t receive_request(int descriptor, void* buffer, size_t capacity) {
+  payload = {};
+  if (remaining_pooled_reads <= 0 || capacity < kHeaderSize + kMaxPayloadSize) {
+    const ssize_t length = read(descriptor, buffer, capacity);
+    if (is_large_write(buffer, length)) remaining_pooled_reads = kRequestsAfterLargeWrite;
+    return length;
+  }
+  payload = Buffer::allocate(kMaxPayloadSize);
+  uint8_t* body = static_cast<uint8_t*>(buffer) + kHeaderSize;
+  const std::array<iovec, 3> parts{{{buffer, kHeaderSize},
+                                    {payload.data(), kMaxPayloadSize},
+                                    {body + kMaxPayloadSize, capacity - kHeaderSize - kMaxPayloadSize}}};
+  const ssize_t length = readv(descriptor, parts.data(), parts.size());
+  if (is_large_write(buffer, length)) {
+    remaining_pooled_reads = kRequestsAfterLargeWrite;
+    payload = payload.slice(0, length - kHeaderSize);
+    return length;
+  }
+  const int error_number = errno;
+  --remaining_pooled_reads;
+  if (length > static_cast<ssize_t>(kHeaderSize)) {
+    std::copy_n(payload.data(), std::min(length - kHeaderSize, kMaxPayloadSize), body);
+  }
+  payload = {};
+  errno = error_number;
+  return length;
+}
+
+Buffer take_write_payload() { return std::exchange(payload, {}); }
+
+}  // namespace sparsefs::fuse
