@@ -297,7 +297,8 @@ void FlushController::record_close(FileHandle& handle, const Closer& closer) {
 }
 
 void FlushController::record_failure(FileHandle& handle, const Closer& closer, ClosePhase phase) {
-  writers_.record_failed_writer(handle, closer.process);
+  writers_.record_failed_writer(handle, closer.process,
+                                phase == ClosePhase::kWriterDied || closer.phase != ProcessPhase::kRunning);
   state_.record_failure(phase);
 }
 
@@ -399,6 +400,8 @@ void FlushController::resolve_failure() {
 
 void FlushController::wait_for_pending_resolution() {
   MutexLock lock(mutex_);
+  // The living writer that kept the changes may have been a mapping, whose end sends no request.
+  if (writers_.get_handle_count() > 0) start_resolution();
   // The resolution may follow a RELEASE that this open has overtaken.
   const Deadline release_deadline = make_deadline(options_.release_timeout);
   while (state_.get_phase() != ClosePhase::kNormal && state_changed_.wait_until(mutex_, release_deadline)) {

@@ -31,13 +31,14 @@ void WriterTable::record_change(FileHandle& handle, ProcessIdentity process, Cha
       std::ranges::find_if(processes, [&](const auto& other) { return is_same_process(other.process, process); });
   if (found == processes.end()) {
     if (processes.size() >= max_process_count_) {
-      std::erase_if(processes, [](const ProcessRecord& other) { return other.has_closed && !other.is_opener; });
+      std::erase_if(processes, [&](const ProcessRecord& other) { return can_forget(other) && !other.is_opener; });
     }
     found = processes.insert(processes.end(), {.process = process});
   }
   if (process.lock_owner != 0) found->process.lock_owner = process.lock_owner;
   (kind == ChangeKind::kWrite ? found->has_written : found->has_truncated) = true;
   found->has_closed = false;
+  found->change_epoch = record.change_epoch;
 }
 
 void WriterTable::record_writeback(FileHandle& handle) {
@@ -59,9 +60,10 @@ void WriterTable::record_close(FileHandle& handle, ProcessIdentity process, bool
   for (auto& [other_handle, record] : handles_) {
     if (other_handle != &handle && !is_exiting) continue;
     for (ProcessRecord& other : record.processes) other.has_closed |= is_same_process(other.process, process);
-    // A lock owner alone is forgotten at once, because a later process may get the same one.
+    // A lock owner alone is forgotten early, because a later process may get the same one.
     std::erase_if(record.processes, [&](const ProcessRecord& other) {
-      return is_same_process(other.process, process) && (is_exiting || other.process.id == kUnknownProcess);
+      return (is_exiting && is_same_process(other.process, process)) ||
+             (other.process.id == kUnknownProcess && can_forget(other));
     });
   }
 }
@@ -75,12 +77,12 @@ void WriterTable::record_killed_inheritor(FileHandle& handle) {
   record.killed_command_epoch = record.deferred_close_epoch;
 }
 
-void WriterTable::record_failed_writer(FileHandle& handle, ProcessIdentity process) {
+void WriterTable::record_failed_writer(FileHandle& handle, ProcessIdentity process, bool is_ending) {
   const auto is_failed_writer = [&](const ProcessRecord& other) {
     return compare_processes(other.process, process) == true;
   };
   for (auto& [other_handle, record] : handles_) {
-    if (other_handle == &handle || std::ranges::any_of(record.processes, is_failed_writer)) {
+    if (other_handle == &handle || (is_ending && std::ranges::any_of(record.processes, is_failed_writer))) {
       record.failure_epoch = state_.get_epoch();
     }
   }
@@ -116,6 +118,8 @@ std::vector<WriterTable::Participant> WriterTable::list_participants() const {
   std::vector<Participant> participants;
   for (const auto& [handle, record] : handles_) {
     for (const ProcessRecord& process : record.processes) {
+      // /proc cannot say whether it still holds a duplicate, and a failed last close must not wait for an idle child.
+      if (process.has_closed && process.process.id == kUnknownProcess) continue;
       participants.push_back({.process = process.process,
                               .is_writer = is_writer(record, process),
                               .has_closed = process.has_closed,
@@ -180,6 +184,10 @@ std::vector<FileHandle*> WriterTable::list_affected_handles() const {
     }
   }
   return handles;
+}
+
+bool WriterTable::can_forget(const ProcessRecord& process) const {
+  return process.has_closed && !state_.is_pending(process.change_epoch);
 }
 
 bool WriterTable::is_writer(const HandleRecord& handle, const ProcessRecord& process) const {

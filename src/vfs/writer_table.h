@@ -37,7 +37,8 @@ class WriterTable {
     bool may_map_for_writing = false;
   };
 
-  // Past `max_process_count` processes on one handle, those that wrote and then closed are forgotten.
+  // Past `max_process_count` processes on one handle, those that have closed it and have no pending change are
+  // forgotten.
   WriterTable(const CloseState& state, size_t max_process_count)
       : state_(state), max_process_count_(max_process_count) {}
 
@@ -54,8 +55,8 @@ class WriterTable {
   // The close of a duplicate left a truncation uncommitted.
   void record_deferred_close(FileHandle& handle);
   void record_killed_inheritor(FileHandle& handle);
-  // Marks `handle`, and the handles of `process`, as shared with a writer that died or whose close failed.
-  void record_failed_writer(FileHandle& handle, ProcessIdentity process);
+  // Marks `handle` as shared with a writer that died or whose close failed; with `is_ending`, all handles of `process`.
+  void record_failed_writer(FileHandle& handle, ProcessIdentity process, bool is_ending);
   // Marks every handle that can be mapped for writing in the same way. Returns false if there is none.
   bool record_failed_writeback();
 
@@ -86,6 +87,7 @@ class WriterTable {
     bool has_written = false;
     bool has_truncated = false;
     bool has_closed = false;
+    FlushEpoch change_epoch = 0;
   };
 
   // Each epoch is that of the last such event.
@@ -99,6 +101,8 @@ class WriterTable {
   };
 
   bool is_writer(const HandleRecord& handle, const ProcessRecord& process) const;
+  // A process with a pending change may still hold a duplicate, whose close must be a flush.
+  bool can_forget(const ProcessRecord& process) const;
 
   const CloseState& state_;
   const size_t max_process_count_;

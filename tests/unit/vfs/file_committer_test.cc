@@ -297,6 +297,54 @@ TEST_F(FileCommitterTest, TruncationFromOutsideTheNamespaceIsCommittedAtTheRelea
   EXPECT_EQ(read_head(), "");
 }
 
+TEST_F(FileCommitterTest, OpenDoesNotJoinADeadWritersChangesOnceTheMappingThatKeptThemIsGone) {
+  const ProcessId mapper = host.start_process();
+  const FileHandlePointer handle = unwrap(host.open_file(mapper, name, O_RDWR));
+  host.fork_process(mapper);  // An idle child keeps the handle, so the end of the mapping sends no request.
+  host.map_file(mapper, handle);
+  ASSERT_TRUE(host.close_descriptor(mapper, handle));
+  const ProcessId victim = host.start_process();
+  open_and_write(victim, 0, "BA");
+  host.end_process(victim, ProcessPhase::kKilled);
+  host.deliver_releases();
+  host.wait_until_settled();
+  host.end_process(mapper, ProcessPhase::kKilled);
+  const ProcessId next = host.start_process();
+  ASSERT_TRUE(host.close_descriptor(next, open_and_write(next, 3, "!")));
+  EXPECT_EQ(read_head(), "bas!");
+}
+
+TEST_F(FileCommitterTest, FailedCloseLeavesTheOtherHandlesOfItsProcessUsable) {
+  const ProcessId writer = host.start_process();
+  const FileHandlePointer other = unwrap(host.open_file(writer, name, O_RDWR));
+  EXPECT_FALSE(fail_close(writer, open_and_write(writer, 0, "B")));
+  host.deliver_releases();
+  expect_draft();
+  ASSERT_TRUE(host.write_text(writer, other, 3, "!"));
+  ASSERT_TRUE(host.close_descriptor(writer, other));
+  EXPECT_EQ(read_head(), "bas!");
+}
+
+TEST_F(FileCommitterTest, WriteDuringTheCloseOfADuplicateIsCommittedByTheNextClose) {
+  for (const bool is_in_namespace : {false, true}) {
+    create_file();
+    const ProcessId opener = host.start_process(is_in_namespace);
+    const FileHandlePointer handle = unwrap(host.open_file(opener, name, O_RDWR));
+    const ProcessId writer = host.fork_process(opener);
+    const ProcessId sibling = host.fork_process(opener);
+    ASSERT_TRUE(host.write_text(writer, handle, 0, "B"));
+    host.duplicate_descriptor(writer, handle);
+    host.get_kernel().on_barrier = [&](bool has_passed) {
+      EXPECT_TRUE(!has_passed || host.write_text(writer, handle, 1, "A"));
+    };
+    ASSERT_TRUE(host.close_descriptor(writer, handle));
+    host.get_kernel().on_barrier = nullptr;
+    ASSERT_TRUE(host.write_text(sibling, handle, 2, "S"));  // Reaches max_tracked_process_count.
+    ASSERT_TRUE(host.close_descriptor(writer, handle));
+    EXPECT_EQ(read_head(), "BASe");
+  }
+}
+
 TEST_F(FileCommitterTest, CloseAfterAStopFailsAndCommitsNothing) {
   const ProcessId writer = host.start_process();
   const FileHandlePointer handle = open_and_write(writer, 0, "BA");

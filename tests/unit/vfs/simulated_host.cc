@@ -7,15 +7,13 @@
 namespace sparsefs::vfs {
 namespace {
 
-Result<Buffer> read_chunk(FaultyChunkStore& store, const format::ChunkRef& chunk) {
-  const auto found = store.find_chunk(chunk);
-  if (!found) return make_error(ErrorCode::kNotFound, "the chunk is not stored");
-  return found->data();
+Result<Buffer> read_chunk(store::ChunkStore& store, const format::ChunkRef& chunk) {
+  return TRY(store.get(chunk, {0, chunk.length}, make_context())).data();
 }
 
 class UncachedReader final : public cache::ChunkReader, public cache::FileChunkReader {
  public:
-  explicit UncachedReader(FaultyChunkStore& store) : store_(store) {}
+  explicit UncachedReader(store::ChunkStore& store) : store_(store) {}
 
   std::unique_ptr<cache::FileChunkReader> open_file(InodeId) override {
     return std::make_unique<UncachedReader>(store_);
@@ -31,7 +29,7 @@ class UncachedReader final : public cache::ChunkReader, public cache::FileChunkR
   }
 
  private:
-  FaultyChunkStore& store_;
+  store::ChunkStore& store_;
 };
 
 }  // namespace
@@ -107,10 +105,11 @@ size_t FakeProcessTable::count_writable_handles(const std::vector<FileHandlePoin
 }
 
 SimulatedHost::SimulatedHost(metadata::Namespace& directory_tree, metadata::Session& session,
-                             metadata::ClusterLocks& cluster_locks, FaultyChunkStore& store, const Options& options,
-                             const overlay::OverlayOptions& overlay_options)
+                             metadata::ClusterLocks& cluster_locks, store::ChunkStore& store, const Options& options,
+                             const overlay::OverlayOptions& overlay_options, const TreeOptions& tree_options)
     : reader_(std::make_unique<UncachedReader>(store)),
-      trees_([&store](const format::ChunkRef& chunk, const CallContext&) { return read_chunk(store, chunk); }, kMiB),
+      trees_([&store](const format::ChunkRef& chunk, const CallContext&) { return read_chunk(store, chunk); },
+             tree_options.cache_size, tree_options.max_node_entries),
       staging_directory_(std::filesystem::temp_directory_path() / ("sparsefs-vfs-" + generate_random_id())),
       processes_(
           [this](const FileHandle& handle) { return filesystem_->get_inodes().get_inode(*handle.get_node()).id; }) {
@@ -221,6 +220,11 @@ void SimulatedHost::deliver_releases() {
     filesystem_->release_handle(*handle);
     return true;
   });
+}
+
+void SimulatedHost::deliver_release(const FileHandlePointer& handle) {
+  CHECK(!processes_.is_referenced(handle) && std::erase(unreleased_handles_, handle) == 1);
+  filesystem_->release_handle(*handle);
 }
 
 void SimulatedHost::wait_until_settled() {

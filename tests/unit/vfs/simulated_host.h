@@ -60,7 +60,9 @@ class FakeKernel final : public KernelCache, public WriteBarrier {
   dev_t get_device() const override { return 1; }
   Status run_between_writes(KernelInodeId, const std::function<void()>& action, const CallContext&) override {
     if (fails_barriers) return make_error(ErrorCode::kIo, "injected barrier failure");
+    if (on_barrier) on_barrier(/*has_passed=*/false);
     action();
+    if (on_barrier) on_barrier(/*has_passed=*/true);
     return {};
   }
   Status write_back_pages(KernelInodeId id, const CallContext&) override {
@@ -70,6 +72,12 @@ class FakeKernel final : public KernelCache, public WriteBarrier {
 
   std::atomic<bool> fails_barriers = false;
   std::atomic<size_t> page_invalidation_count = 0;
+  std::function<void(bool has_passed)> on_barrier;  // Change it only while no request runs.
+};
+
+struct TreeOptions {
+  uint64_t cache_size = kMiB;
+  size_t max_node_entries = format::kMaxNodeEntries;
 };
 
 // A Filesystem over the real overlay, driven by the requests that the kernel sends for each system call. RELEASE waits
@@ -77,7 +85,8 @@ class FakeKernel final : public KernelCache, public WriteBarrier {
 class SimulatedHost {
  public:
   SimulatedHost(metadata::Namespace& directory_tree, metadata::Session& session, metadata::ClusterLocks& cluster_locks,
-                FaultyChunkStore& store, const Options& options, const overlay::OverlayOptions& overlay_options);
+                store::ChunkStore& store, const Options& options, const overlay::OverlayOptions& overlay_options,
+                const TreeOptions& tree_options = {});
   ~SimulatedHost();
 
   // A process outside the mount's PID namespace has no thread ID in its requests.
@@ -98,6 +107,7 @@ class SimulatedHost {
   Status store_text(const FileHandlePointer& handle, uint64_t offset, std::string_view text);
 
   void deliver_releases();
+  void deliver_release(const FileHandlePointer& handle);
   // Waits for every commit and discard in the background, but not for drafts.
   void wait_until_settled();
 
