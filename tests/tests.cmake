@@ -19,6 +19,12 @@ foreach(directory ${test_directories})
   endif()
 endforeach()
 
+# The model test spans several modules.
+file(GLOB model_sources CONFIGURE_DEPENDS tests/model/*.cc)
+add_executable(model_test ${model_sources} tests/unit/vfs/simulated_host.cc)
+target_link_libraries(model_test PRIVATE sparsefs_vfs sparsefs_maintenance test_support GTest::gtest_main)
+add_test(NAME model COMMAND model_test)
+
 # Every build compiles the fuzz target; only `make fuzz`, which uses Clang, links it.
 add_library(parser_fuzzer_object OBJECT tests/fuzz/parser_fuzzer.cc)
 target_link_libraries(parser_fuzzer_object PUBLIC sparsefs_cache sparsefs_metadata_server)

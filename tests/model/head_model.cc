@@ -1,0 +1,47 @@
+#include "model/head_model.h"
+
+#include <algorithm>
+#include <format>
+
+namespace sparsefs::model {
+
+Violation::Violation(std::string_view rule, std::string_view description)
+    : std::runtime_error(std::format("VIOLATION {}: {}", rule, description)) {}
+
+void require_rule(bool condition, std::string_view rule, std::string_view description) {
+  if (!condition) throw Violation(rule, description);
+}
+
+std::string describe_difference(const Bytes& actual, const Bytes& expected) {
+  return std::format("{} bytes, expected {}; the first difference is at offset {}", actual.size(), expected.size(),
+                     std::ranges::mismatch(actual, expected).in1 - actual.begin());
+}
+
+void HeadModel::check_commit(size_t host_index, const Bytes& contents) {
+  std::vector<std::shared_ptr<Cut>> matches = cuts_;
+  std::erase_if(matches, [&](const auto& cut) { return cut->host_index != host_index || cut->contents != contents; });
+  require_rule(!matches.empty(), "commit-point", "no flush asked for the contents of the new head");
+  std::erase_if(matches, [](const auto& cut) { return cut->is_closed; });
+  require_rule(!matches.empty(), "exactly-once", "the new head repeats a commit, or undoes a later one of its handles");
+  std::erase_if(matches, [&](const auto& cut) { return cut->end_step < latest_start_step_; });
+  require_rule(!matches.empty(), "last-commit-wins",
+               "the commit of a failed flush replaced one that began after that flush had returned");
+
+  for (const auto& cut : matches) cut->may_have_applied = true;
+  for (auto cut = matches.front(); cut; cut = cut->previous.lock()) cut->is_closed = true;
+  latest_start_step_ = std::max(latest_start_step_, matches.front()->start_step);
+  head_ = contents;
+}
+
+void HeadModel::check_draft(const Bytes& contents) {
+  const auto draft = std::ranges::find(drafts_, contents, &Draft::contents);
+  require_rule(draft != drafts_.end(), "draft", "a draft differs from all discarded changes, or was saved twice");
+  drafts_.erase(draft);
+}
+
+void HeadModel::check_required_drafts() const {
+  require_rule(std::ranges::none_of(drafts_, &Draft::is_required), "draft",
+               "discarded changes left no draft, although no fault was injected");
+}
+
+}  // namespace sparsefs::model

@@ -1,0 +1,63 @@
+// With open_file_model.h, the oracle of the model test: the rules of docs/semantics.md over plain byte arrays. It uses
+// no code of the filesystem.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+namespace sparsefs::model {
+
+using Bytes = std::string;
+using StepIndex = uint64_t;
+inline constexpr StepIndex kStillRunning = UINT64_MAX;
+
+class Violation : public std::runtime_error {
+ public:
+  Violation(std::string_view rule, std::string_view description);
+};
+
+// Throws a Violation of `rule` unless `condition` holds.
+void require_rule(bool condition, std::string_view rule, std::string_view description);
+std::string describe_difference(const Bytes& actual, const Bytes& expected);
+
+// Contents that one host may commit, once.
+struct Cut {
+  size_t host_index = 0;
+  Bytes contents;
+  size_t change_count = 0;  // Of the changes to the open file, those that it includes.
+  StepIndex start_step = 0;
+  StepIndex end_step = kStillRunning;  // Of the last flush that could send it.
+  std::weak_ptr<Cut> previous;         // Of the same open file.
+  // A commit is recognized by its contents, which several cuts may have. It closes one and sets this flag in all.
+  bool may_have_applied = false;
+  bool is_closed = false;  // It, or a later cut of the same open file, has applied.
+};
+
+// The head and the drafts of one file, across hosts.
+class HeadModel {
+ public:
+  const Bytes& get_head() const { return head_; }
+  void permit_commit(std::shared_ptr<Cut> cut) { cuts_.push_back(std::move(cut)); }
+  void permit_draft(Bytes contents, bool is_required) { drafts_.push_back({std::move(contents), is_required}); }
+
+  // These check what etcd has applied, in its order.
+  void check_commit(size_t host_index, const Bytes& contents);
+  void check_draft(const Bytes& contents);
+  void check_required_drafts() const;
+
+ private:
+  struct Draft {
+    Bytes contents;
+    bool is_required = false;
+  };
+
+  Bytes head_;
+  StepIndex latest_start_step_ = 0;  // Of the flushes whose commits have applied.
+  std::vector<std::shared_ptr<Cut>> cuts_;
+  std::vector<Draft> drafts_;  // Not saved yet.
+};
+
+}  // namespace sparsefs::model

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "model/checked_host.h"
+
+namespace sparsefs::model {
+
+struct ScenarioSettings {
+  size_t host_count = 0;
+  size_t file_count = 0;
+  uint64_t unit_size = 0;  // Offsets and lengths are small multiples of it.
+  HostSettings host;
+  LinkFaults faults;
+  metadata::RetentionPolicy retention;
+};
+
+ScenarioSettings draw_settings(RandomSource& random);
+std::string describe_settings(const ScenarioSettings& settings);
+
+}  // namespace sparsefs::model
