@@ -11,11 +11,21 @@ for one file, one run each, on a machine at a load average of 75 to 95, so read 
 | Precompiled header (standard library, spdlog, JSON): `connection.cc` | 8.5 | 6.0 | No |
 | The same: `commit.cc` | 7.6 | 7.2 | No |
 | `extern template` for libstdc++'s format scanner: `connection.cc`, object text | 97 KB | 39 KB | No: it names a private type |
-| clang-tidy 22 instead of 21: `status.cc` | 18.9 | 7.2 | Not yet |
+| clang-tidy 22 instead of 21: `status.cc` | 18.9 | 7.2 | Yes |
 
 The guess that headers dominate was wrong: `-fsyntax-only` takes 2.1 of the 7.6 s of `commit.cc`. The rest is code
 generation, partly for `std::format`, which GCC 14 instantiates in every file that uses it.
 
 clang-tidy 21 spends two thirds of its time matching inside system headers (6.4 s with one cheap check), and no single
-check takes over 9%, so dropping checks gains little. Version 22 skips those headers. It is the next step: it means
-moving every LLVM package of `environment.yml` to 22 together, then formatting and linting the whole tree again.
+check takes over 9%, so dropping checks gains little. Version 22 skips those headers.
+
+## Optimization level
+
+One run each at a load average near 100, user CPU seconds for `commit.cc` and `connection.cc`: GCC `-O2` 6.6 and 7.1, `-O1`
+5.4 and 5.7, `-Og` 4.0 and 4.5; Clang `-O2` 6.0 and 5.7. A second configuration would save 40% of a compile, but the tests
+would then not run the shipped code, so there is none.
+
+## Two environments
+
+The product needs 2.1 GiB and the tests 0.9 more, where one environment took 3.5. The second LLVM came from an unpinned
+`libclang13`. Both files install into one prefix, so that `.env/bin` has every tool.
