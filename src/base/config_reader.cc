@@ -152,10 +152,10 @@ Result<Duration> parse_duration(std::string_view text) {
 std::string format_byte_size(uint64_t byte_count) {
   if (byte_count < kKiB) return std::format("{} B", byte_count);
   constexpr std::array kUnits = {"KiB", "MiB", "GiB", "TiB", "PiB", "EiB"};
-  double value = static_cast<double>(byte_count) / kKiB;
   size_t index = 0;
-  for (; value >= kKiB; value /= kKiB) ++index;
-  return std::format("{:.1f} {}", value, kUnits[index]);
+  uint64_t unit_size = kKiB;
+  for (; byte_count / unit_size >= kKiB; unit_size *= kKiB) ++index;
+  return std::format("{:.1f} {}", static_cast<double>(byte_count) / static_cast<double>(unit_size), kUnits[index]);
 }
 
 std::string format_duration(Duration duration) {

@@ -1,6 +1,5 @@
 #include "fuse/barrier.h"
 
-#include <spawn.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -10,6 +9,7 @@
 #include <charconv>
 
 #include "base/metrics.h"
+#include "base/spawn.h"
 #include "fuse/barrier_protocol.h"
 #include "fuse/mount.h"
 #include "net/retry.h"
@@ -28,17 +28,8 @@ bool send_request(const File& socket, const std::string& token, const std::strin
 }
 
 Result<pid_t> spawn_helper(const File& socket) {
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, socket.descriptor(), STDIN_FILENO);
-  std::string program = "sparsefs";
-  std::string command(kBarrierHelperCommand);
-  std::array<char*, 3> arguments{program.data(), command.data(), nullptr};
-  pid_t pid = 0;
-  errno = posix_spawn(&pid, "/proc/self/exe", &actions, nullptr, arguments.data(), environ);
-  const Result<pid_t> result = errno == 0 ? Result<pid_t>(pid) : make_system_error("cannot start the barrier helper");
-  posix_spawn_file_actions_destroy(&actions);
-  return result;
+  return spawn_process({"sparsefs", std::string(kBarrierHelperCommand)},
+                       {.program = "/proc/self/exe", .redirections = {{socket.descriptor(), STDIN_FILENO}}});
 }
 
 }  // namespace

@@ -2,13 +2,13 @@
 
 #include <fcntl.h>
 #include <linux/fuse.h>
-#include <spawn.h>
 #include <spdlog/spdlog.h>
 #include <sys/mount.h>
 #include <sys/sysmacros.h>
 #include <sys/vfs.h>
 #include <sys/wait.h>
 
+#include "base/spawn.h"
 #include "fuse/worker_limit.h"
 #include "fuse/write_receiver.h"
 
@@ -82,11 +82,8 @@ fuse_lowlevel_ops make_operations() {
 Status detach_mount(const std::filesystem::path& mountpoint, int flags = 0) {
   if (umount2(mountpoint.c_str(), MNT_DETACH | flags) == 0) return {};
   if (errno != EPERM) return make_system_error("cannot unmount " + mountpoint.string());
-  std::array<const char*, 6> arguments{"fusermount3", "-u", "-z", "--", mountpoint.c_str(), nullptr};
-  pid_t pid = 0;
+  const pid_t pid = TRY(spawn_process({"fusermount3", "-u", "-z", "--", mountpoint.string()}));
   int status = 0;
-  errno = posix_spawnp(&pid, arguments[0], nullptr, nullptr, const_cast<char**>(arguments.data()), environ);
-  if (errno != 0) return make_system_error("cannot run fusermount3");
   if (TEMP_FAILURE_RETRY(waitpid(pid, &status, 0)) == pid && status == 0) return {};
   return make_error(ErrorCode::kIo, "fusermount3 could not unmount {}", mountpoint.string());
 }

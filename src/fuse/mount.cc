@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
 
 #include "fuse/kernel_session.h"
 #include "metadata/etcd_session.h"
@@ -19,9 +18,7 @@ Result<File> lock_data_directory(const std::filesystem::path& directory) {
   TRY(create_private_directory(directory));
   File file = TRY(File::open(directory, O_RDONLY | O_DIRECTORY));
   // After an unmount, the previous daemon needs a moment to exit.
-  const CallContext context{make_deadline(std::chrono::seconds(5))};
-  for (net::Backoff backoff; flock(file.descriptor(), LOCK_EX | LOCK_NB) != 0;) {
-    if (backoff.wait(context)) continue;
+  if (!file.lock(make_deadline(std::chrono::seconds(5)))) {
     return make_error(ErrorCode::kExists, "mount.data_directory {} is in use by another mount", directory.string());
   }
   return file;
@@ -46,7 +43,7 @@ Status serve_requests(Server& server, const MountOptions& options, const std::fi
   const std::stop_callback on_stop(stop_token, wake);
   const std::stop_callback on_disconnect(server.disconnect_source.get_token(), wake);
   const auto session = TRY(KernelSession::start(server, options, mountpoint));
-  const Status started = server.barrier.start(make_deadline(kStartTimeout));
+  Status started = server.barrier.start(make_deadline(kStartTimeout));
   if (started) {
     spdlog::info("mounted {}", mountpoint.string());
     on_ready();

@@ -27,7 +27,7 @@ constexpr size_t kMaxReplacementAttemptCount = 32;
 
 Result<format::CompactionPlan> HeadCompactor::plan_batch(const format::Revision& revision) {
   format::CompactionPolicy policy;
-  const auto plan = TRY(format::plan_compaction(trees_, revision, policy, contexts_.make_pass_context()));
+  auto plan = TRY(format::plan_compaction(trees_, revision, policy, contexts_.make_pass_context()));
   if (plan.windows.empty()) return plan;
   const store::StoreUsage usage = TRY(services_.store.get_usage(contexts_.make_request_context()));
   policy.max_batch_bytes =

@@ -101,7 +101,7 @@ Result<CompactionOutcome> compact_history(CompactionServices& services, metadata
   };
   std::vector<StoredHistoryEntry> entries = TRY(read_entries());
   if (entries.size() < 2) return CompactionOutcome::kCompact;
-  const Result<CompactionOutcome> outcome = compact_entries(services, id, entries, known_ratios);
+  Result<CompactionOutcome> outcome = compact_entries(services, id, entries, known_ratios);
   if (!has_error_code(outcome, ErrorCode::kNotFound) && !has_error_code(outcome, ErrorCode::kCorrupt)) return outcome;
   // The entries are not pinned, so a missing chunk is no damage if one of them was trimmed or replaced meanwhile.
   std::set<std::pair<std::string, etcd::Sequence>> current;

@@ -13,6 +13,8 @@ inline constexpr const char* kDirectoryMove = "sparsefs/directory-move";
 inline constexpr const char* kCollection = "sparsefs/collection";
 inline constexpr const char* kRetention = "sparsefs/retention";
 inline constexpr const char* kStorePlacement = "sparsefs/store/placement";
+// Outside kAll, so that a backup does not copy it.
+inline constexpr const char* kEtcdId = "sparsefs-etcd-id";
 inline constexpr const char* kS3ClusterId = "sparsefs/store/s3/cluster_id";
 inline constexpr const char* kS3Binding = "sparsefs/store/s3/binding";
 inline constexpr std::string_view kStoreVersions = "sparsefs/store/version/";

@@ -16,7 +16,7 @@ $(LONG_CHECKS): check-long-%: $(DEVELOPMENT_STAMP) build
 
 # In CI, so that a patch does not go stale unnoticed.
 check-broken-build-patches:
-	for patch in tests/checker/broken_builds/*.patch; do git apply --check $$patch || exit 1; done
+	for patch in tests/*/broken_builds/*.patch; do git apply --check $$patch || exit 1; done
 
 check-broken-builds: $(DEVELOPMENT_STAMP)
 	rm -rf $(BUILD)/broken-builds

@@ -10,8 +10,6 @@ namespace sparsefs::store {
 namespace {
 
 constexpr const char* kMarkerObjectKey = "cluster.json";
-// Outside the filesystem's prefix, so that a backup does not copy it.
-constexpr const char* kEtcdIdKey = "sparsefs-etcd-id";
 constexpr const char* kOwnerObjectKey = "owner.json";
 constexpr uint64_t kMaxMarkerSize = 4 * kKiB;
 
@@ -58,8 +56,9 @@ Status create_marker(S3Bucket& bucket, const char* key, const nlohmann::json& ma
 
 // Makes this etcd cluster the one that may delete chunks, unless the prefix names another.
 Status claim_prefix(S3Bucket& bucket, etcd::KeyValueStore& etcd, const CallContext& context) {
-  const nlohmann::json claim = {{"version", kS3FormatVersion},
-                                {"etcd_id", TRY(put_if_absent(etcd, kEtcdIdKey, generate_random_id(), context))}};
+  const nlohmann::json claim = {
+      {"version", kS3FormatVersion},
+      {"etcd_id", TRY(put_if_absent(etcd, metadata::keys::kEtcdId, generate_random_id(), context))}};
   std::optional<std::string> owner = TRY(read_marker(bucket, context, kOwnerObjectKey));
   if (!owner) {
     TRY(create_marker(bucket, kOwnerObjectKey, claim, context));
