@@ -106,7 +106,7 @@ Status DataPath::truncate_file(FileHandle& handle, uint64_t size, const Caller& 
   // The result of a truncation to 0 does not depend on the contents, so it must only not race with their replacement.
   if (size > 0) handle.mark_accessed();
   const HandleSet::PendingOpen pending_open(handle.get_node()->get_handles());
-  TRY(committer_.begin_change(handle, caller, ChangeKind::kTruncation));
+  const RunningChange change = TRY(committer_.begin_truncation(handle, caller));
   // The kernel drops the pages itself. The guard's lock only excludes write_mapped_buffer(), which has no inode lock.
   const auto apply = [&](ByteRange) { return handle.get_file()->truncate(size); };
   return convert_io_result(apply_direct_change(*handle.get_node(), {size, 0}, apply));
@@ -202,7 +202,7 @@ Status DataPath::write_mapped_buffers(uint64_t source_offset, ByteSpan bytes, co
 }
 
 Status DataPath::write_mapped_buffer(FileHandle& target, uint64_t offset, ByteSpan bytes, const Caller& caller) {
-  TRY(committer_.begin_writeback(target));
+  const RunningChange change = TRY(committer_.begin_writeback(target));
   const auto file = target.get_file();
   const overlay::StagedRange write{{offset, bytes.size()}, TRY(file->stage_bytes(bytes, caller.stop_token))};
   overlay::DeferredWork work;
@@ -217,8 +217,9 @@ Status DataPath::stage_and_apply_write(FileHandle& handle, const WriteRequest& r
   KernelInode& node = *handle.get_node();
   ByteRange range{request.offset, request.bytes.size()};
   std::optional<ThreadId> writer;
+  std::optional<RunningChange> writeback;
   if (request.path == IoPath::kWriteback) {
-    TRY(committer_.begin_writeback(handle));
+    writeback.emplace(TRY(committer_.begin_writeback(handle)));
   } else {
     // No FSYNC follows RWF_DSYNC on a direct handle, and committing each request would publish torn writes.
     if (handle.get_mode() == HandleMode::kDirect && (request.flags & O_DSYNC) != 0) {

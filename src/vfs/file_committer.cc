@@ -37,11 +37,15 @@ FileHandlePointer FileCommitter::find_opened_handle(KernelInode& node, ThreadId 
 
 void FileCommitter::exempt_from_flush(FileHandle& handle) { handle.get_flush_controller().exempt_from_flush(handle); }
 
-Status FileCommitter::begin_change(FileHandle& handle, const Caller& caller, ChangeKind kind) {
-  return handle.get_flush_controller().begin_change(handle, caller, kind);
+Status FileCommitter::begin_change(FileHandle& handle, const Caller& caller) {
+  return handle.get_flush_controller().begin_change(handle, caller, ChangeKind::kWrite);
 }
 
-Status FileCommitter::begin_writeback(FileHandle& handle) {
+Result<RunningChange> FileCommitter::begin_truncation(FileHandle& handle, const Caller& caller) {
+  return handle.get_flush_controller().begin_truncation(handle, caller);
+}
+
+Result<RunningChange> FileCommitter::begin_writeback(FileHandle& handle) {
   return handle.get_flush_controller().begin_writeback(handle);
 }
 

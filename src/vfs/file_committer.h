@@ -23,10 +23,11 @@ class FileCommitter {
   // The handle serves a control command, so its close must not commit the changes of other handles.
   void exempt_from_flush(FileHandle& handle);
 
-  // Must precede each write, truncation, fallocate and clone by a process.
-  Status begin_change(FileHandle& handle, const Caller& caller, ChangeKind kind = ChangeKind::kWrite);
-  // Must precede each page writeback.
-  Status begin_writeback(FileHandle& handle);
+  // Must precede each write, fallocate and clone by a process.
+  Status begin_change(FileHandle& handle, const Caller& caller);
+  // The result must live until the change has been applied or has failed.
+  Result<RunningChange> begin_truncation(FileHandle& handle, const Caller& caller);
+  Result<RunningChange> begin_writeback(FileHandle& handle);
   // The kernel has marked the pages clean, so every flush of the file fails until its changes are discarded.
   void record_failed_writeback(FileHandle& handle);
   // The caller was granted an fcntl lock on part of a file. Such a program recovers from a crash by itself, so its

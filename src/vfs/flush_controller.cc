@@ -115,12 +115,35 @@ Status FlushController::begin_change(FileHandle& handle, const Caller& caller, C
   }
 }
 
-Status FlushController::begin_writeback(FileHandle& handle) {
+Result<RunningChange> FlushController::begin_truncation(FileHandle& handle, const Caller& caller) {
+  {
+    MutexLock lock(mutex_);
+    TRY(handle.check_usable());
+    ++running_change_count_;
+  }
+  RunningChange change([this] {
+    MutexLock lock(mutex_);
+    end_running_change();
+  });
+  TRY(begin_change(handle, caller, ChangeKind::kTruncation));
+  return change;
+}
+
+Result<RunningChange> FlushController::begin_writeback(FileHandle& handle) {
   MutexLock lock(mutex_);
   TRY(handle.check_usable());
   if (is_stopped_) return make_stopped_error();
   writers_.record_writeback(handle);
-  return {};
+  ++running_change_count_;
+  return RunningChange([this, &handle] {
+    MutexLock end_lock(mutex_);
+    writers_.record_writeback(handle);  // A flush that began meanwhile may have taken its cut before the stores.
+    end_running_change();
+  });
+}
+
+void FlushController::end_running_change() {
+  if (--running_change_count_ == 0 && std::exchange(is_resolution_postponed_, false)) start_resolution();
 }
 
 void FlushController::record_failed_writeback() {
@@ -374,6 +397,8 @@ void FlushController::resolve_failure() {
   std::unique_ptr<overlay::DiscardedChanges> changes;
   {
     MutexLock lock(mutex_);
+    is_resolution_postponed_ = running_change_count_ > 0 && !is_stopped_;
+    if (is_resolution_postponed_) return;
     for (const ProcessId process_id : inspection.mapping_processes) writers_.record_mapping(process_id);
     const bool has_writer = has_living_writer(writers_.list_participants(), inspection) ||
                             (inspection.may_have_unknown_mapping && writers_.has_pending_writeback());

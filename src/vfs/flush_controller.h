@@ -3,6 +3,7 @@
 #include "vfs/draft_saver.h"
 #include "vfs/inode_table.h"
 #include "vfs/process_registry.h"
+#include "vfs/running_change.h"
 #include "vfs/writer_table.h"
 
 namespace sparsefs::vfs {
@@ -38,7 +39,8 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   void exempt_from_flush(FileHandle& handle) EXCLUDES(mutex_);
 
   Status begin_change(FileHandle& handle, const Caller& caller, ChangeKind kind) EXCLUDES(mutex_);
-  Status begin_writeback(FileHandle& handle) EXCLUDES(mutex_);
+  Result<RunningChange> begin_truncation(FileHandle& handle, const Caller& caller) EXCLUDES(mutex_);
+  Result<RunningChange> begin_writeback(FileHandle& handle) EXCLUDES(mutex_);
   void record_failed_writeback() EXCLUDES(mutex_);
 
   void write_back_pages(const std::stop_token& stop_token = {}) EXCLUDES(mutex_);
@@ -72,6 +74,7 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   enum class TaskKind { kCommit, kResolution };
 
   void release_writable_handle(FileHandle& handle) REQUIRES(mutex_);
+  void end_running_change() REQUIRES(mutex_);
 
   CloseAction choose_close_action(FileHandle& handle, const Closer& closer) EXCLUDES(mutex_);
   bool is_held_by_participant() EXCLUDES(mutex_);
@@ -116,6 +119,8 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   WriterTable writers_ GUARDED_BY(mutex_);
   std::vector<std::weak_ptr<FileHandle>> handles_ GUARDED_BY(mutex_);   // Read-only ones too, oldest first.
   std::map<ThreadId, ProcessId> process_by_thread_ GUARDED_BY(mutex_);  // Saves a read of /proc for each write.
+  size_t running_change_count_ GUARDED_BY(mutex_) = 0;
+  bool is_resolution_postponed_ GUARDED_BY(mutex_) = false;  // Until no RunningChange is left.
   size_t task_count_ GUARDED_BY(mutex_) = 0;
   size_t resolution_count_ GUARDED_BY(mutex_) = 0;  // Of the tasks.
   std::vector<std::function<void()>> settled_callbacks_ GUARDED_BY(mutex_);

@@ -1,3 +1,5 @@
+#include <future>
+
 #include "support/etcd_fixture.h"
 #include "vfs/simulated_host.h"
 
@@ -343,6 +345,51 @@ TEST_F(FileCommitterTest, WriteDuringTheCloseOfADuplicateIsCommittedByTheNextClo
     ASSERT_TRUE(host.close_descriptor(writer, handle));
     EXPECT_EQ(read_head(), "BASe");
   }
+}
+
+// A mapping is gone, and the writeback of its last page waits for the upload of an earlier write.
+class BlockedWritebackTest : public FileCommitterTest {
+ protected:
+  BlockedWritebackTest() {
+    store.stalls_puts = true;
+    EXPECT_TRUE(blocked_host.write_text(victim, victim_handle, 0, "B"));
+    EXPECT_TRUE(blocked_host.store_text(mapper_handle, 3, "E"));
+    writeback = std::async(std::launch::async, [this] { return blocked_host.store_text(mapper_handle, 1, "A"); });
+    EXPECT_EQ(writeback.wait_for(Duration(200)), std::future_status::timeout);
+  }
+
+  SimulatedHost blocked_host{
+      *names,
+      *session,
+      locks,
+      store,
+      kOptions,
+      {.staging_size = 8 * kMiB, .min_layer_bytes = 1, .max_layer_range_count = 1, .max_sealed_layer_count = 2}};
+  const ProcessId mapper = blocked_host.start_process();
+  const ProcessId victim = blocked_host.start_process();
+  const FileHandlePointer reader_handle = unwrap(blocked_host.open_file(blocked_host.start_process(), name, O_RDONLY));
+  const FileHandlePointer mapper_handle = unwrap(blocked_host.open_file(mapper, name, O_RDWR));
+  const FileHandlePointer victim_handle = unwrap(blocked_host.open_file(victim, name, O_RDWR));
+  std::future<Status> writeback;
+};
+
+TEST_F(BlockedWritebackTest, DiscardLeavesNoStoreOfARevokedHandleInTheFile) {
+  blocked_host.end_process(victim, ProcessPhase::kKilled);
+  store.stalls_puts = false;
+  std::ignore = writeback.get();
+  blocked_host.wait_until_settled();
+  EXPECT_FALSE(blocked_host.close_descriptor(mapper, mapper_handle));
+  EXPECT_EQ(unwrap(blocked_host.read_text(reader_handle)), "base");
+}
+
+TEST_F(BlockedWritebackTest, CloseFailsIfAStoreThatMissedTheCutOfAFlushWasDiscarded) {
+  blocked_host.get_kernel().on_barrier = [&](bool has_passed) { store.stalls_puts = !has_passed; };
+  ASSERT_TRUE(blocked_host.get_filesystem().get_committer().flush_file(*victim_handle, {}));
+  ASSERT_TRUE(writeback.get());
+  ASSERT_TRUE(blocked_host.write_text(victim, victim_handle, 2, "S"));
+  blocked_host.end_process(victim, ProcessPhase::kKilled);
+  EXPECT_EQ(read_head(), "BasE");
+  EXPECT_FALSE(blocked_host.close_descriptor(mapper, mapper_handle));
 }
 
 TEST_F(FileCommitterTest, CloseAfterAStopFailsAndCommitsNothing) {
