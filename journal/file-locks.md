@@ -62,5 +62,8 @@ increments succeeded and were counted, 85 to 93 for each process (one run).
   host failed 54 of 54 transactions in 15 s: each process reconnected while the other was still waiting for its ESTALE,
   so the file was never closed there. The test had one process a host. Giving the new open the head would break
   promise 3, so it waits instead, for at most a second after the last ESTALE and ten in all.
+- **An orderly release looked like a lost lock.** Every commit of the host carries the key, also that of a process which
+  only polls with `O_TRUNC`, `LOCK_NB` and `close`. The holder deleted the key under it: 3 of about 2,500 such closes gave
+  ESTALE. The release now waits for a commit that has read the key.
 - **WAL mode does not give one host the database at a time**, as the manual had said. Readers take shared locks, so a
   second host gets in. Then neither host can write, or the second finds an index that points past its copy of the log.

@@ -330,7 +330,7 @@ void FileLocks::apply_change(LockedFile& file, std::initializer_list<FileLock> r
     for (const KernelInodePointer& node : nodes) {
       const InodeState::Open open = inodes_.get_state(*node).open;
       if (open.lock_key != grant.exclusive_key->get_key()) continue;
-      if (!has_failed_flush || !open.file->get_state().is_dirty) inodes_.set_lock_key(*node, "");
+      if (!has_failed_flush || !open.file->get_state().is_dirty) validator_.clear_lock_key(*node, context);
     }
     released_keys.push_back(std::move(grant.exclusive_key));
   }

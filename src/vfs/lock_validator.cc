@@ -44,6 +44,12 @@ Status LockValidator::validate_base(const KernelInodePointer& node, const Caller
   return {};
 }
 
+// A commit holds the name's mutex from before it reads the key.
+void LockValidator::clear_lock_key(KernelInode& node, const CallContext& context) {
+  inodes_.set_lock_key(node, "");
+  std::ignore = name_locks_.lock_name(inodes_.get_commit_name(node), context);
+}
+
 // Fails with kNotFound if the file was removed meanwhile.
 Status LockValidator::move_to_head(const KernelInodePointer& node, const Caller& caller) {
   const auto start_time = clock_.now();

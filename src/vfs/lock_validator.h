@@ -12,6 +12,9 @@ class LockValidator {
   // Call once the host holds the lock. If the contents have changed since `node` was opened, it moves the node to the
   // head, or fails with kStale if a handle has used the old contents.
   Status validate_base(const KernelInodePointer& node, const Caller& caller);
+  // Call before an orderly release of the node's lock. Later commits are unconditional, and one that is conditional on
+  // the lock gets until `context` expires to end.
+  void clear_lock_key(KernelInode& node, const CallContext& context);
 
  private:
   Status move_to_head(const KernelInodePointer& node, const Caller& caller);

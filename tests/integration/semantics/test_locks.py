@@ -15,6 +15,7 @@ import pytest
 
 from harness.processes import wait_until
 from support.file_model import BackgroundCall, Mapping, assert_same_bytes, expect_errno
+from support.interceptors import use_intercepted_mount
 from support.live_mounts import SHORT_TIMEOUT_CONFIG
 
 DEAD_HOST_SECONDS = 30
@@ -356,6 +357,23 @@ def test_lock_of_an_ended_process_is_released_after_all_its_files_are_committed(
         assert not try_lock(set_lock, lock_file.descriptor)
     set_lock(lock_file.descriptor, fcntl.LOCK_EX)
     assert (testbed.remote / "model").read_bytes() == base + b"appended"
+
+
+def test_release_of_a_lock_does_not_fail_a_running_commit_of_another_handle(testbed):
+    interceptor = use_intercepted_mount(testbed)
+    file, remote_file = open_on_both_hosts(testbed)
+    holder = testbed.open_file(file.path)
+    fcntl.flock(holder.descriptor, fcntl.LOCK_EX)
+    with interceptor.hold_commits(is_applied=False) as wait_for_commit:
+        with Mapping(holder.descriptor, 1000, mmap.MAP_PRIVATE):  # Delays the release until the commit is running.
+            holder.close()
+            file.write_random(0, 10)
+            flush = BackgroundCall(file.fsync)
+            wait_for_commit()
+        assert not try_lock(fcntl.flock, remote_file.descriptor)
+    flush.result()
+    fcntl.flock(remote_file.descriptor, fcntl.LOCK_EX)
+    assert remote_file.read(0, 1000) == file.expected
 
 
 def test_writes_of_a_failed_unlock_never_overwrite_the_next_holder(testbed):
