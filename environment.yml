@@ -14,6 +14,7 @@ dependencies:
   - pkg-config=0.29
   - patchelf=0.19
   - libfuse3=3.18
+  - liburing=2.14
   - libboost-headers=1.91
   - openssl=3
   - etcd=3.4.16

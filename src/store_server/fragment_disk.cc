@@ -1,10 +1,11 @@
 #include "store_server/fragment_disk.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
-#include <sys/uio.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <random>
@@ -23,6 +24,7 @@ constexpr uint64_t kMaxRecordSize = format::kMaxChunkSize + kPageSize;
 constexpr uint64_t kMaxRunSize = 128 * kMiB;
 constexpr uint64_t kRecordsPerRun = 256;  // A small commit must not wait for a large allocation.
 constexpr uint64_t kRunSizeDivisor = 8;   // Bounds the unused space of a small store.
+constexpr Duration kDataFileLockTimeout = std::chrono::minutes(1);
 
 uint64_t round_down_to_page(uint64_t size) { return size / kPageSize * kPageSize; }
 uint64_t round_up_to_page(uint64_t size) { return round_down_to_page(size + kPageSize - 1); }
@@ -41,12 +43,27 @@ bool is_file_at_path(const File& file, const std::filesystem::path& path) {
   return ::fstat(file.descriptor(), &opened) != 0 || (opened.st_dev == linked.st_dev && opened.st_ino == linked.st_ino);
 }
 
+bool is_on_tmpfs(const File& file) {
+  struct statfs filesystem{};
+  return ::fstatfs(file.descriptor(), &filesystem) == 0 && filesystem.f_type == TMPFS_MAGIC;
+}
+
+// Direct I/O needs whole pages, so the end of the record is copied and padded.
+std::array<Buffer, 2> pad_record(const Buffer& record) {
+  const size_t head_size = round_down_to_page(record.size());
+  const Buffer tail = Buffer::allocate(round_up_to_page(record.size()) - head_size);
+  std::fill(std::ranges::copy(record.span().subspan(head_size), tail.data()).out, tail.data() + tail.size(), 0);
+  return {record.slice(0, head_size), tail};
+}
+
 }  // namespace
 
 FragmentDisk::FragmentDisk(std::filesystem::path directory, File index_file, uint64_t capacity)
     : directory_(std::move(directory)),
       index_file_(std::move(index_file)),
       capacity_(capacity),
+      // tmpfs locks the inode for every write, so there consecutive records must go to different files.
+      uses_runs_(!is_on_tmpfs(index_file_.file())),
       change_token_((uint64_t{std::random_device{}()} << 31) + 1) {}
 
 Result<std::unique_ptr<FragmentDisk>> FragmentDisk::open(const std::filesystem::path& directory, uint64_t capacity) {
@@ -54,11 +71,14 @@ Result<std::unique_ptr<FragmentDisk>> FragmentDisk::open(const std::filesystem::
       new FragmentDisk(directory, TRY(File::open(directory / "index", O_RDWR | O_CREAT)), capacity));
   for (size_t index = 0; index < kDataFileCount; ++index) {
     File file = TRY(File::open(directory / get_data_file_name(index), O_RDWR | O_CREAT));
+    // The writes of a killed process may still be in flight. They hold its lock, and must end before space is reused.
+    TRY(file.lock(make_deadline(kDataFileLockTimeout)));
     std::ignore = ::fcntl(file.descriptor(), F_SETFL, O_DIRECT);  // Only an optimization; old tmpfs refuses it.
     disk->data_files_.emplace_back(std::move(file));
   }
   TRY(TRY(File::open(directory, O_RDONLY | O_DIRECTORY)).sync());
   TRY(disk->load_entries(TRY(disk->read_index())));
+  disk->writer_ = TRY(AsyncWriter::create([self = disk.get()] { self->commit_batch(); }));
   return disk;
 }
 
@@ -147,38 +167,31 @@ Status FragmentDisk::load_entries(std::vector<Entry> entries) {
   return {};
 }
 
-Result<FragmentDisk::Location> FragmentDisk::reserve_space(const store::FragmentId& id) {
+Result<FragmentDisk::Reservation> FragmentDisk::reserve_space(const store::FragmentId& id) {
   const uint64_t size = get_extent_size(id);
-  Location location;
-  Run old_run;
-  ByteRange new_range;
-  {
-    MutexLock lock(mutex_);
-    TRY(failure_);
-    if (is_read_only_) return make_error(ErrorCode::kReadOnly, "the node is draining or removed");
-    if (capacity_ > 0 && used_bytes_ + size > capacity_) {
-      return make_error(ErrorCode::kNoSpace, "the node has reached its capacity of {} bytes", capacity_);
-    }
-    if (run_.range.length < size) {
-      const uint8_t file_index = (run_.file_index + 1) % kDataFileCount;
-      const uint64_t max_length = std::clamp(round_down_to_page(used_bytes_ / kRunSizeDivisor), size,
-                                             std::min(size * kRecordsPerRun, kMaxRunSize));
-      new_range = data_allocators_[file_index].allocate_up_to(size, max_length);
-      old_run = std::exchange(run_, {file_index, new_range});
-    }
-    used_bytes_ += size;
-    ++allocated_record_count_;
-    run_.last_write_time = SteadyClock::now();
-    location = {run_.range.offset, ++write_count_, run_.last_write_time,
-                static_cast<uint32_t>(slot_allocator_.allocate(1)), run_.file_index};
-    run_.range = {run_.range.offset + size, run_.range.length - size};
+  Reservation reservation;
+  MutexLock lock(mutex_);
+  TRY(failure_);
+  if (is_read_only_) return make_error(ErrorCode::kReadOnly, "the node is draining or removed");
+  if (capacity_ > 0 && used_bytes_ + size > capacity_) {
+    return make_error(ErrorCode::kNoSpace, "the node has reached its capacity of {} bytes", capacity_);
   }
-  // Only an optimization. It changes no data, so other writes to the run may overtake it.
-  if (new_range.length > size) {
-    ::fallocate(data_files_[location.file_index].file().descriptor(), 0, new_range.offset, new_range.length);
+  if (run_.range.length < size) {
+    const uint8_t file_index = (run_.file_index + 1) % kDataFileCount;
+    const uint64_t max_length = std::clamp(round_down_to_page(used_bytes_ / kRunSizeDivisor), size,
+                                           uses_runs_ ? std::min(size * kRecordsPerRun, kMaxRunSize) : size);
+    const ByteRange range = data_allocators_[file_index].allocate_up_to(size, max_length);
+    if (range.length > size) reservation.new_run_range = range;
+    reservation.old_run = std::exchange(run_, {file_index, range});
   }
-  discard_run(old_run);
-  return location;
+  used_bytes_ += size;
+  ++allocated_record_count_;
+  ++pending_write_count_;
+  run_.last_write_time = SteadyClock::now();
+  reservation.location = {run_.range.offset, ++write_count_, run_.last_write_time,
+                          static_cast<uint32_t>(slot_allocator_.allocate(1)), run_.file_index};
+  run_.range = {run_.range.offset + size, run_.range.length - size};
+  return reservation;
 }
 
 void FragmentDisk::trim_if_idle(Duration idle_time) {
@@ -199,50 +212,99 @@ void FragmentDisk::discard_run(const Run& run) {
   data_allocators_[run.file_index].release(run.range);
 }
 
-Status FragmentDisk::write_record(const Location& location, const Buffer& record) {
-  const size_t head_size = round_down_to_page(record.size());
-  const Buffer tail = Buffer::allocate(kPageSize);
-  std::fill(std::ranges::copy(record.span().subspan(head_size), tail.data()).out, tail.data() + kPageSize, 0);
-  const size_t tail_size = round_up_to_page(record.size()) - head_size;
-  const std::array<iovec, 2> parts = {{{record.data(), head_size}, {tail.data(), tail_size}}};
-  const size_t first_part = head_size == 0 ? 1 : 0;
-  SyncedFile& file = data_files_[location.file_index];
-  const ssize_t count = TEMP_FAILURE_RETRY(
-      ::pwritev(file.file().descriptor(), &parts[first_part], parts.size() - first_part, location.offset));
-  if (count < 0) return make_system_error("cannot write a fragment");
-  if (static_cast<size_t>(count) != head_size + tail_size) return make_error(ErrorCode::kNoSpace, "the disk is full");
-  return sync_file(file);
+void FragmentDisk::start_write(const store::FragmentId& id, const Buffer& record, WriteCallback callback) {
+  CHECK(record.size() == id.get_record_size());
+  const Result<Reservation> reservation = reserve_space(id);
+  if (!reservation) return callback(std::unexpected(reservation.error()));
+  const Location& location = reservation->location;
+  const File& file = data_files_[location.file_index].file();
+  AsyncWriter::Request request{&file, location.offset, pad_record(record)};
+  if (reservation->new_run_range.length > 0 || reservation->old_run.range.length > 0) {
+    request.prepare = [this, &file, range = reservation->new_run_range, old_run = reservation->old_run] {
+      // Only an optimization. It changes no data, so other writes to the run may overtake it.
+      if (range.length > 0) ::fallocate(file.descriptor(), 0, range.offset, range.length);
+      discard_run(old_run);
+    };
+  }
+  request.on_completion = [this, entry = Entry(id, location), callback = std::move(callback)](Status status) mutable {
+    batch_.emplace_back(entry, std::move(callback), std::move(status));
+  };
+  writer_->submit_write(std::move(request));
 }
 
-Status FragmentDisk::write(const store::FragmentId& id, const Buffer& record) {
-  CHECK(record.size() == id.get_record_size());
-  const Location location = TRY(reserve_space(id));
+void FragmentDisk::commit_batch() {
+  std::vector<PendingWrite> writes = std::exchange(batch_, {});
+  sync_records(writes);
+  std::vector<PendingWrite> indexed_writes;
+  for (PendingWrite& write : writes) {
+    if (write.status) write.status = write_index_entry(write.entry);
+    if (write.status) {
+      indexed_writes.push_back(std::move(write));
+      continue;
+    }
+    commit_pool_.submit([this, write = std::move(write)]() mutable {
+      release_space({&write.entry, 1});
+      finish_write(std::move(write));
+    });
+  }
+  if (indexed_writes.empty()) return;
+  const Status status = sync_file(index_file_).and_then([this] { return check_files(); });
+  for (PendingWrite& write : indexed_writes) {
+    write.status = status;  // After a failure the entry may be durable, so the space stays reserved.
+    status ? publish_write(std::move(write)) : finish_write(std::move(write));
+  }
+}
+
+void FragmentDisk::sync_records(std::span<PendingWrite> writes) {
+  std::vector<size_t> file_indexes;
+  for (const PendingWrite& write : writes) {
+    const size_t file_index = write.entry.second.file_index;
+    if (write.status && !std::ranges::contains(file_indexes, file_index)) file_indexes.push_back(file_index);
+  }
+  const Status status = commit_pool_.run_parallel(
+      file_indexes.size(), kDataFileCount, [&](size_t index) { return sync_file(data_files_[file_indexes[index]]); });
+  for (PendingWrite& write : writes) {
+    if (write.status) write.status = status;
+  }
+}
+
+Status FragmentDisk::write_index_entry(const Entry& entry) const {
+  const auto& [id, location] = entry;
   format::ByteEncoder encoder;
   store::encode_fragment_id(id, encoder);
   encoder.write_fixed(location.offset);
   encoder.write_fixed<uint32_t>(location.file_index);
   encoder.write_fixed(compute_crc32c(encoder.get_bytes()));
-  Status status = write_record(location, record);
-  if (status) status = index_file_.file().write_at(uint64_t{location.slot} * kIndexEntrySize, encoder.get_bytes());
-  if (!status) {
-    release_space({{Entry{id, location}}});
-    return status;
-  }
-  TRY(sync_file(index_file_));
-  TRY(check_files());
+  return index_file_.file().write_at(uint64_t{location.slot} * kIndexEntrySize, encoder.get_bytes());
+}
 
+void FragmentDisk::publish_write(PendingWrite write) {
   std::vector<Entry> replaced;
   {
     MutexLock lock(mutex_);
     ++change_token_;
-    const auto [entry, is_new] = locations_.try_emplace(id, location);
-    if (is_new) return {};
-    damaged_count_ -= entry->second.is_damaged;
-    replaced.emplace_back(id, std::exchange(entry->second, location));
+    if (const auto [entry, is_new] = locations_.insert(write.entry); !is_new) {
+      damaged_count_ -= entry->second.is_damaged;
+      replaced.emplace_back(entry->first, std::exchange(entry->second, write.entry.second));
+    }
   }
-  TRY(clear_index_entries(replaced));
-  release_space(replaced);
-  return {};
+  if (replaced.empty()) return finish_write(std::move(write));
+  commit_pool_.submit([this, write = std::move(write), replaced = std::move(replaced)]() mutable {
+    write.status = clear_index_entries(replaced);
+    if (write.status) release_space(replaced);
+    finish_write(std::move(write));
+  });
+}
+
+void FragmentDisk::finish_write(PendingWrite write) {
+  std::exchange(write.callback, nullptr)(std::move(write.status));
+  MutexLock lock(mutex_);
+  if (--pending_write_count_ == 0) writes_finished_.notify_all();
+}
+
+void FragmentDisk::wait_for_writes() {
+  MutexLock lock(mutex_);
+  while (pending_write_count_ > 0) writes_finished_.wait(mutex_);
 }
 
 Result<store::FragmentRecord> FragmentDisk::read_record(const store::FragmentId& id, const Location& location,

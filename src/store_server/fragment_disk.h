@@ -5,6 +5,7 @@
 #include "base/extent_allocator.h"
 #include "base/thread_pool.h"
 #include "store/cluster/protocol.h"
+#include "store_server/async_writer.h"
 #include "store_server/synced_file.h"
 
 namespace sparsefs::store_server {
@@ -25,11 +26,18 @@ struct DiskUsage {
 // crash leaves an entry without its record (docs/store.md). Thread-safe.
 class FragmentDisk {
  public:
+  using WriteCallback = std::move_only_function<void(Status)>;
+
   // `capacity` limits the stored bytes; 0 is no limit. The caller keeps other processes out of `directory`.
   static Result<std::unique_ptr<FragmentDisk>> open(const std::filesystem::path& directory, uint64_t capacity);
+  ~FragmentDisk() { wait_for_writes(); }
 
-  // Stores a verified record durably, replacing an earlier one. `record` is 4 KiB-aligned if it has 4 KiB or more.
-  Status write(const store::FragmentId& id, const Buffer& record) EXCLUDES(mutex_);
+  // Stores a verified record durably, replacing an earlier one, and does not wait for the disk. `record` is
+  // 4 KiB-aligned if it has 4 KiB or more. `callback` runs once, on any thread, and must not block.
+  void start_write(const store::FragmentId& id, const Buffer& record, WriteCallback callback) EXCLUDES(mutex_);
+  // Returns once the callback of every started write has run.
+  void wait_for_writes() EXCLUDES(mutex_);
+  bool uses_io_uring() const { return writer_->uses_io_uring(); }
   // Returns the verified `range` of the payload. On kCorrupt the fragment is marked damaged, but kept for the sake of
   // its other blocks.
   Result<store::FragmentRecord> read(const store::FragmentId& id, ByteRange range) EXCLUDES(mutex_);
@@ -50,6 +58,7 @@ class FragmentDisk {
 
  private:
   static constexpr size_t kDataFileCount = 4;
+  static constexpr size_t kCommitThreadCount = 16;
 
   struct Location {
     uint64_t offset = 0;
@@ -69,13 +78,30 @@ class FragmentDisk {
     SteadyClock::time_point last_write_time;
   };
 
+  struct Reservation {
+    Location location;
+    ByteRange new_run_range;  // Empty unless the record starts a run that has space for more.
+    Run old_run;              // The unused end of the previous run.
+  };
+
+  struct PendingWrite {
+    Entry entry;
+    WriteCallback callback;
+    Status status;
+  };
+
   FragmentDisk(std::filesystem::path directory, File index_file, uint64_t capacity);
 
   Result<std::vector<Entry>> read_index() EXCLUDES(mutex_);
   Status load_entries(std::vector<Entry> entries) EXCLUDES(mutex_);
-  Result<Location> reserve_space(const store::FragmentId& id) EXCLUDES(mutex_);
+  Result<Reservation> reserve_space(const store::FragmentId& id) EXCLUDES(mutex_);
   void discard_run(const Run& run) EXCLUDES(mutex_);
-  Status write_record(const Location& location, const Buffer& record);
+  // Syncs the records in `batch_`, then writes and syncs their entries, then calls their callbacks.
+  void commit_batch() EXCLUDES(mutex_);
+  void sync_records(std::span<PendingWrite> writes) EXCLUDES(mutex_);
+  Status write_index_entry(const Entry& entry) const;
+  void publish_write(PendingWrite write) EXCLUDES(mutex_);
+  void finish_write(PendingWrite write) EXCLUDES(mutex_);
   Result<store::FragmentRecord> read_record(const store::FragmentId& id, const Location& location,
                                             ByteRange range) const;
   Status sync_file(SyncedFile& file) EXCLUDES(mutex_);
@@ -88,6 +114,7 @@ class FragmentDisk {
   SyncedFile index_file_;
   std::deque<SyncedFile> data_files_;
   const uint64_t capacity_;
+  const bool uses_runs_;
 
   mutable Mutex mutex_;
   std::map<store::FragmentId, Location> locations_ GUARDED_BY(mutex_);
@@ -102,7 +129,12 @@ class FragmentDisk {
   bool has_lost_files_ GUARDED_BY(mutex_) = false;
   bool is_read_only_ GUARDED_BY(mutex_) = false;
   Status failure_ GUARDED_BY(mutex_);
+  size_t pending_write_count_ GUARDED_BY(mutex_) = 0;
+  ConditionVariable writes_finished_;
+  std::vector<PendingWrite> batch_;  // Accessed only on the completion thread of `writer_`.
   ThreadPool punch_pool_{"store-punch", kDataFileCount};
+  ThreadPool commit_pool_{"store-commit", kCommitThreadCount};  // For what must not delay the next batch.
+  std::unique_ptr<AsyncWriter> writer_;
 };
 
 }  // namespace sparsefs::store_server

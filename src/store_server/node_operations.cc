@@ -46,11 +46,16 @@ Result<store::FragmentId> NodeOperations::verify_put(const Buffer& record) {
   return *id;
 }
 
-Result<net::HttpBody> NodeOperations::put_fragment(const store::FragmentId& id, const Buffer& record) {
-  const ScopedTimer timer(get_node_metrics().write_seconds);
-  TRY(disk_.write(id, record));
-  get_node_metrics().written_bytes.Increment(record.size());
-  return net::HttpBody();
+void NodeOperations::start_put(const store::FragmentId& id, const Buffer& record,
+                               FragmentDisk::WriteCallback callback) {
+  disk_.start_write(
+      id, record,
+      [start_time = SteadyClock::now(), size = record.size(), callback = std::move(callback)](Status status) mutable {
+        NodeMetrics& metrics = get_node_metrics();
+        metrics.write_seconds.Observe(std::chrono::duration<double>(SteadyClock::now() - start_time).count());
+        if (status) metrics.written_bytes.Increment(size);
+        callback(std::move(status));
+      });
 }
 
 Result<store::FragmentRecord> NodeOperations::read_fragment(const store::FragmentId& id, ByteRange range,

@@ -5,15 +5,15 @@
 
 namespace sparsefs::store_server {
 
-// What each request does to the disk. The calls block. Thread-safe.
+// What each request does to the disk. The calls block, except those for a put. Thread-safe.
 class NodeOperations {
  public:
   NodeOperations(std::string name, FragmentDisk& disk, net::HttpClient& http, etcd::KeyValueStore& etcd,
                  store::PlacementCache& placement);
 
-  // Returns the ID of the record that a put carries. Does not block.
+  // Returns the ID of the record that a put carries.
   static Result<store::FragmentId> verify_put(const Buffer& record);
-  Result<net::HttpBody> put_fragment(const store::FragmentId& id, const Buffer& record);
+  void start_put(const store::FragmentId& id, const Buffer& record, FragmentDisk::WriteCallback callback);
   // `read_size` is what the request was admitted for.
   Result<net::HttpBody> get_fragment(const Buffer& body, uint64_t read_size);
   Result<net::HttpBody> check_fragment(const Buffer& body, uint64_t read_size) EXCLUDES(fence_mutex_);

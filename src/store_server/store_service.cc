@@ -56,6 +56,7 @@ StoreService::~StoreService() {
   shutdown_.request_stop();
   for (RequestQueue* queue : {&bulk_queue_, &small_queue_, &maintenance_queue_}) queue->admission->close();
   faults_.stop();
+  disk_.wait_for_writes();
 }
 
 void StoreService::refresh_state() {
@@ -150,6 +151,9 @@ void StoreService::admit_request(store::Operation operation, std::unique_ptr<net
         }
         request->accept([this, &queue, operation, permit = std::move(permit)](net::HttpRequest message,
                                                                               net::HttpResponder responder) {
+          if (operation == store::Operation::kPut) {
+            return start_put(store::get_received_body(message.body), std::move(responder));
+          }
           queue.pool.submit(
               [this, operation, permit, message = std::move(message), responder = std::move(responder)]() mutable {
                 run_request(operation, message, std::move(responder));
@@ -162,10 +166,23 @@ void StoreService::run_request(store::Operation operation, const net::HttpReques
                                net::HttpResponder responder) {
   if (shutdown_.stop_requested()) return;
   net::HttpResponse response = make_response(execute_operation(operation, request));
+  const uint64_t transfer_size = operation == store::Operation::kGet ? net::get_body_size(response.body) : 0;
+  send_response(std::move(response), transfer_size, std::move(responder));
+}
+
+void StoreService::start_put(const Buffer& record, net::HttpResponder responder) {
+  auto finish_put = [this, size = record.size(), responder = std::move(responder)](const Status& status) mutable {
+    send_response(make_response(status.transform([] { return net::HttpBody(); })), size, std::move(responder));
+  };
+  faults_.corrupt_bytes(record.span());
+  const Result<store::FragmentId> id = NodeOperations::verify_put(record);
+  if (!id) return finish_put(std::unexpected(id.error()));
+  if (faults_.should_discard_fragment(*id)) return finish_put({});
+  operations_.start_put(*id, record, std::move(finish_put));
+}
+
+void StoreService::send_response(net::HttpResponse response, uint64_t transfer_size, net::HttpResponder responder) {
   if (faults_.should_drop_reply()) return;
-  uint64_t transfer_size = 0;
-  if (operation == store::Operation::kPut) transfer_size = net::get_body_size(request.body);
-  if (operation == store::Operation::kGet) transfer_size = net::get_body_size(response.body);
   faults_.throttle_transfer(
       transfer_size,
       [response = std::move(response), responder = std::move(responder)]() mutable { responder(std::move(response)); });
@@ -175,11 +192,6 @@ Result<net::HttpBody> StoreService::execute_operation(store::Operation operation
   const Buffer body = store::get_received_body(request.body);
   const uint64_t read_size = store::get_integer_header(request.headers, store::kReadSizeHeader);
   switch (operation) {
-    case store::Operation::kPut: {
-      faults_.corrupt_bytes(body.span());
-      const store::FragmentId id = TRY(NodeOperations::verify_put(body));
-      return faults_.should_discard_fragment(id) ? net::HttpBody() : operations_.put_fragment(id, body);
-    }
     case store::Operation::kGet: {
       net::HttpBody reply = TRY(operations_.get_fragment(body, read_size));
       faults_.corrupt_bytes(reply.front().span());
@@ -204,6 +216,7 @@ Result<net::HttpBody> StoreService::execute_operation(store::Operation operation
     case store::Operation::kStatus:
       std::ignore = disk_.check_files();  // The status has the error.
       return net::HttpBody{store::encode_json_message(get_status())};
+    case store::Operation::kPut:
     case store::Operation::kPing:
     case store::Operation::kFaults:
       break;

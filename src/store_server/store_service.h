@@ -10,7 +10,8 @@
 
 namespace sparsefs::store_server {
 
-// Takes a request through fault injection, admission control and a worker thread. Destroy the HttpServer first.
+// Takes a request through fault injection, admission control and a worker thread. A put needs no worker: the I/O thread
+// that received it verifies it and starts its write. Destroy the HttpServer first.
 class StoreService {
  public:
   StoreService(StoreNodeOptions options, FragmentDisk& disk, net::HttpClient& http, etcd::KeyValueStore& etcd,
@@ -35,6 +36,9 @@ class StoreService {
   void admit_request(store::Operation operation, std::unique_ptr<net::PendingRequest> request);
   RequestQueue& select_queue(store::Operation operation, uint64_t size);
   void run_request(store::Operation operation, const net::HttpRequest& request, net::HttpResponder responder);
+  void start_put(const Buffer& record, net::HttpResponder responder);
+  // `transfer_size` counts against an injected bandwidth limit.
+  void send_response(net::HttpResponse response, uint64_t transfer_size, net::HttpResponder responder);
   Result<net::HttpBody> execute_operation(store::Operation operation, const net::HttpRequest& request);
   net::HttpResponse make_response(Result<net::HttpBody> body) const;
   Status replace_faults(const net::HttpBody& body);

@@ -1,6 +1,12 @@
 #include "store_server/fragment_disk.h"
 
 #include <fcntl.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+
+#include <future>
 
 #include "base/range_map.h"
 #include "store/cluster/erasure_code.h"
@@ -21,6 +27,20 @@ struct TestFragment {
   Buffer record;
 };
 
+// Applies to the calling thread and the threads that it starts, as a container's seccomp profile would. A call whose
+// first argument is `exempt_descriptor` still works.
+void forbid_system_call(uint32_t number, uint32_t exempt_descriptor = UINT32_MAX) {
+  std::array<sock_filter, 6> filter = {{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, number, 0, 3),
+                                        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args)),
+                                        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, exempt_descriptor, 1, 0),
+                                        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
+                                        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+  const sock_fprog program{filter.size(), filter.data()};
+  ASSERT_EQ(::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
+  ASSERT_EQ(::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), 0);
+}
+
 class FragmentDiskTest : public testing::Test {
  protected:
   FragmentDiskTest() {
@@ -29,8 +49,35 @@ class FragmentDiskTest : public testing::Test {
   }
   ~FragmentDiskTest() override { std::filesystem::remove_all(directory); }
 
-  void reopen_disk(uint64_t capacity = 0) { disk = unwrap(FragmentDisk::open(directory, capacity)); }
-  Status write_fragment(const TestFragment& fragment) { return disk->write(fragment.id, fragment.record); }
+  void reopen_disk(uint64_t capacity = 0) {
+    disk.reset();
+    disk = unwrap(FragmentDisk::open(directory, capacity));
+  }
+  std::future<Status> start_write(const TestFragment& fragment) {
+    std::promise<Status> promise;
+    std::future<Status> future = promise.get_future();
+    disk->start_write(fragment.id, fragment.record,
+                      [promise = std::move(promise)](Status status) mutable { promise.set_value(std::move(status)); });
+    return future;
+  }
+  Status write_fragment(const TestFragment& fragment) { return start_write(fragment).get(); }
+  // Every fragment is written twice at once, so that batches also hold replacements.
+  void check_concurrent_writes() {
+    std::vector<TestFragment> fragments;
+    fragments.reserve(600);
+    for (uint64_t seed = 0; seed < 600; ++seed) fragments.emplace_back(1 + seed * 97, seed);
+    std::vector<std::future<Status>> results;
+    // The thread exits before its writes end, which makes io_uring cancel those that it has queued.
+    std::jthread([&] {
+      for (const TestFragment& fragment : fragments) {
+        for (int count = 0; count < 2; ++count) results.push_back(start_write(fragment));
+      }
+    }).join();
+    for (auto& result : results) unwrap(result.get());
+    EXPECT_EQ(disk->get_usage().fragment_count, fragments.size());
+    reopen_disk();
+    for (const TestFragment& fragment : fragments) ASSERT_TRUE(is_intact(fragment));
+  }
   bool is_intact(const TestFragment& fragment) {
     const auto record = disk->read(fragment.id, {0, fragment.id.get_payload_size()});
     return record && store::have_equal_bytes(record->payload, fragment.chunk.data());
@@ -74,6 +121,48 @@ TEST_F(FragmentDiskTest, MatchesAModelAcrossRestarts) {
     for (size_t other = 0; other < fragments.size(); ++other)
       ASSERT_EQ(is_intact(fragments[other]), stored.contains(other));
   }
+}
+
+TEST_F(FragmentDiskTest, ConcurrentWritesOutliveTheirThread) { check_concurrent_writes(); }
+
+class ForbiddenIoUringTest : public FragmentDiskTest, public testing::WithParamInterface<int> {};
+
+TEST_P(ForbiddenIoUringTest, WorkerThreadsWrite) {
+  std::jthread([this] {
+    forbid_system_call(GetParam());
+    reopen_disk();
+    const TestFragment fragment(kMiB, 1);
+    unwrap(write_fragment(fragment));
+    EXPECT_FALSE(disk->uses_io_uring());
+    unwrap(disk->remove({&fragment.id, 1}));
+    check_concurrent_writes();
+  }).join();
+}
+
+INSTANTIATE_TEST_SUITE_P(SystemCalls, ForbiddenIoUringTest,
+                         testing::Values(SYS_io_uring_setup, SYS_io_uring_register, SYS_io_uring_enter));
+
+TEST_F(FragmentDiskTest, RecordThatIsNotSyncedGetsNoIndexEntry) {
+  disk.reset();
+  std::jthread([this] {
+    // The index is opened first, so it gets the lowest free descriptor.
+    const int index_descriptor = unwrap(File::open(directory, O_RDONLY)).descriptor();
+    forbid_system_call(SYS_fdatasync, index_descriptor);
+    reopen_disk();
+    EXPECT_ERROR(write_fragment({kMiB, 1}), kIo);
+    EXPECT_FALSE(disk->get_usage().is_writable);
+    EXPECT_EQ(disk->get_usage().used_bytes, 0);
+  }).join();
+  EXPECT_EQ(std::filesystem::file_size(directory / "index"), 0);
+}
+
+TEST_F(FragmentDiskTest, OpenWaitsUntilTheDataFilesOfThePreviousProcessAreClosed) {
+  disk.reset();
+  File file_of_pending_write = unwrap(File::open(directory / "data.2", O_RDWR));
+  unwrap(file_of_pending_write.lock(make_deadline(std::chrono::seconds(10))));
+  const auto opening = std::async(std::launch::async, [this] { reopen_disk(); });
+  EXPECT_EQ(opening.wait_for(std::chrono::milliseconds(200)), std::future_status::timeout);
+  file_of_pending_write = File();
 }
 
 TEST_F(FragmentDiskTest, FullDiskRefusesWritesAndRemovalReturnsTheSpace) {
