@@ -137,8 +137,11 @@ Result<IoState> MessageReader::advance_body(Stream& stream, uint64_t max_body_si
   if (size > max_body_size) return make_body_size_error(size, max_body_size);
   if (body_.size() != size) body_ = Buffer::allocate(size);
   while (body_offset_ < size) {
-    if (TRY(read_body_part(stream, body_.span().subspan(body_offset_))) == 0) return IoState::kNeedsRead;
+    if (TRY(read_body_part(stream, body_.span().subspan(body_offset_))) > 0) continue;
+    stream.set_remaining_input_size(size - body_offset_);
+    return IoState::kNeedsRead;
   }
+  stream.set_remaining_input_size(0);
   return IoState::kDone;
 }
 

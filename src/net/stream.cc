@@ -37,6 +37,22 @@ bool is_certificate_rejection(int reason) {
 
 }  // namespace
 
+std::unique_ptr<uint8_t[]>& Stream::Queue::get_spare_batch() {
+  thread_local std::unique_ptr<uint8_t[]> batch;
+  return batch;
+}
+
+void Stream::Queue::allocate_buffer(size_t size) {
+  capacity = size;
+  if (size == kBatchSize) buffer = std::move(get_spare_batch());
+  if (!buffer) buffer = std::make_unique_for_overwrite<uint8_t[]>(size);
+}
+
+void Stream::Queue::release_buffer() {
+  if (capacity == kBatchSize) get_spare_batch() = std::move(buffer);
+  *this = {};
+}
+
 const BIO_METHOD* Stream::get_bio_method() {
   static const BIO_METHOD* const kMethod = [] {
     BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "sparsefs stream");
@@ -96,29 +112,32 @@ size_t Stream::receive_buffered(MutableByteSpan output) {
   if (input_.begin == input_.end) {
     if (should_yield()) return 0;
     // A header is read through a small buffer, so a request that waits for admission holds almost none of its body.
-    Buffer buffer = Buffer::allocate(expected_input_size_ > kSmallInputSize ? kBatchSize : kSmallInputSize);
-    const ssize_t count = recv(socket_.descriptor(), buffer.data(), buffer.size(), 0);
+    input_.allocate_buffer(expected_input_size_ > kSmallInputSize ? kBatchSize : kSmallInputSize);
+    const ssize_t count = recv(socket_.descriptor(), input_.buffer.get(), input_.capacity, 0);
     if (count == 0) {
       is_at_end_ = !session_;
       socket_error_ = Error{ErrorCode::kUnavailable, "connection closed by the peer"};
     } else if (count < 0 && errno != EAGAIN) {
       socket_error_ = make_socket_error("recv").error();
     }
-    if (count <= 0) return 0;
+    if (count <= 0) {
+      input_.release_buffer();
+      return 0;
+    }
     transferred_bytes_ += count;
-    input_ = {std::move(buffer), 0, static_cast<size_t>(count)};
+    input_.end = count;
   }
   const size_t count = std::min(output.size(), input_.end - input_.begin);
-  std::memcpy(output.data(), input_.buffer.data() + input_.begin, count);
+  std::memcpy(output.data(), input_.buffer.get() + input_.begin, count);
   input_.begin += count;
-  if (input_.begin == input_.end) input_ = {};
+  if (input_.begin == input_.end) input_.release_buffer();
   return count;
 }
 
 bool Stream::send_output() {
   while (output_.begin < output_.end) {
     const ssize_t count =
-        send(socket_.descriptor(), output_.buffer.data() + output_.begin, output_.end - output_.begin, MSG_NOSIGNAL);
+        send(socket_.descriptor(), output_.buffer.get() + output_.begin, output_.end - output_.begin, MSG_NOSIGNAL);
     if (count < 0) {
       if (errno != EAGAIN) socket_error_ = make_socket_error("send").error();
       return false;
@@ -132,9 +151,9 @@ bool Stream::send_output() {
 
 size_t Stream::send_buffered(ByteSpan bytes) {
   if (output_.end == kBatchSize && (should_yield() || !send_output())) return 0;
-  if (output_.buffer.empty()) output_.buffer = Buffer::allocate(kBatchSize);
+  if (!output_.buffer) output_.allocate_buffer(kBatchSize);
   const size_t count = std::min(bytes.size(), kBatchSize - output_.end);
-  std::memcpy(output_.buffer.data() + output_.end, bytes.data(), count);
+  std::memcpy(output_.buffer.get() + output_.end, bytes.data(), count);
   output_.end += count;
   return count;
 }
@@ -142,11 +161,23 @@ size_t Stream::send_buffered(ByteSpan bytes) {
 Result<IoState> Stream::flush() {
   socket_error_.reset();
   if (send_output()) {
-    output_ = {};
+    output_.release_buffer();
     return IoState::kDone;
   }
   if (socket_error_) return std::unexpected(*socket_error_);
   return IoState::kNeedsWrite;
+}
+
+void Stream::release_buffers() {
+  if (session_) SSL_free_buffers(session_.get());
+}
+
+void Stream::set_remaining_input_size(uint64_t size) {
+  // Part of `size` may have left the socket already, in an incomplete TLS record.
+  const uint64_t unreceived_size = size - std::min<uint64_t>(size, SSL3_RT_MAX_PACKET_SIZE + input_.end - input_.begin);
+  const int mark = static_cast<int>(std::clamp<uint64_t>(unreceived_size, 1, kBatchSize));
+  if (mark == low_water_mark_) return;
+  if (setsockopt(socket_.descriptor(), SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof mark) == 0) low_water_mark_ = mark;
 }
 
 Result<IoState> Stream::interpret_tls_failure() {
@@ -212,7 +243,8 @@ Result<size_t> Stream::write(ByteSpan bytes) {
 
 IoState Stream::advance_shutdown() {
   if (!std::exchange(is_shut_down_, true)) {
-    input_ = output_ = {};
+    input_.release_buffer();
+    output_.release_buffer();
     shutdown(socket_.descriptor(), SHUT_WR);
   }
   const Buffer discarded = Buffer::allocate(kBatchSize);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "base/buffer.h"
@@ -26,6 +27,11 @@ class Stream {
   // Buffers a prefix of `bytes` and returns its size; after 0, call again with the same `bytes` once writable.
   Result<size_t> write(ByteSpan bytes);
   Result<IoState> flush();
+  // Frees OpenSSL's record buffers unless they hold data. Call it between messages, before a long wait.
+  void release_buffers();
+  // Declares that read() is certain to return `size` more bytes. The socket then becomes readable only once a batch of
+  // them has arrived, which saves wakeups. Call it before each wait, and with 0 after the last of those bytes.
+  void set_remaining_input_size(uint64_t size);
 
   // Sends FIN, then discards input. kDone means that the peer has closed, so closing cannot reset unread output.
   IoState advance_shutdown();
@@ -37,7 +43,13 @@ class Stream {
 
  private:
   struct Queue {
-    Buffer buffer;
+    // A batch buffer is handed on to the next queue on the thread, in whose cache it still is.
+    static std::unique_ptr<uint8_t[]>& get_spare_batch();
+    void allocate_buffer(size_t size);
+    void release_buffer();
+
+    std::unique_ptr<uint8_t[]> buffer;
+    size_t capacity = 0;
     size_t begin = 0;
     size_t end = 0;
   };
@@ -56,6 +68,7 @@ class Stream {
   Queue input_;
   Queue output_;
   size_t expected_input_size_ = 0;
+  int low_water_mark_ = 1;
   uint64_t transferred_bytes_ = 0;
   uint64_t transferred_bytes_at_yield_ = 0;
   std::optional<Error> socket_error_;

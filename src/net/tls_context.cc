@@ -83,7 +83,7 @@ Result<TlsContext> create_tls_context(const TlsOptions& options, TlsRole role) {
   // Without resumption, every connection verifies a certificate against the current CA file.
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context, 0);
-  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
   return owner;
 }
 

@@ -1,4 +1,5 @@
 #include <future>
+#include <thread>
 
 #include "base/metrics.h"
 #include "net/blocking_stream.h"
@@ -61,6 +62,38 @@ TEST_F(HttpServerProtocolTest, ClosesConnectionWithStalledBody) {
   options_.stall_timeout = Duration(50);
   start_server(echo_request);
   EXPECT_EQ(exchange_text("PUT / HTTP/1.1\r\ncontent-length: 10\r\n\r\nabc"), "");
+}
+
+// Copies both ways until either side closes, in paced pieces that split TLS records.
+void relay_in_pieces(const File& first, const File& second) {
+  std::array<pollfd, 2> entries = {{{first.descriptor(), POLLIN}, {second.descriptor(), POLLIN}}};
+  for (std::array<uint8_t, 7001> bytes{}; poll(entries.data(), entries.size(), 60'000) > 0;) {
+    const bool is_from_first = entries[0].revents != 0;
+    const File& output = is_from_first ? second : first;
+    const ssize_t count = recv((is_from_first ? first : second).descriptor(), bytes.data(), bytes.size(), 0);
+    if (count <= 0) return;
+    wait_for_socket(output, IoState::kNeedsWrite);
+    ASSERT_EQ(send(output.descriptor(), bytes.data(), count, MSG_NOSIGNAL), count);
+    std::this_thread::sleep_for(Duration(1));
+  }
+}
+
+TEST_F(HttpServerProtocolTest, LowWaterMarkDelaysNeitherTheEndOfABodyNorTheNextRequest) {
+  options_.tls = tls_;
+  start_server([](std::unique_ptr<PendingRequest> pending) {
+    pending->accept([](const HttpRequest&, HttpResponder respond) { respond({}); });
+  });
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors.data()), 0);
+  const std::jthread relay([&] { relay_in_pieces(File(descriptors[0]), connect_socket(address_)); });
+  const TlsContext context = get_value(create_tls_context(tls_, TlsRole::kClient));
+  BlockingStream stream{File(descriptors[1])};
+  get_value(stream.start_client_tls(context.get(), "127.0.0.1"));
+  stream.finish_handshake();
+  for (const size_t size : {600'000, 10, 16'000, 40'000, 270'000, 0}) {
+    stream.send_text(std::format("PUT / HTTP/1.1\r\ncontent-length: {}\r\n\r\n{}", size, std::string(size, 'x')));
+    ASSERT_TRUE(stream.receive_text("\r\n\r\n").starts_with("HTTP/1.1 200")) << size;
+  }
 }
 
 TEST_F(HttpServerProtocolTest, ReleasesHandlerOfStalledResponse) {
