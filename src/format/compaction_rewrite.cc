@@ -82,7 +82,7 @@ Result<Buffer> read_extents(std::span<const Extent> extents, const BlockReader& 
     copies_by_chunk[extent.chunk].push_back({&extent, length});
     length += extent.range.length;
   }
-  const Buffer data = Buffer::allocate(length);
+  Buffer data = Buffer::allocate(length);
   for (const auto& [chunk, copies] : copies_by_chunk) TRY(copy_from_chunk(chunk, copies, reader, data.span()));
   return data;
 }
