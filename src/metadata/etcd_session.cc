@@ -39,6 +39,11 @@ struct CreatedPin {
   std::vector<etcd::KeyValue> inode_keys;  // If `reads_inode`, and the first copy of the transaction succeeded.
 };
 
+struct SpareUploadPin {
+  std::shared_ptr<const PinHandle> handle;  // Null if there is none.
+  Deadline expiry;
+};
+
 BasePinState make_base_state(const CreatedPin& pin, InodeId id, const Head& head, std::string history_key) {
   return {.handle = pin.handle,
           .create_revision = pin.create_revision,
@@ -94,6 +99,20 @@ class EtcdSession final : public Session {
     std::string history_key =
         stored.head_commit_id.empty() ? "" : keys::format_history_entry(id, stored.head_commit_id);
     return PinnedInode{track_pin(make_base_state(*pin, id, head, std::move(history_key))), std::move(stored.inode)};
+  }
+
+  std::optional<PreparedPin> prepare_pin(InodeId new_file_id) override {
+    const Registration registration = get_registration();
+    const auto handle = std::make_shared<const PinHandle>(registry_, registration, new_file_id);
+    PreparedPin prepared{{registration.make_condition()}};
+    add_base_pin_writes(*handle, {new_file_id, Head()}, prepared.writes);
+    const SpareUploadPin spare =
+        has_spare_upload_pin() ? SpareUploadPin() : add_spare_write(registration, prepared.writes);
+    prepared.activate = [=, this](const Head& head) {
+      keep_spare_upload_pin(spare, head.sequence);
+      return track_pin(make_base_state({handle, head.sequence}, new_file_id, head, ""));
+    };
+    return prepared;
   }
 
   Result<PinnedInode> pin_history(InodeId id, etcd::Sequence sequence, const CallContext& context) override {
@@ -222,6 +241,26 @@ class EtcdSession final : public Session {
     return {};
   }
 
+  void add_base_pin_writes(const PinHandle& handle, const BasePinRecord& pin,
+                           std::vector<etcd::Operation>& writes) const {
+    writes.emplace_back(etcd::Put{keys::format_base_pin(handle.get_pin_id()), encode_base_pin(pin)});
+    writes.emplace_back(etcd::Put{keys::format_reader(pin.inode_id, handle.get_pin_id()), encode_host(host_)});
+  }
+
+  SpareUploadPin add_spare_write(const Registration& registration, std::vector<etcd::Operation>& writes) {
+    const auto handle = std::make_shared<const PinHandle>(registry_, registration, 0);
+    writes.emplace_back(etcd::Put{keys::format_upload_pin(handle->get_pin_id())});
+    return {handle, make_deadline(kSpareUploadPinLifetime)};
+  }
+
+  // `revision` is that of the transaction that wrote `spare`.
+  void keep_spare_upload_pin(const SpareUploadPin& spare, etcd::Sequence revision) EXCLUDES(mutex_) {
+    if (!spare.handle) return;
+    const MutexLock lock(mutex_);
+    spare_upload_pin_ = std::make_shared<UploadPin>(revision, spare.handle);
+    spare_expiry_ = spare.expiry;
+  }
+
   // Returns nothing if one of the request's conditions failed.
   Result<std::optional<CreatedPin>> create_pin(const PinRequest& request, const CallContext& context) {
     for (;;) {
@@ -238,26 +277,17 @@ class EtcdSession final : public Session {
       if (request.reads_inode) inode_keys = transaction.add_get(make_inode_get(request.base->inode_id));
       transaction.conditions.push_back(registration.make_condition());
       transaction.conditions.push_back(etcd::require_absent(key));
-      transaction.on_success.emplace_back(etcd::Put{key, request.base ? encode_base_pin(*request.base) : ""});
       if (request.base) {
-        transaction.on_success.emplace_back(
-            etcd::Put{keys::format_reader(request.base->inode_id, pin_id), encode_host(host_)});
+        add_base_pin_writes(*handle, *request.base, transaction.on_success);
+      } else {
+        transaction.on_success.emplace_back(etcd::Put{key});
       }
-
-      std::shared_ptr<const PinHandle> spare_handle;
-      const Deadline spare_expiry = make_deadline(kSpareUploadPinLifetime);
-      if (request.adds_spare_upload_pin) {
-        spare_handle = std::make_shared<const PinHandle>(registry_, registration, 0);
-        transaction.on_success.emplace_back(etcd::Put{keys::format_upload_pin(spare_handle->get_pin_id())});
-      }
+      const SpareUploadPin spare =
+          request.adds_spare_upload_pin ? add_spare_write(registration, transaction.on_success) : SpareUploadPin();
 
       const auto result = TRY(etcd_.execute(transaction, context));
       observed_revision_ = result.revision;
-      if (result.succeeded && spare_handle) {
-        const MutexLock lock(mutex_);
-        spare_upload_pin_ = std::make_shared<UploadPin>(result.revision, spare_handle);
-        spare_expiry_ = spare_expiry;
-      }
+      if (result.succeeded) keep_spare_upload_pin(spare, result.revision);
       if (result.succeeded && inode_keys) return CreatedPin{handle, result.revision, result.get_keys(*inode_keys)};
       if (result.succeeded) return CreatedPin{handle, result.revision};
       if (const etcd::KeyValue* pin = result.find_key(stored_pin)) return CreatedPin{handle, pin->create_revision};

@@ -22,8 +22,8 @@ namespace {
 
 // An entry needs up to two gets, so one transaction reads the inodes of this many.
 constexpr size_t kEntriesPerTransaction = etcd::kMaxOperationCount / 2;
-constexpr uint64_t kDirectoryPageSize = 1024;
-constexpr size_t kListingConcurrency = 8;
+constexpr size_t kListingConcurrency = kDirectoryPageSize / kEntriesPerTransaction + 1;
+constexpr size_t kPrefetchThreadCount = 8;
 
 Status initialize_filesystem(etcd::KeyValueStore& etcd, const CallContext& context) {
   const Timestamp now = get_wall_time();
@@ -188,7 +188,7 @@ struct Namespace::State {
   // Plans an update and applies it, again for as long as a concurrent update invalidates what the plan read.
   template <typename Value>
   Result<Applied<Value>> apply_plan(const std::function<Result<Value>(NamespaceTransaction&)>& plan,
-                                    const CallContext& context, InodeId new_inode_id = 0) {
+                                    const CallContext& context) {
     static auto& conflicts = get_counter("namespace_conflicts", "Namespace updates planned again after a conflict");
     for (net::Backoff backoff;;) {
       NamespaceTransaction transaction(etcd, hints, context);
@@ -196,7 +196,6 @@ struct Namespace::State {
       if (value) {
         Update update = transaction.take_update();
         if (update.writes.empty()) return Applied<Value>{*std::move(value)};
-        if (new_inode_id != 0) update.conditions.push_back(etcd::require_absent(keys::format_attributes(new_inode_id)));
         const auto sequence = TRY(applier.apply(std::move(update), context));
         if (sequence) return Applied<Value>{*std::move(value), *sequence};
       } else if (value.error().code != ErrorCode::kConflict) {
@@ -213,7 +212,8 @@ struct Namespace::State {
   EntryHints hints;
 };
 
-Namespace::Namespace(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Namespace::Namespace(std::unique_ptr<State> state)
+    : state_(std::move(state)), prefetch_pool_("listing-ahead", kPrefetchThreadCount) {}
 
 Namespace::~Namespace() = default;
 
@@ -248,16 +248,37 @@ Result<Inode> Namespace::get_inode(InodeId id, const CallContext& context) {
 }
 
 Result<Inode> Namespace::create(const EntryName& name, const Inode& prototype, const CallContext& context) {
+  return TRY(create_inode(generate_inode_id(), name, prototype, std::nullopt, context)).inode;
+}
+
+Result<PinnedInode> Namespace::create_and_pin(const EntryName& name, const Inode& prototype, Session& session,
+                                              const CallContext& context) {
+  const InodeId id = generate_inode_id();
+  return create_inode(id, name, prototype, S_ISREG(prototype.mode) ? session.prepare_pin(id) : std::nullopt, context);
+}
+
+// Only the first attempt relies on the hints and carries the pin, since either may be why it fails.
+Result<PinnedInode> Namespace::create_inode(InodeId id, const EntryName& name, const Inode& prototype,
+                                            std::optional<PreparedPin> pin, const CallContext& context) {
   if (prototype.symlink_target.size() >= PATH_MAX) {
     return make_error(ErrorCode::kNameTooLong, "a symlink target has {} bytes, and the limit is {}",
                       prototype.symlink_target.size(), PATH_MAX - 1);
   }
-  const InodeId id = generate_inode_id();
-  auto [inode, sequence] = TRY(state_->apply_plan<Inode>(
-      [&](NamespaceTransaction& transaction) { return plan_create(transaction, name, prototype, id); }, context, id));
+  size_t attempt_count = 0;
+  const auto plan = [&](NamespaceTransaction& transaction) -> Result<Inode> {
+    if (++attempt_count > 1) pin.reset();
+    if (attempt_count == 1) TRY(transaction.assume_free_name(name));
+    if (pin) {
+      for (const etcd::Compare& condition : pin->conditions) transaction.add_condition(condition);
+      for (const etcd::Operation& write : pin->writes) transaction.add_write(write);
+    }
+    transaction.add_condition(etcd::require_absent(keys::format_attributes(id)));
+    return plan_create(transaction, name, prototype, id);
+  };
+  auto [inode, sequence] = TRY(state_->apply_plan<Inode>(plan, context));
   if (S_ISREG(inode.mode)) inode.head.sequence = sequence;
   state_->hints.set_hint(name, inode);
-  return inode;
+  return PinnedInode{pin ? pin->activate(inode.head) : nullptr, inode};
 }
 
 Result<Inode> Namespace::link(InodeId id, const EntryName& name, const CallContext& context) {
@@ -303,6 +324,17 @@ Result<Inode> Namespace::set_attributes(InodeId id, const AttributeChange& chang
 Result<std::vector<DirectoryEntry>> Namespace::list_directory(InodeId id, const std::string& after,
                                                               const CallContext& context) {
   return etcd::retry_while_compacted(context, [&] { return read_directory_page(id, after, context); });
+}
+
+std::future<Result<std::vector<DirectoryEntry>>> Namespace::start_listing(InodeId id, std::string after,
+                                                                          CallContext context) {
+  std::packaged_task<Result<std::vector<DirectoryEntry>>()> task(
+      [this, id, after = std::move(after), context = std::move(context)] {
+        return list_directory(id, after, context);
+      });
+  auto page = task.get_future();
+  prefetch_pool_.submit(std::move(task));
+  return page;
 }
 
 Result<std::vector<DirectoryEntry>> Namespace::read_directory_page(InodeId id, const std::string& after,

@@ -1,12 +1,16 @@
 #pragma once
 
+#include <future>
 #include <memory>
 #include <optional>
 #include <vector>
 
-#include "metadata/inode.h"
+#include "base/thread_pool.h"
+#include "metadata/session.h"
 
 namespace sparsefs::metadata {
+
+inline constexpr uint64_t kDirectoryPageSize = 1024;
 
 struct AttributeChange {
   std::optional<uint32_t> permissions;
@@ -42,6 +46,9 @@ class Namespace {
   Result<Inode> get_inode(InodeId id, const CallContext& context);
   // Uses the mode, uid, gid, device and symlink_target of `prototype`; applies the parent's set-group-ID bit.
   Result<Inode> create(const EntryName& name, const Inode& prototype, const CallContext& context);
+  // Creates a regular file, and pins it in the same transaction if it can. Otherwise the result's `pin` is null.
+  Result<PinnedInode> create_and_pin(const EntryName& name, const Inode& prototype, Session& session,
+                                     const CallContext& context);
   Result<Inode> link(InodeId id, const EntryName& name, const CallContext& context);
   // Returns the inode as it is afterwards. The last unlink drops its head and history; pins stay.
   Result<Inode> unlink(const EntryName& name, const CallContext& context);
@@ -53,6 +60,8 @@ class Namespace {
   Result<Inode> set_attributes(InodeId id, const AttributeChange& change, const CallContext& context);
   // Returns the next page of entries after the name `after` in byte order; an empty page is the end.
   Result<std::vector<DirectoryEntry>> list_directory(InodeId id, const std::string& after, const CallContext& context);
+  // Does the same in the background. The future does not block on destruction.
+  std::future<Result<std::vector<DirectoryEntry>>> start_listing(InodeId id, std::string after, CallContext context);
   // The file's own entries, newest first, and then those of the files that it has replaced, the last replaced first.
   Result<std::vector<HistoryEntry>> list_history(InodeId id, const CallContext& context);
 
@@ -61,11 +70,14 @@ class Namespace {
   explicit Namespace(std::unique_ptr<State> state);
 
   // One attempt each. They fail with kConflict if etcd compacts the revision of their first read.
+  Result<PinnedInode> create_inode(InodeId id, const EntryName& name, const Inode& prototype,
+                                   std::optional<PreparedPin> pin, const CallContext& context);
   Result<Inode> read_entry(const EntryName& name, const CallContext& context);
   Result<std::vector<DirectoryEntry>> read_directory_page(InodeId id, const std::string& after,
                                                           const CallContext& context);
 
   std::unique_ptr<State> state_;
+  ThreadPool prefetch_pool_;  // Its tasks use `state_`.
 };
 
 }  // namespace sparsefs::metadata

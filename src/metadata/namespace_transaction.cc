@@ -89,9 +89,25 @@ Status NamespaceTransaction::prefetch(const std::vector<EntryName>& names, const
 
 Status NamespaceTransaction::add_inode(InodeId id, std::span<const etcd::KeyValue> inode_keys) {
   StoredInode stored = TRY(decode_inode(id, inode_keys, 0));
+  if (S_ISDIR(stored.inode.mode)) hints_.set_directory(stored);
+  add_stored_inode(std::move(stored));
+  return {};
+}
+
+void NamespaceTransaction::add_stored_inode(StoredInode stored) {
+  const InodeId id = stored.inode.id;
   if (inodes_.emplace(id, std::move(stored.inode)).second) {
     conditions_.push_back(etcd::require_mod_revision(keys::format_attributes(id), stored.attributes_revision));
   }
+}
+
+Status NamespaceTransaction::assume_free_name(const EntryName& name) {
+  TRY(validate_name(name.name));
+  std::optional<StoredInode> parent = hints_.find_directory(name.parent);
+  if (!parent) return {};
+  add_stored_inode(*std::move(parent));
+  entries_[name] = std::nullopt;
+  conditions_.push_back(etcd::require_absent(keys::format_entry(name)));
   return {};
 }
 

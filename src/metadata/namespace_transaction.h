@@ -21,6 +21,9 @@ class NamespaceTransaction {
   // Reads the entries and the inodes, those not read yet, in one round trip. It also reads the inode of each entry
   // whose hint is right.
   Status prefetch(const std::vector<EntryName>& names, const std::vector<InodeId>& ids = {});
+  // Instead of reading them, assumes that `name` does not exist and that its parent is as this host last read it, if it
+  // has. The update is conditional on both. Call it before any read.
+  Status assume_free_name(const EntryName& name);
   Result<std::optional<EntryRecord>> find_entry(const EntryName& name);
   Result<Inode> get_inode(InodeId id);
   Result<Inode> get_named_inode(const EntryName& name);
@@ -38,6 +41,7 @@ class NamespaceTransaction {
   // Removes one link, and the inode with its last link. A directory must be empty. If `successor_id` is not 0, that
   // regular file takes the name, and with it the history.
   Status drop_link(Inode& inode, InodeId successor_id = 0);
+  void add_condition(etcd::Compare condition) { conditions_.push_back(std::move(condition)); }
   void add_write(etcd::Operation write) { writes_.push_back(std::move(write)); }
 
   // Also updates the mtime of each directory whose entries changed.
@@ -46,6 +50,7 @@ class NamespaceTransaction {
  private:
   Result<etcd::TransactionResult> read_snapshot(etcd::Transaction read);
   Status add_inode(InodeId id, std::span<const etcd::KeyValue> inode_keys);
+  void add_stored_inode(StoredInode stored);
   Status require_empty_directory(InodeId id);
   // Returns the file's first kMaxMovedLinkCount + 1 links.
   Result<std::vector<etcd::KeyValue>> get_history_links(InodeId id);

@@ -12,6 +12,14 @@ struct PinnedInode {
   Inode inode;  // inode.head is the pinned revision.
 };
 
+// The pin of a file that is yet to be created, for the transaction that creates it.
+struct PreparedPin {
+  std::vector<etcd::Compare> conditions;
+  std::vector<etcd::Operation> writes;
+  // Call it only if that transaction has applied, with the file's head.
+  std::function<std::shared_ptr<BasePin>(const Head&)> activate;
+};
+
 struct CommitRequest {
   std::string commit_id;  // Unique; the same in every retry of this commit.
   // The base. A successful commit moves this pin to the new revision and to the inode that received it.
@@ -51,6 +59,8 @@ class Session {
   // Pins the current head. Fails with kStale if the inode is gone or one of `expected_names` does not name it.
   virtual Result<PinnedInode> pin_head(InodeId id, std::span<const EntryName> expected_names,
                                        const CallContext& context) = 0;
+  // Makes no request. Returns nothing if the caller must use pin_head() after the creation.
+  virtual std::optional<PreparedPin> prepare_pin(InodeId new_file_id) = 0;
   // Pins a retained revision. Fails with kNotFound if it is no longer in the history.
   virtual Result<PinnedInode> pin_history(InodeId id, etcd::Sequence sequence, const CallContext& context) = 0;
   // Pins `revision` a second time. Fails with kConflict if `source` no longer pins it.

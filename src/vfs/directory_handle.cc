@@ -10,6 +10,7 @@ constexpr uint64_t kDotEntryCount = 2;
 DirectoryHandle::DirectoryHandle(const Environment& environment, InodeTable& inodes, HistoryView& history,
                                  KernelInodePointer node)
     : Handle(std::move(node)),
+      options_(environment.options),
       contexts_(environment.contexts),
       clock_(environment.services.clock),
       directory_tree_(environment.services.directory_tree),
@@ -35,6 +36,7 @@ Result<const metadata::DirectoryEntry*> DirectoryHandle::seek_entry(uint64_t ind
     page_index_ = 0;
     is_at_end_ = false;
     last_name_.clear();
+    prefetch_.reset();
   }
   while (index >= page_index_ + page_.size()) {
     if (is_at_end_) return nullptr;
@@ -59,16 +61,34 @@ Status DirectoryHandle::fetch_next_page(const Caller& caller) {
     page_ = TRY(history_.list_revisions(inode_, caller));
     is_at_end_ = true;
   } else {
-    page_ =
-        TRY(directory_tree_.list_directory(inode_.id, last_name_, contexts_.make_caller_context(caller.stop_token)));
+    page_ = TRY(read_stored_page(caller));
     is_at_end_ = page_.empty();
     if (!is_at_end_) last_name_ = page_.back().name;
+    if (page_.size() == metadata::kDirectoryPageSize) {
+      prefetch_ = {.fetch_time = clock_.now(), .change_count = inodes_.get_change_count()};
+      prefetch_->page = directory_tree_.start_listing(inode_.id, last_name_,
+                                                      contexts_.make_context().with_timeout(options_.cache_timeout));
+    }
     if (kind == KernelInodeKind::kRevisionsDirectory) {
       std::erase_if(page_, [](const metadata::DirectoryEntry& entry) { return !S_ISREG(entry.inode.mode); });
       for (metadata::DirectoryEntry& entry : page_) entry.inode.mode = S_IFDIR;
     }
   }
   return {};
+}
+
+// A prefetch is used only while its attributes may be cached. That also bounds the wait of a caller that is killed.
+Result<std::vector<metadata::DirectoryEntry>> DirectoryHandle::read_stored_page(const Caller& caller) {
+  std::optional<Prefetch> prefetch = std::exchange(prefetch_, std::nullopt);
+  if (prefetch && prefetch->change_count == change_count_ &&
+      clock_.now() - prefetch->fetch_time < options_.cache_timeout / 2 &&
+      prefetch->page.wait_for(options_.cache_timeout) == std::future_status::ready) {
+    if (auto page = prefetch->page.get()) {
+      fetch_time_ = prefetch->fetch_time;
+      return page;
+    }
+  }
+  return directory_tree_.list_directory(inode_.id, last_name_, contexts_.make_caller_context(caller.stop_token));
 }
 
 InodeDescription DirectoryHandle::describe_entry(const metadata::DirectoryEntry& entry, bool counts_as_lookup) {

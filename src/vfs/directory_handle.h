@@ -25,11 +25,20 @@ class DirectoryHandle : public Handle {
   Status list_entries(uint64_t first_index, DirectoryOutput& output, const Caller& caller) EXCLUDES(mutex_);
 
  private:
+  // The page after `last_name_`, which is read while the caller works through the current one.
+  struct Prefetch {
+    std::future<Result<std::vector<metadata::DirectoryEntry>>> page;
+    SteadyClock::time_point fetch_time;
+    uint64_t change_count = 0;
+  };
+
   // Returns null at the end of the directory.
   Result<const metadata::DirectoryEntry*> seek_entry(uint64_t index, const Caller& caller) REQUIRES(mutex_);
   Status fetch_next_page(const Caller& caller) REQUIRES(mutex_);
+  Result<std::vector<metadata::DirectoryEntry>> read_stored_page(const Caller& caller) REQUIRES(mutex_);
   InodeDescription describe_entry(const metadata::DirectoryEntry& entry, bool counts_as_lookup) REQUIRES(mutex_);
 
+  const Options& options_;
   const ContextFactory& contexts_;
   Clock& clock_;
   metadata::Namespace& directory_tree_;
@@ -42,6 +51,7 @@ class DirectoryHandle : public Handle {
   uint64_t page_index_ GUARDED_BY(mutex_) = 0;  // Of the page's first entry.
   bool is_at_end_ GUARDED_BY(mutex_) = false;
   std::string last_name_ GUARDED_BY(mutex_);
+  std::optional<Prefetch> prefetch_ GUARDED_BY(mutex_);
   SteadyClock::time_point fetch_time_ GUARDED_BY(mutex_);
   uint64_t change_count_ GUARDED_BY(mutex_) = 0;
 };

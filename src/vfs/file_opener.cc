@@ -51,9 +51,10 @@ Result<OpenedNode> FileOpener::open_for_truncation(const KernelInodePointer& nod
 }
 
 Result<OpenedNode> FileOpener::open_created_node(const KernelInodePointer& node, const EntryName& name, int open_flags,
-                                                 const Caller& caller) {
+                                                 const metadata::PinnedInode& created, const Caller& caller) {
   OpenedNode opened{node};
-  TRY(open_head(node, make_context(caller)));
+  const bool is_pinned = created.pin && created.inode.id == inodes_.get_inode(*node).id;
+  if (!is_pinned || !inodes_.open_node(node, created, {}, create_file_)) TRY(open_head(node, make_context(caller)));
   inodes_.record_open(*node, name, get_name_use(open_flags), /*is_removed=*/false);
   return opened;
 }

@@ -22,8 +22,9 @@ class FileOpener {
   // For truncate(2), which holds the kernel's inode lock and whose reply sets the size.
   Result<OpenedNode> open_for_truncation(const KernelInodePointer& node, const Caller& caller);
   // For CREATE, whose reply sets the size. Fails with kStale if the file was removed since `name` was resolved.
+  // `created` is the file as this call has created it; its pin may be null.
   Result<OpenedNode> open_created_node(const KernelInodePointer& node, const EntryName& name, int open_flags,
-                                       const Caller& caller);
+                                       const metadata::PinnedInode& created, const Caller& caller);
   // Must follow open_created_node(). The caller must hold no lock.
   void drop_stale_pages(KernelInode& node);
 

@@ -19,6 +19,7 @@ NameOperations::NameOperations(const Environment& environment, InodeTable& inode
     : contexts_(environment.contexts),
       clock_(environment.services.clock),
       directory_tree_(environment.services.directory_tree),
+      session_(environment.services.session),
       processes_(environment.services.processes),
       inodes_(inodes),
       name_locks_(name_locks),
@@ -109,7 +110,9 @@ Result<std::optional<NameOperations::OpenedFile>> NameOperations::try_create_or_
                                                                                      const Caller& caller,
                                                                                      const CallContext& context) {
   const auto fetch_time = clock_.now();
-  auto inode = directory_tree_.create(name, {.mode = mode, .uid = caller.uid, .gid = caller.gid}, context);
+  const auto created =
+      directory_tree_.create_and_pin(name, {.mode = mode, .uid = caller.uid, .gid = caller.gid}, session_, context);
+  Result<Inode> inode = created.transform([](const metadata::PinnedInode& file) { return file.inode; });
   const bool is_new = inode.has_value();
   if (is_new) inodes_.record_name_change(name);
   if (has_error_code(inode, ErrorCode::kExists) && (open_flags & O_EXCL) == 0) {
@@ -123,7 +126,8 @@ Result<std::optional<NameOperations::OpenedFile>> NameOperations::try_create_or_
   }
   // This lookup keeps the node in the table until it has a reference.
   const KernelInodeId node_id = inodes_.lookup_name(name, *inode, fetch_time).id;
-  auto opened = opener_.open_created_node(inodes_.get_node(node_id), name, open_flags, caller);
+  auto opened = opener_.open_created_node(inodes_.get_node(node_id), name, open_flags,
+                                          created.value_or(metadata::PinnedInode()), caller);
   inodes_.forget_node(node_id, 1);
   if (has_error_code(opened, ErrorCode::kStale)) return std::nullopt;
   if (!opened) return std::unexpected(opened.error());

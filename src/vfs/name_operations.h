@@ -37,6 +37,7 @@ class NameOperations {
   const ContextFactory& contexts_;
   Clock& clock_;
   metadata::Namespace& directory_tree_;
+  metadata::Session& session_;
   ProcessInspector& processes_;
   InodeTable& inodes_;
   NameLocks& name_locks_;

@@ -34,6 +34,7 @@ class MemorySession : public metadata::Session {
   Result<metadata::CommitResult> commit(const metadata::CommitRequest& request, const CallContext& context) override;
   Result<std::optional<metadata::CommitResult>> cancel_commit(const metadata::CommitRequest& request,
                                                               const CallContext& context) override;
+  std::optional<metadata::PreparedPin> prepare_pin(metadata::InodeId) override { return std::nullopt; }
   bool is_compaction_pending(metadata::InodeId) override { return false; }
 
   Roots list_roots() EXCLUDES(mutex_);

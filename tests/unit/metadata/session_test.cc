@@ -171,6 +171,29 @@ TEST_F(SessionTest, DraftEntersOnlyTheHistoryAndOnlyOnce) {
   EXPECT_ERROR(host_a->commit(draft, context), kStale);
 }
 
+TEST_F(SessionTest, CreationPinsTheFileUnlessAnAssumptionIsWrong) {
+  const auto directory_tree = unwrap(Namespace::open(proxied_etcd, context));
+  const auto create_file = [&](const std::string& file_name) {
+    return directory_tree->create_and_pin({kRootInodeId, file_name}, {.mode = S_IFREG}, *host_a, context);
+  };
+  unwrap(names->set_attributes(kRootInodeId, {.permissions = 0755, .gid = 7}, context));
+  proxy.drops_first_reply = true;
+  const PinnedInode first = unwrap(create_file("first"));
+  EXPECT_EQ(list_roots(kBasePin), Sizes{0});
+  CommitRequest request = make_commit(first, 1);
+  request.upload_pins = {unwrap(host_a->create_upload_pin(context))};
+  unwrap(host_a->commit(request, context));
+  EXPECT_EQ(unwrap(names->list_history(first.inode.id, context)).at(0).base_sequence, first.inode.head.sequence);
+
+  // The hint of the parent is outdated, and must not decide the group.
+  unwrap(names->set_attributes(kRootInodeId, {.permissions = 02755}, context));
+  EXPECT_EQ(unwrap(create_file("second")).inode.gid, 7);
+  EXPECT_ERROR(create_file("file"), kExists);
+  EXPECT_NE(unwrap(create_file("third")).pin, nullptr);
+  fence("a");
+  EXPECT_EQ(unwrap(create_file("fourth")).pin, nullptr);
+}
+
 TEST_F(SessionTest, CancellationReturnsAnAppliedCommit) {
   const PinnedInode base = pin_head(*host_a);
   const CommitRequest request = make_commit(base, 1);
