@@ -182,6 +182,8 @@ class EtcdSession final : public Session {
     if (!commit.replaced || commit.replaced->commit_id.empty()) return commit.result;
     const HistoryEntry& replaced = commit.replaced->entry;
     if (replaced.head.sequence != commit.base.sequence) {
+      // Nothing is lost if the bytes are equal, as when two hosts truncate one lock file.
+      if (replaced.head.revision == request.revision) return commit.result;
       conflict_count_.Increment();
       spdlog::warn(
           "commit {} to {} (inode {}) was based on {}, and dropped the changes of commit {} by host {}; `sparsefs "

@@ -22,7 +22,7 @@ namespace {
 
 // An entry needs up to two gets, so one transaction reads the inodes of this many.
 constexpr size_t kEntriesPerTransaction = etcd::kMaxOperationCount / 2;
-constexpr size_t kListingConcurrency = kDirectoryPageSize / kEntriesPerTransaction + 1;
+constexpr size_t kListingConcurrency = 8;
 constexpr size_t kPrefetchThreadCount = 8;
 
 Status initialize_filesystem(etcd::KeyValueStore& etcd, const CallContext& context) {

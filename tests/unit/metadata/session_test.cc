@@ -246,6 +246,9 @@ TEST_F(SessionTest, CommitThatDropsChangesIsCountedAlsoAfterALostReply) {
   proxy.drops_first_reply = true;
   unwrap(host_a->commit(make_commit(base, 5), context));
   EXPECT_EQ(count_conflicts(), 2);
+  commit_revision(*host_b, id, 6);
+  unwrap(host_a->commit(make_commit(base, 6), context));
+  EXPECT_EQ(count_conflicts(), 2);
 }
 
 TEST_F(SessionTest, CommitCarriesMorePinsThanATransactionHasOperations) {
