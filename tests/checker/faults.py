@@ -363,6 +363,12 @@ class Fault:
     target_count: int | None = 1  # None: all.
     # Destroys data, so it starts only after `sparsefs status` has succeeded, and while no other server has a fault.
     is_destructive: bool = False
+    # Overlaps no fault of an etcd member, since the end of its partition would unblock the same proxies.
+    needs_etcd_proxies: bool = False
+
+    def excludes_faults_of(self, role: str) -> bool:
+        is_server = role != "mount"
+        return role in self.roles or (self.is_destructive and is_server) or (self.needs_etcd_proxies and role == "meta")
 
     @property
     def name(self) -> str:
@@ -405,8 +411,8 @@ ALL_FAULTS = [
     *(Fault(restart_nodes, (role,)) for role in ("store", "meta", "mount")),
     *(Fault(inject, ("store",), count) for inject in (corrupt_payloads, fail_requests) for count in (1, None)),
     *(Fault(inject, ("mount",)) for inject in (drop_commit_replies, delay_commit_requests, kill_worker) * 2),
-    Fault(fence_host, ("mount",)),
-    *(Fault(inject, ("mount",)) for inject in (hold_commit_request, pause_lock_holder)),
+    *(Fault(inject, ("mount",), needs_etcd_proxies=True) for inject in (fence_host, hold_commit_request)),
+    Fault(pause_lock_holder, ("mount",)),
     *(Fault(outlast_timeout, (role,), None) for role in ("store", "meta")),
     *(Fault(inject, ("store",), 2, is_destructive=True) for inject in (erase_disk, erase_disks_after_outage)),
     *(

@@ -59,7 +59,7 @@ class FaultScheduler:
     def _inject_fault(self, fault: Fault, injection: Injection) -> None:
         with contextlib.ExitStack() as locks:
             for role, lock in self._role_locks.items():
-                if role in fault.roles or (fault.is_destructive and role != "mount"):
+                if fault.excludes_faults_of(role):
                     locks.enter_context(lock)
             # A restart that is part of the fault would hide an earlier crash.
             for name in self._testbed.list_exited_nodes():

@@ -21,7 +21,7 @@ EXIT_TIMEOUT_SECONDS = 180
 IO_TIMEOUT_SECONDS = 8
 # Files this small reach these limits only at their minimums.
 MOUNT_OVERRIDES: dict[str, dict[str, object]] = {
-    "mount-0": {"mount.upload_concurrency": 1},
+    "mount-0": {"mount.upload_concurrency": 1, "mount.staging_memory_size": 0},
     "mount-1": {"mount.write_memory_size": "1MiB", "mount.staging_size": "8MiB", "mount.chunk_size": "256KiB"},
 }
 
