@@ -16,17 +16,18 @@ workload is shaped so that there is nothing to search:
 | Which write produced these bytes? | Every 8-byte cell holds its write's ID and its own offset. A read becomes a few runs, and a misplaced or stale block names its origin |
 | Which host made this revision? | A session, from a host's first open to its last close, starts by writing a marker into cell 0 |
 | Where was the cut? | At the newest write that the revision shows. Everything acknowledged before that write began must be in it. Concurrent writes of one host are disjoint, so their order does not matter |
-| What was the base? | Any revision that may have been the head during the open, or what a failed close left. One base must explain all reads and revisions of the session. The log's own `base_sequence` only improves the message |
+| What was the base? | Any revision that may have been the head during the open. One base must explain all reads and revisions of the session. The log's own `base_sequence` only improves the message |
 | When did a commit happen? | Between the start of the first flush that can have taken its cut, and the first reply or listing that shows it. Head order must agree with those intervals |
 | What did a killed process do? | A call is recorded before it starts and after it returns. One without an end may or may not have applied |
 | How can every revision be read while collection runs? | Writers get five commits per pass of the auditor, and retention is sized from that. Turning collection off would have spared the code most likely to lose data |
 
-The price is what the workload cannot do: overlapping concurrent writes, mappings, appends, and rewrites of equal bytes,
-since every write is unique. [Verification](../docs/verification.md) has the rules and the final counts.
+The price is what this workload cannot do: overlapping concurrent writes, mappings, appends, and rewrites of equal bytes,
+since every write is unique. [Other workloads](#four-more-workloads) do those. [Verification](../docs/verification.md) has
+the rules and the current counts.
 
 ## Is the checker looking?
 
-Five broken builds must be rejected, and every fault must prove that it took effect. That was not enough. The mounts'
+Broken builds must be rejected, and every fault must prove that it took effect. That was not enough. The mounts'
 counters showed `overwritten_bytes` at 0 in every sample, and about one sealed layer per commit: 10 MiB files rarely
 queue an upload, so the code that drops overwritten bytes was almost never reached. Bursts of overwrites, and one mount
 with a single upload thread, raised the counter to 19 MB in about 120 commits. A build that drops bytes across a cut then
@@ -34,7 +35,7 @@ gave 6 and 7 `exact-revision` violations in two runs of 20 s; with the old workl
 
 After any new fast path, read its counter in a checker run before trusting a pass.
 
-## What the runs found
+## What the runs found before 307d16b
 
 Two runs of 15 minutes with all 54 kinds of fault (392 faults) found nothing. Everything below came from short runs of a
 few kinds, repeated densely: with all kinds mixed, a given race gets only a handful of attempts.
@@ -71,6 +72,63 @@ as 183 further violations. Each mount now takes a new device. Read a `progress` 
 
 On separate machines nothing failed. The only reads that met a missing chunk came within 2 s after their host learned
 that it had been fenced, and gave EIO.
+
+The last runs before that release had no violation:
+
+| | One machine, 3 copies | One machine, 4+2 | 14 machines, 4+2 |
+|---|---|---|---|
+| Minutes of faults | 20 | 20 | 13 |
+| Faults that took effect | 237, of 54 kinds | 239, of 54 kinds | 56 |
+| Acknowledged flushes | 7,788 | 7,910 | 4,023 |
+| Revisions, each read and checked | 7,047 | 7,188 | 3,675 |
+
+The separate machines had 23 partitions, 5 pauses and 28 power losses.
+
+## Why it missed the faults of 307d16b
+
+That release lost data and published half-written files, and directed scripts showed it within seconds.
+
+| Cause | Faults that it hid | Now |
+|---|---|---|
+| The oracle followed the product's documents, which allowed the behaviour. When SIGTERM's commit gave a violation (above), the oracle was changed | A commit at a kill or a shutdown, adoption, the late retry | Those permissions are gone. A violation is first a question about the rule |
+| A failed flush was a commit point with no end, so any later cut had an explanation | A late retry, and a delayed request over a newer commit | A flush explains only cuts taken while it ran, and its return bounds the commit order |
+| Unique cells made the oracle exact, and excluded whatever did not fit them | Mappings, unaligned `copy_file_range`, `O_TRUNC` | The `edits` workload |
+| One process, one directory, no locks | Forks, rotation, cross-host locks | Forks in two workloads; `rotation`, `locks` |
+| The limits were the defaults, and the files small | The failed fsync of 400,000 ranges | One mount has the least memory and staging that the configuration allows, and a failed flush is retried with no write in between |
+| One fault duration in seven exceeded the timeout, and a commit was delayed by 2 s at most | Everything after a failed close | Faults that last until a call has failed |
+| A disk was destroyed only after `fsck` had passed, and only one | Puts with too few fragments, and a `status` that did not know | m disks, after `status`, also during an outage |
+
+The extended checker rejects 307d16b in a run of one minute that only kills workers and cuts off the store: 46 `locks`, 26
+`exact-revision`, 15 `commit-point`, 2 `exact-read` and 1 `last-commit-wins` violations. That run could not use the small
+limits, whose keys are new, and it showed no `rotation` violation. Whether the checker would find the 400,000-range fault
+or the forgotten writeback failure was not tried.
+
+## Four more workloads
+
+| Option | Verdict |
+|---|---|
+| Teach the session model zeros, appends and stores | Zeros name no write, so the cut is no longer unique, and a store has no instant at which it is acknowledged |
+| Let a single-threaded job keep the expected bytes, and record a checksum at each flush | Chosen. One owner a file gives the versions a total order. It cannot say whose bytes are wrong |
+| Run the workloads as threads of one process | A fork inherits every descriptor and `flock`, and one byte-range lock changes what the process's death commits. Each has a process |
+
+A failed page fault would kill a Python job with SIGBUS, so the job lets the kernel touch the mapping, with `preadv` and
+`pwrite` on a local file, and gets EFAULT. Python's `mmap` holds a duplicate descriptor whose close is a flush, so the job
+calls the C library. After a failed change the job no longer knows the content, and kills itself, which is one more test.
+
+What went wrong, all of it in the checker:
+
+- **A check that read nothing.** The read after a disk loss globbed for `.sparsefs`, which no directory lists. It passed
+  until it had to report a count above zero.
+- **A loss heals.** Waiting for `fsck` after erasing a disk proves little: the revisions with a lost chunk are trimmed
+  within a minute. A cold mount now reads at once. All revisions took 60 to 80 s on the overloaded machine, so it reads
+  every third recent one.
+- **The first broken build for `redundancy` was not broken.** Requiring two copies changed nothing, because the put still
+  used a spare. Not waiting for the third copy kept `status` from ever succeeding. Two copies and no spare gives EIO.
+- **Repair outlasted the wait.** With two of four disks erased and a load average near 140 on 32 cores, paced repair took
+  about 230 s for 5,933 fragments, and the run gave up after 180 s. The checker now turns pacing off. The 78 other violations of that
+  run came from its missing audit, so a failed fault no longer skips the audit.
+- **One fault ended another.** The end of an etcd member's partition unblocked the proxies of a host that was to be
+  fenced. `coverage` reported it, and the two no longer overlap.
 
 ## Sanitizers and fuzzing
 
