@@ -86,7 +86,7 @@ The separate machines had 23 partitions, 5 pauses and 28 power losses.
 
 ## Why it missed the faults of 307d16b
 
-That release lost data and published half-written files, and directed scripts showed it within seconds.
+That release lost data and published half-written files, as directed scripts then showed.
 
 | Cause | Faults that it hid | Now |
 |---|---|---|
@@ -119,8 +119,8 @@ What went wrong, all of it in the checker:
 
 - **A check that read nothing.** The read after a disk loss globbed for `.sparsefs`, which no directory lists. It passed
   until it had to report a count above zero.
-- **A loss heals.** Waiting for `fsck` after erasing a disk proves little: the revisions with a lost chunk are trimmed
-  within a minute. A cold mount now reads at once. All revisions took 60 to 80 s on the overloaded machine, so it reads
+- **Trimming can hide a loss.** Waiting for `fsck` after erasing a disk proves little: the revisions with a lost
+  chunk may be trimmed meanwhile. A cold mount now reads at once. All revisions took 60 to 80 s on the overloaded machine, so it reads
   every third recent one.
 - **The first broken build for `redundancy` was not broken.** Requiring two copies changed nothing, because the put still
   used a spare. Not waiting for the third copy kept `status` from ever succeeding. Two copies and no spare gives EIO.
