@@ -291,16 +291,18 @@ def test_no_flush_succeeds_after_a_failed_page_writeback(testbed):
 def test_read_and_unlock_include_stores_whose_writeback_has_begun(testbed, call_name):
     """Full staging holds the writeback. The call has to wait for it, although the kernel's pages are clean."""
     testbed.use_private_mount({"mount.staging_size": "8MiB"})
-    file, _ = testbed.open_base_file(size=MIB)
+    file, _ = testbed.open_base_file(size=PAGE_SIZE)
     other_file = testbed.open_file(testbed.local / "other", os.O_WRONLY | os.O_CREAT)
-    with Mapping(file.descriptor, MIB) as mapping:
+    filler = mmap.mmap(-1, 9 * MIB)  # Aligned, so that its requests leave no room in any staging segment.
+    filler.write(generate_bytes(9 * MIB))
+    with Mapping(file.descriptor, PAGE_SIZE) as mapping:
         if call_name == "unlock":
             fcntl.flock(file.descriptor, fcntl.LOCK_EX)
         mapping.load()
-        with testbed.stall_call("puts", other_file.write_random, 0, 9 * MIB):
+        with testbed.stall_call("puts", other_file.write, 0, filler):
             wait_until(lambda: testbed.local.get_stats()["dirty_bytes"] == 8 * MIB, "staging to fill")
-            mapping.store_random(file.expected, 0, MIB)
-            check_libc_result(libc.sync_file_range(file.descriptor, 0, MIB, SYNC_FILE_RANGE_WRITE))
+            mapping.store_random(file.expected, 0, PAGE_SIZE)
+            check_libc_result(libc.sync_file_range(file.descriptor, 0, PAGE_SIZE, SYNC_FILE_RANGE_WRITE))
             wait_until(lambda: testbed.local.get_stats()["background_requests"] > 0, "the writeback")
             unlock = partial(fcntl.flock, file.descriptor, fcntl.LOCK_UN)
             call = BackgroundCall(unlock if call_name == "unlock" else file.assert_contents)
