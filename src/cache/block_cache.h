@@ -35,6 +35,7 @@ class BlockCache {
   std::optional<ExportedBlocks> export_blocks(const format::ChunkRef& chunk, ByteRange range);
 
   FillTable& get_fills() { return fills_; }
+  uint64_t get_disk_size() const { return disk_->get_size(); }
 
  private:
   void start_reads(std::span<const ChunkRead> reads, size_t tag, FillTable::Reader& reader,

@@ -28,8 +28,12 @@ class FileChunkReader {
     return output;
   }
 
-  // Hints that the kernel reads this file into its page cache, as it does for a mapping. Read-ahead then starts sooner.
+  // Hints that page faults read this file. Read-ahead then starts sooner.
   virtual void mark_mapped() {}
+  // Hints that the next read at `range.offset` is the first of several that cover `range`.
+  virtual void announce_read(ByteRange /*range*/) {}
+  // Whether read-ahead has been started for part of `range`, which has not been read since.
+  virtual bool is_read_ahead(ByteRange /*range*/) { return false; }
 };
 
 class ChunkReader {

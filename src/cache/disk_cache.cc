@@ -18,7 +18,7 @@ namespace sparsefs::cache {
 namespace {
 
 // The kernel serializes buffered writes to one file, so a large cache has several logs.
-constexpr uint64_t kMaxLogCount = 8;
+constexpr uint64_t kMaxLogCount = 16;
 constexpr uint64_t kMinLogSize = 128 * kMiB;
 constexpr Duration kWriteRetryInterval = std::chrono::seconds(10);
 
@@ -181,11 +181,11 @@ class DiskCache::Log {
   std::unordered_map<format::ChunkRef, std::vector<RecordPointer>, ChunkRefHasher> index_ GUARDED_BY(mutex_);
 };
 
-DiskCache::DiskCache() = default;
+DiskCache::DiskCache(uint64_t size) : size_(size) {}
 DiskCache::~DiskCache() = default;
 
 Result<std::unique_ptr<DiskCache>> DiskCache::create(const std::filesystem::path& directory, uint64_t size) {
-  std::unique_ptr<DiskCache> cache(new DiskCache);
+  std::unique_ptr<DiskCache> cache(new DiskCache(size));
   const uint64_t log_count = std::clamp<uint64_t>(size / kMinLogSize, 1, kMaxLogCount);
   for (uint64_t index = 0; index < log_count; ++index) {
     File file = TRY(File::open(directory, O_TMPFILE | O_RDWR | O_EXCL));

@@ -18,6 +18,7 @@ class DiskCache {
   static Result<std::unique_ptr<DiskCache>> create(const std::filesystem::path& directory, uint64_t size);
   ~DiskCache();
 
+  uint64_t get_size() const { return size_; }
   // Returns false if the blocks were not stored.
   bool insert(const format::ChunkRef& chunk, const format::VerifiedBlocks& blocks);
   CoverageMap get_coverage(const format::ChunkRef& chunk);
@@ -30,9 +31,10 @@ class DiskCache {
 
  private:
   class Log;
-  DiskCache();
+  explicit DiskCache(uint64_t size);
   Log& get_log(const format::ChunkRef& chunk);
 
+  const uint64_t size_;
   std::vector<std::unique_ptr<Log>> logs_;
 };
 

@@ -15,6 +15,9 @@ constexpr Duration kLookupTimeout = std::chrono::seconds(30);
 void prefetch_range(const FileReaderServices& services, const format::Revision& revision, ByteRange range,
                     const std::shared_ptr<BlockSource>& source, const std::stop_token& stop_token) {
   const CallContext context{make_deadline(kLookupTimeout), Priority::kReadAhead, stop_token};
+  // The disk tier cannot keep a larger file anyway, so its reader need not wait for it.
+  const auto pacing = revision.data_bytes <= services.cache.get_disk_size() ? FillTable::Pacing::kWaitForDisk
+                                                                            : FillTable::Pacing::kNone;
   while (range.length > 0 && !context.is_expired()) {
     const auto extents = services.trees.find_extents(revision, range, context, kMaxExtentsPerLookup);
     if (!extents) return;  // The demand read reports a lasting error.
@@ -23,7 +26,7 @@ void prefetch_range(const FileReaderServices& services, const format::Revision& 
       blocks[extent.chunk].add(CoverageMap({extent.chunk_offset, extent.range.length}));
     for (const format::Extent& extent : *extents) {
       if (const auto entry = blocks.extract(extent.chunk)) {
-        services.cache.get_fills().prefetch(extent.chunk, entry.mapped(), source, stop_token);
+        services.cache.get_fills().prefetch(extent.chunk, entry.mapped(), source, stop_token, pacing);
       }
     }
     if (extents->size() < kMaxExtentsPerLookup) return;
@@ -61,6 +64,16 @@ class CachedFileReader : public FileChunkReader {
   }
 
   void mark_mapped() override { is_mapped_ = true; }
+
+  void announce_read(ByteRange range) override {
+    MutexLock lock(mutex_);
+    policy_.announce_read(range);
+  }
+
+  bool is_read_ahead(ByteRange range) override {
+    MutexLock lock(mutex_);
+    return policy_.is_read_ahead(range);
+  }
 
  private:
   // Starts the read-ahead that `request` triggers, and returns the source for its own blocks.

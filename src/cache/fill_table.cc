@@ -13,7 +13,7 @@ constexpr size_t kMaxRunningDemandCount = 256;
 constexpr size_t kMaxRunningPrefetchCount = 64;
 constexpr size_t kMaxQueuedPrefetchCount = 8192;
 constexpr size_t kMaxQueuedWriteCount = 8192;
-constexpr size_t kWriteThreadCount = 4;
+constexpr size_t kWriteThreadCount = 16;
 constexpr uint64_t kFillOverheadBytes = 4 * kKiB;  // Block hashes and index entries.
 
 // A prefetch that takes longer shows a saturated link or store, where more concurrency only delays demand reads.
@@ -24,6 +24,8 @@ constexpr Duration kFirstPrefetchTimeout = 10s;
 constexpr Duration kPrefetchLifetime = 5min;
 // After this time another prefetch may evict an unread fill that is not on disk.
 constexpr Duration kUnreadRetention = 5s;
+// A write to the disk tier that has waited this long no longer holds back read-ahead.
+constexpr Duration kWriteWaitTimeout = 1s;
 
 }  // namespace
 
@@ -35,6 +37,7 @@ struct FillTable::Fill {
   std::atomic<Ticket> ticket = kUnassignedTicket;
   std::stop_source stop_source;
   std::optional<std::stop_token> prefetch_token;  // Absent if a demand read created the fill.
+  Pacing pacing = Pacing::kNone;
 
   FillList* list = nullptr;  // Null once removed from the index.
   FillList::iterator position;
@@ -138,7 +141,7 @@ void FillTable::stop_fetches() {
 }
 
 void FillTable::prefetch(const format::ChunkRef& chunk, CoverageMap blocks, const std::shared_ptr<BlockSource>& source,
-                         const std::stop_token& stop_token) {
+                         const std::stop_token& stop_token, Pacing pacing) {
   MutexLock lock(mutex_);
   if (stop_token.stop_requested()) return;
   for (const FillPointer& fill : get_fills(chunk)) blocks.remove(CoverageMap(fill->range));
@@ -148,7 +151,9 @@ void FillTable::prefetch(const format::ChunkRef& chunk, CoverageMap blocks, cons
   for (const CoverageMap part : {on_disk, blocks}) {
     for (const ByteRange range : part.get_ranges(chunk.length)) {
       if (prefetch_queue_.size() >= kMaxQueuedPrefetchCount) break;
-      create_fill(chunk, range, source, prefetch_queue_)->prefetch_token = stop_token;
+      const FillPointer fill = create_fill(chunk, range, source, prefetch_queue_);
+      fill->prefetch_token = stop_token;
+      fill->pacing = pacing;
     }
   }
   start_queued_fills();
@@ -247,18 +252,21 @@ void FillTable::start_queued_fills() {
   while (!demand_queue_.empty()) {
     const uint64_t size = demand_queue_.front()->get_memory_size();
     if (running_demand_count_ >= kMaxRunningDemandCount) return;
-    if (!evict_until_free(recently_read_, size) && !evict_until_free(unread_, size)) return;
+    if (!evict_until_free(recently_read_, size, Pacing::kWaitForDisk) &&
+        !evict_until_free(recently_read_, size, Pacing::kNone) && !evict_until_free(unread_, size, Pacing::kNone)) {
+      return;
+    }
     start_fill(demand_queue_.front());
   }
   while (!prefetch_queue_.empty() && running_prefetch_count_ < kMaxRunningPrefetchCount &&
-         running_prefetch_bytes_ < running_prefetch_limit_ &&
-         make_room_for_prefetch(prefetch_queue_.front()->get_memory_size())) {
+         running_prefetch_bytes_ < running_prefetch_limit_ && make_room_for_prefetch(*prefetch_queue_.front())) {
     start_fill(prefetch_queue_.front());
   }
 }
 
 // A quarter of the memory is reserved for demand reads and for the blocks that they are reading.
-bool FillTable::make_room_for_prefetch(uint64_t size) {
+bool FillTable::make_room_for_prefetch(const Fill& fill) {
+  const uint64_t size = fill.get_memory_size();
   while (speculative_bytes_ + size > memory_size_ / 4 * 3) {
     if (unread_.empty()) return false;
     const FillPointer& oldest = unread_.front();
@@ -266,15 +274,18 @@ bool FillTable::make_room_for_prefetch(uint64_t size) {
       return false;
     remove_fill(oldest);
   }
-  return evict_until_free(recently_read_, size);
+  return evict_until_free(recently_read_, size, fill.pacing);
 }
 
 // Blocks that nobody has read yet would be fetched again, so they stay until their write to disk has ended.
-bool FillTable::evict_until_free(FillList& list, uint64_t size) {
+bool FillTable::evict_until_free(FillList& list, uint64_t size, Pacing pacing) {
   for (auto next = list.begin(); used_bytes_ + size > memory_size_;) {
     if (next == list.end()) return false;
     const FillPointer& fill = *next++;
-    const bool is_worth_saving = fill->is_write_queued && !fill->read_blocks.contains(CoverageMap(fill->range));
+    const bool is_worth_saving =
+        fill->is_write_queued &&
+        (!fill->read_blocks.contains(CoverageMap(fill->range)) ||
+         (pacing == Pacing::kWaitForDisk && SteadyClock::now() < fill->finish_time + kWriteWaitTimeout));
     if (fill->readers.empty() && !is_worth_saving) remove_fill(fill);
   }
   return true;

@@ -13,7 +13,7 @@ namespace sparsefs::cache {
 
 // The memory tier of the block cache. A fill is one run of blocks of a chunk that is queued, being fetched, or
 // resident. The fills of a chunk are disjoint, which makes fetches single-flight. Running and resident fills share one
-// memory limit. Fetched blocks are written to the disk tier in the background, or not at all if it cannot keep up.
+// memory limit. Fetched blocks are written to the disk tier in the background; those that are evicted first are not.
 //
 // A fetch runs on the table's threads for as long as any reader needs it, so the deadline or the cancellation of one
 // reader never affects another. Thread-safe.
@@ -58,6 +58,9 @@ class FillTable {
   };
 
   enum class Availability { kPresent, kPending, kAbsent };
+  // With kWaitForDisk, a prefetch does not evict blocks that wait for their write to the disk tier, unless that is
+  // stuck.
+  enum class Pacing { kNone, kWaitForDisk };
 
   FillTable(DiskCache& disk, uint64_t memory_size);
   // No Reader may exist.
@@ -65,7 +68,7 @@ class FillTable {
 
   // Queues low-priority fills for the `blocks` that are not in memory. Drops them if the queue is full.
   void prefetch(const format::ChunkRef& chunk, CoverageMap blocks, const std::shared_ptr<BlockSource>& source,
-                const std::stop_token& stop_token) EXCLUDES(mutex_);
+                const std::stop_token& stop_token, Pacing pacing) EXCLUDES(mutex_);
   // Cancels the prefetches whose stop token is set, unless a reader waits for them.
   void cancel_stopped_prefetches() EXCLUDES(mutex_);
 
@@ -88,8 +91,8 @@ class FillTable {
   void end_speculation(Fill& fill) REQUIRES(mutex_);
 
   void start_queued_fills() REQUIRES(mutex_);
-  bool make_room_for_prefetch(uint64_t size) REQUIRES(mutex_);
-  bool evict_until_free(FillList& list, uint64_t size) REQUIRES(mutex_);
+  bool make_room_for_prefetch(const Fill& fill) REQUIRES(mutex_);
+  bool evict_until_free(FillList& list, uint64_t size, Pacing pacing) REQUIRES(mutex_);
   void start_fill(FillPointer fill) REQUIRES(mutex_);
   void run_fill(const FillPointer& fill) EXCLUDES(mutex_);
   std::optional<CallContext> make_fetch_context(const Fill& fill, Duration prefetch_timeout) EXCLUDES(mutex_);

@@ -32,24 +32,44 @@ ReadAheadPolicy::Decision ReadAheadPolicy::record_read(ByteRange request, uint64
   stream.read_bytes = std::min(stream.read_bytes + request.length, stream.end - stream.start);
   ++stream.request_count;
   stream.last_request_index = request_count_;
+  if (const auto call = call_ends_.extract(request.offset)) stream.call_end = call.mapped();
   Decision decision{.is_bulk = is_mapped || stream.read_bytes > format::kBlockSize};
 
-  uint64_t window = compute_window(stream, request, is_mapped);
-  if (window < format::kBlockSize) return decision;
-  // Large writes are cut at multiples of the chunk size, so aligned steps fetch whole chunks.
-  const uint64_t step = std::clamp<uint64_t>(std::bit_floor(window / 2), format::kBlockSize, format::kMaxChunkSize);
-  if (stream.end + window < stream.prefetch_end + step && stream.end + window < file_size) return decision;
-  window = std::min(window, compute_fair_share());
-  // Read-ahead that is never read uses up this budget, which bounds the waste of any access pattern.
-  const uint64_t budget = 2 * max_window_ + read_bytes_ / (is_mapped ? 2 : 8);
-  const uint64_t allowance = budget - std::min(budget, unread_.byte_count());
-  const uint64_t limit = std::min(stream.end + window, stream.prefetch_end + allowance);
-  const uint64_t end = limit >= file_size ? file_size : limit / step * step;
+  const uint64_t end =
+      std::max(find_window_end(stream, request, file_size, is_mapped), find_call_end(stream, file_size));
   if (end <= stream.prefetch_end) return decision;
   decision.prefetch = {stream.prefetch_end, end - stream.prefetch_end};
   stream.prefetch_end = end;
   unread_.assign(decision.prefetch, {});
   return decision;
+}
+
+void ReadAheadPolicy::announce_read(ByteRange range) {
+  if (call_ends_.size() >= kMaxStreamCount) call_ends_.clear();  // Requests for dirty bytes or holes never arrive.
+  call_ends_[range.offset] = range.end();
+}
+
+// These bytes are certain to be read, so they need no budget.
+uint64_t ReadAheadPolicy::find_call_end(const Stream& stream, uint64_t file_size) const {
+  const uint64_t call_end = std::min(stream.call_end, file_size);
+  if (call_end <= stream.prefetch_end) return 0;
+  const uint64_t limit = stream.end + compute_fair_share();
+  return limit >= call_end ? call_end : limit / format::kMaxChunkSize * format::kMaxChunkSize;
+}
+
+uint64_t ReadAheadPolicy::find_window_end(const Stream& stream, ByteRange request, uint64_t file_size,
+                                          bool is_mapped) const {
+  uint64_t window = compute_window(stream, request, is_mapped);
+  if (window < format::kBlockSize) return 0;
+  // Large writes are cut at multiples of the chunk size, so aligned steps fetch whole chunks.
+  const uint64_t step = std::clamp<uint64_t>(std::bit_floor(window / 2), format::kBlockSize, format::kMaxChunkSize);
+  if (stream.end + window < stream.prefetch_end + step && stream.end + window < file_size) return 0;
+  window = std::min(window, compute_fair_share());
+  // Read-ahead that is never read uses up this budget, which bounds the waste of any access pattern.
+  const uint64_t budget = 2 * max_window_ + read_bytes_ / (is_mapped ? 2 : 8);
+  const uint64_t allowance = budget - std::min(budget, unread_.byte_count());
+  const uint64_t limit = std::min(stream.end + window, stream.prefetch_end + allowance);
+  return limit >= file_size ? file_size : limit / step * step;
 }
 
 ReadAheadPolicy::Stream& ReadAheadPolicy::find_or_create_stream(ByteRange request, bool is_mapped) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "base/range_map.h"
@@ -19,24 +20,32 @@ class ReadAheadPolicy {
 
   // `is_mapped` means that the request may come from a page fault.
   Decision record_read(ByteRange request, uint64_t file_size, bool is_mapped);
+  // The next request at `range.offset` belongs to a call that reads all of `range`.
+  void announce_read(ByteRange range);
+  bool is_read_ahead(ByteRange range) const { return unread_.overlaps(range); }
 
  private:
   struct Stream {
     uint64_t start = 0;
     uint64_t end = 0;           // Of the bytes read.
     uint64_t prefetch_end = 0;  // At least `end`.
+    uint64_t call_end = 0;      // Of the last announced call.
     uint64_t read_bytes = 0;
     uint64_t request_count = 0;
     uint64_t last_request_index = 0;
   };
 
   Stream& find_or_create_stream(ByteRange request, bool is_mapped);
+  // These return the offset up to which to read ahead, or 0.
+  uint64_t find_call_end(const Stream& stream, uint64_t file_size) const;
+  uint64_t find_window_end(const Stream& stream, ByteRange request, uint64_t file_size, bool is_mapped) const;
   uint64_t compute_window(const Stream& stream, ByteRange request, bool is_mapped) const;
   uint64_t compute_fair_share() const;
 
   const uint64_t max_window_;
   std::vector<Stream> streams_;
-  RangeSet unread_;  // Read ahead, but not yet read.
+  std::map<uint64_t, uint64_t> call_ends_;  // Of announced calls, by the offset of their next request.
+  RangeSet unread_;                         // Read ahead, but not yet read.
   uint64_t request_count_ = 0;
   uint64_t read_bytes_ = 0;
 };

@@ -50,8 +50,10 @@ class OpenFile {
 
   // The result is short only at the end of the file. It may share the memory of the cache.
   Result<Buffer> read(ByteRange range, const std::stop_token& stop_token = {});
-  // Tells read-ahead that the file is read through the page cache.
+  // Hints for read-ahead; cache::FileChunkReader has their contracts.
   void mark_mapped() { reader_.mark_mapped(); }
+  void announce_read(ByteRange range) { reader_.announce_read(range); }
+  bool is_read_ahead(ByteRange range) { return reader_.is_read_ahead(range); }
   // Return the first such offset from `offset` on, or the size if there is none.
   Result<uint64_t> find_data(uint64_t offset, const std::stop_token& stop_token = {});
   Result<uint64_t> find_hole(uint64_t offset, const std::stop_token& stop_token = {});

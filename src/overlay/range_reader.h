@@ -17,6 +17,8 @@ class RangeReader {
   Result<RangeSet> find_data_ranges(Resolution& resolution, ByteRange& window, size_t max_extent_count,
                                     const CallContext& context) const;
   void mark_mapped() const { chunk_reader_->mark_mapped(); }
+  void announce_read(ByteRange range) const { chunk_reader_->announce_read(range); }
+  bool is_read_ahead(ByteRange range) const { return chunk_reader_->is_read_ahead(range); }
 
  private:
   // Moves the tree ranges into the extents.

@@ -54,6 +54,9 @@ class DataPath {
                                const Caller& caller);
 
  private:
+  // The kernel splits a large read into requests, and sends each after the reply to the last. This tells read-ahead
+  // where the call ends.
+  void announce_read_call(FileHandle& handle, ByteRange request, const Caller& caller);
   void record_page_read(FileHandle& handle, ByteRange range, const Caller& caller);
   // `bytes` are the result of a direct read at `source_offset`. The kernel has pinned the pages of the caller's buffer,
   // and still drops them on many calls. So the parts that lie in a mapping of this mount are also written to its file.

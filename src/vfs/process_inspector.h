@@ -37,8 +37,10 @@ class ProcessInspector {
  public:
   virtual ~ProcessInspector() = default;
 
-  // Tells read(2) and its variants from a page fault. False if unknown.
-  virtual bool is_in_read_call(ThreadId thread_id) = 0;
+  // The range that the thread's read(2), or a variant of it, asks for; of length 0 for readv(2). Nothing in a page
+  // fault, and if unknown.
+  virtual std::optional<ByteRange> find_read_call_range(ThreadId thread_id) = 0;
+  // Waits for the mmap lock of the process, so neither a page read nor a writeback may call it.
   // The mappings that receive `source_range` of the file that the thread is reading. Empty if unknown.
   virtual std::vector<MappedBuffer> list_mapped_buffers(ThreadId thread_id, ByteRange source_range) = 0;
   virtual PathCall classify_path_call(ThreadId thread_id) = 0;

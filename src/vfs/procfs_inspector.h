@@ -10,8 +10,8 @@ class ProcfsInspector final : public ProcessInspector {
  public:
   explicit ProcfsInspector(const KernelCache& kernel_cache) : kernel_cache_(kernel_cache) {}
 
-  bool is_in_read_call(ThreadId thread_id) override {
-    return can_inspect(thread_id) && vfs::is_in_read_call(thread_id);
+  std::optional<ByteRange> find_read_call_range(ThreadId thread_id) override {
+    return can_inspect(thread_id) ? vfs::find_read_call_range(thread_id) : std::nullopt;
   }
   std::vector<MappedBuffer> list_mapped_buffers(ThreadId thread_id, ByteRange source_range) override {
     if (!can_inspect(thread_id)) return {};

@@ -72,11 +72,14 @@ std::vector<MemoryBuffer> list_memory_buffers(ThreadId thread_id, ByteRange sour
 
 }  // namespace
 
-bool is_in_read_call(ThreadId thread_id) {
+std::optional<ByteRange> find_read_call_range(ThreadId thread_id) {
   // The kernel also reads ahead for a thread that does not wait.
-  constexpr Duration kSleepTimeout{2};
+  constexpr std::chrono::microseconds kSleepTimeout{200};
   const auto call = read_system_call(thread_id, kSleepTimeout);
-  return call && is_read(*call);
+  const auto offset = call && is_read(*call) ? find_start_offset(thread_id, *call) : std::nullopt;
+  if (!offset) return std::nullopt;
+  // Reading the vector needs the process's mmap lock, whose holder may wait for the page that the request fills.
+  return ByteRange{*offset, is_vector_read(*call) ? 0 : call->arguments[2]};
 }
 
 std::vector<MappedBuffer> list_mapped_buffers(ThreadId thread_id, ByteRange source_range) {

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <optional>
 #include <vector>
 
 #include "vfs/caller.h"
@@ -19,7 +20,7 @@ struct MappedBuffer {
 };
 
 // These two implement the methods of ProcessInspector that have their names, with /proc.
-bool is_in_read_call(ThreadId thread_id);
+std::optional<ByteRange> find_read_call_range(ThreadId thread_id);
 std::vector<MappedBuffer> list_mapped_buffers(ThreadId thread_id, ByteRange source_range);
 
 }  // namespace sparsefs::vfs

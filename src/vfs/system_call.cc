@@ -26,9 +26,9 @@ std::optional<SystemCall> parse_system_call(const char* text) {
 }  // namespace
 
 // This runs for each component of each path.
-std::optional<SystemCall> read_system_call(ThreadId thread_id, Duration timeout) {
+std::optional<SystemCall> read_system_call(ThreadId thread_id, SteadyClock::duration timeout) {
   constexpr std::chrono::microseconds kMaxPause{2000};
-  const Deadline deadline = make_deadline(timeout);
+  const Deadline deadline = SteadyClock::now() + timeout;
   const auto file = File::open(std::format("/proc/{}/syscall", thread_id), O_RDONLY);
   if (!file) return std::nullopt;
   std::chrono::microseconds pause{10};

@@ -16,6 +16,6 @@ struct SystemCall {
 
 // Returns the call that a thread is blocked in. A thread goes to sleep only after it has queued its request, so this
 // waits up to `timeout` for it. Returns nothing if it still runs then, or without the permission to trace it.
-std::optional<SystemCall> read_system_call(ThreadId thread_id, Duration timeout);
+std::optional<SystemCall> read_system_call(ThreadId thread_id, SteadyClock::duration timeout);
 
 }  // namespace sparsefs::vfs

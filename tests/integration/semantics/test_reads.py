@@ -141,6 +141,24 @@ def test_damaged_cache_files_are_refetched(cluster, contents, damage):
         assert counters["cache_disk_errors"] > 0
 
 
+@pytest.mark.parametrize("flags", [os.O_RDWR, os.O_RDONLY], ids=["direct", "cached"])
+def test_large_read_fetches_all_its_range_at_once(cluster, contents, flags):
+    offset, length = 50 * MIB + 123, 12 * MIB
+    with cluster.open_cold_mount() as mount, open(os.open(mount / "model", flags), "rb") as file:
+        counters = CounterDelta(cluster, mount)
+        check_range(file.fileno(), contents, offset, length, length)
+        assert counters["cache_read_ahead_bytes"] >= length / 2
+        assert counters["store_received_bytes"] <= 1.3 * length
+
+
+def test_second_read_of_a_file_that_fits_the_disk_tier_downloads_nothing(cluster, contents):
+    with cluster.open_cold_mount({"cache.memory_size": "64MiB"}) as mount, open(mount / "model", "rb") as file:
+        check_range(file.fileno(), contents, 0, FILE_SIZE)
+        counters = CounterDelta(cluster, mount)
+        check_range(file.fileno(), contents, 0, FILE_SIZE)
+        assert counters["store_received_bytes"] <= FILE_SIZE / 100
+
+
 def test_hung_store_blocks_only_cold_reads(cluster, contents):
     store_names = [node["name"] for node in cluster.list_nodes("store")]
     offsets = range(MIB, FILE_SIZE, 640 * KIB)  # More readers than fetch threads.

@@ -30,7 +30,8 @@ class BlockCacheTest : public testing::Test {
   }
 
   void prefetch_chunk(const format::ChunkRef& chunk) {
-    cache_->get_fills().prefetch(chunk, CoverageMap({0, chunk.length}), source_, prefetch_stop_.get_token());
+    cache_->get_fills().prefetch(chunk, CoverageMap({0, chunk.length}), source_, prefetch_stop_.get_token(),
+                                 FillTable::Pacing::kWaitForDisk);
   }
 
   std::vector<format::ChunkRef> add_chunks(size_t count, size_t size) {

@@ -64,6 +64,23 @@ TEST_F(ReadAheadTest, ScanFromTheStartMissesOnceAndReachesTheFullWindow) {
   EXPECT_EQ(fetched_.byte_count(), 64 * kMiB + kMaxWindow);
 }
 
+TEST_F(ReadAheadTest, AnnouncedCallMissesOnceAndFetchesOnlyItsRange) {
+  for (const ByteRange call : {ByteRange{kGiB + 17, 9 * kMiB + 5}, ByteRange{2 * kGiB, 16 * kMiB}}) {
+    policy_.announce_read(call);
+    read_regions({call}, 1, kMiB);
+  }
+  EXPECT_EQ(miss_count_, 2);
+  EXPECT_EQ(fetched_.byte_count(), read_.byte_count());
+}
+
+TEST_F(ReadAheadTest, AnnouncedCallIsLimitedByTheWindowAndTheFile) {
+  policy_.announce_read({kGiB, 8 * kGiB});
+  read_range({kGiB, kMiB});
+  EXPECT_EQ(fetched_.byte_count(), kMaxWindow);
+  read_regions({{kGiB + kMiB, file_size_ - kGiB - kMiB}}, 1, kMiB);
+  EXPECT_EQ(miss_count_, 1);
+}
+
 TEST_F(ReadAheadTest, ScanStopsAtTheEndOfTheFile) {
   file_size_ = 300 * kMiB + 17;
   read_regions({{0, file_size_}}, 1, 100'000);

@@ -27,7 +27,7 @@ class FakeProcessTable final : public ProcessInspector {
   void update_process(ProcessId id, const std::function<void(Process&)>& update) EXCLUDES(mutex_);
   bool is_referenced(const FileHandlePointer& handle) EXCLUDES(mutex_);
 
-  bool is_in_read_call(ThreadId) override { return true; }
+  std::optional<ByteRange> find_read_call_range(ThreadId) override { return ByteRange{}; }
   std::vector<MappedBuffer> list_mapped_buffers(ThreadId, ByteRange) override { return {}; }
   PathCall classify_path_call(ThreadId) override { return PathCall::kOther; }
   FileReferences find_file_references(dev_t device, ino_t inode_number) override;
