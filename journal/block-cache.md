@@ -71,3 +71,21 @@ tried. A 4 GiB read on an idle machine whose one disk also holds the store, four
 The whole tier costs a cold read 4%, which bounds any gain. Direct writes fall behind the reader and leave gaps in the
 cache, so buffered writes stay. Not tried: receiving the four fragments of a chunk into one buffer, which would save a
 copy of 7% of the mount's CPU time on threads that the reader does not wait for.
+
+## Waiting for the disk tier
+
+A second read downloaded much of a file again, because blocks that had been read left memory before their write. Holding
+all of them had been rejected above, as it ties a scan to the cache disk. But that only costs something for nothing if
+the file is larger than the tier, which cannot keep it anyway. So read-ahead now waits for the writes if the file fits,
+each for at most 1 s so that a hung disk cannot stop it; a demand read never waits for them. There are also 16 logs and
+writers in place of 8 and 4, since the kernel serializes the writes to one file. The two changes were not measured apart.
+
+A 1 GiB file, eight streams, 64 MiB of memory, the tier on a busy disk, the kernel's pages dropped before the second read;
+three alternating runs at a load average of about 150:
+
+| | 307d16b | Now |
+|---|---|---|
+| Downloaded again | 49%, 47%, 45% | 0%, 0%, 0% |
+| First read, GiB/s | 0.60, 0.61, 0.65 | 0.49, 0.46, 0.38 |
+
+The first read now also fills the kernel's [page cache](page-cache-coherence.md#cost), so its loss has two causes.

@@ -28,7 +28,7 @@ daemon's own invalidation before 6.19. The failures:
 |---|---|---|
 | Three with shared mappings | 6.1 | `ENODEV`. Such tests are now skipped before 6.6, and the mount logs a warning |
 | `test_fsync_blocks_only_the_writers_of_its_own_file` | 6.12 | It passes once the reader's `close` is moved out of the stalled `fsync`, so that `close` waits for the inode lock |
-| `test_flush_returns_only_after_the_commit[O_DSYNC]` | Both | Failed in a batch, with no traceback kept; passed alone, in up to 227 s. Probably a 120 s wait of the test |
+| `test_flush_returns_only_after_the_commit[O_DSYNC]` | Both | Failed in a batch, with no traceback kept; passed alone, in up to 227 s. See [below](#the-o_dsync-failure) |
 | `test_running_write_is_wholly_in_or_out_of_a_revision[close]` | Both | Did not finish in 400 s. With writes of 3 MiB in place of 16 MiB it passed on both |
 
 ## Options
@@ -38,9 +38,56 @@ The rates are those of a daemon that discards data, on Linux 7.3.
 | Option | Gain | Cost | Chosen |
 |---|---|---|---|
 | Page-cache handles before 6.6 | Every mapping works | Writes fall from 2.3 to 0.27 GiB/s, so a 25 GiB cycle takes 90 s | No |
-| The same for read-only handles only | Read-only shared mappings | Every read on those hosts takes a path that the history checker never runs | No |
+| The same for read-only handles only | Read-only shared mappings | Every read on those hosts takes a path that the history checker never runs | Later, on [every kernel](page-cache-coherence.md#reading-into-a-mapping) |
 | No shared mappings on 6.6 to 6.8 | Parallel writes: 13 GiB/s and more against 2.3 | `numpy.memmap` fails, for a gain that a 25 Gbit/s link caps at 2.9 GiB/s | No |
 | Refuse with `ENODEV`, and document `O_DSYNC` and `MAP_PRIVATE` | No new path | The application must change one flag | Yes |
 
 A wrong guess: the emulator was slow because of address randomization. Turning it off changed little; a CPU model without
 AVX together with one etcd member in place of three cut the start of a cluster from 22 s to 5 s.
+
+## The whole set in guests
+
+`make test-kernels` now runs every test that depends on the kernel, and the tests' `Mapping` follows the documented
+`O_DSYNC` workaround where 6.1 refuses a mapping, so those tests are no longer skipped. The last run, of 67db773 with the
+changes to large reads, had 246 tests and took 9 minutes in 44 guests on 88 cores.
+
+| | 6.1.197 | 6.12.124 |
+|---|---|---|
+| Passed | 240 | 241 |
+| Skipped (parallel writes) | 1 | 0 |
+| Failed on Linux 7.3 too (`test_commit_after_remote_rotations_goes_to_the_opened_name`) | 1 | 1 |
+| Failed on a time limit | 3 | 3 |
+| Stopped unfinished (a lock test on a cluster of nine processes) | 1 | 1 |
+
+One of the three has an `io_timeout` of 100 ms, in which an emulated etcd request does not finish. The other two allow
+120 s for 80 locked updates; one of them was timed alone, at a steady 1.3 s an update and 111 s. The target now leaves
+them out. The rules that read `/proc` at a close needed no change on either kernel.
+
+### What the guests found
+
+| Kernel | Finding | Fix |
+|---|---|---|
+| 6.1 | **A kernel crash.** Debian has backported parallel direct writes, which hold the inode lock shared. Two of them that find their page under writeback both call `fuse_set_nowrite`, whose `BUG_ON` allows one. The `O_DSYNC` workaround is enough to get there. Linux 6.2 to 6.5 have the same parallel writes, and were not run | No parallel writes unless the kernel allows shared mappings of direct handles |
+| 6.1 | A direct read returned the bytes from before a store, in one of two runs of a test. Writeback sends a copy of the page and ends the page's writeback state at once, so an invalidation does not wait for it | The barrier helper opens and closes the file, which does wait |
+| Both | The same gap in the flush at an unlock: it returned, and released the lock, while stores were still on their way. Found by asking who else relied on the invalidation | The same |
+| 6.12 | An `O_DSYNC` write left an [old page](page-cache-coherence.md#writes-through-the-page-cache) in the cache | See there |
+| Both | A deadlock in a change that was not merged yet: see [large reads](read-ahead.md#large-reads) | |
+
+The staging disk that fails under overlayfs gives `EIO` on 6.12, from the checksum of the staged bytes.
+
+### The O_DSYNC failure
+
+It did not come back. The test and the binary of 307d16b passed in all eight runs, four on each kernel. It took 17 s on
+an idle machine, and 165 to 240 s with half a core or less, where its twin with `O_SYNC`, which takes the same
+path through the kernel and the mount, took up to 396 s. So the earlier guess is unlikely: no 120 s wait expired even then.
+The likeliest cause is the limit of 400 s for a whole test, which another test of that batch hit, on a machine where
+this one took 227 s alone. Without the traceback that cannot be proved; the guests now print each failure at once.
+
+### Speed of the guests
+
+| Tried | Result |
+|---|---|
+| A CPU model with AES instructions | AES-GCM at 24 MB/s in place of 12 |
+| Hiding vector instructions from OpenSSL | No faster |
+| One guest of 6 CPUs and 3 workers | About 45 s a test for 4 host cores. One guest of 1 or 2 CPUs runs the commands of a test about as fast, so the tests are split among small guests |
+| Only the mount and the test in the guest | Not built. Each test starts mounts and injects faults through `sparsefs cluster`, which would need a channel to the host, and the mount's hashing and TLS would stay emulated |

@@ -93,3 +93,27 @@ threads. Three rounds, in which the sequential read ran at 1656, 1609 and 1537.
   2,080 MiB again from the disk tier after the kernel already had them. Skipping the ranges that a mapping had read cut
   that to 180 MiB. Neither the rate (517, 638 before; 426, 621 after, remote and on a loaded machine) nor the mount's CPU
   time improved, since the reloads are off the reader's path. It was removed.
+
+## Large reads
+
+The kernel splits a `read` into requests of 1 MiB and sends each after the reply to the last, and read-ahead leaves the
+first 16 MiB of a stream alone. A cold delta of 8 MiB therefore cost nine round trips. The length that the mount could
+not predict is in `/proc/TID/syscall`, so a request of 128 KiB or more that read-ahead has not covered now looks it up,
+and the rest of the call is fetched at once.
+
+Twelve cold reads of 8 MiB, 20 ms of latency, one store node, three alternating runs at a load average of about 150:
+
+| | 307d16b, ms | Now, ms | Downloaded over read: 307d16b; now |
+|---|---|---|---|
+| `O_RDWR` | 219, 229, 220 | 53, 56, 62 | 1.01; 1.01 |
+| `O_RDONLY` | 228, 241, 227 | 84, 88, 97 | 1.01; 1.26 |
+
+The extra 2 MiB of a read-only handle match the kernel's own read-ahead, two windows of 1 MiB.
+
+**Failed:** taking the length of `readv` from its vector. `process_vm_readv` waits for the process's mmap lock, an `mmap()`
+holds that lock while it waits for a page, and the page waits for this request. The tests passed on Linux 7.3 and hung
+in both guests. A page read or a writeback must never read a process's memory or `/proc/PID/maps`, so vector reads get
+no hint.
+
+Not done: asynchronous direct reads, because `FUSE_CAP_ASYNC_DIO` cannot be had without asynchronous writes, which a cut
+would tear; and the round trip per tensor at the start of a model's load.
