@@ -17,7 +17,7 @@ byte at its own file offset. Working through the failure cases showed three faul
 2. One pool of 1 MiB segments per mount, striped over 64 unlinked sparse files. A write goes to unused space first, and
    is then entered in the range map under the file's lock. Range-map entries hold references to segments.
 3. Anonymous memory. Fastest, but the backlog (1 GiB) would count against the mount's memory, and the kernel could not
-   push it to disk under pressure. Not measured.
+   push it to disk under pressure. Not measured then; it is now the first tier ([write-pipeline.md](write-pipeline.md)).
 
 Microbenchmark on ext4, 16 threads, page cache only, three alternating runs on a busy 32-core machine:
 
