@@ -42,15 +42,21 @@ void CallGenerator::run_random_call() {
   }
 }
 
-void CallGenerator::run_delta_cycle() {
+void CallGenerator::save_file(CheckedFile& file, int open_flags) {
   const ProcessId process_id = host_.start_process();
-  CheckedHandle* handle = host_.open_file(process_id, files_[random_.draw_below(files_.size())], O_RDWR);
+  CheckedHandle* handle = host_.open_file(process_id, file, open_flags);
   if (handle != nullptr && !handle->open_file.has_unknown_contents) {
     write_ranges_to({process_id, handle});
     host_.flush_file(process_id, *handle, /*is_close=*/true);
   }
   host_.end_process(process_id, ProcessState::kExiting);
   if (handle != nullptr) host_.release_handle(*handle);
+}
+
+void CallGenerator::run_delta_cycle() { save_file(files_[random_.draw_below(files_.size())], O_RDWR); }
+
+void CallGenerator::read_files() {
+  for (CheckedHandle* handle : host_.list_handles()) host_.read_range(*handle, {0, get_size(*handle) + 1});
 }
 
 void CallGenerator::require_progress() {
@@ -125,7 +131,7 @@ void CallGenerator::write_ranges() {
 void CallGenerator::write_ranges_to(const Descriptor& descriptor) {
   CheckedHandle& handle = *descriptor.handle;
   const uint64_t offset_limit = kMaxOffsetUnits * settings_.unit_size;
-  const bool appends = random_.draw_percent(20) && get_size(handle) < 2 * offset_limit;
+  const bool appends = random_.draw_percent(settings_.append_percent) && get_size(handle) < 2 * offset_limit;
   const bool is_on_main_thread = random_.draw_percent(40);
   for (uint64_t count = random_.draw_between(1, random_.draw_percent(70) ? 2 : 10); count > 0; --count) {
     ByteRange range = draw_range(offset_limit);

@@ -14,7 +14,10 @@ class CallGenerator {
 
   void run_random_call();
   // Opens, writes and closes a file in a new process, which then exits.
+  void save_file(CheckedFile& file, int open_flags);
   void run_delta_cycle();
+  // Reads the whole file through every handle.
+  void read_files();
   // Retries until each dirty file that has lost nothing accepts a write and an fsync. Faults must have ended.
   void require_progress();
   // Ends every process and delivers every RELEASE.

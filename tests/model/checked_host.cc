@@ -387,6 +387,7 @@ void CheckedHost::observe_file(CheckedOpenFile& open_file) {
       is_readable = !is_stopped_;
     } else {
       observation.revoked_handles.push_back(&handle->model);
+      model_.revoked_handles.push_back(&handle->model);
       context_.add_trace(std::format("  h{} is revoked", handle->id));
     }
   }

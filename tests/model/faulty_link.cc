@@ -64,6 +64,11 @@ Result<store::StoreUsage> FaultyLink::get_usage(const CallContext& context) {
   return cluster_.get_store().get_usage(context);
 }
 
+bool FaultyLink::has_outage() {
+  const MutexLock lock(mutex_);
+  return faults_.outage != Outage::kNone && faults_.outage < Outage::kCommitRequestLost;
+}
+
 LinkFaults FaultyLink::exchange_faults(const LinkFaults& faults) {
   const MutexLock lock(mutex_);
   return std::exchange(faults_, faults);

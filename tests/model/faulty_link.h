@@ -36,6 +36,7 @@ class FaultyLink final : public etcd::KeyValueStore, public store::ChunkStore {
   bool is_stored(const format::ChunkRef& chunk, const CallContext& context) override;
   Result<store::StoreUsage> get_usage(const CallContext& context) override;
 
+  bool has_outage() EXCLUDES(mutex_);
   // Returns the previous faults.
   LinkFaults exchange_faults(const LinkFaults& faults) EXCLUDES(mutex_);
   // Applies one delayed request, of the commits if `prefers_commit` and there is one. Returns false if there is none.

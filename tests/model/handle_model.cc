@@ -23,7 +23,9 @@ bool HandleSetModel::has_possible_living_writer(size_t applied_count) const {
     const auto is_held = [&](const HandleModel& handle) {
       return handle.is_writable && (handle.descriptors.contains(id) || handle.mappings.contains(id));
     };
-    return is_possible_writer(id, applied_count) && std::ranges::any_of(handles_, is_held);
+    return is_possible_writer(id, applied_count) &&
+           (std::ranges::any_of(handles_, is_held) ||
+            std::ranges::any_of(host_.revoked_handles, [&](const HandleModel* handle) { return is_held(*handle); }));
   });
 }
 
@@ -50,6 +52,9 @@ bool HandleSetModel::is_inheritor_of_holder(ProcessId process_id) const {
 }
 
 bool HandleSetModel::has_writable_descriptor() const {
+  if (std::ranges::any_of(host_.revoked_handles,
+                          [](const HandleModel* handle) { return !handle->descriptors.empty(); }))
+    return true;
   return std::ranges::any_of(
       handles_, [](const HandleModel& handle) { return handle.is_writable && !handle.descriptors.empty(); });
 }

@@ -18,11 +18,15 @@ struct ProcessModel {
   bool has_range_lock = false;
 };
 
+struct HandleModel;
+
 struct HostModel {
   size_t index = 0;
   bool has_faults = false;             // Otherwise a call may fail only where the rules say so.
   bool has_visible_processes = false;  // They are in the PID namespace of the mount.
   std::map<ProcessId, ProcessModel> processes;
+  // /proc does not tell their descriptors from those of a later handle of the same file.
+  std::vector<const HandleModel*> revoked_handles;
 };
 
 // One open file description. The changes to an open file are numbered from 1, and 0 is no change.

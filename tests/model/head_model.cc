@@ -34,9 +34,11 @@ void HeadModel::check_commit(size_t host_index, const Bytes& contents) {
 }
 
 void HeadModel::check_draft(const Bytes& contents) {
-  const auto draft = std::ranges::find(drafts_, contents, &Draft::contents);
-  require_rule(draft != drafts_.end(), "draft", "a draft differs from all discarded changes, or was saved twice");
-  drafts_.erase(draft);
+  // A draft can be saved twice: if its reply is lost and the history drops it, the repeated request finds no trace.
+  require_rule(std::ranges::contains(drafts_, contents, &Draft::contents), "draft",
+               "a draft differs from all discarded changes");
+  const auto required = std::ranges::find(drafts_, Draft{contents, /*is_required=*/true});
+  if (required != drafts_.end()) required->is_required = false;
 }
 
 void HeadModel::check_required_drafts() const {

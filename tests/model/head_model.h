@@ -51,13 +51,15 @@ class HeadModel {
  private:
   struct Draft {
     Bytes contents;
-    bool is_required = false;
+    bool is_required = false;  // And not saved yet.
+
+    bool operator==(const Draft&) const = default;
   };
 
   Bytes head_;
   StepIndex latest_start_step_ = 0;  // Of the flushes whose commits have applied.
   std::vector<std::shared_ptr<Cut>> cuts_;
-  std::vector<Draft> drafts_;  // Not saved yet.
+  std::vector<Draft> drafts_;
 };
 
 }  // namespace sparsefs::model

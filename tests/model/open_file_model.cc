@@ -119,7 +119,13 @@ void OpenFileModel::record_release(HandleModel& handle) {
   must_resolve_ = true;
   // What no close has flushed: stores to a mapping that outlived its descriptor, or a deferred truncation.
   const size_t applied_count = count_applied_changes();
-  if (std::max(dead_writer_change_, failed_close_change_) > applied_count) return;
+  if (failed_close_change_ > applied_count) return;
+  // The end of a mapping is the flush of a living writer, which commits the changes of a dead one too.
+  const auto has_stores = [&](const HandleModel& other) { return other.last_store > last_synced_change_; };
+  has_background_flush_ = !handle.mapping_history.empty() && handle.dead_writer_change <= applied_count &&
+                          possible_death_step_ > last_sync_step_ &&
+                          std::ranges::any_of(handles_.list_handles(), has_stores);
+  if (has_background_flush_ || dead_writer_change_ > applied_count) return;
   has_background_flush_ =
       !handles_.has_usable_handle([&](const HandleModel& other) { return other.last_change > applied_count; });
 }

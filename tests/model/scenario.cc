@@ -1,5 +1,7 @@
 #include "model/scenario.h"
 
+#include <fcntl.h>
+
 #include "model/call_generator.h"
 #include "support/etcd_fixture.h"
 
@@ -42,6 +44,8 @@ class Scenario {
         make_generator(host_index).run_random_call();
       }
       check_drafts();
+      // Most calls fail at once in an outage, so a long one would explore little.
+      if (links_[host_index]->has_outage() && random_.draw_percent(12)) set_outage(host_index, Outage::kNone);
     }
     end_scenario();
   }
@@ -54,11 +58,29 @@ class Scenario {
   void begin_step(const std::string& description) { add_trace(std::format("{} {}", ++step_, description)); }
 
   void run_maintenance() {
+    if (random_.draw_percent(12)) return replace_history();
     if (random_.draw_percent(75)) return collect_garbage();
     const CheckedFile& file = files_[random_.draw_below(files_.size())];
     const uint64_t length = 64 * settings_.unit_size;
     begin_step("compaction of " + file.name);
     cluster_.compact_head(file.inode_id, {random_.draw_below(2) * length, length});
+  }
+
+  // Leaves only pins to protect what the open files need.
+  void replace_history() {
+    CallGenerator generator = make_generator(random_.draw_below(hosts_.size()));
+    for (CheckedFile& file : files_) {
+      for (size_t count = 0; count < settings_.retention.keep_revisions; ++count)
+        generator.save_file(file, O_WRONLY | O_TRUNC);
+    }
+    wait_for_background_work();
+    collect_garbage();
+    for (size_t index = 0; index < hosts_.size(); ++index) make_generator(index).read_files();
+  }
+
+  void wait_for_background_work() {
+    begin_step("background work runs");
+    std::this_thread::sleep_for(Duration(60));  // Past the periods of the sealer and of the release of pins.
   }
 
   void collect_garbage() {
@@ -80,15 +102,15 @@ class Scenario {
   void inject_fault(size_t host_index) {
     const std::string host_name = format_host_name(host_index);
     const uint64_t kind = random_.draw_below(100);
-    if (kind < 30) {
+    if (kind < 40) {
       set_outage(host_index, static_cast<Outage>(random_.draw_between(1, kOutageNames.size() - 1)));
-    } else if (kind < 60) {
+    } else if (kind < 55) {
       set_outage(host_index, Outage::kNone);
-    } else if (kind < 80) {
+    } else if (kind < 78) {
       deliver_delayed_requests(random_.draw_below(links_.size()), random_.draw_between(1, 4));
-    } else if (kind < 87) {
+    } else if (kind < 86) {
       overtake_failed_commit(host_index);
-    } else if (kind < 92) {
+    } else if (kind < 91) {
       begin_step(host_name + " is fenced");
       hosts_[host_index]->record_fencing();
       cluster_.fence_host(host_name);
@@ -96,8 +118,7 @@ class Scenario {
       begin_step(host_name + ": barriers fail");
       hosts_[host_index]->get_kernel().fails_barriers = true;
     } else {
-      begin_step("background work runs");
-      std::this_thread::sleep_for(Duration(60));  // Past the periods of the sealer and of the session.
+      wait_for_background_work();
     }
   }
 
