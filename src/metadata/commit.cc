@@ -34,8 +34,8 @@ class PinUpdater {
     return AppliedCommit{{state_.inode_id, state_.head.sequence}};
   }
 
-  void set_pending_commit(const std::string& commit_id, InodeId inode_id) {
-    state_.pending_commit = {commit_id, inode_id};
+  void set_pending_commit(const CommitRequest& request, InodeId inode_id) {
+    state_.pending_commit = {request.commit_id, inode_id, request.revision};
     pin_.set_state(state_);
   }
 
@@ -91,7 +91,10 @@ class PinUpdater {
     }
     stored = result.find_key(history_entry);
     if (stored == nullptr) return std::nullopt;
-    return recover_commit(TRY(decode_commit(*stored)), false);
+    CommitRecord record = TRY(decode_commit(*stored));
+    // The entry may have been compacted. The caller builds on what it sent, so only that may be pinned again.
+    record.entry.head.revision = pending.revision;
+    return recover_commit(record, false);
   }
 
   // For a commit whose reply was lost.
@@ -290,7 +293,7 @@ class Committer {
     const auto replaced_head = transaction.add_get({keys::format_head(id)});
     if (!request_.is_draft) {
       add_head_writes(record, transaction.on_success);
-      pin_.set_pending_commit(request_.commit_id, id);
+      pin_.set_pending_commit(request_, id);
     }
 
     const auto result = TRY(etcd_.execute(transaction, context_));

@@ -39,6 +39,7 @@ struct BasePinState {
   struct PendingCommit {
     std::string commit_id;
     InodeId inode_id = 0;
+    format::Revision revision;
   };
 
   std::shared_ptr<const PinHandle> handle;
