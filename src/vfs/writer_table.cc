@@ -163,7 +163,10 @@ bool WriterTable::has_pending_change_on_other_handle(FileHandle& handle) const {
 }
 
 bool WriterTable::has_surviving_mapping(FileHandle& handle) const {
-  return state_.is_pending(handles_.at(&handle).mapping_epoch) && !has_failed_writer(handle);
+  const auto may_be_mapped = [&](const auto& entry) {
+    return state_.is_pending(entry.second.mapping_epoch) && !has_failed_writer(*entry.first);
+  };
+  return may_be_mapped(*handles_.find(&handle)) && std::ranges::count_if(handles_, may_be_mapped) == 1;
 }
 
 bool WriterTable::has_failed_writer(FileHandle& handle) const {

@@ -72,7 +72,8 @@ class WriterTable {
   bool has_pending_change(FileHandle& handle) const;
   bool has_pending_change_on_other_handle(FileHandle& handle) const;
   bool has_pending_writeback() const { return state_.is_pending(writeback_epoch_); }
-  // True if a process kept the changes of a failed writer by mapping the file, and has not failed itself.
+  // True if a process kept the changes of a failed writer by mapping the file, and has not failed itself. /proc does
+  // not say which handle is mapped, so this is true only for the last that may be.
   bool has_surviving_mapping(FileHandle& handle) const;
   bool has_failed_writer(FileHandle& handle) const;
   // True if the handle was prepared for a command, as by `> file`, and a command was killed before the first write.

@@ -316,6 +316,21 @@ TEST_F(FileCommitterTest, OpenDoesNotJoinADeadWritersChangesOnceTheMappingThatKe
   EXPECT_EQ(read_head(), "bas!");
 }
 
+TEST_F(FileCommitterTest, LateReleaseOfAnotherHandleIsNotTheEndOfAMapping) {
+  const ProcessId mapper = host.start_process();
+  ASSERT_TRUE(host.close_descriptor(mapper, unwrap(host.open_file(mapper, name, O_RDWR))));
+  const FileHandlePointer handle = unwrap(host.open_file(mapper, name, O_RDWR));
+  host.map_file(mapper, handle);
+  ASSERT_TRUE(host.store_text(handle, 0, "B"));
+  const ProcessId victim = host.start_process();
+  open_and_write(victim, 1, "A");
+  host.end_process(victim, ProcessPhase::kKilled);
+  host.deliver_releases();
+  EXPECT_EQ(read_head(), "base");
+  ASSERT_TRUE(host.close_descriptor(mapper, handle));
+  EXPECT_EQ(read_head(), "BAse");
+}
+
 TEST_F(FileCommitterTest, FailedCloseLeavesTheOtherHandlesOfItsProcessUsable) {
   const ProcessId writer = host.start_process();
   const FileHandlePointer other = unwrap(host.open_file(writer, name, O_RDWR));
