@@ -31,6 +31,8 @@ bool HandleSetModel::has_possible_living_writer(size_t applied_count) const {
 
 bool HandleSetModel::is_possible_writer(ProcessId process_id, size_t applied_count) const {
   const auto has_mapped = [&](const HandleModel& handle) { return handle.mapping_history.contains(process_id); };
+  if (std::ranges::any_of(host_.revoked_handles, [&](const HandleModel* handle) { return has_mapped(*handle); }))
+    return true;
   return std::ranges::any_of(handles_, has_mapped) || has_usable_handle([&](const HandleModel& handle) {
            const HandleModel::Use use = handle.get_use(process_id);
            // The shell of `sh -c 'cmd > file'` has truncated the file, but cannot finish the save.
