@@ -56,6 +56,52 @@ withholds CPU time from the virtual machine.
   15.3. That is too little to leave the default.
 - Not built: composing the tree while the data uploads, which could save one put, about 2 ms.
 
+## After the kernel stopped caching names
+
+The targets were `cp -r` and `ls -l` twice as fast as 307d16b, and a commit p99 of 20 ms on the tree of an 800 GiB file.
+All three are missed. Unless noted, figures are from an otherwise idle 32-core virtual machine whose host withheld CPU
+time unevenly, with 6 store nodes and 3 etcd members on one disk, in three alternating runs. "After" has the first three
+changes below, and read a page's inodes with 17 threads; that was taken back, since `ls -1` still took 9 s.
+
+| Change | By itself |
+|---|---|
+| A create assumes the parent's last attributes, and carries the new file's pin | One etcd request in place of three |
+| A listing reads its next page in the background | Not measured alone |
+| The system call of a lookup is read with one small `pread` | Not measured alone |
+| GETXATTR answers `EOPNOTSUPP` and not `ENOSYS` | `ls -l` of 20 files makes one ACL query in place of 20 |
+
+| | 307d16b | After |
+|---|---|---|
+| `cp -r` of 300 files of 64 KiB, files a second | 30, 46, 47 | 27, 53, 56 |
+| etcd requests per file | 6.4 to 6.7 | 4.4 to 4.6 |
+| `ls -l DIRECTORY`, 100,000 entries, s | 14.7, 12.4, 12.0 | 36.3, 34.6, 36.7 |
+| 4 KiB commit, 350,000 extents, p99 of 200, ms | 66, 25, 36 | 35, 30, 29 |
+| The same with maintenance stopped | 33, 22, 21 | 24, 29, 20 |
+
+**`cp -r`.** A file still takes six serial steps: two lookups, the create, the data put, the tree put and the commit. The
+flush alone is 8.7 ms, and the target allows about 11 for everything.
+
+**`ls -l`** had become three times as slow, and etcd was the wrong guess. With [no cached names](path-resolution.md),
+each system call costs a FUSE round trip per path component, and `ls` made two calls per entry. The second asks for an
+ACL. `ls` stops asking after one `EOPNOTSUPP`, but after `ENOSYS` the kernel answers `ENODATA` by itself. The price of
+answering is a request in each write through the page cache; 2,000 direct writes still made 2,000 requests on Linux 7.3.
+
+That last change was timed only on the shared machine, at a load average of 155 to 237, with 20,000 entries on tmpfs:
+
+| s | 307d16b | 77b3d57 |
+|---|---|---|
+| `ls -l DIRECTORY` | 3.1, 2.5, 2.9 | 3.5, 2.8, 3.4 |
+| `ls -l` inside it | 2.9, 2.7, 2.8 | 2.2, 2.5, 2.7 |
+
+To go further, the kernel must cache the names of regular files again, and etcd's JSON gateway must go: the listing
+alone takes 90 us an entry.
+
+**The commit p99** is not mainly the tree's. In the runs of 307d16b the large tree added 2 to 5 ms to the median of a
+small file, whose own p99 was 25 to 32 ms. The slowest commits were the first of a mount, and runs of neighbouring commits
+while maintenance worked on the newly fragmented file. Stopping maintenance lowered the p99 in all six runs, though in
+one hardly at all; it was also the last case of each run. The worst p99 fell in the run with the most withheld CPU time.
+Nothing was changed for it: the median is 15 to 21 ms, so the target needs fewer serial steps first.
+
 ## Left alone
 
 Small cached reads take 30 to 50 us. Page-cache handles would make them 2 us, but one such handle serializes the file's
