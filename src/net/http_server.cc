@@ -139,8 +139,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
     }
     if (phase_ == Phase::kReadHeader) stream_.release_buffers();
     waiter_.wait_for_socket(stream_.get_socket().descriptor(), *state, deadline_,
-                            [this](bool is_ready) { is_ready ? advance() : close(); });
+                            [this](bool is_ready) { is_ready || is_body_arriving() ? advance() : close(); });
   }
+
+  // A slow body may stay below the socket's low-water mark for a whole stall_timeout.
+  bool is_body_arriving() const { return phase_ == Phase::kReadBody && has_unread_input(stream_.get_socket()); }
 
   void handle_error(const Error& error) {
     if (phase_ == Phase::kHandshake) {

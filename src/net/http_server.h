@@ -41,7 +41,7 @@ struct HttpServerOptions {
   size_t max_thread_count = 16;         // Also limited to the number of cores.
   Duration handshake_timeout = std::chrono::seconds(20);
   Duration idle_timeout = std::chrono::minutes(6);    // Until the next request's header is complete.
-  Duration stall_timeout = std::chrono::seconds(30);  // For each 256 KiB of a request body, or any of a response.
+  Duration stall_timeout = std::chrono::seconds(30);  // Without progress on a request body or a response.
 };
 
 // An idle connection holds no thread and no body buffer.

@@ -111,6 +111,11 @@ Result<File> start_connect(const SocketAddress& address) {
   return socket;
 }
 
+bool has_unread_input(const File& socket) {
+  char byte = 0;
+  return recv(socket.descriptor(), &byte, 1, MSG_PEEK) > 0;
+}
+
 void discard_output_on_close(const File& socket) {
   const linger option{.l_onoff = 1, .l_linger = 0};
   setsockopt(socket.descriptor(), SOL_SOCKET, SO_LINGER, &option, sizeof option);

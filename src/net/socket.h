@@ -37,6 +37,8 @@ Result<uint16_t> get_local_port(const File& socket);
 // The socket becomes writable once check_connected() can tell the outcome.
 Result<File> start_connect(const SocketAddress& address);
 Status check_connected(const File& socket);
+// Ignores the low-water mark.
+bool has_unread_input(const File& socket);
 // Makes close() reset the connection and discard the bytes that are not sent yet.
 void discard_output_on_close(const File& socket);
 

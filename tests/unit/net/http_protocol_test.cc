@@ -64,6 +64,19 @@ TEST_F(HttpServerProtocolTest, ClosesConnectionWithStalledBody) {
   EXPECT_EQ(exchange_text("PUT / HTTP/1.1\r\ncontent-length: 10\r\n\r\nabc"), "");
 }
 
+TEST_F(HttpServerProtocolTest, SlowBodyBelowTheLowWaterMarkIsNotAStall) {
+  options_.stall_timeout = std::chrono::seconds(2);
+  start_server(echo_request);
+  BlockingStream stream(connect_socket(address_));
+  stream.send_text("PUT / HTTP/1.1\r\ncontent-length: 500025\r\n\r\n");
+  for (int count = 0; count < 25; ++count) {
+    std::this_thread::sleep_for(Duration(100));
+    stream.send_text("x");
+  }
+  stream.send_text(std::string(499'997, 'x') + "end");
+  EXPECT_TRUE(stream.receive_text("end").starts_with("HTTP/1.1 200"));
+}
+
 // Copies both ways until either side closes, in paced pieces that split TLS records.
 void relay_in_pieces(const File& first, const File& second) {
   std::array<pollfd, 2> entries = {{{first.descriptor(), POLLIN}, {second.descriptor(), POLLIN}}};
