@@ -32,12 +32,60 @@ inflates CPU times. One run each.
 | One backup | | 41 CPU-seconds, every hour |
 | Long-run use, cores | | 0.152 |
 
-The target of 0.1 core is missed, mostly by polls that do not depend on the files. With one file, the three etcd
-processes alone took 0.031; with their supervisors 0.050; with the store nodes and two mounts 0.074; and with
-maintenance 0.111. Fencing, lock expiry, space requests and the etcd space check each poll once a second.
+With 1,000,000 files (c937219, one run, load average 220), the first collection took 530 CPU-seconds in 243 s, the idle
+pause was 24,060 s, and maintenance peaked at 363 MiB. One backup took 468 CPU-seconds in 261 s, which is 0.13 core if
+taken hourly. The minute that began 10 s after the collection used 0.29 core; the cause was not examined.
 
-The hourly backup is the one cost that still grows with the files. Skipping it when nothing has changed needs a marker
-that every update writes, `chmod` and `mkdir` included, and was not built.
+## Polls
+
+Most of the steady use does not depend on the files. Four clusters with one file ran side by side for 20 s, with some
+processes stopped by SIGSTOP. CPU times are from each thread's `schedstat`, and requests from etcd's metrics.
+
+| Running | Status requests/s | Transactions/s | Cores |
+|---|---|---|---|
+| Everything | 16.8 | 12.4 | 0.163, of which etcd 0.135 |
+| All but the supervisors | 1.2 | 12.6 | 0.118 |
+| Only etcd | | | 0.047 |
+| Only etcd, with `--heartbeat-interval=150` | | | 0.043 |
+
+A request through the JSON gateway thus costs 3 to 4 ms, and the number of requests is what matters. These were reduced:
+
+| Poll | Before | After |
+|---|---|---|
+| A supervisor's status request | 250 ms | 1 s while the member knows a leader; the process is still checked every 250 ms |
+| The space check of each supervisor and of maintenance | 1 s | 5 s while the database is 512 MiB below the first threshold |
+| A store node's read of the whole placement map | 1 s | When its recovery agent sees another version, and every 10 s |
+| Fencing | 1 s | A sixtieth of `fence_timeout`, from 1 to 4 s |
+
+Both builds ran side by side, at a load average of 120 to 230, one run each. Only runs made at the same time compare: the
+earlier build's steady use with one file was between 0.111 and 0.163, depending on the load.
+
+| | Before | After |
+|---|---|---|
+| Status requests and transactions a second, 1 file | 16.7 and 12.5 | 4.6 and 9.6 |
+| Steady use, 1 file | 0.126 | 0.104 |
+| Steady use, 100,000 files, over 120 s | 0.140 | 0.104 |
+| Long-run use, 100,000 files | 0.169 | 0.135 |
+
+**The target of 0.1 core is still missed**, and no run on a quiet machine was made. Three polls stay at one second, because
+a timeout depends on each: lock expiry (30 s for a dead host's locks), space requests (a host waits 3 s for acceptance)
+and the recovery agents (a backup waits 3 s for their confirmations). An idle mount wakes 50 times a second, for 0.003
+core. A longer etcd heartbeat saves too little to justify changing elections.
+
+A cluster is not idle when its last write ends. After 25,600 files were created, four windows of 15 s used 0.9, 1.2, 0.7
+and 0.3 cores, while one more backup and one more collection finished. The next three used 0.1 to 0.2, at a resolution
+of one CPU-second per process.
+
+## The hourly backup
+
+It is the one cost that still grows with the files, and it is taken even if nothing has changed.
+
+| Proof that nothing has changed | Objection |
+|---|---|
+| etcd's revision | Heartbeats move it |
+| The marker keys of changed files | `chmod`, `mkdir` and maintenance's own updates put none |
+| A marker that every update puts | One update that omits it, or one older process, silently leaves the backup stale |
+| No backed-up key is newer than the backup, and their count is equal | Sound, but etcd loads every key to compare it, so the cost still grows with the files |
 
 ## Wrong guesses
 
@@ -47,3 +95,6 @@ programs, whose files made a collection due again and again: 0.94 cores. It now 
 A scan was quadratic, because etcd walks the whole range of a request to count its keys. Each page is now limited to the
 keys that start as those of the previous page did. At 100,000 files, a collection went from 89 to 55 CPU-seconds, but the
 two runs also differed in load and in the estimate above.
+
+The Go runtime's idle threads on 32 cores were suspected of etcd's steady use. With `GOMAXPROCS=8` the cluster used 0.167
+core, against 0.163.

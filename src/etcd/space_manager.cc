@@ -9,7 +9,6 @@
 namespace sparsefs::etcd {
 namespace {
 
-constexpr Duration kCheckInterval = std::chrono::seconds(1);
 constexpr Duration kQuotaLifetime = std::chrono::minutes(1);
 constexpr Duration kLogInterval = std::chrono::minutes(1);
 constexpr Duration kRequestTimeout = std::chrono::seconds(5);
@@ -22,7 +21,8 @@ class SpaceManager {
       : stop_token_(stop_token), http_(http), options_(options) {}
 
   void check_until_stopped() {
-    while (clock_.sleep_for(kCheckInterval, stop_token_)) {
+    Duration interval = kMinCheckInterval;
+    while (clock_.sleep_for(std::exchange(interval, kMinCheckInterval), stop_token_)) {
       const EtcdAdmin admin(http_, options_.endpoints.at(endpoint_index_));
       const auto status = admin.get_status(make_context());
       if (!status || status->leader_id == 0) {
@@ -30,6 +30,8 @@ class SpaceManager {
         continue;
       }
       schedule_.add_sample(clock_.now(), *status);
+      refresh_quota_if_expired(admin);
+      interval = get_check_interval(options_.retention, *status, quota_);
       if (options_.is_supervisor && !status->is_leader()) continue;
       if (const Status result = reclaim_space(admin, *status); !result && !stop_token_.stop_requested()) {
         log_warning("cannot reclaim space in etcd: " + result.error().message);
@@ -42,12 +44,14 @@ class SpaceManager {
     return {make_deadline(timeout), Priority::kMaintenance, stop_token_};
   }
 
+  void refresh_quota_if_expired(const EtcdAdmin& admin) {
+    if (clock_.now() < quota_expiry_) return;
+    quota_ = admin.get_quota(make_context()).value_or(quota_);
+    quota_expiry_ = clock_.now() + kQuotaLifetime;
+  }
+
   Status reclaim_space(const EtcdAdmin& admin, const EtcdMemberStatus& status) {
     static auto& compactions = get_counter("etcd_compactions", "Compactions of etcd that this process requested");
-    if (clock_.now() >= quota_expiry_) {
-      quota_ = admin.get_quota(make_context()).value_or(quota_);
-      quota_expiry_ = clock_.now() + kQuotaLifetime;
-    }
     const bool is_full = is_database_full(status, quota_);
     const auto revision = schedule_.choose_revision(clock_.now(), status, quota_);
     if (!revision && !is_full) return {};

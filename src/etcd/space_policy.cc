@@ -1,8 +1,11 @@
 #include "etcd/space_policy.h"
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <ranges>
+
+#include "base/units.h"
 
 namespace sparsefs::etcd {
 namespace {
@@ -31,6 +34,15 @@ Duration get_effective_retention(Duration retention, const EtcdMemberStatus& sta
   // Enough for the collector to read its snapshot.
   if (used_percent >= 50) return std::min<Duration>(retention, std::chrono::minutes(2));
   return retention;
+}
+
+Duration get_check_interval(Duration retention, const EtcdMemberStatus& status, uint64_t quota) {
+  constexpr Duration kMaxCheckInterval = std::chrono::seconds(5);
+  constexpr uint64_t kMaxGrowthPerInterval = 512 * kMiB;
+  if (is_database_full(status, quota) || status.used_database_size + kMaxGrowthPerInterval > quota / 2) {
+    return kMinCheckInterval;
+  }
+  return std::clamp(retention / 4, kMinCheckInterval, kMaxCheckInterval);
 }
 
 bool is_defragmentation_urgent(const EtcdMemberStatus& status, uint64_t quota) {

@@ -9,12 +9,15 @@
 // Only defragmentation shrinks the file, whose size is what the quota limits.
 namespace sparsefs::etcd {
 
+inline constexpr Duration kMinCheckInterval = std::chrono::seconds(1);
 // From this share of the quota, `sparsefs status` reports a problem.
 inline constexpr uint64_t kNearlyFullPercent = 85;
 
 bool is_database_full(const EtcdMemberStatus& status, uint64_t quota);
 // `retention` while the database has room, and less as it fills.
 Duration get_effective_retention(Duration retention, const EtcdMemberStatus& status, uint64_t quota);
+// The time until the next check of the database: longer while no write rate can make the retention shrink before it.
+Duration get_check_interval(Duration retention, const EtcdMemberStatus& status, uint64_t quota);
 // Whether the file is close to the quota, and defragmentation would shrink it.
 bool is_defragmentation_urgent(const EtcdMemberStatus& status, uint64_t quota);
 // Before 3.4.38, 3.5.23 and 3.6.5, a member that receives a snapshot while it defragments can corrupt its database.

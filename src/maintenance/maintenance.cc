@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "base/metrics.h"
@@ -17,8 +18,14 @@
 namespace sparsefs::maintenance {
 namespace {
 
-// For heartbeats, and for the requests of hosts.
+// For the requests of hosts.
 constexpr Duration kPollInterval = std::chrono::seconds(1);
+
+// A poll reads every host's registration. Two intervals stay below kMaxObservationGap, so that no time is left
+// uncounted if one poll falls between two heartbeats.
+Duration get_fencing_interval(Duration fence_timeout) {
+  return std::clamp(fence_timeout / 60, kPollInterval, HeartbeatMonitor::kMaxObservationGap * 2 / 5);
+}
 
 // Returns false if no pass was due.
 using Pass = std::function<Result<bool>()>;
@@ -102,7 +109,7 @@ Status run_maintenance(const MaintenanceOptions& options, store::StoreBackend& s
   const auto start_task = [&](const std::string& name, Duration interval, Pass run_pass) {
     tasks.push_back(start_periodic_task(name, interval, stop_token, std::move(run_pass)));
   };
-  start_task("fencing", kPollInterval, make_unconditional_pass([&] {
+  start_task("fencing", get_fencing_interval(options.fence_timeout), make_unconditional_pass([&] {
                return fence_expired_hosts(etcd, monitor, contexts.make_request_context());
              }));
   start_task("lock_expiry", metadata::LockReaper::kPassInterval,

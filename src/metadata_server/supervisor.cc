@@ -20,6 +20,8 @@ namespace sparsefs::metadata_server {
 namespace {
 
 constexpr Duration kSupervisionInterval{250};
+// A status request costs etcd milliseconds of CPU, so a member that knows a leader gets fewer.
+constexpr Duration kHealthyStatusInterval = std::chrono::seconds(1);
 constexpr Duration kRecoveryTimeout = std::chrono::minutes(30);
 constexpr int kMaxFailedStartCount = 8;
 
@@ -98,14 +100,17 @@ class Supervisor {
   }
 
   Result<etcd::EtcdMemberStatus> serve_until_defragmentation() {
-    for (;;) {
+    for (Deadline next_status_time = Deadline::min();;) {
       TRY(wait_while_running(kSupervisionInterval));
       TRY(check_recovery_request());
+      if (environment_.clock.now() < next_status_time) continue;
       auto status = self_.get_status(environment_.make_context(kProbeTimeout));
       if (!status || status->leader_id == 0) {
         TRY(check_full_stop());
       } else if (defragmentation_schedule_.claim_turn(*status)) {
         return status;
+      } else {
+        next_status_time = environment_.clock.now() + kHealthyStatusInterval;
       }
     }
   }

@@ -72,8 +72,10 @@ Result<bool> RecoveryAgent::copy_record(const std::string& cluster_id, const Cal
   const auto state = TRY(etcd_.execute(read, context));
   const etcd::KeyValue* changed_map = state.succeeded ? nullptr : state.find_key(placement);
   if (!state.succeeded && changed_map == nullptr) return false;
-  if (changed_map != nullptr && TRY(store::PlacementMap::parse(changed_map->value)).cluster_id() != cluster_id) {
-    return false;
+  if (changed_map != nullptr) {
+    const store::PlacementMap map = TRY(store::PlacementMap::parse(changed_map->value));
+    if (map.cluster_id() != cluster_id) return false;
+    placement_version_ = map.version();
   }
 
   store::RecoveryRecord record{state.revision, changed_map != nullptr ? changed_map->value : record_->placement_map};
@@ -96,13 +98,17 @@ Result<bool> RecoveryAgent::copy_record(const std::string& cluster_id, const Cal
   return true;
 }
 
-void RecoveryAgent::run_until_stopped(const std::string& cluster_id, const std::stop_token& stop_token) {
+void RecoveryAgent::run_until_stopped(store::PlacementCache& placement, const std::stop_token& stop_token) {
+  const std::string cluster_id = placement.get_map()->cluster_id();
   const auto make_context = [&] {
     return CallContext{make_deadline(kRequestTimeout), Priority::kMaintenance, stop_token};
   };
   bool was_successful = true;
   do {
     const Result<bool> has_placement_map = copy_record(cluster_id, make_context());
+    if (!has_placement_map.value_or(false) || placement_version_ != placement.get_map()->version()) {
+      placement.request_refresh();
+    }
     // After a failure, the next round repeats the offer.
     if (!has_placement_map.value_or(false)) std::ignore = offer_record_if_etcd_is_empty(make_context());
     if (!has_placement_map && was_successful && !stop_token.stop_requested()) {

@@ -2,8 +2,8 @@
 
 #include <filesystem>
 
+#include "store/cluster/membership.h"
 #include "store/cluster/node_backup_catalog.h"
-#include "store/cluster/placement.h"
 
 namespace sparsefs::store_server {
 
@@ -19,8 +19,9 @@ class RecoveryAgent {
   // then serve with that map, so that a restore can read the backup.
   Result<std::optional<store::PlacementMap>> offer_record_if_etcd_is_empty(const CallContext& context);
 
-  // Polls etcd until a stop is requested. It never copies a placement map with another ID than `cluster_id`.
-  void run_until_stopped(const std::string& cluster_id, const std::stop_token& stop_token);
+  // Polls etcd until a stop is requested. It never copies a placement map with another cluster ID than that of
+  // `placement`, which it asks to refresh after each poll that does not confirm its version.
+  void run_until_stopped(store::PlacementCache& placement, const std::stop_token& stop_token);
 
  private:
   // Returns false if etcd has no placement map with that ID.
@@ -32,6 +33,7 @@ class RecoveryAgent {
   etcd::EtcdClient unbound_etcd_;  // Also reaches an etcd cluster that `etcd_` refuses.
   std::optional<store::RecoveryRecord> record_;
   etcd::Sequence placement_revision_ = 0;  // Of `record_`, once this process has confirmed it.
+  uint64_t placement_version_ = 0;         // Of the map that the last successful poll found in etcd.
 };
 
 }  // namespace sparsefs::store_server

@@ -16,7 +16,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kRegistrationTimeout = 60s;
-constexpr Duration kPlacementPollInterval = 1s;
+// The recovery agent reports a change within a second, unless a stalled disk blocks it.
+constexpr Duration kPlacementPollInterval = 10s;
 constexpr Duration kStateRefreshInterval = 200ms;
 constexpr size_t kMaxLabelSize = 255;
 
@@ -146,9 +147,8 @@ Status run_store_node(const StoreNodeOptions& options, const net::TlsOptions& tl
   is_serving = true;
   const std::jthread scrubber(
       [&](const std::stop_token& token) { run_scrubber(*disk, options.scrub_interval, token); });
-  const std::jthread recovery_thread([&](const std::stop_token& token) {
-    recovery_agent.run_until_stopped(placement->get_map()->cluster_id(), token);
-  });
+  const std::jthread recovery_thread(
+      [&](const std::stop_token& token) { recovery_agent.run_until_stopped(*placement, token); });
   spdlog::info("store node {} serves {} fragments at {}", options.name, disk->get_usage().fragment_count,
                member.address);
   on_ready();

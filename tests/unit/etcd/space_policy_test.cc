@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/units.h"
 #include "support/manual_clock.h"
 
 namespace sparsefs::etcd {
@@ -35,6 +36,19 @@ class CompactionScheduleTest : public testing::Test {
   EtcdMemberStatus status_{.database_size = 100, .used_database_size = 100};
   CompactionSchedule schedule_{minutes(30)};
 };
+
+TEST(CheckIntervalTest, IsLongOnlyFarFromTheFirstThreshold) {
+  const auto get_interval = [](uint64_t used_size, uint64_t quota, Duration retention = minutes(30)) {
+    return get_check_interval(retention, {.database_size = used_size, .used_database_size = used_size}, quota);
+  };
+  EXPECT_EQ(get_interval(3 * kGiB, 8 * kGiB), seconds(5));
+  EXPECT_EQ(get_interval(4 * kGiB - kMiB, 8 * kGiB), seconds(1));
+  EXPECT_EQ(get_interval(0, 64 * kMiB), seconds(1));
+  EXPECT_EQ(get_interval(0, 8 * kGiB, seconds(8)), seconds(2));
+  EXPECT_EQ(get_interval(0, 8 * kGiB, seconds(0)), seconds(1));
+  EXPECT_EQ(get_check_interval(minutes(30), {.has_space_alarm = true}, 8 * kGiB), seconds(1));
+  EXPECT_EQ(get_check_interval(minutes(30), {.database_size = 8 * kGiB}, 8 * kGiB), seconds(1));
+}
 
 TEST_F(CompactionScheduleTest, KeepsLessAsTheDatabaseFills) {
   EXPECT_TRUE(run_schedule(minutes(30)).empty());
