@@ -12,12 +12,12 @@ bool OpenFileModel::may_be_discarded() const {
 }
 
 void OpenFileModel::record_change(HandleModel& handle, ProcessId process_id, ChangeKind kind, uint64_t offset,
-                                  std::optional<Bytes> contents) {
+                                  const std::optional<Bytes>& contents) {
   if (handle.is_revoked) return require_rule(!contents, "revoked", "a revoked handle accepted a change");
   require_rule(contents || host_.has_faults, "availability", "a change failed, although no fault was injected");
   handle.last_event_step = step_;
   if (contents) {
-    contents_ = *std::move(contents);
+    contents_ = *contents;
     change_offsets_.push_back(offset);
     handle.last_change = count_changes();
   }

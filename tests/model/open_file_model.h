@@ -53,7 +53,7 @@ class OpenFileModel {
 
   // `contents` is absent if the call failed. `offset` is that of the first byte that it replaces or removes.
   void record_change(HandleModel& handle, ProcessId process_id, ChangeKind kind, uint64_t offset,
-                     std::optional<Bytes> contents);
+                     const std::optional<Bytes>& contents);
   Flush begin_sync(HandleModel& handle, ProcessId process_id);
   // The caller has removed the descriptor.
   Flush begin_close(HandleModel& handle, ProcessId process_id);
