@@ -2,6 +2,7 @@
 
 import errno
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -219,7 +220,10 @@ def test_small_or_full_staging_disk_loses_no_acknowledged_byte(testbed, tmp_path
     first_revision = file.write_random(1000, 40 * MIB)
     file.fsync()
     with testbed.inject_faults(error_rate=1):
+        spilled_bytes = testbed.local.get_counter("spilled_bytes")
         write_until_failure(file, [errno.EIO, errno.ENOSPC])
+        assert testbed.local.get_counter("spilled_bytes") > spilled_bytes
+        assert shutil.disk_usage(tmp_path).free < MIB
     file.fsync()
     file.assert_contents()
     testbed.assert_history(base, first_revision, file.expected)
@@ -252,6 +256,7 @@ def test_failing_staging_disk_commits_no_wrong_byte(testbed, tmp_path):
     file, base = testbed.open_base_file()
     with testbed.stall_store("puts"):
         file.write_random(0, 40 * MIB)
+        assert testbed.local.get_counter("spilled_bytes") >= 32 * MIB
         disk.cut_power()
         write_until_failure(file, [errno.EIO])
     try:
