@@ -77,7 +77,7 @@ Status handle_rename(Server& server, fuse_req_t request, fuse_ino_t source_paren
   vfs::NameOperations& names = server.filesystem.get_name_operations();
   const metadata::EntryName source = TRY(names.make_entry_name(source_parent_id, source_name));
   const metadata::EntryName target = TRY(names.make_entry_name(target_parent_id, target_name));
-  TRY(names.rename_entry(source, target, TRY(decode_rename_flags(flags)), get_caller(request)));
+  TRY(server.filesystem.rename_entry(source, target, TRY(decode_rename_flags(flags)), get_caller(request)));
   return reply_success(request);
 }
 

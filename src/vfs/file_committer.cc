@@ -70,6 +70,11 @@ Status FileCommitter::flush_file(FileHandle& handle, const Caller& caller) {
   return handle.get_flush_controller().flush_file(handle, caller, FlushController::CutMode::kUseBarrier);
 }
 
+Status FileCommitter::flush_for_rename(KernelInode& node, const Caller& caller) {
+  const auto controller = find_controller(node);
+  return controller ? controller->flush_for_rename(caller) : Status{};
+}
+
 Status FileCommitter::close_descriptor(FileHandle& handle, const Caller& caller) {
   Status status = handle.get_flush_controller().close_descriptor(handle, caller);
   handle.mark_inactive();

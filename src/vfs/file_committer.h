@@ -41,6 +41,9 @@ class FileCommitter {
   // A flush that the caller asked for in a request that does not hold the inode lock. It includes the stores to
   // mappings. The caller must hold no lock.
   Status flush_file(FileHandle& handle, const Caller& caller);
+  // RENAME of `node` over another file, which includes the stores to mappings. The kernel holds the inode lock
+  // exclusively, and those of both directories. The caller must hold no lock.
+  Status flush_for_rename(KernelInode& node, const Caller& caller) EXCLUDES(mutex_);
   // FLUSH: every close of a descriptor, also by exec, exit and a fatal signal.
   Status close_descriptor(FileHandle& handle, const Caller& caller);
   // For a FLUSH of a process that is exiting or killed: does now what the closes of its remaining files would do.

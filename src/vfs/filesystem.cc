@@ -74,6 +74,20 @@ Status Filesystem::truncate_file(KernelInodeId id, FileHandle* handle, uint64_t 
   return opened_handle ? data_path_.truncate_file(*opened_handle, size, caller) : truncate_by_path(node, size, caller);
 }
 
+Status Filesystem::rename_entry(const EntryName& source, const EntryName& target, metadata::RenameMode mode,
+                                const Caller& caller) {
+  if (mode == metadata::RenameMode::kExchange) {
+    TRY(flush_renamed_file(source, caller));
+    TRY(flush_renamed_file(target, caller));
+  } else if (mode == metadata::RenameMode::kReplace && inodes_.find_bound_open_node(source)) {
+    // Another host may have created `target` since the kernel's lookup, so only the rename itself can tell.
+    Status status = names_.rename_entry(source, target, metadata::RenameMode::kNoReplace, caller);
+    if (!has_error_code(status, ErrorCode::kExists)) return status;
+    TRY(flush_renamed_file(source, caller));
+  }
+  return names_.rename_entry(source, target, mode, caller);
+}
+
 Result<store::StoreUsage> Filesystem::get_store_usage(const Caller& caller) {
   return convert_io_result(
       environment_.services.store.get_usage(environment_.contexts.make_caller_context(caller.stop_token)));
@@ -111,6 +125,13 @@ Result<FileHandlePointer> Filesystem::create_handle(const KernelInodePointer& no
 FileHandlePointer Filesystem::find_handle_being_opened(KernelInode& node, ThreadId thread_id) {
   FileHandlePointer handle = committer_.find_opened_handle(node, thread_id);
   return handle && !environment_.services.processes.is_truncating_by_path(thread_id) ? handle : nullptr;
+}
+
+Status Filesystem::flush_renamed_file(const EntryName& name, const Caller& caller) {
+  const KernelInodePointer node = inodes_.find_bound_open_node(name);
+  if (!node) return {};
+  data_path_.finish_cached_writes(*node, /*holds_inode_lock=*/true);
+  return committer_.flush_for_rename(*node, caller);
 }
 
 Status Filesystem::truncate_by_path(const KernelInodePointer& node, uint64_t size, const Caller& caller) {

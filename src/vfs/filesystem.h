@@ -40,6 +40,9 @@ class Filesystem {
   std::shared_ptr<DirectoryHandle> open_directory(KernelInodeId id);
   // `handle` is that of ftruncate(2), and otherwise null. The kernel holds the inode lock, so no write() is running.
   Status truncate_file(KernelInodeId id, FileHandle* handle, uint64_t size, const Caller& caller);
+  // A file that takes the name of another is flushed first, and the rename fails if that does.
+  Status rename_entry(const EntryName& source, const EntryName& target, metadata::RenameMode mode,
+                      const Caller& caller);
   Result<store::StoreUsage> get_store_usage(const Caller& caller);
 
   // Saves the unsynced changes of every open file within shutdown_timeout, and fails if some were lost. Without
@@ -53,6 +56,7 @@ class Filesystem {
   Result<FileHandlePointer> create_handle(const KernelInodePointer& node, int open_flags, bool holds_directory_lock,
                                           const Caller& caller);
   FileHandlePointer find_handle_being_opened(KernelInode& node, ThreadId thread_id);
+  Status flush_renamed_file(const EntryName& name, const Caller& caller);
   Status truncate_by_path(const KernelInodePointer& node, uint64_t size, const Caller& caller);
 
   Environment environment_;

@@ -166,6 +166,36 @@ Status FlushController::flush_file(FileHandle& handle, const Caller& caller, Cut
   return status;
 }
 
+Status FlushController::flush_for_rename(const Caller& caller) {
+  if (!inodes_.try_add_reference(*node_)) return {};
+  wait_for_pending_resolution();
+  Status status = flush_without_handle(caller);
+  inodes_.remove_reference(*node_);
+  return status;
+}
+
+Status FlushController::flush_without_handle(const Caller& caller) {
+  bool has_writable_handle = false;
+  {
+    MutexLock lock(mutex_);
+    has_writable_handle = writers_.get_handle_count() > 0;
+  }
+  // Not write_back_pages(): the barrier helper looks the file up in the root directory, which a rename may have locked.
+  if (has_writable_handle && node_->get_page_cache().may_have_cached_pages()) {
+    services_.kernel_cache.invalidate_pages(node_->get_id(), kWholeFile);
+  }
+  const auto file = inodes_.get_file(*node_);
+  FlushEpoch epoch = 0;
+  {
+    MutexLock lock(mutex_);
+    epoch = TRY(begin_flush(*file));
+  }
+  Status status = commit_changes(*file, caller, CutMode::kInodeIsLocked);
+  MutexLock lock(mutex_);
+  end_flush(epoch, status);
+  return status;
+}
+
 Status FlushController::sync_and_close(FileHandle& handle, const Caller& caller) {
   return commit_close(handle, {.process = identify_process(caller), .caller = caller}, CutMode::kInodeIsLocked);
 }
@@ -327,8 +357,12 @@ void FlushController::record_failure(FileHandle& handle, const Closer& closer, C
 
 Result<FlushEpoch> FlushController::begin_flush(FileHandle& handle) {
   TRY(handle.check_usable());
+  return begin_flush(*handle.get_file());
+}
+
+Result<FlushEpoch> FlushController::begin_flush(overlay::OpenFile& file) {
   // The caller may have seen a write fail because of the stop, so its changes are not known to be whole.
-  if (is_stopped_ && handle.get_file()->get_state().is_dirty) return make_stopped_error();
+  if (is_stopped_ && file.get_state().is_dirty) return make_stopped_error();
   const std::optional<FlushEpoch> epoch = state_.begin_flush();
   if (!epoch) return make_writeback_error();
   return *epoch;

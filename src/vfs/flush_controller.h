@@ -46,6 +46,7 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   void write_back_pages(const std::stop_token& stop_token = {}) EXCLUDES(mutex_);
   Status sync_and_close(FileHandle& handle, const Caller& caller) EXCLUDES(mutex_);
   Status flush_file(FileHandle& handle, const Caller& caller, CutMode mode) EXCLUDES(mutex_);
+  Status flush_for_rename(const Caller& caller) EXCLUDES(mutex_);
   Status close_descriptor(FileHandle& handle, const Caller& caller) EXCLUDES(mutex_);
 
   void close_held_handle(ProcessId process_id, const Caller& caller) EXCLUDES(mutex_);
@@ -86,7 +87,10 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   void record_failure(FileHandle& handle, const Closer& closer, ClosePhase phase) REQUIRES(mutex_);
 
   Result<FlushEpoch> begin_flush(FileHandle& handle) REQUIRES(mutex_);
+  Result<FlushEpoch> begin_flush(overlay::OpenFile& file) REQUIRES(mutex_);
   void end_flush(FlushEpoch epoch, const Status& status) REQUIRES(mutex_);
+  // The caller holds a reference, and the kernel the inode lock.
+  Status flush_without_handle(const Caller& caller) EXCLUDES(mutex_);
   Status commit_changes(overlay::OpenFile& file, const Caller& caller, CutMode mode) EXCLUDES(mutex_);
   // Without `cut`, these two take one at a barrier.
   Status commit_cut(overlay::OpenFile& file, std::optional<overlay::Cut> cut, const std::stop_token& stop_token)

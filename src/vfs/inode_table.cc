@@ -30,6 +30,12 @@ KernelInodePointer InodeTable::find_open_node(InodeId id) {
   return node && access_state(*node).open.file ? node : nullptr;
 }
 
+KernelInodePointer InodeTable::find_bound_open_node(const EntryName& name) {
+  MutexLock lock(mutex_);
+  const NameTable::Binding* binding = names_.find_binding(name);
+  return binding != nullptr && access_state(*binding->node).open.file ? binding->node : nullptr;
+}
+
 std::vector<KernelInodePointer> InodeTable::list_open_nodes() {
   std::vector<KernelInodePointer> open_nodes;
   MutexLock lock(mutex_);

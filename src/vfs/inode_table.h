@@ -35,6 +35,8 @@ class InodeTable {
   KernelInodePointer find_open_node(const EntryName& name) EXCLUDES(mutex_);
   // Returns the current node of the file if it is open.
   KernelInodePointer find_open_node(InodeId id) EXCLUDES(mutex_);
+  // Returns the node that the last lookup of `name` returned if it is open, also by another name.
+  KernelInodePointer find_bound_open_node(const EntryName& name) EXCLUDES(mutex_);
   std::vector<KernelInodePointer> list_open_nodes() EXCLUDES(mutex_);
   InodeState get_state(KernelInode& node) EXCLUDES(mutex_);
   Inode get_inode(KernelInode& node) EXCLUDES(mutex_);
