@@ -51,6 +51,35 @@ measurable throughput gain on eight. Sizes from 64 KiB to 1 MiB differ by less t
 of that range. Plaintext already costs about 1 CPU s/GiB, so the kernel dominates. AES-128-GCM alone runs at 11.6 GB/s
 on a core, or 0.19 CPU s/GiB for both sides.
 
+## Against Asio and Beast
+
+The hand-written stream was to stay only if it won by 10%. `micro_benchmarks --gtest_filter='TransportComparison.*'` sends
+PUTs of one fragment (1 MiB + 2 KiB) through each transport, with the same TLS settings, 16 loops per side and pooled bodies. The Asio
+side uses coroutines, keeps OpenSSL's buffers and reads bodies past Beast's parser; it has no pool or timeouts. Five
+alternating runs of 1 s at d73e3fb, on a 32-core VM whose host was overloaded, as median (minimum to maximum):
+
+| Streams | Asio, GiB/s | Ours, GiB/s | Asio, CPU s/GiB | Ours, CPU s/GiB |
+|---|---|---|---|---|
+| 1 | 0.56 (0.37-0.68) | 0.51 (0.34-0.84) | 2.81 (2.33-3.96) | 2.42 (1.61-2.92) |
+| 8 | 3.91 (2.76-4.24) | 4.98 (4.48-5.30) | 3.20 (2.95-3.90) | 2.11 (2.00-2.31) |
+| 64 | 7.33 (5.85-7.39) | 9.02 (6.86-9.86) | 3.46 (3.43-3.47) | 2.51 (2.46-2.65) |
+
+**Ours stays:** with 8 and 64 streams it moves 27% and 23% more, with 34% and 27% less CPU time. One stream shows no
+difference. On a machine with a load average of 130, ours used 21% to 30% less CPU time but moved 14% and 20% *less* with 8
+and 64 streams; the cause was not examined. Asio was not tried inside the delta cycle.
+
+## Buffers and wakeups
+
+- `SSL_MODE_RELEASE_BUFFERS` freed and allocated a buffer for each record. The buffers are now freed between messages, and
+  an idle connection still takes 35 KB.
+- Each `recv` took its batch from the process's pool, under its mutex. A thread now reuses one batch.
+- Inside a body, `SO_RCVLOWAT` wakes the receiver once per batch. The mark must allow for a partial record that OpenSSL
+  holds, or the end of a body never wakes it. The first version also took a body slower than 256 KiB per stall timeout for
+  a stall; the server now looks for unread bytes first, so a dead sender can last two timeouts.
+
+Together they saved 13% of a discarding node's CPU time in two cycles. [Neither switch that was tried alone](node-put-path.md#measurements)
+rose above the noise.
+
 ## Latency and idle connections
 
 A 100-byte request took 206 us at p50 and 521 us at p99 at a load average of 3, and 788 us and 3.9 ms during parallel
@@ -61,7 +90,7 @@ each idle one took 35 KB of server heap, and a connect, handshake and first requ
 
 - Avoiding `ssl::stream` was expected to multiply throughput. It only lowers CPU time, as above.
 - The largest profile entry was the kernel's `_raw_spin_unlock_irqrestore` in the sender, which suggested wakeups.
-  `SO_RCVLOWAT` should reduce those but gained nothing measurable, and was removed.
+  `SO_RCVLOWAT` should reduce those but gained nothing measurable here. It returned for the store nodes, as above.
 - Reno was cheaper than BBR on loopback. Congestion control is left to the host's `sysctl`: loopback says nothing about
   incast on a real network.
 - etcd 3.4.16 was assumed to serve only TLS 1.2. It negotiates 1.3, with these certificates as server, peer and client
