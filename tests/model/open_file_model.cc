@@ -145,8 +145,13 @@ void OpenFileModel::record_stop() {
 
 void OpenFileModel::permit_background_commit() {
   const size_t applied_count = count_applied_changes();
+  // A flush that ends in this step may have committed its cut first.
+  const bool may_have_only_appended =
+      has_only_appended(get_last_applied_cut()) || std::ranges::any_of(cuts_, [&](const auto& cut) {
+        return cut->end_step == kStillRunning && cut->change_count < count_changes() && has_only_appended(*cut);
+      });
   const bool commits_append = possible_death_step_ > last_sync_step_ && running_flush_count_ == 0 &&
-                              failed_close_change_ <= applied_count && has_only_appended() &&
+                              failed_close_change_ <= applied_count && may_have_only_appended &&
                               (is_stopped_ || !handles_.has_certain_living_writer(applied_count));
   if ((std::exchange(has_background_flush_, false) || commits_append) && is_dirty()) {
     add_cut();
@@ -208,8 +213,7 @@ const Cut& OpenFileModel::get_last_applied_cut() const {
   return committed_;
 }
 
-bool OpenFileModel::has_only_appended() const {
-  const Cut& base = get_last_applied_cut();
+bool OpenFileModel::has_only_appended(const Cut& base) const {
   return std::ranges::all_of(change_offsets_ | std::views::drop(base.change_count),
                              [&](uint64_t offset) { return offset >= base.contents.size(); });
 }
@@ -266,7 +270,7 @@ void OpenFileModel::check_discard(const Observation& observation) {
                "acknowledged changes are gone, although no writer died and no close failed");
   require_rule(is_stopped_ || !handles_.has_certain_living_writer(applied_count), "durable",
                "the changes of a living writer were discarded");
-  require_rule(may_have_failed_close || host_.has_faults || !has_only_appended(), "durable",
+  require_rule(may_have_failed_close || host_.has_faults || !has_only_appended(get_last_applied_cut()), "durable",
                "a pure append of a killed writer was not committed");
 
   const Cut* base = &committed_;

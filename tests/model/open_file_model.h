@@ -73,7 +73,7 @@ class OpenFileModel {
   size_t count_changes() const { return change_offsets_.size(); }
   const Cut& get_last_applied_cut() const;
   size_t count_applied_changes() const { return get_last_applied_cut().change_count; }
-  bool has_only_appended() const;
+  bool has_only_appended(const Cut& base) const;
   void add_cut();
   void record_death(HandleModel& handle, ProcessId process_id);
   void record_possible_failure(HandleModel& handle, ProcessId process_id);
