@@ -66,9 +66,11 @@ class ConditionVariable {
   // Returns false if `deadline` passed.
   bool wait_until(Mutex& mutex, Deadline deadline) REQUIRES(mutex) {
     std::unique_lock lock(mutex.mutex_, std::adopt_lock);
-    const auto status = condition_.wait_until(lock, deadline);
+    // libstdc++ converts the deadline to the system clock, which overflows for Deadline::max().
+    const Deadline bounded_deadline = std::min(deadline, make_deadline(std::chrono::hours(24)));
+    const auto status = condition_.wait_until(lock, bounded_deadline);
     lock.release();
-    return status == std::cv_status::no_timeout;
+    return status == std::cv_status::no_timeout || bounded_deadline < deadline;
   }
 
   void notify_one() { condition_.notify_one(); }

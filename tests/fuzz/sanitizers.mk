@@ -11,6 +11,8 @@ fuzz:
 # The nodes of a cluster run in the background, so their reports go to files, and any file is a failure.
 test-asan: SANITIZE = address,undefined
 test-tsan: SANITIZE = thread
+# The model of etcd restarts has one thread and no product I/O, and takes minutes when it is instrumented.
+test-asan test-tsan: export GTEST_FILTER = -*StartupModel*
 test-asan test-tsan: REPORTS = $(CURDIR)/build-$(@:test-%=%)/reports
 test-asan test-tsan:
 	rm -rf $(REPORTS) && mkdir -p $(REPORTS)
