@@ -117,3 +117,28 @@ no hint.
 
 Not done: asynchronous direct reads, because `FUSE_CAP_ASYNC_DIO` cannot be had without asynchronous writes, which a cut
 would tear; and the round trip per tensor at the start of a model's load.
+
+## Reads through the page cache, on an idle machine
+
+307d16b against 5a7df82, three alternating runs on 32 idle cores: a 2 GiB file, 4+2 on tmpfs, a new mount for each row,
+and the load generator of 307d16b on both sides. GiB/s unless the row says otherwise. The second commit also has the new
+write path, which the cycles include.
+
+| | 307d16b | 5a7df82 |
+|---|---|---|
+| Cold, one stream | 1.90, 1.87, 1.79 | 1.59, 1.62, 1.63 |
+| The same with a kernel read-ahead of 8 MiB | | 1.84, 1.85, 1.81 |
+| The same with `O_DIRECT` | 1.74, 1.67, 1.62 | 1.80, 1.81, 1.84 |
+| Cold, eight streams | 3.69, 3.38, 3.42 | 3.05, 2.90, 2.84 |
+| The same with `cache.size = 0` | 3.70, 3.41, 3.56 | 3.38, 3.38, 3.44 |
+| Downloaded again by a second read of eight streams | 45%, 43%, 26% | 0%, 0%, 0% |
+| Warm 4 KiB read from Python, µs (tmpfs: 1.0 to 1.2) | 48, 57, 54 | 1.05, 1.28, 1.08 |
+| Read-modify-write, 32 threads | 0.78, 1.38, 1.34 | 1.54, 1.55, 1.61 |
+| The same, remote profile | 0.64, 0.48, 0.70 | 0.89, 0.79, 0.65 |
+| The same, remote profile, one thread | 0.03, 0.04, 0.03 | 0.16, 0.15, 0.14 |
+| Delta cycle | 1.20, 2.86, 3.35 | 3.87, 3.99, 4.02 |
+| The same beside an open reader | 1.28, 3.12, 3.24 | 1.44, 1.66, 1.66 |
+| A mapping of a descriptor that was first read | 0.86, 0.87, 0.89 | 0.22, 0.22, 0.23 |
+
+A cold scan is 13 to 15% slower than before. A kernel read-ahead of 8 MiB wins most of that back for one stream, but it is
+also what each random page fault fetches, so it stays at 1 MiB.
