@@ -34,8 +34,8 @@ class Backups : public testing::Test, protected MemoryCluster {
 
   // Runs `action` once, inside the next store request.
   void run_in_next_request(std::function<void()> action) {
-    store.before_request = [action = std::move(action), has_run = false]() mutable {
-      if (!std::exchange(has_run, true)) action();
+    store.before_request = [action = std::move(action), has_run = std::make_shared<std::atomic<bool>>()] {
+      if (!has_run->exchange(true)) action();
       return Status();
     };
   }
