@@ -142,3 +142,7 @@ write path, which the cycles include.
 
 A cold scan is 13 to 15% slower than before. A kernel read-ahead of 8 MiB wins most of that back for one stream, but it is
 also what each random page fault fetches, so it stays at 1 MiB.
+
+The last row was a bug. Only the first page read of a handle decided whether the file was mapped, and here that was a `pread`
+of the header. Now any large page read that read-ahead has missed decides it. On 512 MiB, three alternating runs on a
+busy machine: 0.59, 0.47, 0.48 for 307d16b; 0.16, 0.13, 0.13 with the bug; 0.57, 0.48, 0.57 without it.

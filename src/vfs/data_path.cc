@@ -60,7 +60,7 @@ void DataPath::remove_handle(const FileHandle& handle) { mappable_files_.remove_
 Result<Buffer> DataPath::read_range(FileHandle& handle, ByteRange range, IoPath path, const Caller& caller) {
   TRY(handle.check_usable());
   handle.mark_accessed();
-  announce_read_call(handle, range, caller);
+  announce_read_call(handle, range, path, caller);
   if (path != IoPath::kDirect) {
     handle.get_node()->begin_page_read();
     record_page_read(handle, range, caller);
@@ -177,12 +177,13 @@ Result<uint64_t> DataPath::clone_range(FileHandle& source, ByteRange source_rang
   }
 }
 
-void DataPath::announce_read_call(FileHandle& handle, ByteRange request, const Caller& caller) {
+void DataPath::announce_read_call(FileHandle& handle, ByteRange request, IoPath path, const Caller& caller) {
   constexpr uint64_t kMinSplitRequestLength = 128 * kKiB;  // The kernel's default read-ahead.
   if (request.length < kMinSplitRequestLength) return;
   const auto file = handle.get_file();
   if (file->is_read_ahead(request)) return;
   const auto call = processes_.find_read_call_range(caller.thread_id);
+  if (!call && path == IoPath::kPageCache) file->mark_mapped();
   if (call && call->offset < request.end() && call->end() > request.end()) {
     file->announce_read({request.offset, call->end() - request.offset});
   }

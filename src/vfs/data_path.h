@@ -55,8 +55,8 @@ class DataPath {
 
  private:
   // The kernel splits a large read into requests, and sends each after the reply to the last. This tells read-ahead
-  // where the call ends.
-  void announce_read_call(FileHandle& handle, ByteRange request, const Caller& caller);
+  // where the call ends, or that the request comes from a page fault.
+  void announce_read_call(FileHandle& handle, ByteRange request, IoPath path, const Caller& caller);
   void record_page_read(FileHandle& handle, ByteRange range, const Caller& caller);
   // `bytes` are the result of a direct read at `source_offset`. The kernel has pinned the pages of the caller's buffer,
   // and still drops them on many calls. So the parts that lie in a mapping of this mount are also written to its file.

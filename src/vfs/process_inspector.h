@@ -37,8 +37,8 @@ class ProcessInspector {
  public:
   virtual ~ProcessInspector() = default;
 
-  // The range that the thread's read(2), or a variant of it, asks for; of length 0 for readv(2). Nothing in a page
-  // fault, and if unknown.
+  // The range that the thread's read(2), or a variant of it, asks for; of length 0 for readv(2) and for a thread that
+  // runs or is in another call. Nothing in a page fault, and if unknown.
   virtual std::optional<ByteRange> find_read_call_range(ThreadId thread_id) = 0;
   // Waits for the mmap lock of the process, so neither a page read nor a writeback may call it.
   // The mappings that receive `source_range` of the file that the thread is reading. Empty if unknown.

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "base/file.h"
 #include "vfs/system_call.h"
 
 namespace sparsefs::vfs {
@@ -76,8 +77,13 @@ std::optional<ByteRange> find_read_call_range(ThreadId thread_id) {
   // The kernel also reads ahead for a thread that does not wait.
   constexpr std::chrono::microseconds kSleepTimeout{200};
   const auto call = read_system_call(thread_id, kSleepTimeout);
-  const auto offset = call && is_read(*call) ? find_start_offset(thread_id, *call) : std::nullopt;
-  if (!offset) return std::nullopt;
+  if (!call && read_file(std::format("/proc/{}/syscall", thread_id))) return ByteRange{};  // It is running.
+  // A write faults if its buffer is a mapping.
+  if (!call || call->number == SystemCall::kNone || call->number == SYS_write || call->number == SYS_pwrite64) {
+    return std::nullopt;
+  }
+  const auto offset = is_read(*call) ? find_start_offset(thread_id, *call) : std::nullopt;
+  if (!offset) return ByteRange{};
   // Reading the vector needs the process's mmap lock, whose holder may wait for the page that the request fills.
   return ByteRange{*offset, is_vector_read(*call) ? 0 : call->arguments[2]};
 }

@@ -184,9 +184,12 @@ def test_hung_store_blocks_only_cold_reads(cluster, contents):
             read.result()
 
 
-def test_each_thread_faulting_through_a_mapping_gets_read_ahead(cluster, contents):
+@pytest.mark.parametrize("header_length", [0, 4 * KIB])
+def test_each_thread_faulting_through_a_mapping_gets_read_ahead(cluster, contents, header_length):
     length = 24 * MIB
     with cluster.open_cold_mount() as mount, open(mount / "model", "rb") as file:
+        check_range(file.fileno(), contents, 0, header_length)
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         cluster.set_faults(latency_ms=50)
         counters = CounterDelta(cluster, mount)
         with mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY) as mapping:
