@@ -358,7 +358,7 @@ void CheckedHost::record_change(ProcessId process_id, CheckedHandle& handle, Cha
                                 uint64_t offset, Bytes contents) {
   trace_result(status);
   handle.open_file.model.record_change(handle.model, process_id, kind, offset,
-                                       status ? std::optional(std::move(contents)) : std::nullopt);
+                                       status ? std::optional(contents) : std::nullopt);
   check_step();
 }
 
