@@ -69,3 +69,9 @@ path for kernels or users without it, and by the profile they would save about a
 
 On tmpfs, memory that the hypervisor has reclaimed also matters: first-touch faults in the store nodes took 28% of all
 CPU time in one run, and a cycle then drops to 760 to 1,600 MiB/s.
+
+## Correction
+
+The guess about memory bandwidth was wrong. At 2.2 GiB/s the cycle touched at most 91 GiB/s of memory, and 32 threads move 195
+to 298. The limits were a thread that was woken under the file's mutex, and tmpfs's inode lock in the store nodes. See
+[the write pipeline](write-pipeline.md) and [the put path](node-put-path.md).

@@ -1,0 +1,81 @@
+# Journal
+
+One entry for each key decision: the problem, the options with their numbers, and what failed. An entry describes the code at
+the time of its decision; [the manual](../README.md#documentation) describes it now.
+
+## Semantics and the kernel
+
+- [The mount's logic outside the FUSE handlers](vfs-module.md)
+- [Only a requested flush moves the head](unfinished-saves.md)
+- [Resolving every path as it is now](path-resolution.md)
+- [One kernel inode per base revision](kernel-inodes.md)
+- [Locks between hosts](file-locks.md)
+- [Mappings beside direct writes](page-cache-coherence.md)
+- [Ending a killed caller's request](killed-callers.md)
+- [Older kernels](older-kernels.md)
+
+## The write path
+
+- [The extent tree](extent-tree.md)
+- [Staging layout: reused segments, not sparse files at the file's offsets](staging-layout.md)
+- [Staging in memory, and chunks as lists of pieces](write-pipeline.md)
+- [One open file, three classes](open-file-classes.md)
+- [Pinning uncommitted trees](uncommitted-trees.md)
+- [One memory budget for all open files](write-memory.md)
+- [Reusing a chunk that is rewritten unchanged](chunk-reuse.md)
+- [Tiny writes are bound by wakeups](tiny-writes.md)
+- [Tuning the delta cycle](delta-cycle-tuning.md)
+- [Buffers in huge pages](huge-page-buffers.md)
+- [When a thread cannot start](thread-limits.md)
+- [BLAKE3 from LLVM](blake3-library.md)
+
+## Reads
+
+- [Block cache](block-cache.md)
+- [Read-ahead](read-ahead.md)
+- [Choosing a peer](peer-selection.md)
+- [The peer cache on separate machines](fleet-reads.md)
+
+## Metadata
+
+- [etcd, and its JSON gateway](etcd-choice.md)
+- [Restarting etcd when any disk may be old](etcd-restart.md)
+- [Keeping etcd under its quota](etcd-space.md)
+- [Metadata transactions: no conflicts, exactly once, few round trips](metadata-transactions.md)
+- [A delayed commit must lose to a later one, without its host's help](delayed-commits.md)
+- [The history of a name, its retention, and its cost](history-and-retention.md)
+- [Raising the format version under a running fleet](format-gate.md)
+- [Small operations](small-operations.md)
+
+## The store
+
+- [Where to encode, and the chunk size](erasure-coding.md)
+- [Placement that moves the minimum of data](placement.md)
+- [What an acknowledged put must survive](put-durability.md)
+- [When may the next node be taken down?](status-census.md)
+- [How a store node lays out its disk](store-disk-layout.md)
+- [A store node's put path](node-put-path.md)
+- [HTTP transport](http-transport.md)
+- [Hedging and overload in the chunk store](store-overload.md)
+- [The first run with 600 hosts: a hedge storm](fleet-overload.md)
+- [Repair under load](fleet-repair.md)
+- [The S3 backend](s3-backend.md)
+
+## Maintenance
+
+- [Collection](collection.md)
+- [When to collect](collection-pacing.md)
+- [Compaction](compaction.md)
+- [Compaction of histories](history-compaction.md)
+- [Backups](backups.md)
+
+## Tests, benchmarks and the build
+
+- [The history checker](history-checker.md)
+- [A model test of the mount's logic](model-test.md)
+- [Testing the semantics on live mounts](live-mount-tests.md)
+- [How the benchmark knows every byte](benchmark-oracle.md)
+- [The baseline](baseline.md)
+- [Starting, finding and stopping the nodes of a cluster](cluster-processes.md)
+- [One namespace per module](module-layout.md)
+- [Build and lint time](build-time.md)
