@@ -24,7 +24,7 @@ class ChunkUploaderTest : public testing::Test {
   }
 
   void upload_layer(const Bytes& bytes) {
-    const StagedRange write{{0, bytes.size()}, staging->try_write(bytes).value()};
+    const StagedRange write{{0, bytes.size()}, staging->write_when_free(bytes, kSmallLimits.io_timeout, {}).value()};
     uploader->enqueue_uploads(state->access([&](WriteState& locked) {
       locked.layers.write(write, {});
       locked.layers.seal_if_idle({}, true);
