@@ -98,3 +98,8 @@ two runs also differed in load and in the estimate above.
 
 The Go runtime's idle threads on 32 cores were suspected of etcd's steady use. With `GOMAXPROCS=8` the cluster used 0.167
 core, against 0.163.
+
+## On an idle machine
+
+One run of commit bfefd2d with 100,000 files and a window of 30 s: 0.124 core steady and 0.153 long-run, with a collection of 77
+CPU-seconds and a backup of 37. So the load of the other machine was not what kept the figure above 0.1.
