@@ -282,6 +282,8 @@ Status EtcdClient::check_sequence(Sequence sequence, const CallContext& context)
                     sequence, state_->options.endpoints.front());
 }
 
+uint64_t EtcdClient::get_format_version() { return state_->get_generation().generation.min_format_version; }
+
 Sequence EtcdClient::get_sequence_offset() { return state_->get_generation().generation.sequence_offset; }
 
 }  // namespace sparsefs::etcd

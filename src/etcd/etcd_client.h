@@ -25,6 +25,7 @@ class EtcdClient final : public KeyValueStore {
 
   Result<TransactionResult> execute(const Transaction& transaction, const CallContext& context) override;
   Status check_sequence(Sequence sequence, const CallContext& context) override;
+  uint64_t get_format_version() override;
 
  private:
   Sequence get_sequence_offset() override;

@@ -10,6 +10,9 @@
 
 namespace sparsefs::etcd {
 
+// The newest format version of a cluster that this program supports; metadata/format_version.h has the rules.
+inline constexpr uint64_t kSupportedFormatVersion = 3;
+
 // A linearizable store with the transactions of etcd. Thread-safe.
 class KeyValueStore {
  public:
@@ -29,6 +32,10 @@ class KeyValueStore {
 
   // Fails with kConflict unless this cluster has issued `sequence` since its last restore.
   virtual Status check_sequence(Sequence sequence, const CallContext& context) = 0;
+
+  // The cluster's format version as of the last transaction, or 1 before the first. Makes no request, so it may lag
+  // behind a rise of the version. Check it before writing a structure that an older version lacks.
+  virtual uint64_t get_format_version() = 0;
 
   // Visits every key under `prefix` in order, in pages read at `revision` (0: the revision of the first page).
   // Each page has the whole timeout of `context`.

@@ -4,9 +4,6 @@
 
 namespace sparsefs::etcd {
 
-// The newest format version of a cluster that this program supports; metadata/format_version.h has the rules.
-inline constexpr uint64_t kSupportedFormatVersion = 2;
-
 // Absent in a cluster of format version 1 that was never restored. It is outside the filesystem's prefix, which a
 // restore deletes.
 inline constexpr const char* kRestoreGenerationKey = "sparsefs-epoch";

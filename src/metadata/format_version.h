@@ -10,7 +10,8 @@
 // higher one. From then on, every etcd request of an older process fails. A process reads every version up to its own,
 // and writes a structure only if the cluster's version has it.
 //
-// To add a version, increment etcd::kSupportedFormatVersion and compare read_format_version() before each new write.
+// To add a version, increment etcd::kSupportedFormatVersion and check KeyValueStore::get_format_version() before each
+// new write.
 namespace sparsefs::metadata {
 
 std::string encode_format_version(uint64_t version);

@@ -30,6 +30,7 @@ class FaultyLink final : public etcd::KeyValueStore, public store::ChunkStore {
 
   Result<etcd::TransactionResult> execute(const etcd::Transaction& transaction, const CallContext& context) override;
   Status check_sequence(etcd::Sequence sequence, const CallContext& context) override;
+  uint64_t get_format_version() override { return etcd::kSupportedFormatVersion; }
   Status put(format::UploadId upload_id, const format::VerifiedBlocks& chunk, const CallContext& context) override;
   Result<format::VerifiedBlocks> get(const format::ChunkRef& chunk, ByteRange range,
                                      const CallContext& context) override;

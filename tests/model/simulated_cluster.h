@@ -24,6 +24,7 @@ class SimulatedCluster final : public etcd::KeyValueStore {
   Result<etcd::TransactionResult> execute(const etcd::Transaction& transaction, const CallContext& context) override
       EXCLUDES(mutex_);
   Status check_sequence(etcd::Sequence sequence, const CallContext& context) override;
+  uint64_t get_format_version() override { return etcd::kSupportedFormatVersion; }
 
   MemoryChunkStore& get_store() { return store_; }
   // Oldest first.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 
 #include "base/mutex.h"
@@ -25,7 +26,9 @@ class MemoryKeyValueStore final : public etcd::KeyValueStore {
   Result<etcd::TransactionResult> execute(const etcd::Transaction& transaction, const CallContext& context) override
       EXCLUDES(mutex_);
   Status check_sequence(etcd::Sequence sequence, const CallContext& context) override EXCLUDES(mutex_);
+  uint64_t get_format_version() override { return format_version_; }
 
+  void set_format_version(uint64_t version) { format_version_ = version; }
   void set_fault_hook(FaultHook hook) EXCLUDES(mutex_);
   // Applies them oldest first, and returns how many there were.
   size_t deliver_delayed_requests() EXCLUDES(mutex_);
@@ -43,6 +46,7 @@ class MemoryKeyValueStore final : public etcd::KeyValueStore {
   std::vector<etcd::KeyValue> read_range(const std::string& key, const std::string& range_end,
                                          etcd::Sequence revision) const REQUIRES(mutex_);
 
+  std::atomic<uint64_t> format_version_ = etcd::kSupportedFormatVersion;
   mutable Mutex mutex_;
   std::map<std::string, Versions> keys_ GUARDED_BY(mutex_);
   etcd::Sequence revision_ GUARDED_BY(mutex_) = 1;

@@ -39,6 +39,7 @@ class Host final : public etcd::KeyValueStore {
   Status check_sequence(etcd::Sequence sequence, const CallContext& context) override {
     return store_.check_sequence(sequence, context);
   }
+  uint64_t get_format_version() override { return store_.get_format_version(); }
 
   void reconnect() {
     hook = nullptr;
