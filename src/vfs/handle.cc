@@ -13,8 +13,13 @@ std::string Handle::read_control_reply(ByteRange range) {
 }
 
 FileHandle::FileHandle(KernelInodePointer node, std::shared_ptr<overlay::OpenFile> file, const Caller& opener,
-                       int open_flags, HandleMode mode)
-    : Handle(std::move(node)), file_(std::move(file)), opener_(opener), open_flags_(open_flags), mode_(mode) {
+                       int open_flags, HandleMode mode, CacheGeneration generation)
+    : Handle(std::move(node)),
+      file_(std::move(file)),
+      opener_(opener),
+      open_flags_(open_flags),
+      mode_(mode),
+      generation_(generation) {
   HandleSet& handles = get_node()->get_handles();
   MutexLock lock(handles.mutex_);
   handles.handles_.insert(this);

@@ -16,6 +16,42 @@ HandleSet::PendingOpen::~PendingOpen() {
   --handles_->active_count_;
   MutexLock lock(handles_->mutex_);
   --handles_->pending_open_count_;
+  if (is_for_writing_) --handles_->pending_writer_count_;
+}
+
+bool HandleSet::PendingOpen::try_join_generation(std::optional<CacheGeneration> generation, bool is_for_writing) {
+  MutexLock lock(handles_->mutex_);
+  generation_ = generation.value_or(handles_->generation_);
+  if (!is_for_writing) return true;
+  if (generation_ != handles_->generation_ && handles_->has_writer()) return false;
+  handles_->generation_ = generation_;
+  ++handles_->pending_writer_count_;
+  is_for_writing_ = true;
+  return true;
+}
+
+void HandleSet::retire_revoked_mappings() {
+  MutexLock lock(mutex_);
+  const bool may_have_revoked_mapping = std::ranges::any_of(handles_, [&](const FileHandle* handle) {
+    return handle->is_revoked_ && handle->is_mappable() && handle->get_generation() == generation_;
+  });
+  if (may_have_revoked_mapping && !has_writer()) generation_ = static_cast<CacheGeneration>(++retirement_count_);
+}
+
+std::set<CacheGeneration> HandleSet::list_retired_generations() {
+  std::set<CacheGeneration> generations;
+  if (retirement_count_ == 0) return generations;
+  MutexLock lock(mutex_);
+  for (const FileHandle* handle : handles_) {
+    if (!handle->is_revoked_ && handle->get_generation() != generation_) generations.insert(handle->get_generation());
+  }
+  return generations;
+}
+
+bool HandleSet::has_writer() const {
+  return pending_writer_count_ > 0 || std::ranges::any_of(handles_, [](const FileHandle* handle) {
+           return !handle->is_revoked_ && is_open_for_writing(handle->get_open_flags());
+         });
 }
 
 bool HandleSet::has_handle(const std::function<bool(const FileHandle&)>& predicate) {

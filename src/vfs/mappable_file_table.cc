@@ -3,7 +3,7 @@
 namespace sparsefs::vfs {
 
 bool MappableFileTable::add_handle(const FileHandlePointer& handle) {
-  if ((handle->get_open_flags() & O_ACCMODE) != O_RDWR) return false;
+  if (!handle->is_mappable()) return false;
   KernelInode& node = *handle->get_node();
   bool has_unaligned_clone = false;
   {
@@ -60,7 +60,11 @@ std::vector<FileHandlePointer> MappableFileTable::list_cached_files() {
   std::vector<FileHandlePointer> handles;
   MutexLock lock(mutex_);
   handles.reserve(cached_files_.size());
-  for (const KernelInodeId id : cached_files_) handles.push_back(handles_.at(id).back());
+  for (const KernelInodeId id : cached_files_) {
+    std::map<CacheGeneration, FileHandlePointer> newest_handles;
+    for (const FileHandlePointer& handle : handles_.at(id)) newest_handles[handle->get_generation()] = handle;
+    for (auto& [generation, handle] : newest_handles) handles.push_back(std::move(handle));
+  }
   return handles;
 }
 

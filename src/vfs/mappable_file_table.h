@@ -23,7 +23,7 @@ class MappableFileTable {
   bool has_page_cache_handle(const KernelInode& node) EXCLUDES(mutex_);
   // Whether any mappable file has cached pages. Takes no lock.
   bool may_have_dirty_pages() const { return cached_file_count_ > 0; }
-  // One O_RDWR handle of each mappable file that has cached pages.
+  // One O_RDWR handle for each cache generation of each mappable file that has cached pages.
   std::vector<FileHandlePointer> list_cached_files() EXCLUDES(mutex_);
 
  private:

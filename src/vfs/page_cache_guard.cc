@@ -19,6 +19,11 @@ void PageCacheGuard::record_page_read(ByteRange range) {
   mark_cached(range);
 }
 
+void PageCacheGuard::record_dropped_writeback(ByteRange range) {
+  MutexLock lock(mutex_);
+  add_bounded(deferred_, range);
+}
+
 Result<bool> PageCacheGuard::apply_direct_write(ByteRange range, const Apply& apply) {
   MutexLock lock(mutex_);
   TRY(apply(range));

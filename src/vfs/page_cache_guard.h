@@ -20,6 +20,9 @@ class PageCacheGuard {
 
   // Call before reading the bytes for the page cache.
   void record_page_read(ByteRange range) EXCLUDES(mutex_);
+  // The writeback of `range` was dropped, so the pages hold bytes that the file does not have. Defers their
+  // invalidation, which would wait for that writeback.
+  void record_dropped_writeback(ByteRange range) EXCLUDES(mutex_);
   // Returns true if the kernel may have cached part of `range`. The caller must then invalidate it before replying.
   Result<bool> apply_direct_write(ByteRange range, const Apply& apply) EXCLUDES(mutex_);
   // A write() through the page cache. The kernel has changed its pages, but may have dropped them and read them again
@@ -28,7 +31,7 @@ class PageCacheGuard {
   // Applies the parts of `range` that are current in the kernel's pages.
   Status apply_writeback(ByteRange range, const Apply& apply) EXCLUDES(mutex_);
 
-  // The ranges of cached writes that still have to be invalidated.
+  // The ranges of cached writes and dropped writebacks that still have to be invalidated.
   std::vector<ByteRange> list_deferred_invalidations() EXCLUDES(mutex_);
   void clear_deferred_invalidations() EXCLUDES(mutex_);
 
