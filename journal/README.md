@@ -44,6 +44,7 @@ the time of its decision; [the manual](../README.md#documentation) describes it 
 - [Metadata transactions: no conflicts, exactly once, few round trips](metadata-transactions.md)
 - [A delayed commit must lose to a later one, without its host's help](delayed-commits.md)
 - [The history of a name, its retention, and its cost](history-and-retention.md)
+- [Marking a revision as synced](synced-mark.md)
 - [Raising the format version under a running fleet](format-gate.md)
 - [Small operations](small-operations.md)
 

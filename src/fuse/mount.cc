@@ -95,7 +95,9 @@ Status run_mount(const MountOptions& options, const MountServices& services, con
                                           .barrier = barrier,
                                           .processes = processes,
                                           .clock = get_system_clock()};
-  vfs::Filesystem filesystem({.io_timeout = options.io_timeout, .shutdown_timeout = options.shutdown_timeout},
+  vfs::Filesystem filesystem({.io_timeout = options.io_timeout,
+                              .shutdown_timeout = options.shutdown_timeout,
+                              .is_read_only = options.read_only},
                              filesystem_services, root);
   Server server{filesystem, barrier, notifier};
   return serve_requests(server, options, mountpoint, on_ready, stop_token);

@@ -135,15 +135,15 @@ Status replace_head_revision(etcd::KeyValueStore& etcd, InodeId id, const Head& 
                              const format::Revision& replacement,
                              std::span<const std::shared_ptr<UploadPin>> upload_pins, const CallContext& context) {
   const std::string head_key = keys::format_head(id);
-  // The second round only classifies a failure, which may be the success of a resent copy.
-  for (const bool is_first_round : {true, false}) {
+  // A failure may be the success of a resent copy. An attempt is repeated only if the head was marked as synced.
+  for (etcd::Sequence attempted_revision = 0;;) {
     const auto stored = TRY(etcd.get(head_key, context));
     if (!stored) break;
     CommitRecord commit = TRY(decode_commit(*stored));
     Head& head = commit.entry.head;
     if (head.sequence == expected.sequence && head.revision == replacement) return {};
     if (head.sequence != expected.sequence || head.revision != expected.revision || commit.commit_id.empty()) break;
-    if (!is_first_round)
+    if (std::exchange(attempted_revision, stored->mod_revision) == stored->mod_revision)
       return make_error(ErrorCode::kFenced, "an upload pin of the compaction of inode {} is invalid", id);
 
     head.revision = replacement;

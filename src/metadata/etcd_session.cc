@@ -12,6 +12,7 @@
 #include "metadata/history.h"
 #include "metadata/keys.h"
 #include "metadata/pin_registry.h"
+#include "metadata/synced_mark.h"
 
 namespace sparsefs::metadata {
 namespace {
@@ -98,7 +99,13 @@ class EtcdSession final : public Session {
     registry_->set_unresolved({pin->handle->get_pin_id(), pin->create_revision, {id, head}});
     std::string history_key =
         stored.head_commit_id.empty() ? "" : keys::format_history_entry(id, stored.head_commit_id);
-    return PinnedInode{track_pin(make_base_state(*pin, id, head, std::move(history_key))), std::move(stored.inode)};
+    BasePinState state = make_base_state(*pin, id, head, std::move(history_key));
+    const auto head_key = std::ranges::find(pin->inode_keys, keys::format_head(id), &etcd::KeyValue::key);
+    if (head_key != pin->inode_keys.end() && !head.is_synced) {
+      state.record = head_key->value;
+      state.record_revision = head_key->mod_revision;
+    }
+    return PinnedInode{track_pin(std::move(state)), std::move(stored.inode)};
   }
 
   std::optional<PreparedPin> prepare_pin(InodeId new_file_id) override {
@@ -162,6 +169,24 @@ class EtcdSession final : public Session {
   Result<std::optional<CommitResult>> cancel_commit(const CommitRequest& request, const CallContext& context) override {
     const auto applied = TRY(cancel_pending_commit(make_commit_environment(), request, context));
     return applied.transform([&](const AppliedCommit& commit) { return record_commit(request, commit); });
+  }
+
+  Status mark_synced(BasePin& pin, etcd::Sequence sequence, const CallContext& context) override {
+    const auto needs_mark = [&](const BasePinState& state) {
+      return state.head.sequence == sequence && !state.head.is_synced && !state.history_key.empty();
+    };
+    if (!needs_mark(pin.get_state())) return {};  // Without waiting for a running commit.
+    return pin.run_update(context, [&]() -> Status {
+      BasePinState state = pin.get_state();
+      if (!needs_mark(state)) return {};
+      // The next commit would otherwise take the rewritten head for another host's commit.
+      observed_revision_ = TRY(mark_commit_synced(
+          etcd_, state.inode_id,
+          {.key = state.history_key, .value = state.record, .mod_revision = state.record_revision}, context));
+      state.head.is_synced = true;
+      pin.set_state(std::move(state));
+      return {};
+    });
   }
 
   bool is_compaction_pending(InodeId id) override {

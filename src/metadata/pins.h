@@ -32,6 +32,7 @@ class UploadPin {
 struct CommitResult {
   InodeId inode_id = 0;
   etcd::Sequence sequence = 0;
+  bool is_synced = false;  // As stored, which may differ from the kind of the request.
 };
 
 struct BasePinState {
@@ -51,6 +52,9 @@ struct BasePinState {
   std::string history_key;     // Of `head`. Empty for a revision that was never in a history.
   std::string last_commit_id;  // Of the commit that moved the pin to `head`, if any.
   std::optional<PendingCommit> pending_commit;
+  // The commit record of `head` as last seen, and its mod_revision. They save Session::mark_synced a read.
+  std::string record;
+  etcd::Sequence record_revision = 0;
 
   // Hold while the pin exists and no commit that this state does not reflect has moved it.
   std::vector<etcd::Compare> make_conditions() const;

@@ -19,8 +19,9 @@ struct RetentionPolicy {
   uint64_t min_draft_budget = 64 * kMiB;
 };
 
-// Returns for each entry of `history`, which is in the order of Namespace::list_history, whether `policy` keeps it. A
-// draft also expires once `keep_revisions` newer heads exist.
+// Returns for each entry of `history`, which is in the order of Namespace::list_history, whether `policy` keeps it.
+// With a `keep_revisions` of at least 2, the newest synced revision is among those kept. A draft also expires once
+// `keep_revisions` newer heads exist.
 std::vector<bool> select_retained_entries(std::span<const HistoryEntry> history, const RetentionPolicy& policy);
 
 // The cluster's number of revisions per file.

@@ -35,6 +35,7 @@ class MemorySession : public metadata::Session {
   Result<std::optional<metadata::CommitResult>> cancel_commit(const metadata::CommitRequest& request,
                                                               const CallContext& context) override;
   std::optional<metadata::PreparedPin> prepare_pin(metadata::InodeId) override { return std::nullopt; }
+  Status mark_synced(metadata::BasePin&, etcd::Sequence, const CallContext&) override { return {}; }
   bool is_compaction_pending(metadata::InodeId) override { return false; }
 
   Roots list_roots() EXCLUDES(mutex_);

@@ -21,7 +21,7 @@ Status copy_contents(const File& source, const File& target, off_t size, const s
   }
   if (errno != ENXIO) return make_system_error("lseek");
   if (ftruncate(target.descriptor(), size) != 0) return make_system_error("ftruncate");
-  return target.sync();
+  return target.sync();  // Unlike a close, it makes the revision a synced one.
 }
 
 // Between two mounts, copy_file_range would succeed by moving all the data.
