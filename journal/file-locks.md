@@ -67,3 +67,21 @@ increments succeeded and were counted, 85 to 93 for each process (one run).
   ESTALE. The release now waits for a commit that has read the key.
 - **WAL mode does not give one host the database at a time**, as the manual had said. Readers take shared locks, so a
   second host gets in. Then neither host can write, or the second finds an index that points past its copy of the log.
+
+## Locks across a metadata restore
+
+After the loss of every etcd disk, the restored cluster had no lock keys, so a second host got a lock that a running job
+held, and the job's writes to other files still succeeded. A rollback had the same result 20 s later: the keys survive it,
+but their revisions belong to the old generation, so the holder took itself for revoked and stopped its heartbeats.
+
+| Option | Why not |
+|---|---|
+| Put the keys in the backup | They are up to an hour old |
+| Only refuse locks for 20 s | It turns the fault into the documented timeout, but the job still runs and is still joined |
+| Only reclaim | A waiter polls every 50 ms and a holder sends a heartbeat every 2 s, so the waiter wins |
+| Reclaim the same keys | A host that was revoked before the loss, and never learned it, could commit over its successor |
+| A grace period, as in NFS, and new keys | Chosen |
+
+The grace period is a holder that sends no heartbeat, so it needs no clock and no new reaper, and 0.2.0 removes it too. A
+nonblocking call waits it out: `EAGAIN` for a file that nobody has locked would fail every `h5py.File`. Reclaiming ignores
+conflicts, since refusing one of two claimants would not stop its job, and a third host should wait for both.

@@ -9,6 +9,7 @@
 #include "metadata/format_version.h"
 #include "metadata/image_roots.h"
 #include "metadata/keys.h"
+#include "metadata/lock_keys.h"
 #include "metadata/records.h"
 
 namespace sparsefs::metadata {
@@ -114,6 +115,7 @@ Status finish_restore(etcd::KeyValueStore& etcd, etcd::RestoreGeneration generat
   const std::string value = etcd::encode_restore_generation(generation);
   etcd::Transaction transaction{
       {is_running}, {etcd::Put{etcd::kRestoreGenerationKey, value}, etcd::make_prefix_delete(keys::kRecoveryOffers)}};
+  transaction.on_success.emplace_back(etcd::Put{keys::kLockGracePeriod, keys::kLiveHolderValue});
   const auto stored = transaction.add_get({etcd::kRestoreGenerationKey}, etcd::Branch::kBoth);
   const auto result = TRY(etcd.execute(transaction, context));
   const etcd::KeyValue* key = result.find_key(stored);

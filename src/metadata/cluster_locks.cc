@@ -8,6 +8,7 @@
 #include "base/hash.h"
 #include "base/metrics.h"
 #include "metadata/lock_keys.h"
+#include "metadata/pins.h"
 
 namespace sparsefs::metadata {
 namespace {
@@ -22,6 +23,7 @@ constexpr std::array kLockKinds{kExclusive, kShared};
 constexpr Duration kBackgroundTimeout = std::chrono::seconds(5);
 constexpr Duration kShutdownTimeout = std::chrono::seconds(2);
 constexpr Duration kIdleHolderTimeout = std::chrono::seconds(30);
+constexpr Duration kGracePollInterval{500};
 constexpr Duration kReapingPeriod = 2 * LockReaper::kHolderTimeout;
 
 std::string format_kind_prefix(InodeId id, std::string_view kind) {
@@ -50,19 +52,13 @@ prometheus::Counter& get_revocation_counter() {
   return get_counter("lock_revocations", "Times that this host found its file locks released");
 }
 
-void mark_revoked(LockHolder& holder) {
-  if (holder.is_revoked.exchange(true)) return;
-  get_revocation_counter().Increment();
-  spdlog::error("this host lost its file locks: its heartbeats did not reach etcd for {} ms",
-                LockReaper::kHolderTimeout.count());
-}
-
 }  // namespace
 
 LockKey::~LockKey() {
-  if (is_deleted_ && !may_have_delayed_put_) return;
+  decltype(locks_.held_locks_)::node_type held_lock;  // Its reclaimed key is destroyed after the mutex is released.
   const MutexLock lock(locks_.mutex_);
-  locks_.dropped_keys_.push_back(key_);
+  held_lock = locks_.held_locks_.extract(key_);
+  if (!is_deleted_ || may_have_delayed_put_) locks_.dropped_keys_.push_back(key_);
 }
 
 ClusterLocks::ClusterLocks(etcd::KeyValueStore& etcd, Clock& clock, std::string host_name)
@@ -98,12 +94,24 @@ Result<std::unique_ptr<LockKey>> ClusterLocks::try_acquire(InodeId id, LockMode 
                                                            const CallContext& context) {
   if (wait != nullptr && !TRY(is_next_in_queue(id, mode, *wait, context))) return nullptr;
   const bool is_exclusive = mode == LockMode::kExclusive;
-  auto lock_key = TRY(
-      create_key(id, is_exclusive ? kExclusive : kShared, std::span(kLockKinds).first(is_exclusive ? 2 : 1), context));
-  if (!lock_key) {
-    const MutexLock lock(mutex_);
-    reaping_end_time_ = clock_.now() + kReapingPeriod;
+  const std::string_view kind = is_exclusive ? kExclusive : kShared;
+  const auto conflicting_kinds = std::span(kLockKinds).first(is_exclusive ? 2 : 1);
+  auto created = create_key(id, kind, conflicting_kinds, context);
+  while (has_error_code(created, ErrorCode::kWouldBlock)) {
+    start_reaping();
+    if (TRY(find_conflict(id, mode, context))) return nullptr;
+    clock_.sleep_for(kGracePollInterval, context.stop_token);
+    if (wait != nullptr) return nullptr;
+    TRY(check_context(context, "waiting for other hosts to reclaim their locks after a metadata restore"));
+    created = create_key(id, kind, conflicting_kinds, context);
   }
+  std::unique_ptr<LockKey> lock_key = TRY(std::move(created));
+  if (!lock_key) {
+    start_reaping();
+    return nullptr;
+  }
+  const MutexLock lock(mutex_);
+  held_locks_[lock_key->key_] = {id, kind, lock_key->holder_};
   return lock_key;
 }
 
@@ -113,10 +121,20 @@ Result<std::optional<LockMode>> ClusterLocks::find_conflict(InodeId id, LockMode
 
 void ClusterLocks::release(std::vector<std::unique_ptr<LockKey>> lock_keys, const CallContext& context) {
   std::erase(lock_keys, nullptr);
+  for (size_t index = lock_keys.size(); index-- > 0;) {
+    const MutexLock lock(mutex_);
+    auto held_lock = held_locks_.extract(lock_keys[index]->key_);
+    if (held_lock && held_lock.mapped().reclaimed_key) lock_keys.push_back(std::move(held_lock.mapped().reclaimed_key));
+  }
   etcd::Transaction deletion;
   for (const auto& lock_key : lock_keys) deletion.on_success.emplace_back(etcd::Delete{lock_key->key_});
   if (lock_keys.empty() || !etcd_.execute(deletion, context)) return;
   for (const auto& lock_key : lock_keys) lock_key->is_deleted_ = true;
+}
+
+void ClusterLocks::start_reaping() {
+  const MutexLock lock(mutex_);
+  reaping_end_time_ = clock_.now() + kReapingPeriod;
 }
 
 Result<std::vector<etcd::KeyValue>> ClusterLocks::read_file_locks(InodeId id, const CallContext& context) {
@@ -166,8 +184,7 @@ Result<bool> ClusterLocks::is_next_in_queue(InodeId id, LockMode mode, LockWait&
   if (entry == lock_keys.end()) {
     wait.queue_entry = TRY(create_key(id, wait.is_upgrade ? kUpgrader : kWaiter, {}, context));
   }
-  const MutexLock lock(mutex_);
-  reaping_end_time_ = clock_.now() + kReapingPeriod;
+  start_reaping();
   return false;
 }
 
@@ -184,6 +201,8 @@ Result<std::unique_ptr<LockKey>> ClusterLocks::create_key(InodeId id, std::strin
                                   {etcd::Put{key, holder->id}}};
     const auto stored_holder = transaction.add_get({holder_key}, etcd::Branch::kFailure);
     const auto stored_lock = transaction.add_get({key}, etcd::Branch::kFailure);
+    const auto grace_period = transaction.add_get({keys::kLockGracePeriod}, etcd::Branch::kFailure);
+    if (!conflicting_kinds.empty()) transaction.conditions.push_back(etcd::require_absent(keys::kLockGracePeriod));
     for (const std::string_view conflicting_kind : conflicting_kinds) {
       const std::string prefix = format_kind_prefix(id, conflicting_kind);
       const std::string own_prefix = prefix + holder->id + "/";
@@ -200,10 +219,13 @@ Result<std::unique_ptr<LockKey>> ClusterLocks::create_key(InodeId id, std::strin
     const std::vector<etcd::KeyValue>& stored = result.get_keys(stored_holder);
     if (stored.empty() || stored.front().create_revision != holder->create_revision ||
         stored.front().value != keys::kLiveHolderValue) {
-      mark_revoked(*holder);
+      TRY(record_revocation(*holder, context));
       continue;
     }
     if (result.find_key(stored_lock) != nullptr) return lock_key;
+    if (!conflicting_kinds.empty() && result.find_key(grace_period) != nullptr) {
+      return make_error(ErrorCode::kWouldBlock, "hosts are reclaiming their locks after a metadata restore");
+    }
     if (stored.front().mod_revision == heartbeat) return nullptr;
     advance_heartbeat(*holder, stored.front().mod_revision);
   }
@@ -235,10 +257,42 @@ Result<std::shared_ptr<LockHolder>> ClusterLocks::get_or_register_holder(const C
 Status ClusterLocks::send_heartbeat(LockHolder& holder, const CallContext& context) {
   const etcd::Put heartbeat{keys::format_lock_holder(holder.id), keys::kLiveHolderValue};
   const auto result = TRY(etcd_.execute({require_live_holder(holder), {heartbeat}}, context));
-  if (result.succeeded) {
-    advance_heartbeat(holder, result.revision);
+  if (!result.succeeded) return record_revocation(holder, context);
+  advance_heartbeat(holder, result.revision);
+  return {};
+}
+
+Status ClusterLocks::record_revocation(LockHolder& holder, const CallContext& context) {
+  const Status is_same_generation = etcd_.check_sequence(holder.create_revision, context);
+  if (!has_error_code(is_same_generation, ErrorCode::kConflict)) TRY(is_same_generation);
+  if (holder.is_revoked.exchange(true)) return {};
+  if (is_same_generation) {
+    get_revocation_counter().Increment();
+    spdlog::error("this host lost its file locks: its heartbeats did not reach etcd for {} ms",
+                  LockReaper::kHolderTimeout.count());
   } else {
-    mark_revoked(holder);
+    holder.is_lost_in_restore = true;
+    spdlog::warn("the metadata was restored; this host reclaims its file locks");
+  }
+  return {};
+}
+
+// A conflict does not stop it. If two hosts claim one lock, both are using it, and a third must wait for both.
+Status ClusterLocks::reclaim_locks(const CallContext& context) {
+  std::map<std::string, HeldLock> lost_locks;
+  {
+    const MutexLock lock(mutex_);
+    for (const auto& [key, held_lock] : held_locks_) {
+      if (held_lock.holder->is_lost_in_restore) lost_locks[key] = {held_lock.inode_id, held_lock.kind};
+    }
+  }
+  for (const auto& [key, lost_lock] : lost_locks) {
+    std::unique_ptr<LockKey> lock_key = TRY(create_key(lost_lock.inode_id, lost_lock.kind, {}, context));
+    const MutexLock lock(mutex_);
+    const auto held_lock = held_locks_.find(key);
+    if (!lock_key || held_lock == held_locks_.end()) continue;
+    held_lock->second.holder = lock_key->holder_;
+    std::swap(held_lock->second.reclaimed_key, lock_key);
   }
   return {};
 }
@@ -278,6 +332,7 @@ Status ClusterLocks::unregister_if_idle(const CallContext& context) {
 
 Status ClusterLocks::run_background_pass(const CallContext& context) {
   TRY(maintain_own_keys(context));
+  TRY(reclaim_locks(context));
   TRY(unregister_if_idle(context));
   {
     const MutexLock lock(mutex_);

@@ -12,6 +12,9 @@ inline constexpr std::string_view kLockHolders = "sparsefs-lock/holder/";
 inline constexpr std::string_view kFileLocks = "sparsefs-lock/file/";
 inline constexpr const char* kLiveHolderValue = "live";
 inline constexpr const char* kRevokedHolderValue = "revoked";
+// A metadata restore puts this holder, which sends no heartbeat. Until a LockReaper removes it, no new lock is granted,
+// so that hosts can reclaim theirs.
+inline constexpr const char* kLockGracePeriod = "sparsefs-lock/holder/metadata-restore";
 
 // A lock key is "<kFileLocks><inode>/<kind>/<holder ID>/<number>", and its value is the holder ID.
 inline std::string format_file_locks(InodeId id) { return std::format("{}{:016x}/", kFileLocks, id); }

@@ -38,6 +38,11 @@ Status LockReaper::run_pass(const CallContext& context) {
 // the removal if this one stops.
 Status LockReaper::remove_holder(const etcd::KeyValue& holder, const CallContext& context) {
   static auto& revoked_count = get_counter("revoked_lock_holders", "Hosts that lost their file locks to a timeout");
+  if (holder.key == keys::kLockGracePeriod) {
+    TRY(etcd_.execute({{etcd::require_mod_revision(holder.key, holder.mod_revision)}, {etcd::Delete{holder.key}}},
+                      context));
+    return {};
+  }
   const std::string holder_id = holder.key.substr(keys::kLockHolders.size());
   if (holder.value != keys::kRevokedHolderValue) {
     const etcd::Transaction revocation{{etcd::require_mod_revision(holder.key, holder.mod_revision)},
