@@ -29,3 +29,21 @@ ignores waiters. History links are not: an old collector would retry for ever on
 
 `test_upgrade.py` upgrades a cluster of the real old binary node by node while both mounts commit to one file, and finds
 every acknowledged revision afterwards. Its paused old mount fails with the message above when it resumes.
+
+## Version 3: only the previous release runs alongside
+
+Running beside 307d16b needed a second behaviour in commits, renames, backups and task health, and a read of `format` in
+every namespace update and contended commit. All of it is deleted, and so is the unterminated string, which is now only
+read. The version rises to 2 unconditionally, and to 3 once everybody supports it.
+
+Refusing to start while a process of version 1 is registered looked safer. But a killed one stays registered until
+maintenance fences it, and a stopped store node stays in the placement map, so an offline upgrade could never begin.
+
+Two faults came from steps that were separate:
+
+- The filesystem's ID was written by one function and the version by another. A backup called only the second, which
+  created `sparsefs-epoch` without an ID, and the first then saw the key and did nothing. After a later loss of etcd,
+  running mounts answered ENOENT. The rise now writes both, and adds the ID to a cluster that was left without one.
+- A client learns the version from its next transaction, so the mount that raised it still saw the old one. The rise now
+  ends with a read. The first store node of a new cluster sets the version too, or the nodes would see version 1 for up
+  to a second after the first mount.

@@ -5,8 +5,6 @@
 #include <print>
 
 #include "base/metrics.h"
-#include "metadata/format_version.h"
-#include "metadata/keys.h"
 #include "support/etcd_fixture.h"
 
 namespace sparsefs::metadata {
@@ -14,9 +12,8 @@ namespace {
 
 class CommitBenchmark : public MetadataTest {
  protected:
-  // Each host commits `commit_count` times on one pin, and all start together. Version 1 uses compare-and-swap.
-  void measure_commits(uint64_t format_version, size_t host_count, size_t commit_count, size_t file_count) {
-    unwrap(etcd.execute({.on_success = {etcd::Put{keys::kFormat, encode_format_version(format_version)}}}, context));
+  // Each host commits `commit_count` times on one pin, and all start together.
+  void measure_commits(size_t host_count, size_t commit_count, size_t file_count) {
     std::vector<InodeId> ids(file_count);
     for (InodeId& id : ids) id = create(kRootInodeId, generate_random_id()).id;
     const auto session = start_host(etcd, "host");
@@ -38,22 +35,20 @@ class CommitBenchmark : public MetadataTest {
     }
     threads.clear();
     std::ranges::sort(latencies);
-    std::println("version {}, {} hosts, {} files: p50 {:.0f} ms, max {:.0f} ms, {:.2f} waiter writes per commit",
-                 format_version, host_count, file_count, latencies[latencies.size() / 2], latencies.back(),
+    std::println("{} hosts, {} files: p50 {:.0f} ms, max {:.0f} ms, {:.2f} waiter writes per commit", host_count,
+                 file_count, latencies[latencies.size() / 2], latencies.back(),
                  (collect_metric_totals()["commit_waits"] - initial_wait_count) / latencies.size());
   }
 };
 
 TEST_F(CommitBenchmark, Burst) {
-  measure_commits(2, 600, 1, 600);
-  measure_commits(2, 600, 1, 1);
-  measure_commits(1, 600, 1, 1);
+  measure_commits(600, 1, 600);
+  measure_commits(600, 1, 1);
 }
 
 TEST_F(CommitBenchmark, Loop) {
-  measure_commits(2, 32, 30, 32);
-  measure_commits(2, 32, 30, 1);
-  measure_commits(1, 32, 30, 1);
+  measure_commits(32, 30, 32);
+  measure_commits(32, 30, 1);
 }
 
 }  // namespace

@@ -17,6 +17,8 @@ struct RestoreGeneration {
   uint64_t min_format_version = 1;  // Every request of a client that supports less fails.
   std::string random_id;            // Distinguishes the first generations of two filesystems. Empty after a restore.
 
+  // A client that knows a generation without an identity follows any other.
+  bool has_identity() const { return sequence_offset != 0 || !random_id.empty(); }
   bool may_follow(const RestoreGeneration& previous) const {
     if (sequence_offset != previous.sequence_offset) return sequence_offset > previous.sequence_offset;
     return random_id == previous.random_id || previous.random_id.empty();

@@ -76,12 +76,7 @@ Status BackupManager::release_automatic_backup(metadata::Session& session) {
 Result<ImageRoot> BackupManager::take_backup(metadata::Session& session, ImageRoot prototype,
                                              const std::filesystem::path& path, bool& is_store_full) {
   const CallContext context = contexts_.make_request_context();
-  // An older collector would delete the backup's chunks.
-  if (const auto format = TRY(metadata::raise_format_version(etcd_, context));
-      format.version < metadata::kMinImageRootFormatVersion) {
-    return make_error(ErrorCode::kUnsupported, "a backup retains no file data until {} is upgraded",
-                      format.outdated_processes.at(0));
-  }
+  TRY(metadata::raise_format_version(etcd_, context));
   // Fails if the store is not this cluster's, or does not list the last backup yet, so that backups cannot pile up.
   TRY(catalog_.publish_backups(TRY(list_backups()), context));
   const std::shared_ptr<metadata::UploadPin> pin = TRY(session.create_upload_pin(context));

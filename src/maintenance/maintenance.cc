@@ -11,7 +11,6 @@
 #include "maintenance/repair_task.h"
 #include "maintenance/task_health.h"
 #include "metadata/etcd_session.h"
-#include "metadata/filesystem_binding.h"
 #include "metadata/format_version.h"
 #include "metadata/lock_reaper.h"
 
@@ -70,8 +69,6 @@ void wait_for_filesystem(etcd::KeyValueStore& etcd, Duration interval, const Mai
 }
 
 Status upgrade_format(etcd::KeyValueStore& etcd, const CallContext& context) {
-  TRY(metadata::read_format_version(etcd, context));
-  TRY(metadata::bind_filesystem(etcd, context));
   TRY(metadata::raise_format_version(etcd, context));
   return {};
 }

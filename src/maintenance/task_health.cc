@@ -9,8 +9,6 @@ void TaskHealth::record_success() {
 }
 
 void TaskHealth::record_failure(const Error& error) {
-  // Backups wait for the end of a rolling upgrade, each step of which waits for a healthy status.
-  if (error.code == ErrorCode::kUnsupported) return;
   if (!first_failure_time_) first_failure_time_ = clock_.now();
   if (clock_.now() - *first_failure_time_ < kMaxFailureDuration) return;
   set_problem(task_name_, std::format("the task \"{}\" keeps failing: {}", task_name_, error.message));

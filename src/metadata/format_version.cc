@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/hash.h"
 #include "etcd/etcd_gateway.h"
 #include "metadata/keys.h"
 #include "metadata/records.h"
@@ -16,7 +17,7 @@ std::unexpected<Error> make_no_filesystem_error() {
   return make_error(ErrorCode::kNotFound, "the etcd cluster holds no filesystem: it was never mounted");
 }
 
-// A process that announces nothing predates the announcements.
+// The registration that a killed process of version 1 has left announces nothing.
 Result<uint64_t> decode_announced_version(const etcd::KeyValue& key) {
   return etcd::decode_json(key.value, key.key,
                            [](const etcd::Json& json) { return json.value("format_version", uint64_t{1}); });
@@ -49,7 +50,7 @@ class FormatSnapshot {
     if (const etcd::KeyValue* key = result.find_key(generation)) {
       snapshot.generation_ = TRY(etcd::decode_restore_generation(key->value));
     }
-    if (snapshot.is_current()) return snapshot;
+    if (snapshot.generation_.min_format_version == kSupportedFormatVersion) return snapshot;
     TRY(snapshot.add_outdated_hosts(etcd, context));
     if (const etcd::KeyValue* key = result.find_key(placement)) {
       TRY(snapshot.add_outdated_store_nodes(etcd, *key, context));
@@ -58,8 +59,13 @@ class FormatSnapshot {
   }
 
   const FormatState& get_state() const { return state_; }
-  bool is_current() const {
-    return std::min(state_.version, generation_.min_format_version) == kSupportedFormatVersion;
+  uint64_t get_target_version() const {
+    if (state_.outdated_processes.empty()) return kSupportedFormatVersion;
+    return std::max({kMinWritableFormatVersion, state_.version, generation_.min_format_version});
+  }
+  bool needs_raise() const {
+    return std::min(state_.version, generation_.min_format_version) < get_target_version() ||
+           !generation_.has_identity();
   }
 
   // Applies unless a process has registered since the snapshot.
@@ -71,10 +77,11 @@ class FormatSnapshot {
     has_no_new_host.target = etcd::Compare::Target::kCreateRevision;
     has_no_new_host.range_end = etcd::get_prefix_end(keys::kHosts);
     etcd::RestoreGeneration generation = generation_;
-    generation.min_format_version = kSupportedFormatVersion;
+    generation.min_format_version = get_target_version();
+    if (!generation.has_identity()) generation.random_id = generate_random_id();
     return {{etcd::require_present(keys::kFormat), require_unchanged(keys::kFormat),
              require_unchanged(etcd::kRestoreGenerationKey), require_unchanged(keys::kStorePlacement), has_no_new_host},
-            {etcd::Put{keys::kFormat, encode_format_version(kSupportedFormatVersion)},
+            {etcd::Put{keys::kFormat, encode_format_version(get_target_version())},
              etcd::Put{etcd::kRestoreGenerationKey, etcd::encode_restore_generation(generation)}}};
   }
 
@@ -127,7 +134,13 @@ Result<uint64_t> read_format_version(etcd::KeyValueStore& etcd, const CallContex
 Status announce_store_version(etcd::KeyValueStore& etcd, const std::string& node_name, const CallContext& context) {
   const etcd::Put announcement{std::string(keys::kStoreVersions) + node_name,
                                etcd::Json{{"format_version", kSupportedFormatVersion}}.dump()};
-  TRY(etcd.execute({.on_success = {announcement}}, context));
+  const etcd::Put first_generation{etcd::kRestoreGenerationKey,
+                                   etcd::encode_restore_generation({.min_format_version = kSupportedFormatVersion})};
+  TRY(etcd.execute({.conditions = {etcd::require_absent(etcd::kRestoreGenerationKey),
+                                   etcd::require_absent(keys::kFormat), etcd::require_absent(keys::kStorePlacement)},
+                    .on_success = {announcement, first_generation},
+                    .on_failure = {announcement}},
+                   context));
   return {};
 }
 
@@ -138,12 +151,13 @@ Result<FormatState> read_format_state(etcd::KeyValueStore& etcd, const CallConte
 Result<FormatState> raise_format_version(etcd::KeyValueStore& etcd, const CallContext& context) {
   for (net::Backoff backoff;;) {
     const FormatSnapshot snapshot = TRY(FormatSnapshot::read(etcd, context));
-    if (snapshot.is_current() || !snapshot.get_state().outdated_processes.empty()) return snapshot.get_state();
+    if (!snapshot.needs_raise()) return snapshot.get_state();
+    // After a success, the client learns the new generation from the next read.
     if (TRY(etcd.execute(snapshot.make_raise(), context)).succeeded) {
-      spdlog::info("the cluster now has format version {}", kSupportedFormatVersion);
-      return FormatState{kSupportedFormatVersion};
+      spdlog::info("the cluster now has format version {}", snapshot.get_target_version());
+    } else if (!backoff.wait(context)) {
+      return make_error(ErrorCode::kUnavailable, "timeout in raising the format version");
     }
-    if (!backoff.wait(context)) return make_error(ErrorCode::kUnavailable, "timeout in raising the format version");
   }
 }
 

@@ -14,13 +14,18 @@
 // new write.
 namespace sparsefs::metadata {
 
+// This process writes the structures of this version unconditionally, so no process that supports less may run beside
+// it.
+inline constexpr uint64_t kMinWritableFormatVersion = 2;
+
 std::string encode_format_version(uint64_t version);
 // Decodes the value of keys::kFormat. Fails with kUnsupported if this process does not support that version.
 Result<uint64_t> decode_format_version(std::string_view value);
 // Fails with kNotFound until the first mount has created the filesystem. Only a metadata restore lowers the version.
 Result<uint64_t> read_format_version(etcd::KeyValueStore& etcd, const CallContext& context);
 
-// A store node calls this before it joins the placement map. Hosts announce their version in their registration.
+// A store node calls this before it joins the placement map. The first node of a new cluster thereby sets the
+// cluster's version. Hosts announce their version in their registration.
 Status announce_store_version(etcd::KeyValueStore& etcd, const std::string& node_name, const CallContext& context);
 
 struct FormatState {
@@ -30,7 +35,9 @@ struct FormatState {
 };
 
 Result<FormatState> read_format_state(etcd::KeyValueStore& etcd, const CallContext& context);
-// Raises the version to that of this process, unless a registered process is outdated. Returns the state afterwards.
+// Raises the version to that of this process, or to kMinWritableFormatVersion if a registered process is outdated. It
+// also gives the filesystem an ID if it has none, so that no running client accepts an empty or a foreign etcd cluster
+// in its place. Returns the state afterwards, which `etcd.get_format_version()` then reflects.
 Result<FormatState> raise_format_version(etcd::KeyValueStore& etcd, const CallContext& context);
 
 }  // namespace sparsefs::metadata

@@ -10,7 +10,6 @@
 // keys can be read at that sequence for as long as needed. A pending root lapses with the upload pin of its image.
 namespace sparsefs::metadata {
 
-inline constexpr uint64_t kMinImageRootFormatVersion = 2;
 inline constexpr std::string_view kBackupRootPrefix = "backup/";
 
 struct ImageRoot {

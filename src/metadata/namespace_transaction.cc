@@ -4,7 +4,6 @@
 
 #include <ranges>
 
-#include "metadata/format_version.h"
 #include "metadata/keys.h"
 
 namespace sparsefs::metadata {
@@ -38,11 +37,8 @@ Status validate_name(const std::string& name) {
 
 Result<etcd::TransactionResult> NamespaceTransaction::read_snapshot(etcd::Transaction read) {
   for (etcd::Operation& get : read.on_success) std::get<etcd::Get>(get).revision = revision_;
-  if (revision_ != 0) return etcd_.execute(read, context_);
-  const auto format = read.add_get({keys::kFormat});
   auto result = TRY(etcd_.execute(read, context_));
-  revision_ = result.revision;
-  if (const etcd::KeyValue* key = result.find_key(format)) format_version_ = TRY(decode_format_version(key->value));
+  if (revision_ == 0) revision_ = result.revision;
   return result;
 }
 
@@ -175,8 +171,7 @@ Status NamespaceTransaction::drop_link(Inode& inode, InodeId successor_id) {
     add_write(etcd::Delete{keys::format_subdirectory(inode.parent, inode.id)});
   }
   inode.link_count = S_ISDIR(inode.mode) ? 0 : inode.link_count - 1;
-  // A collector of version 1 would never free the history of a removed inode.
-  if (S_ISREG(inode.mode) && successor_id != 0 && format_version_ >= 2) {
+  if (S_ISREG(inode.mode) && successor_id != 0) {
     TRY(inode.link_count == 0 ? link_history(inode.id, successor_id) : copy_history(inode.id, successor_id));
     add_write(etcd::Put{keys::format_change(successor_id)});
   } else if (S_ISREG(inode.mode) && inode.link_count == 0) {

@@ -66,7 +66,6 @@ class NamespaceTransaction {
   std::map<EntryName, std::optional<EntryRecord>> entries_;
   std::map<InodeId, Inode> inodes_;
   std::map<InodeId, std::vector<etcd::KeyValue>> history_links_;
-  uint64_t format_version_ = 1;
   std::set<InodeId> changed_directories_;
   std::vector<etcd::Compare> conditions_;
   std::vector<etcd::Operation> writes_;

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -15,7 +16,7 @@ from support.live_mounts import IsolatedCluster
 from support.maintenance_support import collect_garbage, replace_file, run_fsck
 
 PREVIOUS_BINARY = Path(os.environ.get("SPARSEFS_PREVIOUS_BINARY", ""))
-REFUSAL = "the metadata has format version 2, and this sparsefs supports up to 1"
+REFUSAL = "the metadata has format version 3, and this sparsefs supports up to 2"
 
 pytestmark = pytest.mark.skipif(not PREVIOUS_BINARY.is_file(), reason="run `make test-upgrade`")
 
@@ -77,28 +78,26 @@ def test_rolling_upgrade_loses_nothing_and_raises_the_version_last(old_cluster):
             cluster.restart(name)
 
     revisions = run_under_load(cluster, [0, 1], upgrade_servers)
-    # The old maintenance process has the only copy of its keep_revisions.
-    assert collect_garbage(cluster)["keep_revisions"] is None
     revisions += run_under_load(cluster, [1], lambda: cluster.restart("mount-0"))
     revisions += run_under_load(cluster, [0, 1], lambda: cluster.restart("maintenance-0"))
-    assert get_format(cluster) == {"version": 1, "outdated_processes": ["host mount-1", "store node store-2"]}
+    assert get_format(cluster) == {"version": 2, "outdated_processes": ["host mount-1", "store node store-2"]}
     for contents in (b"first", b"second"):
         replace_file(first / "replaced", contents)
-    assert list_revisions(cluster, second / "replaced") == [b"second"]
+    assert list_revisions(cluster, second / "replaced") == [b"second", b"first"]
 
     revisions += run_under_load(cluster, [0], lambda: cluster.restart("mount-1"))
-    assert get_format(cluster) == {"version": 1, "outdated_processes": ["store node store-2"]}
+    assert get_format(cluster) == {"version": 2, "outdated_processes": ["store node store-2"]}
 
     def finish_upgrade():
         cluster.restart("store-2")
-        wait_until(lambda: get_format(cluster)["version"] == 2, "format version 2")
+        wait_until(lambda: get_format(cluster)["version"] == 3, "format version 3")
 
     revisions += run_under_load(cluster, [0, 1], finish_upgrade)
     replace_file(second / "replaced", b"third")
     assert collect_garbage(cluster)["keep_revisions"] == 100_000
     with cluster.open_cold_mount() as mount:
         assert sorted(list_revisions(cluster, mount / "model")) == sorted(revisions)
-        assert list_revisions(cluster, mount / "replaced") == [b"third", b"second"]
+        assert list_revisions(cluster, mount / "replaced") == [b"third", b"second", b"first"]
     wait_until(lambda: not run_fsck(cluster), "full redundancy")
 
 
@@ -111,20 +110,29 @@ def test_old_processes_refuse_an_upgraded_cluster(old_cluster):
     cluster.pause("mount-1")
     cluster.restart("store-0", "store-1", "store-2", "mount-0")
     cluster.restart("maintenance-0", config={"maintenance.fence_timeout": "30s"})
-    wait_until(lambda: get_format(cluster)["version"] == 2, "the fencing of the paused mount")
+    wait_until(lambda: get_format(cluster)["version"] == 3, "the fencing of the paused mount")
     cluster.resume("mount-1")
     with pytest.raises(OSError, match="Input/output error"):
         os.close(descriptor)
     assert REFUSAL in cluster.read_node_log("mount-1")
     assert (first / "model").read_bytes() == b"before"
+    contents = os.urandom(5 << 20)
+    (first / "after").write_bytes(contents)
 
     for command in ("gc", "fsck"):
         result = run_sparsefs(command, "--config", cluster.config_path, binary=PREVIOUS_BINARY, check=False)
         assert (result.returncode, REFUSAL in result.stderr) == (1, True), result.stderr
     cluster.kill("mount-1", signal.SIGKILL)
     for name in ("mount-0", "store-0", "maintenance-0"):
+        log_offset = len(cluster.read_node_log(name))
         result = restart_with_old_binary(cluster, name, check=False)
-        assert (result.returncode, REFUSAL in cluster.read_node_log(name)) == (1, True), result.stderr
+        log = cluster.read_node_log(name)[log_offset:]
+        assert (result.returncode, REFUSAL in log) == (1, True), log
+        # An operator who followed such advice would destroy data of the newer format.
+        assert not re.search(r"\b(remove|delete|damaged|corrupt)\b", log), log
+    cluster.restart("store-0", "mount-0")
+    assert compute_digest((first / "after").read_bytes()) == compute_digest(contents)
+    wait_until(lambda: not run_fsck(cluster), "full redundancy")
 
 
 def test_old_mount_reads_what_a_new_one_stores_while_a_store_node_is_down():

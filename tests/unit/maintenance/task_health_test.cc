@@ -26,15 +26,5 @@ TEST(TaskHealthTest, OnlyAnUninterruptedSeriesOfFailuresIsAProblem) {
   EXPECT_TRUE(list_problems().empty());
 }
 
-TEST(TaskHealthTest, WaitingForAnUpgradeIsNoProblem) {
-  ManualClock clock;
-  TaskHealth health("backup", clock);
-  for (int pass = 0; pass < 2; ++pass) {
-    health.record_failure({ErrorCode::kUnsupported, "host a is not upgraded"});
-    clock.advance(TaskHealth::kMaxFailureDuration);
-  }
-  EXPECT_TRUE(list_problems().empty());
-}
-
 }  // namespace
 }  // namespace sparsefs::maintenance

@@ -1,7 +1,6 @@
 #include <deque>
 #include <random>
 
-#include "metadata/format_version.h"
 #include "metadata/keys.h"
 #include "metadata/pin_registry.h"
 #include "support/etcd_fixture.h"
@@ -129,16 +128,6 @@ TEST_F(CommitOrderTest, DelayedRequestOfAnIsolatedHostNeverReplacesALaterCommit)
     EXPECT_FALSE(isolated.deliver_delayed_request());
     EXPECT_EQ(get_head().sequence, sequence);
   }
-}
-
-TEST_F(CommitOrderTest, DelayedRequestNeverReplacesACommitOfAHostThatIgnoresWaiters) {
-  unwrap(store.execute({.on_success = {etcd::Put{keys::kFormat, encode_format_version(1)}}}, context));
-  const CommitRequest request = open_file(host);
-  commit_from_new_host();
-  delay_commit(host, request, 2);
-  const std::string head_key = keys::format_head(id);
-  unwrap(store.execute({.on_success = {etcd::Put{head_key, unwrap(store.get(head_key, context))->value}}}, context));
-  EXPECT_FALSE(host.deliver_delayed_request());
 }
 
 TEST_F(CommitOrderTest, CancelledRequestNeverAppliesAndCanBeSentAgain) {

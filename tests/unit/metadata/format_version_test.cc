@@ -12,11 +12,17 @@ class FormatVersionTest : public testing::Test {
   void put_key(const std::string& key, const std::string& value) {
     unwrap(store.execute({.on_success = {etcd::Put{key, value}}}, context));
   }
-  void register_old_host() { put_key(keys::format_host("old"), R"({"name":"gpu-7","peer_address":""})"); }
+  void register_old_host() {
+    put_key(keys::format_host("old"), R"({"name":"gpu-7","peer_address":"","format_version":2})");
+  }
   void unregister_old_host() {
     unwrap(store.execute({.on_success = {etcd::Delete{keys::format_host("old")}}}, context));
   }
   FormatState raise_version() { return unwrap(raise_format_version(store, context)); }
+  etcd::RestoreGeneration read_generation() {
+    return unwrap(
+        etcd::decode_restore_generation(unwrap(store.get(etcd::kRestoreGenerationKey, context)).value().value));
+  }
 
   const CallContext context = make_context();
   MemoryKeyValueStore store;
@@ -29,9 +35,9 @@ TEST_F(FormatVersionTest, RisesOnlyWhenEveryHostAndStoreNodeSupportsIt) {
   const auto session = unwrap(start_session(store, {"new"}, context));
   EXPECT_EQ(raise_version().outdated_processes, (std::vector<std::string>{"host gpu-7", "store node a"}));
   unregister_old_host();
-  EXPECT_EQ(raise_version().version, 1);
+  EXPECT_EQ(raise_version().version, 2);
   unwrap(announce_store_version(store, "a", context));
-  EXPECT_EQ(unwrap(read_format_state(store, context)).version, 1);
+  EXPECT_EQ(unwrap(read_format_state(store, context)).version, 2);
   EXPECT_EQ(raise_version().version, etcd::kSupportedFormatVersion);
   EXPECT_EQ(unwrap(read_format_version(store, context)), etcd::kSupportedFormatVersion);
 }
@@ -44,7 +50,44 @@ TEST_F(FormatVersionTest, ProcessThatRegistersJustBeforeTheRisePreventsIt) {
     if (!transaction.conditions.empty()) register_old_host();
     return MemoryKeyValueStore::Fault::kNone;
   });
-  EXPECT_EQ(raise_version().version, 1);
+  EXPECT_EQ(raise_version().version, 2);
+}
+
+TEST_F(FormatVersionTest, VersionOneRisesDespiteTheRegistrationOfAKilledHost) {
+  put_key(keys::kFormat, encode_format_version(1));
+  put_key(keys::format_host("killed"), R"({"name":"gpu-7","peer_address":""})");
+  EXPECT_EQ(raise_version().version, kMinWritableFormatVersion);
+  EXPECT_EQ(read_generation().min_format_version, kMinWritableFormatVersion);
+  EXPECT_FALSE(read_generation().random_id.empty());
+}
+
+TEST_F(FormatVersionTest, FilesystemThatAnUpgradeLeftWithoutAnIdGetsOneAndKeepsIt) {
+  put_key(keys::kFormat, encode_format_version(2));
+  put_key(etcd::kRestoreGenerationKey,
+          "\"upgrade it\n"
+          R"({"is_restoring":false,"min_format_version":2,"sequence_offset":0})");
+  register_old_host();
+  EXPECT_EQ(raise_version().version, 2);
+  const std::string random_id = read_generation().random_id;
+  EXPECT_FALSE(random_id.empty());
+  unregister_old_host();
+  EXPECT_EQ(raise_version().version, etcd::kSupportedFormatVersion);
+  EXPECT_EQ(read_generation().random_id, random_id);
+}
+
+TEST_F(FormatVersionTest, FirstProcessOfANewClusterSeesTheNewestVersion) {
+  for (const bool is_store_node : {false, true}) {
+    TestEtcd private_server;
+    private_server.start();
+    etcd::EtcdClient client(*private_server.http, {{private_server.options.client_address}});
+    if (is_store_node) {
+      unwrap(announce_store_version(client, "a", context));
+      unwrap(client.get(keys::kStorePlacement, context));
+    } else {
+      unwrap(Namespace::open(client, context));
+    }
+    EXPECT_EQ(client.get_format_version(), etcd::kSupportedFormatVersion);
+  }
 }
 
 TEST_F(FormatVersionTest, RunningClientFailsOnceTheVersionExceedsItsOwn) {

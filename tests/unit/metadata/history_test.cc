@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "metadata/backup.h"
-#include "metadata/format_version.h"
 #include "metadata/history_trimmer.h"
 #include "metadata/keys.h"
 #include "support/etcd_fixture.h"
@@ -161,13 +160,6 @@ TEST_F(HistoryTest, ReplacedFileWithAnotherNameLeavesItsHistoryUnderBoth) {
   rename("backup", "model");
   trim(4);
   EXPECT_EQ(list_history("model"), (Numbers{4, 2, 1, 3}));
-}
-
-TEST_F(HistoryTest, RenameLeavesNothingThatACollectorOfVersionOneCannotFree) {
-  unwrap(store.execute({.on_success = {etcd::Put{keys::kFormat, encode_format_version(1)}}}, context));
-  commit("model");
-  replace("model");
-  EXPECT_EQ(count_keys("sparsefs/history"), 1);
 }
 
 TEST_F(HistoryTest, ManyReplacementsTakeFewReads) {

@@ -201,7 +201,7 @@ TEST_F(NamespaceTest, TimedOutUpdateCannotApplyAfterTheNextOne) {
 }
 
 TEST_F(NamespaceTest, RefusesANewerFormat) {
-  unwrap(etcd.execute({.on_success = {etcd::Put{keys::kFormat, R"({"version":3})"}}}, context));
+  unwrap(etcd.execute({.on_success = {etcd::Put{keys::kFormat, R"({"version":1000})"}}}, context));
   EXPECT_ERROR(Namespace::open(etcd, context), kUnsupported);
 }
 
