@@ -10,14 +10,12 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 #include <csignal>
 #include <cstring>
 #include <fstream>
-#include <iterator>
-#include <sstream>
 
 #include "base/hash.h"
+#include "base/procfs.h"
 #include "base/spawn.h"
 
 namespace sparsefs {
@@ -28,26 +26,11 @@ constexpr long kPidfdSendSignal = 424;
 constexpr long kPidfdOpen = 434;
 constexpr std::string_view kReadyMessage = "READY=1";
 
-// Returns the names in a directory of /proc that are numbers.
-std::vector<int> list_numeric_entries(const char* directory) {
-  std::vector<int> numbers;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end; entry.increment(error)) {
-    const std::string name = entry->path().filename();
-    int number = 0;
-    if (std::from_chars(name.data(), name.data() + name.size(), number).ec == std::errc()) numbers.push_back(number);
-  }
-  return numbers;
-}
-
 // Returns an empty string if there is no such process.
 std::string read_start_time(int pid) {
-  static const std::string boot_id = read_file("/proc/sys/kernel/random/boot_id").value_or("").substr(0, 36);
-  const std::string status = read_file(std::format("/proc/{}/stat", pid)).value_or("");
-  std::istringstream stream(status.substr(status.rfind(')') + 1));
-  const std::vector<std::string> fields(std::istream_iterator<std::string>(stream), {});
-  constexpr size_t kStartTimeIndex = 19;  // Field 22 of proc_pid_stat(5), counted after the command name.
-  return fields.size() > kStartTimeIndex ? boot_id + "/" + fields[kStartTimeIndex] : "";
+  static const std::string boot_id = procfs::read_boot_id();
+  const auto statistics = procfs::read_statistics(pid);
+  return statistics ? std::format("{}/{}", boot_id, statistics->start_time) : "";
 }
 
 // Calls bind or sendto with the address of a socket whose name is a path, or abstract if it starts with '@'.
@@ -62,7 +45,7 @@ auto call_with_socket_address(const std::string& name, Call call) {
 // Starts `command` in a new session with no input, and with `output` as its standard output and error.
 Result<pid_t> spawn_daemon(std::vector<std::string> command, const File& output, std::vector<std::string> environment) {
   // An inherited pipe or lock would otherwise stay open for the life of the daemon.
-  for (const int descriptor : list_numeric_entries("/proc/self/fd")) {
+  for (const int descriptor : procfs::list_descriptors(procfs::kSelf).value_or(std::vector<int>{})) {
     if (descriptor > STDERR_FILENO) ::fcntl(descriptor, F_SETFD, FD_CLOEXEC);
   }
   for (char** variable = environ; *variable; ++variable) environment.emplace_back(*variable);
@@ -91,13 +74,11 @@ std::vector<Process> Process::list_session_members(const ProcessIdentity& leader
   const bool is_pid_reused = !start_time.empty() && start_time != leader.start_time;
   if (leader.pid == 0 || is_pid_reused) return members;
   if (auto process = open(leader)) members.push_back(*std::move(process));
-  for (const int pid : list_numeric_entries("/proc")) {
+  for (const procfs::TaskId id : procfs::list_processes().value_or(std::vector<procfs::TaskId>{})) {
+    const auto pid = static_cast<int>(id);
     if (pid == leader.pid || ::getsid(pid) != leader.pid) continue;
     auto process = open({pid, read_start_time(pid)});
-    std::error_code error;
-    if (process && std::filesystem::read_symlink(std::format("/proc/{}/cwd", pid), error) == directory) {
-      members.push_back(*std::move(process));
-    }
+    if (process && procfs::read_link(id, "cwd") == directory) members.push_back(*std::move(process));
   }
   return members;
 }
@@ -175,11 +156,6 @@ std::vector<std::string> read_last_lines(const std::filesystem::path& path, uint
   return lines;
 }
 
-Result<std::filesystem::path> get_executable_path() {
-  std::error_code error;
-  auto path = std::filesystem::read_symlink("/proc/self/exe", error);
-  if (error) return make_error(ErrorCode::kIo, "cannot read /proc/self/exe: {}", error.message());
-  return path;
-}
+Result<std::filesystem::path> get_executable_path() { return procfs::read_link(procfs::kSelf, "exe"); }
 
 }  // namespace sparsefs

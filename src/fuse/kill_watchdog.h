@@ -2,16 +2,18 @@
 
 #include <array>
 #include <list>
+#include <set>
 #include <thread>
 
 #include "base/mutex.h"
+#include "fuse/dropped_kill_monitor.h"
 #include "vfs/caller.h"
 
 namespace sparsefs::fuse {
 
 // Stops the requests of callers that were killed, which the kernel keeps alive until the reply. FUSE's INTERRUPT does
-// not name the signal and is sent only once per request, so this polls /proc for the requests that take long.
-// Thread-safe.
+// not name the signal and is sent only once per request, so this polls /proc for the requests that take long. The FLUSH
+// of a normal exit is stopped only by a SIGKILL that is sent during that exit. Thread-safe.
 class KillWatchdog {
   struct Entry {
     vfs::ThreadId thread_id = vfs::kUnknownThread;
@@ -19,8 +21,12 @@ class KillWatchdog {
     bool was_polled = false;
   };
   struct Shard {
+    std::set<vfs::ThreadId> copy_killed_thread_ids() EXCLUDES(mutex);
+
     Mutex mutex;
     std::list<Entry> entries GUARDED_BY(mutex);
+    // Threads that were sent SIGKILL during their exit, and may have further descriptors to close.
+    std::set<vfs::ThreadId> killed_thread_ids GUARDED_BY(mutex);
   };
 
  public:
@@ -44,10 +50,14 @@ class KillWatchdog {
   explicit KillWatchdog(std::stop_token stop_token);
 
  private:
+  Shard& get_shard(vfs::ThreadId thread_id) { return shards_[thread_id % shards_.size()]; }
+  void add_killed_threads();
+  void remove_ended_threads(Shard& shard);
   void poll_requests(Shard& shard);
 
   const std::stop_token stop_token_;
-  std::array<Shard, 64> shards_;  // Concurrent writes must not meet at one mutex.
+  std::array<Shard, 64> shards_;      // Concurrent writes must not meet at one mutex.
+  DroppedKillMonitor dropped_kills_;  // Only `poller_` uses it.
   std::jthread poller_;
 };
 

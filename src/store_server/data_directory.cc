@@ -3,7 +3,8 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <sstream>
+
+#include "base/procfs.h"
 
 namespace sparsefs::store_server {
 namespace {
@@ -54,17 +55,12 @@ std::string find_path_in_filesystem(std::string_view mount_table, std::string_vi
       escape_bytes(directory, [](char byte) { return std::string_view(" \t\n\\").contains(byte); }) + "/";
   std::string result;
   size_t longest_size = 0;
-  std::istringstream lines{std::string(mount_table)};
-  for (std::string line; std::getline(lines, line);) {
-    std::string ignored;
-    std::string root;
-    std::string mount_point;
-    if (!(std::istringstream(line) >> ignored >> ignored >> ignored >> root >> mount_point)) continue;
-    if (!mount_point.ends_with('/')) mount_point += '/';
+  for (const procfs::Mount& mount : procfs::parse_mounts(mount_table)) {
+    const std::string mount_point = mount.mount_point.ends_with('/') ? mount.mount_point : mount.mount_point + '/';
     // Of two mounts at one point, the later hides the earlier.
     if (!path.starts_with(mount_point) || mount_point.size() < longest_size) continue;
     longest_size = mount_point.size();
-    result = (root.ends_with('/') ? root : root + '/') + path.substr(mount_point.size());
+    result = (mount.root.ends_with('/') ? mount.root : mount.root + '/') + path.substr(mount_point.size());
   }
   if (result.size() > 1) result.pop_back();
   // The result goes into JSON, which must be valid UTF-8.

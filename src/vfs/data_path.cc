@@ -78,7 +78,7 @@ Result<Buffer> DataPath::read_range(FileHandle& handle, ByteRange range, IoPath 
   }
   Buffer bytes = TRY(convert_io_result(handle.get_file()->read(range, caller.stop_token)));
   if (mappable_files_.may_have_dirty_pages()) {
-    TRY(convert_io_result(write_mapped_buffers(range.offset, {bytes.data(), bytes.size()}, caller)));
+    TRY(convert_io_result(write_mapped_buffers(node, range.offset, {bytes.data(), bytes.size()}, caller)));
   }
   return bytes;
 }
@@ -197,8 +197,11 @@ void DataPath::record_page_read(FileHandle& handle, ByteRange range, const Calle
   mappable_files_.record_cached_pages(*handle.get_node());
 }
 
-Status DataPath::write_mapped_buffers(uint64_t source_offset, ByteSpan bytes, const Caller& caller) {
-  for (const MappedBuffer& buffer : processes_.list_mapped_buffers(caller.thread_id, {source_offset, bytes.size()})) {
+Status DataPath::write_mapped_buffers(KernelInode& source, uint64_t source_offset, ByteSpan bytes,
+                                      const Caller& caller) {
+  const ino_t source_inode_number = inodes_.describe_node(source).attributes.st_ino;
+  for (const MappedBuffer& buffer :
+       processes_.list_mapped_buffers(caller.thread_id, source_inode_number, {source_offset, bytes.size()})) {
     if (buffer.device != kernel_cache_.get_device()) continue;
     std::vector<FileHandlePointer> targets = mappable_files_.list_cached_files();
     std::erase_if(targets, [&](const FileHandlePointer& target) {

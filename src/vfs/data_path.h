@@ -60,7 +60,7 @@ class DataPath {
   void record_page_read(FileHandle& handle, ByteRange range, const Caller& caller);
   // `bytes` are the result of a direct read at `source_offset`. The kernel has pinned the pages of the caller's buffer,
   // and still drops them on many calls. So the parts that lie in a mapping of this mount are also written to its file.
-  Status write_mapped_buffers(uint64_t source_offset, ByteSpan bytes, const Caller& caller);
+  Status write_mapped_buffers(KernelInode& source, uint64_t source_offset, ByteSpan bytes, const Caller& caller);
   Status write_mapped_buffer(FileHandle& target, uint64_t offset, ByteSpan bytes, const Caller& caller);
   Status stage_and_apply_write(FileHandle& handle, const WriteRequest& request, const Caller& caller);
   // Applies a change that bypasses the page cache.

@@ -21,6 +21,6 @@ struct MappedBuffer {
 
 // These two implement the methods of ProcessInspector that have their names, with /proc.
 std::optional<ByteRange> find_read_call_range(ThreadId thread_id);
-std::vector<MappedBuffer> list_mapped_buffers(ThreadId thread_id, ByteRange source_range);
+std::vector<MappedBuffer> list_mapped_buffers(ThreadId thread_id, ino_t source_inode_number, ByteRange source_range);
 
 }  // namespace sparsefs::vfs

@@ -1,21 +1,49 @@
 #pragma once
 
-#include <array>
 #include <optional>
+#include <vector>
 
-#include "vfs/caller.h"
+#include "base/procfs.h"
+#include "vfs/process_inspector.h"
+
+// Interprets the system call of a thread that waits for a request. /proc does not say whether an x86-64 kernel was
+// entered through its own ABI or that of i386, but the request does: each function names the requests that it is for,
+// and accepts a number from the ABI in which that call can send them.
 
 namespace sparsefs::vfs {
 
-struct SystemCall {
-  static constexpr long kNone = -1;  // The thread is blocked outside a system call, as in a page fault.
+using procfs::SystemCall;
 
-  long number = kNone;
-  std::array<uint64_t, 6> arguments{};
+// How long to wait for the call of a thread that cannot go on before the reply, and so only has to get a CPU to sleep.
+inline constexpr Duration kBlockedCallerTimeout{10000};
+
+// read(2), write(2) or a variant.
+struct TransferCall {
+  int descriptor = -1;
+  uint64_t address = 0;            // Of the buffer, or of the vector of buffers.
+  uint64_t count = 0;              // Of bytes, or of the vector's elements.
+  std::optional<uint64_t> offset;  // Absent if the call uses the file position.
+  size_t vector_word_size = 0;     // The size of each of the two fields of an element, or 0 without a vector.
+
+  bool is_vector() const { return vector_word_size > 0; }
+  bool operator==(const TransferCall&) const = default;
 };
 
-// Returns the call that a thread is blocked in. A thread goes to sleep only after it has queued its request, so this
-// waits up to `timeout` for it. Returns nothing if it still runs then, or without the permission to trace it.
-std::optional<SystemCall> read_system_call(ThreadId thread_id, SteadyClock::duration timeout);
+// For LOOKUP.
+PathCall classify_path_call(const SystemCall& call);
+// For SETATTR.
+bool is_truncation_by_path(const SystemCall& call);
+// For OPEN. Nothing if the flags are not in a register.
+std::optional<int> find_open_flags(const SystemCall& call);
+// For FLUSH.
+bool is_exec_call(const SystemCall& call);
+// For READ.
+std::optional<TransferCall> decode_read_call(const SystemCall& call);
+// For WRITE, and for the READ of a page of the call's buffer.
+std::optional<TransferCall> decode_write_call(const SystemCall& call);
+
+std::optional<uint64_t> find_start_offset(procfs::TaskId thread_id, const TransferCall& call);
+// The address ranges of the call's buffers. Empty if unknown. Reading a vector waits for the process's mmap lock.
+std::vector<ByteRange> list_call_buffers(procfs::TaskId thread_id, const TransferCall& call);
 
 }  // namespace sparsefs::vfs

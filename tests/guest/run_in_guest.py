@@ -34,6 +34,7 @@ ln -s /proc/self/fd /host/dev/fd
 chmod 666 /host/dev/fuse
 mount -t ext4 /host/dev/vda /host/var/tmp
 chmod 1777 /host/var/tmp
+echo 1 >/host/proc/sys/kernel/yama/ptrace_scope  # The default of Ubuntu.
 ip link set lo up
 echo "Linux $(uname -r)"
 chroot /host /bin/bash -c "$(cat /command)" 2>&1 </dev/null | cat

@@ -1,0 +1,174 @@
+#include "base/procfs.h"
+
+#include <fcntl.h>
+#include <linux/capability.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <bit>
+#include <fstream>
+#include <thread>
+
+#include "base/word_reader.h"
+
+namespace sparsefs::procfs {
+namespace {
+
+std::string make_path(TaskId id, std::string_view name) {
+  return id == kSelf ? std::format("/proc/self/{}", name) : std::format("/proc/{}/{}", id, name);
+}
+
+std::unexpected<Error> make_read_error(const std::string& path, const std::error_code& error) {
+  errno = error.value();
+  return make_system_error("cannot read " + path);
+}
+
+std::unexpected<Error> make_attach_error() {
+  return make_error(ErrorCode::kPermissionDenied, "kernel.yama.ptrace_scope forbids the access");
+}
+
+template <typename T>
+Result<T> read_and_parse(const std::string& path, std::optional<T> (&parse)(std::string_view)) {
+  std::optional<T> value = parse(TRY(read_file(path)));
+  if (!value) return make_error(ErrorCode::kCorrupt, "cannot parse {}", path);
+  return *std::move(value);
+}
+
+template <typename T>
+Result<std::vector<T>> list_numbered_entries(const std::string& directory) {
+  std::vector<T> numbers;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (const auto number = parse_integer<T>(entry->path().filename().native())) numbers.push_back(*number);
+  }
+  if (error) return make_read_error(directory, error);
+  return numbers;
+}
+
+// The value is not cached, because an administrator can raise it at any time.
+int read_ptrace_scope() {
+  static const Result<File> file = File::open("/proc/sys/kernel/yama/ptrace_scope", O_RDONLY);
+  // A procfs that was mounted with subset=pid does not show whether the kernel has Yama.
+  static const bool lacks_yama = has_error_code(file, ErrorCode::kNotFound) && access("/proc/sys/kernel", F_OK) == 0;
+  if (lacks_yama) return 0;
+  constexpr int kDefaultScope = 1;
+  char digit = 0;
+  return file && pread(file->descriptor(), &digit, 1, 0) == 1 ? digit - '0' : kDefaultScope;
+}
+
+}  // namespace
+
+Result<std::vector<TaskId>> list_processes() { return list_numbered_entries<TaskId>("/proc"); }
+
+Result<std::vector<TaskId>> list_threads(TaskId id) { return list_numbered_entries<TaskId>(make_path(id, "task")); }
+
+Result<std::vector<int>> list_descriptors(TaskId id) { return list_numbered_entries<int>(make_path(id, "fd")); }
+
+bool is_absent(TaskId id) {
+  return access(make_path(id, "").c_str(), F_OK) != 0 && (errno == ENOENT || errno == ESRCH);
+}
+
+bool is_of_own_pid_namespace() {
+  const Result<TaskStatus> status = read_status(kSelf);
+  return status && status->namespace_process_ids == std::vector{static_cast<TaskId>(getpid())};
+}
+
+bool is_in_initial_pid_namespace() {
+  constexpr ino_t kInitialNamespaceInode = 0xEFFFFFFC;  // PROC_PID_INIT_INO.
+  struct stat attributes{};
+  return stat(make_path(kSelf, "ns/pid").c_str(), &attributes) == 0 && attributes.st_ino == kInitialNamespaceInode;
+}
+
+Result<TaskStatus> read_status(TaskId id) { return read_and_parse(make_path(id, "status"), parse_status); }
+
+Result<DescriptorState> read_descriptor_state(TaskId id, int descriptor) {
+  return read_and_parse(make_path(id, std::format("fdinfo/{}", descriptor)), parse_descriptor_state);
+}
+
+std::vector<Mount> list_mounts(TaskId id) { return parse_mounts(read_file(make_path(id, "mountinfo")).value_or("")); }
+
+// Not task/ID/stat, which has the wait status of the thread alone: that of an io_uring thread is always 0.
+Result<TaskStatistics> read_statistics(TaskId id) { return read_and_parse(make_path(id, "stat"), parse_statistics); }
+
+Result<std::filesystem::path> read_link(TaskId id, std::string_view name) {
+  const std::string path = make_path(id, name);
+  std::error_code error;
+  std::filesystem::path target = std::filesystem::read_symlink(path, error);
+  if (error) return make_read_error(path, error);
+  return target;
+}
+
+Result<FileIdentity> identify_open_file(TaskId id, int descriptor) {
+  const std::string name = std::format("fd/{}", descriptor);
+  struct statx attributes{};
+  if (statx(AT_FDCWD, make_path(id, name).c_str(), AT_STATX_DONT_SYNC, STATX_INO, &attributes) == 0) {
+    return FileIdentity{makedev(attributes.stx_dev_major, attributes.stx_dev_minor), attributes.stx_ino};
+  }
+  TRY(read_link(id, name));
+  return make_error(ErrorCode::kIo, "the filesystem of {} gives no attributes", make_path(id, name));
+}
+
+Result<std::vector<Mapping>> list_mappings(TaskId id, uint64_t end_address) {
+  const std::string path = make_path(id, "maps");
+  std::ifstream lines(path);
+  if (!lines) return make_system_error("cannot open " + path);
+  std::vector<Mapping> mappings;
+  for (std::string line; std::getline(lines, line);) {
+    const std::optional<Mapping> mapping = parse_mapping(line);
+    if (!mapping) return make_error(ErrorCode::kCorrupt, "cannot parse {}", path);
+    if (mapping->addresses.offset >= end_address) break;
+    mappings.push_back(*mapping);
+  }
+  if (lines.bad()) return make_error(ErrorCode::kIo, "cannot read {}", path);
+  return mappings;
+}
+
+bool has_ptrace_capability() {
+  static const uint64_t capabilities = read_status(kSelf).value_or(TaskStatus{}).effective_capabilities;
+  return (capabilities >> CAP_SYS_PTRACE & 1) != 0;
+}
+
+bool is_attach_restricted() {
+  constexpr int kNoAttachScope = 3;
+  const int scope = read_ptrace_scope();
+  return scope >= kNoAttachScope || (scope > 0 && !has_ptrace_capability());
+}
+
+Status read_memory(TaskId id, uint64_t address, MutableByteSpan output) {
+  if (is_attach_restricted()) return make_attach_error();
+  const iovec local{output.data(), output.size()};
+  const iovec remote{std::bit_cast<void*>(address), output.size()};
+  if (std::cmp_equal(process_vm_readv(static_cast<pid_t>(id), &local, 1, &remote, 1, 0), output.size())) return {};
+  return make_error(ErrorCode::kIo, "cannot read {} bytes at {:#x} of thread {}", output.size(), address, id);
+}
+
+// This runs for each component of each path.
+Result<SystemCall> read_system_call(TaskId id, SteadyClock::duration timeout) {
+  // The thread usually sleeps within microseconds, and the shortest pause takes about 60.
+  constexpr int kAttemptsBeforePause = 8;
+  constexpr std::chrono::microseconds kMaxPause{2000};
+  if (is_attach_restricted()) return make_attach_error();
+  const Deadline deadline = SteadyClock::now() + timeout;
+  const std::string path = make_path(id, "syscall");
+  const File file = TRY(File::open(path, O_RDONLY));
+  std::chrono::microseconds pause{10};
+  for (int attempt = 1;; ++attempt) {
+    std::array<char, 256> text{};
+    const ssize_t length = TEMP_FAILURE_RETRY(pread(file.descriptor(), text.data(), text.size(), 0));
+    if (length < 0) return make_system_error("cannot read " + path);
+    if (const auto call = parse_system_call(std::string_view(text.data(), length))) return *call;
+    if (attempt < kAttemptsBeforePause) continue;
+    if (SteadyClock::now() >= deadline) return make_error(ErrorCode::kUnavailable, "thread {} is running", id);
+    std::this_thread::sleep_for(pause);
+    pause = std::min(2 * pause, kMaxPause);
+  }
+}
+
+std::string read_boot_id() {
+  return std::string(WordReader(read_file("/proc/sys/kernel/random/boot_id").value_or("")).read_word());
+}
+
+}  // namespace sparsefs::procfs

@@ -1,0 +1,137 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <array>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/file.h"
+
+// The only reader of /proc. A mount reads the files of threads that wait for it, so each function names the lock of
+// the inspected process that it can wait for. The others take none.
+
+namespace sparsefs::procfs {
+
+// A process ID or a thread ID.
+using TaskId = uint32_t;
+inline constexpr TaskId kSelf = UINT32_MAX;
+
+// Bit N - 1 stands for signal N.
+using SignalSet = uint64_t;
+
+// /proc/ID/status.
+struct TaskStatus {
+  TaskId process_id = 0;
+  TaskId parent_id = 0;
+  TaskId tracer_id = 0;
+  std::vector<TaskId> namespace_process_ids;  // In each PID namespace, from that of /proc down to that of the task.
+  std::vector<uint32_t> group_ids;
+  uint64_t effective_capabilities = 0;
+  bool is_zombie = false;
+  bool has_address_space = false;  // An exit drops it before it closes the descriptors. An exec does not.
+  uint64_t code_size = 0;          // In KiB. 0 from when an exec replaces the address space until it loads the program.
+  SignalSet thread_pending_signals = 0;
+  SignalSet process_pending_signals = 0;
+  SignalSet blocked_signals = 0;
+  SignalSet ignored_signals = 0;
+  SignalSet caught_signals = 0;
+};
+
+// /proc/ID/stat.
+struct TaskStatistics {
+  bool is_exiting = false;
+  uint64_t start_time = 0;  // In clock ticks since the boot.
+  int wait_status = 0;      // Of the thread group. 0 without the permission to trace the task.
+};
+
+// /proc/ID/fdinfo/DESCRIPTOR.
+struct DescriptorState {
+  uint64_t position = 0;
+  int open_flags = 0;
+  uint64_t mount_id = 0;
+  std::optional<ino_t> inode_number;  // Since Linux 5.14.
+};
+
+struct FileIdentity {
+  dev_t device = 0;
+  ino_t inode_number = 0;
+
+  bool operator==(const FileIdentity&) const = default;
+};
+
+// A line of /proc/ID/maps.
+struct Mapping {
+  ByteRange addresses;
+  bool is_writable = false;
+  bool is_shared = false;
+  uint64_t file_offset = 0;
+  FileIdentity file;
+};
+
+// A line of /proc/ID/mountinfo. The paths keep the kernel's octal escapes.
+struct Mount {
+  uint64_t id = 0;
+  dev_t device = 0;
+  std::string root;
+  std::string mount_point;
+};
+
+// /proc/ID/syscall. It does not say to which ABI `number` belongs.
+struct SystemCall {
+  static constexpr long kNone = -1;  // The thread is blocked outside a system call, as in a page fault.
+  // The kernel runs the thread on behalf of its process, as for io_uring. Its registers are those of its creator.
+  static constexpr long kKernelWorker = -2;
+
+  long number = kNone;
+  std::array<uint64_t, 6> arguments{};
+  uint64_t stack_pointer = 0;
+};
+
+// Each parser accepts any bytes, and leaves out what is malformed.
+std::optional<TaskStatus> parse_status(std::string_view text);
+std::optional<TaskStatistics> parse_statistics(std::string_view text);
+std::optional<DescriptorState> parse_descriptor_state(std::string_view text);
+std::optional<Mapping> parse_mapping(std::string_view line);
+std::vector<Mount> parse_mounts(std::string_view text);
+std::optional<SystemCall> parse_system_call(std::string_view text);
+
+Result<std::vector<TaskId>> list_processes();
+Result<std::vector<TaskId>> list_threads(TaskId id);
+Result<std::vector<int>> list_descriptors(TaskId id);
+// False for a zombie, and for a task that this process may not inspect.
+bool is_absent(TaskId id);
+// Whether /proc numbers processes as getpid() does, and as the requests to this process's mounts do.
+bool is_of_own_pid_namespace();
+bool is_in_initial_pid_namespace();
+
+Result<TaskStatus> read_status(TaskId id);
+Result<DescriptorState> read_descriptor_state(TaskId id, int descriptor);
+// Empty if the file cannot be read.
+std::vector<Mount> list_mounts(TaskId id);
+// Waits for an exec.
+Result<TaskStatistics> read_statistics(TaskId id);
+// `name` is a link such as "cwd". Can wait for an exec.
+Result<std::filesystem::path> read_link(TaskId id, std::string_view name);
+// Sends no request to the descriptor's filesystem. kPermissionDenied means that the task may not be inspected. Can wait
+// for an exec.
+Result<FileIdentity> identify_open_file(TaskId id, int descriptor);
+// The mappings that begin below `end_address`, in address order. Waits for an exec and for the mmap lock.
+Result<std::vector<Mapping>> list_mappings(TaskId id, uint64_t end_address = UINT64_MAX);
+
+bool has_ptrace_capability();
+// Whether kernel.yama.ptrace_scope now keeps this process from reading the system calls and the memory of others. Yama
+// logs each refusal under the mmap lock of the target, so the two readers below fail without asking the kernel then.
+bool is_attach_restricted();
+// Waits for an exec and for the mmap lock.
+Status read_memory(TaskId id, uint64_t address, MutableByteSpan output);
+// Returns the call that a thread is blocked in. Fails with kUnavailable if it still runs after `timeout`. Waits for an
+// exec.
+Result<SystemCall> read_system_call(TaskId id, SteadyClock::duration timeout);
+
+// Empty if the file cannot be read.
+std::string read_boot_id();
+
+}  // namespace sparsefs::procfs
