@@ -27,7 +27,8 @@ add_test(NAME model COMMAND model_test)
 
 # Every build compiles the fuzz target; only `make fuzz`, which uses Clang, links it.
 add_library(parser_fuzzer_object OBJECT tests/fuzz/parser_fuzzer.cc)
-target_link_libraries(parser_fuzzer_object PUBLIC sparsefs_cache sparsefs_metadata_server)
+target_link_libraries(parser_fuzzer_object PUBLIC sparsefs_cache sparsefs_maintenance sparsefs_store_server
+  sparsefs_metadata_server)
 if(SPARSEFS_SANITIZE MATCHES fuzzer)
   add_executable(parser_fuzzer)
   target_link_libraries(parser_fuzzer PRIVATE parser_fuzzer_object -fsanitize=fuzzer)

@@ -1,55 +1,58 @@
 #include "maintenance/redundancy_check.h"
 
-#include <set>
-
-#include "maintenance/mark.h"
+#include "maintenance/audit_record.h"
 
 namespace sparsefs::maintenance {
 namespace {
 
-// A store that lost every fragment of its chunks looks like an empty one, and marking a small store is cheap.
-constexpr uint64_t kSmallStoreFragmentCount = 10'000;
-// Collection may delete the chunks of a revision that is dropped during the mark.
-constexpr int kMaxMarkCount = 3;
-
-// Fails with kCorrupt or kNotFound if a retained revision has an unreadable tree or one of `incomplete_chunks`.
-Status check_retained_revisions(const std::set<format::ChunkRef>& incomplete_chunks, etcd::KeyValueStore& etcd,
-                                store::ChunkStore& store, const MaintenanceContexts& contexts) {
-  auto snapshot = metadata::read_root_snapshot(etcd, contexts.make_request_context());
-  if (has_error_code(snapshot, ErrorCode::kNotFound)) return {};  // No mount has created the filesystem yet.
-  std::vector<metadata::CollectionRoot> roots = TRY(std::move(snapshot)).roots;
-  std::erase_if(roots, [](const auto& root) { return root.kind == metadata::CollectionRoot::Kind::kBasePin; });
-  Marker marker(make_store_loader(store, contexts.io_timeout), contexts.make_pass_context());
-  return marker.mark_files(roots, [&](metadata::InodeId, const std::expected<FileMark, MarkFailure>& mark) -> Status {
-    if (!mark) return std::unexpected(mark.error().error);
-    for (const format::ChunkRef& chunk : mark->chunks) {
-      if (incomplete_chunks.contains(chunk)) {
-        return make_error(ErrorCode::kCorrupt, "chunk {} has too few fragments", format::format_chunk_key(chunk.key));
-      }
-    }
-    return {};
-  });
+// A chunk is lost if it is absent, or if `census` found it incomplete.
+LostChunkFinder make_lost_chunk_finder(const store::CensusReport& census, const LostChunkFinder& find_absent_chunks) {
+  std::set<format::ChunkRef> incomplete_chunks(census.incomplete_chunks.begin(), census.incomplete_chunks.end());
+  return [find_absent_chunks, incomplete_chunks = std::move(incomplete_chunks)](
+             const std::vector<format::ChunkRef>& chunks) -> Result<std::vector<format::ChunkRef>> {
+    std::vector<format::ChunkRef> lost_chunks = TRY(find_absent_chunks(chunks));
+    std::ranges::copy_if(chunks, std::back_inserter(lost_chunks),
+                         [&](const format::ChunkRef& chunk) { return incomplete_chunks.contains(chunk); });
+    std::ranges::sort(lost_chunks);
+    return lost_chunks;
+  };
 }
 
 }  // namespace
 
-Result<std::string> explain_census(const store::CensusReport& census, etcd::KeyValueStore& etcd,
-                                   store::ChunkStore& store, const MaintenanceContexts& contexts) {
+Result<std::string> explain_census(const store::CensusReport& census, uint64_t etcd_token, etcd::KeyValueStore& etcd,
+                                   store::ChunkStore& store, const LostChunkFinder& find_absent_chunks,
+                                   const MaintenanceContexts& contexts) {
   if (census.degraded_chunk_count > 0) {
     return std::format("At least {} chunks lack full redundancy. Take no store node down until repair has restored it.",
                        census.degraded_chunk_count);
   }
-  if (census.incomplete_chunks.empty() && census.fragment_count > kSmallStoreFragmentCount) return "";
-  const std::set<format::ChunkRef> incomplete_chunks(census.incomplete_chunks.begin(), census.incomplete_chunks.end());
-  for (int mark_count = 1;; ++mark_count) {
-    const Status status = check_retained_revisions(incomplete_chunks, etcd, store, contexts);
-    if (!has_error_code(status, ErrorCode::kCorrupt) && !has_error_code(status, ErrorCode::kNotFound)) {
-      return status.transform([] { return std::string(); });
-    }
-    if (mark_count == kMaxMarkCount) {
-      return std::format("Data is lost: {}. `sparsefs fsck` names the files.", status.error().message);
-    }
+  if (census.rack_dependent_chunk_count > 0) {
+    return std::format(
+        "At least {} chunks would not survive the loss of a rack. Take no rack down until repair has moved them.",
+        census.rack_dependent_chunk_count);
   }
+  const StoreContinuity continuity{etcd_token, census.placement_version, census.continuity_tokens};
+  const bool uses_record = census.fragment_count > kSmallStoreFragmentCount;
+  std::optional<AuditRecord> previous;
+  if (uses_record) previous = TRY(read_audit_record(etcd, continuity, contexts.make_request_context()));
+  if (previous && census.has_chunks_without_parity && previous->continuity != continuity) previous.reset();
+
+  AuditRecord record = previous.value_or(AuditRecord());
+  if (!record.is_conclusive || !census.incomplete_chunks.empty()) {
+    const AuditReport audit =
+        TRY(audit_retained_chunks(etcd, store, make_lost_chunk_finder(census, find_absent_chunks), contexts));
+    if (!audit.loss.empty()) return std::format("Data is lost: {}. `sparsefs fsck` names the files.", audit.loss);
+    if (!previous) record.sequence = audit.sequence;
+    record.is_conclusive = audit.are_base_pins_whole && audit.min_pinned_upload_id > record.sequence;
+  }
+  record.continuity = continuity;
+  record.tolerates_one_restart = census.incomplete_chunks.empty() && !census.has_chunks_without_parity;
+  if (uses_record && record.sequence != 0 && record != previous) {
+    // After a failure, the next call only audits again.
+    std::ignore = write_audit_record(etcd, record, contexts.make_request_context());
+  }
+  return "";
 }
 
 }  // namespace sparsefs::maintenance

@@ -1,14 +1,19 @@
 #pragma once
 
-#include "etcd/key_value_store.h"
-#include "maintenance/maintenance_options.h"
+#include "maintenance/chunk_audit.h"
 #include "store/cluster/census.h"
 
 namespace sparsefs::maintenance {
 
-// Returns an empty string if `census` shows full redundancy, and otherwise a sentence that says what is missing.
-// Reads the extent trees of the retained revisions only if the census leaves open whether data was lost.
-Result<std::string> explain_census(const store::CensusReport& census, etcd::KeyValueStore& etcd,
-                                   store::ChunkStore& store, const MaintenanceContexts& contexts);
+// Up to this size an audit is cheap, so none is skipped.
+inline constexpr uint64_t kSmallStoreFragmentCount = 10'000;
+
+// Returns an empty string if every retained chunk exists with its full redundancy, and otherwise a sentence that says
+// what is missing. `census` cannot see a chunk that has no fragment, which is what `find_absent_chunks` looks for. That
+// audit reads all trees, so its success is recorded in etcd, and holds until a chunk can have vanished again
+// (audit_record.h, which also explains `etcd_token`).
+Result<std::string> explain_census(const store::CensusReport& census, uint64_t etcd_token, etcd::KeyValueStore& etcd,
+                                   store::ChunkStore& store, const LostChunkFinder& find_absent_chunks,
+                                   const MaintenanceContexts& contexts);
 
 }  // namespace sparsefs::maintenance

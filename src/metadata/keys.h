@@ -11,6 +11,7 @@ inline constexpr const char* kAll = "sparsefs/";
 inline constexpr const char* kFormat = "sparsefs/format";
 inline constexpr const char* kDirectoryMove = "sparsefs/directory-move";
 inline constexpr const char* kCollection = "sparsefs/collection";
+inline constexpr const char* kChunkAudit = "sparsefs/chunk-audit";
 inline constexpr const char* kRetention = "sparsefs/retention";
 inline constexpr const char* kStorePlacement = "sparsefs/store/placement";
 // Outside kAll, so that a backup does not copy it.

@@ -39,7 +39,7 @@ void FaultInjector::set_faults(const store::NodeFaults& faults) {
 }
 
 bool FaultInjector::is_stalled(store::Operation operation) const {
-  return (operation == store::Operation::kPut && faults_.stall_puts) ||
+  return ((operation == store::Operation::kPut || operation == store::Operation::kProbe) && faults_.stall_puts) ||
          (operation == store::Operation::kGet && faults_.stall_gets);
 }
 

@@ -10,16 +10,13 @@
 
 #include <random>
 
-#include "base/checksum.h"
 #include "base/range_map.h"
 
 namespace sparsefs::store_server {
 namespace {
 
-constexpr size_t kIndexEntrySize = 64;  // Divides a sector, so an entry is written whole or not at all.
 constexpr size_t kIndexReadSize = 4 * kMiB;
 constexpr std::array<uint8_t, kIndexEntrySize> kEmptyIndexEntry{};
-constexpr uint64_t kMaxDataOffset = uint64_t{1} << 60;
 constexpr uint64_t kMaxRecordSize = format::kMaxChunkSize + kPageSize;
 constexpr uint64_t kMaxRunSize = 128 * kMiB;
 constexpr uint64_t kRecordsPerRun = 256;  // A small commit must not wait for a large allocation.
@@ -58,17 +55,19 @@ std::array<Buffer, 2> pad_record(const Buffer& record) {
 
 }  // namespace
 
-FragmentDisk::FragmentDisk(std::filesystem::path directory, File index_file, uint64_t capacity)
+FragmentDisk::FragmentDisk(std::filesystem::path directory, File index_file, uint64_t capacity, Duration timeout)
     : directory_(std::move(directory)),
       index_file_(std::move(index_file)),
       capacity_(capacity),
       // tmpfs locks the inode for every write, so there consecutive records must go to different files.
       uses_runs_(!is_on_tmpfs(index_file_.file())),
+      health_(get_system_clock(), timeout),
       change_token_((uint64_t{std::random_device{}()} << 31) + 1) {}
 
-Result<std::unique_ptr<FragmentDisk>> FragmentDisk::open(const std::filesystem::path& directory, uint64_t capacity) {
+Result<std::unique_ptr<FragmentDisk>> FragmentDisk::open(const std::filesystem::path& directory, uint64_t capacity,
+                                                         Duration timeout) {
   std::unique_ptr<FragmentDisk> disk(
-      new FragmentDisk(directory, TRY(File::open(directory / "index", O_RDWR | O_CREAT)), capacity));
+      new FragmentDisk(directory, TRY(File::open(directory / "index", O_RDWR | O_CREAT)), capacity, timeout));
   for (size_t index = 0; index < kDataFileCount; ++index) {
     File file = TRY(File::open(directory / get_data_file_name(index), O_RDWR | O_CREAT));
     // The writes of a killed process may still be in flight. They hold its lock, and must end before space is reused.
@@ -97,19 +96,15 @@ Result<std::vector<FragmentDisk::Entry>> FragmentDisk::read_index() {
       TRY(index_file_.file().read_at(offset, buffer.span().first(std::min(kIndexReadSize, file_size - offset))));
     }
     const ByteSpan bytes = buffer.span().subspan(offset % kIndexReadSize, kIndexEntrySize);
-    format::ByteDecoder decoder(bytes);
     if (std::ranges::equal(bytes, kEmptyIndexEntry)) {
       slot_allocator_.release({slot, 1});
       continue;
     }
-    const Result<store::FragmentId> id = store::decode_fragment_id(decoder);
-    const auto data_offset = decoder.read_fixed<uint64_t>();
-    const auto file_index = decoder.read_fixed<uint32_t>();
-    if (id && decoder.read_fixed<uint32_t>() == compute_crc32c(bytes.first(kIndexEntrySize - sizeof(uint32_t))) &&
-        file_index < kDataFileCount && data_offset % kPageSize == 0 && data_offset < kMaxDataOffset) {
-      entries.emplace_back(*id, Location{.offset = data_offset,
-                                         .slot = static_cast<uint32_t>(slot),
-                                         .file_index = static_cast<uint8_t>(file_index)});
+    if (const std::optional<IndexEntry> entry = decode_index_entry(bytes)) {
+      entries.emplace_back(entry->id, Location{.offset = entry->offset,
+                                               .slot = static_cast<uint32_t>(slot),
+                                               .file_index = entry->file_index,
+                                               .is_damaged = entry->is_damaged});
     } else {
       spdlog::warn("entry {} of the fragment index is damaged; repair will rebuild its fragment", slot);
       slot_allocator_.release({slot, 1});
@@ -129,30 +124,40 @@ Status FragmentDisk::load_entries(std::vector<Entry> entries) {
     file_sizes[index] = size;
   }
   std::vector<Entry> rejected;
-  for (auto& [id, location] : entries) {
+  size_t accepted_count = 0;
+  for (const Entry& entry : entries) {
+    const auto& [id, location] = entry;
     const ByteRange extent{location.offset, get_extent_size(id)};
     // An entry past the end of its file belongs to a data file that was deleted or truncated.
-    location.is_damaged =
-        extent.end() > file_sizes[location.file_index] || used_ranges[location.file_index].overlaps(extent);
-    if (!location.is_damaged) used_ranges[location.file_index].assign(extent, {});
+    if (extent.end() > file_sizes[location.file_index] || used_ranges[location.file_index].overlaps(extent)) {
+      rejected.push_back(entry);
+      continue;
+    }
+    used_ranges[location.file_index].assign(extent, {});
+    entries[accepted_count++] = entry;
   }
+  entries.resize(accepted_count);
   std::ranges::sort(entries, std::less(), &Entry::first);  // Appending to the map avoids its cache misses.
-  for (const auto& [id, location] : entries) {
+  for (auto& [id, location] : entries) {
     MutexLock lock(mutex_);
+    damaged_count_ += location.is_damaged;
     // A crash while a fragment is being replaced leaves two entries.
-    if (location.is_damaged || (!locations_.empty() && locations_.rbegin()->first == id)) {
-      if (!location.is_damaged) used_ranges[location.file_index].erase({location.offset, get_extent_size(id)});
+    if (!locations_.empty() && locations_.rbegin()->first == id) {
+      if (Location& kept = locations_.rbegin()->second; kept.is_damaged) std::swap(kept, location);
+      damaged_count_ -= location.is_damaged;
+      used_ranges[location.file_index].erase({location.offset, get_extent_size(id)});
       rejected.emplace_back(id, location);
-      slot_allocator_.release({location.slot, 1});
       continue;
     }
     locations_.emplace_hint(locations_.end(), id, location);
     used_bytes_ += get_extent_size(id);
+    has_chunks_without_parity_ |= id.layout.scheme.parity_fragments == 0;
     ++allocated_record_count_;
   }
   // This sync also covers entries that a killed process wrote or cleared, before their space is reused.
   TRY(clear_index_entries(rejected));
   MutexLock lock(mutex_);
+  for (const auto& [id, location] : rejected) slot_allocator_.release({location.slot, 1});
   for (size_t index = 0; index < kDataFileCount; ++index) {
     data_allocators_[index] = ExtentAllocator(2 * kMaxDataOffset);
     for (const ByteRange gap : used_ranges[index].find_gaps({0, 2 * kMaxDataOffset})) {
@@ -170,8 +175,8 @@ Status FragmentDisk::load_entries(std::vector<Entry> entries) {
 Result<FragmentDisk::Reservation> FragmentDisk::reserve_space(const store::FragmentId& id) {
   const uint64_t size = get_extent_size(id);
   Reservation reservation;
+  TRY(health_.check_usable());
   MutexLock lock(mutex_);
-  TRY(failure_);
   if (is_read_only_) return make_error(ErrorCode::kReadOnly, "the node is draining or removed");
   if (capacity_ > 0 && used_bytes_ + size > capacity_) {
     return make_error(ErrorCode::kNoSpace, "the node has reached its capacity of {} bytes", capacity_);
@@ -185,6 +190,7 @@ Result<FragmentDisk::Reservation> FragmentDisk::reserve_space(const store::Fragm
     reservation.old_run = std::exchange(run_, {file_index, range});
   }
   used_bytes_ += size;
+  has_chunks_without_parity_ |= id.layout.scheme.parity_fragments == 0;
   ++allocated_record_count_;
   ++pending_write_count_;
   run_.last_write_time = SteadyClock::now();
@@ -226,8 +232,9 @@ void FragmentDisk::start_write(const store::FragmentId& id, const Buffer& record
       discard_run(old_run);
     };
   }
-  request.on_completion = [this, entry = Entry(id, location), callback = std::move(callback)](Status status) mutable {
-    batch_.emplace_back(entry, std::move(callback), std::move(status));
+  request.on_completion = [this, entry = Entry(id, location), callback = std::move(callback),
+                           operation = health_.begin_operation()](Status status) mutable {
+    batch_.emplace_back(entry, std::move(callback), std::move(status), std::move(operation));
   };
   writer_->submit_write(std::move(request));
 }
@@ -242,6 +249,7 @@ void FragmentDisk::commit_batch() {
       indexed_writes.push_back(std::move(write));
       continue;
     }
+    health_.record_error(write.status.error());
     commit_pool_.submit([this, write = std::move(write)]() mutable {
       release_space({&write.entry, 1});
       finish_write(std::move(write));
@@ -270,12 +278,31 @@ void FragmentDisk::sync_records(std::span<PendingWrite> writes) {
 
 Status FragmentDisk::write_index_entry(const Entry& entry) const {
   const auto& [id, location] = entry;
-  format::ByteEncoder encoder;
-  store::encode_fragment_id(id, encoder);
-  encoder.write_fixed(location.offset);
-  encoder.write_fixed<uint32_t>(location.file_index);
-  encoder.write_fixed(compute_crc32c(encoder.get_bytes()));
-  return index_file_.file().write_at(uint64_t{location.slot} * kIndexEntrySize, encoder.get_bytes());
+  return index_file_.file().write_at(
+      uint64_t{location.slot} * kIndexEntrySize,
+      encode_index_entry({id, location.offset, location.file_index, location.is_damaged}));
+}
+
+void FragmentDisk::store_damage_mark(const store::FragmentId& id) {
+  if (!has_durable_marks_) return;
+  const DiskHealth::Operation operation = health_.begin_operation();
+  {
+    MutexLock index_lock(index_mutex_);
+    Location location;
+    if (MutexLock lock(mutex_); locations_.contains(id)) location = locations_.at(id);
+    if (!location.is_damaged) return;
+    if (const Status status = write_index_entry({id, location}); !status) return health_.record_error(status.error());
+  }
+  std::ignore = sync_file(index_file_);  // `health_` has the error.
+}
+
+void FragmentDisk::enable_durable_marks() {
+  if (has_durable_marks_.exchange(true) || get_usage().damaged_fragment_count == 0) return;
+  for (uint32_t group = 0; group < store::kGroupCount; ++group) {
+    for (const store::StoredFragment& fragment : list({group, group + 1})) {
+      if (fragment.is_damaged) store_damage_mark(fragment.id);
+    }
+  }
 }
 
 void FragmentDisk::publish_write(PendingWrite write) {
@@ -297,6 +324,7 @@ void FragmentDisk::publish_write(PendingWrite write) {
 }
 
 void FragmentDisk::finish_write(PendingWrite write) {
+  write.operation.reset();
   std::exchange(write.callback, nullptr)(std::move(write.status));
   MutexLock lock(mutex_);
   if (--pending_write_count_ == 0) writes_finished_.notify_all();
@@ -309,6 +337,7 @@ void FragmentDisk::wait_for_writes() {
 
 Result<store::FragmentRecord> FragmentDisk::read_record(const store::FragmentId& id, const Location& location,
                                                         ByteRange range) const {
+  const DiskHealth::Operation operation = health_.begin_read();
   const auto read_bytes = [&](uint64_t begin, uint64_t end) -> Result<Buffer> {
     const uint64_t aligned_begin = round_down_to_page(begin);
     const Buffer pages = Buffer::allocate(round_up_to_page(end) - aligned_begin);
@@ -336,18 +365,20 @@ Result<store::FragmentRecord> FragmentDisk::read(const store::FragmentId& id, By
       if (entry == locations_.end()) return make_error(ErrorCode::kNotFound, "no such fragment");
       // A read that raced with a removal or a replacement proves no damage.
       if (location && location->generation == entry->second.generation) {
-        if (!std::exchange(entry->second.is_damaged, true)) {
-          ++damaged_count_;
-          ++change_token_;
-          spdlog::warn("found a damaged fragment: {}", record.error().message);
-        }
-        return make_error(ErrorCode::kCorrupt, "{}", record.error().message);
+        if (std::exchange(entry->second.is_damaged, true))
+          return make_error(ErrorCode::kCorrupt, "{}", record.error().message);
+        ++damaged_count_;
+        ++change_token_;
+        break;
       }
       location = entry->second;
     }
     record = read_record(id, *location, range);
     if (record) return record;
   }
+  spdlog::warn("found a damaged fragment: {}", record.error().message);
+  store_damage_mark(id);
+  return make_error(ErrorCode::kCorrupt, "{}", record.error().message);
 }
 
 Result<uint64_t> FragmentDisk::remove(std::span<const store::FragmentId> ids) {
@@ -370,31 +401,35 @@ Result<uint64_t> FragmentDisk::remove(std::span<const store::FragmentId> ids) {
 }
 
 Status FragmentDisk::check_files() {
+  const DiskHealth::Operation operation = health_.begin_operation();
   bool has_all_files = is_file_at_path(index_file_.file(), directory_ / "index");
   for (size_t index = 0; index < kDataFileCount && has_all_files; ++index) {
     has_all_files = is_file_at_path(data_files_[index].file(), directory_ / get_data_file_name(index));
   }
-  MutexLock lock(mutex_);
-  if (!has_all_files && !std::exchange(has_lost_files_, true)) {
-    ++change_token_;
-    failure_ = make_error(ErrorCode::kIo, "files in store_node.data_directory were deleted, moved or unmounted");
-    spdlog::error("refusing puts until restart: {} ({})", failure_.error().message, directory_.string());
-  }
-  return has_lost_files_ ? failure_ : Status();
+  if (!has_all_files) health_.record_failure("files in store_node.data_directory were deleted, moved or unmounted");
+  return health_.check_not_failed();
+}
+
+Status FragmentDisk::probe_disk() {
+  TRY(check_files());
+  return probe_file_.probe_disk();
 }
 
 Status FragmentDisk::sync_file(SyncedFile& file) {
+  const DiskHealth::Operation operation = health_.begin_operation();
   const Status status = file.sync();
   if (status) return {};
-  MutexLock lock(mutex_);
-  if (failure_) spdlog::error("refusing puts until restart: {}", status.error().message);
-  failure_ = make_error(ErrorCode::kIo, "the disk has failed: {}", status.error().message);
-  return failure_;
+  health_.record_failure("the disk has failed: " + status.error().message);
+  return health_.check_not_failed();
 }
 
 Status FragmentDisk::clear_index_entries(std::span<const Entry> entries) {
   for (const auto& [id, location] : entries) {
-    TRY(index_file_.file().write_at(uint64_t{location.slot} * kIndexEntrySize, kEmptyIndexEntry));
+    const DiskHealth::Operation operation = health_.begin_operation();
+    MutexLock index_lock(index_mutex_);
+    const Status status = index_file_.file().write_at(uint64_t{location.slot} * kIndexEntrySize, kEmptyIndexEntry);
+    if (!status) health_.record_error(status.error());
+    TRY(status);
   }
   return sync_file(index_file_);
 }
@@ -421,6 +456,7 @@ void FragmentDisk::release_space(std::span<const Entry> entries) {
 
 // After a failure the range is still reused; it only is not returned to the filesystem.
 void FragmentDisk::punch_hole(size_t file_index, ByteRange range) const {
+  const DiskHealth::Operation operation = health_.begin_operation();
   if (::fallocate(data_files_[file_index].file().descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, range.offset,
                   range.length) != 0) {
     spdlog::debug("{}", make_system_error("cannot punch a hole").error().message);
@@ -428,7 +464,7 @@ void FragmentDisk::punch_hole(size_t file_index, ByteRange range) const {
 }
 
 store::StoredFragment FragmentDisk::describe_fragment(const store::FragmentId& id, const Location& location) const {
-  return {id, location.is_damaged || has_lost_files_,
+  return {id, location.is_damaged || health_.has_failed(),
           location.generation == 0 ? Duration::max()
                                    : std::chrono::floor<Duration>(SteadyClock::now() - location.write_time)};
 }
@@ -456,8 +492,10 @@ std::vector<store::StoredFragment> FragmentDisk::list(store::GroupRange groups) 
 }
 
 DiskUsage FragmentDisk::get_usage() const {
+  const bool is_hung = health_.is_hung();
+  const Status health_status = health_.check_usable();
   struct statvfs filesystem{};
-  const bool has_filesystem = ::fstatvfs(index_file_.file().descriptor(), &filesystem) == 0;
+  const bool has_filesystem = !is_hung && ::fstatvfs(index_file_.file().descriptor(), &filesystem) == 0;
   uint64_t available_bytes = has_filesystem ? filesystem.f_bavail * filesystem.f_frsize : 0;
   MutexLock lock(mutex_);
   if (capacity_ > 0) available_bytes = std::min(available_bytes, capacity_ - std::min(capacity_, used_bytes_));
@@ -466,9 +504,11 @@ DiskUsage FragmentDisk::get_usage() const {
           available_bytes,
           allocated_record_count_,
           damaged_count_,
-          failure_ && !is_read_only_ && available_bytes >= kMaxRecordSize,
+          health_status && !is_read_only_ && available_bytes >= kMaxRecordSize,
           change_token_,
-          failure_ ? "" : failure_.error().message};
+          health_status ? "" : health_status.error().message,
+          is_hung,
+          has_chunks_without_parity_};
 }
 
 void FragmentDisk::set_read_only(bool is_read_only) {

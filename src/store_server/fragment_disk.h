@@ -6,6 +6,8 @@
 #include "base/thread_pool.h"
 #include "store/cluster/protocol.h"
 #include "store_server/async_writer.h"
+#include "store_server/index_entry.h"
+#include "store_server/probe_file.h"
 #include "store_server/synced_file.h"
 
 namespace sparsefs::store_server {
@@ -18,7 +20,9 @@ struct DiskUsage {
   uint64_t damaged_fragment_count = 0;
   bool is_writable = false;
   uint64_t change_token = 0;  // Changes whenever list() would, and is random at the start.
-  std::string error;          // Empty unless the disk has failed.
+  std::string error;          // Empty unless the disk has failed or is hung.
+  bool is_hung = false;
+  bool has_chunks_without_parity = false;  // At any time since open().
 };
 
 // The fragments of one node: records in a few sparse data files, and a table of fixed-size entries that locates them.
@@ -29,7 +33,8 @@ class FragmentDisk {
   using WriteCallback = std::move_only_function<void(Status)>;
 
   // `capacity` limits the stored bytes; 0 is no limit. The caller keeps other processes out of `directory`.
-  static Result<std::unique_ptr<FragmentDisk>> open(const std::filesystem::path& directory, uint64_t capacity);
+  static Result<std::unique_ptr<FragmentDisk>> open(const std::filesystem::path& directory, uint64_t capacity,
+                                                    Duration timeout = DiskHealth::kDefaultTimeout);
   ~FragmentDisk() { wait_for_writes(); }
 
   // Stores a verified record durably, replacing an earlier one, and does not wait for the disk. `record` is
@@ -47,9 +52,16 @@ class FragmentDisk {
   std::vector<store::StoredFragment> locate(const format::ChunkKey& key) const EXCLUDES(mutex_);
   // In the order of FragmentId.
   std::vector<store::StoredFragment> list(store::GroupRange groups) const EXCLUDES(mutex_);
-  // Fails with kIo, from then on, once a file is no longer in the directory, where a restart would look for it. The
-  // open files still serve reads, but writes fail and every fragment is listed as damaged.
-  Status check_files() EXCLUDES(mutex_);
+  // After a failure the open files still serve what reads they can, but writes fail and every fragment is listed as
+  // damaged.
+  DiskHealth& health() { return health_; }
+  // Makes the disk fail if a file is no longer in the directory, where a restart would look for it. Fails with kIo if
+  // the disk has failed for any reason.
+  Status check_files();
+  // Calls check_files() and ProbeFile::probe_disk().
+  Status probe_disk();
+  // From now on, marks of damage are stored in the index, those made so far included.
+  void enable_durable_marks() EXCLUDES(mutex_, index_mutex_);
   DiskUsage get_usage() const EXCLUDES(mutex_);
   // Returns preallocated space to the filesystem if nothing was written for `idle_time`.
   void trim_if_idle(Duration idle_time) EXCLUDES(mutex_);
@@ -57,7 +69,6 @@ class FragmentDisk {
   void set_read_only(bool is_read_only) EXCLUDES(mutex_);
 
  private:
-  static constexpr size_t kDataFileCount = 4;
   static constexpr size_t kCommitThreadCount = 16;
 
   struct Location {
@@ -88,9 +99,10 @@ class FragmentDisk {
     Entry entry;
     WriteCallback callback;
     Status status;
+    DiskHealth::Operation operation;
   };
 
-  FragmentDisk(std::filesystem::path directory, File index_file, uint64_t capacity);
+  FragmentDisk(std::filesystem::path directory, File index_file, uint64_t capacity, Duration timeout);
 
   Result<std::vector<Entry>> read_index() EXCLUDES(mutex_);
   Status load_entries(std::vector<Entry> entries) EXCLUDES(mutex_);
@@ -100,12 +112,13 @@ class FragmentDisk {
   void commit_batch() EXCLUDES(mutex_);
   void sync_records(std::span<PendingWrite> writes) EXCLUDES(mutex_);
   Status write_index_entry(const Entry& entry) const;
+  void store_damage_mark(const store::FragmentId& id) EXCLUDES(mutex_, index_mutex_);
   void publish_write(PendingWrite write) EXCLUDES(mutex_);
   void finish_write(PendingWrite write) EXCLUDES(mutex_);
   Result<store::FragmentRecord> read_record(const store::FragmentId& id, const Location& location,
                                             ByteRange range) const;
-  Status sync_file(SyncedFile& file) EXCLUDES(mutex_);
-  Status clear_index_entries(std::span<const Entry> entries) EXCLUDES(mutex_);
+  Status sync_file(SyncedFile& file);
+  Status clear_index_entries(std::span<const Entry> entries) EXCLUDES(mutex_, index_mutex_);
   void release_space(std::span<const Entry> entries) EXCLUDES(mutex_);
   void punch_hole(size_t file_index, ByteRange range) const;
   store::StoredFragment describe_fragment(const store::FragmentId& id, const Location& location) const REQUIRES(mutex_);
@@ -115,7 +128,12 @@ class FragmentDisk {
   std::deque<SyncedFile> data_files_;
   const uint64_t capacity_;
   const bool uses_runs_;
+  mutable DiskHealth health_;
+  ProbeFile probe_file_{directory_ / "probe", health_};
+  std::atomic<bool> has_durable_marks_ = false;
 
+  // Held while a published entry is rewritten or cleared, so that a mark cannot revive it. Taken before `mutex_`.
+  Mutex index_mutex_;
   mutable Mutex mutex_;
   std::map<store::FragmentId, Location> locations_ GUARDED_BY(mutex_);
   std::array<ExtentAllocator, kDataFileCount> data_allocators_ GUARDED_BY(mutex_);
@@ -126,9 +144,8 @@ class FragmentDisk {
   uint64_t allocated_record_count_ GUARDED_BY(mutex_) = 0;
   uint64_t damaged_count_ GUARDED_BY(mutex_) = 0;
   uint64_t change_token_ GUARDED_BY(mutex_);
-  bool has_lost_files_ GUARDED_BY(mutex_) = false;
+  bool has_chunks_without_parity_ GUARDED_BY(mutex_) = false;
   bool is_read_only_ GUARDED_BY(mutex_) = false;
-  Status failure_ GUARDED_BY(mutex_);
   size_t pending_write_count_ GUARDED_BY(mutex_) = 0;
   ConditionVariable writes_finished_;
   std::vector<PendingWrite> batch_;  // Accessed only on the completion thread of `writer_`.

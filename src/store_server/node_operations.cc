@@ -31,6 +31,17 @@ Result<store::FragmentId> verify_whole_record(const Buffer& record) {
   return id;
 }
 
+// Replies with one integer for each placement group in `body`.
+template <typename Integer>
+Result<net::HttpBody> summarize_groups(const FragmentDisk& disk, const Buffer& body,
+                                       Integer (*summarize_group)(std::span<const store::StoredFragment>)) {
+  std::vector<Integer> summaries;
+  for (const uint32_t group : TRY(store::decode_integer_list<uint16_t>(body))) {
+    summaries.push_back(summarize_group(disk.list({group, group + 1})));
+  }
+  return net::HttpBody{store::encode_integer_list<Integer>(summaries)};
+}
+
 }  // namespace
 
 NodeOperations::NodeOperations(std::string name, FragmentDisk& disk, net::HttpClient& http, etcd::KeyValueStore& etcd,
@@ -134,11 +145,17 @@ Result<net::HttpBody> NodeOperations::list_fragments(const Buffer& body) const {
 }
 
 Result<net::HttpBody> NodeOperations::digest_groups(const Buffer& body) const {
-  std::vector<uint64_t> digests;
-  for (const uint32_t group : TRY(store::decode_integer_list<uint16_t>(body))) {
-    digests.push_back(store::compute_group_digest(disk_.list({group, group + 1})));
-  }
-  return net::HttpBody{store::encode_integer_list<uint64_t>(digests)};
+  return summarize_groups(disk_, body, store::compute_group_digest);
+}
+
+Result<net::HttpBody> NodeOperations::find_min_parity_counts(const Buffer& body) const {
+  return summarize_groups(disk_, body, store::find_min_parity_count);
+}
+
+Result<net::HttpBody> NodeOperations::find_chunks(const Buffer& body) const {
+  std::vector<uint8_t> flags;
+  for (const format::ChunkKey& key : TRY(store::decode_key_list(body))) flags.push_back(!disk_.locate(key).empty());
+  return net::HttpBody{store::encode_integer_list<uint8_t>(flags)};
 }
 
 Result<net::HttpBody> NodeOperations::sweep_groups(const Buffer& body, const std::stop_token& stop_token) {

@@ -22,6 +22,8 @@ class NodeOperations {
   Result<net::HttpBody> locate_fragments(const Buffer& body) const;
   Result<net::HttpBody> list_fragments(const Buffer& body) const;
   Result<net::HttpBody> digest_groups(const Buffer& body) const;
+  Result<net::HttpBody> find_min_parity_counts(const Buffer& body) const;
+  Result<net::HttpBody> find_chunks(const Buffer& body) const;
   Result<net::HttpBody> sweep_groups(const Buffer& body, const std::stop_token& stop_token);
   Result<net::HttpBody> repair_groups(const Buffer& body, const std::stop_token& stop_token);
 

@@ -19,6 +19,9 @@ constexpr Duration kRegistrationTimeout = 60s;
 // The recovery agent reports a change within a second, unless a stalled disk blocks it.
 constexpr Duration kPlacementPollInterval = 10s;
 constexpr Duration kStateRefreshInterval = 200ms;
+constexpr Duration kDiskIdleTime = 1s;
+constexpr Duration kDiskProbeInterval = 5s;
+constexpr uint64_t kMinDurableMarkFormatVersion = 3;
 constexpr size_t kMaxLabelSize = 255;
 
 // These values go into HTTP headers and JSON unescaped.
@@ -95,6 +98,18 @@ Result<store::PlacementMap> join_cluster(etcd::KeyValueStore& etcd, RecoveryAgen
       etcd, [&](store::PlacementMap& current) { return register_node(current, member, options, identity); }, context);
 }
 
+// Needs a thread of its own, which a hung disk blocks. The disk's health keeps the errors.
+void run_disk_monitor(FragmentDisk& disk, etcd::KeyValueStore& etcd, const std::stop_token& stop_token) {
+  Deadline next_probe_time = make_deadline(kDiskProbeInterval);
+  do {
+    if (etcd.get_format_version() >= kMinDurableMarkFormatVersion) disk.enable_durable_marks();
+    disk.trim_if_idle(kDiskIdleTime);
+    const bool is_probe_due = SteadyClock::now() >= next_probe_time;
+    std::ignore = is_probe_due ? disk.probe_disk() : disk.check_files();
+    if (is_probe_due) next_probe_time = make_deadline(kDiskProbeInterval);
+  } while (sleep_unless_stopped(kStateRefreshInterval, stop_token));
+}
+
 }  // namespace
 
 StoreNodeOptions StoreNodeOptions::parse(ConfigReader& reader) {
@@ -110,6 +125,7 @@ StoreNodeOptions StoreNodeOptions::parse(ConfigReader& reader) {
   reader.read_byte_size("store_node.request_memory", options.request_memory, 16 * kMiB, 64 * kGiB);
   reader.read_duration("store_node.scrub_interval", options.scrub_interval, std::chrono::seconds(1),
                        std::chrono::days(365));
+  reader.read_duration("store_node.disk_timeout", options.disk_timeout, 1s, 1h);
   return options;
 }
 
@@ -119,7 +135,7 @@ Status run_store_node(const StoreNodeOptions& options, const net::TlsOptions& tl
   TRY(validate_options(options));
   DataDirectory directory = TRY(DataDirectory::open(options.data_directory));
   const std::string identity = directory.identity();
-  const auto disk = TRY(FragmentDisk::open(options.data_directory, options.capacity));
+  const auto disk = TRY(FragmentDisk::open(options.data_directory, options.capacity, options.disk_timeout));
 
   // The port is bound before the node registers, and requests are refused until the service exists.
   std::optional<store::PlacementCache> placement;
@@ -145,6 +161,7 @@ Status run_store_node(const StoreNodeOptions& options, const net::TlsOptions& tl
     TRY(directory.write_identity(store::format_node_identity(placement->get_map()->cluster_id(), options.name)));
   }
   is_serving = true;
+  const std::jthread disk_monitor([&](const std::stop_token& token) { run_disk_monitor(*disk, etcd, token); });
   const std::jthread scrubber(
       [&](const std::stop_token& token) { run_scrubber(*disk, options.scrub_interval, token); });
   const std::jthread recovery_thread(

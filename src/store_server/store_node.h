@@ -5,6 +5,7 @@
 #include <stop_token>
 
 #include "etcd/etcd_client.h"
+#include "store_server/disk_health.h"
 
 namespace sparsefs::store_server {
 
@@ -19,6 +20,7 @@ struct StoreNodeOptions {
   uint64_t capacity = 0;                 // Limit on stored bytes. 0: the free space of the filesystem.
   uint64_t request_memory = 128 * kMiB;  // Limit on the bodies of admitted requests.
   Duration scrub_interval = std::chrono::days(7);
+  Duration disk_timeout = DiskHealth::kDefaultTimeout;
   std::vector<std::string> meta_endpoints;  // For the RecoveryAgent's own client.
 
   static StoreNodeOptions parse(ConfigReader& reader);

@@ -1,5 +1,9 @@
 #include "store_server/store_service.h"
 
+#include <spdlog/spdlog.h>
+
+#include <random>
+
 #include "base/metrics.h"
 
 namespace sparsefs::store_server {
@@ -12,7 +16,6 @@ constexpr size_t kMaintenanceConcurrency = 6;
 constexpr size_t kMaxQueueLength = 4096;
 constexpr size_t kMaxMaintenanceQueueLength = 16;
 constexpr size_t kThreadsPerQueue = 32;
-constexpr Duration kDiskIdleTime = std::chrono::seconds(1);
 constexpr size_t kMaxClientIdSize = 64;
 constexpr uint64_t kMaxQueueTimeoutMs = 600'000;
 
@@ -34,6 +37,16 @@ AdmissionRequest describe_request(const net::PendingRequest& request) {
           static_cast<Priority>(priority), request.get_content_length() + read_size, make_deadline(queue_timeout)};
 }
 
+bool reads_only_index(store::Operation operation) {
+  using enum store::Operation;
+  return std::ranges::contains(std::array{kLocate, kList, kStatus, kDigest, kParity, kFind}, operation);
+}
+
+uint64_t generate_continuity_token() {
+  std::random_device random;
+  return std::uniform_int_distribution<uint64_t>(1, uint64_t{1} << 62)(random);
+}
+
 }  // namespace
 
 StoreService::StoreService(StoreNodeOptions options, FragmentDisk& disk, net::HttpClient& http,
@@ -41,11 +54,13 @@ StoreService::StoreService(StoreNodeOptions options, FragmentDisk& disk, net::Ht
     : options_(std::move(options)),
       disk_(disk),
       placement_(placement),
+      continuity_token_(generate_continuity_token()),
       operations_(options_.name, disk, http, etcd, placement),
       bulk_queue_("store-bulk",
                   {.memory_bytes = options_.request_memory, .queue_length = kMaxQueueLength, .is_adaptive = true},
                   kThreadsPerQueue),
       small_queue_("store-small", {kSmallQueueMemory, kMaxQueueLength}, kThreadsPerQueue),
+      index_queue_("store-index", {kSmallQueueMemory, kMaxQueueLength}, kThreadsPerQueue),
       maintenance_queue_("store-maintain",
                          {kMaintenanceConcurrency * kMaintenanceRequestSize, kMaxMaintenanceQueueLength},
                          kMaintenanceConcurrency) {
@@ -54,7 +69,8 @@ StoreService::StoreService(StoreNodeOptions options, FragmentDisk& disk, net::Ht
 
 StoreService::~StoreService() {
   shutdown_.request_stop();
-  for (RequestQueue* queue : {&bulk_queue_, &small_queue_, &maintenance_queue_}) queue->admission->close();
+  for (RequestQueue* queue : {&bulk_queue_, &small_queue_, &index_queue_, &maintenance_queue_})
+    queue->admission->close();
   faults_.stop();
   disk_.wait_for_writes();
 }
@@ -64,10 +80,14 @@ void StoreService::refresh_state() {
   const std::optional<store::NodeIndex> node = map->find_member(options_.name);
   disk_.set_read_only(!node || map->members()[*node].state != store::ServerState::kActive);
   applied_version_ = map->version();
-  disk_.trim_if_idle(kDiskIdleTime);
-  std::ignore = disk_.check_files();  // The disk logs and remembers the error.
 
   const store::NodeStatus status = get_status();
+  if (std::exchange(logged_disk_error_, status.disk_error) != status.disk_error) {
+    const std::string directory = options_.data_directory.string();
+    status.disk_error.empty() ? spdlog::info("the disk responds again ({})", directory)
+                              : spdlog::error("refusing puts: {} ({})", status.disk_error, directory);
+  }
+  get_gauge("node_disk_unusable", "1 if the disk has failed or is hung").Set(status.disk_error.empty() ? 0 : 1);
   get_gauge("node_used_bytes", "Disk space of the stored fragments").Set(status.used_bytes);
   get_gauge("node_available_bytes", "Space left for fragments").Set(status.available_bytes);
   get_gauge("node_fragments", "Stored fragments").Set(status.fragment_count);
@@ -90,7 +110,20 @@ store::NodeStatus StoreService::get_status() const {
           usage.is_writable,
           faults_.get_fault_counts(),
           usage.change_token,
-          usage.error};
+          usage.error,
+          usage.is_hung,
+          continuity_token_,
+          usage.has_chunks_without_parity};
+}
+
+Status StoreService::check_disk(store::Operation operation) const {
+  using enum store::Operation;
+  const bool confirms_durability = operation == kPut || operation == kCheck || operation == kProbe;
+  const bool deletes_fragments = operation == kDelete || operation == kSupersede || operation == kSweep;
+  const DiskHealth& health = disk_.health();
+  // Gets are attempted unless they would hang, because the disk may hold the last copy.
+  const bool would_hang = operation == kGet ? health.has_hung_read() : deletes_fragments && health.is_hung();
+  return confirms_durability || would_hang ? health.check_usable() : Status();
 }
 
 void StoreService::dispatch_request(std::unique_ptr<net::PendingRequest> request) {
@@ -114,19 +147,25 @@ void StoreService::dispatch_request(std::unique_ptr<net::PendingRequest> request
       store::format_node_identity(placement_.get_map()->cluster_id(), options_.name)) {
     return reject(make_error(ErrorCode::kUnavailable, "the address belongs to another node, {}", options_.name));
   }
+  if (const Status status = check_disk(*operation); !status) return reject(std::unexpected(status.error()));
   faults_.delay_request(*operation, [this, operation = *operation, request = std::move(request)]() mutable {
     admit_request(operation, std::move(request));
   });
 }
 
 Status StoreService::replace_faults(const net::HttpBody& body) {
-  faults_.set_faults(TRY(store::parse_node_faults(body)));
+  const store::NodeFaults faults = TRY(store::parse_node_faults(body));
+  const MutexLock lock(stall_mutex_);
+  if (!faults.stall_puts) injected_stall_.reset();
+  if (faults.stall_puts && !injected_stall_) injected_stall_ = disk_.health().begin_operation();
+  faults_.set_faults(faults);
   return {};
 }
 
 StoreService::RequestQueue& StoreService::select_queue(store::Operation operation, uint64_t size) {
   if (operation == store::Operation::kSweep || operation == store::Operation::kRepair) return maintenance_queue_;
-  return size <= kMaxSmallRequestSize ? small_queue_ : bulk_queue_;
+  if (size > kMaxSmallRequestSize) return bulk_queue_;
+  return reads_only_index(operation) ? index_queue_ : small_queue_;
 }
 
 void StoreService::admit_request(store::Operation operation, std::unique_ptr<net::PendingRequest> request) {
@@ -177,7 +216,10 @@ void StoreService::start_put(const Buffer& record, net::HttpResponder responder)
   faults_.corrupt_bytes(record.span());
   const Result<store::FragmentId> id = NodeOperations::verify_put(record);
   if (!id) return finish_put(std::unexpected(id.error()));
-  if (faults_.should_discard_fragment(*id)) return finish_put({});
+  if (faults_.should_discard_fragment(*id)) {
+    ++continuity_token_;
+    return finish_put({});
+  }
   operations_.start_put(*id, record, std::move(finish_put));
 }
 
@@ -207,6 +249,12 @@ Result<net::HttpBody> StoreService::execute_operation(store::Operation operation
       return operations_.supersede_fragment(body);
     case store::Operation::kDigest:
       return operations_.digest_groups(body);
+    case store::Operation::kParity:
+      return operations_.find_min_parity_counts(body);
+    case store::Operation::kFind:
+      return operations_.find_chunks(body);
+    case store::Operation::kProbe:
+      return disk_.probe_disk().transform([] { return net::HttpBody(); });
     case store::Operation::kList:
       return operations_.list_fragments(body);
     case store::Operation::kSweep:
@@ -214,7 +262,7 @@ Result<net::HttpBody> StoreService::execute_operation(store::Operation operation
     case store::Operation::kRepair:
       return operations_.repair_groups(body, shutdown_.get_token());
     case store::Operation::kStatus:
-      std::ignore = disk_.check_files();  // The status has the error.
+      if (!disk_.health().is_hung()) std::ignore = disk_.check_files();  // The status has the error.
       return net::HttpBody{store::encode_json_message(get_status())};
     case store::Operation::kPut:
     case store::Operation::kPing:

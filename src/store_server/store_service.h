@@ -19,12 +19,13 @@ class StoreService {
   ~StoreService();
 
   void dispatch_request(std::unique_ptr<net::PendingRequest> request);
-  // Applies the node's state in the cached placement map, and updates the gauges.
+  // Applies the node's state in the cached placement map, updates the gauges, and logs changes of the disk's health.
+  // For one thread.
   void refresh_state();
 
  private:
   // Requests of one queue never wait for another queue's memory or threads. Repair needs its own, since it waits for
-  // requests to other nodes.
+  // requests to other nodes. Requests that only read the index need theirs, since a hung disk blocks all other threads.
   struct RequestQueue {
     RequestQueue(const std::string& name, const AdmissionLimits& limits, size_t thread_count)
         : admission(std::make_shared<AdmissionQueue>(get_system_clock(), limits)), pool(name, thread_count) {}
@@ -41,18 +42,25 @@ class StoreService {
   void send_response(net::HttpResponse response, uint64_t transfer_size, net::HttpResponder responder);
   Result<net::HttpBody> execute_operation(store::Operation operation, const net::HttpRequest& request);
   net::HttpResponse make_response(Result<net::HttpBody> body) const;
-  Status replace_faults(const net::HttpBody& body);
+  // Fails if the state of the disk rules out `operation`.
+  Status check_disk(store::Operation operation) const;
+  Status replace_faults(const net::HttpBody& body) EXCLUDES(stall_mutex_);
   store::NodeStatus get_status() const;
 
   const StoreNodeOptions options_;
   FragmentDisk& disk_;
   store::PlacementCache& placement_;
   std::atomic<uint64_t> applied_version_ = 0;
+  std::atomic<uint64_t> continuity_token_;
+  std::string logged_disk_error_;
+  Mutex stall_mutex_;
+  DiskHealth::Operation injected_stall_ GUARDED_BY(stall_mutex_);  // Stalled puts simulate a hung disk.
   std::stop_source shutdown_;
   NodeOperations operations_;
   FaultInjector faults_;
   RequestQueue bulk_queue_;
   RequestQueue small_queue_;
+  RequestQueue index_queue_;
   RequestQueue maintenance_queue_;
 };
 

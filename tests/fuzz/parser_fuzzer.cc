@@ -8,12 +8,14 @@
 #include "base/config_reader.h"
 #include "cache/peer/peer_protocol.h"
 #include "format/tree_node.h"
+#include "maintenance/audit_record.h"
 #include "metadata/records.h"
 #include "metadata_server/raft_log.h"
 #include "net/http_codec.h"
 #include "store/cluster/node_faults.h"
 #include "store/cluster/protocol.h"
 #include "store/cluster/sweep_filter.h"
+#include "store_server/index_entry.h"
 
 namespace sparsefs {
 namespace {
@@ -55,6 +57,11 @@ void parse_fragment_record(const Buffer& input) {
 void parse_store_messages(const Buffer& input) {
   std::ignore = store::decode_fragment_request(input);
   std::ignore = store::decode_fragment_list(input);
+  std::ignore = store::decode_key_list(input);
+  std::ignore = maintenance::decode_audit_record(as_string_view(input.span()));
+  if (const auto entry = store_server::decode_index_entry(input.span())) {
+    CHECK(std::ranges::equal(store_server::encode_index_entry(*entry), input.span()));
+  }
   std::ignore = store::decode_integer_list<uint16_t>(input);
   if (const auto filter = store::SweepFilter::decode(input)) filter->is_garbage(kChunkRef.key);
 }
@@ -116,7 +123,9 @@ std::vector<Parser> list_parsers() {
       {parse_fragment_record, {concatenate({kChunk.data(), trailer})}},
       {parse_store_messages,
        {store::encode_fragment_request({kFragmentId, {0, kChunkRef.length}}),
-        store::encode_fragment_list({&fragment, 1}), concatenate(store::SweepFilter({9, {3}}, 1).encode({0, 1}))}},
+        store::encode_key_list({&kChunkRef.key, 1}), Buffer::copy_from(store_server::encode_index_entry({kFragmentId})),
+        make_buffer(maintenance::encode_audit_record({{1, 2, {3, 4}}, 5})), store::encode_fragment_list({&fragment, 1}),
+        concatenate(store::SweepFilter({9, {3}}, 1).encode({0, 1}))}},
       {parse_json_messages,
        {store::encode_json_message(store::RepairRequest{}), store::encode_json_message(store::NodeFaults{}),
         make_buffer(metadata::encode_commit({2, "id", {{{5, 5, 1, kChunkRef}, 3}}})),

@@ -10,7 +10,7 @@
 #include "maintenance/redundancy_check.h"
 #include "metadata/collection_roots.h"
 #include "metadata/format_version.h"
-#include "store/cluster/node_status.h"
+#include "store/cluster/chunk_finder.h"
 
 namespace sparsefs::cli {
 namespace {
@@ -23,6 +23,7 @@ struct HealthReport {
   nlohmann::json details = {{"meta", nlohmann::json::array()}, {"store", nlohmann::json::array()}};
   std::vector<std::string> summary;
   std::vector<std::string> problems;
+  uint64_t etcd_token = 0;  // The sum of the member IDs. A recovery from one member gives the others new ones.
 };
 
 struct MemberHealth {
@@ -75,6 +76,7 @@ bool check_metadata(const config::Config& config, net::HttpClient& http, const C
                   {"database_bytes", status.database_size},
                   {"used_database_bytes", status.used_database_size}});
     if (health->quota) entry["quota_bytes"] = *health->quota;
+    report.etcd_token += status.member_id;
     if (status.leader_id != 0) ++serving_count;
     if (!health->is_caught_up) {
       report.problems.push_back(std::format("Metadata node {} has {}.", address,
@@ -121,16 +123,39 @@ Status check_bucket(const store::StoreOptions& options, const std::string& locat
 
 // Returns an empty string if the data has its full redundancy.
 Result<std::string> find_redundancy_problem(const config::Config& config, const Connection& connection,
+                                            const store::PlacementMap& map, uint64_t etcd_token,
                                             const std::stop_token& stop_token) {
-  const CallContext context{make_deadline(kCensusTimeout), Priority::kDemandRead, stop_token};
-  const store::CensusReport census = TRY(store::run_census(*connection.http, *connection.etcd, context));
-  const auto store = TRY(store::open_chunk_store(config.store, *connection.http, *connection.etcd, context));
-  return maintenance::explain_census(census, *connection.etcd, *store, {config.connect_timeout, stop_token});
+  const auto make_context = [&] {
+    return CallContext{make_deadline(kCensusTimeout), Priority::kDemandRead, stop_token};
+  };
+  store::PlacementCache placement(*connection.etcd, map, kCensusTimeout);
+  store::NodeClient client(*connection.http, placement);
+  const store::ErasureScheme scheme{static_cast<uint8_t>(config.store.data_fragments),
+                                    static_cast<uint8_t>(config.store.parity_fragments)};
+  const store::CensusReport census = TRY(store::run_census(client, scheme, make_context()));
+  const auto store = TRY(store::open_chunk_store(config.store, *connection.http, *connection.etcd, make_context()));
+  const auto find_absent_chunks = [&](std::vector<format::ChunkRef> chunks) {
+    return store::find_absent_chunks(client, std::move(chunks), make_context());
+  };
+  return maintenance::explain_census(census, etcd_token, *connection.etcd, *store, find_absent_chunks,
+                                     {config.connect_timeout, stop_token});
 }
 
-void check_redundancy(const config::Config& config, const Connection& connection, const CallContext& context,
-                      HealthReport& report) {
-  const Result<std::string> problem = find_redundancy_problem(config, connection, context.stop_token);
+// Too few racks are the operator's choice, which no repair can change, so they are no problem.
+void describe_racks(const store::StoreOptions& options, const store::PlacementMap& map, HealthReport& report) {
+  const bool has_enough_racks = map.can_survive_rack_loss(options.data_fragments, options.parity_fragments);
+  report.details["has_enough_racks"] = has_enough_racks;
+  const auto has_rack = [&](store::NodeIndex node) { return !map.members()[node].rack.empty(); };
+  if (has_enough_racks || std::ranges::none_of(map.list_serving_nodes(), has_rack)) return;
+  report.summary.push_back(
+      std::format("Racks: too few for {}+{} to survive the loss of one. Take down nodes, not racks.",
+                  options.data_fragments, options.parity_fragments));
+}
+
+void check_redundancy(const config::Config& config, const Connection& connection, const store::PlacementMap& map,
+                      const CallContext& context, HealthReport& report) {
+  const Result<std::string> problem =
+      find_redundancy_problem(config, connection, map, report.etcd_token, context.stop_token);
   report.details["is_fully_redundant"] = problem && problem->empty();
   if (!problem) {
     report.problems.push_back("The redundancy of the data is unknown: " + problem.error().message);
@@ -176,7 +201,11 @@ Status check_store(const config::Config& config, const Connection& connection, c
     report.problems.push_back(
         std::format("More than {} store nodes are down, so some data may be unreadable.", parity_count));
   }
-  if (up_count == nodes.size()) check_redundancy(config, connection, context, report);
+  const store::PlacementMap map = TRY(store::read_placement_map(*connection.etcd, context));
+  describe_racks(config.store, map, report);
+  const auto is_working = [](const store::NodeReport& node) { return node.status && node.status->disk_error.empty(); };
+  if (up_count == nodes.size()) report.details["is_fully_redundant"] = false;
+  if (std::ranges::all_of(nodes, is_working)) check_redundancy(config, connection, map, context, report);
   return {};
 }
 

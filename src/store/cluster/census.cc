@@ -4,6 +4,7 @@
 
 #include <numeric>
 #include <ranges>
+#include <set>
 
 #include "store/cluster/chunk_check.h"
 #include "store/cluster/cluster_maintenance.h"
@@ -15,6 +16,7 @@ using namespace std::chrono_literals;
 
 constexpr int kDigestRoundCount = 3;
 constexpr std::array<Duration, 4> kRecheckDelays = {100ms, 400ms, 1000ms, 1500ms};
+constexpr Duration kProbeTimeout = 10s;
 constexpr size_t kRecheckBatchSize = 4096;
 constexpr size_t kMaxIncompleteCount = 1'000'000;
 
@@ -34,18 +36,28 @@ class Census {
         groups_per_listing_(std::max<uint64_t>(1, kGroupCount / (fragment_count / kFragmentsPerListing + 1))),
         context_(std::move(context)) {}
 
-  Result<CensusReport> run() {
+  Result<CensusReport> run(ErasureScheme configured_scheme) {
+    TRY(probe_disks());
     Groups groups(kGroupCount);
     std::iota(groups.begin(), groups.end(), 0);
+    const Groups concentrated_groups =
+        can_depend_on_rack(configured_scheme) ? find_concentrated_groups(groups) : Groups();
     // Under load, each round finds different groups with a put in progress.
     for (int round = 0; round < kDigestRoundCount && !groups.empty(); ++round) drop_balanced_groups(groups);
+    Groups listed_groups;
+    std::ranges::set_union(groups, concentrated_groups, std::back_inserter(listed_groups));
     CensusReport report;
-    for (std::span<const uint16_t> rest = groups; !rest.empty() && report.degraded_chunk_count == 0;) {
+    std::span<const uint16_t> rest = listed_groups;
+    while (!rest.empty() && report.degraded_chunk_count + report.rack_dependent_chunk_count == 0) {
       DeficientChunks chunks;
       while (!rest.empty() && chunks.size() < kRecheckBatchSize) chunks.merge(TRY(list_next_groups(rest)));
       TRY(recheck_chunks(chunks));
       for (const auto& [chunk, redundancy] : chunks) {
-        redundancy.is_readable() ? void(++report.degraded_chunk_count) : report.incomplete_chunks.push_back(chunk);
+        if (redundancy.is_readable()) {
+          ++(redundancy.is_full() ? report.rack_dependent_chunk_count : report.degraded_chunk_count);
+        } else {
+          report.incomplete_chunks.push_back(chunk);
+        }
       }
       if (report.incomplete_chunks.size() > kMaxIncompleteCount) {
         return make_error(ErrorCode::kCorrupt, "over {} chunks have too few fragments to be read", kMaxIncompleteCount);
@@ -55,23 +67,80 @@ class Census {
   }
 
  private:
-  // Only an optimization: if a node does not answer, or does not know the operation, all groups stay.
-  void drop_balanced_groups(Groups& groups) {
-    const Buffer body = encode_integer_list<uint16_t>(groups);
-    std::vector<uint64_t> sums(groups.size());
-    const auto add_digests = [&](const Buffer& reply) -> Status {
-      const std::vector<uint64_t> digests = TRY(decode_integer_list<uint64_t>(reply));
-      if (digests.size() != sums.size())
-        return make_error(ErrorCode::kCorrupt, "expected {} digests, got {}", sums.size(), digests.size());
-      std::ranges::transform(sums, digests, sums.begin(), std::plus());
-      return {};
-    };
-    RequestGroup requests(client_, map_, context_);
-    for (const NodeIndex node : nodes_) requests.start({node, Operation::kDigest, {body}, 0, add_digests});
+  Status probe_disks() {
+    RequestGroup requests(client_, map_, context_.with_timeout(kProbeTimeout));
+    for (const NodeIndex node : nodes_) requests.start({node, Operation::kProbe});
     requests.wait_for_all();
     for (RequestId id = 0; id < nodes_.size(); ++id) {
-      if (!requests.has_succeeded(id)) return;
+      const Status status = requests.get_status(id);
+      if (status || status.error().code == ErrorCode::kUnsupported) continue;  // Release 0.2.0 has no probe.
+      return make_error(ErrorCode::kUnavailable, "the disk of store node {} did not complete a write: {}",
+                        map_->members()[nodes_[id]].name, status.error().message);
     }
+    return {};
+  }
+
+  // Passes each node's reply, one integer for each of `groups`, to `visitor`. Returns false if a node does not answer,
+  // or does not know `operation`.
+  template <typename Integer>
+  bool query_groups(Operation operation, const Groups& groups,
+                    const std::function<void(NodeIndex, std::vector<Integer>)>& visitor) {
+    const Buffer body = encode_integer_list<uint16_t>(groups);
+    RequestGroup requests(client_, map_, context_);
+    for (const NodeIndex node : nodes_) {
+      requests.start({node, operation, {body}, 0, [&, node](const Buffer& reply) -> Status {
+                        visitor(node, TRY(decode_integer_reply<Integer>(reply, groups.size())));
+                        return {};
+                      }});
+    }
+    requests.wait_for_all();
+    for (RequestId id = 0; id < nodes_.size(); ++id) {
+      if (!requests.has_succeeded(id)) return false;
+    }
+    return true;
+  }
+
+  // With one node in each rack, a chunk on distinct nodes is on distinct racks too.
+  bool can_depend_on_rack(ErasureScheme scheme) const {
+    std::set<uint32_t> domains;
+    for (const NodeIndex node : nodes_) domains.insert(map_->get_failure_domain(node));
+    return domains.size() < nodes_.size() &&
+           map_->can_survive_rack_loss(scheme.data_fragments, scheme.parity_fragments);
+  }
+
+  // Returns those of `groups` that have fragments on more nodes of one rack than one of those fragments has parity,
+  // or all if that is unknown. In the others, no chunk on distinct nodes can depend on a rack.
+  Groups find_concentrated_groups(const Groups& groups) {
+    std::map<uint32_t, std::vector<std::vector<uint8_t>>> replies_by_domain;
+    const auto add_reply = [&](NodeIndex node, std::vector<uint8_t> parity_counts) {
+      replies_by_domain[map_->get_failure_domain(node)].push_back(std::move(parity_counts));
+    };
+    if (!query_groups<uint8_t>(Operation::kParity, groups, add_reply)) return groups;
+    Groups concentrated;
+    for (size_t index = 0; index < groups.size(); ++index) {
+      const auto exceeds_parity = [&](const std::vector<std::vector<uint8_t>>& replies) {
+        size_t holder_count = 0;
+        size_t min_parity_count = SIZE_MAX;
+        for (const std::vector<uint8_t>& parity_counts : replies) {
+          if (parity_counts[index] == 0) continue;
+          ++holder_count;
+          min_parity_count = std::min<size_t>(min_parity_count, parity_counts[index]);
+        }
+        return holder_count > min_parity_count;
+      };
+      if (std::ranges::any_of(replies_by_domain | std::views::values, exceeds_parity))
+        concentrated.push_back(groups[index]);
+    }
+    return concentrated;
+  }
+
+  // Only an optimization: without every node's digests, all groups stay.
+  void drop_balanced_groups(Groups& groups) {
+    std::vector<uint64_t> sums(groups.size());
+    const auto add_digests = [&](NodeIndex, const std::vector<uint64_t>& digests) {
+      std::ranges::transform(sums, digests, sums.begin(), std::plus());
+    };
+    if (!query_groups<uint64_t>(Operation::kDigest, groups, add_digests)) return;
     Groups unbalanced;
     for (size_t index = 0; index < groups.size(); ++index) {
       if (sums[index] != 0) unbalanced.push_back(groups[index]);
@@ -93,7 +162,8 @@ class Census {
     DeficientChunks chunks;
     for (const auto chunk_holders : holders | std::views::chunk_by(have_same_chunk)) {
       const Redundancy redundancy = assess_redundancy(chunk_holders);
-      if (!redundancy.is_full()) chunks.emplace(redundancy.layout.chunk, redundancy);
+      if (!redundancy.is_full() || depends_on_one_rack(*map_, chunk_holders))
+        chunks.emplace(redundancy.layout.chunk, redundancy);
     }
     return chunks;
   }
@@ -126,16 +196,32 @@ class Census {
 
 }  // namespace
 
-Result<CensusReport> run_census(net::HttpClient& http, etcd::KeyValueStore& etcd, const CallContext& context) {
-  PlacementCache placement(etcd, TRY(read_placement_map(etcd, context)), 1h);
-  NodeClient client(http, placement);
+Result<CensusReport> run_census(NodeClient& client, ErasureScheme configured_scheme, const CallContext& context) {
+  const auto map = client.placement().get_map();
   uint64_t fragment_count = 0;
-  for (const NodeReport& report : query_node_statuses(client, placement.get_map(), context)) {
-    fragment_count += TRY(report.status).fragment_count;
+  std::vector<uint64_t> tokens;
+  bool has_chunks_without_parity = configured_scheme.parity_fragments == 0;
+  for (const NodeReport& report : query_node_statuses(client, map, context)) {
+    const NodeStatus status = TRY(report.status);
+    fragment_count += status.fragment_count;
+    tokens.push_back(status.continuity_token);
+    has_chunks_without_parity = has_chunks_without_parity || status.has_chunks_without_parity;
   }
-  CensusReport report = TRY(Census(client, fragment_count, context).run());
+  CensusReport report = TRY(Census(client, fragment_count, context).run(configured_scheme));
   report.fragment_count = fragment_count;
+  report.placement_version = map->version();
+  report.continuity_tokens = std::move(tokens);
+  report.has_chunks_without_parity = has_chunks_without_parity;
   return report;
+}
+
+uint8_t find_min_parity_count(std::span<const StoredFragment> fragments) {
+  uint8_t min_count = 0;
+  for (const StoredFragment& fragment : fragments) {
+    const uint8_t count = fragment.id.layout.scheme.parity_fragments;
+    if (count > 0 && (min_count == 0 || count < min_count)) min_count = count;
+  }
+  return min_count;
 }
 
 // Fragment i adds hash(i) - hash(i + 1), cyclically, so only a whole set cancels out. A fragment that is damaged, or

@@ -52,7 +52,10 @@ std::expected<ErasureScheme, std::string> check_redundancy(NodeClient& client,
   }
   if (holders.empty()) return std::unexpected("no fragment was found" + reasons);
   const Redundancy redundancy = assess_redundancy(holders);
-  if (redundancy.is_full()) return redundancy.layout.scheme;
+  if (redundancy.is_full()) {
+    if (depends_on_one_rack(*map, holders)) return std::unexpected("it would not survive the loss of a rack");
+    return redundancy.layout.scheme;
+  }
   return std::unexpected(std::format("{} of {} fragments are intact on distinct nodes{}", redundancy.intact_count,
                                      redundancy.layout.count_fragments(), reasons));
 }

@@ -18,7 +18,7 @@ LocatedFragments locate_fragments(NodeClient& client, const std::shared_ptr<cons
                                   const CallContext& context);
 
 // Has each of `nodes` read back its fragments of `chunk`. Returns a scheme of which every fragment is intact on a node
-// of its own, or else a description of what is wrong.
+// of its own, provided that the chunk does not depend on one rack, or else a description of what is wrong.
 std::expected<ErasureScheme, std::string> check_redundancy(NodeClient& client,
                                                            const std::shared_ptr<const PlacementMap>& map,
                                                            const format::ChunkRef& chunk,

@@ -14,7 +14,7 @@ struct NodeFaults {
   double error_rate = 0;
   double corrupt_rate = 0;     // Flips one bit in the body of a put or in the reply to a get.
   double drop_reply_rate = 0;  // Applies the request, then closes the connection.
-  bool stall_puts = false;     // Holds each request until the flag is cleared.
+  bool stall_puts = false;     // Holds each request until the flag is cleared, as a hung disk would.
   bool stall_gets = false;
   // Verifies and acknowledges, but does not store, the fragments of chunks of kMinDiscardedChunkSize or more. This
   // loses data; it lets a benchmark measure a mount without the nodes' disks.

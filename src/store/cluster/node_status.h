@@ -14,10 +14,14 @@ struct NodeStatus {
   uint64_t damaged_fragment_count = 0;
   uint64_t active_request_count = 0;
   uint64_t queued_request_count = 0;
-  bool accepts_puts = false;  // False if the node is full or draining, or if its disk has failed.
+  bool accepts_puts = false;  // False if the node is full or draining, or has a `disk_error`.
   std::map<std::string, uint64_t> injected_fault_counts;  // By kind, since the node started.
   uint64_t change_token = 0;  // Changes with the set of fragments or their damage, and at a restart. 0 is unknown.
-  std::string disk_error;     // Empty unless the disk has failed or the data directory is gone.
+  std::string disk_error;     // Empty unless the disk has failed or is hung, or the data directory is gone.
+  bool is_disk_hung = false;
+  // While it stays the same, fragments leave the node's index only by a sweep or by repair. 0 is unknown.
+  uint64_t continuity_token = 0;
+  bool has_chunks_without_parity = false;  // At any time since the node started.
 };
 
 struct NodeReport {

@@ -116,6 +116,16 @@ size_t PlacementMap::count_active_nodes() const {
   return std::ranges::count(members_, ServerState::kActive, &StoreMember::state);
 }
 
+bool PlacementMap::can_survive_rack_loss(size_t data_count, size_t parity_count) const {
+  std::vector<size_t> domain_counts(members_.size());
+  size_t usable_count = 0;
+  for (NodeIndex node = 0; node < members_.size(); ++node) {
+    if (members_[node].state == ServerState::kActive)
+      usable_count += ++domain_counts[failure_domains_[node]] <= parity_count;
+  }
+  return usable_count >= data_count + parity_count;
+}
+
 // Returns the first `count` active nodes: the best node of each rack, then the second best of each, and so on.
 std::vector<NodeIndex> PlacementMap::rank_nodes(std::span<const NodeIndex> nodes_by_score,
                                                 const std::vector<uint8_t>& is_active, size_t count) const {

@@ -60,6 +60,11 @@ class PlacementMap {
   // Returns the active and the draining nodes.
   std::vector<NodeIndex> list_serving_nodes() const;
   size_t count_active_nodes() const;
+  // Equal for the nodes of one rack, and below members().size().
+  uint32_t get_failure_domain(NodeIndex node) const { return failure_domains_[node]; }
+  // Whether `data_count` + `parity_count` fragments fit on distinct active nodes with at most `parity_count` in a rack.
+  // If so, the primary nodes are such a choice.
+  bool can_survive_rack_loss(size_t data_count, size_t parity_count) const;
 
   // Activating or deactivating one node changes at most one primary node of a chunk.
   Placement place_chunk(const Hash& chunk_id, size_t fragment_count) const;

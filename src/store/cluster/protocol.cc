@@ -19,9 +19,9 @@ namespace sparsefs::store {
 namespace {
 
 constexpr std::string_view kTargetPrefix = "/v1/";
-constexpr std::array<std::string_view, 13> kOperationNames = {"put",    "get",    "locate",   "check",  "delete",
-                                                              "list",   "sweep",  "repair",   "status", "ping",
-                                                              "faults", "digest", "supersede"};
+constexpr std::array<std::string_view, 16> kOperationNames = {
+    "put",    "get",  "locate", "check",  "delete",    "list",   "sweep", "repair",
+    "status", "ping", "faults", "digest", "supersede", "parity", "find",  "probe"};
 constexpr size_t kMaxErrorMessageSize = 1024;
 
 constexpr std::array<std::pair<ErrorCode, int>, 10> kErrorStatuses = {{{ErrorCode::kInvalidArgument, 400},
@@ -51,7 +51,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SweepReply, next_group, deleted_
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, placement_version, capacity_bytes, used_bytes,
                                                 available_bytes, fragment_count, damaged_fragment_count,
                                                 active_request_count, queued_request_count, accepts_puts,
-                                                injected_fault_counts, change_token, disk_error)
+                                                injected_fault_counts, change_token, disk_error, is_disk_hung,
+                                                continuity_token, has_chunks_without_parity)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeFaults, latency_ms, bandwidth_mibps, error_rate, corrupt_rate,
                                                 drop_reply_rate, stall_puts, stall_gets, discard)
 
@@ -149,6 +150,27 @@ Result<FragmentRequest> decode_fragment_request(const Buffer& body) {
                       payload_size);
   }
   return request;
+}
+
+Buffer encode_key_list(std::span<const format::ChunkKey> keys) {
+  format::ByteEncoder encoder;
+  for (const format::ChunkKey& key : keys) {
+    encoder.write_fixed(key.upload_id);
+    encoder.write_hash(key.id);
+  }
+  return Buffer::copy_from(encoder.get_bytes());
+}
+
+Result<std::vector<format::ChunkKey>> decode_key_list(const Buffer& body) {
+  constexpr size_t kKeySize = sizeof(format::UploadId) + sizeof(Hash);
+  if (body.size() % kKeySize != 0 || body.size() / kKeySize > kMaxFindKeyCount) {
+    return make_error(ErrorCode::kInvalidArgument, "{} bytes are not a list of at most {} chunk keys", body.size(),
+                      kMaxFindKeyCount);
+  }
+  format::ByteDecoder decoder(body.span());
+  std::vector<format::ChunkKey> keys(body.size() / kKeySize);
+  for (format::ChunkKey& key : keys) key = {decoder.read_fixed<format::UploadId>(), decoder.read_hash()};
+  return keys;
 }
 
 Buffer encode_fragment_list(std::span<const StoredFragment> fragments) {

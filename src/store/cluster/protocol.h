@@ -24,7 +24,10 @@ enum class Operation {
   kPing,
   kFaults,
   kDigest,
-  kSupersede
+  kSupersede,
+  kParity,
+  kFind,
+  kProbe
 };
 
 std::string get_operation_target(Operation operation);
@@ -67,7 +70,12 @@ struct StoredFragment {
 Buffer encode_fragment_list(std::span<const StoredFragment> fragments);
 Result<std::vector<StoredFragment>> decode_fragment_list(const Buffer& body);
 
-// The request of digest is a list of placement groups, and its reply a list of their digests.
+// The request of find. Its reply is a list of bytes: 1 for each chunk of which the node has a fragment, else 0.
+inline constexpr size_t kMaxFindKeyCount = 4096;
+Buffer encode_key_list(std::span<const format::ChunkKey> keys);
+Result<std::vector<format::ChunkKey>> decode_key_list(const Buffer& body);
+
+// The request of digest and parity is a list of placement groups, and the reply has one integer for each.
 template <std::integral Integer>
 Buffer encode_integer_list(std::span<const Integer> values) {
   format::ByteEncoder encoder;
@@ -85,6 +93,12 @@ Result<std::vector<Integer>> decode_integer_list(const Buffer& body) {
   std::vector<Integer> values(body.size() / sizeof(Integer));
   for (Integer& value : values) value = decoder.read_fixed<Integer>();
   return values;
+}
+
+template <std::integral Integer>
+Result<std::vector<Integer>> decode_integer_reply(const Buffer& body, size_t expected_count) {
+  if (body.size() == expected_count * sizeof(Integer)) return decode_integer_list<Integer>(body);
+  return make_error(ErrorCode::kCorrupt, "expected {} integers, got {} bytes", expected_count, body.size());
 }
 
 struct RepairRequest {

@@ -127,7 +127,8 @@ Result<RepairCoordinator::Survey> RepairCoordinator::survey_nodes(const RepairOp
   bool has_all_tokens = true;
   for (size_t index = 0; index < nodes.size(); ++index) {
     const Result<NodeStatus>& status = reports[index].status;
-    if (!status) {
+    // A failed disk needs no case here: its node lists every fragment as damaged, and may still serve some.
+    if (!status || status->is_disk_hung) {
       const SteadyClock::duration absence = now - absence_starts_.try_emplace(nodes[index], now).first->second;
       (absence >= options.dead_node_timeout ? request.dead_nodes : request.absent_nodes).push_back(nodes[index]);
       continue;

@@ -1,5 +1,6 @@
 #include "store/cluster/repair_plan.h"
 
+#include <bitset>
 #include <ranges>
 #include <set>
 
@@ -114,6 +115,24 @@ std::vector<ErasureScheme> list_candidate_schemes(std::span<const FragmentHolder
   return schemes;
 }
 
+bool spreads_over_racks(const PlacementMap& map, const RepairPlan& plan) {
+  if (plan.transfers.empty() || !plan.is_complete()) return false;
+  const auto get_domain = [&](NodeIndex node) { return map.get_failure_domain(node); };
+  return std::ranges::all_of(plan.targets, [&](NodeIndex node) {
+    return std::ranges::count(plan.targets, get_domain(node), get_domain) <= plan.layout.scheme.parity_fragments;
+  });
+}
+
+bool is_readable_without_domain(const PlacementMap& map, std::span<const FragmentHolder> holders, uint32_t domain) {
+  return std::ranges::any_of(holders | std::views::chunk_by(have_same_scheme), [&](const auto& scheme_holders) {
+    std::bitset<kMaxDataFragments + kMaxParityFragments> indexes;
+    for (const auto& [fragment, node] : scheme_holders) {
+      if (!fragment.is_damaged && map.get_failure_domain(node) != domain) indexes.set(fragment.id.index);
+    }
+    return indexes.count() >= scheme_holders.front().fragment.id.layout.count_data_fragments();
+  });
+}
+
 }  // namespace
 
 void sort_holders(std::vector<FragmentHolder>& holders) {
@@ -132,7 +151,8 @@ RepairPlan plan_repair(const PlacementMap& map, std::span<const NodeAvailability
     const auto scheme_holders = std::ranges::equal_range(holders, scheme, {}, get_scheme);
     RepairPlan plan = plan_layout(map, availability, {redundancy.layout.chunk, scheme}, scheme_holders);
     plan.restores_redundancy =
-        !redundancy.is_full() && std::ranges::contains(plan.transfers, kNoNode, &RepairPlan::Transfer::source);
+        (!redundancy.is_full() && std::ranges::contains(plan.transfers, kNoNode, &RepairPlan::Transfer::source)) ||
+        (spreads_over_racks(map, plan) && depends_on_one_rack(map, holders));
     if (plan.is_complete()) {
       plan.superseded.assign(holders.begin(), scheme_holders.begin());
       return plan;
@@ -155,6 +175,15 @@ Redundancy assess_redundancy(std::span<const FragmentHolder> holders) {
   }
   CHECK(best.has_value());
   return *best;
+}
+
+bool depends_on_one_rack(const PlacementMap& map, std::span<const FragmentHolder> holders) {
+  const auto is_in_required_rack = [&](const FragmentHolder& holder) {
+    return !is_readable_without_domain(map, holders, map.get_failure_domain(holder.node));
+  };
+  if (std::ranges::none_of(holders, is_in_required_rack)) return false;
+  const ErasureScheme scheme = get_scheme(holders.back());
+  return map.can_survive_rack_loss(scheme.data_fragments, scheme.parity_fragments);
 }
 
 size_t count_independent_fragments(std::span<const FragmentHolder> holders) {

@@ -33,7 +33,7 @@ struct RepairPlan {
 
   bool is_recoverable = false;
   ChunkLayout layout;                // Of the fragments that the other fields name.
-  bool restores_redundancy = false;  // False if the plan only moves, converts or deletes fragments.
+  bool restores_redundancy = false;  // Whether the chunk then survives the loss of more nodes, or of a rack.
   std::vector<NodeIndex> targets;    // By fragment index, all distinct; kNoNode where no node can take the fragment.
   std::vector<Transfer> transfers;
   // Copies that may be deleted once every transfer has succeeded, and their target has confirmed its own copy.
@@ -63,6 +63,10 @@ struct Redundancy {
 // Returns the state of the scheme that survives the most losses. `holders` are the sorted fragments of one chunk, at
 // least one.
 Redundancy assess_redundancy(std::span<const FragmentHolder> holders);
+
+// Whether the loss of one rack would leave too few intact fragments of every scheme, although `map` has the racks to
+// prevent that. `holders` are the sorted fragments of one chunk.
+bool depends_on_one_rack(const PlacementMap& map, std::span<const FragmentHolder> holders);
 
 // Returns the largest number of different intact fragments that are on pairwise distinct nodes.
 size_t count_independent_fragments(std::span<const FragmentHolder> holders);

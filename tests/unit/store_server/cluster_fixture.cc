@@ -113,6 +113,12 @@ size_t StoreClusterTest::count_fully_redundant_chunks() {
       chunks, [&](const auto& entry) { return unwrap(store->verify(entry.first, context)).is_fully_redundant; });
 }
 
+Result<store::CensusReport> StoreClusterTest::try_census(store::ErasureScheme scheme) {
+  store::PlacementCache placement(etcd, TRY(store::read_placement_map(etcd, context)), std::chrono::hours(1));
+  store::NodeClient client(*server.http, placement);
+  return store::run_census(client, scheme, context);
+}
+
 store::RepairResult StoreClusterTest::run_repair() {
   return unwrap(store->repair({0, Duration(0), Duration(0)}, context));
 }

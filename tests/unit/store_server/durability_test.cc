@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 
 class DurabilityTest : public StoreClusterTest {
  protected:
-  store::CensusReport run_census() { return unwrap(store::run_census(*server.http, etcd, context)); }
+  store::CensusReport run_census() { return unwrap(try_census({4, 2})); }
 
   uint64_t count_configured_fragments(store::ErasureScheme scheme) {
     uint64_t count = 0;

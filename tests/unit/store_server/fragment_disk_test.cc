@@ -208,6 +208,42 @@ TEST_F(FragmentDiskTest, DamagedFragmentServesItsOtherBlocksUntilItIsReplaced) {
   EXPECT_TRUE(is_intact(fragment));
 }
 
+TEST_F(FragmentDiskTest, MarkOfDamageIsStoredOnlyOnceThatIsEnabled) {
+  const TestFragment fragment(2 * format::kBlockSize, 1);
+  unwrap(write_fragment(fragment));
+  const std::string unmarked_entry = unwrap(read_file(directory / "index"));
+  overwrite_file("data.1", format::kBlockSize, "damage");
+  EXPECT_FALSE(is_intact(fragment));
+  EXPECT_EQ(unwrap(read_file(directory / "index")), unmarked_entry);
+  disk->enable_durable_marks();
+  reopen_disk();
+  EXPECT_EQ(disk->get_usage().damaged_fragment_count, 1);
+  EXPECT_TRUE(disk->read(fragment.id, {0, format::kBlockSize}));
+
+  // A crash during the replacement leaves both entries.
+  const std::string marked_entry = unwrap(read_file(directory / "index"));
+  const std::string damaged_record = unwrap(read_file(directory / "data.1"));
+  unwrap(write_fragment(fragment));
+  overwrite_file("index", 0, marked_entry);
+  overwrite_file("data.1", 0, damaged_record);
+  reopen_disk();
+  EXPECT_EQ(disk->get_usage().damaged_fragment_count, 0);
+  EXPECT_TRUE(is_intact(fragment));
+}
+
+TEST_F(FragmentDiskTest, RepeatedWriteErrorsFailTheDiskAndItsFragmentsStayReadable) {
+  const TestFragment fragment(1000, 1);
+  unwrap(write_fragment(fragment));
+  std::jthread([&] {
+    for (const int number : {SYS_io_uring_setup, SYS_pwritev}) forbid_system_call(number);
+    reopen_disk();
+    for (size_t index = 0; index < DiskHealth::kMaxErrorCount; ++index) EXPECT_FALSE(write_fragment({1000, 2}));
+  }).join();
+  EXPECT_FALSE(disk->get_usage().is_writable);
+  EXPECT_TRUE(disk->list({}).at(0).is_damaged);
+  EXPECT_TRUE(is_intact(fragment));
+}
+
 TEST_F(FragmentDiskTest, TornWritesLoseOnlyTheirOwnFragment) {
   const TestFragment torn(kMiB, 1);
   const TestFragment intact(1000, 2);
