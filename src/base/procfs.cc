@@ -171,4 +171,16 @@ std::string read_boot_id() {
   return std::string(WordReader(read_file("/proc/sys/kernel/random/boot_id").value_or("")).read_word());
 }
 
+std::optional<TaskId> read_last_task_id() {
+  const std::string text = read_file("/proc/loadavg").value_or("");
+  return parse_integer<TaskId>(WordReader(std::string_view(text).substr(text.rfind(' ') + 1)).read_word());
+}
+
+uint64_t get_tick_count() {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  const int64_t ticks_per_second = sysconf(_SC_CLK_TCK);
+  return time.tv_sec * ticks_per_second + time.tv_nsec * ticks_per_second / std::nano::den;
+}
+
 }  // namespace sparsefs::procfs

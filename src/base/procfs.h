@@ -133,5 +133,9 @@ Result<SystemCall> read_system_call(TaskId id, SteadyClock::duration timeout);
 
 // Empty if the file cannot be read.
 std::string read_boot_id();
+// The ID that the kernel allocated last in this process's PID namespace.
+std::optional<TaskId> read_last_task_id();
+// The present time in the unit of TaskStatistics::start_time.
+uint64_t get_tick_count();
 
 }  // namespace sparsefs::procfs

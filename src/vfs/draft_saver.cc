@@ -3,37 +3,61 @@
 #include <spdlog/spdlog.h>
 
 namespace sparsefs::vfs {
+namespace {
+
+std::string_view describe_failure(ClosePhase phase) {
+  if (phase == ClosePhase::kAbandoned) return "its writer was killed, or the mount is stopping";
+  return phase == ClosePhase::kCloseFailed ? "its last close or its commit in the background failed"
+                                           : "a page writeback failed";
+}
+
+}  // namespace
 
 DraftSaver::DraftSaver(const Environment& environment)
     : options_(environment.options),
       contexts_(environment.contexts),
+      abandoned_counter_(
+          get_counter("unfinished_saves", "Files whose killed writer left changes that did not become the head")),
+      lost_close_counter_(get_counter("lost_closes", "Closed files whose writes did not become the head")),
       saved_counter_(get_counter("saved_drafts", "Sets of unsynced changes that were saved as a draft")),
       lost_counter_(get_counter("lost_drafts", "Sets of unsynced changes that could not be saved as a draft")),
       pool_("draft", options_.draft_thread_count) {}
 
-void DraftSaver::save_draft(std::unique_ptr<overlay::DiscardedChanges> changes, std::string file_description) {
+void DraftSaver::save_draft(Discard discard, std::unique_ptr<overlay::DiscardedChanges> changes) {
+  spdlog::warn("the unsynced changes to {} are not committed: {}", discard.file_description,
+               describe_failure(discard.cause));
+  (discard.cause == ClosePhase::kAbandoned ? abandoned_counter_ : lost_close_counter_).Increment();
+  if (!changes) return;
   MutexLock lock(mutex_);
-  if (pending_draft_count_ >= options_.max_pending_draft_count) {
-    record_result(make_error(ErrorCode::kUnavailable, "{} other drafts are being saved", pending_draft_count_),
-                  file_description);
+  if (pending_drafts_.size() >= options_.max_pending_draft_count) {
+    record_result(make_error(ErrorCode::kUnavailable, "{} other drafts are being saved", pending_drafts_.size()),
+                  discard.file_description);
     return;
   }
-  ++pending_draft_count_;
+  const auto draft = pending_drafts_.emplace(discard.inode_id, make_deadline(options_.draft_wait_timeout));
   // The timeout includes the time in the queue, during which the changes hold staging space.
   CallContext context{make_deadline(options_.draft_timeout), Priority::kCommit, contexts_.get_stop_token()};
-  pool_.submit([this, changes = std::move(changes), file_description = std::move(file_description),
+  pool_.submit([this, draft, changes = std::move(changes), file_description = std::move(discard.file_description),
                 context = std::move(context)]() mutable {
     const Status status = std::exchange(changes, nullptr)->save_draft(context);
     MutexLock result_lock(mutex_);
     record_result(status, file_description);
-    --pending_draft_count_;
+    pending_drafts_.erase(draft);
     draft_finished_.notify_all();
   });
 }
 
+void DraftSaver::wait_for_file(InodeId inode_id) {
+  MutexLock lock(mutex_);
+  if (!pending_drafts_.contains(inode_id)) return;
+  const Deadline deadline = std::prev(pending_drafts_.upper_bound(inode_id))->second;
+  while (pending_drafts_.contains(inode_id) && draft_finished_.wait_until(mutex_, deadline)) {
+  }
+}
+
 void DraftSaver::wait_until_idle(Deadline deadline) {
   MutexLock lock(mutex_);
-  while (pending_draft_count_ > 0 && draft_finished_.wait_until(mutex_, deadline)) {
+  while (!pending_drafts_.empty() && draft_finished_.wait_until(mutex_, deadline)) {
   }
 }
 

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <map>
+
 #include "base/metrics.h"
 #include "base/thread_pool.h"
+#include "vfs/close_state.h"
 #include "vfs/environment.h"
 
 namespace sparsefs::vfs {
@@ -10,10 +13,18 @@ namespace sparsefs::vfs {
 // most max_pending_draft_count at a time. Thread-safe.
 class DraftSaver {
  public:
+  struct Discard {
+    InodeId inode_id = 0;
+    std::string file_description;  // For the log.
+    ClosePhase cause = ClosePhase::kAbandoned;
+  };
+
   explicit DraftSaver(const Environment& environment);
 
-  // `file_description` names the file in the log.
-  void save_draft(std::unique_ptr<overlay::DiscardedChanges> changes, std::string file_description) EXCLUDES(mutex_);
+  // Also logs and counts the discard. `changes` is null if a failed writeback has lost them all.
+  void save_draft(Discard discard, std::unique_ptr<overlay::DiscardedChanges> changes) EXCLUDES(mutex_);
+  // Returns once each draft of the file is saved, lost, or older than draft_wait_timeout.
+  void wait_for_file(InodeId inode_id) EXCLUDES(mutex_);
   void wait_until_idle(Deadline deadline) EXCLUDES(mutex_);
   size_t get_lost_draft_count() EXCLUDES(mutex_);
 
@@ -22,11 +33,13 @@ class DraftSaver {
 
   const Options& options_;
   const ContextFactory& contexts_;
+  prometheus::Counter& abandoned_counter_;
+  prometheus::Counter& lost_close_counter_;
   prometheus::Counter& saved_counter_;
   prometheus::Counter& lost_counter_;
   Mutex mutex_;
   ConditionVariable draft_finished_;
-  size_t pending_draft_count_ GUARDED_BY(mutex_) = 0;
+  std::multimap<InodeId, Deadline> pending_drafts_ GUARDED_BY(mutex_);  // With the end of the wait for each.
   size_t lost_draft_count_ GUARDED_BY(mutex_) = 0;
   ThreadPool pool_;
 };

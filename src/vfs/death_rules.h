@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <span>
+#include <string_view>
+
+// What becomes of the unsynced changes of a killed writer (docs/semantics.md, "Killed writers"). No I/O and no state.
+
+namespace sparsefs::vfs {
+
+// The most protective comes first.
+enum class DeathPolicy {
+  kProtectCheckpoint,  // A checkpoint edit is abandoned, and anything else is treated as under kCommit.
+  kCommit,             // At once, or by the flush of a living writer that has unsynced changes.
+  kCommitAtOnce,       // The next holder of a database's lock must find the changes.
+};
+
+// One writable handle of the killed process.
+struct HandleFacts {
+  bool has_changes = true;
+  bool appends = false;
+  bool has_taken_range_lock = false;
+};
+
+DeathPolicy choose_death_policy(std::string_view file_name, std::span<const HandleFacts> handles);
+
+// The unsynced changes of a file, by any process.
+struct EditFacts {
+  bool is_base_synced = false;
+  bool overwrites_base = false;  // They overwrite or remove something below the size of the base, holes included.
+  bool changes_size = false;
+  bool truncates = false;
+  bool is_file_locked = false;
+};
+
+// `changes_committed_data` is false if the changes only fill holes and repeat bytes. It may read the base, and is
+// called only if nothing else decides.
+bool is_checkpoint_edit(const EditFacts& facts, const std::function<bool()>& changes_committed_data);
+
+// An fsync, a rename or a writer's close of a file, after a discard whose error no call has returned.
+struct DiscardFacts {
+  bool caller_started_after_death = false;
+  bool was_written_since = false;
+};
+
+// False only for a restarted job, which cannot depend on the discarded changes and has made its own.
+bool must_report_discard(const DiscardFacts& facts);
+
+}  // namespace sparsefs::vfs
