@@ -54,6 +54,8 @@ the time of its decision; [the manual](../README.md#documentation) describes it 
 - [Placement that moves the minimum of data](placement.md)
 - [What an acknowledged put must survive](put-durability.md)
 - [When may the next node be taken down?](status-census.md)
+- [Chunks that the census cannot see](vanished-chunks.md)
+- [Disks that fail or hang under a running node](disk-failures.md)
 - [How a store node lays out its disk](store-disk-layout.md)
 - [A store node's put path](node-put-path.md)
 - [HTTP transport](http-transport.md)
