@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/metrics.h"
+#include "metadata/backup_import.h"
 #include "metadata/format_version.h"
 
 namespace sparsefs::maintenance {
@@ -17,10 +18,27 @@ bool is_replaced_by(const ImageRoot& older, const ImageRoot& newer) {
          (newer.is_automatic || (!newer.label.empty() && older.label == newer.label));
 }
 
+void log_newer_backups(const std::vector<ImageRoot>& backups, etcd::Sequence restored_sequence) {
+  for (const ImageRoot& backup : backups) {
+    if (backup.sequence <= restored_sequence) continue;
+    spdlog::warn(
+        "backup {0} is newer than the metadata, which was recovered as of sequence {1}: `sparsefs metadata restore "
+        "--from-store --id {0} --overwrite` restores it, and `sparsefs metadata delete-backup {0}` releases its data",
+        backup.sequence, restored_sequence);
+  }
+}
+
 }  // namespace
 
 Result<metadata::ImageRootList> BackupManager::list_backups() {
-  return metadata::list_image_roots(etcd_, metadata::kBackupRootPrefix, contexts_.make_request_context());
+  for (const CallContext context = contexts_.make_request_context();;) {
+    metadata::ImageRootList list = TRY(metadata::list_image_roots(etcd_, metadata::kBackupRootPrefix, context));
+    if (!list.pending_import) return list;
+    const std::vector<ImageRoot> stored_backups = TRY(catalog_.read_backups(context));
+    if (TRY(metadata::import_backups(etcd_, *list.pending_import, stored_backups, context))) {
+      log_newer_backups(stored_backups, list.pending_import->restored_sequence);
+    }
+  }
 }
 
 Result<ImageRoot> BackupManager::take_manual_backup(metadata::Session& session, const std::string& label,

@@ -19,6 +19,9 @@ class BackupManager {
                 MaintenanceContexts contexts)
       : etcd_(etcd), store_(store), catalog_(catalog), contexts_(std::move(contexts)) {}
 
+  // First completes a pending import of the chunk store's list, as every other method does.
+  Result<metadata::ImageRootList> list_backups();
+
   // Takes a backup that stays until it is deleted, or until a later one has the same nonempty `label`. Unless `path` is
   // empty, it also writes the same keys to that file.
   Result<metadata::ImageRoot> take_manual_backup(metadata::Session& session, const std::string& label,
@@ -41,7 +44,6 @@ class BackupManager {
  private:
   using BackupPredicate = std::function<bool(const metadata::ImageRoot&)>;
 
-  Result<metadata::ImageRootList> list_backups();
   // These set `is_store_full` if the chunk store has no space for the image. kNoSpace may also come from etcd.
   Status take_automatic_backup(metadata::Session& session, bool& is_store_full);
   Result<metadata::ImageRoot> take_backup(metadata::Session& session, metadata::ImageRoot prototype,

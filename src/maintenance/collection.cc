@@ -45,6 +45,23 @@ std::vector<MarkedFile> list_marked_files(const metadata::RootSnapshot& snapshot
   return files;
 }
 
+// A restore often replaces a damaged state, whose preserved backup is then unreadable but must not stop collection.
+// Every chunk of a backup has an upload ID below the backup's sequence.
+void retain_preserved_backups_without_mark(metadata::RootSnapshot& snapshot) {
+  for (const metadata::ImageRoot& root : snapshot.image_roots) {
+    if (root.was_automatic) snapshot.min_upload_id = std::max(snapshot.min_upload_id, root.sequence);
+  }
+  std::erase_if(snapshot.image_roots, [](const metadata::ImageRoot& root) { return root.was_automatic; });
+}
+
+// Names the event that ends `snapshot.min_upload_id`.
+std::string_view describe_sweep_limit(const metadata::RootSnapshot& snapshot, bool skips_preserved_backups) {
+  if (skips_preserved_backups) return "an unreadable preserved backup is deleted; see `sparsefs metadata backups`";
+  if (snapshot.has_pending_import) return "the chunk store has reported its backups after a metadata restore";
+  if (snapshot.has_pending_image_root) return "a backup is finished, or its process is fenced";
+  return "a host that stopped just after an open is fenced";
+}
+
 // The steps of one call of collect_garbage() that follow the trimming.
 class Collection {
  public:
@@ -64,6 +81,7 @@ class Collection {
         const bool is_missing = failure.error.code == ErrorCode::kNotFound || failure.error.code == ErrorCode::kCorrupt;
         if (!is_missing || attempt >= kMaxAttemptCount) return describe_mark_failure(failure);
         if (attempt > 1 && failure.retainer == Retainer::kAutomaticImage) try_release_automatic_backup();
+        if (attempt > 1 && failure.retainer == Retainer::kImage) skips_preserved_backups_ = true;
         continue;
       }
       const auto other_bytes = static_cast<double>(marked->byte_count - marked->automatic_image_bytes);
@@ -98,6 +116,7 @@ class Collection {
 
   // Adds the revisions of the images to `snapshot.roots`.
   std::expected<MarkedKeys, MarkFailure> mark_snapshot(metadata::RootSnapshot& snapshot) {
+    if (skips_preserved_backups_) retain_preserved_backups_without_mark(snapshot);
     format::ChunkSet root_nodes;
     for (const metadata::CollectionRoot& root : snapshot.roots) {
       if (root.head.revision.root) root_nodes.insert(*root.head.revision.root);
@@ -148,8 +167,7 @@ class Collection {
     if (options_.progress) options_.progress(marked.byte_count, true);
     if (snapshot.min_upload_id != 0) {
       spdlog::warn("garbage from before sequence {} stays until {}", snapshot.min_upload_id,
-                   snapshot.has_pending_image_root ? "a backup is finished, or its process is fenced"
-                                                   : "a host that stopped just after an open is fenced");
+                   describe_sweep_limit(snapshot, skips_preserved_backups_));
     }
     CollectionReport report;
     report.root_count = snapshot.roots.size();
@@ -176,6 +194,7 @@ class Collection {
   const CollectionOptions& options_;
   const MaintenanceContexts& contexts_;
   bool has_tried_release_ = false;
+  bool skips_preserved_backups_ = false;
 };
 
 }  // namespace

@@ -113,6 +113,8 @@ Status run_maintenance(const MaintenanceOptions& options, store::StoreBackend& s
              make_unconditional_pass([&] { return lock_reaper.run_pass(contexts.make_request_context()); }));
   start_task("format_version", options.interval,
              make_unconditional_pass([&] { return upgrade_format(etcd, contexts.make_request_context()); }));
+  start_task("backup_import", poll_interval,
+             make_unconditional_pass([&] { return backups.list_backups().transform([](const auto& /*list*/) {}); }));
   start_task("changes", options.interval, make_unconditional_pass([&] { return collector.process_changes(); }));
   start_task("collection", options.collection_interval, [&] { return collector.collect_if_due(); });
   start_task("space", kPollInterval, [&] { return collector.serve_space_request(); });

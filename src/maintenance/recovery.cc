@@ -37,6 +37,7 @@ Status add_store_state(const store::RecoverySource& source, metadata::BackupCont
     backup.keys.push_back(key);
   }
   for (const metadata::ImageRoot& root : source.backups) backup.keys.push_back(metadata::make_image_root_put(root));
+  backup.has_backup_list = true;
   return {};
 }
 

@@ -6,6 +6,7 @@
 #include "base/file.h"
 #include "etcd/etcd_gateway.h"
 #include "etcd/restore_generation.h"
+#include "metadata/backup_import.h"
 #include "metadata/format_version.h"
 #include "metadata/image_roots.h"
 #include "metadata/keys.h"
@@ -30,7 +31,7 @@ bool is_excluded_key(std::string_view key) {
   static const std::string kBackupRoots = format_backup_root_prefix();
   static const auto kPrefixes = std::to_array<std::string_view>(
       {keys::kHosts, keys::kPins, keys::kReaders, keys::kRequestSlots, keys::kCommitWaiters, keys::kChanges,
-       keys::kBackupCopies, keys::kSpaceRequest, kBackupRoots});
+       keys::kBackupCopies, keys::kBackupReports, keys::kBackupImport, keys::kSpaceRequest, kBackupRoots});
   return std::ranges::any_of(kPrefixes, [&](std::string_view prefix) { return key.starts_with(prefix); });
 }
 
@@ -90,27 +91,57 @@ Status begin_restore(etcd::KeyValueStore& etcd, const etcd::KeyValue* previous,
   return make_error(ErrorCode::kConflict, "another metadata restore has just started");
 }
 
-// Each transaction is conditional on the generation, so no delayed duplicate applies after the generation has changed.
-Status put_keys(etcd::KeyValueStore& etcd, std::vector<etcd::Put> keys, const CallContext& context) {
-  etcd::Transaction batch;
+// The client of a restore follows any generation, so each of its writes needs this condition.
+etcd::Compare require_generation(const etcd::RestoreGeneration& generation) {
+  return {.key = etcd::kRestoreGenerationKey,
+          .target = etcd::Compare::Target::kValue,
+          .value = etcd::encode_restore_generation(generation)};
+}
+
+std::unexpected<Error> make_superseded_error() {
+  return make_error(ErrorCode::kConflict, "another metadata restore started meanwhile, or etcd lost its data again");
+}
+
+Status put_keys(etcd::KeyValueStore& etcd, const etcd::RestoreGeneration& generation, std::vector<etcd::Put> keys,
+                const CallContext& context) {
+  etcd::Transaction batch{{require_generation(generation)}};
   size_t batch_size = 0;
+  const auto send_batch = [&]() -> Status {
+    if (!TRY(etcd.execute(batch, context)).succeeded) return make_superseded_error();
+    batch.on_success.clear();
+    batch_size = 0;
+    return {};
+  };
   for (etcd::Put& key : keys) {
     const size_t size = key.key.size() + key.value.size();
-    if (batch.on_success.size() == etcd::kMaxOperationCount || batch_size + size > kMaxBatchSize) {
-      TRY(etcd.execute(std::exchange(batch, {}), context));
-      batch_size = 0;
-    }
+    if (batch.on_success.size() == etcd::kMaxOperationCount || batch_size + size > kMaxBatchSize) TRY(send_batch());
     batch_size += size;
     batch.on_success.emplace_back(std::move(key));
   }
-  TRY(etcd.execute(batch, context));
-  return {};
+  return send_batch();
+}
+
+// Makes `backup` store a newer automatic backup as a manual one, and returns the IDs of all newer backups. Call it
+// after begin_restore(), when the list in etcd can no longer change.
+Result<std::vector<etcd::Sequence>> preserve_newer_backups(etcd::KeyValueStore& etcd, BackupContents& backup,
+                                                           const CallContext& context) {
+  std::vector<ImageRoot> roots = TRY(list_image_roots(etcd, kBackupRootPrefix, context)).roots;
+  const std::string prefix = format_backup_root_prefix();
+  for (const etcd::Put& key : backup.keys) {
+    if (key.key.starts_with(prefix)) roots.push_back(TRY(decode_image_root({key.key, key.value})));
+  }
+  std::erase_if(roots, [&](const ImageRoot& root) { return !root.image || root.sequence <= backup.sequence; });
+  std::ranges::sort(roots, {}, &ImageRoot::sequence);
+  if (const auto converted = convert_newer_automatic_backup(roots, backup.sequence)) {
+    etcd::Put root = make_image_root_put(*converted);
+    std::erase_if(backup.keys, [&](const etcd::Put& key) { return key.key == root.key; });
+    backup.keys.push_back(std::move(root));
+  }
+  return roots | std::views::transform(&ImageRoot::sequence) | std::ranges::to<std::vector>();
 }
 
 Status finish_restore(etcd::KeyValueStore& etcd, etcd::RestoreGeneration generation, const CallContext& context) {
-  const etcd::Compare is_running{.key = etcd::kRestoreGenerationKey,
-                                 .target = etcd::Compare::Target::kValue,
-                                 .value = etcd::encode_restore_generation(generation)};
+  const etcd::Compare is_running = require_generation(generation);
   generation.is_restoring = false;
   const std::string value = etcd::encode_restore_generation(generation);
   etcd::Transaction transaction{
@@ -123,7 +154,7 @@ Status finish_restore(etcd::KeyValueStore& etcd, etcd::RestoreGeneration generat
       TRY(etcd::decode_restore_generation(key->value)).sequence_offset == generation.sequence_offset) {
     return {};
   }
-  return make_error(ErrorCode::kConflict, "another metadata restore started meanwhile, or etcd lost its data again");
+  return make_superseded_error();
 }
 
 }  // namespace
@@ -205,21 +236,28 @@ Result<BackupSummary> restore_contents(net::HttpClient& http, etcd::EtcdOptions 
   }
   const etcd::KeyValue* previous = current.find_key(generation_key);
   const auto previous_generation = TRY(etcd::decode_restore_generation(previous == nullptr ? "" : previous->value));
-  // An older collector would ignore the backups that stay.
+  if (backup.start_sequence && *backup.start_sequence <= previous_generation.sequence_offset) {
+    return make_superseded_error();
+  }
+  // The chunk store and the backups that stay may have the newer format.
   generation.min_format_version = std::max(generation.min_format_version, previous_generation.min_format_version);
   generation.sequence_offset = choose_sequence_offset(std::max(backup.sequence, current.revision));
 
-  const BackupSummary summary{backup.sequence, backup.keys.size()};
+  BackupSummary summary{backup.sequence, backup.keys.size()};
   const auto retained_keys = TRY(list_retained_keys(etcd, backup, context));
   // The list of an intact cluster is newer than the one in `backup`, which may have a root that was deleted since.
   if (retained_keys && current.find_key(format_key) != nullptr && !previous_generation.is_restoring) {
     std::erase_if(backup.keys,
                   [prefix = format_backup_root_prefix()](const etcd::Put& key) { return key.key.starts_with(prefix); });
   }
+  if (!backup.has_backup_list && generation.min_format_version >= kMinBackupImportFormatVersion) {
+    backup.keys.push_back(make_pending_import_put(backup.sequence));
+  }
   if (retained_keys) std::erase_if(backup.keys, [&](const etcd::Put& key) { return retained_keys->contains(key.key); });
   TRY(begin_restore(etcd, previous, generation, retained_keys ? list_store_prefixes() : std::vector<std::string>(),
                     backup.root_key, context));
-  TRY(put_keys(etcd, std::move(backup.keys), context));
+  summary.newer_backup_ids = TRY(preserve_newer_backups(etcd, backup, context));
+  TRY(put_keys(etcd, generation, std::move(backup.keys), context));
   TRY(finish_restore(etcd, generation, context));
   return summary;
 }

@@ -10,12 +10,15 @@ namespace sparsefs::metadata {
 struct BackupSummary {
   etcd::Sequence sequence = 0;  // The backup is the metadata as of this sequence.
   uint64_t key_count = 0;
+  std::vector<etcd::Sequence> newer_backup_ids;  // After a restore: the backups in etcd that are newer than `sequence`.
 };
 
 struct BackupContents {
   etcd::Sequence sequence = 0;
   std::vector<etcd::Put> keys;
-  std::optional<std::string> root_key;  // Of its image root, if etcd had that before `keys` were read.
+  std::optional<std::string> root_key;           // Of its image root, if etcd had that before `keys` were read.
+  std::optional<etcd::Sequence> start_sequence;  // Of the target cluster, before `keys` were read.
+  bool has_backup_list = false;                  // `keys` includes the chunk store's list of backups.
 };
 
 using BackupKeyVisitor = std::function<Status(const etcd::Put&)>;
@@ -34,9 +37,11 @@ Result<BackupContents> read_backup(const std::filesystem::path& path);
 Result<std::string> get_store_identity(std::span<const etcd::Put> keys);
 
 // Replaces the metadata by `backup`, which fences every host, and starts a new restore generation. If etcd describes
-// the same chunk store as `backup`, the store's membership and the list of backups stay as they are. Clients wait until
-// the restore is complete; after a failure, run it again. Fails with kExists if etcd holds a filesystem, unless
-// `overwrite`, and with kConflict if `backup.root_key` has been deleted.
+// the same chunk store as `backup`, the store's membership and the list of backups stay. An automatic backup that is
+// newer than `backup` becomes manual. Clients wait until the restore is complete; after a failure, run it again.
+//
+// Fails with kExists if etcd holds a filesystem, unless `overwrite`. Fails with kConflict if `backup.root_key` has been
+// deleted, or once another restore has begun after `backup.start_sequence` or during this call.
 Result<BackupSummary> restore_contents(net::HttpClient& http, etcd::EtcdOptions options, BackupContents backup,
                                        bool overwrite, const CallContext& context);
 // Restores the backup file at `path`.

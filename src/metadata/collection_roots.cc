@@ -95,8 +95,14 @@ Result<bool> fence_host(etcd::KeyValueStore& etcd, const HostRegistration& host,
 Result<RootSnapshot> read_root_snapshot(etcd::KeyValueStore& etcd, const CallContext& context) {
   const etcd::RequestTimeout timeout(context);
   TRY(read_format_version(etcd, timeout.make_context()));
-  RootSnapshot snapshot{
-      TRY(etcd.execute({.on_success = {etcd::Put{keys::kCollection}}}, timeout.make_context())).revision};
+  etcd::Transaction start{.on_success = {etcd::Put{keys::kCollection}}};
+  const auto import_key = start.add_get({keys::kBackupImport});
+  const auto result = TRY(etcd.execute(start, timeout.make_context()));
+  RootSnapshot snapshot{result.revision};
+  if (const etcd::KeyValue* key = result.find_key(import_key)) {
+    snapshot.has_pending_import = true;
+    snapshot.min_upload_id = key->create_revision;
+  }
   std::map<InodeId, Head> heads;
   // Only groups and names the roots, so it need not be of the same sequence.
   const std::map<InodeId, InodeId> segment_owners = TRY(read_segment_owners(etcd, timeout.make_context()));

@@ -46,8 +46,9 @@ struct RootSnapshot {
   std::vector<ImageRoot> image_roots;            // The finished ones. `roots` lacks what their images reference.
   std::vector<ImageRoot> abandoned_image_roots;  // Pending, with an upload ID that is no longer pinned.
   bool has_pending_image_root = false;
-  // Above 0 while an image root is pending, or if `roots` lacks a base pin: its host stopped before resolving it, and
-  // etcd has compacted that head.
+  bool has_pending_import = false;
+  // Above 0 while an image root or an import of backups is pending, or if `roots` lacks a base pin: its host stopped
+  // before resolving it, and etcd has compacted that head.
   format::UploadId min_upload_id = 0;
 };
 

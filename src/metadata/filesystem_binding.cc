@@ -1,21 +1,76 @@
 #include "metadata/filesystem_binding.h"
 
+#include <spdlog/spdlog.h>
+
+#include "etcd/request_timeout.h"
 #include "metadata/keys.h"
 
 namespace sparsefs::metadata {
+namespace {
 
-Status check_filesystem_not_lost(etcd::KeyValueStore& etcd, const CallContext& context) {
-  etcd::Get offers = etcd::make_prefix_get(keys::kRecoveryOffers);
-  offers.count_only = true;
+constexpr Duration kPollInterval{200};
+
+struct BindingState {
+  bool has_filesystem = false;
+  bool has_chunk_store = false;
+  uint64_t offer_count = 0;
+  std::string first_offering_node;
+};
+
+Result<BindingState> read_binding_state(etcd::KeyValueStore& etcd, const CallContext& context) {
+  etcd::Get first_offer = etcd::make_prefix_get(keys::kRecoveryOffers);
+  first_offer.limit = 1;
   etcd::Transaction read;
-  const auto format = read.add_get({keys::kFormat});
-  const auto offer_keys = read.add_get(offers);
-  const auto state = TRY(etcd.execute(read, context));
-  if (state.find_key(format) != nullptr || state.get_count(offer_keys) == 0) return {};
+  const auto format = read.add_get({.key = keys::kFormat, .count_only = true});
+  const auto placement = read.add_get({.key = keys::kStorePlacement, .count_only = true});
+  const auto s3_binding = read.add_get({.key = keys::kS3Binding, .count_only = true});
+  const auto offers = read.add_get(first_offer);
+  const auto result = TRY(etcd.execute(read, context));
+  BindingState state{.has_filesystem = result.get_count(format) > 0,
+                     .has_chunk_store = result.get_count(placement) + result.get_count(s3_binding) > 0,
+                     .offer_count = result.get_count(offers)};
+  if (const etcd::KeyValue* offer = result.find_key(offers)) {
+    state.first_offering_node = offer->key.substr(std::string_view(keys::kRecoveryOffers).size());
+  }
+  return state;
+}
+
+Status check_no_offers(const BindingState& state) {
+  if (state.offer_count == 0) return {};
+  if (state.has_filesystem) {
+    return make_error(ErrorCode::kConflict,
+                      "{} store nodes, among them {}, hold the data of another filesystem than that in etcd. {}",
+                      state.offer_count, state.first_offering_node, kReplacedFilesystemRemedy);
+  }
   return make_error(ErrorCode::kConflict,
                     "the etcd cluster has lost the filesystem that {} store nodes hold data for: run `sparsefs "
                     "metadata restore --from-store`",
-                    state.get_count(offer_keys));
+                    state.offer_count);
+}
+
+}  // namespace
+
+Status check_filesystem_not_lost(etcd::KeyValueStore& etcd, const CallContext& context) {
+  const BindingState state = TRY(read_binding_state(etcd, context));
+  return state.has_filesystem ? Status() : check_no_offers(state);
+}
+
+Status check_filesystem_not_replaced(etcd::KeyValueStore& etcd, const CallContext& context) {
+  return check_no_offers(TRY(read_binding_state(etcd, context)));
+}
+
+Status wait_until_mountable(etcd::KeyValueStore& etcd, const CallContext& context) {
+  const etcd::RequestTimeout timeout(context);
+  for (size_t poll_count = 0; !context.is_expired(); ++poll_count) {
+    const BindingState state = TRY(read_binding_state(etcd, timeout.make_context()));
+    TRY(check_no_offers(state));
+    if (state.has_filesystem || state.has_chunk_store) return {};
+    if (poll_count == 0) spdlog::info("etcd holds no filesystem; waiting for the first store node");
+    sleep_unless_stopped(kPollInterval, context.stop_token);
+  }
+  return make_error(context.stop_token.stop_requested() ? ErrorCode::kCancelled : ErrorCode::kUnavailable,
+                    "etcd holds no filesystem, and no store node has reported within meta.connect_timeout whether the "
+                    "cluster is new or needs a metadata restore: start the store nodes");
 }
 
 }  // namespace sparsefs::metadata

@@ -1,6 +1,7 @@
 #include "metadata/image_roots.h"
 
 #include "etcd/etcd_gateway.h"
+#include "metadata/backup_import.h"
 #include "metadata/keys.h"
 #include "metadata/records.h"
 
@@ -34,6 +35,7 @@ etcd::Put make_image_root_put(const ImageRoot& root) {
                      {"label", etcd::encode_base64(root.label)},
                      {"is_automatic", root.is_automatic},
                      {"key_count", root.key_count}};
+  if (root.was_automatic) json["was_automatic"] = true;
   if (root.sequence != 0) json["sequence"] = root.sequence;
   if (root.image) json["image"] = encode_revision(*root.image);
   return {format_root_key(root.name), json.dump()};
@@ -48,6 +50,7 @@ Result<ImageRoot> decode_image_root(const etcd::KeyValue& key) {
                    .time = Timestamp(std::chrono::nanoseconds(json.at("time").get<int64_t>())),
                    .label = etcd::decode_base64(json.at("label").get<std::string>()),
                    .is_automatic = json.at("is_automatic"),
+                   .was_automatic = json.value("was_automatic", false),
                    .key_count = json.at("key_count")};
     if (json.contains("image")) root.image = decode_revision(json.at("image"));
     return root;
@@ -58,8 +61,10 @@ Result<ImageRootList> list_image_roots(etcd::KeyValueStore& etcd, std::string_vi
                                        const CallContext& context) {
   etcd::Transaction read;
   const auto stored = read.add_get(etcd::make_prefix_get(format_root_key(name_prefix)));
+  const auto import_key = read.add_get({keys::kBackupImport});
   const auto result = TRY(etcd.execute(read, context));
   ImageRootList list{result.revision};
+  if (const etcd::KeyValue* key = result.find_key(import_key)) list.pending_import = TRY(decode_pending_import(*key));
   for (const etcd::KeyValue& key : result.get_keys(stored)) list.roots.push_back(TRY(decode_image_root(key)));
   std::ranges::sort(list.roots, {}, &ImageRoot::sequence);
   return list;
@@ -85,10 +90,12 @@ Status finish_image_root(etcd::KeyValueStore& etcd, const ImageRoot& root, const
 Status delete_image_root(etcd::KeyValueStore& etcd, const ImageRoot& root, const CallContext& context) {
   const std::string key = format_root_key(root.name);
   const std::optional<etcd::KeyValue> stored = TRY(etcd.get(key, context));
-  if (!stored || TRY(decode_image_root(*stored)).upload_id != root.upload_id) return {};
-  // The condition keeps a delayed copy from deleting a later root of the same name.
-  const etcd::Compare condition = root.image ? etcd::require_create_revision(key, stored->create_revision)
-                                             : etcd::require_mod_revision(key, stored->create_revision);
+  if (!stored) return {};
+  const ImageRoot current = TRY(decode_image_root(*stored));
+  if (current.upload_id != root.upload_id || current.is_automatic != root.is_automatic) return {};
+  // The condition keeps a delayed copy from deleting a root that has changed, or a later one of the same name.
+  const etcd::Compare condition =
+      etcd::require_mod_revision(key, root.image ? stored->mod_revision : stored->create_revision);
   TRY(etcd.execute({{condition}, {etcd::Delete{key}}}, context));
   return {};
 }

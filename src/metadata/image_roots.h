@@ -17,8 +17,9 @@ struct ImageRoot {
   format::UploadId upload_id = 0;  // Of the image's chunks.
   etcd::Sequence sequence = 0;
   Timestamp time;
-  std::string label;          // For display.
-  bool is_automatic = false;  // Maintenance may replace it by a newer one at any time.
+  std::string label;           // For display.
+  bool is_automatic = false;   // Maintenance may replace it by a newer one at any time.
+  bool was_automatic = false;  // A restore of an older state has made it manual.
   uint64_t key_count = 0;
   std::optional<format::Revision> image;  // Absent while the root is pending.
 
@@ -28,9 +29,16 @@ struct ImageRoot {
 etcd::Put make_image_root_put(const ImageRoot& root);
 Result<ImageRoot> decode_image_root(const etcd::KeyValue& key);
 
+// See metadata/backup_import.h.
+struct PendingImport {
+  etcd::Sequence restored_sequence = 0;
+  etcd::Sequence mod_revision = 0;  // Of keys::kBackupImport.
+};
+
 struct ImageRootList {
-  etcd::Sequence sequence = 0;   // At which the list was read.
-  std::vector<ImageRoot> roots;  // Oldest first, pending ones included.
+  etcd::Sequence sequence = 0;                  // At which the list was read.
+  std::vector<ImageRoot> roots;                 // Oldest first, pending ones included.
+  std::optional<PendingImport> pending_import;  // If present, the chunk store may list backups that `roots` lacks.
 };
 Result<ImageRootList> list_image_roots(etcd::KeyValueStore& etcd, std::string_view name_prefix,
                                        const CallContext& context);
@@ -43,6 +51,7 @@ Result<ImageRoot> begin_image_root(etcd::KeyValueStore& etcd, ImageRoot root, co
 Status finish_image_root(etcd::KeyValueStore& etcd, const ImageRoot& root, const UploadPin& pin,
                          const CallContext& context);
 // If `root` is pending, it stays once it has been finished: another process may have deleted its predecessor by then.
+// If `root` is automatic, it stays once a restore has made it manual.
 Status delete_image_root(etcd::KeyValueStore& etcd, const ImageRoot& root, const CallContext& context);
 
 }  // namespace sparsefs::metadata

@@ -33,6 +33,9 @@ inline constexpr std::string_view kRequestSlots = "sparsefs/slot/";
 inline constexpr std::string_view kChanges = "sparsefs/change/";
 inline constexpr std::string_view kImageRoots = "sparsefs/root/";
 inline constexpr std::string_view kBackupCopies = "sparsefs/backup-copy/";
+inline constexpr const char* kBackupReports = "sparsefs/backup-report/";
+// Among the store's keys, so that it survives another restore.
+inline constexpr const char* kBackupImport = "sparsefs/store/backup-import";
 inline constexpr const char* kSpaceRequest = "sparsefs/space-request";
 // Outside kAll: store nodes write these keys to an etcd cluster that has lost the filesystem.
 inline constexpr const char* kRecoveryOffers = "sparsefs-recovery/";

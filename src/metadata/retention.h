@@ -17,6 +17,8 @@ struct RetentionPolicy {
   uint64_t keep_drafts = 3;     // At most `keep_revisions` take effect.
   // The drafts of a file may hold this many bytes, or as many as its largest retained revision. The newest is exempt.
   uint64_t min_draft_budget = 64 * kMiB;
+  // If `keep_revisions` depends on the cluster's setting: the mod revision of that key. A trim stops once it changes.
+  std::optional<etcd::Sequence> setting_revision;
 };
 
 // Returns for each entry of `history`, which is in the order of Namespace::list_history, whether `policy` keeps it.
@@ -44,11 +46,11 @@ Result<std::optional<RetentionSetting>> read_retention(etcd::KeyValueStore& etcd
 Status set_retention(etcd::KeyValueStore& etcd, uint64_t keep_revisions, const CallContext& context);
 
 // For the maintenance process: stores its `maintenance.keep_revisions` if that replaces the default or raises the value
-// of another config file, and returns the cluster's setting. So no file is trimmed more than that process would have.
-Result<RetentionSetting> adopt_configured_retention(etcd::KeyValueStore& etcd, std::optional<uint64_t> configured,
-                                                    const CallContext& context);
-// For a single collection: returns the number of revisions to keep, or nothing if it is unknown. Stores nothing.
-Result<std::optional<uint64_t>> resolve_retention(etcd::KeyValueStore& etcd, std::optional<uint64_t> configured,
-                                                  const CallContext& context);
+// of another config file, and returns the cluster's policy. So no file is trimmed more than that process would have.
+Result<RetentionPolicy> adopt_configured_retention(etcd::KeyValueStore& etcd, std::optional<uint64_t> configured,
+                                                   const CallContext& context);
+// For a single collection: returns the policy, or nothing if it is unknown. Stores nothing.
+Result<std::optional<RetentionPolicy>> resolve_retention(etcd::KeyValueStore& etcd, std::optional<uint64_t> configured,
+                                                         const CallContext& context);
 
 }  // namespace sparsefs::metadata

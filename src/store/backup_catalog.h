@@ -20,6 +20,10 @@ class BackupCatalog {
   // Returns once the copy durably lists every finished backup of `backups`, which was read from etcd.
   virtual Status publish_backups(const metadata::ImageRootList& backups, const CallContext& context) = 0;
 
+  // Returns the finished backups that the copy lists, oldest first. Requires a pending import; see
+  // metadata/backup_import.h. Fails with kUnavailable if too few store nodes report their lists.
+  virtual Result<std::vector<metadata::ImageRoot>> read_backups(const CallContext& context) = 0;
+
   // Waits up to `node_timeout` for store nodes that have not reported yet. Fails with kNotFound if none has.
   virtual Result<RecoverySource> read_recovery_source(Duration node_timeout, const CallContext& context) = 0;
 };

@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "base/file.h"
+#include "metadata/filesystem_binding.h"
 #include "metadata/format_version.h"
 #include "metadata/keys.h"
+#include "store/cluster/protocol.h"
 
 namespace sparsefs::store_server {
 namespace {
@@ -14,11 +16,19 @@ namespace keys = metadata::keys;
 constexpr Duration kPollInterval = std::chrono::seconds(1);
 constexpr Duration kRequestTimeout = std::chrono::seconds(2);
 
+bool have_common_member(const store::PlacementMap& first, const store::PlacementMap& second) {
+  return std::ranges::any_of(first.members(), [&](const store::StoreMember& member) {
+    const std::optional<store::NodeIndex> index = second.find_member(member.name);
+    return index && second.members()[*index].address == member.address;
+  });
+}
+
 }  // namespace
 
 RecoveryAgent::RecoveryAgent(std::string node_name, const std::filesystem::path& data_directory, net::HttpClient& http,
                              etcd::KeyValueStore& etcd, std::vector<std::string> endpoints)
     : node_name_(std::move(node_name)),
+      offer_key_(keys::kRecoveryOffers + node_name_),
       path_(data_directory / "recovery.json"),
       etcd_(etcd),
       unbound_etcd_(http, {.endpoints = std::move(endpoints), .is_restorer = true}) {
@@ -33,31 +43,46 @@ RecoveryAgent::RecoveryAgent(std::string node_name, const std::filesystem::path&
 
 Result<std::optional<store::PlacementMap>> RecoveryAgent::offer_record_if_etcd_is_empty(const CallContext& context) {
   if (!record_) return std::nullopt;
-  const std::string offer_key = keys::kRecoveryOffers + node_name_;
   etcd::Transaction read;
   const auto placement = read.add_get({keys::kStorePlacement});
   const auto format = read.add_get({keys::kFormat});
-  const auto offer = read.add_get({.key = offer_key, .count_only = true});
+  const auto offer = read.add_get({.key = offer_key_, .count_only = true});
   const auto state = TRY(unbound_etcd_.execute(read, context));
   store::PlacementMap own_map = TRY(store::PlacementMap::parse(record_->placement_map));
   const etcd::KeyValue* stored_map = state.find_key(placement);
-  // A foreign map without a filesystem is that of a node with an empty disk that started before any offer was made.
-  if (stored_map != nullptr &&
-      (state.find_key(format) != nullptr ||
-       TRY(store::PlacementMap::parse(stored_map->value)).cluster_id() == own_map.cluster_id())) {
-    return std::nullopt;
+  const bool has_filesystem = stored_map != nullptr && state.find_key(format) != nullptr;
+  if (stored_map != nullptr) {
+    // A member with an empty disk that starts before any offer is made creates a foreign map. A filesystem on other
+    // nodes means that meta.endpoints is wrong, and an offer would stop that cluster's mounts.
+    const store::PlacementMap map = TRY(store::PlacementMap::parse(stored_map->value));
+    if (map.cluster_id() == own_map.cluster_id() || (has_filesystem && !have_common_member(map, own_map))) {
+      return std::nullopt;
+    }
   }
   if (state.get_count(offer) == 0) {
     TRY(unbound_etcd_.execute(
         {{etcd::require_mod_revision(keys::kStorePlacement, stored_map == nullptr ? 0 : stored_map->mod_revision)},
-         {etcd::Put{offer_key, store::encode_recovery_record(*record_)}}},
+         {etcd::Put{offer_key_, store::encode_recovery_record(*record_)}}},
         context));
     spdlog::warn(
         "etcd has lost the cluster's metadata; this node lists {} backups for `sparsefs metadata restore "
         "--from-store`",
         record_->backups.size());
   }
-  return own_map;
+  if (!has_filesystem) return own_map;
+  // If this node served, its etcd client would bind to that filesystem and refuse the original one.
+  return make_error(ErrorCode::kConflict, "{} belongs to store node {}, and etcd holds another filesystem. {}",
+                    path_.parent_path().string(), store::format_node_identity(own_map.cluster_id(), node_name_),
+                    metadata::kReplacedFilesystemRemedy);
+}
+
+Status RecoveryAgent::report_record(etcd::Sequence import_revision, const CallContext& context) {
+  const std::string key = keys::kBackupReports + node_name_;
+  if (TRY(etcd_.execute({{etcd::require_present(key)}}, context)).succeeded) return {};
+  TRY(etcd_.execute({{etcd::require_mod_revision(keys::kBackupImport, import_revision)},
+                     {etcd::Put{key, store::encode_recovery_record(record_.value_or(store::RecoveryRecord()))}}},
+                    context));
+  return {};
 }
 
 Result<bool> RecoveryAgent::copy_record(const std::string& cluster_id, const CallContext& context) {
@@ -67,6 +92,8 @@ Result<bool> RecoveryAgent::copy_record(const std::string& cluster_id, const Cal
   const std::string confirmation_key = std::string(keys::kBackupCopies) + node_name_;
   const auto placement = read.add_get({keys::kStorePlacement}, etcd::Branch::kFailure);
   const auto confirmation = read.add_get({confirmation_key}, etcd::Branch::kBoth);
+  const auto import_key = read.add_get({keys::kBackupImport}, etcd::Branch::kBoth);
+  const auto offer = read.add_get({.key = offer_key_, .count_only = true}, etcd::Branch::kBoth);
   const auto roots = read.add_get(
       etcd::make_prefix_get(std::format("{}{}", keys::kImageRoots, metadata::kBackupRootPrefix)), etcd::Branch::kBoth);
   const auto state = TRY(etcd_.execute(read, context));
@@ -76,6 +103,10 @@ Result<bool> RecoveryAgent::copy_record(const std::string& cluster_id, const Cal
     const store::PlacementMap map = TRY(store::PlacementMap::parse(changed_map->value));
     if (map.cluster_id() != cluster_id) return false;
     placement_version_ = map.version();
+  }
+  if (const etcd::KeyValue* key = state.find_key(import_key)) {
+    TRY(report_record(key->mod_revision, context));
+    return true;
   }
 
   store::RecoveryRecord record{state.revision, changed_map != nullptr ? changed_map->value : record_->placement_map};
@@ -95,6 +126,8 @@ Result<bool> RecoveryAgent::copy_record(const std::string& cluster_id, const Cal
   if (confirmed == nullptr || confirmed->value != record.format_confirmation()) {
     TRY(etcd_.execute({.on_success = {etcd::Put{confirmation_key, record.format_confirmation()}}}, context));
   }
+  // The offer was made from a data directory that has since been emptied.
+  if (state.get_count(offer) > 0) TRY(etcd_.execute({.on_success = {etcd::Delete{offer_key_}}}, context));
   return true;
 }
 

@@ -68,6 +68,7 @@ FaultProxy::FaultProxy(TestEtcd& etcd) : etcd_(etcd) {
 
 void FaultProxy::forward_request(const net::HttpRequest& request, net::HttpResponder responder) {
   const std::string body(as_string_view(request.body.at(0).span()));
+  if (before_request) before_request(body);
   bool drops_reply = false;
   if (body.contains("request_put") || body.contains("request_delete_range")) {
     const MutexLock lock(mutex_);

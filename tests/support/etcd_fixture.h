@@ -56,10 +56,11 @@ class FaultProxy {
   // that delete keys.
   void replay_writes(bool includes_deletions = true) EXCLUDES(mutex_);
 
-  std::atomic<bool> drops_first_reply = false;  // Of each distinct write.
-  std::atomic<bool> drops_all_replies = false;  // Of writes.
-  std::atomic<bool> delays_writes = false;      // Records a write and drops the connection, without forwarding it.
-  std::atomic<int> update_count = 0;            // Of distinct transactions that put a key.
+  std::function<void(const std::string& body)> before_request;  // Set it before the first request.
+  std::atomic<bool> drops_first_reply = false;                  // Of each distinct write.
+  std::atomic<bool> drops_all_replies = false;                  // Of writes.
+  std::atomic<bool> delays_writes = false;  // Records a write and drops the connection, without forwarding it.
+  std::atomic<int> update_count = 0;        // Of distinct transactions that put a key.
   std::atomic<int> dropped_reply_count = 0;
 
  private:

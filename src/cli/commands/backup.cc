@@ -1,5 +1,6 @@
 #include "metadata/backup.h"
 
+#include <spdlog/fmt/ranges.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -47,6 +48,11 @@ std::string format_file_label(const std::filesystem::path& path) {
   gethostname(host_name.data(), HOST_NAME_MAX);
   std::error_code ignored;
   return std::format("{}:{}", host_name.data(), absolute(path, ignored).lexically_normal().string());
+}
+
+std::string get_kind_name(const metadata::ImageRoot& backup) {
+  if (backup.is_automatic) return "automatic";
+  return backup.was_automatic ? "preserved" : "manual";
 }
 
 class BackupCommand : public Command {
@@ -108,7 +114,7 @@ class ListBackupsCommand : public Command {
     for (const metadata::ImageRoot& backup : TRY(list_backups(config, stop_token)) | std::views::reverse) {
       if (!backup.image) continue;
       const std::string time = std::format("{:%FT%TZ}", std::chrono::floor<std::chrono::seconds>(backup.time));
-      const std::string kind = backup.is_automatic ? "automatic" : "manual";
+      const std::string kind = get_kind_name(backup);
       entries.push_back({{"id", backup.sequence},
                          {"time", time},
                          {"kind", kind},
@@ -179,6 +185,10 @@ class RestoreBackupCommand : public Command {
     }
     std::cout << std::format("Restored {} keys, as of sequence {}. Check the files with `sparsefs fsck`.\n",
                              TRY(summary).key_count, summary->sequence);
+    if (!summary->newer_backup_ids.empty()) {
+      std::cout << fmt::format("These newer backups retain their data until `sparsefs metadata delete-backup`: {}.\n",
+                               fmt::join(summary->newer_backup_ids, ", "));
+    }
     if (config.store.s3) {
       std::cout << "If this etcd cluster replaces a lost one, delete the object owner.json under s3.prefix: until then "
                    "it neither collects nor takes backups.\n";
@@ -191,6 +201,7 @@ class RestoreBackupCommand : public Command {
     const metadata::ImageRootList listed = TRY(metadata::list_image_roots(
         *connection.cluster.etcd, metadata::kBackupRootPrefix, connection.contexts.make_request_context()));
     metadata::BackupContents backup = TRY(is_from_store_ ? read_from_store(connection) : read_from_file(connection));
+    backup.start_sequence = listed.sequence;
     const auto root = std::ranges::find(listed.roots, backup.sequence, &metadata::ImageRoot::sequence);
     if (root != listed.roots.end()) backup.root_key = metadata::make_image_root_put(*root).key;
     return backup;
@@ -204,7 +215,7 @@ class RestoreBackupCommand : public Command {
     return backup;
   }
 
-  // A file restores without the chunk store too, but then the store's list of backups is lost.
+  // A file restores without the chunk store too. Maintenance then imports the store's list of backups.
   Result<metadata::BackupContents> read_from_file(const BackupConnection& connection) const {
     metadata::BackupContents backup = TRY(metadata::read_backup(path_));
     const auto source = connection.catalog->read_recovery_source(
@@ -212,7 +223,8 @@ class RestoreBackupCommand : public Command {
     if (source) {
       TRY(maintenance::add_store_state(*source, backup));
     } else {
-      spdlog::warn("the restored cluster will list no backups: {}", source.error().message);
+      spdlog::warn("the restored cluster lists its backups only once maintenance reaches the chunk store: {}",
+                   source.error().message);
     }
     return backup;
   }

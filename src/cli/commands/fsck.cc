@@ -5,6 +5,7 @@
 #include "base/progress_line.h"
 #include "cli/connection.h"
 #include "cli/output.h"
+#include "metadata/filesystem_binding.h"
 
 namespace sparsefs::cli {
 namespace {
@@ -51,10 +52,11 @@ std::string describe_report(const maintenance::FsckReport& report) {
 
 Result<maintenance::FsckReport> run_check(const config::Config& config, const std::stop_token& stop_token) {
   const Connection connection = TRY(connect_to_cluster(config, stop_token));
+  const maintenance::MaintenanceContexts contexts{config.maintenance.io_timeout, stop_token};
+  TRY(metadata::check_filesystem_not_replaced(*connection.etcd, contexts.make_request_context()));
   ProgressLine line;
   return maintenance::check_filesystem(
-      *connection.etcd, *connection.store, {config.maintenance.io_timeout, stop_token},
-      [&](uint64_t verified_bytes, uint64_t total_bytes) {
+      *connection.etcd, *connection.store, contexts, [&](uint64_t verified_bytes, uint64_t total_bytes) {
         line.update(std::format("Verified {} of {}", format_byte_size(verified_bytes), format_byte_size(total_bytes)));
       });
 }

@@ -80,14 +80,10 @@ std::string describe_result(const GcResult& result) {
   return text;
 }
 
-Status release_automatic_backup(const config::Config& config, const Connection& connection,
-                                const maintenance::MaintenanceContexts& contexts) {
-  const CallContext context = contexts.make_request_context();
-  const auto catalog = TRY(store::open_backup_catalog(config.store, *connection.http, *connection.etcd, context));
-  const auto session =
-      TRY(metadata::start_session(*connection.etcd, {.name = "gc", .role = Role::kMaintenance}, context));
-  return maintenance::BackupManager(*connection.etcd, *connection.store, *catalog, contexts)
-      .release_automatic_backup(*session);
+Status release_automatic_backup(maintenance::BackupManager& backups, etcd::KeyValueStore& etcd,
+                                const CallContext& context) {
+  const auto session = TRY(metadata::start_session(etcd, {.name = "gc", .role = Role::kMaintenance}, context));
+  return backups.release_automatic_backup(*session);
 }
 
 class GcCommand : public Command {
@@ -114,15 +110,20 @@ class GcCommand : public Command {
     const maintenance::MaintenanceOptions& options = config.maintenance;
     const maintenance::MaintenanceContexts contexts{options.io_timeout, stop_token};
     etcd::KeyValueStore& etcd = *connection.etcd;
-    GcResult result{keep_count_};
-    if (!keep_count_) {
-      result.keep_revisions =
-          TRY(metadata::resolve_retention(etcd, options.keep_revisions, contexts.make_request_context()));
-    }
+    const auto catalog =
+        TRY(store::open_backup_catalog(config.store, *connection.http, etcd, contexts.make_request_context()));
+    maintenance::BackupManager backups(etcd, *connection.store, *catalog, contexts);
+    TRY(backups.list_backups());  // A pending import would keep all older garbage.
+    const std::optional<metadata::RetentionPolicy> retention =
+        keep_count_ ? metadata::RetentionPolicy{*keep_count_}
+                    : TRY(metadata::resolve_retention(etcd, options.keep_revisions, contexts.make_request_context()));
+    GcResult result;
+    if (retention) result.keep_revisions = retention->keep_revisions;
     ProgressLine line;
     const maintenance::CollectionOptions collection{
-        .retention = result.keep_revisions.transform([](uint64_t count) { return metadata::RetentionPolicy{count}; }),
-        .release_automatic_backup = [&] { return release_automatic_backup(config, connection, contexts); },
+        .retention = retention,
+        .release_automatic_backup =
+            [&] { return release_automatic_backup(backups, etcd, contexts.make_request_context()); },
         .progress =
             [&](uint64_t marked_bytes, bool is_sweeping) {
               line.update(std::format("Marked {}{}", format_byte_size(marked_bytes), is_sweeping ? "; sweeping" : ""));

@@ -26,6 +26,10 @@ class RecoverCommand : public Command {
                                                                 : metadata_server::RecoveryMode::kNewCluster));
     std::cout << std::format("{} will recover now if it is running, and otherwise when it next starts.\n",
                              options.name);
+    if (starts_new_cluster_) {
+      std::cout << "If this member was behind, a backup may be newer than its data. Once the members run, check with "
+                   "`sparsefs fsck` and `sparsefs metadata backups --from-store`.\n";
+    }
     return {};
   }
 

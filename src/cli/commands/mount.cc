@@ -4,6 +4,7 @@
 
 #include "base/process.h"
 #include "cli/server_command.h"
+#include "metadata/filesystem_binding.h"
 #include "store/reclaiming_store.h"
 
 namespace sparsefs::cli {
@@ -47,6 +48,8 @@ class MountCommand : public ServerCommand {
       return make_error(device.error().code, "{} ({})", device.error().message, remedy);
     }
     const Connection connection = TRY(connect_to_cluster(config, stop_token));
+    TRY(metadata::wait_until_mountable(*connection.etcd,
+                                       {make_deadline(config.connect_timeout), Priority::kDemandRead, stop_token}));
     store::ReclaimingStore store(*connection.store, *connection.etcd);
     const fuse::MountServices services{config.tls, config.cache, *connection.http, *connection.etcd, store};
     return fuse::run_mount(config.mount, services, on_ready, stop_token);

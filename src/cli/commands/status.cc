@@ -9,6 +9,7 @@
 #include "etcd/space_policy.h"
 #include "maintenance/redundancy_check.h"
 #include "metadata/collection_roots.h"
+#include "metadata/filesystem_binding.h"
 #include "metadata/format_version.h"
 #include "store/cluster/chunk_finder.h"
 
@@ -268,6 +269,7 @@ class StatusCommand : public Command {
     Status status = make_error(ErrorCode::kUnavailable, "no metadata node has a leader");
     if (check_metadata(config, *connection.http, context, report))
       status = check_clients(*connection.etcd, context, report);
+    if (status) status = metadata::check_filesystem_not_replaced(*connection.etcd, context);
     if (status) status = check_format(*connection.etcd, context, report);
     if (status) status = check_store(config, connection, context, report);
     if (!status) report.problems.push_back("Files cannot be opened or committed: " + status.error().message);

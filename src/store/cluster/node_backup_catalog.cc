@@ -1,5 +1,7 @@
 #include "store/cluster/node_backup_catalog.h"
 
+#include <spdlog/spdlog.h>
+
 #include <charconv>
 
 #include "etcd/etcd_gateway.h"
@@ -38,10 +40,32 @@ class NodeBackupCatalog final : public BackupCatalog {
     }
   }
 
+  Result<std::vector<metadata::ImageRoot>> read_backups(const CallContext& context) override {
+    const size_t node_count = TRY(read_placement_map(etcd_, context)).list_serving_nodes().size();
+    // These include one of the nodes that confirmed the newest backup.
+    const size_t max_missing_count = std::min<size_t>(scheme_.parity_fragments, (node_count - 1) / 2);
+    for (const CallContext wait_context = context.with_timeout(kConfirmationTimeout);;) {
+      const std::vector<RecoveryRecord> records = TRY(read_records(metadata::keys::kBackupReports, context));
+      const bool is_last_poll = wait_context.is_expired();
+      if (!records.empty() && records.size() + (is_last_poll ? max_missing_count : 0) >= node_count) {
+        return std::ranges::max_element(records, {}, &RecoveryRecord::sequence)->backups;
+      }
+      // Another process may have completed the import, which deletes the reports.
+      if (auto list = TRY(list_finished_backups(context)); !list.pending_import) return std::move(list.roots);
+      if (is_last_poll) {
+        return make_error(ErrorCode::kUnavailable,
+                          "only {} of {} store nodes have reported their backups since the metadata restore: start or "
+                          "remove the others",
+                          records.size(), node_count);
+      }
+      sleep_unless_stopped(kPollInterval, context.stop_token);
+    }
+  }
+
   Result<RecoverySource> read_recovery_source(Duration node_timeout, const CallContext& context) override {
     const CallContext wait_context = context.with_timeout(node_timeout);
     for (;;) {
-      const std::vector<RecoveryRecord> records = TRY(read_records(context));
+      const std::vector<RecoveryRecord> records = TRY(read_records(metadata::keys::kRecoveryOffers, context));
       if (!records.empty()) {
         const RecoveryRecord& newest = *std::ranges::max_element(records, {}, &RecoveryRecord::sequence);
         PlacementMap map = TRY(PlacementMap::parse(newest.placement_map));
@@ -52,8 +76,7 @@ class NodeBackupCatalog final : public BackupCatalog {
       } else if (const auto placement = TRY(etcd_.get(metadata::keys::kStorePlacement, context));
                  placement && (wait_context.is_expired() || TRY(etcd_.get(metadata::keys::kFormat, context)))) {
         // Nodes make no offer to an etcd cluster that is intact, or whose rollback was interrupted.
-        auto backups = TRY(metadata::list_image_roots(etcd_, metadata::kBackupRootPrefix, context)).roots;
-        std::erase_if(backups, [](const metadata::ImageRoot& backup) { return !backup.image; });
+        auto backups = TRY(list_restorable_backups(context));
         return make_source({0, placement->value, std::move(backups)}, TRY(PlacementMap::parse(placement->value)));
       } else if (wait_context.is_expired()) {
         return make_error(ErrorCode::kNotFound,
@@ -65,6 +88,26 @@ class NodeBackupCatalog final : public BackupCatalog {
   }
 
  private:
+  Result<metadata::ImageRootList> list_finished_backups(const CallContext& context) {
+    metadata::ImageRootList list = TRY(metadata::list_image_roots(etcd_, metadata::kBackupRootPrefix, context));
+    std::erase_if(list.roots, [](const metadata::ImageRoot& backup) { return !backup.image; });
+    return list;
+  }
+
+  // Returns the backups in etcd, and those that await an import.
+  Result<std::vector<metadata::ImageRoot>> list_restorable_backups(const CallContext& context) {
+    metadata::ImageRootList list = TRY(list_finished_backups(context));
+    if (!list.pending_import) return std::move(list.roots);
+    const auto reported = read_backups(context);
+    // No node reports during an interrupted restore, which must be repeatable.
+    if (!reported) spdlog::warn("the list of backups may be incomplete: {}", reported.error().message);
+    for (const metadata::ImageRoot& backup : reported.value_or(std::vector<metadata::ImageRoot>())) {
+      if (!std::ranges::contains(list.roots, backup.name, &metadata::ImageRoot::name)) list.roots.push_back(backup);
+    }
+    std::ranges::sort(list.roots, {}, &metadata::ImageRoot::sequence);
+    return std::move(list.roots);
+  }
+
   Result<size_t> count_confirmations(const PlacementMap& map, etcd::Sequence sequence, const CallContext& context) {
     size_t count = 0;
     const auto count_key = [&](const etcd::KeyValue& key) {
@@ -78,13 +121,13 @@ class NodeBackupCatalog final : public BackupCatalog {
     return count;
   }
 
-  Result<std::vector<RecoveryRecord>> read_records(const CallContext& context) {
+  Result<std::vector<RecoveryRecord>> read_records(const std::string& prefix, const CallContext& context) {
     std::vector<RecoveryRecord> records;
     const auto add_record = [&](const etcd::KeyValue& key) -> Status {
       records.push_back(TRY(decode_recovery_record(key.value, key.key)));
       return {};
     };
-    TRY(etcd_.scan(metadata::keys::kRecoveryOffers, 0, add_record, context));
+    TRY(etcd_.scan(prefix, 0, add_record, context));
     return records;
   }
 

@@ -4,7 +4,8 @@
 #include "store/cluster/fragment.h"
 
 // Each store node copies a RecoveryRecord from etcd to its disk, and confirms that under keys::kBackupCopies. If etcd
-// loses its data, the node writes the record back under keys::kRecoveryOffers.
+// loses its data, the node writes the record back under keys::kRecoveryOffers. While an import is pending,
+// it leaves the record unchanged and writes it under keys::kBackupReports.
 namespace sparsefs::store {
 
 struct RecoveryRecord {

@@ -30,7 +30,8 @@ class S3BackupCatalog final : public BackupCatalog {
 
     std::set<etcd::Sequence> unlisted = TRY(list_sequences(context));
     for (const metadata::ImageRoot& backup : backups.roots) {
-      if (unlisted.erase(backup.sequence) == 0 && backup.image) TRY(put_backup(backup, context));
+      const bool is_stored = unlisted.erase(backup.sequence) != 0;
+      if (backup.image && (!is_stored || TRY(was_converted(backup, context)))) TRY(put_backup(backup, context));
     }
     for (const etcd::Sequence sequence : unlisted) {
       if (sequence > backups.sequence) break;  // Begun after `backups` was read.
@@ -40,12 +41,18 @@ class S3BackupCatalog final : public BackupCatalog {
     return {};
   }
 
-  Result<RecoverySource> read_recovery_source(Duration /*node_timeout*/, const CallContext& context) override {
-    RecoverySource source{.store = TRY(open_unbound_s3_store(options_, etcd_, context))};
+  Result<std::vector<metadata::ImageRoot>> read_backups(const CallContext& context) override {
+    std::vector<metadata::ImageRoot> backups;
     for (const etcd::Sequence sequence : TRY(list_sequences(context))) {
       Result<metadata::ImageRoot> backup = read_backup(sequence, context);
-      if (!has_error_code(backup, ErrorCode::kNotFound)) source.backups.push_back(TRY(std::move(backup)));
+      if (!has_error_code(backup, ErrorCode::kNotFound)) backups.push_back(TRY(std::move(backup)));
     }
+    return backups;
+  }
+
+  Result<RecoverySource> read_recovery_source(Duration /*node_timeout*/, const CallContext& context) override {
+    RecoverySource source{.store = TRY(open_unbound_s3_store(options_, etcd_, context))};
+    source.backups = TRY(read_backups(context));
     return source;
   }
 
@@ -65,6 +72,13 @@ class S3BackupCatalog final : public BackupCatalog {
       continuation_token = page.continuation_token;
     } while (!continuation_token.empty());
     return sequences;
+  }
+
+  // Whether a restore has made `backup` manual after its object was stored.
+  Result<bool> was_converted(const metadata::ImageRoot& backup, const CallContext& context) {
+    if (!backup.was_automatic) return false;
+    const Result<metadata::ImageRoot> stored = read_backup(backup.sequence, context);
+    return !has_error_code(stored, ErrorCode::kNotFound) && TRY(stored).is_automatic;
   }
 
   Status put_backup(const metadata::ImageRoot& backup, const CallContext& context) {

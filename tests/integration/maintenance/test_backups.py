@@ -167,6 +167,82 @@ def test_store_node_with_an_empty_disk_does_not_obstruct_recovery(start_cluster,
     assert_committed(cluster, "model", contents)
 
 
+def test_mount_that_starts_before_the_store_nodes_creates_no_filesystem(start_cluster, tmp_path):
+    cluster = start_cluster(meta=1, mounts=1, maintenance=0, config=CONFIG)
+    contents = publish_file(cluster.mounts[0] / "model", MIB)
+    for name in cluster.get_running_pids():
+        cluster.kill(name)
+    etcd_directory = cluster.get_node("meta-0")["data_dir"]
+    shutil.move(etcd_directory, tmp_path / "etcd")
+    cluster.restart("meta-0")
+    result = cluster.run_with_config("mount", "--set=meta.connect_timeout=2s", tmp_path, check=False)
+    assert (result.returncode, "restore" in result.stderr) == (1, True), result.stderr
+
+    # A node with an empty disk cannot tell this from a new cluster, but the next node can.
+    store_directory = cluster.list_nodes("store")[0]["data_dir"]
+    shutil.move(store_directory, tmp_path / "store")
+    cluster.restart("store-0", "mount-0")
+    for name in ("store-1", "mount-0"):
+        with pytest.raises(RuntimeError, match="another filesystem"):
+            cluster.restart(name)
+    assert "another filesystem" in cluster.run_with_config("fsck", check=False).stderr
+    assert "another filesystem" in cluster.run_with_config("status", check=False).stdout
+
+    for name, directory, saved_name in (("store-0", store_directory, "store"), ("meta-0", etcd_directory, "etcd")):
+        cluster.kill(name)
+        shutil.rmtree(directory)
+        shutil.move(tmp_path / saved_name, directory)
+    cluster.up()
+    collect_garbage(cluster)
+    assert_committed(cluster, "model", contents)
+
+
+def test_emptied_store_node_no_longer_blocks_the_mounts_of_a_new_filesystem(start_cluster):
+    cluster = start_cluster(meta=1, stores=2, mounts=1, maintenance=0, config=CONFIG)
+    directories = [node["data_dir"] for node in cluster.list_nodes("store")]
+    take_backup(cluster)
+    cluster.down()
+    lose_etcd_disks(cluster)
+    shutil.rmtree(directories[0])
+    cluster.restart("store-0", "mount-0")
+    with pytest.raises(RuntimeError, match="empty data directory"):
+        cluster.restart("store-1")
+    shutil.rmtree(directories[1])
+    cluster.restart("store-1")
+    wait_until(lambda: cluster.run_with_config("fsck", check=False).returncode == 0, "the deletion of the offer")
+    assert_committed(cluster, "model", publish_file(cluster.mounts[0] / "model", MIB))
+
+
+@pytest.mark.parametrize("backend", ["nodes", "s3"])
+def test_new_cluster_from_a_lagging_member_keeps_newer_backups(start_cluster, tmp_path, backend):
+    cluster = start_cluster(meta=1, mounts=1, maintenance=0, backend=backend, config=CONFIG)
+    publish_file(cluster.mounts[0] / "model", MIB)
+    etcd_directory = cluster.get_node("meta-0")["data_dir"]
+    cluster.down()
+    shutil.copytree(etcd_directory, tmp_path / "etcd")
+    cluster.up()
+    manual_contents = publish_file(cluster.mounts[0] / "model", MIB)
+    collect_garbage(cluster, "--keep", 1)
+    manual_id = take_backup(cluster)
+    automatic_contents = publish_file(cluster.mounts[0] / "model", MIB)
+    cluster.add_node("maintenance")
+    wait_until(lambda: "took automatic backup" in cluster.read_node_log("maintenance-0"), "an automatic backup")
+    automatic_id = list_backups(cluster)[0]["id"]
+
+    cluster.kill("meta-0")
+    shutil.rmtree(etcd_directory)
+    shutil.move(tmp_path / "etcd", etcd_directory)
+    cluster.run_with_config("metadata", "recover", "--new-cluster", f"--set=meta_node.data_directory={etcd_directory}")
+    cluster.restart("meta-0")
+    expected_kinds = ["automatic", "preserved", "manual"]
+    wait_until(lambda: [backup["kind"] for backup in list_backups(cluster)] == expected_kinds, "the import")
+    assert f"backup {automatic_id} is newer" in cluster.read_node_log("maintenance-0")
+    for backup_id, contents in ((manual_id, manual_contents), (automatic_id, automatic_contents)):
+        cluster.run_with_config("metadata", "restore", "--from-store", "--id", backup_id, "--overwrite")
+        collect_garbage(cluster)
+        assert_committed(cluster, "model", contents)
+
+
 def test_restore_of_a_file_waits_for_the_list_of_backups(start_cluster, tmp_path):
     cluster = start_cluster(meta=1, maintenance=0, config=CONFIG)
     backup_ids = [take_backup(cluster, tmp_path / "backup"), take_backup(cluster)]

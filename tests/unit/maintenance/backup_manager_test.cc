@@ -1,6 +1,7 @@
 #include "maintenance/collector.h"
 #include "maintenance/memory_cluster.h"
 #include "maintenance/metadata_image.h"
+#include "metadata/backup_import.h"
 #include "metadata/keys.h"
 #include "store/reclaiming_store.h"
 #include "support/manual_clock.h"
@@ -101,6 +102,29 @@ TEST_F(Backups, AutomaticBackupIsDueAfterItsIntervalAndStaysUntilTheStoreListsIt
   unwrap(backups.delete_replaced_backups());
   ASSERT_EQ(catalog.backups.size(), 1);
   EXPECT_TRUE(read_from_backup(catalog.backups[0]) == second_contents);
+}
+
+TEST_F(Backups, BackupsThatARestoredEtcdLacksSurviveCollectionAndAreImported) {
+  const etcd::Sequence restored_sequence = etcd.get_revision();
+  unwrap(backups.take_manual_backup(*session, ""));
+  const std::string second_contents = overwrite_file(id, kFileSize);
+  unwrap(backups.replace_automatic_backup(*session));
+  overwrite_file(id, kFileSize);
+  unwrap(names->unlink({metadata::kRootInodeId, "file"}, context));
+  unwrap(etcd.execute({.on_success = {etcd::make_prefix_delete(std::string(metadata::keys::kImageRoots)),
+                                      metadata::make_pending_import_put(restored_sequence)}},
+                      context));
+  collect_unpinned_garbage();
+  EXPECT_EQ(store.count_stored_bytes() / kFileSize, 3);
+
+  etcd.set_fault_hook([](const etcd::Transaction&) { return MemoryKeyValueStore::Fault::kResent; });
+  unwrap(backups.replace_automatic_backup(*session));
+  etcd.set_fault_hook(nullptr);
+  collect_unpinned_garbage();
+  EXPECT_EQ(store.count_stored_bytes() / kFileSize, 2);
+  ASSERT_EQ(catalog.backups.size(), 3);
+  EXPECT_TRUE(read_from_backup(catalog.backups[0]) == first_contents);
+  EXPECT_TRUE(read_from_backup(catalog.backups[1]) == second_contents);
 }
 
 TEST_F(Backups, FullEtcdIsNoReasonToDeleteTheAutomaticBackup) {

@@ -21,6 +21,7 @@ class MemoryBackupCatalog final : public store::BackupCatalog {
     backups = list.roots;
     return {};
   }
+  Result<std::vector<metadata::ImageRoot>> read_backups(const CallContext& /*context*/) override { return backups; }
   Result<store::RecoverySource> read_recovery_source(Duration, const CallContext&) override {
     return store::RecoverySource{backups};
   }

@@ -281,12 +281,30 @@ TEST(RetentionTest, DraftsHoldAtMostOneMoreCopyOfTheFile) {
   EXPECT_EQ(select(make_entry(3, false, 1), make_entry(2, false, 1, 0)), (std::vector{true, false, true}));
 }
 
+TEST_F(HistoryTest, TrimWithAnOutdatedRetentionDeletesNothing) {
+  for (int index = 0; index < 4; ++index) replace("renamed");
+  for (int index = 0; index < 4; ++index) commit("edited");
+  const std::array outdated_policies{unwrap(adopt_configured_retention(store, 1, context)),
+                                     unwrap(resolve_retention(store, {}, context)).value()};
+  unwrap(set_retention(store, 3, context));
+  for (const RetentionPolicy& policy : outdated_policies) {
+    unwrap(trim_history(store, policy, context));
+    unwrap(trim_file_history(store, get_id("edited"), policy, context));
+  }
+  EXPECT_EQ(list_history("renamed"), (Numbers{4, 3, 2, 1}));
+  EXPECT_EQ(list_history("edited"), (Numbers{8, 7, 6, 5}));
+  unwrap(trim_history(store, unwrap(adopt_configured_retention(store, 1, context)), context));
+  EXPECT_EQ(list_history("edited"), (Numbers{8, 7, 6}));
+}
+
 TEST_F(HistoryTest, ConfigFilesNeverLowerTheRetention) {
   const auto adopt = [&](std::optional<uint64_t> configured) {
     return unwrap(adopt_configured_retention(store, configured, context)).keep_revisions;
   };
   const auto resolve = [&](std::optional<uint64_t> configured) {
-    return unwrap(resolve_retention(store, configured, context));
+    return unwrap(resolve_retention(store, configured, context)).transform([](const RetentionPolicy& policy) {
+      return policy.keep_revisions;
+    });
   };
   EXPECT_EQ(resolve({}), 8);
   unwrap(store.execute({.on_success = {etcd::Delete{keys::kRetention}}}, context));  // As version 1 leaves it.
