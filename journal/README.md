@@ -71,6 +71,7 @@ the time of its decision; [the manual](../README.md#documentation) describes it 
 - [Compaction](compaction.md)
 - [Compaction of histories](history-compaction.md)
 - [Backups](backups.md)
+- [Recovery must not destroy what it could recover](recovery-safety.md)
 
 ## Tests, benchmarks and the build
 
