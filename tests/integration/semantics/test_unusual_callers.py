@@ -81,8 +81,8 @@ def test_open_by_an_io_uring_worker_does_not_follow_a_renamed_file(testbed):
 
 def read_with_ring_beside_read_into_mapping(connection, directory):
     mapping = mmap.mmap(os.open(directory / "target", os.O_RDWR | os.O_DSYNC), PAGE_SIZE)
-    mapping[0] = mapping[0]
-    empty_descriptor, buffer = os.open(os.devnull, os.O_RDONLY), bytearray(PAGE_SIZE)
+    mapping.read_byte()
+    empty_descriptor, buffer = os.open(directory / "empty", os.O_RDWR | os.O_CREAT), bytearray(PAGE_SIZE)
     operation = (raw_calls.OPERATION_READ, os.open(directory / "model", os.O_RDWR | os.O_NONBLOCK), buffer, PAGE_SIZE)
     ring = raw_calls.Ring(raw_calls.SETUP_COOP_TASKRUN)
     run_after_timeout(ring, lambda: os.preadv(empty_descriptor, [mapping], 0), *operation)
