@@ -3,8 +3,9 @@
 namespace sparsefs::vfs {
 namespace {
 
-// st_blksize: what cp and stdio read and write at a time.
-constexpr uint64_t kPreferredIoSize = kMiB;
+// st_blksize, which is the size of Python's buffers. A killed job loses that much of a log, and each small random read
+// fetches that much. A lower value slows buffered writes (journal/block-size.md).
+constexpr uint64_t kPreferredIoSize = 128 * kKiB;
 constexpr uint64_t kVirtualInodeBit = uint64_t{1} << 62;
 
 timespec convert_to_timespec(Timestamp time) {
