@@ -44,7 +44,8 @@ clears the program counter of a thread that never returns to user space, and tha
 
 A deferred ring operation on an ordinary thread has a real program counter. Its opens and renames go to a worker, but its reads
 need not. After a `read` into a shared mapping, the mount would take that mapping for the buffer of the ring's read and write the
-wrong file's bytes to it. It now checks that the call's descriptor is the file being read.
+wrong file's bytes to it. It now checks that the call's descriptor is the file being read. This fault was found by reading, and the
+first test missed it: a thread that is mostly in user space runs the ring's work after a timer interrupt, with no call number.
 
 ## A scan that does not end
 

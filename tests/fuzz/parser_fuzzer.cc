@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/config_reader.h"
+#include "base/procfs.h"
 #include "cache/peer/peer_protocol.h"
 #include "format/tree_node.h"
 #include "maintenance/audit_record.h"
@@ -112,6 +113,16 @@ void parse_http(const Buffer& input, net::MessageKind kind) {
   }
 }
 
+void parse_procfs_files(const Buffer& input) {
+  const std::string_view text = as_string_view(input.span());
+  std::ignore = procfs::parse_status(text);
+  std::ignore = procfs::parse_statistics(text);
+  std::ignore = procfs::parse_descriptor_state(text);
+  std::ignore = procfs::parse_mounts(text);
+  std::ignore = procfs::parse_system_call(text);
+  if (const auto mapping = procfs::parse_mapping(text)) CHECK(mapping->addresses.offset <= mapping->addresses.end());
+}
+
 std::vector<Parser> list_parsers() {
   const format::TreeNode leaf{.extents = {{{0, 5}, kChunkRef, 0}, {{9, 3}, kChunkRef, 7}}};
   const format::TreeNode parent{.children = {{format::summarize_node(leaf), kChunkRef}}};
@@ -136,6 +147,10 @@ std::vector<Parser> list_parsers() {
       // One frame: a checksum record, which accepts any data, with a message of two integers.
       {[](const Buffer& input) { metadata_server::summarize_log_segment(as_string_view(input.span())); },
        {make_buffer(std::string_view("\x0a\0\0\0\0\0\0\0\x08\x04\x10\0\x1a\x04\x08\x01\x10\x02", 18))}},
+      {parse_procfs_files,
+       {make_buffer("State:\tS\nNStgid:\t5\t1\nSigPnd:\t0100\npos:\t0\nflags:\t02\nmnt_id:\t9\n"),
+        make_buffer("1 (a) S 0 1 1 0 -1 4"), make_buffer("1000-3000 rw-s 00 103:2a 7 /a"),
+        make_buffer("5 1 8:1 / /mnt rw\n"), make_buffer("-1 0x10 0x20\n")}},
       {parse_config, {make_buffer("[mount]\r\nsize = 4 mib\ntimeout = \"5m\"\n"), make_buffer("1.5GiB")}},
       {[](const Buffer& input) { parse_http(input, net::MessageKind::kRequest); },
        {make_buffer("PUT /v1/put HTTP/1.1\r\nHost: a\r\nContent-Length: 3\r\n\r\nabc")}},
