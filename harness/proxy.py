@@ -88,6 +88,8 @@ class Proxy:
 def is_commit_request(body: bytes) -> bool:
     """Tells whether an etcd request is a transaction that appends to a file's history."""
     operations = json.loads(body or b"{}").get("success", [])
+    if operations and "request_txn" in operations[0]:
+        operations = operations[0]["request_txn"].get("success", [])
     puts = [operation.get("request_put") or operation.get("requestPut") for operation in operations]
     return any(HISTORY_KEY_PATTERN.search(base64.b64decode(put["key"])) for put in puts if put)
 
@@ -125,6 +127,7 @@ class EtcdProxy(Proxy):
             reply = await reader.readuntil(b"}")
             with contextlib.suppress(TimeoutError):
                 reply += await asyncio.wait_for(reader.read(BUFFER_BYTES), 0.05)
-        self.commit_fault_count += is_delayed or b'"succeeded":true' in reply
+        transaction_count = 1 + request.count(b'"request_txn"')
+        self.commit_fault_count += is_delayed or reply.count(b'"succeeded":true') == transaction_count
         await asyncio.sleep(random.choice([0, 0.5]))  # Lets other hosts commit before the retry.
         client_writer.transport.abort()

@@ -42,6 +42,7 @@ the time of its decision; [the manual](../README.md#documentation) describes it 
 - [etcd, and its JSON gateway](etcd-choice.md)
 - [Restarting etcd when any disk may be old](etcd-restart.md)
 - [Keeping etcd under its quota](etcd-space.md)
+- [Keeping the etcd members equal](etcd-divergence.md)
 - [Metadata transactions: no conflicts, exactly once, few round trips](metadata-transactions.md)
 - [A delayed commit must lose to a later one, without its host's help](delayed-commits.md)
 - [The history of a name, its retention, and its cost](history-and-retention.md)

@@ -16,6 +16,14 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "The database of {{ $labels.instance }} is above 80% of meta_node.quota."}
+      - alert: SparsefsMetadataDiverged
+        expr: sparsefs_meta_diverged == 1
+        labels: {severity: critical}
+        annotations: {summary: "The etcd data of {{ $labels.instance }} differed from that of the other members."}
+      - alert: SparsefsMetadataCorrupt
+        expr: increase(sparsefs_etcd_corrupt_records_total[10m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} read a corrupt record; its log names the etcd member."}
       - alert: SparsefsApplicationErrors
         # increase() cannot see an error from before the mount's first scrape.
         expr: >-

@@ -11,7 +11,11 @@ Result<Barrier> EtcdAdmin::commit_barrier(const CallContext& context) const {
   const Json request = {{"key", encode_base64("sparsefs-absent")}};
   const std::string body = TRY(call_gateway(http_, address_, "/v3/kv/deleterange", request, context));
   return decode_json(body, "etcd's reply", [](const Json& reply) {
-    return Barrier{get_integer(reply.at("header"), "cluster_id"), get_integer(reply.at("header"), "raft_term")};
+    const Json& header = reply.at("header");
+    return Barrier{.cluster_id = get_integer(header, "cluster_id"),
+                   .term = get_integer(header, "raft_term"),
+                   .member_id = get_integer(header, "member_id"),
+                   .revision = get_integer(header, "revision")};
   });
 }
 
@@ -91,8 +95,7 @@ Status EtcdAdmin::defragment_database(const CallContext& context) const {
 }
 
 Status EtcdAdmin::refresh_used_size(const CallContext& context) const {
-  TRY(call_gateway(http_, address_, "/v3/kv/put", {{"key", encode_base64("sparsefs-size-refresh")}}, context));
-  return {};
+  return put_empty_key("sparsefs-size-refresh", context);
 }
 
 Status EtcdAdmin::disarm_space_alarms(const CallContext& context) const {
@@ -104,6 +107,17 @@ Status EtcdAdmin::disarm_space_alarms(const CallContext& context) const {
     alarm["action"] = "DEACTIVATE";
     TRY(call_gateway(http_, address_, target, alarm, context));
   }
+  return {};
+}
+
+Status EtcdAdmin::put_empty_key(std::string_view key, const CallContext& context) const {
+  const Json put = {{"request_put", {{"key", encode_base64(key)}}}};
+  TRY(call_gateway(http_, address_, "/v3/kv/txn", nest_transaction({{"success", Json::array({put})}}), context));
+  return {};
+}
+
+Status EtcdAdmin::delete_key(std::string_view key, const CallContext& context) const {
+  TRY(call_gateway(http_, address_, "/v3/kv/deleterange", {{"key", encode_base64(key)}}, context));
   return {};
 }
 

@@ -4,6 +4,9 @@
 
 namespace sparsefs::etcd {
 
+// The prefix of one empty key for each member that had diverged, until an operator removes its old data.
+inline constexpr const char* kDivergedMembers = "sparsefs-diverged/";
+
 struct EtcdMember {
   uint64_t id = 0;
   std::string peer_address;
@@ -19,7 +22,7 @@ struct EtcdMemberStatus {
   uint64_t revision = 0;  // etcd's own, not a Sequence.
   uint64_t database_size = 0;
   uint64_t used_database_size = 0;  // As of the last write.
-  bool has_space_alarm = false;     // The whole cluster refuses puts.
+  bool has_space_alarm = false;     // Some member has reached its quota.
 
   bool is_leader() const { return leader_id == member_id; }
 };
@@ -27,6 +30,8 @@ struct EtcdMemberStatus {
 struct Barrier {
   uint64_t cluster_id = 0;
   uint64_t term = 0;  // Of the entry before the barrier's, or of a later committed one.
+  uint64_t member_id = 0;
+  uint64_t revision = 0;  // The member's, when it applied the barrier.
 };
 
 // etcd's membership and maintenance calls. Each makes one attempt, at one member's client address.
@@ -55,8 +60,11 @@ class EtcdAdmin {
   Status defragment_database(const CallContext& context) const;
   // Writes a key, because etcd counts the pages that a compaction has freed only at a later write.
   Status refresh_used_size(const CallContext& context) const;
-  // Lets a cluster that had exceeded its quota accept writes again.
   Status disarm_space_alarms(const CallContext& context) const;
+
+  // For keys outside the filesystem, which belong to no restore generation.
+  Status put_empty_key(std::string_view key, const CallContext& context) const;
+  Status delete_key(std::string_view key, const CallContext& context) const;
 
  private:
   net::HttpClient& http_;

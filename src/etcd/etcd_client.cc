@@ -1,5 +1,7 @@
 #include "etcd/etcd_client.h"
 
+#include <spdlog/spdlog.h>
+
 #include <atomic>
 #include <map>
 
@@ -7,6 +9,7 @@
 #include "base/mutex.h"
 #include "etcd/etcd_gateway.h"
 #include "etcd/member_selector.h"
+#include "etcd/record_checksum.h"
 #include "etcd/restore_generation.h"
 #include "net/retry.h"
 
@@ -22,6 +25,28 @@ constexpr Duration kSlowAttemptTime{100};
 // A database that is full of old revisions recovers within seconds.
 constexpr Duration kSpaceRecoveryTimeout = std::chrono::seconds(30);
 
+bool is_read_only(const Transaction& transaction) {
+  const auto is_get = [](const Operation& operation) { return std::holds_alternative<Get>(operation); };
+  return std::ranges::all_of(transaction.on_success, is_get) && std::ranges::all_of(transaction.on_failure, is_get);
+}
+
+// Also removes the checksums from the values of `result`.
+Result<TransactionResult> verify_checksums(TransactionResult result, const std::string& endpoint) {
+  static auto& corrupt_records = get_counter("etcd_corrupt_records", "Records from etcd that failed their checksum");
+  for (std::vector<KeyValue>& keys : result.results) {
+    for (KeyValue& key : keys) {
+      auto value = verify_record_checksum(key.key, std::move(key.value));
+      if (!value) {
+        corrupt_records.Increment();
+        spdlog::error("etcd at {}: {}", endpoint, value.error().message);
+        return make_error(ErrorCode::kCorrupt, "etcd at {}: {}", endpoint, value.error().message);
+      }
+      key.value = *std::move(value);
+    }
+  }
+  return result;
+}
+
 // The attempts of one transaction.
 struct Attempts {
   // Returns whether to try again after `error` from the member at `index`.
@@ -31,10 +56,12 @@ struct Attempts {
       if (!std::exchange(space_error, error)) space_deadline = make_deadline(kSpaceRecoveryTimeout);
       return SteadyClock::now() < space_deadline;
     }
-    if (error.code != ErrorCode::kPermissionDenied) return error.code == ErrorCode::kUnavailable;
-    // One member's certificate or trusted CA may be wrong.
-    const auto is_refusal = [](const auto& entry) { return entry.second.code == ErrorCode::kPermissionDenied; };
-    return errors.size() < member_count || !std::ranges::all_of(errors, is_refusal);
+    // One member's certificate or trusted CA may be wrong, or its database corrupt.
+    const auto is_member_fault = [](const auto& entry) {
+      return entry.second.code == ErrorCode::kPermissionDenied || entry.second.code == ErrorCode::kCorrupt;
+    };
+    if (!is_member_fault(*errors.find(index))) return error.code == ErrorCode::kUnavailable;
+    return errors.size() < member_count || !std::ranges::all_of(errors, is_member_fault);
   }
 
   Duration timeout;
@@ -56,17 +83,15 @@ class TransactionCodec {
  public:
   explicit TransactionCodec(KnownGeneration known) : known_(std::move(known)) {}
 
-  // Only a flat transaction is served without a Raft proposal, and only a nested one keeps the caller's failure branch
-  // from writing in the wrong generation. Either way, the last result of the outer failure branch is the generation
-  // key.
+  // A read is flat, because only then is it served without a Raft proposal. An update is nested, which also keeps the
+  // caller's failure branch from writing in the wrong generation. Either way, the last result of the outer failure
+  // branch is the generation key.
   Json encode_request(const Transaction& transaction) const {
     Json request = {{"compare", Json::array()},
                     {"success", encode_operations(transaction.on_success)},
                     {"failure", encode_operations(transaction.on_failure)}};
     for (const Compare& condition : transaction.conditions) request["compare"].push_back(encode_compare(condition));
-    if (!std::ranges::all_of(transaction.on_failure, is_get)) {
-      request = {{"success", Json::array({{{"request_txn", std::move(request)}}})}};
-    }
+    if (!is_read_only(transaction)) request = nest_transaction(std::move(request));
     request["compare"].push_back(encode_compare(
         known_.value.empty()
             ? require_absent(kRestoreGenerationKey)
@@ -92,7 +117,10 @@ class TransactionCodec {
   }
 
  private:
-  static bool is_get(const Operation& operation) { return std::holds_alternative<Get>(operation); }
+  std::string encode_value(const Put& put) const {
+    const bool has_checksums = known_.generation.min_format_version >= kChecksumFormatVersion;
+    return encode_base64(has_checksums ? add_record_checksum(put.key, put.value) : put.value);
+  }
 
   // A sequence of an earlier generation becomes revision 1, which no key has and which is compacted or empty.
   uint64_t encode_sequence(Sequence sequence) const {
@@ -113,6 +141,8 @@ class TransactionCodec {
     Json json = encode_range(compare.key, compare.range_end);
     json["result"] = kOperators.at(std::to_underlying(compare.comparison));
     if (compare.target == Compare::Target::kValue) {
+      // The stored form of such a record depends on the format version at which it was written.
+      CHECK(!needs_record_checksum(compare.key, compare.value));
       json.update({{"target", "VALUE"}, {"value", encode_base64(compare.value)}});
     } else if (compare.target == Compare::Target::kModRevision) {
       json.update({{"target", "MOD"}, {"mod_revision", encode_sequence(compare.revision)}});
@@ -124,7 +154,7 @@ class TransactionCodec {
 
   Json encode_operation(const Operation& operation) const {
     if (const auto* put = std::get_if<Put>(&operation)) {
-      return {{"request_put", {{"key", encode_base64(put->key)}, {"value", encode_base64(put->value)}}}};
+      return {{"request_put", {{"key", encode_base64(put->key)}, {"value", encode_value(*put)}}}};
     }
     if (const auto* deletion = std::get_if<Delete>(&operation)) {
       return {{"request_delete_range", encode_range(deletion->key, deletion->range_end)}};
@@ -218,7 +248,7 @@ struct EtcdClient::State {
       const std::string body =
           TRY(call_gateway(http, endpoint, "/v3/kv/txn", codec.encode_request(transaction), context));
       auto reply = TRY(decode_json(body, "an etcd reply", [&](const Json& json) { return codec.decode_reply(json); }));
-      if (auto* result = std::get_if<TransactionResult>(&reply)) return std::move(*result);
+      if (auto* result = std::get_if<TransactionResult>(&reply)) return verify_checksums(std::move(*result), endpoint);
       auto& current = std::get<KnownGeneration>(reply);
       current.generation = TRY(decode_restore_generation(current.value));
       TRY(check_format_version(current.generation.min_format_version));
@@ -266,9 +296,16 @@ Result<TransactionResult> EtcdClient::execute(const Transaction& transaction, co
   auto result =
       net::retry_while_unavailable(context, [&] { return state_->try_each_member(transaction, context, attempts); });
   retries.Increment(static_cast<double>(attempts.count - 1));
+  if (has_error_code(result, ErrorCode::kUnavailable)) {
+    if (context.stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "{}", result.error().message);
+    if (attempts.space_error) result = std::unexpected(*attempts.space_error);
+  }
+  // etcd gives one error for an update that it refused at its quota, and for one that it applied past the quota.
+  const bool may_have_run = has_error_code(result, ErrorCode::kNoSpace) || has_error_code(result, ErrorCode::kCorrupt);
+  if (may_have_run && !is_read_only(transaction)) {
+    return make_error(ErrorCode::kUnavailable, "the outcome of an update is unknown: {}", result.error().message);
+  }
   if (!has_error_code(result, ErrorCode::kUnavailable)) return result;
-  if (context.stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "{}", result.error().message);
-  if (attempts.space_error) return std::unexpected(*attempts.space_error);
   std::string causes;
   for (const auto& [index, error] : attempts.errors) causes += (causes.empty() ? "" : "; ") + error.message;
   return make_error(ErrorCode::kUnavailable, "no etcd member in meta.endpoints answered: {}", causes);

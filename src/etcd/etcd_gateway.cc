@@ -53,6 +53,10 @@ std::string get_first_address(const Json& object, const char* field) {
   return url.substr(url.rfind('/') + 1);
 }
 
+Json nest_transaction(Json transaction) {
+  return {{"success", Json::array({{{"request_txn", std::move(transaction)}}})}};
+}
+
 Result<std::string> call_gateway(net::HttpClient& http, const std::string& address, const std::string& target,
                                  const Json& request, const CallContext& context) {
   const net::HttpResponse response = TRY(http.send(

@@ -30,6 +30,11 @@ const Json& get_array(const Json& object, const char* field);
 // Returns the "host:port" of the first URL in an array, or an empty string.
 std::string get_first_address(const Json& object, const char* field);
 
+// Returns a transaction whose only operation is `transaction`. Send every put this way. While its space alarm is set,
+// etcd refuses a logged put unless it is nested, and a 3.4 member that replays such a put after the alarm has been
+// cleared applies it, and so diverges. The quota still holds: etcd also checks it before it logs a request.
+Json nest_transaction(Json transaction);
+
 // Makes one POST to etcd's JSON gateway, and returns the body of a successful reply.
 Result<std::string> call_gateway(net::HttpClient& http, const std::string& address, const std::string& target,
                                  const Json& request, const CallContext& context);

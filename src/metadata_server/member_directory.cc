@@ -10,6 +10,8 @@ constexpr Duration kLockTimeout = std::chrono::seconds(10);
 constexpr const char* kJoinMarker = "joining";
 constexpr const char* kEtcdData = "etcd";
 constexpr const char* kPreviousData = "etcd.previous";
+constexpr const char* kDivergedData = "etcd.diverged";
+constexpr const char* kNoMajorityMarker = "no-majority";
 constexpr const char* kRecoveryMarker = "recovery";
 constexpr const char* kTrustDisk = "trust-disk";
 constexpr const char* kNewCluster = "new-cluster";
@@ -40,14 +42,30 @@ std::filesystem::path MemberDirectory::get_etcd_path() const { return path_ / kE
 Result<DiskState> MemberDirectory::read_state() const { return read_disk_state(path_); }
 
 Status MemberDirectory::discard_data() const {
-  if (TRY(read_log_summary(get_etcd_path())).position.has_data()) {
-    const std::filesystem::path previous = path_ / kPreviousData;
-    TRY(remove_durably(previous));
-    if (rename(get_etcd_path().c_str(), previous.c_str()) != 0) {
-      return make_system_error("rename to " + previous.string());
-    }
-  }
+  if (TRY(read_log_summary(get_etcd_path())).position.has_data()) return move_data(path_ / kPreviousData);
   return remove_durably(get_etcd_path());
+}
+
+Status MemberDirectory::discard_diverged_data() const { return move_data(path_ / kDivergedData); }
+
+bool MemberDirectory::has_diverged_data() const { return is_present(path_ / kDivergedData); }
+
+Status MemberDirectory::block_start() const { return write_file(path_ / kNoMajorityMarker, ""); }
+
+Status MemberDirectory::check_start_allowed() const {
+  if (!is_present(path_ / kNoMajorityMarker) || find_recovery_request()) return {};
+  return make_error(ErrorCode::kCorrupt,
+                    "no majority of the members has the same data, so etcd does not start from {}; see \"When members "
+                    "diverge\" in docs/etcd.md",
+                    path_.string());
+}
+
+Status MemberDirectory::move_data(const std::filesystem::path& destination) const {
+  TRY(remove_durably(destination));
+  if (rename(get_etcd_path().c_str(), destination.c_str()) != 0) {
+    return make_system_error("rename to " + destination.string());
+  }
+  return TRY(File::open(path_, O_RDONLY | O_DIRECTORY)).sync();
 }
 
 Status MemberDirectory::prepare_voter(const MemberIdentity& identity, uint64_t term) const {
@@ -83,6 +101,7 @@ std::optional<RecoveryMode> MemberDirectory::find_recovery_request() const {
 }
 
 Status MemberDirectory::clear_recovery_request() const {
+  TRY(remove_durably(path_ / kNoMajorityMarker));
   TRY(remove_durably(path_ / kRecoveryMarker));
   return remove_durably(get_recovery_backup_path());
 }

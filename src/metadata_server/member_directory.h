@@ -25,6 +25,12 @@ class MemberDirectory {
 
   // Moves etcd's directory to "etcd.previous", or deletes it if its log has no data.
   Status discard_data() const;
+  // Moves etcd's directory to "etcd.diverged", where it stays until an operator removes it.
+  Status discard_diverged_data() const;
+  bool has_diverged_data() const;
+  // Makes check_start_allowed() fail until a recovery is requested or the directory is emptied.
+  Status block_start() const;
+  Status check_start_allowed() const;
   // Leaves a log of the voter `identity` whose term is at least `term`. Data of another identity is discarded.
   Status prepare_voter(const MemberIdentity& identity, uint64_t term) const;
   // Discards the data, and marks the directory as that of a learner until finish_join().
@@ -33,13 +39,14 @@ class MemberDirectory {
   Status remove_defragmentation_files() const;
 
   std::optional<RecoveryMode> find_recovery_request() const;
-  // Also removes the backup that a recovery made.
+  // Also removes the backup that a recovery made, and undoes block_start().
   Status clear_recovery_request() const;
   std::filesystem::path get_recovery_backup_path() const { return path_ / "recovery.backup"; }
 
  private:
   MemberDirectory(std::filesystem::path path, File lock) : path_(std::move(path)), lock_(std::move(lock)) {}
 
+  Status move_data(const std::filesystem::path& destination) const;
   Status remove_durably(const std::filesystem::path& path) const;
 
   std::filesystem::path path_;

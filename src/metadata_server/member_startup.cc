@@ -17,8 +17,11 @@ using Phase = StartupState::Phase;
 // One wait of a member, from the stop of its etcd to the next start.
 class MemberStartup {
  public:
-  MemberStartup(const MemberEnvironment& environment, DiskState disk, int failed_start_count)
-      : environment_(environment), disk_(disk), failed_start_count_(failed_start_count) {}
+  MemberStartup(const MemberEnvironment& environment, DiskState disk, int failed_start_count, bool has_diverged)
+      : environment_(environment),
+        disk_(disk),
+        failed_start_count_(failed_start_count),
+        has_diverged_(has_diverged && disk.log.position.has_data()) {}
 
   Result<StartupPlan> wait_for_plan() {
     server_ = TRY(PeerStateServer::start(get_listen_address(options_, options_.peer_address), environment_.tls));
@@ -66,14 +69,18 @@ class MemberStartup {
     if (self == members->end() || self->is_learner) return TRY(add_learner(voter_address, *members, *barrier));
 
     if (!first_barrier_term_) first_barrier_term_ = barrier->term;
-    if (is_new_leader_needed(disk_.log.position, {*first_barrier_term_, barrier->term}, failed_start_count_ > 0)) {
+    if (is_new_leader_needed(disk_.log.position, {*first_barrier_term_, barrier->term},
+                             failed_start_count_ > 0 || has_diverged_)) {
       if (const Status status = transfer_leadership(*members); !status) {
         spdlog::warn("{} waits for a new leader: {}", options_.name, status.error().message);
       }
       return std::nullopt;
     }
     TRY(check_disk_unchanged());
-    if (failed_start_count_ >= kMaxFailedStartCountPerDisk) {
+    if (has_diverged_) {
+      spdlog::error("{} has diverged: its data moves to etcd.diverged, and it copies the leader's", options_.name);
+      TRY(directory_.discard_diverged_data());
+    } else if (failed_start_count_ >= kMaxFailedStartCountPerDisk) {
       spdlog::warn("etcd rejects the data of {}, which moves to etcd.previous", options_.name);
       TRY(directory_.discard_data());
     }
@@ -183,6 +190,7 @@ class MemberStartup {
   const MemberDirectory& directory_ = environment_.directory;
   const DiskState disk_;
   const int failed_start_count_;
+  const bool has_diverged_;
   StartupState state_{.phase = Phase::kWaiting,
                       .log = disk_.log.position,
                       .term = disk_.log.term,
@@ -198,8 +206,9 @@ class MemberStartup {
 
 }  // namespace
 
-Result<StartupPlan> prepare_startup(const MemberEnvironment& environment, int failed_start_count) {
-  return MemberStartup(environment, TRY(environment.directory.read_state()), failed_start_count).wait_for_plan();
+Result<StartupPlan> prepare_startup(const MemberEnvironment& environment, int failed_start_count, bool has_diverged) {
+  return MemberStartup(environment, TRY(environment.directory.read_state()), failed_start_count, has_diverged)
+      .wait_for_plan();
 }
 
 }  // namespace sparsefs::metadata_server

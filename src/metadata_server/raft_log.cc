@@ -178,6 +178,19 @@ Result<ReplayedLog> replay_log(const std::filesystem::path& etcd_directory) {
   return log;
 }
 
+// Replaces any torn tail with a HardState of `term` and `log.commit_index`.
+Status append_state(ReplayedLog& log, uint64_t term) {
+  const File segment = TRY(File::open(log.last_segment, O_WRONLY));
+  if (ftruncate(segment.descriptor(), static_cast<off_t>(log.end_offset)) != 0) {
+    return make_system_error("truncate " + log.last_segment.string());
+  }
+  TRY(segment.sync());
+  // A vote for itself binds the member to nothing, since it campaigns only in later terms.
+  const std::string state = encode_integers({term, log.summary.identity.member_id, log.commit_index});
+  TRY(segment.write_at(log.end_offset, as_byte_span(encode_record(kStateRecord, state, log.checksum))));
+  return segment.sync();
+}
+
 }  // namespace
 
 Result<LogSummary> read_log_summary(const std::filesystem::path& etcd_directory) {
@@ -206,15 +219,13 @@ Status create_empty_log(const std::filesystem::path& etcd_directory, const Membe
 Status raise_log_term(const std::filesystem::path& etcd_directory, uint64_t term) {
   ReplayedLog log = TRY(replay_log(etcd_directory));
   if (log.term > term || (log.term == term && log.vote != 0)) return {};
-  const File segment = TRY(File::open(log.last_segment, O_WRONLY));
-  if (ftruncate(segment.descriptor(), static_cast<off_t>(log.end_offset)) != 0) {
-    return make_system_error("truncate " + log.last_segment.string());
-  }
-  TRY(segment.sync());
-  // A vote for itself binds the member to nothing, since it campaigns only in later terms.
-  const std::string state = encode_integers({term, log.summary.identity.member_id, log.commit_index});
-  TRY(segment.write_at(log.end_offset, as_byte_span(encode_record(kStateRecord, state, log.checksum))));
-  return segment.sync();
+  return append_state(log, term);
+}
+
+Status commit_whole_log(const std::filesystem::path& etcd_directory, uint64_t term) {
+  ReplayedLog log = TRY(replay_log(etcd_directory));
+  log.commit_index = log.summary.position.index;
+  return append_state(log, std::max(term, log.summary.term));
 }
 
 }  // namespace sparsefs::metadata_server

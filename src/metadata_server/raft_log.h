@@ -35,7 +35,8 @@ struct LogSummary {
   bool operator==(const LogSummary&) const = default;
 };
 
-// Reads up to the first torn or corrupt record. With no log, it returns zeros.
+// Reads each file of the log up to its first torn or corrupt record. Later files still count, although etcd refuses
+// such a log: corruption at its start must not make the disk look empty. With no log, it returns zeros.
 Result<LogSummary> read_log_summary(const std::filesystem::path& etcd_directory);
 
 // Likewise, for the bytes of one file of the log.
@@ -47,5 +48,10 @@ Status create_empty_log(const std::filesystem::path& etcd_directory, const Membe
 // Durably makes the member refuse every leader of a term below `term`, and every candidate of a term up to `term`.
 // Drops a torn or corrupt tail.
 Status raise_log_term(const std::filesystem::path& etcd_directory, uint64_t term);
+
+// Like raise_log_term(), and marks every entry as committed. Only for --force-new-cluster, which drops the entries past
+// the stored commit index. etcd stores that index late, so the database may have applied them, and the members that
+// then replay the log would diverge from it.
+Status commit_whole_log(const std::filesystem::path& etcd_directory, uint64_t term);
 
 }  // namespace sparsefs::metadata_server

@@ -41,6 +41,8 @@ MetadataServerOptions MetadataServerOptions::parse(ConfigReader& reader) {
   reader.read_duration("meta_node.election_timeout", options.election_timeout, Duration(500), seconds(50));
   reader.read_duration("meta_node.compaction_retention", options.compaction_retention, seconds(1), hours(24));
   reader.read_duration("meta_node.defragmentation_interval", options.defragmentation_interval, seconds(1), hours(168));
+  reader.read_duration("meta_node.consistency_check_interval", options.consistency_check_interval, seconds(1),
+                       hours(24));
   reader.read_byte_size("meta_node.defragmentation_threshold", options.defragmentation_threshold, kMiB, 64 * kGiB);
   reader.read_byte_size("meta_node.quota", options.quota, kMiB, 64 * kGiB);
   reader.read_integer("meta_node.snapshot_count", options.snapshot_count, 10, 1000000);

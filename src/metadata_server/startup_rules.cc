@@ -90,6 +90,12 @@ bool is_full_stop_needed(std::span<const StartupState> states) {
   return are_all_reachable(states) && is_minority(states, is_running) && std::ranges::any_of(states, awaits_full_stop);
 }
 
+// The margin covers the elections that the survivor missed, and the time covers earlier recoveries that it missed.
+uint64_t choose_recovery_term(uint64_t term, std::chrono::seconds now) {
+  constexpr uint64_t kMargin = uint64_t{1} << 24;
+  return std::max(term + kMargin, static_cast<uint64_t>(now.count()));
+}
+
 bool is_new_leader_needed(const LogPosition& log, const BarrierResult& barrier, bool has_failed_start) {
   // A leader of a later term than the first barrier's has never heard from this member.
   if (barrier.term > barrier.first_term) return false;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <optional>
 #include <span>
 #include <string>
@@ -41,6 +42,10 @@ uint64_t choose_bootstrap_token(std::span<const StartupState> states, size_t own
 uint64_t get_highest_term(std::span<const StartupState> states);
 // Whether a running member without a leader must stop etcd, because a waiting member needs to see a full stop.
 bool is_full_stop_needed(std::span<const StartupState> states);
+
+// Returns the term in which a survivor of `term` starts a new cluster, so that every log of that cluster ranks above
+// any disk from before. `now` is the time since 1970.
+uint64_t choose_recovery_term(uint64_t term, std::chrono::seconds now);
 
 // With a quorum. A barrier is an entry that the others commit while this member waits and shows as unreachable.
 

@@ -9,6 +9,7 @@
 #include "etcd/space_manager.h"
 #include "etcd/space_policy.h"
 #include "metadata/backup.h"
+#include "metadata_server/consistency_monitor.h"
 #include "metadata_server/defragmentation_schedule.h"
 #include "metadata_server/etcd_arguments.h"
 #include "metadata_server/etcd_process.h"
@@ -79,7 +80,9 @@ class Supervisor {
  private:
   // Returns why etcd has stopped or has to.
   Status run_etcd() {
-    const StartupPlan plan = TRY(prepare_startup(environment_, failed_start_count_));
+    TRY(directory_.check_start_allowed());
+    const StartupPlan plan = TRY(prepare_startup(environment_, failed_start_count_, consistency_.has_diverged()));
+    consistency_.clear_divergence();
     if (plan.mode == StartupPlan::Mode::kNewCluster) TRY(force_new_cluster());
     TRY(directory_.clear_recovery_request());
     TRY(start_etcd(make_arguments(options_, plan.bootstrap_token)));
@@ -92,8 +95,10 @@ class Supervisor {
         TRY(check_recovery_request());
         if (environment_.clock.now() >= full_stop_time) TRY(check_full_stop());
       }
-      spdlog::info("{} serves as a voter", options_.name);
       has_served_ = true;
+      consistency_.record_start();
+      TRY(consistency_.check_if_due());
+      spdlog::info("{} serves as a voter", options_.name);
       if (on_ready_) std::exchange(on_ready_, nullptr)();
       TRY(defragment_database(TRY(serve_until_defragmentation())));
     }
@@ -110,6 +115,7 @@ class Supervisor {
       } else if (defragmentation_schedule_.claim_turn(*status)) {
         return status;
       } else {
+        TRY(consistency_.check_if_due());
         next_status_time = environment_.clock.now() + kHealthyStatusInterval;
       }
     }
@@ -161,6 +167,8 @@ class Supervisor {
   // This member may lack the last commits, so a restore of its own data starts a new epoch before any client sees it.
   Status force_new_cluster() {
     spdlog::warn("{} starts a new cluster from its own data, as requested", options_.name);
+    const auto now = std::chrono::duration_cast<std::chrono::seconds>(get_wall_time().time_since_epoch());
+    TRY(commit_whole_log(directory_.get_etcd_path(), choose_recovery_term(TRY(directory_.read_state()).log.term, now)));
     // On other ports, which neither clients nor members know.
     MetadataServerOptions private_options = options_;
     private_options.client_address = TRY(choose_free_port(options_.client_address));
@@ -241,6 +249,7 @@ class Supervisor {
   const etcd::EtcdAdmin self_{environment_.http, options_.client_address};
   std::function<void()> on_ready_;  // Null once called.
   DefragmentationSchedule defragmentation_schedule_{environment_};
+  ConsistencyMonitor consistency_{environment_};
   std::unique_ptr<EtcdProcess> process_;
   bool has_served_ = false;  // Since the last wait for a start.
   int failed_start_count_ = 0;

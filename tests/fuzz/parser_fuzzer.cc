@@ -8,6 +8,7 @@
 #include "base/config_reader.h"
 #include "base/procfs.h"
 #include "cache/peer/peer_protocol.h"
+#include "etcd/record_checksum.h"
 #include "format/tree_node.h"
 #include "maintenance/audit_record.h"
 #include "metadata/records.h"
@@ -76,6 +77,9 @@ void parse_json_messages(const Buffer& input) {
   std::ignore = metadata::decode_base_pin(record);
   std::ignore = metadata::decode_entry(record);
   std::ignore = metadata::decode_host(record);
+  const std::string key = "sparsefs/key";
+  std::ignore = etcd::verify_record_checksum(key, record.value);
+  CHECK(etcd::verify_record_checksum(key, etcd::add_record_checksum(key, record.value)).value() == record.value);
 }
 
 void parse_peer_messages(const Buffer& input) {

@@ -52,6 +52,18 @@ void check_member_space(const std::string& address, const MemberHealth& health, 
       health.quota ? ", and its quota is " + format_byte_size(quota) : ""));
 }
 
+Status check_diverged_members(etcd::KeyValueStore& etcd, const CallContext& context, HealthReport& report) {
+  const std::string prefix = etcd::kDivergedMembers;
+  const auto add_problem = [&](const etcd::KeyValue& key) {
+    report.problems.push_back(std::format(
+        "Metadata node {} had diverged, and may have given wrong answers before it copied the others' data. Check its "
+        "disk, run `sparsefs fsck`, and delete etcd.diverged in its data directory.",
+        key.key.substr(prefix.size())));
+    return Status();
+  };
+  return etcd.scan(prefix, 0, add_problem, context);
+}
+
 // Returns whether any member has a leader.
 bool check_metadata(const config::Config& config, net::HttpClient& http, const CallContext& context,
                     HealthReport& report) {
@@ -270,6 +282,7 @@ class StatusCommand : public Command {
     if (check_metadata(config, *connection.http, context, report))
       status = check_clients(*connection.etcd, context, report);
     if (status) status = metadata::check_filesystem_not_replaced(*connection.etcd, context);
+    if (status) status = check_diverged_members(*connection.etcd, context, report);
     if (status) status = check_format(*connection.etcd, context, report);
     if (status) status = check_store(config, connection, context, report);
     if (!status) report.problems.push_back("Files cannot be opened or committed: " + status.error().message);

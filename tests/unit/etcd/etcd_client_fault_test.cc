@@ -1,0 +1,61 @@
+// EtcdClient against a real etcd that is full, has an alarm, or holds a corrupt record.
+
+#include "etcd/etcd_gateway.h"
+#include "etcd/record_checksum.h"
+#include "etcd/restore_generation.h"
+#include "support/etcd_fixture.h"
+
+namespace sparsefs::etcd {
+namespace {
+
+constexpr const char* kKey = "sparsefs/record";
+constexpr const char* kValue = R"({"size":3})";
+
+class EtcdClientFaultTest : public testing::Test {
+ protected:
+  EtcdClientFaultTest() {
+    server.options.quota = kMiB;
+    server.start();
+  }
+
+  Json send_request(const std::string& target, const Json& request) const {
+    return Json::parse(unwrap(call_gateway(*server.http, server.options.client_address, target, request, context)));
+  }
+
+  void write_stored_value(const std::string& key, const std::string& value) const {
+    send_request("/v3/kv/put", {{"key", encode_base64(key)}, {"value", encode_base64(value)}});
+  }
+
+  std::string read_stored_value() const {
+    const Json reply = send_request("/v3/kv/range", {{"key", encode_base64(kKey)}});
+    return decode_base64(reply.at("kvs").at(0).at("value").get<std::string>());
+  }
+
+  const CallContext context = make_context();
+  TestEtcd server;
+  EtcdClient client{*server.http, {{server.options.client_address}}};
+};
+
+TEST_F(EtcdClientFaultTest, RecordsHaveAChecksumFromFormatVersion3) {
+  for (const uint64_t version : {2, 3}) {
+    write_stored_value(kRestoreGenerationKey, encode_restore_generation({.min_format_version = version}));
+    unwrap(client.execute({.on_success = {Put{kKey, kValue}}}, context));
+    EXPECT_EQ(read_stored_value(), version == 2 ? kValue : add_record_checksum(kKey, kValue));
+    EXPECT_EQ(unwrap(client.get(kKey, context)).value_or(KeyValue()).value, kValue);
+  }
+  std::string corrupt = read_stored_value();
+  corrupt[corrupt.find('3')] = '7';
+  write_stored_value(kKey, corrupt);
+  EXPECT_ERROR(client.get(kKey, context), kCorrupt);
+  EXPECT_ERROR(client.execute({.on_success = {Put{"sparsefs/other"}, Get{kKey}}}, context), kUnavailable);
+}
+
+TEST_F(EtcdClientFaultTest, UpdateAtTheQuotaHasAnUnknownOutcome) {
+  const auto result =
+      client.execute({.on_success = {Put{kKey, std::string(kMiB, 'v')}}}, make_context(std::chrono::seconds(3)));
+  ASSERT_TRUE(has_error_code(result, ErrorCode::kUnavailable));
+  EXPECT_TRUE(result.error().message.contains("database space exceeded")) << result.error().message;
+}
+
+}  // namespace
+}  // namespace sparsefs::etcd
