@@ -34,6 +34,7 @@ the time of its decision; [the manual](../README.md#documentation) describes it 
 
 - [Block cache](block-cache.md)
 - [Read-ahead](read-ahead.md)
+- [The value of st_blksize](block-size.md)
 - [Choosing a peer](peer-selection.md)
 - [The peer cache on separate machines](fleet-reads.md)
 
