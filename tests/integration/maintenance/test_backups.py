@@ -170,6 +170,7 @@ def test_store_node_with_an_empty_disk_does_not_obstruct_recovery(start_cluster,
 def test_mount_that_starts_before_the_store_nodes_creates_no_filesystem(start_cluster, tmp_path):
     cluster = start_cluster(meta=1, mounts=1, maintenance=0, config=CONFIG)
     contents = publish_file(cluster.mounts[0] / "model", MIB)
+    take_backup(cluster)  # It waits until the nodes have recorded the current placement map.
     for name in cluster.get_running_pids():
         cluster.kill(name)
     etcd_directory = cluster.get_node("meta-0")["data_dir"]

@@ -8,6 +8,7 @@ one. After a format change, add one:
 import json
 import os
 import shutil
+import signal
 import stat
 import struct
 import subprocess
@@ -18,6 +19,7 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import Cluster, wait_until
+from support.etcd_members import Etcd, encode
 from support.maintenance_support import replace_file
 
 ARCHIVE_DIRECTORY = Path(__file__).parent / "stored_clusters"
@@ -97,10 +99,7 @@ def write_archive(path):
             archive.add(cluster.directory / "data", "data")
 
 
-@pytest.mark.parametrize("metadata_source", ["etcd directory", "backup"])
-@pytest.mark.parametrize("archive_name", sorted(os.listdir(ARCHIVE_DIRECTORY)))
-def test_stored_cluster_opens_and_accepts_commits(start_cluster, archive_name, metadata_source):
-    cluster = start_cluster(**LAYOUT)
+def load_archive(cluster, archive_name, metadata_source):
     cluster.down()
     shutil.rmtree(cluster.directory / "data")
     with tarfile.open(ARCHIVE_DIRECTORY / archive_name) as archive:
@@ -113,6 +112,29 @@ def test_stored_cluster_opens_and_accepts_commits(start_cluster, archive_name, m
         # The member has another address than when it was stored.
         directory_setting = f"--set=meta_node.data_directory={cluster.directory}/data/meta-0"
         cluster.run_with_config("metadata", "recover", directory_setting, "--new-cluster")
+
+
+def test_backup_as_the_first_step_of_an_upgrade_binds_mounts_to_the_filesystem(start_cluster):
+    cluster = start_cluster(**LAYOUT, config={"mount.io_timeout": "2s"})
+    load_archive(cluster, "format-1.tar.xz", "etcd directory")
+    cluster.restart("meta-0")
+    # The recovery has written this key, which a cluster of format version 1 lacks.
+    Etcd(cluster).call_until_success("meta-0", "kv/deleterange", key=encode(b"sparsefs-epoch"))
+    cluster.restart(*(node["name"] for node in cluster.list_nodes("store")))
+    cluster.run_with_config("metadata", "backup")
+    cluster.restart("mount-0")
+    cluster.kill("meta-0", signal.SIGTERM)
+    shutil.rmtree(cluster.directory / "data/meta-0")
+    cluster.restart("meta-0")
+    with pytest.raises(OSError, match="Input/output error"):
+        (cluster.mounts[0] / "hard").read_bytes()
+
+
+@pytest.mark.parametrize("metadata_source", ["etcd directory", "backup"])
+@pytest.mark.parametrize("archive_name", sorted(os.listdir(ARCHIVE_DIRECTORY)))
+def test_stored_cluster_opens_and_accepts_commits(start_cluster, archive_name, metadata_source):
+    cluster = start_cluster(**LAYOUT)
+    load_archive(cluster, archive_name, metadata_source)
     cluster.up()
     check_files(cluster, cluster.mounts[0])
     if archive_name != "format-1.tar.xz":
