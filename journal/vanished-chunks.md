@@ -36,6 +36,12 @@ sequence that a restore invalidates. Two refinements came from trying to break t
 
 A store of up to 10,000 fragments is always audited, which would also show a cause that this argument lacks.
 
+With 33,000 chunks on six nodes of a busy machine, `status` took 0.11 to 0.13 s with a record, 0.11 to 0.18 s after one restart, and 0.15 to 0.23 s after two, which
+needs the audit (three alternating runs). It has not been measured at the real size.
+
+The first version told a loss from a race with collection by comparing each file's first missing chunk in two passes. In a file that changes during every pass, that is
+always its collected root, which hid the real loss behind it. The passes now compare sets.
+
 Still slow on a large store: the first `status` after a rack's restart or a change of membership, and any while remnants exist. Maintenance could write the record from
 the mark that it makes anyway, and a node could keep its token across a restart if etcd vouched for its index.
 

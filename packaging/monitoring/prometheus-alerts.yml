@@ -53,6 +53,11 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "Store node {{ $labels.instance }} has under 10% of its space left."}
+      - alert: SparsefsStoreDiskUnusable
+        expr: sparsefs_node_disk_unusable == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The disk of store node {{ $labels.instance }} has failed or is hung."}
       - alert: SparsefsReducedRedundancy
         expr: max(sparsefs_repair_degraded_chunks) > 0
         for: 30m
