@@ -1,5 +1,7 @@
 # Only a requested flush moves the head
 
+[A later decision](killed-writers.md) narrowed the rule for killed writers, and replaced "living writer" as defined here.
+
 ## Problem
 
 The kernel sends the same FLUSH for every descriptor that goes away, and the mount committed on each. So a killed job

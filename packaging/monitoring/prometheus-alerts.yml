@@ -35,6 +35,14 @@ groups:
         expr: increase(sparsefs_lost_closes_total[10m]) > 0
         labels: {severity: critical}
         annotations: {summary: "Writes of a closed file on {{ $labels.instance }} did not become its head."}
+      - alert: SparsefsUnfinishedSave
+        expr: increase(sparsefs_unfinished_saves_total[10m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "A killed writer on {{ $labels.instance }} left a draft; the mount's log names the file."}
+      - alert: SparsefsLostDraft
+        expr: increase(sparsefs_lost_drafts_total[10m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "Unsynced writes on {{ $labels.instance }} could not be saved as a draft."}
       - alert: SparsefsConflictingCommit
         expr: increase(sparsefs_conflicting_commits_total[10m]) > 0
         labels: {severity: warning}

@@ -25,6 +25,18 @@ tests:
       - {eval_time: 139m, alertname: SparsefsMaintenanceStalled, exp_alerts: []}
       - {eval_time: 239m, alertname: SparsefsMaintenanceStalled, exp_alerts: []}
 
+  - name: a killed writer's draft
+    interval: 1m
+    input_series:
+      - {series: 'sparsefs_unfinished_saves_total{instance="host"}', values: "0x20 1x30"}
+    alert_rule_test:
+      - eval_time: 22m
+        alertname: SparsefsUnfinishedSave
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: host}
+            exp_annotations: {summary: "A killed writer on host left a draft; the mount's log names the file."}
+      - {eval_time: 40m, alertname: SparsefsUnfinishedSave, exp_alerts: []}
+
   - name: no success after a restart
     interval: 1m
     input_series:
