@@ -136,7 +136,7 @@ Status FragmentDisk::load_entries(std::vector<Entry> entries) {
     used_ranges[location.file_index].assign(extent, {});
     entries[accepted_count++] = entry;
   }
-  entries.resize(accepted_count);
+  entries.erase(entries.begin() + accepted_count, entries.end());
   std::ranges::sort(entries, std::less(), &Entry::first);  // Appending to the map avoids its cache misses.
   for (auto& [id, location] : entries) {
     MutexLock lock(mutex_);
