@@ -24,6 +24,9 @@ the crash comes. The quota still holds, because a member whose file is full refu
 Followers now run the reads inside an update, which they skip in a flat one. Medians of 500 small updates on a loaded
 machine, alternating: 1.90, 1.57 and 1.54 ms flat; 1.73, 1.69 and 1.78 ms nested.
 
+The file operations under a quota of 1 MiB then ran twice for five minutes, with 227 and 216 defragmentations. The
+comparison after each restart reported no difference, and the final revisions were equal.
+
 Processes of 0.2.0 still send flat updates during an upgrade. The comparison covers them.
 
 ## Comparing the members
