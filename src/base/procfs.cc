@@ -101,14 +101,19 @@ Result<std::filesystem::path> read_link(TaskId id, std::string_view name) {
   return target;
 }
 
-Result<FileIdentity> identify_open_file(TaskId id, int descriptor) {
-  const std::string name = std::format("fd/{}", descriptor);
-  struct statx attributes{};
-  if (statx(AT_FDCWD, make_path(id, name).c_str(), AT_STATX_DONT_SYNC, STATX_INO, &attributes) == 0) {
-    return FileIdentity{makedev(attributes.stx_dev_major, attributes.stx_dev_minor), attributes.stx_ino};
+Result<std::vector<FileIdentity>> list_open_files(TaskId id) {
+  const File directory = TRY(File::open(make_path(id, "fd"), O_PATH));
+  std::vector<FileIdentity> files;
+  for (const int descriptor : TRY(list_descriptors(id))) {
+    const std::string name = std::to_string(descriptor);
+    struct statx attributes{};
+    if (statx(directory.descriptor(), name.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &attributes) == 0) {
+      files.push_back({makedev(attributes.stx_dev_major, attributes.stx_dev_minor), attributes.stx_ino});
+    } else if (errno == EACCES && has_error_code(read_link(id, "fd/" + name), ErrorCode::kPermissionDenied)) {
+      return make_error(ErrorCode::kPermissionDenied, "cannot inspect the descriptors of task {}", id);
+    }
   }
-  TRY(read_link(id, name));
-  return make_error(ErrorCode::kIo, "the filesystem of {} gives no attributes", make_path(id, name));
+  return files;
 }
 
 Result<std::vector<Mapping>> list_mappings(TaskId id, uint64_t end_address) {

@@ -115,9 +115,9 @@ std::vector<Mount> list_mounts(TaskId id);
 Result<TaskStatistics> read_statistics(TaskId id);
 // `name` is a link such as "cwd". Can wait for an exec.
 Result<std::filesystem::path> read_link(TaskId id, std::string_view name);
-// Sends no request to the descriptor's filesystem. kPermissionDenied means that the task may not be inspected. Can wait
-// for an exec.
-Result<FileIdentity> identify_open_file(TaskId id, int descriptor);
+// The files of the task's descriptors. Sends no request to their filesystems, and leaves out a file that has no cached
+// attributes. Can wait for an exec.
+Result<std::vector<FileIdentity>> list_open_files(TaskId id);
 // The mappings that begin below `end_address`, in address order. Waits for an exec and for the mmap lock.
 Result<std::vector<Mapping>> list_mappings(TaskId id, uint64_t end_address = UINT64_MAX);
 

@@ -39,7 +39,7 @@ TEST(ProcfsTest, DescriptorAndMappingNameTheSameFile) {
   EXPECT_EQ(mapping.addresses, (ByteRange{std::bit_cast<uint64_t>(address), kLength}));
   EXPECT_TRUE(mapping.is_shared && mapping.is_writable);
   EXPECT_EQ(mapping.file_offset, kMiB);
-  EXPECT_EQ(identify_open_file(kSelf, file.descriptor()).value(), mapping.file);
+  EXPECT_TRUE(std::ranges::contains(list_open_files(kSelf).value(), mapping.file));
   const DescriptorState state = read_descriptor_state(kSelf, file.descriptor()).value();
   EXPECT_EQ(state.position, 77U);
   EXPECT_EQ(state.open_flags & (O_ACCMODE | O_CLOEXEC), O_RDWR | O_CLOEXEC);
