@@ -7,18 +7,13 @@ from collections import defaultdict
 from pathlib import Path
 
 from checker.content import CELL_BYTES, Content
+from checker.errors import FaultLog, check_errors
 from checker.model import Revision, SessionModel
-from checker.records import AUDITOR_INDEX, Call, get_process_index, load_calls
+from checker.records import Call, load_calls
 from checker.report import Report
 from checker.workloads import SESSION_WORKLOAD, WORKLOADS
 
 VISIBILITY_SECONDS = 10
-RECOVERY_SECONDS = 30  # Calls may still fail this long after a fault ends.
-FAULT_ERRORS = {"EIO", "ENOSPC", "ENOTCONN", "ECONNABORTED", "UNFINISHED"}
-
-
-def is_mount_shutdown(call: Call) -> bool:
-    return call["kind"] == "fault" and call["name"].startswith("restart_nodes:mount")
 
 
 class FileAnalysis:
@@ -47,6 +42,8 @@ class FileAnalysis:
         self._load_revisions()
         self._check_listings()
         self._attribute_revisions()
+        for session in self._sessions:
+            session.mark_synced_heads()
         for session in self._sessions:
             self._check_commits(session)
             self._check_drafts(session)
@@ -81,10 +78,12 @@ class FileAnalysis:
             self._add_violation("durable", "the retained revisions were not all readable after the last fault")
 
     def _check_listings(self) -> None:
-        """The heads of every listing must be a contiguous part of one history, of which only the oldest are trimmed."""
+        """The heads of every listing must be a contiguous part of one history, but for the newest synced one."""
         sequences = [sequence for sequence, revision in self._revisions.items() if revision.entry["was_head"]]
         for listing in self._calls_by_kind["list_history"]:
             listed = listing["sequences"]
+            if len(listed) > 1 and listing["synced_sequences"] == listed[-1:]:
+                listed = listed[:-1]
             if not listed:
                 continue
             known = sequences[bisect.bisect_left(sequences, listed[-1]) : bisect.bisect_right(sequences, listed[0])]
@@ -115,12 +114,11 @@ class FileAnalysis:
                     "exactly-once", f"revision {head.sequence} repeats or reverts revision {previous.sequence}"
                 )
         for previous, head in itertools.pairwise([None, *session.heads]):
-            # _check_contents verifies the base, and only an empty one permits a first head without a flush.
-            committed = previous or self._revisions.get(head.entry["base_sequence"], Revision({}, Content()))
+            base = previous or self._revisions.get(head.entry["base_sequence"], Revision({}, Content()))
             flushes = session.find_possible_flushes(head)
-            if session.is_final_append(head, committed):
+            if session.may_commit_without_flush(head, base):
                 head.earliest_commit_time = head.cut_time
-                self._report.counts["appends committed without a flush"] += not flushes
+                self._report.counts["changes of killed writers committed without a flush"] += not flushes
             elif flushes:
                 head.earliest_commit_time = max(head.cut_time, flushes[0]["start"])
                 head.latest_request_time = max(flush["end"] for flush in flushes)
@@ -234,32 +232,6 @@ def check_published_file(calls: list[Call], report: Report) -> None:
             report.add_violation("atomic-rename", f"read {read['id']} returned replaced file {read['stamp']}")
 
 
-def check_errors(workload: str, calls: list[Call], faults: list[Call], report: Report) -> None:
-    """A call may fail only with an I/O error, and, if faults were recorded, only in a session that overlaps one."""
-    session_starts = {call.get("session"): call["start"] for call in calls if call["kind"] == "open"}
-    session_starts.pop(None, None)
-    for call in calls:
-        if not call["error"] or call["kind"] == "final_audit":
-            continue
-        report.counts[f"errors {workload} {call['kind']} {call['error']}"] += 1
-        if call["error"] in call.get("expected_errors", ()):
-            continue
-        if get_process_index(call["id"]) == AUDITOR_INDEX and call["error"] in ("ENOENT", "EAGAIN"):
-            continue  # The file was renamed or the revision trimmed.
-        if call["error"] == "EROFS" and any(
-            is_mount_shutdown(fault) and fault["start"] < call["end"] and call["start"] < fault["end"]
-            for fault in faults
-        ):
-            continue  # A mount that is shutting down refuses new changes.
-        start = session_starts.get(call.get("session"), call["start"])
-        is_explained = not faults or any(
-            fault["start"] < call["end"] and start < fault["end"] + RECOVERY_SECONDS for fault in faults
-        )
-        if call["error"] not in {*FAULT_ERRORS, *call.get("fault_errors", ())} or not is_explained:
-            description = f"{workload}: {call['kind']} {call['id']} at {call['start']:.3f}: {call['error']}"
-            report.add_violation("errors", description)
-
-
 def check_sessions(calls: list[Call], clock_skew: float, report: Report) -> None:
     for file in sorted({call["file"] for call in calls if "file" in call}):
         FileAnalysis(file, [call for call in calls if call.get("file") == file], clock_skew, report).run_checks()
@@ -268,8 +240,8 @@ def check_sessions(calls: list[Call], clock_skew: float, report: Report) -> None
         report.add_violation("progress", "the records contain no revision")
 
 
-def check_workload(workload: str, calls: list[Call], clock_skew: float, report: Report) -> None:
-    WORKLOADS[workload].check_calls(calls, clock_skew, report)
+def check_workload(workload: str, calls: list[Call], faults: FaultLog, clock_skew: float, report: Report) -> None:
+    WORKLOADS[workload].check_calls(calls, faults, clock_skew, report)
     for call in calls:
         if call.get("mismatch"):
             report.add_violation("exact-read", f"{workload}: {call['kind']} {call['id']}: {call['mismatch']}")
@@ -282,13 +254,14 @@ def check_workload(workload: str, calls: list[Call], clock_skew: float, report: 
 
 def analyze_calls(calls_by_workload: dict[str, list[Call]], faults: list[Call], clock_skew: float) -> Report:
     report = Report()
+    fault_log = FaultLog(faults)
     for workload, unsorted_calls in calls_by_workload.items():
         calls = sorted(unsorted_calls, key=lambda call: call["start"])
         if workload == SESSION_WORKLOAD:
             check_sessions(calls, clock_skew, report)
         else:
-            check_workload(workload, calls, clock_skew, report)
-        check_errors(workload, calls, faults, report)
+            check_workload(workload, calls, fault_log, clock_skew, report)
+        check_errors(workload, calls, fault_log, report)
         report.counts.update(f"calls {workload} {call['kind']}" for call in calls if not call["error"])
     for fault in faults:
         if fault.get("has_fired"):

@@ -29,6 +29,7 @@ class FileAuditor:
                     entries = self._host.list_history(name)
                     result["sequences"] = [entry["sequence"] for entry in entries if entry["was_head"]]
                     result["draft_sequences"] = [entry["sequence"] for entry in entries if not entry["was_head"]]
+                    result["synced_sequences"] = [entry["sequence"] for entry in entries if entry["is_synced"]]
                     result["new_entries"] = [e for e in entries if self._audited.get(e["sequence"]) != e]
                     return entries
                 self._names.reverse()

@@ -29,6 +29,7 @@ class Injection:
     generator: random.Random
     targets: list[str]  # Node names.
     seconds: float
+    worker_index: int | None = None  # Set by kill_worker.
 
     def wait_for_evidence(self, condition: Callable[[], bool]) -> bool:
         """Waits for the duration of the fault, and longer if `condition` does not hold yet."""
@@ -69,7 +70,7 @@ def pause_nodes(injection: Injection) -> bool:
 
 
 def kill_worker(injection: Injection) -> bool:
-    index = injection.generator.randrange(injection.testbed.options.worker_count)
+    index = injection.worker_index = injection.generator.randrange(injection.testbed.options.worker_count)
     injection.testbed.kill_client(index)
     injection.testbed.start_client(index)
     return True

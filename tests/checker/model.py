@@ -33,6 +33,7 @@ class Revision:
     latest_commit_time: float = math.inf
     # When its last possible flush returned. A failed one may still apply, but not over a commit that began later.
     latest_request_time: float = math.inf
+    sync_time: float = math.inf  # From then on it is certainly synced.
 
     @property
     def sequence(self) -> int:
@@ -109,11 +110,32 @@ class SessionModel:
         first_excluded_end = self._find_first_excluded_end(head)
         return [call for call in self.flushes if call["start"] < first_excluded_end and head.cut_time < call["end"]]
 
-    def is_final_append(self, head: Revision, committed: Revision) -> bool:
-        """Tells whether a killed writer or a stopped mount may commit `head`, after the revision `committed`."""
-        changed_offsets = [m.high if m.low is None else m.low for m in head.cut - committed.cut]
-        is_append = all(offset >= committed.content.size for offset in changed_offsets)
-        return is_append and not self.is_closed_cleanly and self.has_every_acknowledged_mutation(head)
+    def mark_synced_heads(self) -> None:
+        for flush in self.flushes:
+            if flush["kind"] == "close" or flush["error"] or (flush["kind"] == "write" and self.has_failed_mutation):
+                continue
+            required = self.get_required_mutations(flush)
+            heads = [head for head in self.heads if required <= head.cut and head.cut_time < flush["end"]]
+            if required and len(heads) == 1:
+                heads[0].sync_time = min(heads[0].sync_time, flush["end"])
+
+    def _is_checkpoint_edit(self, head: Revision, base: Revision) -> bool:
+        """False if that depends on an fsync or a truncation whose effect is unknown."""
+        if base.sync_time < head.cut_time:
+            return any((m.high if m.low is None else m.low) < base.content.size for m in head.cut - base.cut)
+        if head.content.size != base.content.size or any(m.low is None for m in set(self.mutations) - base.cut):
+            return False
+        differences = base.content.find_differences(head.content.iterate_extents())
+        return any(base_stamp != ZERO_STAMP for _, _, base_stamp, _ in differences)
+
+    def may_commit_without_flush(self, head: Revision, base: Revision) -> bool:
+        """Tells whether a killed writer or a stopped mount may commit `head`, which builds on `base`."""
+        return (
+            not self.is_closed_cleanly
+            and self.has_every_acknowledged_mutation(head)
+            and head.entry["replaced_sequence"] == head.entry["base_sequence"]
+            and not self._is_checkpoint_edit(head, base)
+        )
 
     def find_revision_mismatch(self, base: Content, revision: Revision) -> str | None:
         expected = base.copy()

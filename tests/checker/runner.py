@@ -68,6 +68,7 @@ class FaultScheduler:
                 wait_for_success(self._testbed, "status")
             with self._recorder.record_call("fault", name=fault.name, targets=injection.targets) as result:
                 result["has_fired"] = fault.inject(injection)
+                result["worker_index"] = injection.worker_index
                 if fault.is_destructive and "store" in fault.roles:
                     result.update(read_recent_revisions(self._testbed))
 

@@ -98,6 +98,7 @@ class Session:
         self._id = host.recorder.allocate_id()
         self._range_lock = RangeLock()
         self._descriptor = -1
+        self._has_written = False
         self._has_failed_mutation = False
         self._error_count = 0
 
@@ -110,6 +111,7 @@ class Session:
                 self._read(generator)
             if is_writer:
                 self._write_range(self._descriptor, 0, 1)
+                self._has_written = True
                 operations |= {
                     self._write: 40,
                     self._overwrite_repeatedly: 1,
@@ -137,6 +139,8 @@ class Session:
                 self._error_count += 1
 
     def _record(self, kind: str, **arguments: object) -> contextlib.AbstractContextManager:
+        if arguments.get("is_flush") and (kind != "close" or self._has_written):
+            arguments["reports_discard"] = True
         return self._host.recorder.record_call(kind, file=self._file, session=self._id, **arguments)
 
     def _open_any_name(self, flags: int) -> int:
@@ -278,7 +282,7 @@ class Session:
     def _rename(self, generator: random.Random) -> None:
         names = layout.HOT_FILES[self._file]
         if len(names) > 1:
-            with self._record("rename"), contextlib.suppress(FileNotFoundError):
+            with self._record("rename", reports_discard=False), contextlib.suppress(FileNotFoundError):
                 os.rename(*generator.sample(names, 2), src_dir_fd=self._directory, dst_dir_fd=self._directory)
 
     def _copy_to(self, name: str, stamp: int) -> int:

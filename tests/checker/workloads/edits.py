@@ -1,22 +1,27 @@
-"""Each host edits a file of its own, one job after another. Every head must be what some flush was asked to save."""
+"""Each host edits a file of its own, one job after another. A head is what a flush or a killed job may save."""
 
 import bisect
 import contextlib
 import itertools
+import math
 import multiprocessing
 import os
 import random
 import signal
+from collections import defaultdict
+from multiprocessing.synchronize import Event
 from pathlib import Path
 
 from checker import layout
+from checker.errors import Discard, FaultLog, check_discard_errors
 from checker.host import Host
-from checker.records import Call
+from checker.records import Call, get_time
 from checker.report import Report
 from checker.system_calls import exit_with_parent
 from checker.workloads.editor import MIN_FILE_BYTES, Editor, compute_checksum
 
 PROGRESS_KIND = "save"
+FIRST_CHANGE_KINDS = ("write_header", "truncating_open", "change")  # One of these precedes every other change.
 INITIAL_CONTENT = b"\x01" * MIN_FILE_BYTES
 
 
@@ -26,17 +31,26 @@ def create_files(path: Path, worker_count: int) -> None:
 
 
 def run_iteration(host: Host, directory: int, generator: random.Random) -> None:
-    parent_pid, seed = os.getpid(), generator.random()
+    """Starts one or two jobs, and runs them one after the other. So the second process outlives the first."""
+    parent_pid = os.getpid()
+    context = multiprocessing.get_context("fork")
 
-    def run_editor() -> None:
+    def run_editor(start_event: Event, seed: float, process_start: float) -> None:
         exit_with_parent(parent_pid)
-        Editor(host, directory, f"file-{host.index}", random.Random(seed)).run()
+        start_event.wait()
+        host.recorder.skip_used_ids()
+        Editor(host, directory, f"file-{host.index}", random.Random(seed), process_start).run()
 
-    process = multiprocessing.get_context("fork").Process(target=run_editor)
-    process.start()
-    process.join()
+    events = [context.Event() for _ in range(generator.choice([1, 2]))]
+    processes = [context.Process(target=run_editor, args=(event, generator.random(), get_time())) for event in events]
+    for process in processes:
+        process.start()
+    for event, process in zip(events, processes, strict=True):
+        event.set()
+        process.join()
     host.recorder.skip_used_ids()
-    assert process.exitcode in (0, -signal.SIGKILL), f"the editor exited with {process.exitcode}"
+    for process in processes:
+        assert process.exitcode in (0, -signal.SIGKILL), f"the editor exited with {process.exitcode}"
 
 
 def audit(host: Host, directory: int, audited: set[object], is_final: bool) -> None:
@@ -53,21 +67,39 @@ def audit(host: Host, directory: int, audited: set[object], is_final: bool) -> N
 
 
 class VersionAnalysis:
-    """The checks of one file. A version is a content that a flush was asked to save; its number gives their order."""
+    """The checks of one file. A version is a content that may become the head; its number gives their order."""
 
-    def __init__(self, name: str, calls: list[Call], report: Report):
+    def __init__(self, name: str, calls: list[Call], faults: FaultLog, report: Report):
         self._name = name
         self._calls = calls
+        self._faults = faults
         self._report = report
         self._versions = {compute_checksum(INITIAL_CONTENT): 0}
         self._start_times = [0.0]  # By version.
         self._acknowledgments = [(0.0, 0)]  # End time and version.
-        for save in (call for call in calls if call["kind"] == "save"):
-            version = self._versions.setdefault(save["checksum"], len(self._versions))
-            if version == len(self._start_times):
-                self._start_times.append(save["start"])
-            if not save["error"] and not save.get("is_unacknowledged"):
-                self._acknowledgments.append((save["end"], version))
+        self._jobs: dict[int, list[Call]] = defaultdict(list)
+        # By ID of a `change` or an `abandon`: whether a kill then makes a draft. None if an fsync's effect is unknown.
+        self._is_protected: dict[int, bool | None] = {}
+        self._load_versions()
+
+    def _load_versions(self) -> None:
+        is_synced: dict[str, bool | None] = defaultdict(bool)  # By checksum.
+        base_checksum = ""
+        for call in (call for call in self._calls if "session" in call):
+            self._jobs[call["session"]].append(call)
+            if call.get("is_sync"):
+                is_synced[call["checksum"]] = is_synced[call["checksum"]] or not call["error"] or None
+            if call["kind"] in ("open", "save") and not call["error"]:
+                base_checksum = call["checksum"]
+            if "protected_bases" in call:
+                outcomes = {"all": True, "synced": is_synced[base_checksum], "none": False}
+                self._is_protected[call["id"]] = outcomes[call["protected_bases"]]
+            if call["kind"] == "save" or not self._is_protected.get(call["id"], True):
+                version = self._versions.setdefault(call["checksum"], len(self._versions))
+                if version == len(self._start_times):
+                    self._start_times.append(call["start"])
+                if call["kind"] == "save" and not call["error"]:
+                    self._acknowledgments.append((call["end"], version))
 
     def _add_violation(self, rule: str, description: str) -> None:
         self._report.add_violation(rule, f"edits/{self._name}: {description}")
@@ -83,6 +115,30 @@ class VersionAnalysis:
                 self._add_violation("exact-revision", f"open {call['id']} read content that no flush had saved")
             elif version < self._acknowledgments[max(index - 1, 0)][1]:
                 self._add_violation("close-to-open", f"open {call['id']} read a replaced version")
+
+    def check_killed_jobs(self) -> None:
+        """Away from faults, a death has exactly one outcome: a commit, or a discard with one error."""
+        jobs = list(self._jobs.values())
+        change_times = [*(call["start"] for call in self._calls if call["kind"] in FIRST_CHANGE_KINDS), math.inf]
+        discards = []
+        for job, (next_open, *_) in itertools.pairwise(jobs):
+            last_call = job[-1]
+            if last_call.get("is_last") and last_call["error"] != "UNFINISHED":
+                continue
+            is_protected = None
+            if last_call["kind"] == "abandon" and not self._faults.may_affect_cluster(
+                job[0]["start"], next_open["end"]
+            ):
+                is_protected = self._is_protected[last_call["id"]]
+            if is_protected is False:
+                self._report.counts["edits: killed jobs that had to commit"] += 1
+                if not next_open["error"] and next_open["checksum"] != last_call["checksum"]:
+                    self._add_violation("flush-commits", f"killed job {last_call['session']} was not committed")
+            else:
+                time = last_call["start"]
+                next_write_time = change_times[bisect.bisect_right(change_times, time)]
+                discards.append(Discard(time, time, bool(is_protected), next_write_time))
+        check_discard_errors(self._calls, discards, self._faults, self._report)
 
     def check_revisions(self) -> None:
         heads: dict[int, Call] = {}
@@ -115,8 +171,9 @@ class VersionAnalysis:
                 self._add_violation("flush-commits", f"a flush before head {sequence} succeeded without a revision")
 
 
-def check_calls(calls: list[Call], clock_skew: float, report: Report) -> None:
+def check_calls(calls: list[Call], faults: FaultLog, clock_skew: float, report: Report) -> None:
     for name in sorted({call["name"] for call in calls if "name" in call}):
-        analysis = VersionAnalysis(name, [call for call in calls if call.get("name") == name], report)
+        analysis = VersionAnalysis(name, [call for call in calls if call.get("name") == name], faults, report)
         analysis.check_opens(clock_skew)
+        analysis.check_killed_jobs()
         analysis.check_revisions()

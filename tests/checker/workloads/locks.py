@@ -10,6 +10,7 @@ from array import array
 from pathlib import Path
 
 from checker import layout
+from checker.errors import FaultLog
 from checker.host import Host
 from checker.records import Call, get_process_index
 from checker.report import Report
@@ -42,6 +43,7 @@ def run_iteration(host: Host, directory: int, generator: random.Random) -> None:
         time.sleep(generator.choice([0, 0.05, 0.3]))
         # A host that has lost its lock must refuse the commit.
         with host.recorder.record_call("update", session=session, release=release, fault_errors=["ESTALE"]) as result:
+            result["reports_discard"] = release != "unlock"
             data = layout.read_cells(descriptor) if data is None else data
             result["index"] = len(data) // 8
             data += array("Q", [result["id"]]).tobytes()
@@ -61,7 +63,7 @@ def audit(host: Host, directory: int, audited: set[object], is_final: bool) -> N
             result["ids"] = list(array("Q", layout.read_file(LIST_NAME, directory)))
 
 
-def check_calls(calls: list[Call], clock_skew: float, report: Report) -> None:
+def check_calls(calls: list[Call], faults: FaultLog, clock_skew: float, report: Report) -> None:
     updates = {call["id"]: call for call in calls if call["kind"] == "update"}
     for read in (call for call in calls if call["kind"] == "read_list" and not call["error"]):
         ids = read["ids"]

@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 from checker import layout
+from checker.errors import FaultLog
 from checker.host import Host
 from checker.records import Call, get_process_index
 from checker.report import Report
@@ -77,7 +78,7 @@ def audit(host: Host, directory: int, audited: set[object], is_final: bool) -> N
     _list_files(host, directory)
 
 
-def check_calls(calls: list[Call], clock_skew: float, report: Report) -> None:
+def check_calls(calls: list[Call], faults: FaultLog, clock_skew: float, report: Report) -> None:
     """A host has none of the files open when it lists or opens those of other hosts."""
     removal_times = {call["name"]: call["end"] for call in calls if call["kind"] == "remove" and not call["error"]}
     for call in (call for call in calls if call["kind"] in ("list", "open_remote") and not call["error"]):

@@ -12,6 +12,7 @@ from collections import Counter
 from pathlib import Path
 
 from checker import layout
+from checker.errors import FaultLog
 from checker.host import Host
 from checker.records import Call
 from checker.report import Report
@@ -41,13 +42,14 @@ def _publish_generation(host: Host, directory: int, name_type: str) -> None:
 def _rotate(host: Host, directory: int, name_type: str) -> None:
     time.sleep(-time.time() % 0.5)  # Hosts that rotate at about the same time then race.
     with host.recorder.record_call("rotate", name_type=name_type, expected_errors=["ENOENT"]) as result:
+        result["reports_discard"] = False
         target = f"rotated-{name_type}-{result['id']}"
         os.rename(f"latest-{name_type}", target, src_dir_fd=directory, dst_dir_fd=directory)
 
 
 def _write_latest(host: Host, directory: int, name_type: str) -> None:
     path = f"latest-{name_type}{FILE_SUFFIXES[name_type]}"
-    with host.recorder.record_call("write_latest", expected_errors=["ENOENT"]) as result:
+    with host.recorder.record_call("write_latest", expected_errors=["ENOENT"], reports_discard=False) as result:
         descriptor = os.open(path, os.O_RDWR, dir_fd=directory)
         try:
             result["generation"] = array("Q", os.pread(descriptor, 8, 0))[0]
@@ -101,7 +103,7 @@ def _check_rotated_files(calls: list[Call], files: list[list[int]], clock_skew: 
             report.add_violation("flush-commits", f"rotated generation {generation} lacks an acknowledged write")
 
 
-def check_calls(calls: list[Call], clock_skew: float, report: Report) -> None:
+def check_calls(calls: list[Call], faults: FaultLog, clock_skew: float, report: Report) -> None:
     for read in (call for call in calls if call["kind"] == "read_rotated" and not call["error"]):
         _check_rotated_files(
             [call for call in calls if call["start"] < read["start"]], read["files"], clock_skew, report

@@ -52,17 +52,19 @@ def create_valid_history():
     return {call["id"]: call for call in calls}, revisions
 
 
-def find_violated_rules(calls, revisions, draft_sequences=(), faults=()):
+def find_violated_rules(calls, revisions, draft_sequences=(), faults=(), base_sequences=None):
     entries, audit, head_sequence = [], [], 0
     for sequence, extents in enumerate(revisions, 1):
         was_head = sequence not in draft_sequences
         entry = {"sequence": sequence, "size": extents[-1][1] * CELL_BYTES, "host": "", "was_head": was_head}
-        entries.insert(0, entry | {"base_sequence": head_sequence, "replaced_sequence": head_sequence})
+        base_sequence = (base_sequences or {}).get(sequence, head_sequence)
+        entries.insert(0, entry | {"base_sequence": base_sequence, "replaced_sequence": head_sequence})
         audit.append(create_call(100 + sequence, "read_revision", 101, sequence=sequence, extents=extents))
         head_sequence = sequence if was_head else head_sequence
     sequences = [entry["sequence"] for entry in entries if entry["was_head"]]
     audit.append(create_call(99, "final_audit", 99))
-    audit.append(create_call(100, "list_history", 100, sequences=sequences, draft_sequences=[], new_entries=entries))
+    listing = {"sequences": sequences, "draft_sequences": [], "synced_sequences": [], "new_entries": entries}
+    audit.append(create_call(100, "list_history", 100, **listing))
     report = analyze_calls({"sessions": [*calls.values(), *audit]}, list(faults), clock_skew=0)
     return {rule for rule, _ in report.violations}
 
@@ -107,6 +109,46 @@ def test_append_by_a_killed_writer_may_be_a_head():
     del calls[6], calls[7]
     revisions[1] = [(0, 1, 2), (1, 10, 3), (10, 14, 4)]
     assert find_violated_rules(calls, revisions) == set()
+
+
+@pytest.mark.parametrize(
+    ("flush_kind", "write_end", "expected_rules"),
+    [("close", 14, set()), ("fsync", 14, {"commit-point"}), ("close", 10, {"commit-point"})],
+)
+def test_killed_overwrite_may_be_a_head_only_if_it_resizes_an_unsynced_base(flush_kind, write_end, expected_rules):
+    calls, revisions = create_valid_history()
+    calls[4] = create_write(4, 1, 10, 12, 4, write_end)
+    calls[5].update(kind=flush_kind)
+    del calls[6], calls[7]
+    revisions[1] = [(0, 1, 2), (1, 4, 3), (4, write_end, 4)]
+    assert find_violated_rules(calls, revisions) == expected_rules
+
+
+def test_append_by_a_killed_writer_may_not_replace_a_newer_commit():
+    calls, revisions = create_valid_history()
+    calls[4] = create_write(4, 1, 10, 12, 10, 14)
+    del calls[6], calls[7]
+    revisions = [revisions[0], revisions[2], [(0, 1, 2), (1, 10, 3), (10, 14, 4)]]
+    assert find_violated_rules(calls, revisions, base_sequences={3: 1}) == {"commit-point"}
+
+
+@pytest.mark.parametrize(
+    ("worker_index", "errors", "expected_rules"),
+    [
+        (0, [None, None], set()),
+        (0, ["EIO", None], set()),
+        (0, ["EIO", "EIO"], {"errors"}),
+        (0, [None, "EIO"], {"errors"}),
+        (1, ["EIO", None], {"errors"}),
+    ],
+)
+def test_killed_worker_explains_only_an_error_of_the_next_flush_on_its_host(worker_index, errors, expected_rules):
+    calls, revisions = create_valid_history()
+    fault = create_call(200, "fault", 30, name="kill_worker:mount", worker_index=worker_index)
+    calls[8] = create_call(8, "open", 32, session=8)
+    for index, error in enumerate(errors):
+        calls[9 + index] = create_call(9 + index, "fsync", 34 + 2 * index, session=8, reports_discard=True, error=error)
+    assert find_violated_rules(calls, revisions, faults=[fault]) == expected_rules
 
 
 def test_failed_fsync_does_not_explain_a_head_with_later_writes():

@@ -11,6 +11,16 @@ def create_call(call_id, kind, **fields):
     return {"id": call_id, "kind": kind, "start": call_id, "end": call_id + 0.5, "error": None, **fields}
 
 
+def create_edit(call_id, kind, session, **fields):
+    return create_call(call_id, kind, name="f", session=session, **fields)
+
+
+def create_save(call_id, session, checksum, **fields):
+    """The process starts with its session."""
+    fields |= {"checksum": checksum, "reports_discard": True, "process_start": session}
+    return create_edit(call_id, "save", session, **fields)
+
+
 def create_head(sequence, checksum):
     entry = {"sequence": sequence, "replaced_sequence": sequence - 1, "size": 1, "was_head": True}
     return create_call(20 + sequence, "read_revision", name="f", entry=entry, checksum=checksum)
@@ -18,13 +28,16 @@ def create_head(sequence, checksum):
 
 VALID_HISTORIES = {
     "edits": [
-        create_call(1, "save", name="f", checksum="first"),
-        create_call(2, "save", name="f", checksum="failed", error="EIO"),
-        create_call(3, "open", name="f", checksum="first"),
-        create_call(4, "save", name="f", checksum="second"),
-        create_call(5, "load", name="f", mismatch=None),
-        create_call(6, "abandon", name="f", checksum="abandoned"),
-        create_call(7, "open", name="f", checksum="second"),
+        create_save(1, 1, "first"),
+        create_save(2, 1, "failed", error="EIO", is_last=True),
+        create_edit(3, "open", 3, checksum="first"),
+        create_save(4, 3, "second"),
+        create_edit(5, "load", 3, mismatch=None),
+        create_edit(6, "abandon", 3, checksum="abandoned", protected_bases="all"),
+        create_edit(7, "open", 7, checksum="second"),
+        create_edit(8, "write_header", 7),
+        create_save(9, 7, "third"),
+        create_save(10, 7, "third", is_last=True),
         create_head(1, "first"),
         create_head(2, "second"),
     ],
@@ -99,7 +112,37 @@ def test_oracle_rejects_a_wrong_history(workload, rule, changes_by_id):
 
 @pytest.mark.parametrize(("fault_id", "expected_rules"), [(1, set()), (50, {"errors"})])
 def test_lock_may_be_lost_only_near_a_fault(fault_id, expected_rules):
-    assert find_violated_rules("locks", {}, [create_call(fault_id, "fault")]) == expected_rules
+    assert find_violated_rules("locks", {}, [create_call(fault_id, "fault", name="fence_host")]) == expected_rules
+
+
+RESIZED = {"protected_bases": "synced"}
+COMMITTED = {"checksum": "abandoned"}
+SURVIVOR = {"process_start": 0}
+FAILED = {"error": "EIO"}
+
+
+@pytest.mark.parametrize(
+    ("changes_by_id", "expected_rules"),
+    [
+        ({}, set()),
+        ({6: RESIZED, 7: COMMITTED}, set()),
+        ({6: RESIZED}, {"flush-commits"}),
+        ({4: {"is_sync": True}, 6: RESIZED}, set()),
+        ({4: {"is_sync": True}, 6: RESIZED, 7: COMMITTED}, {"exact-revision"}),
+        ({4: {"is_sync": True}, 6: {"protected_bases": "none"}}, {"flush-commits"}),
+        ({9: FAILED}, {"errors"}),  # A restarted job that has written.
+        ({8: {"kind": "read"}, 9: FAILED}, set()),
+        ({8: {"kind": "read"}}, {"errors"}),
+        ({9: SURVIVOR | FAILED, 10: SURVIVOR}, set()),
+        ({9: SURVIVOR, 10: SURVIVOR}, {"errors"}),
+        ({9: SURVIVOR | FAILED, 10: SURVIVOR | FAILED}, {"errors"}),
+        ({6: RESIZED, 7: COMMITTED, 9: SURVIVOR | FAILED}, {"errors"}),  # Nothing was discarded.
+    ],
+)
+def test_killed_job_has_exactly_one_outcome_away_from_faults(changes_by_id, expected_rules):
+    faults = [create_call(90, "fault", name="fence_host")]
+    changes_by_id = {2: {"checksum": "first", "error": None}} | changes_by_id
+    assert find_violated_rules("edits", changes_by_id, faults) == expected_rules
 
 
 def test_comparison_reports_wrong_bytes_and_a_wrong_length():
