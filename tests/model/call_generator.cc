@@ -16,20 +16,22 @@ uint64_t get_size(const CheckedHandle& handle) { return handle.open_file.model.g
 
 void CallGenerator::run_random_call() {
   using Call = void (CallGenerator::*)();
-  static constexpr std::array<std::pair<Call, uint64_t>, 17> kPercentages{{
+  static constexpr std::array<std::pair<Call, uint64_t>, 19> kPercentages{{
       {&CallGenerator::open_file, 12},
-      {&CallGenerator::write_ranges, 19},
+      {&CallGenerator::write_ranges, 18},
       {&CallGenerator::truncate_file, 5},
       {&CallGenerator::punch_hole, 2},
       {&CallGenerator::clone_range, 3},
       {&CallGenerator::map_or_unmap_file, 3},
       {&CallGenerator::store_range, 4},
-      {&CallGenerator::read_range, 6},
-      {&CallGenerator::sync_file, 8},
+      {&CallGenerator::read_range, 5},
+      {&CallGenerator::sync_file, 7},
       {&CallGenerator::close_descriptor, 9},
       {&CallGenerator::duplicate_descriptor, 3},
       {&CallGenerator::fork_process, 5},
-      {&CallGenerator::take_range_lock, 1},
+      {&CallGenerator::take_lock, 2},
+      {&CallGenerator::rename_file, 1},
+      {&CallGenerator::kill_closing_process, 1},
       {&CallGenerator::end_process, 7},
       {&CallGenerator::release_handles, 7},
       {&CallGenerator::resume_flush, 4},
@@ -72,8 +74,12 @@ void CallGenerator::require_progress() {
     };
     if (!handle->model.is_writable || handle->model.descriptors.empty() || random_.draw_percent(50)) continue;
     const ProcessId process_id = *handle->model.descriptors.begin();
-    retry_call([&] { return host_.write_range(process_id, *handle, 0, draw_bytes(1), /*is_on_main_thread=*/true); });
-    retry_call([&] { return host_.flush_file(process_id, *handle, /*is_close=*/false); });
+    const auto sync_handle = [&] { return host_.flush_file(process_id, *handle, /*is_close=*/false); };
+    if (handle->open_file.model.may_be_abandoned()) retry_call(sync_handle);
+    const uint64_t offset = handle->model.is_appending ? get_size(*handle) : 0;
+    retry_call(
+        [&] { return host_.write_range(process_id, *handle, offset, draw_bytes(1), /*is_on_main_thread=*/true); });
+    retry_call(sync_handle);
   }
 }
 
@@ -119,7 +125,8 @@ void CallGenerator::open_file() {
   const size_t process_count = host_.list_processes().size();
   const bool starts_process = process_count == 0 || (process_count < kMaxProcessCount && random_.draw_percent(60));
   const ProcessId process_id = starts_process ? host_.start_process() : *draw_process();
-  const int flags = random_.draw_element(std::array{O_RDONLY, O_RDWR, O_RDWR, O_RDWR, O_WRONLY, O_WRONLY | O_TRUNC});
+  const int flags = random_.draw_element(
+      std::array{O_RDONLY, O_RDWR, O_RDWR, O_RDWR, O_RDWR, O_WRONLY, O_WRONLY | O_TRUNC, O_WRONLY | O_APPEND});
   host_.open_file(process_id, files_[random_.draw_below(files_.size())], flags);
 }
 
@@ -142,6 +149,8 @@ void CallGenerator::write_ranges_to(const Descriptor& descriptor) {
       const Bytes& contents = handle.open_file.model.get_contents();
       if (range.offset < contents.size()) bytes = contents.substr(range.offset, 32 * settings_.unit_size);
     }
+    if (handle.model.is_appending) range.offset = get_size(handle);
+    if (range.offset > 4 * offset_limit) return;
     if (!host_.write_range(descriptor.process_id, handle, range.offset, bytes, is_on_main_thread)) return;
   }
 }
@@ -166,7 +175,7 @@ void CallGenerator::clone_range() {
   const auto source = draw_descriptor(Access::kAny);
   const auto target = draw_descriptor(Access::kChange);
   if (!source || !target || !source->handle->model.is_usable() || get_size(*source->handle) == 0) return;
-  if (source->handle->open_file.has_unknown_contents) return;
+  if (source->handle->open_file.has_unknown_contents || target->handle->model.is_appending) return;
   host_.clone_range(target->process_id, *source->handle, draw_range(get_size(*source->handle)), *target->handle,
                     random_.draw_below(kMaxOffsetUnits * settings_.unit_size));
 }
@@ -226,8 +235,24 @@ void CallGenerator::fork_process() {
   if (descriptor && host_.list_processes().size() < kMaxProcessCount) host_.fork_process(descriptor->process_id);
 }
 
-void CallGenerator::take_range_lock() {
-  if (const auto process_id = draw_process()) host_.take_range_lock(*process_id);
+void CallGenerator::take_lock() {
+  const auto descriptor = draw_descriptor(Access::kChange);
+  if (!descriptor || !descriptor->handle->model.is_usable()) return;
+  host_.take_lock(descriptor->process_id, *descriptor->handle, /*is_byte_range=*/random_.draw_percent(50));
+}
+
+void CallGenerator::rename_file() {
+  const auto process_id = draw_process();
+  if (process_id && !settings_.host.has_faults)
+    host_.rename_file(*process_id, files_[random_.draw_below(files_.size())]);
+}
+
+// No other call runs during the suspension, so this needs no timeouts.
+void CallGenerator::kill_closing_process() {
+  const auto descriptor = draw_descriptor(Access::kChange);
+  if (!descriptor) return;
+  host_.flush_file(descriptor->process_id, *descriptor->handle, /*is_close=*/true, random_.draw_below(4));
+  host_.end_process(descriptor->process_id, ProcessState::kKilled);
 }
 
 void CallGenerator::end_process() {

@@ -49,7 +49,9 @@ class CallGenerator {
   void close_descriptor();
   void duplicate_descriptor();
   void fork_process();
-  void take_range_lock();
+  void take_lock();
+  void rename_file();
+  void kill_closing_process();
   void end_process();
   void release_handles();
   void resume_flush();

@@ -13,6 +13,7 @@ struct HostSettings {
   vfs::TreeOptions tree_options;
   bool has_faults = false;
   bool has_visible_processes = true;
+  bool writes_zeros = false;
 };
 
 struct CheckedFile {
@@ -65,20 +66,21 @@ class CheckedHost {
 
   ProcessId start_process();
   void fork_process(ProcessId parent_id);
-  void take_range_lock(ProcessId process_id);
   void end_process(ProcessId process_id, ProcessState state);
 
   // Returns null if the open failed.
   CheckedHandle* open_file(ProcessId process_id, CheckedFile& file, int flags);
   void duplicate_descriptor(ProcessId process_id, CheckedHandle& handle);
+  void take_lock(ProcessId process_id, CheckedHandle& handle, bool is_byte_range);
+  // Renames the file to an unused name, and back. Needs a host without faults.
+  void rename_file(ProcessId process_id, CheckedFile& file);
   void map_file(ProcessId process_id, CheckedHandle& handle);
   void unmap_files(ProcessId process_id);
   void release_handle(CheckedHandle& handle);
 
   void read_range(CheckedHandle& handle, ByteRange range);
   // With `is_on_main_thread`, the close of that process needs no barrier. Returns false if the call failed.
-  bool write_range(ProcessId process_id, CheckedHandle& handle, uint64_t offset, const Bytes& bytes,
-                   bool is_on_main_thread);
+  bool write_range(ProcessId process_id, CheckedHandle& handle, uint64_t offset, Bytes bytes, bool is_on_main_thread);
   void store_range(CheckedHandle& handle, uint64_t offset, const Bytes& bytes);
   // Stores to a mapping are lost in their writeback.
   void fail_writeback(CheckedHandle& handle);
@@ -126,6 +128,7 @@ class CheckedHost {
   std::unique_ptr<metadata::Session> session_;
   metadata::ClusterLocks locks_;
   std::unique_ptr<vfs::SimulatedHost> host_;
+  std::map<const CheckedFile*, DiscardErrorModel> discard_errors_;
   std::list<CheckedOpenFile> open_files_;
   std::list<CheckedHandle> handles_;
   std::list<RunningFlush> flushes_;

@@ -15,7 +15,7 @@ enum class ProcessState { kRunning, kExiting, kKilled };
 
 struct ProcessModel {
   ProcessState state = ProcessState::kRunning;
-  bool has_range_lock = false;
+  StepIndex start_step = 0;  // It started at the end of this step.
 };
 
 struct HandleModel;
@@ -24,17 +24,25 @@ struct HostModel {
   size_t index = 0;
   bool has_faults = false;             // Otherwise a call may fail only where the rules say so.
   bool has_visible_processes = false;  // They are in the PID namespace of the mount.
+  bool writes_zeros = false;           // Otherwise every zero of a file is a hole.
   std::map<ProcessId, ProcessModel> processes;
   // /proc does not tell their descriptors from those of a later handle of the same file.
   std::vector<const HandleModel*> revoked_handles;
 };
 
-// One open file description. The changes to an open file are numbered from 1, and 0 is no change.
+// How many changes to an open file are committed. They are numbered from 1, and 0 is no change.
+struct CommitProgress {
+  Certainty is_pending(size_t change) const { return {change > confirmed_count, change > applied_count}; }
+
+  size_t confirmed_count = 0;  // As far as the host certainly knows.
+  size_t applied_count = 0;
+};
+
+// One open file description.
 struct HandleModel {
   // What one process has done with the handle.
   struct Use {
-    bool has_tried_write = false;
-    bool has_tried_truncation = false;
+    bool has_failed_change = false;
     bool has_closed = false;  // A descriptor, since its last change.
     size_t last_write = 0;
     size_t last_change = 0;  // A write or a truncation.
@@ -44,24 +52,31 @@ struct HandleModel {
   bool is_referenced() const { return !descriptors.empty() || !mappings.empty(); }
   Use get_use(ProcessId process_id) const { return uses.contains(process_id) ? uses.at(process_id) : Use(); }
   bool is_participant(ProcessId process_id) const { return process_id == opener_id || uses.contains(process_id); }
+  bool recovers_by_itself() const { return is_appending || has_range_lock; }
+  bool has_pending_truncation(CommitProgress progress) const;
+  // One close has settled the changes of the process, so the mount may treat its other closes as an inheritor's.
+  void record_end_of_process(ProcessId process_id);
 
   ProcessId opener_id = 0;
   bool is_writable = false;
   bool is_mappable = false;
+  bool is_appending = false;
+  bool has_range_lock = false;
+  bool has_file_lock = false;
   std::multiset<ProcessId> descriptors;
   std::set<ProcessId> mappings;
   std::set<ProcessId> mapping_history;  // Every process that has had a mapping.
   std::map<ProcessId, Use> uses;
   size_t last_change = 0;
   size_t last_store = 0;
-  size_t dead_writer_change = 0;  // The last change through this handle by a process that was then killed.
-  StepIndex last_event_step = 0;  // Of the last change, attempted change or failure that involved the handle.
+  bool has_killed_closer = false;
+  Certainty has_killed_last_closer;  // And its close did not count as a death.
+  StepIndex last_event_step = 0;     // Of the last change, attempted change or failure that involved the handle.
   bool is_revoked = false;
   bool is_released = false;
 };
 
-// Which processes hold, and have written, one open file. Where the rules leave a case open, the "certain" and the
-// "possible" answers differ.
+// Which processes hold, and have written, one open file.
 class HandleSetModel {
  public:
   explicit HandleSetModel(const HostModel& host) : host_(host) {}
@@ -77,16 +92,20 @@ class HandleSetModel {
     return false;
   }
 
-  // `applied_count` is the number of changes that a commit has applied.
-  bool has_certain_living_writer(size_t applied_count) const;
-  bool has_possible_living_writer(size_t applied_count) const;
-  bool is_possible_writer(ProcessId process_id, size_t applied_count) const;
-  // True if `process_id` only inherited its descriptors, and a process that opened or wrote the file still holds it.
-  bool is_inheritor_of_holder(ProcessId process_id) const;
+  // A running process with unsynced changes.
+  Certainty is_living_writer(ProcessId process_id, CommitProgress progress) const;
+  Certainty has_living_writer(CommitProgress progress) const;
+  // A running process that has unsynced writes, and a descriptor whose close must commit them.
+  bool has_writer_with_descriptor(CommitProgress progress) const;
+  Certainty is_writer(ProcessId process_id, CommitProgress progress) const;
+  Certainty is_opener(ProcessId process_id, const HandleModel& handle) const;
+  // Whether the process wrote, or opened `handle` and that may have changes.
+  Certainty owns_changes(ProcessId process_id, const HandleModel& handle, CommitProgress progress) const;
+  bool is_locked() const;
   bool has_writable_descriptor() const;
 
  private:
-  bool is_running(ProcessId process_id) const { return host_.processes.at(process_id).state == ProcessState::kRunning; }
+  bool has_pending_store(CommitProgress progress) const;
 
   const HostModel& host_;
   std::list<HandleModel> handles_;

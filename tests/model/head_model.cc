@@ -17,20 +17,45 @@ std::string describe_difference(const Bytes& actual, const Bytes& expected) {
                      std::ranges::mismatch(actual, expected).in1 - actual.begin());
 }
 
-void HeadModel::check_commit(size_t host_index, const Bytes& contents) {
+void Cut::permit_sync() {
+  may_be_synced = true;
+  if (revision) revision->is_synced = revision->is_synced | kUnknown;
+}
+
+void HeadModel::record_sync(const std::shared_ptr<Revision>& revision) {
+  // An empty file has nothing to protect, and a new one has no commit to mark.
+  if (revision == head_ && !head_->contents.empty()) head_->is_synced = true;
+}
+
+bool HeadModel::builds_on_head(const Cut& cut) const {
+  const auto previous = cut.previous.lock();
+  return cut.base == head_ || (previous && (previous->revision == head_ || builds_on_head(*previous)));
+}
+
+void HeadModel::check_commit(size_t host_index, const Bytes& contents, bool is_synced) {
   std::vector<std::shared_ptr<Cut>> matches = cuts_;
   std::erase_if(matches, [&](const auto& cut) { return cut->host_index != host_index || cut->contents != contents; });
   require_rule(!matches.empty(), "commit-point", "no flush asked for the contents of the new head");
   std::erase_if(matches, [](const auto& cut) { return cut->is_closed; });
   require_rule(!matches.empty(), "exactly-once", "the new head repeats a commit, or undoes a later one of its handles");
-  std::erase_if(matches, [&](const auto& cut) { return cut->end_step < latest_start_step_; });
+  std::erase_if(matches, [&](const auto& cut) { return cut->end_step == 0 && !builds_on_head(*cut); });
+  require_rule(!matches.empty(), "conditional-commit", "a commit that no process waited for replaced a newer head");
+  std::erase_if(matches, [&](const auto& cut) { return cut->end_step < latest_start_step_ && !builds_on_head(*cut); });
   require_rule(!matches.empty(), "last-commit-wins",
                "the commit of a failed flush replaced one that began after that flush had returned");
+  const bool may_be_synced = std::ranges::any_of(matches, &Cut::may_be_synced);
+  require_rule(may_be_synced || !is_synced, "synced", "the new head is marked as synced, but no fsync asked for it");
 
-  for (const auto& cut : matches) cut->may_have_applied = true;
+  head_ = std::make_shared<Revision>(contents, Certainty{may_be_synced, is_synced});
+  for (const auto& cut : matches) cut->revision = head_;
   for (auto cut = matches.front(); cut; cut = cut->previous.lock()) cut->is_closed = true;
   latest_start_step_ = std::max(latest_start_step_, matches.front()->start_step);
-  head_ = contents;
+}
+
+void HeadModel::check_head(const Bytes& contents, bool is_synced) const {
+  require_rule(contents == head_->contents, "last-commit-wins", "the head is not the last commit");
+  require_rule(is_synced || !head_->is_synced.is_certain, "synced", "an fsync succeeded, but left the head unmarked");
+  require_rule(!is_synced || head_->is_synced.is_possible, "synced", "the head is marked, but no fsync asked for it");
 }
 
 void HeadModel::check_draft(const Bytes& contents) {

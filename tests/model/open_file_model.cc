@@ -7,155 +7,176 @@
 namespace sparsefs::model {
 
 bool OpenFileModel::may_be_discarded() const {
-  return std::max(possible_death_step_, possible_failed_close_step_) > last_sync_step_ &&
-         (is_dirty() || has_lost_stores_) && !handles_.has_certain_living_writer(count_applied_changes());
+  return is_abandoned_.is_possible || (may_have_failed_close() && (is_dirty() || has_lost_stores_));
 }
 
-void OpenFileModel::record_change(HandleModel& handle, ProcessId process_id, ChangeKind kind, uint64_t offset,
+void OpenFileModel::record_change(HandleModel& handle, ProcessId process_id, Change change,
                                   const std::optional<Bytes>& contents) {
   if (handle.is_revoked) return require_rule(!contents, "revoked", "a revoked handle accepted a change");
-  require_rule(contents || host_.has_faults, "availability", "a change failed, although no fault was injected");
+  const Certainty is_refused =
+      is_abandoned_ & (change.kind != ChangeKind::kStore) &
+      !(handles_.is_writer(process_id, get_progress()) | handles_.is_opener(process_id, handle));
+  require_rule(contents || host_.has_faults || is_refused.is_possible, "availability",
+               "a change failed, although no fault was injected");
+  require_rule(!contents || !is_refused.is_certain, "abandoned", "an inheritor wrote to abandoned changes");
+  if (is_refused.is_certain) return;
   handle.last_event_step = step_;
+  discard_error_.record_write(kUnknown | (contents && change.kind != ChangeKind::kTruncation));
+  // A living holder, such as a mapping, may have made the change.
+  handle.has_killed_last_closer = handle.has_killed_last_closer & kUnknown;
   if (contents) {
     contents_ = *contents;
-    change_offsets_.push_back(offset);
-    handle.last_change = count_changes();
+    changes_.push_back(change);
+    handle.last_change = changes_.size();
   }
-  if (kind == ChangeKind::kStore) {
+  if (change.kind == ChangeKind::kStore) {
     // Writeback does not say whose mapping the stores came from.
     for (HandleModel& other : handles_.list_handles()) {
       if (other.is_mappable) other.last_event_step = step_;
     }
-    if (contents) handle.last_store = count_changes();
+    if (contents) handle.last_store = changes_.size();
     has_lost_stores_ |= !contents;
     if (!contents) possible_failed_close_step_ = step_;
     return;
   }
   HandleModel::Use& use = handle.uses[process_id];
-  (kind == ChangeKind::kWrite ? use.has_tried_write : use.has_tried_truncation) = true;
+  use.has_failed_change |= !contents;
   if (!contents) return;
   // A truncation names no lock owner, so the mount cannot attribute it to a process that it does not see.
-  if (kind == ChangeKind::kWrite || host_.has_visible_processes) use.has_closed = false;
-  use.last_change = count_changes();
-  if (kind == ChangeKind::kWrite) use.last_write = count_changes();
+  if (change.kind == ChangeKind::kWrite || host_.has_visible_processes) use.has_closed = false;
+  use.last_change = changes_.size();
+  if (change.kind == ChangeKind::kWrite) use.last_write = changes_.size();
 }
 
 Flush OpenFileModel::begin_sync(HandleModel& handle, ProcessId process_id) {
-  ++running_flush_count_;
-  const bool must_fail = handle.is_revoked || (has_lost_stores_ && handle.is_mappable);
-  return {.handle = &handle,
-          .process_id = process_id,
-          .start_step = step_,
-          .change_count = count_changes(),
-          .may_commit = !must_fail,
-          .must_commit = true,
-          .may_fail = must_fail || host_.has_faults,
-          .must_fail = must_fail};
+  Flush flush = begin_flush(handle, process_id);
+  flush.reports_discard = discard_error_.applies_to_process(host_, process_id) & (kUnknown | !flush.is_refused);
+  flush.is_refused = flush.is_refused | flush.reports_discard;
+  flush.commits = !flush.is_refused.is_certain;
+  discard_error_.record_report(flush.reports_discard);
+  return flush;
 }
 
 Flush OpenFileModel::begin_close(HandleModel& handle, ProcessId process_id) {
-  Flush flush = begin_sync(handle, process_id);
+  Flush flush = begin_flush(handle, process_id);
   flush.is_close = true;
-  flush.may_commit = flush.must_commit = false;
-  flush.must_fail = handle.is_revoked;
+  flush.is_refused = handle.is_revoked;
+  if (handle.is_revoked) discard_error_.record_report(discard_error_.applies_to_process(host_, process_id) & kUnknown);
   if (handle.is_revoked || !handle.is_writable) return flush;
   const ProcessState state = host_.processes.at(process_id).state;
   if (state == ProcessState::kKilled) {
-    record_death(handle, process_id);
+    record_killed_close(handle, process_id);
     return flush;
   }
 
-  const size_t applied_count = count_applied_changes();
-  const bool shares_dead_writer =
-      handle.dead_writer_change > applied_count && !handles_.is_possible_writer(process_id, applied_count);
-  flush.may_commit = !shares_dead_writer && !handles_.is_inheritor_of_holder(process_id);
-
+  const CommitProgress progress = get_progress();
+  const Certainty is_writer = handles_.is_writer(process_id, progress);
   const HandleModel::Use use = handle.get_use(process_id);
-  const bool is_known_writer =
-      host_.has_visible_processes && (process_id == handle.opener_id || (use.last_change > 0 && !use.has_closed));
-  const bool has_own_changes = (host_.has_visible_processes ? use.last_change : use.last_write) > applied_count;
-  // Until the first write, the close of a duplicate publishes no empty head.
-  const bool may_defer = contents_.empty() && (handles_.has_writable_descriptor() || !host_.has_visible_processes);
-  flush.must_commit = (is_known_writer || has_own_changes) && !may_defer;
-  flush.must_fail = flush.must_commit && has_lost_stores_ && handle.is_mappable;
-  if (use.last_write == 0 || use.has_closed) flush.may_fail |= possible_death_step_ > last_sync_step_;
+  flush.commits = handles_.owns_changes(process_id, handle, progress);
+  if (contents_.empty() && is_dirty()) {
+    // Until the first write, the close of a duplicate publishes no empty head.
+    const bool has_duplicate = state == ProcessState::kRunning && handle.descriptors.contains(process_id);
+    const Certainty is_deferred{handles_.has_writable_descriptor() || !host_.has_visible_processes,
+                                has_duplicate && use.last_write == 0 && cuts_.empty() && !committed_.contents.empty()};
+    flush.commits = flush.commits & !is_deferred;
+    // The shell of `sh -c 'cmd > file'` closes the file for a command that was killed before its first write.
+    if (handle.has_killed_closer) record_death(kUnknown, kUnknown);
+  }
+  handle.has_killed_last_closer = false;
+  flush.is_refused = (is_abandoned_ & (is_writer | handles_.is_opener(process_id, handle))) |
+                     (flush.commits & (has_lost_stores_ && handle.is_mappable)) |
+                     (kUnknown & (may_have_failed_close() && use.last_write <= progress.applied_count));
+  flush.reports_discard = discard_error_.applies_to_process(host_, process_id) & (kUnknown | !flush.is_refused) &
+                          flush.commits & (kUnknown | (use.last_write > progress.applied_count));
+  flush.is_refused = flush.is_refused | flush.reports_discard;
+  flush.commits = flush.commits & !(flush.is_refused.is_certain || is_abandoned_.is_certain);
+  if (state == ProcessState::kRunning || !host_.has_visible_processes) {
+    discard_error_.record_report(flush.reports_discard);
+  } else {  // An exit sees no error.
+    has_failed_in_background_ = has_failed_in_background_ | flush.reports_discard;
+  }
   return flush;
 }
 
 void OpenFileModel::take_cut(const Flush& flush) {
-  if (flush.may_commit) add_cut();
+  if (!flush.commits.is_possible) return;
+  add_cut(/*is_awaited=*/true);
+  if (flush.is_close) return;
+  for (const auto& cut : cuts_) cut->permit_sync();
+  if (!is_dirty()) committed_.permit_sync();
 }
 
 void OpenFileModel::end_flush(const Flush& flush, bool has_succeeded) {
   --running_flush_count_;
   HandleModel& handle = *flush.handle;
   if (!flush.is_close || !handle.is_usable() || !handle.is_writable) return;
-  must_resolve_ = true;
   const ProcessId id = flush.process_id;
   const ProcessState state = host_.processes.at(id).state;
   if (handle.uses.contains(id)) handle.uses.at(id).has_closed = true;
-  if (state == ProcessState::kKilled) {
-    if (flush.may_commit && !has_succeeded) record_death(handle, id);
+  if (!has_succeeded && state == ProcessState::kKilled) {
+    effects_.commits_in_background = flush.commits & !flush.is_refused;  // The commit that it asked for continues.
+    if (host_.has_faults || flush.is_refused.is_possible) possible_failed_close_step_ = step_;
   } else if (!has_succeeded) {
-    const bool follows_failure = std::max(possible_death_step_, possible_failed_close_step_) > last_sync_step_;
-    if (!follows_failure || handle.get_use(id).last_write > count_applied_changes()) {
-      failed_close_change_ = std::max(failed_close_change_, flush.change_count);
-    }
-    possible_failed_close_step_ = step_;
-    record_possible_failure(handle, id);
+    record_failed_close(flush);
   }
-  if (state == ProcessState::kRunning) return;
-  // The first close of an exit or a death stands for the others.
   for (HandleModel& other : handles_.list_handles()) {
-    if (other.opener_id == id && host_.has_visible_processes) other.opener_id = 0;
-    if (other.uses.contains(id)) other.uses.at(id) = {.has_tried_write = true, .has_closed = true};
+    const bool is_closed = &other == &handle || (state != ProcessState::kRunning && other.is_participant(id));
+    if (is_closed && (!has_succeeded || state == ProcessState::kKilled)) other.last_event_step = step_;
   }
+  if (state == ProcessState::kRunning || !(flush.commits | flush.is_refused).is_possible) return;
+  // The first flush of an exit stands for the others.
+  for (HandleModel& other : handles_.list_handles()) other.record_end_of_process(id);
 }
 
 void OpenFileModel::record_release(HandleModel& handle) {
   const bool was_usable = handle.is_usable();
   handle.is_released = true;
   if (!was_usable || !handle.is_writable || !is_dirty()) return;
-  must_resolve_ = true;
+  const CommitProgress progress = get_progress();
+  const bool is_last = !handles_.has_usable_handle(&HandleModel::is_writable);
+  const Certainty is_death = (handle.has_killed_last_closer & (kUnknown | progress.is_pending(handle.last_change))) |
+                             (kUnknown & (handle.has_killed_closer && handle.has_pending_truncation(progress)));
+  record_death(is_death, handle.recovers_by_itself());
   // What no close has flushed: stores to a mapping that outlived its descriptor, or a deferred truncation.
-  const size_t applied_count = count_applied_changes();
-  if (failed_close_change_ > applied_count) return;
-  // The end of a mapping is the flush of a living writer, which commits the changes of a dead one too.
-  const auto has_stores = [&](const HandleModel& other) { return other.last_store > last_synced_change_; };
-  has_background_flush_ = !handle.mapping_history.empty() && handle.dead_writer_change <= applied_count &&
-                          possible_death_step_ > last_sync_step_ &&
-                          std::ranges::any_of(handles_.list_handles(), has_stores);
-  if (has_background_flush_ || dead_writer_change_ > applied_count) return;
-  has_background_flush_ =
-      !handles_.has_usable_handle([&](const HandleModel& other) { return other.last_change > applied_count; });
+  const bool has_other_changes =
+      handles_.has_usable_handle([&](const HandleModel& other) { return other.last_change > progress.applied_count; });
+  effects_.commits_in_background = effects_.commits_in_background | Certainty{!has_other_changes, is_last};
+}
+
+void OpenFileModel::record_open(ProcessId process_id, bool has_succeeded) {
+  const Certainty is_writer = handles_.is_living_writer(process_id, get_progress());
+  effects_.discards_abandoned_changes =
+      (kUnknown | has_succeeded) & !(is_writer & (kUnknown | host_.has_visible_processes));
+  effects_.resolves_failed_close = has_succeeded;
+}
+
+Certainty OpenFileModel::record_rename() {
+  effects_.discards_abandoned_changes = kUnknown;
+  return is_abandoned_;
 }
 
 void OpenFileModel::record_stop() {
   is_stopped_ = true;
-  possible_death_step_ = step_;
-  for (HandleModel& handle : handles_.list_handles()) {
-    if (!handle.is_usable() || !handle.is_writable) continue;
-    for (const auto& [id, process] : host_.processes) {
-      has_background_flush_ |= process.has_range_lock && handle.is_participant(id);
-    }
-    has_background_flush_ |= handle.last_store > last_synced_change_;
-    handle.last_event_step = step_;
-  }
+  effects_.discards_abandoned_changes = true;
+  for (HandleModel& handle : handles_.list_handles()) handle.last_event_step = step_;
+  const auto has_handle = [&](bool recovers_by_itself) {
+    return handles_.has_usable_handle([&](const HandleModel& handle) {
+      return handle.is_writable && handle.recovers_by_itself() == recovers_by_itself;
+    });
+  };
+  record_death(true, {has_handle(true), !has_handle(false)});
 }
 
 void OpenFileModel::permit_background_commit() {
-  const size_t applied_count = count_applied_changes();
-  // A flush that ends in this step may have committed its cut first.
-  const bool may_have_only_appended =
-      has_only_appended(get_last_applied_cut()) || std::ranges::any_of(cuts_, [&](const auto& cut) {
-        return cut->end_step == kStillRunning && cut->change_count < count_changes() && has_only_appended(*cut);
-      });
-  const bool commits_append = possible_death_step_ > last_sync_step_ && running_flush_count_ == 0 &&
-                              failed_close_change_ <= applied_count && may_have_only_appended &&
-                              (is_stopped_ || !handles_.has_certain_living_writer(applied_count));
-  if ((std::exchange(has_background_flush_, false) || commits_append) && is_dirty()) {
-    add_cut();
-    if (host_.has_faults) possible_failed_close_step_ = step_;
+  if (has_lost_stores_) is_abandoned_ = is_abandoned_ & kUnknown;  // The rule for a failed writeback may apply instead.
+  Certainty& commits = effects_.commits_in_background;
+  const Certainty has_failed_close{may_have_failed_close(), failed_close_change_ > get_progress().applied_count};
+  commits = commits & is_dirty() & !(is_abandoned_ | has_failed_close);
+  if (commits.is_possible) {
+    add_cut(/*is_awaited=*/false);
+    const Certainty fails = commits & (host_.has_faults ? kUnknown : head_.get_head() != committed_.revision);
+    if (fails.is_possible) possible_failed_close_step_ = step_;
+    has_failed_in_background_ = has_failed_in_background_ | fails;
   }
   if (running_flush_count_ > 0) return;
   for (const auto& cut : cuts_) cut->end_step = std::min(cut->end_step, step_);
@@ -163,129 +184,199 @@ void OpenFileModel::permit_background_commit() {
 
 void OpenFileModel::check_flush_result(const Flush& flush, bool has_succeeded) {
   if (!has_succeeded) {
-    return require_rule(flush.may_fail, "availability", "a flush failed, although no fault was injected");
+    const bool is_killed = host_.processes.at(flush.process_id).state == ProcessState::kKilled;
+    return require_rule(host_.has_faults || flush.is_refused.is_possible || (is_killed && flush.start_step < step_),
+                        "availability", "a flush failed, although no fault was injected");
   }
-  require_rule(!flush.must_fail, "durable", "a flush succeeded on a handle whose changes were discarded or lost");
-  if (!flush.must_commit) return;
-  require_rule(count_applied_changes() >= flush.change_count, "durable",
+  require_rule(!flush.reports_discard.is_certain, "discard-error", "a flush did not report a discard");
+  require_rule(!flush.is_refused.is_certain, "durable",
+               "a flush succeeded, although changes were abandoned, discarded or lost");
+  if (!flush.commits.is_certain) return;
+  require_rule(get_progress().applied_count >= flush.change_count, "durable",
                "a flush succeeded, but its changes never became the head");
   if (flush.is_close) return;
   last_sync_step_ = std::max(last_sync_step_, flush.start_step);
-  last_synced_change_ = std::max(last_synced_change_, flush.change_count);
-  const auto cut = std::ranges::find(cuts_, flush.change_count, &Cut::change_count);
-  if (cut == cuts_.end()) return;
-  committed_ = **cut;
-  cuts_.erase(cuts_.begin(), cut + 1);
+  is_abandoned_ = is_abandoned_ & (flush.start_step < last_death_step_) & kUnknown;
+  has_failed_in_background_ = has_failed_in_background_ & may_have_failed_close();
+  if (const auto cut = std::ranges::find(cuts_, flush.change_count, &Cut::change_count); cut != cuts_.end()) {
+    committed_ = **cut;
+    cuts_.erase(cuts_.begin(), cut + 1);
+  }
+  if (committed_.change_count == flush.change_count) head_.record_sync(committed_.revision);
 }
 
 void OpenFileModel::check_observation(const Observation& observation) {
   require_rule(is_dirty() || !observation.is_dirty, "exact-revision", "the file has changes that no call made");
+  for (const HandleModel* handle : observation.revoked_handles) {
+    require_rule(handle->is_writable && (is_abandoned_.is_possible || handle->last_event_step >= last_sync_step_),
+                 "revoked", "a handle was revoked that shared nothing with a failed writer");
+  }
   if (is_dirty() && !observation.is_dirty) {
     check_end_of_changes(observation);
   } else {
     require_rule(observation.revoked_handles.empty() || has_lost_stores_, "revoked",
                  "a handle was revoked, although no change was discarded");
   }
-  for (HandleModel* handle : observation.revoked_handles) {
-    require_rule(handle->is_writable && handle->last_event_step >= last_sync_step_, "revoked",
-                 "a handle was revoked that shared nothing with a failed writer");
-    handle->is_revoked = true;
-  }
-  const auto is_mappable = [](const HandleModel& handle) { return handle.is_mappable; };
-  if (!is_dirty() && (!observation.revoked_handles.empty() || !handles_.has_usable_handle(is_mappable))) {
+  for (HandleModel* handle : observation.revoked_handles) handle->is_revoked = true;
+  if (!is_dirty() && (!observation.revoked_handles.empty() || !handles_.has_usable_handle(&HandleModel::is_mappable))) {
     has_lost_stores_ = false;
   }
-  const bool must_resolve = std::exchange(must_resolve_, false);
-  if (!is_dirty() || running_flush_count_ > 0) return;
-
-  const size_t applied_count = count_applied_changes();
-  require_rule(handles_.has_usable_handle([](const HandleModel& handle) { return handle.is_writable; }) && !is_stopped_,
-               "resolution", "changes were neither committed nor discarded when their last handle was released");
-  require_rule(!must_resolve || std::max(dead_writer_change_, failed_close_change_) <= applied_count ||
-                   handles_.has_possible_living_writer(applied_count),
-               "resolution", "the changes of a failed writer remain, although no living writer holds the file");
+  if (is_dirty()) check_resolution();
+  effects_ = {};
 }
 
-const Cut& OpenFileModel::get_last_applied_cut() const {
-  for (const auto& cut : cuts_ | std::views::reverse) {
-    if (cut->may_have_applied) return *cut;
+CommitProgress OpenFileModel::get_progress() const {
+  CommitProgress progress{committed_.change_count, committed_.change_count};
+  for (const auto& cut : cuts_) {
+    if (cut->revision) progress.applied_count = cut->change_count;
   }
-  return committed_;
+  return progress;
 }
 
-bool OpenFileModel::has_only_appended(const Cut& base) const {
-  return std::ranges::all_of(change_offsets_ | std::views::drop(base.change_count),
-                             [&](uint64_t offset) { return offset >= base.contents.size(); });
+Flush OpenFileModel::begin_flush(HandleModel& handle, ProcessId process_id) {
+  ++running_flush_count_;
+  return {.handle = &handle,
+          .process_id = process_id,
+          .start_step = step_,
+          .change_count = changes_.size(),
+          .is_refused = handle.is_revoked || (has_lost_stores_ && handle.is_mappable)};
 }
 
 // A flush sends the commits of earlier failed flushes again, before its own.
-void OpenFileModel::add_cut() {
+void OpenFileModel::add_cut(bool is_awaited) {
   if (!is_dirty() || has_lost_stores_) return;
-  if (cuts_.empty() || cuts_.back()->change_count < count_changes()) {
-    const auto cut = std::make_shared<Cut>(host_.index, contents_, count_changes(), step_);
+  if (cuts_.empty() || cuts_.back()->change_count < changes_.size()) {
+    const auto cut = std::make_shared<Cut>(host_.index, contents_, changes_.size(), step_);
+    cut->base = committed_.revision;
     if (!cuts_.empty()) cut->previous = cuts_.back();
     cuts_.push_back(cut);
     head_.permit_commit(cut);
   }
+  if (!is_awaited) return;
   for (const auto& cut : cuts_) cut->end_step = kStillRunning;
 }
 
-void OpenFileModel::record_death(HandleModel& handle, ProcessId process_id) {
-  possible_death_step_ = step_;
-  record_possible_failure(handle, process_id);
-  if (host_.processes.at(process_id).has_range_lock) {
-    has_background_flush_ = true;
-    return;
-  }
-  for (HandleModel& other : handles_.list_handles()) {
-    if (!other.is_usable()) continue;
-    other.dead_writer_change = std::max(other.dead_writer_change, other.get_use(process_id).last_change);
-    dead_writer_change_ = std::max(dead_writer_change_, other.dead_writer_change);
-  }
+void OpenFileModel::record_killed_close(HandleModel& handle, ProcessId process_id) {
+  const CommitProgress progress = get_progress();
+  const auto has_own_changes = [&](const HandleModel& other) {
+    return other.get_use(process_id).last_change > progress.applied_count;
+  };
+  // The death of a process whose own changes are all committed may be ignored.
+  const Certainty is_death =
+      handles_.owns_changes(process_id, handle, progress) & (kUnknown | handles_.has_usable_handle(has_own_changes));
+  const auto has_handle = [&](bool recovers_by_itself) {
+    return handles_.has_usable_handle([&](const HandleModel& other) {
+      return (&other == &handle || other.is_participant(process_id)) &&
+             other.recovers_by_itself() == recovers_by_itself;
+    });
+  };
+  handle.has_killed_closer = true;
+  handle.has_killed_last_closer = (kUnknown | !is_death) & is_dirty();
+  record_death(is_death, {has_handle(true), !has_handle(false)});
+  if (!is_death.is_possible) return;
+  for (HandleModel& other : handles_.list_handles()) other.record_end_of_process(process_id);
 }
 
-void OpenFileModel::record_possible_failure(HandleModel& handle, ProcessId process_id) {
-  handle.last_event_step = step_;
-  if (host_.processes.at(process_id).state == ProcessState::kRunning) return;
-  for (HandleModel& other : handles_.list_handles()) {
-    if (other.is_participant(process_id)) other.last_event_step = step_;
+void OpenFileModel::record_death(Certainty is_death, Certainty recovers_by_itself) {
+  if (!is_death.is_possible || !is_dirty()) return;
+  const Certainty abandons = is_death & classify_changes() & !recovers_by_itself;
+  if (!is_abandoned_.is_possible && !has_failed_in_background_.is_possible) first_death_step_ = step_;
+  last_death_step_ = step_;
+  is_abandoned_ = is_abandoned_ | abandons;
+  // The unfinished changes of a living writer wait for its own flush.
+  const Certainty is_left_to_writer =
+      handles_.has_living_writer(get_progress()) & !is_stopped_ & (kUnknown | !recovers_by_itself);
+  effects_.commits_in_background = is_death & !is_left_to_writer;
+}
+
+// A commit that has been sent may be the base already.
+Certainty OpenFileModel::classify_changes() const {
+  const auto classify = [&](const Cut& base) {
+    const Certainty is_synced = base.revision ? base.revision->is_synced : kUnknown & base.may_be_synced;
+    // A mount that cannot read the base must protect it.
+    return is_checkpoint_edit({.base = base.contents,
+                               .is_base_synced = is_synced | (kUnknown & host_.has_faults),
+                               .changes = std::span(changes_).subspan(base.change_count),
+                               .contents = contents_,
+                               .is_locked = handles_.is_locked(),
+                               .are_zeros_holes = !host_.writes_zeros});
+  };
+  Certainty result = classify(committed_);
+  for (const auto& cut : cuts_) {
+    const Certainty other = classify(*cut);
+    result = {result.is_possible || other.is_possible, result.is_certain && other.is_certain};
   }
+  return result;
+}
+
+void OpenFileModel::record_failed_close(const Flush& flush) {
+  if (is_abandoned_.is_certain && flush.start_step == step_) return;
+  const bool has_own_writes = flush.handle->get_use(flush.process_id).last_write > get_progress().applied_count;
+  if (!is_abandoned_.is_possible && (!may_have_failed_close() || has_own_writes)) {
+    failed_close_change_ = std::max(failed_close_change_, flush.change_count);
+    effects_.resolves_failed_close = true;
+  }
+  possible_failed_close_step_ = step_;
+}
+
+// The file is still dirty at the end of a step.
+void OpenFileModel::check_resolution() const {
+  require_rule(!(is_abandoned_ & effects_.discards_abandoned_changes).is_certain, "abandoned",
+               "an open by a process with no unsynced write joined abandoned changes");
+  if (running_flush_count_ > 0) return;
+  const CommitProgress progress = get_progress();
+  require_rule(handles_.has_usable_handle(&HandleModel::is_writable) && !is_stopped_, "resolution",
+               "changes were neither committed nor discarded when their last handle was released");
+  require_rule(!effects_.commits_in_background.is_certain || may_have_failed_close(), "durable",
+               "the changes of a killed writer are no checkpoint edit, but were not committed");
+  require_rule(!effects_.resolves_failed_close || failed_close_change_ <= progress.applied_count ||
+                   is_abandoned_.is_possible || handles_.has_living_writer(progress).is_possible,
+               "resolution", "the changes of a failed close remain, although no living writer holds the file");
 }
 
 // The file has become clean without a successful fsync: by another commit, or by a discard.
 void OpenFileModel::check_end_of_changes(const Observation& observation) {
-  const bool is_committed = count_applied_changes() == count_changes() && observation.revoked_handles.empty() &&
+  const bool is_committed = get_progress().applied_count == changes_.size() && observation.revoked_handles.empty() &&
                             observation.contents.value_or(contents_) == contents_;
   // Without a handle, a commit whose reply was lost cannot be told from a discard.
-  if (!is_committed || host_.has_faults) head_.permit_draft(contents_, /*is_required=*/!host_.has_faults);
-  if (!is_committed) check_discard(observation);
+  const Certainty is_discarded{host_.has_faults, !is_committed};
+  if (is_discarded.is_possible) head_.permit_draft(contents_, /*is_required=*/!host_.has_faults);
+  discard_error_.record_discard(is_discarded & (is_abandoned_ | has_failed_in_background_), first_death_step_,
+                                has_failed_in_background_.is_possible ? step_ : last_death_step_);
+  if (is_committed) {
+    committed_ = *cuts_.back();
+  } else {
+    check_discard(observation);
+  }
   for (const auto& cut : std::exchange(cuts_, {})) cut->end_step = std::min(cut->end_step, step_);
-  committed_ = {.contents = contents_, .change_count = count_changes()};
+  committed_.change_count = changes_.size();
+  is_abandoned_ = has_failed_in_background_ = false;
+  if (!host_.has_faults) possible_failed_close_step_ = 0;
 }
 
 void OpenFileModel::check_discard(const Observation& observation) {
-  const size_t applied_count = count_applied_changes();
-  const bool may_have_failed_close = possible_failed_close_step_ > last_sync_step_;
-  require_rule(may_have_failed_close || possible_death_step_ > last_sync_step_, "durable",
-               "acknowledged changes are gone, although no writer died and no close failed");
-  require_rule(is_stopped_ || !handles_.has_certain_living_writer(applied_count), "durable",
-               "the changes of a living writer were discarded");
-  require_rule(may_have_failed_close || host_.has_faults || !has_only_appended(get_last_applied_cut()), "durable",
-               "a pure append of a killed writer was not committed");
-
-  const Cut* base = &committed_;
-  for (const auto& cut : cuts_) {
-    if (cut->may_have_applied && cut->contents == observation.contents.value_or(cut->contents)) base = cut.get();
+  const bool has_writable_handle = handles_.has_usable_handle(&HandleModel::is_writable);
+  if (!(is_abandoned_ & (effects_.discards_abandoned_changes | !has_writable_handle)).is_possible) {
+    require_rule(may_have_failed_close() || !is_abandoned_.is_possible, "abandoned",
+                 "abandoned changes were discarded while an fsync could still commit them");
+    require_rule(may_have_failed_close(), "durable",
+                 "acknowledged changes are gone, although they were not abandoned and no commit failed");
+    require_rule(is_stopped_ || !handles_.has_writer_with_descriptor(get_progress()), "durable",
+                 "the changes of a living writer were discarded");
   }
-  require_rule(observation.contents.value_or(base->contents) == base->contents, "exact-read",
+  for (const auto& cut : cuts_) {
+    if (cut->revision && cut->contents == observation.contents.value_or(cut->contents)) committed_ = *cut;
+  }
+  require_rule(observation.contents.value_or(committed_.contents) == committed_.contents, "exact-read",
                "after a discard the file is not at a commit of this host or at its base");
   for (HandleModel& handle : handles_.list_handles()) {
-    const bool is_revoked = std::ranges::contains(observation.revoked_handles, &handle);
-    require_rule(!handle.is_usable() || is_revoked || handle.last_change <= base->change_count, "revoked",
-                 "a handle is still usable after its changes were discarded");
+    const bool is_affected = handle.last_change > committed_.change_count ||
+                             (handle.is_writable && is_abandoned_.is_certain && !is_stopped_);
+    require_rule(!handle.is_usable() || !is_affected || std::ranges::contains(observation.revoked_handles, &handle),
+                 "revoked", "a handle is still usable after its changes were discarded");
   }
-  contents_ = base->contents;
-  may_be_behind_own_commit_ |= !cuts_.empty();
+  contents_ = committed_.contents;
+  may_be_behind_own_commit_ |= !cuts_.empty() && host_.has_faults;
   has_lost_stores_ = false;
 }
 

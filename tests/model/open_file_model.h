@@ -2,11 +2,11 @@
 
 #include <optional>
 
+#include "model/checkpoint_edit.h"
+#include "model/discard_error_model.h"
 #include "model/handle_model.h"
 
 namespace sparsefs::model {
-
-enum class ChangeKind { kWrite, kTruncation, kStore };
 
 // A running fsync or close.
 struct Flush {
@@ -15,10 +15,9 @@ struct Flush {
   bool is_close = false;
   StepIndex start_step = 0;
   size_t change_count = 0;  // At its start.
-  bool may_commit = false;
-  bool must_commit = false;  // Or fail.
-  bool may_fail = false;
-  bool must_fail = false;
+  Certainty commits;        // Unless it fails.
+  Certainty is_refused;     // By a rule, so also without a fault.
+  Certainty reports_discard;
 };
 
 // What the filesystem shows after a step. It only selects among the outcomes that the rules permit.
@@ -33,27 +32,27 @@ struct Observation {
 // flush has ended, and check_observation(), in that order.
 class OpenFileModel {
  public:
-  OpenFileModel(const HostModel& host, HeadModel& head, const StepIndex& step)
+  OpenFileModel(const HostModel& host, HeadModel& head, DiscardErrorModel& discard_error, const StepIndex& step)
       : host_(host),
         head_(head),
+        discard_error_(discard_error),
         step_(step),
         handles_(host),
-        contents_(head.get_head()),
-        committed_{.contents = contents_} {}
+        contents_(head.get_head()->contents),
+        committed_{.contents = contents_, .revision = head.get_head()} {}
 
   HandleSetModel& get_handles() { return handles_; }
   const Bytes& get_contents() const { return contents_; }
-  bool is_dirty() const { return change_offsets_.size() > committed_.change_count; }
+  bool is_dirty() const { return changes_.size() > committed_.change_count; }
   bool has_unconfirmed_commit() const { return !cuts_.empty(); }
-  // True if a writer may have failed, and no living writer is certain to keep its changes.
+  bool may_be_abandoned() const { return is_abandoned_.is_possible; }
   bool may_be_discarded() const;
   bool has_lost_stores() const { return has_lost_stores_; }
   // True if a discard left the file behind a commit that had been sent. Its base may then leave the history.
   bool may_be_behind_own_commit() const { return may_be_behind_own_commit_; }
 
-  // `contents` is absent if the call failed. `offset` is that of the first byte that it replaces or removes.
-  void record_change(HandleModel& handle, ProcessId process_id, ChangeKind kind, uint64_t offset,
-                     const std::optional<Bytes>& contents);
+  // `contents` is absent if the call failed.
+  void record_change(HandleModel& handle, ProcessId process_id, Change change, const std::optional<Bytes>& contents);
   Flush begin_sync(HandleModel& handle, ProcessId process_id);
   // The caller has removed the descriptor.
   Flush begin_close(HandleModel& handle, ProcessId process_id);
@@ -61,7 +60,10 @@ class OpenFileModel {
   void take_cut(const Flush& flush);
   void end_flush(const Flush& flush, bool has_succeeded);
   void record_release(HandleModel& handle);
-  void record_open() { must_resolve_ = true; }
+  // Precedes the addition of the new handle.
+  void record_open(ProcessId process_id, bool has_succeeded);
+  // To an unused name. Returns whether abandoned changes make it fail.
+  Certainty record_rename();
   // The mount stops under the open file.
   void record_stop();
 
@@ -70,39 +72,48 @@ class OpenFileModel {
   void check_observation(const Observation& observation);
 
  private:
-  size_t count_changes() const { return change_offsets_.size(); }
-  const Cut& get_last_applied_cut() const;
-  size_t count_applied_changes() const { return get_last_applied_cut().change_count; }
-  bool has_only_appended(const Cut& base) const;
-  void add_cut();
-  void record_death(HandleModel& handle, ProcessId process_id);
-  void record_possible_failure(HandleModel& handle, ProcessId process_id);
+  // What the rules ask of the mount by the end of the step.
+  struct StepEffects {
+    Certainty commits_in_background;
+    Certainty discards_abandoned_changes;
+    bool resolves_failed_close = false;
+  };
+
+  CommitProgress get_progress() const;
+  bool may_have_failed_close() const { return possible_failed_close_step_ > last_sync_step_; }
+  Flush begin_flush(HandleModel& handle, ProcessId process_id);
+  // `is_awaited`: a process waits for the commit, which may therefore replace any head.
+  void add_cut(bool is_awaited);
+  void record_killed_close(HandleModel& handle, ProcessId process_id);
+  void record_death(Certainty is_death, Certainty recovers_by_itself);
+  Certainty classify_changes() const;
+  void record_failed_close(const Flush& flush);
+  void check_resolution() const;
   void check_end_of_changes(const Observation& observation);
   void check_discard(const Observation& observation);
 
   const HostModel& host_;
   HeadModel& head_;
+  DiscardErrorModel& discard_error_;
   const StepIndex& step_;
   HandleSetModel handles_;
 
   Bytes contents_;
-  std::vector<uint64_t> change_offsets_;
+  std::vector<Change> changes_;
   Cut committed_;                           // The base, or the last commit that the host knows of.
   std::vector<std::shared_ptr<Cut>> cuts_;  // Later than `committed_`, oldest first.
   size_t running_flush_count_ = 0;
+  StepEffects effects_;
 
-  // Failures that certainly happened, by the last change that they affect.
-  size_t dead_writer_change_ = 0;
-  size_t failed_close_change_ = 0;
-  // Those that may have happened, by their step. An fsync that starts later and succeeds makes them irrelevant.
-  StepIndex possible_death_step_ = 0;
+  Certainty is_abandoned_;
+  StepIndex first_death_step_ = 0;  // Of the deaths that may have abandoned the changes.
+  StepIndex last_death_step_ = 0;
+  size_t failed_close_change_ = 0;  // The last change that a close has certainly failed to commit.
+  // Also of a commit in the background. An fsync that starts later and succeeds makes it irrelevant.
   StepIndex possible_failed_close_step_ = 0;
+  Certainty has_failed_in_background_;
   StepIndex last_sync_step_ = 0;
-  size_t last_synced_change_ = 0;
 
-  bool has_background_flush_ = false;  // In this step.
-  // The step has a request that lets the mount decide about a failure. The end of a mapping sends none.
-  bool must_resolve_ = false;
   bool has_lost_stores_ = false;
   bool may_be_behind_own_commit_ = false;
   bool is_stopped_ = false;

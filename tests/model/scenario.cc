@@ -94,8 +94,7 @@ class Scenario {
                      std::format("commit {} is in the history, but has lost its contents", entry.head.sequence));
       }
       const metadata::Head head = unwrap(directory_tree_->get_inode(file.inode_id, make_context())).head;
-      require_rule(cluster_.read_revision(head.revision) == file.head.get_head(), "last-commit-wins",
-                   "the head is not the last commit");
+      file.head.check_head(unwrap(cluster_.read_revision(head.revision)), head.is_synced);
     }
   }
 
@@ -178,7 +177,7 @@ class Scenario {
       revisions_[entry.head.sequence] = *commit.contents;
       if (entry.was_head) {
         ++result_.commit_count;
-        file.head.check_commit(entry.host.back() - '0', *commit.contents);
+        file.head.check_commit(entry.host.back() - '0', *commit.contents, entry.head.is_synced);
       } else {
         ++result_.draft_count;
         unchecked_drafts_.emplace_back(&file, *commit.contents);

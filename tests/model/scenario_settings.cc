@@ -9,8 +9,9 @@ ScenarioSettings draw_settings(RandomSource& random) {
                             .unit_size = random.draw_percent(5) ? 16 * kKiB : 1,
                             .append_percent = random.draw_element(std::array{10U, 20U, 75U})};
   HostSettings& host = settings.host;
-  host.has_faults = random.draw_percent(75);
+  host.has_faults = random.draw_percent(60);
   host.has_visible_processes = random.draw_percent(90);
+  host.writes_zeros = random.draw_percent(25);
   // Without faults no call may fail, however slow the machine is.
   const Duration io_timeout = host.has_faults ? Duration(random.draw_between(10, 40)) : std::chrono::minutes(1);
   const Duration short_timeout = host.has_faults ? Duration(random.draw_below(3)) : io_timeout;
@@ -24,6 +25,7 @@ ScenarioSettings draw_settings(RandomSource& random) {
                   .draft_timeout = io_timeout * 2,
                   .max_pending_draft_count = host.has_faults ? random.draw_between(1, 2) : 8,
                   .draft_thread_count = 1};
+  host.options.draft_wait_timeout = short_timeout;
   host.overlay_options = {.io_timeout = io_timeout,
                           .staging_size = random.draw_between(1, 2) * kMiB,
                           .chunk_size = (uint64_t{8} << random.draw_below(3)) * settings.unit_size,

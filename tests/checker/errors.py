@@ -1,0 +1,108 @@
+"""Which calls may fail: those near a fault, and one after each discard of a killed writer's changes."""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass
+
+from checker.records import AUDITOR_INDEX, Call, get_process_index
+from checker.report import Report
+
+RECOVERY_SECONDS = 30  # Calls may still fail this long after a fault ends.
+FAULT_ERRORS = {"EIO", "ENOSPC", "ENOTCONN", "ECONNABORTED", "UNFINISHED"}
+
+
+class FaultLog:
+    """If no fault was recorded, as on separate machines, one is possible at any time."""
+
+    def __init__(self, faults: list[Call]):
+        self._is_recorded = bool(faults)
+        self.worker_kills = [fault for fault in faults if fault["name"].startswith("kill_worker")]
+        self._cluster_faults = [fault for fault in faults if fault not in self.worker_kills]
+
+    def may_affect_cluster(self, start: float, end: float) -> bool:
+        return not self._is_recorded or any(
+            fault["start"] < end and start < fault["end"] + RECOVERY_SECONDS for fault in self._cluster_faults
+        )
+
+    def may_have_killed(self, call: Call) -> bool:
+        return any(call["start"] < kill["end"] + RECOVERY_SECONDS for kill in self.worker_kills)
+
+    def has_mount_shutdown(self, start: float, end: float) -> bool:
+        return any(
+            fault["name"].startswith("restart_nodes:mount") and fault["start"] < end and start < fault["end"]
+            for fault in self._cluster_faults
+        )
+
+
+@dataclass
+class Discard:
+    """A writer was killed between `start` and `end`, and its changes may have become a draft."""
+
+    start: float
+    end: float
+    is_certain: bool = False
+    next_write_time: float = math.inf
+
+    def exempts_call(self, call: Call) -> bool:
+        return call.get("process_start", -math.inf) > self.end and self.next_write_time < call["start"]
+
+
+def check_discard_errors(calls: list[Call], discards: list[Discard], faults: FaultLog, report: Report) -> None:
+    """Sets `is_discard_error` in the one call that reports each discard. `calls` are those of one file on one host.
+
+    An fsync, a rename and a writer's close have `reports_discard`. It is False if the call may not have reached the
+    file, so that its success proves nothing.
+    """
+    flushes = [call for call in calls if "reports_discard" in call]
+    for discard, successor in zip(discards, [*discards[1:], None], strict=False):
+        end_time = math.inf  # By then the error was reported, or there was none.
+        is_required = discard.is_certain
+        for call in flushes:
+            if call["end"] < discard.start or discard.exempts_call(call) or call.get("is_discard_error"):
+                continue
+            if call["start"] > min(end_time, successor.end if successor else math.inf):
+                break
+            if faults.may_affect_cluster(discard.start, call["end"]) or call["error"] == "UNFINISHED":
+                is_required = False
+            if call["error"] == "EIO" and not faults.may_affect_cluster(call["start"], call["end"]):
+                call["is_discard_error"] = True
+                report.counts["errors that reported a discard"] += 1
+                break
+            if not call["error"] and call["reports_discard"] and call["start"] > discard.end:
+                end_time = min(end_time, call["end"])
+                if is_required:
+                    report.add_violation("errors", f"{call['kind']} {call['id']} did not report a discard")
+
+
+def check_worker_kills(calls: list[Call], faults: FaultLog, report: Report) -> None:
+    """For the workloads whose processes die only by a fault. A successor may start before such a death is complete."""
+    calls_by_file: dict[tuple[int, str | None], list[Call]] = defaultdict(list)
+    for call in calls:
+        if "process_start" not in call:
+            calls_by_file[get_process_index(call["id"]), call.get("file")].append(call)
+    for (index, _), file_calls in calls_by_file.items():
+        kills = [kill for kill in faults.worker_kills if kill.get("worker_index") == index]
+        check_discard_errors(file_calls, [Discard(kill["start"], kill["end"]) for kill in kills], faults, report)
+
+
+def check_errors(workload: str, calls: list[Call], faults: FaultLog, report: Report) -> None:
+    """Apart from discard errors, a call may fail only with an I/O error, in a session that overlaps a fault."""
+    check_worker_kills(calls, faults, report)
+    session_starts = {call.get("session"): call["start"] for call in calls if call["kind"] == "open"}
+    session_starts.pop(None, None)
+    for call in calls:
+        if not call["error"] or call["kind"] == "final_audit":
+            continue
+        report.counts[f"errors {workload} {call['kind']} {call['error']}"] += 1
+        if call["error"] in call.get("expected_errors", ()) or call.get("is_discard_error"):
+            continue
+        if get_process_index(call["id"]) == AUDITOR_INDEX and call["error"] in ("ENOENT", "EAGAIN"):
+            continue  # The file was renamed or the revision trimmed.
+        if call["error"] == "EROFS" and faults.has_mount_shutdown(call["start"], call["end"]):
+            continue  # A mount that is shutting down refuses new changes.
+        if call["error"] == "UNFINISHED" and faults.may_have_killed(call):
+            continue
+        is_explained = faults.may_affect_cluster(session_starts.get(call.get("session"), call["start"]), call["end"])
+        if call["error"] not in {*FAULT_ERRORS, *call.get("fault_errors", ())} or not is_explained:
+            description = f"{workload}: {call['kind']} {call['id']} at {call['start']:.3f}: {call['error']}"
+            report.add_violation("errors", description)
