@@ -151,7 +151,7 @@ std::optional<vfs::KernelInodeId> Barrier::parse_alias(std::string_view name) co
 Status Barrier::handle_attribute(vfs::KernelInodeId node_id, std::string_view value) {
   MutexLock lock(mutex_);
   const auto found = requests_.find(value);
-  if (found == requests_.end() || found->second->node_id != node_id || found->second->result) {
+  if (found == requests_.end() || found->second->node_id != vfs::remove_generation(node_id) || found->second->result) {
     return make_error(ErrorCode::kUnsupported, "no such barrier");
   }
   Request& request = *found->second;

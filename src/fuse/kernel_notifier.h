@@ -34,15 +34,18 @@ class KernelNotifier final : public vfs::KernelCache {
   }
   void enable_direct_mappings() { supports_direct_mappings_ = true; }
 
-  void invalidate_attributes(vfs::KernelInodeId id) override { fuse_lowlevel_notify_inval_inode(session_, id, -1, 0); }
-  void invalidate_pages(vfs::KernelInodeId id, ByteRange range) override {
-    fuse_lowlevel_notify_inval_inode(session_, id, static_cast<off_t>(range.offset), static_cast<off_t>(range.length));
-  }
   bool supports_direct_mappings() const override { return supports_direct_mappings_; }
   bool is_background_queue_congested() const override { return 2 * background_count_.Value() >= kMaxBackgroundCount; }
   dev_t get_device() const override { return device_; }
 
  private:
+  void send_attribute_invalidation(vfs::KernelInodeId id) override {
+    fuse_lowlevel_notify_inval_inode(session_, id, -1, 0);
+  }
+  void send_page_invalidation(vfs::KernelInodeId id, ByteRange range) override {
+    fuse_lowlevel_notify_inval_inode(session_, id, static_cast<off_t>(range.offset), static_cast<off_t>(range.length));
+  }
+
   fuse_session* session_ = nullptr;
   dev_t device_ = 0;
   prometheus::Gauge& background_count_ = get_gauge("background_requests", "Page reads and writebacks being served");

@@ -46,7 +46,7 @@ Status AttributeOperations::clear_set_id_bits(KernelInode& node, const Caller& c
   const uint32_t set_id_bits = S_ISUID | ((permissions & S_IXGRP) != 0 ? S_ISGID : 0);
   if ((permissions & set_id_bits) == 0) return {};
   TRY(change_attributes(node, {.permissions = permissions & ~set_id_bits}, caller));
-  kernel_cache_.invalidate_attributes(node.get_id());
+  kernel_cache_.invalidate_attributes(node);
   return {};
 }
 

@@ -48,6 +48,8 @@ HandleMode DataPath::choose_handle_mode(int open_flags) const {
 }
 
 Status DataPath::add_handle(const FileHandlePointer& handle, bool holds_directory_lock, const Caller& caller) {
+  // Its generation may have had no handle, and then no invalidation, during some changes.
+  if (handle->has_retired_generation()) kernel_cache_.invalidate_retired_pages(*handle->get_node(), kWholeFile);
   if (!mappable_files_.add_handle(handle)) return {};
   // The handle must not be mapped before the kernel has dropped the clone's pages, which it does under the inode lock.
   if (holds_directory_lock) return make_error(ErrorCode::kStale, "a clone into the file may be running");
@@ -55,7 +57,10 @@ Status DataPath::add_handle(const FileHandlePointer& handle, bool holds_director
   return convert_io_result(barrier_.run_between_writes(handle->get_node()->get_id(), [] {}, context));
 }
 
-void DataPath::remove_handle(const FileHandle& handle) { mappable_files_.remove_handle(handle); }
+void DataPath::remove_handle(const FileHandle& handle) {
+  mappable_files_.remove_handle(handle);
+  handle.get_node()->get_partial_writes().remove_handle(handle);
+}
 
 Result<Buffer> DataPath::read_range(FileHandle& handle, ByteRange range, IoPath path, const Caller& caller) {
   TRY(handle.check_usable());
@@ -74,7 +79,7 @@ Result<Buffer> DataPath::read_range(FileHandle& handle, ByteRange range, IoPath 
   if (!kernel_cache_.supports_direct_mappings() && mappable_files_.has_page_cache_handle(node) &&
       node.get_page_cache().may_have_cached_pages(range)) {
     const CallContext context{Deadline::max(), Priority::kCommit, caller.stop_token};
-    if (!barrier_.write_back_pages(node.get_id(), context)) kernel_cache_.invalidate_pages(node.get_id(), range);
+    if (!barrier_.write_back_pages(node.get_id(), context)) kernel_cache_.invalidate_pages(node, range);
   }
   Buffer bytes = TRY(convert_io_result(handle.get_file()->read(range, caller.stop_token)));
   if (mappable_files_.may_have_dirty_pages()) {
@@ -85,11 +90,21 @@ Result<Buffer> DataPath::read_range(FileHandle& handle, ByteRange range, IoPath 
 
 Status DataPath::write_range(FileHandle& handle, const WriteRequest& request, const Caller& caller) {
   handle.mark_accessed();
+  const ByteRange range{request.offset, request.bytes.size()};
+  // The kernel would give an error to the next close of any handle. The msync of a revoked handle fails by itself.
+  if (request.path == IoPath::kWriteback && is_revoked_writeback(handle)) {
+    handle.get_node()->get_page_cache().record_dropped_writeback(range);
+    return {};
+  }
   const Status status = stage_and_apply_write(handle, request, caller);
+  if (request.path == IoPath::kWriteback) {
+    handle.get_node()->get_page_faults().record_writeback(range);
+  } else {
+    torn_writes_.record_request(handle, range, caller, status);
+  }
   // The kernel marks a page clean when its writeback fails, and reads it again after a write() to it has failed.
   if (!status && request.path != IoPath::kDirect &&
-      (request.path == IoPath::kWriteback ||
-       may_have_dirty_pages(*handle.get_node(), {request.offset, request.bytes.size()}))) {
+      (request.path == IoPath::kWriteback || may_have_dirty_pages(*handle.get_node(), range))) {
     committer_.record_failed_writeback(handle);
   }
   return status;
@@ -98,7 +113,7 @@ Status DataPath::write_range(FileHandle& handle, const WriteRequest& request, co
 void DataPath::finish_cached_writes(KernelInode& node, bool holds_inode_lock) {
   PageCacheGuard& page_cache = node.get_page_cache();
   for (const ByteRange range : page_cache.list_deferred_invalidations()) {
-    kernel_cache_.invalidate_pages(node.get_id(), range);
+    kernel_cache_.invalidate_pages(node, range);
   }
   if (holds_inode_lock) page_cache.clear_deferred_invalidations();
 }
@@ -110,7 +125,9 @@ Status DataPath::truncate_file(FileHandle& handle, uint64_t size, const Caller& 
   const RunningChange change = TRY(committer_.begin_truncation(handle, caller));
   // The kernel drops the pages itself. The guard's lock only excludes write_mapped_buffer(), which has no inode lock.
   const auto apply = [&](ByteRange) { return handle.get_file()->truncate(size); };
-  return convert_io_result(apply_direct_change(*handle.get_node(), {size, 0}, apply));
+  TRY(convert_io_result(apply_direct_change(*handle.get_node(), {size, 0}, apply)));
+  kernel_cache_.invalidate_retired_pages(*handle.get_node(), kWholeFile);
+  return {};
 }
 
 Status DataPath::allocate_range(FileHandle& handle, ByteRange range, int mode, const Caller& caller) {
@@ -125,7 +142,10 @@ Status DataPath::allocate_range(FileHandle& handle, ByteRange range, int mode, c
     return handle.get_file()->allocate_range(range, clear, (mode & FALLOC_FL_KEEP_SIZE) == 0);
   };
   TRY(convert_io_result(handle.get_file()->wait_for_backlog(caller.stop_token)));
-  return convert_io_result(clear ? apply_direct_change(*handle.get_node(), range, apply) : apply(range));
+  if (clear) return convert_io_result(apply_direct_change(*handle.get_node(), range, apply));
+  TRY(convert_io_result(apply(range)));
+  kernel_cache_.invalidate_retired_pages(*handle.get_node(), range);
+  return {};
 }
 
 Result<std::optional<uint64_t>> DataPath::find_offset(FileHandle& handle, uint64_t start, SeekTarget target,
@@ -193,8 +213,16 @@ void DataPath::record_page_read(FileHandle& handle, ByteRange range, const Calle
   if (handle.try_mark_first_page_read() && !processes_.find_read_call_range(caller.thread_id)) {
     handle.get_file()->mark_mapped();
   }
-  handle.get_node()->get_page_cache().record_page_read(range);
-  mappable_files_.record_cached_pages(*handle.get_node());
+  // The pages of a retired generation are never written back.
+  if (handle.has_retired_generation()) return;
+  KernelInode& node = *handle.get_node();
+  node.get_page_cache().record_page_read(range);
+  mappable_files_.record_cached_pages(node);
+  // The close of an opener commits the stores anyway.
+  const bool may_be_inheritor = handle.is_mappable() && caller.thread_id != handle.get_opener().thread_id;
+  const ProcessId process_id = may_be_inheritor ? processes_.get_process_status(caller.thread_id).id : kUnknownProcess;
+  if (process_id == kUnknownProcess) return node.get_page_faults().clear_range(range);
+  node.get_page_faults().record_fault(range, process_id);
 }
 
 Status DataPath::write_mapped_buffers(KernelInode& source, uint64_t source_offset, ByteSpan bytes,
@@ -229,6 +257,24 @@ Status DataPath::write_mapped_buffer(FileHandle& target, uint64_t offset, ByteSp
   });
 }
 
+// Writeback names the handle that was mapped last, whichever mapping of the generation has dirtied the page.
+bool DataPath::is_revoked_writeback(FileHandle& handle) {
+  return !handle.check_usable() && !handle.get_node()->get_handles().has_handle([&](const FileHandle& other) {
+    return other.is_mappable() && other.get_generation() == handle.get_generation();
+  });
+}
+
+// The attribution can mistake a reader for a writer, so a death is not reported: it would discard the stores of others.
+Status DataPath::record_own_stores(FileHandle& handle, const Caller& closer) {
+  PageFaultTable& faults = handle.get_node()->get_page_faults();
+  if (!handle.is_mappable() || !faults.has_processes()) return {};
+  const ProcessStatus process = processes_.get_process_status(closer.thread_id);
+  const bool has_stored = faults.take_stores(process.id);
+  if (process.phase != ProcessPhase::kRunning) faults.remove_process(process.id);
+  if (!has_stored || process.phase == ProcessPhase::kKilled || !handle.get_file()->get_state().is_dirty) return {};
+  return committer_.begin_change(handle, closer);
+}
+
 Status DataPath::stage_and_apply_write(FileHandle& handle, const WriteRequest& request, const Caller& caller) {
   KernelInode& node = *handle.get_node();
   ByteRange range{request.offset, request.bytes.size()};
@@ -255,15 +301,20 @@ Status DataPath::stage_and_apply_write(FileHandle& handle, const WriteRequest& r
   overlay::DeferredWork work;  // Every write needs the lock of the page cache guard.
   const auto apply = [&](ByteRange part) { return convert_io_result(apply_part(*file, write, part, writer, work)); };
   if (request.path == IoPath::kDirect) return apply_direct_change(node, range, std::ref(apply));
-  if (request.path == IoPath::kWriteback) return node.get_page_cache().apply_writeback(range, std::ref(apply));
-  const Status status = node.get_page_cache().apply_cached_write(range, std::ref(apply));
-  mappable_files_.record_cached_pages(node);
+  const Status status = writeback ? node.get_page_cache().apply_writeback(range, std::ref(apply))
+                                  : node.get_page_cache().apply_cached_write(range, std::ref(apply));
+  if (!writeback) mappable_files_.record_cached_pages(node);
+  kernel_cache_.invalidate_retired_pages(node, range);
   return status;
 }
 
 Status DataPath::apply_direct_change(KernelInode& node, ByteRange range, const PageCacheGuard::Apply& apply) {
   // Before Linux 6.19 nothing else drops these pages.
-  if (TRY(node.get_page_cache().apply_direct_write(range, apply))) kernel_cache_.invalidate_pages(node.get_id(), range);
+  if (TRY(node.get_page_cache().apply_direct_write(range, apply))) {
+    kernel_cache_.invalidate_pages(node, range);
+  } else {
+    kernel_cache_.invalidate_retired_pages(node, range);
+  }
   return {};
 }
 

@@ -3,6 +3,7 @@
 #include "vfs/attribute_operations.h"
 #include "vfs/file_committer.h"
 #include "vfs/mappable_file_table.h"
+#include "vfs/torn_write_detector.h"
 
 namespace sparsefs::vfs {
 
@@ -42,6 +43,8 @@ class DataPath {
   // Drops the pages that write() calls through the page cache may have left stale. Each FSYNC must call it, which
   // follows every such call and holds the inode lock; and each FLUSH, because a killed caller sends no FSYNC.
   void finish_cached_writes(KernelInode& node, bool holds_inode_lock);
+  // Must precede each FLUSH. Makes `closer` a writer if it has stored to a mapping, or fails as a write would.
+  Status record_own_stores(FileHandle& handle, const Caller& closer);
   Status truncate_file(FileHandle& handle, uint64_t size, const Caller& caller);
   // `mode` is that of fallocate(2). Reserves no space: the store allocates it at upload.
   Status allocate_range(FileHandle& handle, ByteRange range, int mode, const Caller& caller);
@@ -62,6 +65,8 @@ class DataPath {
   // and still drops them on many calls. So the parts that lie in a mapping of this mount are also written to its file.
   Status write_mapped_buffers(KernelInode& source, uint64_t source_offset, ByteSpan bytes, const Caller& caller);
   Status write_mapped_buffer(FileHandle& target, uint64_t offset, ByteSpan bytes, const Caller& caller);
+  // Whether the writeback through `handle` can only hold stores to the mappings of revoked handles.
+  static bool is_revoked_writeback(FileHandle& handle);
   Status stage_and_apply_write(FileHandle& handle, const WriteRequest& request, const Caller& caller);
   // Applies a change that bypasses the page cache.
   Status apply_direct_change(KernelInode& node, ByteRange range, const PageCacheGuard::Apply& apply);
@@ -77,6 +82,7 @@ class DataPath {
   AttributeOperations& attributes_;
   FileCommitter& committer_;
   MappableFileTable mappable_files_;
+  TornWriteDetector torn_writes_{processes_};
 };
 
 }  // namespace sparsefs::vfs

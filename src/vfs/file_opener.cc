@@ -32,27 +32,32 @@ FileOpener::FileOpener(const Environment& environment, InodeTable& inodes, Looku
         return overlay.open_file(std::move(base), commits.make_commit_function(node));
       }) {}
 
-Result<OpenedNode> FileOpener::open_node(const KernelInodePointer& node, int open_flags, const Caller& caller) {
+Result<OpenedNode> FileOpener::open_node(const KernelInodePointer& node, CacheGeneration generation, int open_flags,
+                                         const Caller& caller) {
   const ScopedTimer timer(get_open_histogram());
   if (node->get_kind() == KernelInodeKind::kRevisionFile) {
     OpenedNode opened{node};
     TRY(open_revision(node, make_context(caller)));
     return opened;
   }
-  OpenedNode opened = TRY(open_by_path(node, open_flags, caller));
+  if (is_open_for_writing(open_flags)) node->get_handles().retire_revoked_mappings();
+  OpenedNode opened = TRY(open_by_path(node, generation, open_flags, caller));
   const Status status = refresh_kernel_cache(*node, is_open_for_writing(open_flags), make_context(caller));
   if (status) return opened;
   inodes_.remove_reference(*node);
   return std::unexpected(status.error());
 }
 
-Result<OpenedNode> FileOpener::open_for_truncation(const KernelInodePointer& node, const Caller& caller) {
-  return open_by_path(node, O_WRONLY, caller);
+Result<OpenedNode> FileOpener::open_for_truncation(const KernelInodePointer& node, CacheGeneration generation,
+                                                   const Caller& caller) {
+  return open_by_path(node, generation, O_WRONLY, caller);
 }
 
 Result<OpenedNode> FileOpener::open_created_node(const KernelInodePointer& node, const EntryName& name, int open_flags,
                                                  const metadata::PinnedInode& created, const Caller& caller) {
   OpenedNode opened{node};
+  if (is_open_for_writing(open_flags)) node->get_handles().retire_revoked_mappings();
+  opened.pending_open.try_join_generation(std::nullopt, is_open_for_writing(open_flags));
   const bool is_pinned = created.pin && created.inode.id == inodes_.get_inode(*node).id;
   if (!is_pinned || !inodes_.open_node(node, created, {}, create_file_)) TRY(open_head(node, make_context(caller)));
   inodes_.record_open(*node, name, get_name_use(open_flags), /*is_removed=*/false);
@@ -61,7 +66,7 @@ Result<OpenedNode> FileOpener::open_created_node(const KernelInodePointer& node,
 
 // The kernel holds the directory's lock, which the barrier of another open's refresh may need, so this waits for none.
 void FileOpener::drop_stale_pages(KernelInode& node) {
-  if (node.has_stale_kernel_cache_) kernel_cache_.invalidate_pages(node.get_id(), kWholeFile);
+  if (node.has_stale_kernel_cache_) kernel_cache_.invalidate_pages(node, kWholeFile);
 }
 
 Result<bool> FileOpener::try_move_to_head(const KernelInodePointer& node, const Caller& caller) {
@@ -74,7 +79,8 @@ Result<bool> FileOpener::try_move_to_head(const KernelInodePointer& node, const 
 }
 
 // A bind mount of the file and /proc/PID/fd lead to the node without a lookup, in the repeated open too.
-Result<OpenedNode> FileOpener::open_by_path(const KernelInodePointer& node, int open_flags, const Caller& caller) {
+Result<OpenedNode> FileOpener::open_by_path(const KernelInodePointer& node, CacheGeneration generation, int open_flags,
+                                            const Caller& caller) {
   const CallContext context = make_context(caller);
   const auto request_retry = [&](std::string_view reason) {
     lookups_.add_retry(caller.thread_id, node->get_id());
@@ -82,7 +88,10 @@ Result<OpenedNode> FileOpener::open_by_path(const KernelInodePointer& node, int 
   };
   std::optional<LookupHistory::Record> lookup =
       lookups_.take_record(caller.thread_id, node->get_id(), inodes_.get_inode(*node).id);
-  const bool has_no_name = lookups_.finish_retry(caller.thread_id, node->get_id()) && !lookup;
+  const bool is_retry = lookups_.finish_retry(caller.thread_id, node->get_id());
+  const bool has_no_name = is_retry && !lookup;
+  const bool is_retired = generation != node->get_handles().get_generation();
+  if (is_retired && !is_retry) return request_retry("the cache generation is retired");
   if (!has_no_name && inodes_.is_superseded(*node)) return request_retry("the kernel inode is superseded");
   // A name keeps resolving to an open file that another host removed, except for O_CREAT, which makes a new file.
   if (lookup && lookup->is_name_unused && is_open_for_writing(open_flags) &&
@@ -93,6 +102,11 @@ Result<OpenedNode> FileOpener::open_by_path(const KernelInodePointer& node, int 
   if (!lookup) wait_for_pending_release(*node, context);
 
   OpenedNode opened{node};
+  if (!opened.pending_open.try_join_generation(generation, is_open_for_writing(open_flags))) {
+    constexpr std::string_view kReason = "the file has a writer in another cache generation";
+    return is_retry ? make_error(ErrorCode::kStale, "{}", kReason) : request_retry(kReason);
+  }
+  if (is_retired && is_open_for_writing(open_flags)) node->has_stale_kernel_cache_ = true;
   Status status = open_head(node, context);
   if (has_error_code(status, ErrorCode::kStale)) {
     if (lookup && lookup->pinned_head && inodes_.open_node(node, *lookup->pinned_head, {}, create_file_)) {
@@ -180,7 +194,7 @@ Status FileOpener::refresh_kernel_cache(KernelInode& node, bool is_for_writing, 
 // The invalidation makes the kernel ignore the replies that are in flight with the old size. It does not correct the
 // size that O_APPEND uses, but the lookup by which the barrier reaches the node does.
 void FileOpener::replace_pages_and_size(KernelInode& node, bool is_for_writing, const CallContext& context) {
-  kernel_cache_.invalidate_pages(node.get_id(), kWholeFile);
+  kernel_cache_.invalidate_pages(node, kWholeFile);
   if (!barrier_.run_between_writes(node.get_id(), [] {}, context) && is_for_writing) node.mark_kernel_size_unknown();
   node.has_stale_kernel_cache_ = false;
 }

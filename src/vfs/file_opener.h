@@ -17,10 +17,13 @@ class FileOpener {
  public:
   FileOpener(const Environment& environment, InodeTable& inodes, LookupHistory& lookups, CommitRouter& commits);
 
-  // OPEN. Fails with kStale to make the kernel resolve the path again, which it does once.
-  Result<OpenedNode> open_node(const KernelInodePointer& node, int open_flags, const Caller& caller);
+  // OPEN. Fails with kStale to make the kernel resolve the path again, which it does once. `generation` is that of
+  // the request's node ID.
+  Result<OpenedNode> open_node(const KernelInodePointer& node, CacheGeneration generation, int open_flags,
+                               const Caller& caller);
   // For truncate(2), which holds the kernel's inode lock and whose reply sets the size.
-  Result<OpenedNode> open_for_truncation(const KernelInodePointer& node, const Caller& caller);
+  Result<OpenedNode> open_for_truncation(const KernelInodePointer& node, CacheGeneration generation,
+                                         const Caller& caller);
   // For CREATE, whose reply sets the size. Fails with kStale if the file was removed since `name` was resolved.
   // `created` is the file as this call has created it; its pin may be null.
   Result<OpenedNode> open_created_node(const KernelInodePointer& node, const EntryName& name, int open_flags,
@@ -36,7 +39,8 @@ class FileOpener {
   CallContext make_context(const Caller& caller) const {
     return contexts_.make_caller_context(caller.stop_token, Priority::kCommit);
   }
-  Result<OpenedNode> open_by_path(const KernelInodePointer& node, int open_flags, const Caller& caller);
+  Result<OpenedNode> open_by_path(const KernelInodePointer& node, CacheGeneration generation, int open_flags,
+                                  const Caller& caller);
   // Each of these adds a reference.
   Status open_head(const KernelInodePointer& node, const CallContext& context);
   Status open_revision(const KernelInodePointer& node, const CallContext& context);

@@ -19,7 +19,7 @@ void FlushIo::write_back_pages(const std::stop_token& stop_token) const {
   const StopTokenUnion stop_tokens(environment_.contexts.get_stop_token(), stop_token);
   const CallContext context{Deadline::max(), Priority::kCommit, stop_tokens.get_token()};
   if (!services_.barrier.write_back_pages(node_.get_id(), context) && !context.is_expired()) {
-    services_.kernel_cache.invalidate_pages(node_.get_id(), kWholeFile);
+    services_.kernel_cache.invalidate_pages(node_, kWholeFile);
   }
 }
 

@@ -13,10 +13,12 @@ class KernelCache {
   virtual ~KernelCache() = default;
 
   // Never blocks.
-  virtual void invalidate_attributes(KernelInodeId id) = 0;
+  void invalidate_attributes(KernelInode& node);
   // Writes back and drops the pages that overlap `range`, and invalidates the attributes. It waits for reads and
   // writeback that other threads serve, so the caller must hold no lock.
-  virtual void invalidate_pages(KernelInodeId id, ByteRange range) = 0;
+  void invalidate_pages(KernelInode& node, ByteRange range);
+  // The same for the retired cache generations alone. The kernel applies no change to those, so this must follow each.
+  void invalidate_retired_pages(KernelInode& node, ByteRange range);
 
   // From Linux 6.6 on, a direct handle can have shared mappings, and a direct read first writes back dirty pages.
   virtual bool supports_direct_mappings() const = 0;
@@ -24,6 +26,11 @@ class KernelCache {
   virtual bool is_background_queue_congested() const = 0;
   // The mount's st_dev.
   virtual dev_t get_device() const = 0;
+
+ private:
+  // `id` includes a cache generation.
+  virtual void send_attribute_invalidation(KernelInodeId id) = 0;
+  virtual void send_page_invalidation(KernelInodeId id, ByteRange range) = 0;
 };
 
 inline constexpr ByteRange kWholeFile{0, INT64_MAX};

@@ -21,7 +21,7 @@ std::optional<LookupHistory::Record> LookupHistory::take_record(ThreadId thread_
                                                                 InodeId inode_id) {
   MutexLock lock(mutex_);
   const auto found = records_.find(make_key(thread_id, inode_id));
-  if (found == records_.end() || found->second.value.node_id != node_id) return std::nullopt;
+  if (found == records_.end() || remove_generation(found->second.value.node_id) != node_id) return std::nullopt;
   if (thread_id != kUnknownThread) return std::move(records_.extract(found).mapped().value);
   // Other callers may need the record too, and a pin can serve only one.
   Record record = found->second.value;

@@ -1,0 +1,147 @@
+#include "vfs/file_committer_fixture.h"
+
+namespace sparsefs::vfs {
+namespace {
+
+// A killed job has left `orphan` with a mapping of `orphan_handle`, and `reader` keeps the file open.
+class OrphanMappingTest : public FileCommitterTest {
+ protected:
+  OrphanMappingTest() { kill_job(); }
+
+  void kill_job() {
+    const ProcessId job = host.start_process();
+    orphan_handle = open_and_write(job, 0, "K");
+    host.map_file(job, orphan_handle);
+    orphan = host.fork_process(job);
+    host.end_process(job, ProcessPhase::kKilled);
+  }
+
+  // As through /proc/PID/fd: the kernel repeats the open after ESTALE, with no lookup.
+  Result<FileHandlePointer> reopen_reader(int flags) {
+    const KernelInodeId id = add_generation(reader->get_node()->get_id(), reader->get_generation());
+    const auto open = [&] { return host.get_filesystem().open_file(id, flags, host.make_caller(next_job)); };
+    const Result<FileHandlePointer> handle = open();
+    return handle ? handle : open();
+  }
+
+  const FileHandlePointer reader = unwrap(host.open_file(host.start_process(), name, O_RDONLY));
+  const ProcessId next_job = host.start_process();
+  FileHandlePointer orphan_handle;
+  ProcessId orphan = kUnknownProcess;
+};
+
+TEST_F(OrphanMappingTest, EachRestartedJobGetsANewGeneration) {
+  std::set<CacheGeneration> generations{orphan_handle->get_generation()};
+  for (int index = 0; index < 3; ++index) {
+    kill_job();
+    EXPECT_TRUE(generations.insert(orphan_handle->get_generation()).second);
+  }
+  const FileHandlePointer first = open_and_write(next_job, 1, "A");
+  EXPECT_FALSE(generations.contains(first->get_generation()));
+  EXPECT_EQ(open_and_write(host.start_process(), 2, "S")->get_generation(), first->get_generation());
+  EXPECT_EQ(unwrap(host.read_text(reader)), "bASe");
+}
+
+TEST_F(OrphanMappingTest, WritebackOfARevokedHandleIsDropped) {
+  const FileHandlePointer handle = open_and_write(next_job, 1, "A");
+  EXPECT_TRUE(host.store_text(orphan_handle, 0, "KKKK"));
+  EXPECT_FALSE(host.sync_file(orphan, orphan_handle));
+  EXPECT_EQ(unwrap(host.read_text(handle)), "bAse");
+}
+
+TEST_F(OrphanMappingTest, WritersNeverUseTwoGenerations) {
+  const FileHandlePointer handle = unwrap(host.open_file(next_job, name, O_RDWR));
+  EXPECT_TRUE(has_error_code(reopen_reader(O_RDWR), ErrorCode::kStale));
+  host.get_filesystem().release_handle(*unwrap(reopen_reader(O_RDONLY)));
+  ASSERT_TRUE(host.close_descriptor(next_job, handle));
+}
+
+TEST_F(OrphanMappingTest, OpenWithoutANameKeepsItsGeneration) {
+  const FileHandlePointer handle = unwrap(reopen_reader(O_RDWR));
+  EXPECT_FALSE(handle->has_retired_generation());
+  // This writeback may hold stores to a mapping of `handle`.
+  EXPECT_FALSE(host.store_text(orphan_handle, 0, "KKKK"));
+  host.get_filesystem().release_handle(*handle);
+}
+
+class InheritedMappingTest : public FileCommitterTest {
+ protected:
+  void read_page(ProcessId process) {
+    ASSERT_TRUE(host.get_filesystem().get_data_path().read_range(*handle, {0, 4096}, IoPath::kPageCache,
+                                                                 {.thread_id = process}));
+  }
+
+  const ProcessId parent = host.start_process();
+  const FileHandlePointer handle = unwrap(host.open_file(parent, name, O_RDWR));
+  const ProcessId child = host.fork_process(parent);
+};
+
+TEST_F(InheritedMappingTest, CloseOfTheChildThatStoredCommits) {
+  read_page(child);
+  ASSERT_TRUE(host.store_text(handle, 0, "BA"));
+  host.end_process(host.fork_process(parent), ProcessPhase::kExiting);
+  EXPECT_EQ(read_head(), "base");
+  ASSERT_TRUE(host.close_descriptor(child, handle));
+  EXPECT_EQ(read_head(), "BAse");
+}
+
+TEST_F(InheritedMappingTest, ChildThatOnlyLoadedCommitsNothing) {
+  read_page(child);
+  ASSERT_TRUE(host.write_text(parent, handle, 0, "BA"));
+  host.end_process(child, ProcessPhase::kExiting);
+  EXPECT_EQ(read_head(), "base");
+}
+
+TEST_F(InheritedMappingTest, DeathOfAChildThatFaultedDiscardsNothing) {
+  read_page(child);
+  ASSERT_TRUE(host.store_text(handle, 0, "BA"));
+  host.end_process(child, ProcessPhase::kKilled);
+  EXPECT_EQ(read_head(), "base");
+  ASSERT_TRUE(host.close_descriptor(parent, handle));
+  EXPECT_EQ(read_head(), "BAse");
+}
+
+// A thread of `job` is in a write() of two requests, and the first one has been applied.
+class TornWriteTest : public FileCommitterTest {
+ protected:
+  static constexpr uint64_t kRequestLength = TornWriteDetector::kMinInspectedLength;
+
+  TornWriteTest() {
+    publish_text(base);
+    host.get_processes().write_call_range = ByteRange{0, 2 * kRequestLength};
+    handle = open_and_write(job, 0, request);
+  }
+
+  const std::string base = std::string(2 * kRequestLength, 'b');
+  const std::string request = std::string(kRequestLength, 'x');
+  const ProcessId job = host.start_process();
+  FileHandlePointer handle;
+};
+
+TEST_F(TornWriteTest, ExitLeavesADraft) {
+  host.end_process(job, ProcessPhase::kExiting);
+  host.deliver_releases();
+  EXPECT_TRUE(read_head() == base);
+  wait_until([&] { return count_revisions(false) == 1; });
+}
+
+TEST_F(TornWriteTest, ExitOfALockHolderCommitsNothing) {
+  host.get_processes().update_process(job, [](auto& process) { process.phase = ProcessPhase::kExiting; });
+  host.get_filesystem().get_committer().close_remaining_files(job, host.make_caller(job));
+  EXPECT_TRUE(read_head() == base);
+}
+
+TEST_F(TornWriteTest, ExitAfterTheLastRequestCommits) {
+  host.end_process(host.fork_process(job), ProcessPhase::kExiting);
+  ASSERT_TRUE(host.write_text(job, handle, kRequestLength, request));
+  host.end_process(job, ProcessPhase::kExiting);
+  EXPECT_TRUE(read_head() == request + request);
+}
+
+TEST_F(TornWriteTest, CloseAfterAShortCountCommits) {
+  ASSERT_TRUE(host.close_descriptor(job, handle));
+  EXPECT_TRUE(read_head() == request + base.substr(kRequestLength));
+}
+
+}  // namespace
+}  // namespace sparsefs::vfs
