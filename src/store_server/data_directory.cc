@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "base/procfs.h"
-
 namespace sparsefs::store_server {
 namespace {
 
@@ -40,7 +38,7 @@ Result<DataDirectory> DataDirectory::open(const std::filesystem::path& path) {
   }
   std::error_code error;
   directory.path_in_filesystem_ =
-      find_path_in_filesystem(read_file("/proc/self/mountinfo").value_or(""), canonical(path, error).string());
+      find_path_in_filesystem(procfs::list_mounts(procfs::kSelf), canonical(path, error).string());
   return directory;
 }
 
@@ -50,12 +48,12 @@ Status DataDirectory::write_identity(const std::string& identity) {
   return {};
 }
 
-std::string find_path_in_filesystem(std::string_view mount_table, std::string_view directory) {
+std::string find_path_in_filesystem(const std::vector<procfs::Mount>& mounts, std::string_view directory) {
   const std::string path =
       escape_bytes(directory, [](char byte) { return std::string_view(" \t\n\\").contains(byte); }) + "/";
   std::string result;
   size_t longest_size = 0;
-  for (const procfs::Mount& mount : procfs::parse_mounts(mount_table)) {
+  for (const procfs::Mount& mount : mounts) {
     const std::string mount_point = mount.mount_point.ends_with('/') ? mount.mount_point : mount.mount_point + '/';
     // Of two mounts at one point, the later hides the earlier.
     if (!path.starts_with(mount_point) || mount_point.size() < longest_size) continue;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/file.h"
+#include "base/procfs.h"
 
 namespace sparsefs::store_server {
 
@@ -25,9 +26,9 @@ class DataDirectory {
   std::string path_in_filesystem_;
 };
 
-// Returns the path of the canonical `directory` from the root of its filesystem, given the contents of
-// /proc/self/mountinfo, and with the escapes that that file uses. Returns an empty string if no mount contains it.
-std::string find_path_in_filesystem(std::string_view mount_table, std::string_view directory);
+// Returns the path of the canonical `directory` from the root of its filesystem, with the escapes that `mounts` use.
+// Returns an empty string if no mount contains it.
+std::string find_path_in_filesystem(const std::vector<procfs::Mount>& mounts, std::string_view directory);
 
 // True if a directory that was at `registered_path` in its filesystem is at `current_path` because that filesystem is
 // not mounted, so that the directory is on the one that holds the mount point.

@@ -211,11 +211,12 @@ TEST_F(DurabilityTest, NodeThatDiesDuringAPassIsRebuiltByThatPass) {
 
 TEST(DataDirectory, PathInFilesystemRevealsAMissingMount) {
   const std::string root = "1 0 8:1 / / rw - ext4 /dev/a rw\n";
-  const std::string mounted = root + "2 1 8:2 / /mnt/my\\040disk rw - ext4 /dev/b rw\n";
+  const auto mounted = procfs::parse_mounts(root + "2 1 8:2 / /mnt/my\\040disk rw - ext4 /dev/b rw\n");
   EXPECT_EQ(find_path_in_filesystem(mounted, "/mnt/my disk"), "/");
   EXPECT_EQ(find_path_in_filesystem(mounted, "/mnt/my disk/data"), "/data");
   EXPECT_EQ(find_path_in_filesystem(mounted, "/mnt/my disk2/\xff"), "/mnt/my\\040disk2/\\377");
-  EXPECT_EQ(find_path_in_filesystem(root + "2 1 8:1 /mnt/disk/data /volume rw - ext4 /dev/a rw\n", "/volume"),
+  EXPECT_EQ(find_path_in_filesystem(procfs::parse_mounts(root + "2 1 8:1 /mnt/disk/data /volume rw - ext4 /dev/a rw\n"),
+                                    "/volume"),
             "/mnt/disk/data");
   EXPECT_TRUE(is_under_missing_mount("/data", "/mnt/disk/data"));
   EXPECT_TRUE(is_under_missing_mount("/", "/mnt/disk"));
