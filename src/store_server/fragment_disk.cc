@@ -505,7 +505,7 @@ DiskUsage FragmentDisk::get_usage() const {
           allocated_record_count_,
           damaged_count_,
           health_status && !is_read_only_ && available_bytes >= kMaxRecordSize,
-          change_token_,
+          change_token_ + health_.has_failed(),  // A failure makes list() report every fragment as damaged.
           health_status ? "" : health_status.error().message,
           is_hung,
           has_chunks_without_parity_};

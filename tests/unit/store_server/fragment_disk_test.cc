@@ -231,6 +231,17 @@ TEST_F(FragmentDiskTest, MarkOfDamageIsStoredOnlyOnceThatIsEnabled) {
   EXPECT_TRUE(is_intact(fragment));
 }
 
+// Repair skips its pass unless the token or `is_writable` changes, and a full or draining node is not writable anyway.
+TEST_F(FragmentDiskTest, FailureChangesTheChangeToken) {
+  unwrap(write_fragment({1000, 1}));
+  disk->set_read_only(true);
+  const uint64_t previous_token = disk->get_usage().change_token;
+  std::filesystem::remove(directory / "index");
+  EXPECT_FALSE(disk->check_files());
+  EXPECT_TRUE(disk->list({}).at(0).is_damaged);
+  EXPECT_NE(disk->get_usage().change_token, previous_token);
+}
+
 TEST_F(FragmentDiskTest, RepeatedWriteErrorsFailTheDiskAndItsFragmentsStayReadable) {
   const TestFragment fragment(1000, 1);
   unwrap(write_fragment(fragment));
