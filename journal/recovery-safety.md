@@ -56,3 +56,9 @@ waits for a map or a recovery offer. A bucket's marker already served that purpo
 One order cannot be told from a new cluster: a node with an empty disk, then a mount, and no node with data. The first
 node with data then makes its offer all the same, which stops new mounts and fails `status` and `fsck`. It does so only
 if the new map has a member of its own map, or one node with wrong `meta.endpoints` could block a healthy cluster.
+A filesystem in a bucket has no map to compare, so it ignores offers.
+
+At first the mount that had created the empty filesystem kept answering ENOENT after the offer. Now each mount reads the
+offers every 5 s, and suspends its etcd client while they are at least as many as the nodes that have joined. An exit
+would discard unsynced writes, and could not be undone by emptying the offering node. Suspending at the first offer would
+let one disk from an earlier installation stop every host of a working cluster.

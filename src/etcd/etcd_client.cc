@@ -244,6 +244,7 @@ struct EtcdClient::State {
   Result<TransactionResult> send_to_member(const std::string& endpoint, const Transaction& transaction,
                                            const CallContext& context) {
     for (;;) {
+      TRY(check_availability());
       const TransactionCodec codec(get_generation());
       const std::string body =
           TRY(call_gateway(http, endpoint, "/v3/kv/txn", codec.encode_request(transaction), context));
@@ -267,6 +268,12 @@ struct EtcdClient::State {
     }
   }
 
+  Status check_availability() {
+    const MutexLock lock(mutex);
+    if (availability) return {};
+    return make_error(ErrorCode::kUnavailable, "{}", availability.error().message);
+  }
+
   KnownGeneration get_generation() {
     const MutexLock lock(mutex);
     return known_generation;
@@ -278,6 +285,7 @@ struct EtcdClient::State {
   std::atomic<Duration> last_latency = Duration::zero();
   Mutex mutex;
   KnownGeneration known_generation GUARDED_BY(mutex);
+  Status availability GUARDED_BY(mutex);
 };
 
 EtcdClient::EtcdClient(net::HttpClient& http, EtcdOptions options)
@@ -320,6 +328,11 @@ Status EtcdClient::check_sequence(Sequence sequence, const CallContext& context)
 }
 
 uint64_t EtcdClient::get_format_version() { return state_->get_generation().generation.min_format_version; }
+
+void EtcdClient::set_availability(Status availability) {
+  const MutexLock lock(state_->mutex);
+  state_->availability = std::move(availability);
+}
 
 Sequence EtcdClient::get_sequence_offset() { return state_->get_generation().generation.sequence_offset; }
 

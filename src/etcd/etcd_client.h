@@ -27,6 +27,10 @@ class EtcdClient final : public KeyValueStore {
   Status check_sequence(Sequence sequence, const CallContext& context) override;
   uint64_t get_format_version() override;
 
+  // While `availability` is an error, nothing is sent: a call waits as if etcd were down, and then fails with
+  // kUnavailable and that error's message.
+  void set_availability(Status availability);
+
  private:
   Sequence get_sequence_offset() override;
 

@@ -9,10 +9,12 @@ namespace sparsefs::metadata {
 namespace {
 
 constexpr Duration kPollInterval{200};
+constexpr Duration kMonitorInterval = std::chrono::seconds(5);
 
 struct BindingState {
   bool has_filesystem = false;
   bool has_chunk_store = false;
+  uint64_t joined_node_count = 0;
   uint64_t offer_count = 0;
   std::string first_offering_node;
 };
@@ -20,15 +22,21 @@ struct BindingState {
 Result<BindingState> read_binding_state(etcd::KeyValueStore& etcd, const CallContext& context) {
   etcd::Get first_offer = etcd::make_prefix_get(keys::kRecoveryOffers);
   first_offer.limit = 1;
+  etcd::Get announcements = etcd::make_prefix_get(std::string(keys::kStoreVersions));
+  announcements.count_only = true;
   etcd::Transaction read;
   const auto format = read.add_get({.key = keys::kFormat, .count_only = true});
   const auto placement = read.add_get({.key = keys::kStorePlacement, .count_only = true});
   const auto s3_binding = read.add_get({.key = keys::kS3Binding, .count_only = true});
+  const auto joined_nodes = read.add_get(announcements);
   const auto offers = read.add_get(first_offer);
   const auto result = TRY(etcd.execute(read, context));
   BindingState state{.has_filesystem = result.get_count(format) > 0,
                      .has_chunk_store = result.get_count(placement) + result.get_count(s3_binding) > 0,
+                     .joined_node_count = result.get_count(joined_nodes),
                      .offer_count = result.get_count(offers)};
+  // A filesystem in a bucket is bound by the bucket's marker. An offer is from a node with the wrong meta.endpoints.
+  if (state.has_filesystem && result.get_count(s3_binding) > 0) state.offer_count = 0;
   if (const etcd::KeyValue* offer = result.find_key(offers)) {
     state.first_offering_node = offer->key.substr(std::string_view(keys::kRecoveryOffers).size());
   }
@@ -71,6 +79,24 @@ Status wait_until_mountable(etcd::KeyValueStore& etcd, const CallContext& contex
   return make_error(context.stop_token.stop_requested() ? ErrorCode::kCancelled : ErrorCode::kUnavailable,
                     "etcd holds no filesystem, and no store node has reported within meta.connect_timeout whether the "
                     "cluster is new or needs a metadata restore: start the store nodes");
+}
+
+Status check_filesystem_servable(etcd::KeyValueStore& etcd, const CallContext& context) {
+  const BindingState state = TRY(read_binding_state(etcd, context));
+  return state.offer_count < state.joined_node_count ? Status() : check_no_offers(state);
+}
+
+void monitor_filesystem_binding(etcd::KeyValueStore& etcd, const std::function<void(Status)>& on_change,
+                                const std::stop_token& stop_token) {
+  for (bool is_servable = true; sleep_unless_stopped(is_servable ? kMonitorInterval : kPollInterval, stop_token);) {
+    const Status status =
+        check_filesystem_servable(etcd, {make_deadline(kMonitorInterval), Priority::kCommit, stop_token});
+    if (is_servable ? !has_error_code(status, ErrorCode::kConflict) : !status) continue;
+    is_servable = status.has_value();
+    is_servable ? spdlog::info("the mount serves again")
+                : spdlog::error("the mount is suspended: {}", status.error().message);
+    on_change(status);
+  }
 }
 
 }  // namespace sparsefs::metadata

@@ -18,4 +18,13 @@ Status check_filesystem_not_replaced(etcd::KeyValueStore& etcd, const CallContex
 // can tell which. So this waits until etcd has a filesystem or a chunk store, and includes the checks above.
 Status wait_until_mountable(etcd::KeyValueStore& etcd, const CallContext& context);
 
+// The check for a running mount. Fails with kConflict only if the store nodes that report another filesystem are at
+// least as many as those that have joined this one, so that one old disk does not stop a working cluster.
+Status check_filesystem_servable(etcd::KeyValueStore& etcd, const CallContext& context);
+
+// Repeats check_filesystem_servable() until `stop_token` is stopped, and calls `on_change` when it begins or ceases to
+// fail with kConflict.
+void monitor_filesystem_binding(etcd::KeyValueStore& etcd, const std::function<void(Status)>& on_change,
+                                const std::stop_token& stop_token);
+
 }  // namespace sparsefs::metadata

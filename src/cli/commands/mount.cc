@@ -1,6 +1,7 @@
 #include <fcntl.h>
 
 #include <csignal>
+#include <thread>
 
 #include "base/process.h"
 #include "cli/server_command.h"
@@ -50,6 +51,12 @@ class MountCommand : public ServerCommand {
     const Connection connection = TRY(connect_to_cluster(config, stop_token));
     TRY(metadata::wait_until_mountable(*connection.etcd,
                                        {make_deadline(config.connect_timeout), Priority::kDemandRead, stop_token}));
+    const std::jthread binding_monitor([&](const std::stop_token& monitor_stop_token) {
+      etcd::EtcdClient monitor_etcd(*connection.http, config.etcd);
+      metadata::monitor_filesystem_binding(monitor_etcd,
+                                           std::bind_front(&etcd::EtcdClient::set_availability, connection.etcd.get()),
+                                           monitor_stop_token);
+    });
     store::ReclaimingStore store(*connection.store, *connection.etcd);
     const fuse::MountServices services{config.tls, config.cache, *connection.http, *connection.etcd, store};
     return fuse::run_mount(config.mount, services, on_ready, stop_token);

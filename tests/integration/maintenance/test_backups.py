@@ -198,6 +198,12 @@ def test_mount_that_starts_before_the_store_nodes_creates_no_filesystem(start_cl
     assert_committed(cluster, "model", contents)
 
 
+def get_lookup_error(path):
+    with pytest.raises(OSError) as error:
+        os.stat(path)
+    return error.value.errno
+
+
 def test_emptied_store_node_no_longer_blocks_the_mounts_of_a_new_filesystem(start_cluster):
     cluster = start_cluster(meta=1, stores=2, mounts=1, maintenance=0, config=CONFIG)
     directories = [node["data_dir"] for node in cluster.list_nodes("store")]
@@ -208,6 +214,7 @@ def test_emptied_store_node_no_longer_blocks_the_mounts_of_a_new_filesystem(star
     cluster.restart("store-0", "mount-0")
     with pytest.raises(RuntimeError, match="empty data directory"):
         cluster.restart("store-1")
+    wait_until(lambda: get_lookup_error(cluster.mounts[0] / "absent") == errno.EIO, "the suspension of the mount")
     shutil.rmtree(directories[1])
     cluster.restart("store-1")
     wait_until(lambda: cluster.run_with_config("fsck", check=False).returncode == 0, "the deletion of the offer")
