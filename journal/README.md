@@ -57,6 +57,7 @@ the time of its decision; [the manual](../README.md#documentation) describes it 
 - [Where to encode, and the chunk size](erasure-coding.md)
 - [Placement that moves the minimum of data](placement.md)
 - [What an acknowledged put must survive](put-durability.md)
+- [Puts in a full store](full-store.md)
 - [When may the next node be taken down?](status-census.md)
 - [Chunks that the census cannot see](vanished-chunks.md)
 - [Disks that fail or hang under a running node](disk-failures.md)

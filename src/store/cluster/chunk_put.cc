@@ -38,14 +38,19 @@ Status ChunkPut::run_round(RequestGroup& group) {
   return {};
 }
 
-ErasureScheme ChunkPut::select_scheme(const PlacementMap& map) const {
-  // Stopping at the configured count keeps the cost independent of the size of the cluster.
-  size_t usable_count = 0;
-  for (NodeIndex node = 0; node < map.members().size() && usable_count < configured_layout_.count_fragments(); ++node) {
-    usable_count +=
-        map.members()[node].state == ServerState::kActive && (has_stored_on(node) || client_.health().is_usable(node));
+// Counts the nodes that decide the code. Stopping at `max_count` keeps the cost independent of the size of the cluster.
+size_t ChunkPut::count_code_nodes(const PlacementMap& map, size_t max_count) const {
+  const NodeHealth& health = client_.health();
+  size_t count = 0;
+  for (NodeIndex node = 0; node < map.members().size() && count < max_count; ++node) {
+    count += map.members()[node].state == ServerState::kActive &&
+             (has_stored_on(node) || (excludes_full_nodes_ ? health.is_usable(node) : health.is_working(node)));
   }
-  return select_write_scheme(configured_layout_, usable_count);
+  return count;
+}
+
+ErasureScheme ChunkPut::select_scheme(const PlacementMap& map) const {
+  return select_write_scheme(configured_layout_, count_code_nodes(map, configured_layout_.count_fragments()));
 }
 
 void ChunkPut::encode_fragments(ErasureScheme scheme) {
@@ -172,6 +177,17 @@ bool ChunkPut::is_durable(const RequestGroup& group) const {
          stored_count >= count_required_fragments(layout_, count_reachable_nodes(group));
 }
 
+// Whether the next round would fail too while `full_count` nodes stay full. An unreachable node offers no space.
+bool ChunkPut::lacks_space(const RequestGroup& group, size_t full_count) const {
+  const ChunkLayout next_layout{layout_.chunk, select_scheme(group.map())};
+  if (!excludes_full_nodes_ && next_layout.count_data_fragments() > 1) {
+    return count_code_nodes(group.map(), SIZE_MAX) < full_count + next_layout.count_fragments();
+  }
+  const size_t reachable_count = count_reachable_nodes(group);
+  const ChunkLayout copies{layout_.chunk, {1, layout_.scheme.parity_fragments}};
+  return reachable_count < full_count + count_required_fragments(copies, reachable_count);
+}
+
 Status ChunkPut::describe_failure(const RequestGroup& group) const {
   const size_t active_count = group.map().count_active_nodes();
   std::string reason = std::format("the cluster has {} active store nodes", active_count);
@@ -184,9 +200,7 @@ Status ChunkPut::describe_failure(const RequestGroup& group) const {
     rejected_count += has_error_code(status, ErrorCode::kPermissionDenied);
   }
   ErrorCode code = ErrorCode::kUnavailable;
-  const size_t min_count =
-      count_required_fragments({layout_.chunk, {1, layout_.scheme.parity_fragments}}, active_count);
-  if (full_count > 0 && active_count < full_count + min_count) code = ErrorCode::kNoSpace;
+  if (full_count > 0 && lacks_space(group, full_count)) code = ErrorCode::kNoSpace;
   if (rejected_count > 0 && rejected_count == attempts_.size()) code = ErrorCode::kPermissionDenied;
   return make_error(code, "stored {} of the {} required fragments of chunk {}: {}", count_stored_fragments(),
                     count_required_fragments(layout_, count_reachable_nodes(group)),

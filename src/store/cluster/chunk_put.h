@@ -14,6 +14,8 @@ class ChunkPut {
 
   // Sends the fragments that are still missing. Fails with kUnavailable if another round may succeed.
   Status run_round(RequestGroup& group);
+  // Lets later rounds choose a smaller code because nodes are full. Until then, such a round fails with kNoSpace.
+  void exclude_full_nodes() { excludes_full_nodes_ = true; }
 
  private:
   struct Attempt {
@@ -27,6 +29,7 @@ class ChunkPut {
     SteadyClock::time_point store_time;
   };
 
+  size_t count_code_nodes(const PlacementMap& map, size_t max_count) const;
   ErasureScheme select_scheme(const PlacementMap& map) const;
   void encode_fragments(ErasureScheme scheme);
   void collect_acknowledgements(const RequestGroup& group);
@@ -40,11 +43,13 @@ class ChunkPut {
   size_t count_stored_fragments() const;
   size_t count_reachable_nodes(const RequestGroup& group) const;
   bool is_durable(const RequestGroup& group) const;
+  bool lacks_space(const RequestGroup& group, size_t full_count) const;
   Status describe_failure(const RequestGroup& group) const;
 
   NodeClient& client_;
   const ChunkLayout configured_layout_;
   EncodedChunk& chunk_;
+  bool excludes_full_nodes_ = false;
   ChunkLayout layout_;
   std::vector<Fragment> fragments_;  // By index in `layout_`.
 

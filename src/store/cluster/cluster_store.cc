@@ -93,11 +93,17 @@ Status ClusterStore::put_fragments(const format::ChunkKey& key, EncodedChunk& ch
   std::optional<ChunkPut>
       put;  // Created inside the window, which bounds the memory of parity that is not computed yet.
   net::Backoff backoff;
+  bool excludes_full_nodes = space_survey_.was_uneven(context);
   for (int round = 0;; ++round) {
     Status status = run_round(put_window_, size, round, context, [&](RequestGroup& group) {
       if (!put) put.emplace(client_, layout, chunk);
+      if (excludes_full_nodes) put->exclude_full_nodes();
       return put->run_round(group);
     });
+    if (has_error_code(status, ErrorCode::kNoSpace) && !excludes_full_nodes && layout.count_data_fragments() > 1) {
+      excludes_full_nodes = space_survey_.is_uneven(context);
+      if (excludes_full_nodes) continue;
+    }
     if (!has_error_code(status, ErrorCode::kUnavailable)) return status;
     if (!backoff.wait(context)) return make_expiry_error(context, status.error().message);
   }

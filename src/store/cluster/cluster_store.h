@@ -5,6 +5,7 @@
 #include "store/cluster/cluster_maintenance.h"
 #include "store/cluster/erasure_code.h"
 #include "store/cluster/repair_coordinator.h"
+#include "store/cluster/space_survey.h"
 #include "store/transfer_window.h"
 
 namespace sparsefs::store {
@@ -42,6 +43,7 @@ class ClusterStore final : public StoreBackend {
   std::atomic<ErasureScheme> last_read_scheme_;
   PlacementCache placement_;
   NodeClient client_;
+  SpaceSurvey space_survey_{client_, write_scheme_};
   RepairCoordinator repair_coordinator_;
   TransferWindow put_window_{"put"};
   TransferWindow get_window_{"get"};

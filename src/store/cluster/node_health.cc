@@ -94,10 +94,15 @@ bool NodeHealth::is_silent(NodeIndex node) const {
 }
 
 bool NodeHealth::is_usable(NodeIndex node) const {
+  if (!is_working(node)) return false;
+  MutexLock lock(mutex_);
+  return !nodes_[node].fullness.is_active(clock_.now());
+}
+
+bool NodeHealth::is_working(NodeIndex node) const {
   MutexLock lock(mutex_);
   const Node& state = nodes_[node];
-  return !state.fullness.is_active(clock_.now()) && !state.put_failure.is_active(clock_.now()) &&
-         !is_ping_overdue(state, kUnresponsivePingAllowance);
+  return !state.put_failure.is_active(clock_.now()) && !is_ping_overdue(state, kUnresponsivePingAllowance);
 }
 
 bool NodeHealth::is_ping_overdue(const Node& node, Duration allowance) const {

@@ -42,6 +42,8 @@ class NodeHealth {
   bool is_silent(NodeIndex node) const;
   // False if a put should not wait for the node: it is full, failing puts or unresponsive.
   bool is_usable(NodeIndex node) const;
+  // True if the node is usable, or would be if it had space.
+  bool is_working(NodeIndex node) const;
 
   // The age past which a request of the class is a straggler. `sibling_latency` is that of a request sent with it.
   SteadyClock::duration get_straggler_threshold(const RequestClass& request_class,
