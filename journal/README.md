@@ -12,6 +12,7 @@ the time of its decision; [the manual](../README.md#documentation) describes it 
 - [One kernel inode per base revision](kernel-inodes.md)
 - [Locks between hosts](file-locks.md)
 - [Mappings beside direct writes](page-cache-coherence.md)
+- [Mappings and exits that no request reports](mappings-and-exits.md)
 - [Ending a killed caller's request](killed-callers.md)
 - [Reading /proc about a thread that waits for us](reading-proc.md)
 - [Older kernels](older-kernels.md)
