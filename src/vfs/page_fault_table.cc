@@ -17,7 +17,8 @@ void PageFaultTable::clear_range(ByteRange range) {
 void PageFaultTable::record_writeback(ByteRange range) {
   MutexLock lock(mutex_);
   if (storing_processes_.size() > max_entry_count_) storing_processes_.clear();
-  faults_.visit(range, [&](ByteRange, Fault fault) REQUIRES(mutex_) { storing_processes_.insert(fault.process_id); });
+  faults_.visit(range,
+                [&processes = storing_processes_](ByteRange, Fault fault) { processes.insert(fault.process_id); });
 }
 
 bool PageFaultTable::has_processes() {
