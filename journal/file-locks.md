@@ -85,3 +85,26 @@ but their revisions belong to the old generation, so the holder took itself for 
 The grace period is a holder that sends no heartbeat, so it needs no clock and no new reaper, and 0.2.0 removes it too. A
 nonblocking call waits it out: `EAGAIN` for a file that nobody has locked would fail every `h5py.File`. Reclaiming ignores
 conflicts, since refusing one of two claimants would not stop its job, and a third host should wait for both.
+
+## Lock files that their holder removes
+
+`filelock` 3.29 opens with `O_TRUNC`, locks, starts again if `st_nlink` is 0, and unlinks before it unlocks. Two faults were
+known, and reading the code against that sequence found three more.
+
+- **The link count was cached.** The lock call saw the removal and told neither the inode table nor the kernel. Recording it
+  is not enough: another waiter's open restores the name, and with it a count of 1, and its `fchmod` reply can be older than
+  the unlink. The removal is now permanent while the file is open. Each grant also expires the cached names, for programs
+  that compare `stat` with `fstat`.
+- **A refused waiter's close gave ESTALE**, because its truncation had no file to commit to. Making the truncation of an
+  empty file a no-op would be wrong on a host whose base is behind the head. Treating the file as locally unlinked would
+  discard later writes with no error. So only the one empty commit succeeds.
+- **That commit could go to the next lock file**, erase its contents, and move the kernel inode there, so that another waiter
+  held the lock of the old inode and saw the link count of the new one. An empty commit of a locked file no longer follows
+  the name, and a grant checks that the inode has not moved.
+- **An open could join the removed file**, if another process had opened it and not yet called `flock`. Both then got ESTALE,
+  which `filelock` raises. Just granting the lock would let a program that does not check run beside the holder of the new
+  file, so the mount locks the new file instead, if both are empty.
+- **A holder that renames the file away** left its old name cached for a second.
+
+Nine processes on three mounts then took one `FileLock` 861 times in 50 s, with no error and never two at once (one run each
+of 3.29.0 and 3.29.4). On 0.2.0 the first ESTALE came within a second.

@@ -3,7 +3,11 @@
 namespace sparsefs::vfs {
 
 CommitRouter::CommitRouter(const Environment& environment, InodeTable& inodes, NameLocks& name_locks)
-    : options_(environment.options), session_(environment.services.session), inodes_(inodes), name_locks_(name_locks) {}
+    : options_(environment.options),
+      directory_tree_(environment.services.directory_tree),
+      session_(environment.services.session),
+      inodes_(inodes),
+      name_locks_(name_locks) {}
 
 overlay::CommitFunction CommitRouter::make_commit_function(const KernelInodePointer& node) {
   return [this, weak_node = std::weak_ptr(node)](metadata::CommitRequest& request, const CallContext& context) {
@@ -23,8 +27,18 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
     const InodeState::Open open = inodes_.get_state(*node).open;
     request.lock_key = open.lock_key;
     if (open.file) request.mtime = open.file->get_state().mtime;
+    // The truncation of a lock file must not reach the next holder's file.
+    const bool is_empty = request.revision.size == 0;
+    if (is_empty && open.has_lock_requests) request.fallback_name = {};
     auto result = session_.commit(request, context);
     inodes_.record_commit(node, request, result);
+    if (!is_empty || !has_error_code(result, ErrorCode::kStale)) return result;
+    // It succeeds if another host has removed the file, because it has no byte to lose.
+    const Inode base = inodes_.get_inode(*node);
+    if ((open.has_lock_requests || base.head.revision.size == 0) &&
+        has_error_code(directory_tree_.get_inode(base.id, context), ErrorCode::kNotFound)) {
+      return metadata::CommitResult{base.id, base.head.sequence};
+    }
     return result;
   }
   return make_error(ErrorCode::kUnavailable, "no commit within io_timeout = {}", options_.io_timeout);

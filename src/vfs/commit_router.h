@@ -18,6 +18,7 @@ class CommitRouter {
                                              const CallContext& context);
 
   const Options& options_;
+  metadata::Namespace& directory_tree_;
   metadata::Session& session_;
   InodeTable& inodes_;
   NameLocks& name_locks_;

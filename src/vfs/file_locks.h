@@ -70,6 +70,8 @@ class FileLocks {
     std::optional<FileLock> local_conflict;  // Of the last try; absent if another host was in the way.
   };
 
+  // That of the node, or of the replacement that an empty, removed file has hidden from an open.
+  InodeId get_locked_inode_number(KernelInode& node);
   LockedFilePointer find_file(KernelInode& node) EXCLUDES(mutex_);
   LockedFilePointer get_or_add_file(const KernelInodePointer& node) EXCLUDES(mutex_);
   void remove_if_unused(LockedFilePointer file) EXCLUDES(mutex_);

@@ -60,7 +60,7 @@ Result<OpenedNode> FileOpener::open_created_node(const KernelInodePointer& node,
   opened.pending_open.try_join_generation(std::nullopt, is_open_for_writing(open_flags));
   const bool is_pinned = created.pin && created.inode.id == inodes_.get_inode(*node).id;
   if (!is_pinned || !inodes_.open_node(node, created, {}, create_file_)) TRY(open_head(node, make_context(caller)));
-  inodes_.record_open(*node, name, get_name_use(open_flags), /*is_removed=*/false);
+  inodes_.record_open(*node, name, get_name_use(open_flags), /*replacement_id=*/std::nullopt);
   return opened;
 }
 
@@ -128,7 +128,7 @@ Result<OpenedNode> FileOpener::open_by_path(const KernelInodePointer& node, Cach
     return make_error(ErrorCode::kStale, "the file was replaced, and can only be read");
   }
   inodes_.record_open(*node, lookup ? std::optional(lookup->name) : std::nullopt, get_name_use(open_flags),
-                      lookup && lookup->is_removed);
+                      lookup && lookup->is_removed ? std::optional(lookup->replacement_id) : std::nullopt);
   return opened;
 }
 

@@ -40,6 +40,7 @@ struct stat make_attributes(const KernelInode& node, const InodeState& state, bo
   attributes.st_nlink = node.is_virtual() ? 1 : inode.link_count;
   // A file that another host removed keeps its name here; the kernel would refuse to link or rename it otherwise.
   if (has_open_name) attributes.st_nlink = std::max<nlink_t>(attributes.st_nlink, 1);
+  if (state.open.is_locked_after_removal) attributes.st_nlink = 0;
   attributes.st_uid = inode.uid;
   attributes.st_gid = inode.gid;
   attributes.st_rdev = inode.device;

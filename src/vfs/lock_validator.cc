@@ -17,31 +17,48 @@ LockValidator::LockValidator(const Environment& environment, InodeTable& inodes,
       contexts_(environment.contexts),
       clock_(environment.services.clock),
       directory_tree_(environment.services.directory_tree),
+      kernel_cache_(environment.services.kernel_cache),
       inodes_(inodes),
       name_locks_(name_locks),
       opener_(opener) {}
 
-Status LockValidator::validate_base(const KernelInodePointer& node, const Caller& caller) {
+Status LockValidator::validate_base(const KernelInodePointer& node, InodeId locked_id, const Caller& caller) {
   const CallContext context = contexts_.make_caller_context(caller.stop_token);
   // Otherwise a commit of this host that has applied, but is not recorded yet, would look like another host's.
   auto name_lock = TRY(name_locks_.lock_name(inodes_.get_commit_name(*node), context));
   const InodeState state = inodes_.get_state(*node);
+  const auto fetch_time = clock_.now();
   const Result<Inode> current = directory_tree_.get_inode(state.inode.id, context);
   name_lock.unlock();
+  if (current && current->id != locked_id) {
+    return make_error(ErrorCode::kStale, "a commit has moved the file from the locked inode {} to inode {}", locked_id,
+                      current->id);
+  }
 
   Status status = current.transform([](const Inode&) {});
   if (current && current->head.get_order() > state.inode.head.get_order() &&
       current->head.revision != state.inode.head.revision) {
     status = move_to_head(node, caller);
   }
-  if (!has_error_code(status, ErrorCode::kNotFound)) return status;
-  if (state.open.was_opened_after_removal) {
-    return make_error(ErrorCode::kStale, "inode {} was removed before it was opened", state.inode.id);
-  }
-  // The lock on a removed file is granted, as on a local disk. But it does not cover the file that now has the name,
-  // so no commit may go there, and a program that checks the name again must find that file.
-  inodes_.unbind_node(*node);
+  const bool is_removed = has_error_code(status, ErrorCode::kNotFound);
+  TRY(is_removed ? check_replacement(state, context) : status);
+  // The lock on a removed file is granted, as on a local disk. But no commit may go to the file that now has the name,
+  // and a program that checks the name or the link count again must notice the removal.
+  inodes_.record_lock_grant(*node, is_removed ? std::nullopt : std::optional(*current), fetch_time);
+  kernel_cache_.invalidate_attributes(*node);
   return {};
+}
+
+// On a local disk, an open after the removal would have found the replacement. If both files are empty, it is enough
+// that FileLocks has locked that one.
+Status LockValidator::check_replacement(const InodeState& state, const CallContext& context) {
+  const InodeState::Open& open = state.open;
+  if (!open.replacement_id) return {};
+  if (*open.replacement_id != 0 && open.file->get_state().size == 0) {
+    const Result<Inode> replacement = directory_tree_.get_inode(*open.replacement_id, context);
+    if (has_error_code(replacement, ErrorCode::kNotFound) || TRY(replacement).head.revision.size == 0) return {};
+  }
+  return make_error(ErrorCode::kStale, "inode {} was removed before it was opened", state.inode.id);
 }
 
 // A commit holds the name's mutex from before it reads the key.

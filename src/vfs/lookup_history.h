@@ -21,6 +21,7 @@ class LookupHistory {
     bool may_be_rename_source = false;
     bool is_removed = false;      // The name led to the node only because the node is open.
     bool is_name_unused = false;  // And nothing has the name in the metadata.
+    InodeId replacement_id = 0;   // Otherwise, the file that has it.
     // Pinned by the lookup of a repeated open, which must succeed even if the file is removed before its OPEN.
     std::optional<metadata::PinnedInode> pinned_head;
   };
