@@ -83,3 +83,9 @@ and the comparison with the base, are callbacks, and the tables assert when they
 
 A death's commit used to be decided first, and its cut taken later at a barrier. A restarted job could write in between,
 and have its first delta published. The decision is now made at the cut.
+
+An independent reading against the rules found that, and a silent loss: the commit that continued a killed process's close
+began a new flush with the old cut. Its success then marked later writes as committed, and a discard dropped them without
+revoking their handle. It now keeps the epoch of the close.
+The model test also showed, in 1% of its seeds, that a request to discard was withdrawn when its one second ran out, so an
+open joined the changes of a failed close. The request now stands, and the open waits.

@@ -40,9 +40,10 @@ void FileTasks::wait_until_idle(Deadline deadline) {
   }
 }
 
-void FileTasks::wait_for_resolutions(Deadline deadline) {
+void FileTasks::wait_for_resolutions(const CallContext& context) {
   MutexLock lock(mutex_);
-  while (resolution_count_ > 0 && task_ended_.wait_until(mutex_, deadline)) {
+  while (resolution_count_ > 0 && !context.is_expired()) {
+    task_ended_.wait_until(mutex_, context.with_timeout(kStopPollInterval).deadline);
   }
 }
 

@@ -5,6 +5,9 @@
 
 namespace sparsefs::vfs {
 
+// How often a wait on a condition variable checks its stop token.
+inline constexpr Duration kStopPollInterval{100};
+
 // The background tasks of one open file. Each holds a reference to the file in InodeTable. Thread-safe.
 class FileTasks {
  public:
@@ -17,7 +20,7 @@ class FileTasks {
   // Calls `callback` at once if no task is running, and otherwise on the thread of the last one, with no lock held.
   void run_when_idle(std::function<void()> callback) EXCLUDES(mutex_);
   void wait_until_idle(Deadline deadline) EXCLUDES(mutex_);
-  void wait_for_resolutions(Deadline deadline) EXCLUDES(mutex_);
+  void wait_for_resolutions(const CallContext& context) EXCLUDES(mutex_);
 
  private:
   ThreadPool& pool_;

@@ -45,9 +45,14 @@ std::string FlushIo::describe_file() const {
 bool FlushIo::is_base_synced() const {
   const Inode base = inodes_.get_inode(node_);
   if (base.head.is_synced) return true;
-  const Result<Inode> current = services_.directory_tree.get_inode(base.id, environment_.contexts.make_context());
+  const CallContext context = environment_.contexts.make_context();
+  const Result<Inode> current = services_.directory_tree.get_inode(base.id, context);
   if (!current) return current.error().code != ErrorCode::kNotFound;
-  return current->head.sequence == base.head.sequence && current->head.is_synced;
+  if (current->head.sequence == base.head.sequence) return current->head.is_synced;
+  const auto history = services_.directory_tree.list_history(base.id, context);
+  return !history || std::ranges::any_of(*history, [&](const metadata::HistoryEntry& entry) {
+    return entry.head.sequence == base.head.sequence && entry.head.is_synced;
+  });
 }
 
 }  // namespace sparsefs::vfs

@@ -104,6 +104,7 @@ Result<metadata::CommitResult> MemorySession::apply_commit(const metadata::Commi
     if (file.heads.size() > kept_head_count) file.heads.erase(file.heads.begin());
     file.mtime = request.mtime;
     pin.head = head;
+    pin.set_state({.head = head});
     pin.unconfirmed_commit_id = request.commit_id;
     for (const auto& upload_pin : request.upload_pins) upload_pins_.erase(upload_pin->get_upload_id());
   }
@@ -167,6 +168,7 @@ std::shared_ptr<MemorySession::RevisionPin> MemorySession::add_pin(metadata::Ino
   auto pin = std::make_shared<RevisionPin>();
   pin->inode_id = id;
   pin->head = head;
+  pin->set_state({.head = head});
   pin->registration = registration_;
   revision_pins_.push_back(pin);
   return pin;

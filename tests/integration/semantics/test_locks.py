@@ -16,6 +16,7 @@ import pytest
 from harness.processes import wait_until
 from support.file_model import BackgroundCall, Mapping, assert_same_bytes, expect_errno
 from support.interceptors import use_intercepted_mount
+from support.jobs import sync_path
 from support.live_mounts import SHORT_TIMEOUT_CONFIG
 
 DEAD_HOST_SECONDS = 30
@@ -318,6 +319,7 @@ def write_under_lock(connection, path, set_lock, *range_arguments):
 )
 def test_killed_holder_releases_its_lock_and_commits_only_under_a_byte_range(testbed, lock_arguments, is_committed):
     base = testbed.publish_file(size=1000)
+    sync_path(testbed.remote / "model")
     child = testbed.start_process(write_under_lock, testbed.local / "model", *lock_arguments)
     assert child.receive_message() == "written"
     file = testbed.open_file(testbed.remote / "model", expected=b"unsynced" + base[8:] if is_committed else base)

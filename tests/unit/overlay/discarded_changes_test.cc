@@ -138,6 +138,18 @@ TEST_F(DiscardedChangesTest, FileDoesNotBuildOnABaseThatADiscardedCommitHasLost)
   EXPECT_EQ(get_history(), (std::vector{base, changed}));
 }
 
+TEST_F(DiscardedChangesTest, BackgroundCommitOnAnEmptyBaseDoesNotReplaceADiscardedCommit) {
+  const auto commit_in_background = [&] {
+    return file->commit_cut(file->take_cut(), metadata::CommitKind::kBackground, {});
+  };
+  ASSERT_TRUE(file->truncate(0).and_then(commit_in_background));
+  write(0, generate_bytes(10));
+  fail_flush_with_lost_reply();
+  discard_changes();
+  write(0, generate_bytes(10));
+  EXPECT_TRUE(has_error_code(commit_in_background(), ErrorCode::kStale));
+}
+
 TEST_F(DiscardedChangesTest, DiscardClearsTheErrorOfFencedUploads) {
   write(0, generate_bytes(10));
   file->take_cut();

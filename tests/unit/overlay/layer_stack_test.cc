@@ -24,10 +24,10 @@ class LayerStackTest : public testing::Test {
     while (const auto fold = stack.begin_final_fold()) stack.replace_trees({{{.size = fold->size}, fold->pins}});
   }
 
-  void begin_commit() {
+  void begin_commit(metadata::CommitKind kind = metadata::CommitKind::kClose) {
     fold_oldest_epoch();
-    stack.set_pending_commit(
-        std::make_shared<PendingCommit>(metadata::CommitRequest{.revision = stack.get_trees()->front().revision}));
+    stack.set_pending_commit(std::make_shared<PendingCommit>(
+        metadata::CommitRequest{.revision = stack.get_trees()->front().revision, .kind = kind}));
   }
 
   // Uploads everything before a cut, whose flush then fails.
@@ -165,6 +165,17 @@ TEST_F(LayerStackTest, BytesOfAPendingCommitCountAsCommitted) {
   EXPECT_FALSE(stack.overwrites_committed_bytes());
   write({kBaseSize + 9, 1});
   EXPECT_TRUE(stack.overwrites_committed_bytes());
+  EXPECT_FALSE(stack.overwrites_pending_sync());
+}
+
+TEST_F(LayerStackTest, OnlyLaterChangesOverwriteThePendingCommitOfAnFsync) {
+  write({0, 10});
+  drop_uploaded_cut();
+  begin_commit(metadata::CommitKind::kSync);
+  write({kBaseSize, 10});
+  EXPECT_FALSE(stack.overwrites_pending_sync());
+  write({kBaseSize - 1, 1});
+  EXPECT_TRUE(stack.overwrites_pending_sync());
 }
 
 }  // namespace

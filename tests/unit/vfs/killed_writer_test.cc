@@ -1,3 +1,5 @@
+#include <future>
+
 #include "vfs/file_committer_fixture.h"
 
 namespace sparsefs::vfs {
@@ -22,6 +24,16 @@ class KilledWriterTest : public FileCommitterTest {
     const ProcessId writer = host.start_process();
     open_and_write(writer, 0, "K");
     kill_process(writer);
+  }
+
+  // Closes as a process that is killed during the call.
+  void cancel_close(ProcessId process, const FileHandlePointer& handle) {
+    std::stop_source stop_source;
+    stop_source.request_stop();
+    Caller caller = host.make_caller(process);
+    caller.stop_token = stop_source.get_token();
+    host.get_processes().update_process(process, [](auto& state) { state.descriptors.clear(); });
+    EXPECT_FALSE(host.get_filesystem().close_descriptor(*handle, caller));
   }
 
   Status sync_new_handle(ProcessId process) {
@@ -50,6 +62,38 @@ TEST_F(KilledWriterTest, RewriteIsProtectedOnlyOnASyncedBase) {
     EXPECT_EQ(read_head(), is_synced ? "base" : "half");
     EXPECT_EQ(sync_new_handle(host.start_process()).has_value(), !is_synced);
   }
+}
+
+TEST_F(KilledWriterTest, SyncedBaseIsProtectedAfterTheHeadHasMoved) {
+  const ProcessId survivor = host.start_process();
+  const FileHandlePointer handle = open_and_write(survivor, 4, "tail");
+  sync_base();
+  publish_text("newer");
+  const ProcessId victim = host.fork_process(survivor);
+  ASSERT_TRUE(host.write_text(victim, handle, 0, "K"));
+  kill_process(victim);
+  EXPECT_FALSE(host.close_descriptor(survivor, handle));
+  EXPECT_EQ(read_head(), "newer");
+}
+
+TEST_F(KilledWriterTest, ExitThatClosesAnIdleHandleFirstStillCommits) {
+  const ProcessId parent = host.start_process();
+  unwrap(host.open_file(parent, name, O_RDWR));
+  const FileHandlePointer handle = unwrap(host.open_file(parent, name, O_RDWR));
+  ASSERT_TRUE(host.write_text(host.fork_process(parent), handle, 0, "B"));
+  host.end_process(parent, ProcessPhase::kExiting);
+  EXPECT_EQ(read_head(), "Base");
+}
+
+TEST_F(KilledWriterTest, OpenWaitsForAPostponedDiscard) {
+  const ProcessId writer = host.start_process();
+  const FileHandlePointer handle = open_and_write(writer, 0, "B");
+  std::optional writeback(unwrap(host.get_filesystem().get_committer().begin_writeback(*handle)));
+  EXPECT_FALSE(fail_close(writer, handle));
+  auto text = std::async(std::launch::async, [&] { return read_new_open(host); });
+  EXPECT_EQ(text.wait_for(Duration(50)), std::future_status::timeout);
+  writeback.reset();
+  EXPECT_EQ(text.get(), "base");
 }
 
 TEST_F(KilledWriterTest, TruncationThatRemovesNothingKeepsTheProtection) {
@@ -121,6 +165,49 @@ TEST_F(KilledWriterTest, CommitBecomesADraftIfTheHeadHasMoved) {
   EXPECT_EQ(count_revisions(/*was_head=*/false), 1);
 }
 
+TEST_F(KilledWriterTest, CommitThatOutlivesItsCloseCoversNoLaterWrite) {
+  const ProcessId closer = host.start_process();
+  const ProcessId writer = host.start_process();
+  const FileHandlePointer handle = unwrap(host.open_file(writer, name, O_RDWR));
+  store.stalls_puts = true;
+  const FileHandlePointer closed_handle = open_and_write(closer, 0, "B");
+  host.get_kernel().on_barrier = [&](bool has_passed) {
+    EXPECT_TRUE(!has_passed || host.write_text(writer, handle, 1, "A"));
+  };
+  cancel_close(closer, closed_handle);
+  store.stalls_puts = false;
+  EXPECT_EQ(read_head(), "Base");
+  host.get_kernel().on_barrier = nullptr;
+  const ProcessId other = host.start_process();
+  EXPECT_FALSE(fail_close(other, open_and_write(other, 2, "S")));
+  EXPECT_TRUE(host.close_descriptor(writer, handle));
+  EXPECT_EQ(read_head(), "BASe");
+}
+
+TEST_F(KilledWriterTest, CloseThatIsCancelledDuringAClassificationCommits) {
+  const ProcessId closer = host.start_process();
+  ASSERT_TRUE(host.close_descriptor(closer, open_and_write(closer, 6, "!")));  // Leaves a hole.
+  const FileHandlePointer handle = open_and_write(closer, 5, "2");
+  const ProcessId victim = host.start_process();
+  open_and_write(victim, 3, "e1");
+  store.stalls_gets = true;
+  auto death = std::async(std::launch::async, [&] { host.end_process(victim, ProcessPhase::kKilled); });
+  wait_until([&] { return host.get_filesystem().get_committer().has_failed_changes(*handle); });
+  cancel_close(closer, handle);
+  store.stalls_gets = false;
+  death.get();
+  EXPECT_EQ(read_head(), "base12!");
+}
+
+TEST_F(KilledWriterTest, StopCommitsATrimmedLogBesideAnIdleHandle) {
+  sync_base();
+  const ProcessId logger = host.start_process();
+  unwrap(host.open_file(host.start_process(), name, O_RDWR));
+  ASSERT_TRUE(host.write_text(logger, unwrap(host.open_file(logger, name, O_WRONLY | O_APPEND | O_TRUNC)), 0, "log"));
+  ASSERT_TRUE(host.get_filesystem().shut_down(/*is_connected=*/true));
+  EXPECT_EQ(read_head(), "log");
+}
+
 TEST_F(KilledWriterTest, DraftIsInTheHistoryWhenTheOpenReturns) {
   const ProcessId writer = host.start_process();
   open_and_write(writer, 0, "K");
@@ -177,6 +264,17 @@ TEST_F(KilledWriterTest, ExitOfASurvivorLeavesTheErrorToTheNextCaller) {
   EXPECT_EQ(read_head(), "base");
   EXPECT_FALSE(rename_file(host.start_process()));
   EXPECT_TRUE(rename_file(host.start_process()));
+}
+
+TEST_F(KilledWriterTest, ExitDoesNotTakeTheErrorOfAnotherSurvivor) {
+  const ProcessId parent = host.start_process();
+  const ProcessId sibling = host.start_process();
+  kill_new_writer();
+  const FileHandlePointer handle = open_and_write(parent, 3, "!");
+  open_and_write(sibling, 2, "S");
+  host.end_process(sibling, ProcessPhase::kExiting);
+  EXPECT_FALSE(host.sync_file(parent, handle));
+  EXPECT_TRUE(host.sync_file(parent, handle));
 }
 
 TEST_F(KilledWriterTest, RestartedJobNeitherGetsNorClearsTheError) {
