@@ -5,7 +5,7 @@
 #include "base/call_context.h"
 #include "base/metrics.h"
 #include "base/mutex.h"
-#include "store/window_policy.h"
+#include "store/policy/window_policy.h"
 
 namespace sparsefs::store {
 

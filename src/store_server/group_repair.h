@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/thread_pool.h"
-#include "store/cluster/repair_plan.h"
 #include "store/cluster/request_group.h"
+#include "store/policy/repair_plan.h"
 #include "store_server/repair_pacer.h"
 
 namespace sparsefs::store_server {

@@ -2,8 +2,8 @@
 
 // Asks store nodes which fragments they hold, and whether those are intact.
 
-#include "store/cluster/repair_plan.h"
 #include "store/cluster/request_group.h"
+#include "store/policy/repair_plan.h"
 
 namespace sparsefs::store {
 

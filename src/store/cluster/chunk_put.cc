@@ -1,7 +1,7 @@
 #include "store/cluster/chunk_put.h"
 
 #include "store/cluster/chunk_check.h"
-#include "store/cluster/put_policy.h"
+#include "store/policy/put_policy.h"
 #include "store/store_metrics.h"
 
 namespace sparsefs::store {

@@ -4,7 +4,7 @@
 
 #include "base/timed_mutex.h"
 #include "etcd/key_value_store.h"
-#include "store/cluster/placement.h"
+#include "store/policy/placement.h"
 
 namespace sparsefs::store {
 

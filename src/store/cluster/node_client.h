@@ -1,7 +1,7 @@
 #pragma once
 
 #include "store/cluster/membership.h"
-#include "store/cluster/request_policy.h"
+#include "store/policy/request_policy.h"
 
 namespace sparsefs::store {
 

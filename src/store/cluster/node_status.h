@@ -1,7 +1,7 @@
 #pragma once
 
 #include "etcd/etcd_client.h"
-#include "store/cluster/placement.h"
+#include "store/policy/placement.h"
 
 namespace sparsefs::store {
 

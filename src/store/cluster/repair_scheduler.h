@@ -4,7 +4,7 @@
 #include <set>
 
 #include "base/clock.h"
-#include "store/cluster/placement.h"
+#include "store/policy/placement.h"
 
 namespace sparsefs::store {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "store/cluster/placement.h"
+#include "store/policy/placement.h"
 #include "store/store_maintenance.h"
 
 namespace sparsefs::store {

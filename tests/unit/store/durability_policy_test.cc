@@ -3,9 +3,9 @@
 #include <random>
 
 #include "store/cluster/census.h"
-#include "store/cluster/put_policy.h"
-#include "store/cluster/repair_plan.h"
 #include "store/cluster/repair_scheduler.h"
+#include "store/policy/put_policy.h"
+#include "store/policy/repair_plan.h"
 #include "support/manual_clock.h"
 
 namespace sparsefs::store {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "store/cluster/node_health.h"
+#include "store/policy/node_health.h"
 #include "store/transfer_window.h"
 #include "support/manual_clock.h"
 

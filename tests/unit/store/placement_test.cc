@@ -1,11 +1,11 @@
-#include "store/cluster/placement.h"
+#include "store/policy/placement.h"
 
 #include <gtest/gtest.h>
 
 #include <random>
 #include <set>
 
-#include "store/cluster/repair_plan.h"
+#include "store/policy/repair_plan.h"
 
 namespace sparsefs::store {
 namespace {

@@ -1,7 +1,7 @@
 // Chunks that have vanished, or that depend on one rack.
 
 #include "store/cluster/chunk_finder.h"
-#include "store/cluster/repair_plan.h"
+#include "store/policy/repair_plan.h"
 #include "store_server/cluster_fixture.h"
 
 namespace sparsefs::store_server {

@@ -1,4 +1,4 @@
-#include "store/window_policy.h"
+#include "store/policy/window_policy.h"
 
 #include <algorithm>
 

@@ -3,8 +3,8 @@
 #include <deque>
 
 #include "net/retry.h"
-#include "store/cluster/node_health.h"
 #include "store/cluster/protocol.h"
+#include "store/policy/node_health.h"
 
 namespace sparsefs::store {
 

@@ -6,7 +6,7 @@
 #include "base/call_context.h"
 #include "base/clock.h"
 #include "base/mutex.h"
-#include "store/cluster/placement.h"
+#include "store/policy/placement.h"
 
 namespace sparsefs::store {
 

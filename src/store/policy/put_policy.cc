@@ -1,4 +1,4 @@
-#include "store/cluster/put_policy.h"
+#include "store/policy/put_policy.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "store/cluster/repair_plan.h"
+#include "store/policy/repair_plan.h"
 
 #include <bitset>
 #include <ranges>

@@ -1,4 +1,4 @@
-#include "store/cluster/placement.h"
+#include "store/policy/placement.h"
 
 #include <xxhash.h>
 

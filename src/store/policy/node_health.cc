@@ -1,4 +1,4 @@
-#include "store/cluster/node_health.h"
+#include "store/policy/node_health.h"
 
 #include <cmath>
 

@@ -1,4 +1,4 @@
-#include "store/cluster/request_policy.h"
+#include "store/policy/request_policy.h"
 
 namespace sparsefs::store {
 namespace {
