@@ -24,10 +24,10 @@ The first seven were built in a prototype, and run on Linux 7.3 against real too
 
 | Rule | Counterexample |
 |---|---|
-| Protect only synced bases | A killed delta cycle on a `cp` of a sparse file is published, at its full size, and loads |
-| Also any unsynced base that has data | A preallocated download loses its second killed run. So the bytes are compared, if the base has a hole |
-| Also a change of size | Three killed h5py runs keep 100 of 300 rows. It is simpler, and passed the history checker |
-| Also a truncation to 0, except where another process goes on writing, as in `job.sh > log` | A killed job's log is lost. Without this rule a killed `torch.save` is published, which failed 3 of the prototype's 12 basic cases |
+| Do not protect an unsynced sparse base | A killed delta cycle on a `cp` of a sparse file is published, at its full size, and loads |
+| Protect it if it has any data | A preallocated download loses its second killed run. So the bytes are compared, if the base has a hole |
+| Protect an unsynced base from a change of size too | Three killed h5py runs keep 100 of 300 rows. It is simpler, and passed the history checker |
+| Protect it from a truncation to 0, except where another process goes on writing, as in `job.sh > log` | A killed job's log is lost. Without this rule a killed `torch.save` is published, which failed 3 of the prototype's 12 basic cases |
 | Ignore `flock` on an unsynced base | h5py appends within an allocated chunk at an unchanged size, and loses those rows |
 | Every open discards abandoned changes | A survivor that reopened the file lost its own writes, and its close committed without them |
 | Commit at once after every harmless death | It published a living writer's unfinished changes |
@@ -54,7 +54,7 @@ A killed writer cannot be told, so the file's next flush on that host is.
 The prototype had rejected the last rule, because long-lived clients got 41 `fsync` errors for 108 killed writers in a
 recorded history. That is its price: such a client cannot be told from a pool's parent, and a retry succeeds.
 
-- `/proc/PID/stat` gives start times in ticks of 10 ms, and a fork right after `wait` is usually in the tick of the death.
+- `/proc/PID/stat` gives start times in ticks of 10 ms, and a fork right after `wait` can be in the tick of the death.
   Holding the killed process until the next tick would work. Comparing the process ID with the last one that was allocated
   at the death, from `/proc/loadavg`, needs no wait.
 - A FLUSH cannot read `stat`, because it may come from an exec, which holds that file's lock. So a process is classified at

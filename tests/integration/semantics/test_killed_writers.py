@@ -8,7 +8,7 @@ import sys
 import pytest
 
 from harness.processes import wait_until
-from support.file_model import FILE_SIZE, MIB, expect_errno
+from support.file_model import FILE_SIZE, MIB
 from support.jobs import WRITE_DELTA, Job, apply_delta, assert_unpublished, publish_synced_file, sync_path
 
 OPEN_FILE = "fd = os.open(path, os.O_RDWR)"
@@ -123,7 +123,7 @@ def test_first_sync_or_rename_after_a_discard_fails(testbed, command):
 
 
 def test_job_that_is_restarted_at_once_gets_no_error(testbed):
-    """A fork right after the death mostly has the same start time in /proc, whose resolution is 10 ms."""
+    """A fork right after the death can be in the same tick of /proc, whose resolution is 10 ms."""
     base = testbed.publish_file()
     supervisor = Job(testbed)
     restart_job = f"""
