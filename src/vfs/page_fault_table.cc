@@ -17,8 +17,9 @@ void PageFaultTable::clear_range(ByteRange range) {
 void PageFaultTable::record_writeback(ByteRange range) {
   MutexLock lock(mutex_);
   if (storing_processes_.size() > max_entry_count_) storing_processes_.clear();
-  faults_.visit(range,
-                [&processes = storing_processes_](ByteRange, Fault fault) { processes.insert(fault.process_id); });
+  std::set<uint32_t> processes;
+  faults_.visit(range, [&](ByteRange, Fault fault) { processes.insert(fault.process_id); });
+  storing_processes_.merge(processes);
 }
 
 bool PageFaultTable::has_processes() {
