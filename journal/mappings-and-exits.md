@@ -77,8 +77,12 @@ every inheritor's close while stores are pending would let any subprocess publis
 The request that fills a page does name the faulting thread, and each `mmap` of a direct handle drops the file's pages.
 So a page that is written back is attributed to the process that last faulted on it, which is then a writer. That misses
 a child whose pages were all read by others, and includes one that only loaded from a page that its parent then stored
-to. Because of the second error, the attribution is not used at a death: a pool of readers ends by `SIGTERM`, which would
-turn its parent's stores into a draft.
+to.
+
+Because of the second error, the first version ignored the attribution at a death: a pool of readers ends by `SIGTERM`,
+which would abandon its parent's stores. That was the wrong choice. In a stress test, ranks that forked from one mapping
+then always published a killed rank's half, with no error. A false death keeps a whole head, gives `EIO`, a draft and an
+alert, and costs nothing if the parent calls `msync`.
 
 ## What stays
 

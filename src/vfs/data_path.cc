@@ -264,14 +264,13 @@ bool DataPath::is_revoked_writeback(FileHandle& handle) {
   });
 }
 
-// The attribution can mistake a reader for a writer, so a death is not reported: it would discard the stores of others.
 Status DataPath::record_own_stores(FileHandle& handle, const Caller& closer) {
   PageFaultTable& faults = handle.get_node()->get_page_faults();
   if (!handle.is_mappable() || !faults.has_processes()) return {};
   const ProcessStatus process = processes_.get_process_status(closer.thread_id);
   const bool has_stored = faults.take_stores(process.id);
   if (process.phase != ProcessPhase::kRunning) faults.remove_process(process.id);
-  if (!has_stored || process.phase == ProcessPhase::kKilled || !handle.get_file()->get_state().is_dirty) return {};
+  if (!has_stored || !handle.get_file()->get_state().is_dirty) return {};
   return committer_.begin_change(handle, closer);
 }
 

@@ -119,13 +119,14 @@ def run_parent_of_mapper(connection, path, ending):
         Mapping(descriptor, PAGE_SIZE).store(0, b"child")
         if ending == "close":
             os.close(descriptor)
+        if ending in ("close", "kill"):
             os.kill(os.getpid(), signal.SIGKILL)
         if ending == "exec":
             os.execvp("true", ["true"])
         os._exit(0)
     os.waitpid(child_id, 0)
     connection.send("the child has ended")
-    signal.pause()
+    connection.recv()
 
 
 @pytest.mark.parametrize("ending", ["close", "exec", "exit"])
@@ -133,6 +134,15 @@ def test_child_that_only_stored_to_a_mapping_commits(testbed, ending):
     base = publish_synced_file(testbed)
     testbed.start_process(run_parent_of_mapper, testbed.local / "model", ending).receive_message()
     testbed.assert_history(base, b"child" + base[5:])
+
+
+def test_killed_child_that_stored_to_a_mapping_leaves_a_draft(testbed):
+    base = publish_synced_file(testbed)
+    parent = testbed.start_process(run_parent_of_mapper, testbed.local / "model", "kill")
+    parent.receive_message()
+    parent.connection.send("exit")
+    assert parent.wait_for_exit() == 0
+    testbed.assert_draft(base, b"child" + base[5:])
 
 
 def run_job_with_writer_thread(connection, path, call, ending):

@@ -92,12 +92,14 @@ TEST_F(InheritedMappingTest, ChildThatOnlyLoadedCommitsNothing) {
   EXPECT_EQ(read_head(), "base");
 }
 
-TEST_F(InheritedMappingTest, DeathOfAChildThatFaultedDiscardsNothing) {
+TEST_F(InheritedMappingTest, OnlyASyncCommitsAfterTheDeathOfTheChildThatStored) {
   read_page(child);
   ASSERT_TRUE(host.store_text(handle, 0, "BA"));
   host.end_process(child, ProcessPhase::kKilled);
+  host.duplicate_descriptor(parent, handle);
+  ASSERT_FALSE(host.close_descriptor(parent, handle));
   EXPECT_EQ(read_head(), "base");
-  ASSERT_TRUE(host.close_descriptor(parent, handle));
+  ASSERT_TRUE(host.sync_file(parent, handle));
   EXPECT_EQ(read_head(), "BAse");
 }
 
