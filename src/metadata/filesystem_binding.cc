@@ -88,7 +88,9 @@ Status check_filesystem_servable(etcd::KeyValueStore& etcd, const CallContext& c
 
 void monitor_filesystem_binding(etcd::KeyValueStore& etcd, const std::function<void(Status)>& on_change,
                                 const std::stop_token& stop_token) {
-  for (bool is_servable = true; sleep_unless_stopped(is_servable ? kMonitorInterval : kPollInterval, stop_token);) {
+  bool is_servable = true;
+  // The first check is immediate, because it binds `etcd` to the filesystem that it finds.
+  do {
     const Status status =
         check_filesystem_servable(etcd, {make_deadline(kMonitorInterval), Priority::kCommit, stop_token});
     if (is_servable ? !has_error_code(status, ErrorCode::kConflict) : !status) continue;
@@ -96,7 +98,7 @@ void monitor_filesystem_binding(etcd::KeyValueStore& etcd, const std::function<v
     is_servable ? spdlog::info("the mount serves again")
                 : spdlog::error("the mount is suspended: {}", status.error().message);
     on_change(status);
-  }
+  } while (sleep_unless_stopped(is_servable ? kMonitorInterval : kPollInterval, stop_token));
 }
 
 }  // namespace sparsefs::metadata
