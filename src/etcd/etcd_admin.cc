@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "etcd/etcd_gateway.h"
+#include "etcd/transaction.h"
 
 namespace sparsefs::etcd {
 
@@ -92,6 +93,19 @@ Status EtcdAdmin::compact_revisions(uint64_t revision, const CallContext& contex
 Status EtcdAdmin::defragment_database(const CallContext& context) const {
   TRY(call_gateway(http_, address_, "/v3/maintenance/defragment", Json::object(), context));
   return {};
+}
+
+Result<std::vector<KeyRevisions>> EtcdAdmin::list_keys(std::string_view prefix, const CallContext& context) const {
+  const Json request = {{"key", encode_base64(prefix)}, {"range_end", encode_base64(get_prefix_end(prefix))}};
+  const std::string body = TRY(call_gateway(http_, address_, "/v3/kv/range", request, context));
+  return decode_json(body, "etcd's reply", [](const Json& reply) {
+    std::vector<KeyRevisions> keys;
+    for (const Json& key : get_array(reply, "kvs")) {
+      keys.push_back(
+          {decode_base64(key.value("key", "")), get_integer(key, "create_revision"), get_integer(key, "mod_revision")});
+    }
+    return keys;
+  });
 }
 
 Status EtcdAdmin::refresh_used_size(const CallContext& context) const {

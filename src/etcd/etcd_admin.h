@@ -27,6 +27,13 @@ struct EtcdMemberStatus {
   bool is_leader() const { return leader_id == member_id; }
 };
 
+// The revisions are etcd's own.
+struct KeyRevisions {
+  std::string key;
+  uint64_t create_revision = 0;
+  uint64_t mod_revision = 0;
+};
+
 struct Barrier {
   uint64_t cluster_id = 0;
   uint64_t term = 0;  // Of the entry before the barrier's, or of a later committed one.
@@ -65,6 +72,7 @@ class EtcdAdmin {
   // For keys outside the filesystem, which belong to no restore generation.
   Status put_empty_key(std::string_view key, const CallContext& context) const;
   Status delete_key(std::string_view key, const CallContext& context) const;
+  Result<std::vector<KeyRevisions>> list_keys(std::string_view prefix, const CallContext& context) const;
 
  private:
   net::HttpClient& http_;

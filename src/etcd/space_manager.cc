@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "base/metrics.h"
+#include "etcd/compaction_hold.h"
 #include "etcd/space_policy.h"
 
 namespace sparsefs::etcd {
@@ -53,7 +54,8 @@ class SpaceManager {
   Status reclaim_space(const EtcdAdmin& admin, const EtcdMemberStatus& status) {
     static auto& compactions = get_counter("etcd_compactions", "Compactions of etcd that this process requested");
     const bool is_full = is_database_full(status, quota_);
-    const auto revision = schedule_.choose_revision(clock_.now(), status, quota_);
+    std::optional<uint64_t> revision = schedule_.choose_revision(clock_.now(), status, quota_);
+    if (revision && !is_full) revision = TRY(limit_revision_to_holds(admin, *revision));
     if (!revision && !is_full) return {};
     if (const Duration retention = get_effective_retention(options_.retention, status, quota_);
         retention < options_.retention) {
@@ -70,6 +72,15 @@ class SpaceManager {
     if (status.has_space_alarm) TRY(admin.disarm_space_alarms(make_context()));
     const Status refreshed = admin.refresh_used_size(make_context());
     return has_error_code(refreshed, ErrorCode::kNoSpace) ? Status() : refreshed;
+  }
+
+  // A hold that is created after this read is newer than `revision`. Returns nothing if no revision may be dropped.
+  Result<std::optional<uint64_t>> limit_revision_to_holds(const EtcdAdmin& admin, uint64_t revision) {
+    const std::vector<KeyRevisions> holds = TRY(admin.list_keys(kCompactionHolds, make_context()));
+    const HoldMonitor::Assessment assessment = hold_monitor_.assess_holds(clock_.now(), holds);
+    for (const std::string& key : assessment.expired_keys) TRY(admin.delete_key(key, make_context()));
+    revision = std::min(revision, assessment.max_revision);
+    return revision > schedule_.get_compacted_revision() ? std::optional(revision) : std::nullopt;
   }
 
   Status defragment_full_members(const EtcdAdmin& admin) {
@@ -96,6 +107,7 @@ class SpaceManager {
   const SpaceManagerOptions& options_;
   Clock& clock_ = get_system_clock();
   CompactionSchedule schedule_{options_.retention};
+  HoldMonitor hold_monitor_;
   size_t endpoint_index_ = 0;
   uint64_t quota_ = kEtcdDefaultQuota;
   SteadyClock::time_point quota_expiry_;

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/units.h"
+#include "etcd/compaction_hold.h"
 
 namespace sparsefs::etcd {
 namespace {
@@ -81,6 +82,21 @@ std::optional<uint64_t> CompactionSchedule::choose_revision(SteadyClock::time_po
 
 void CompactionSchedule::record_compaction(SteadyClock::time_point now, uint64_t revision) {
   last_compaction_ = {now, revision};
+}
+
+HoldMonitor::Assessment HoldMonitor::assess_holds(SteadyClock::time_point now, const std::vector<KeyRevisions>& holds) {
+  auto previous_times = std::exchange(first_observation_times_, {});
+  Assessment assessment;
+  for (const KeyRevisions& hold : holds) {
+    const SteadyClock::time_point time = previous_times.try_emplace(hold.mod_revision, now).first->second;
+    first_observation_times_[hold.mod_revision] = time;
+    if (now - time >= kCompactionHoldTimeout) {
+      assessment.expired_keys.push_back(hold.key);
+    } else {
+      assessment.max_revision = std::min(assessment.max_revision, hold.create_revision);
+    }
+  }
+  return assessment;
 }
 
 }  // namespace sparsefs::etcd

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 
 #include "etcd/etcd_admin.h"
@@ -33,6 +34,7 @@ class CompactionSchedule {
   std::optional<uint64_t> choose_revision(SteadyClock::time_point now, const EtcdMemberStatus& status,
                                           uint64_t quota) const;
   void record_compaction(SteadyClock::time_point now, uint64_t revision);
+  uint64_t get_compacted_revision() const { return last_compaction_.revision; }
 
  private:
   struct Sample {
@@ -43,6 +45,20 @@ class CompactionSchedule {
   const Duration retention_;
   std::deque<Sample> samples_;  // Oldest first; only the first is older than `retention_`.
   Sample last_compaction_;
+};
+
+// Tells the keys of living holds (compaction_hold.h) from those of killed or paused processes. Not thread-safe.
+class HoldMonitor {
+ public:
+  struct Assessment {
+    uint64_t max_revision = UINT64_MAX;  // Up to which the living holds permit a compaction.
+    std::vector<std::string> expired_keys;
+  };
+
+  Assessment assess_holds(SteadyClock::time_point now, const std::vector<KeyRevisions>& holds);
+
+ private:
+  std::map<uint64_t, SteadyClock::time_point> first_observation_times_;  // By mod_revision.
 };
 
 }  // namespace sparsefs::etcd

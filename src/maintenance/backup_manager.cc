@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/metrics.h"
+#include "etcd/compaction_hold.h"
 #include "metadata/backup_import.h"
 #include "metadata/format_version.h"
 
@@ -91,12 +92,23 @@ Status BackupManager::release_automatic_backup(metadata::Session& session) {
   return {};
 }
 
-Result<ImageRoot> BackupManager::take_backup(metadata::Session& session, ImageRoot prototype,
+Result<ImageRoot> BackupManager::take_backup(metadata::Session& session, const ImageRoot& prototype,
                                              const std::filesystem::path& path, bool& is_store_full) {
   const CallContext context = contexts_.make_request_context();
-  TRY(metadata::raise_format_version(etcd_, context));
+  TRY(etcd::retry_with_compaction_hold(
+      etcd_, context, [&](const CallContext& attempt) { return metadata::raise_format_version(etcd_, attempt); }));
   // Fails if the store is not this cluster's, or does not list the last backup yet, so that backups cannot pile up.
   TRY(catalog_.publish_backups(TRY(list_backups()), context));
+  ImageRoot backup = TRY(etcd::retry_with_compaction_hold(etcd_, context, [&](const CallContext& attempt) {
+    return create_backup_root(session, prototype, path, is_store_full, attempt);
+  }));
+  TRY(delete_replaced_backups());
+  return backup;
+}
+
+Result<ImageRoot> BackupManager::create_backup_root(metadata::Session& session, ImageRoot prototype,
+                                                    const std::filesystem::path& path, bool& is_store_full,
+                                                    const CallContext& context) {
   const std::shared_ptr<metadata::UploadPin> pin = TRY(session.create_upload_pin(context));
   prototype.name = std::format("{}{:016x}", metadata::kBackupRootPrefix, pin->get_upload_id());
   prototype.time = get_wall_time();
@@ -106,8 +118,6 @@ Result<ImageRoot> BackupManager::take_backup(metadata::Session& session, ImageRo
   is_store_full = writer.is_store_full();
   // If this fails too, the next collection deletes the root.
   if (!backup) std::ignore = metadata::delete_image_root(etcd_, pending, contexts_.make_request_context());
-  TRY(backup);
-  TRY(delete_replaced_backups());
   return backup;
 }
 

@@ -46,8 +46,11 @@ class BackupManager {
 
   // These set `is_store_full` if the chunk store has no space for the image. kNoSpace may also come from etcd.
   Status take_automatic_backup(metadata::Session& session, bool& is_store_full);
-  Result<metadata::ImageRoot> take_backup(metadata::Session& session, metadata::ImageRoot prototype,
+  Result<metadata::ImageRoot> take_backup(metadata::Session& session, const metadata::ImageRoot& prototype,
                                           const std::filesystem::path& path, bool& is_store_full);
+  Result<metadata::ImageRoot> create_backup_root(metadata::Session& session, metadata::ImageRoot prototype,
+                                                 const std::filesystem::path& path, bool& is_store_full,
+                                                 const CallContext& context);
 
   Result<metadata::ImageRoot> store_image(metadata::ImageRoot root, const metadata::UploadPin& pin, ImageWriter& writer,
                                           const std::filesystem::path& path);

@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/metrics.h"
+#include "etcd/compaction_hold.h"
 #include "maintenance/metadata_image.h"
+#include "metadata/etcd_session.h"
 #include "metadata/records.h"
 
 namespace sparsefs::maintenance {
@@ -26,7 +28,7 @@ void record_metrics(const CollectionReport& report) {
   get_gauge("collection_backup_bytes", "The part of collection_live_bytes that only backups retain")
       .Set(report.backup_bytes);
   get_gauge("collection_live_chunks", "Chunks that the last mark reached").Set(report.marked_chunk_count);
-  get_gauge("collection_skipped_nodes", "Store nodes that the last sweep could not reach")
+  get_gauge("collection_skipped_nodes", "Store nodes that had not finished the last sweep at its end")
       .Set(report.sweep.skipped_nodes.size());
   get_latency_histogram("collection_mark_seconds", "Time of a mark").Observe(report.mark_seconds);
   get_latency_histogram("collection_sweep_seconds", "Time of a sweep").Observe(report.sweep_seconds);
@@ -58,7 +60,7 @@ void retain_preserved_backups_without_mark(metadata::RootSnapshot& snapshot) {
 std::string_view describe_sweep_limit(const metadata::RootSnapshot& snapshot, bool skips_preserved_backups) {
   if (skips_preserved_backups) return "an unreadable preserved backup is deleted; see `sparsefs metadata backups`";
   if (snapshot.has_pending_import) return "the chunk store has reported its backups after a metadata restore";
-  if (snapshot.has_pending_image_root) return "a backup is finished, or its process is fenced";
+  if (snapshot.has_pending_image_root) return "a backup is finished, or maintenance has cancelled it";
   return "a host that stopped just after an open is fenced";
 }
 
@@ -97,11 +99,22 @@ class Collection {
   }
 
  private:
+  // A host resolves a pin with its next heartbeat. Until then the pin needs an old revision, which a nearly full etcd
+  // drops at once, so in a busy cluster every snapshot would keep all garbage.
+  Result<metadata::RootSnapshot> read_snapshot_with_all_pins() {
+    const auto read_roots = [&] { return metadata::read_root_snapshot(etcd_, contexts_.make_request_context()); };
+    if (auto snapshot = read_roots(); !snapshot || !snapshot->has_unresolved_pin) return snapshot;
+    const etcd::CompactionHold hold(etcd_);
+    sleep_unless_stopped(std::min(metadata::HostInfo().heartbeat_interval * 3 / 2, contexts_.io_timeout),
+                         contexts_.stop_token);
+    return read_roots();
+  }
+
   // A pending image root retains all older chunks, and is usually finished within moments.
   Result<metadata::RootSnapshot> read_snapshot() {
     const CallContext wait_context = contexts_.make_request_context().with_timeout(kPendingImageTimeout);
     for (;;) {
-      metadata::RootSnapshot snapshot = TRY(metadata::read_root_snapshot(etcd_, contexts_.make_request_context()));
+      metadata::RootSnapshot snapshot = TRY(read_snapshot_with_all_pins());
       for (const metadata::ImageRoot& root : snapshot.abandoned_image_roots) {
         TRY(metadata::delete_image_root(etcd_, root, contexts_.make_request_context()));
       }
@@ -170,6 +183,7 @@ class Collection {
                    describe_sweep_limit(snapshot, skips_preserved_backups_));
     }
     CollectionReport report;
+    report.has_pending_backup = snapshot.has_pending_image_root;
     report.root_count = snapshot.roots.size();
     report.marked_chunk_count = marked.keys.size();
     report.marked_bytes = marked.byte_count;
@@ -180,7 +194,8 @@ class Collection {
         .max_upload_id = snapshot.sequence,
         .pinned_upload_ids = {snapshot.pinned_upload_ids.begin(), snapshot.pinned_upload_ids.end()},
         .marked_keys = std::move(marked.keys),
-        .min_upload_id = snapshot.min_upload_id};
+        .min_upload_id = snapshot.min_upload_id,
+        .continues_in_background = options_.continues_sweep_in_background};
     // A restore brings back roots that the snapshot lacks.
     TRY(etcd_.check_sequence(snapshot.sequence, contexts_.make_request_context()));
     const auto start = SteadyClock::now();

@@ -24,7 +24,8 @@ struct CollectionReport {
   double mark_seconds = 0;
   double sweep_seconds = 0;
   store::SweepResult sweep;
-  std::vector<MarkedFile> files;  // Those that have data.
+  bool has_pending_backup = false;  // Then the garbage from before that backup was kept.
+  std::vector<MarkedFile> files;    // Those that have data.
 };
 
 struct CollectionOptions {
@@ -35,6 +36,7 @@ struct CollectionOptions {
   double max_automatic_backup_ratio = 0;
   // Called from one thread at a time, after each file and before the sweep.
   std::function<void(uint64_t marked_bytes, bool is_sweeping)> progress;
+  bool continues_sweep_in_background = false;  // See store::SweepRequest.
 };
 
 // One full collection: trims each history, takes a snapshot of the roots, marks and sweeps. Deletes nothing unless the

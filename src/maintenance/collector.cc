@@ -69,8 +69,8 @@ Result<bool> Collector::collect_if_due() {
   if (has_much_garbage && last_mark_seconds_ > kMinAvoidedMarkSeconds) {
     std::ignore = services_.backups.release_automatic_backup(services_.session);
   }
-  TRY(run_collection(TRY(read_retention()), CollectionPacer::kMaxGarbageRatio));
-  return true;
+  if (TRY(run_collection(TRY(read_retention()), CollectionPacer::kMaxGarbageRatio))) return true;
+  return make_error(ErrorCode::kUnavailable, "an unfinished backup retains all older garbage");
 }
 
 Status Collector::reclaim_space() {
@@ -83,14 +83,16 @@ Status Collector::reclaim_space() {
       TRY(metadata::trim_history(services_.etcd, retention, contexts_.make_request_context())).total.draft_count;
   if (draft_count == 0) return {};
   spdlog::warn("dropped {} drafts, because the store is full", draft_count);
-  return run_collection(retention, 0);
+  TRY(run_collection(retention, 0));
+  return {};
 }
 
-Status Collector::run_collection(const metadata::RetentionPolicy& retention, double max_automatic_backup_ratio) {
+Result<bool> Collector::run_collection(const metadata::RetentionPolicy& retention, double max_automatic_backup_ratio) {
   const CollectionOptions options{
       .retention = retention,
       .release_automatic_backup = [&] { return services_.backups.release_automatic_backup(services_.session); },
-      .max_automatic_backup_ratio = max_automatic_backup_ratio};
+      .max_automatic_backup_ratio = max_automatic_backup_ratio,
+      .continues_sweep_in_background = true};
   {
     const MutexLock lock(mutex_);
     pacer_.begin_collection();
@@ -102,10 +104,11 @@ Status Collector::run_collection(const metadata::RetentionPolicy& retention, dou
                  report.mark_seconds, report.sweep.deleted_bytes, report.sweep_seconds);
   }
   if (services_.compactor != nullptr) services_.compactor->record_marked_files(report.files);
+  if (report.has_pending_backup) return false;
   const auto usage = services_.store.get_usage(contexts_.make_request_context());
   const MutexLock lock(mutex_);
   pacer_.finish_collection(report, usage ? std::optional(*usage) : std::nullopt);
-  return {};
+  return true;
 }
 
 }  // namespace sparsefs::maintenance

@@ -36,7 +36,9 @@ class Collector {
 
  private:
   Result<metadata::RetentionPolicy> read_retention();
-  Status run_collection(const metadata::RetentionPolicy& retention, double max_automatic_backup_ratio) EXCLUDES(mutex_);
+  // Returns false if a pending backup made it keep the older garbage. Another collection is then due.
+  Result<bool> run_collection(const metadata::RetentionPolicy& retention, double max_automatic_backup_ratio)
+      EXCLUDES(mutex_);
   Status reclaim_space() EXCLUDES(mutex_);
 
   const Services services_;

@@ -29,14 +29,19 @@ std::vector<metadata::HostRegistration> HeartbeatMonitor::find_expired_hosts(
   return expired_hosts;
 }
 
-Status fence_expired_hosts(etcd::KeyValueStore& etcd, HeartbeatMonitor& monitor, const CallContext& context) {
+Status HostFencer::run_pass(const Clock& clock, const CallContext& context) {
   static auto& fenced_count = get_counter("fenced_hosts", "Hosts whose registration and pins were removed");
-  const std::vector<metadata::HostRegistration> hosts = TRY(metadata::list_hosts(etcd, context));
-  for (const metadata::HostRegistration& host : monitor.find_expired_hosts(hosts, SteadyClock::now())) {
-    if (!TRY(metadata::fence_host(etcd, host, context))) continue;
+  const std::vector<metadata::HostRegistration> hosts = TRY(metadata::list_hosts(etcd_, context));
+  const SteadyClock::time_point now = clock.now();
+  const std::vector<metadata::HostRegistration> silent_hosts = backup_monitor_.find_expired_hosts(hosts, now);
+  for (const metadata::HostRegistration& host : fence_monitor_.find_expired_hosts(hosts, now)) {
+    if (!TRY(metadata::fence_host(etcd_, host, context))) continue;
     fenced_count.Increment();
     spdlog::warn("fenced host {} (session {}): no heartbeat within maintenance.fence_timeout", host.name,
                  host.session_id);
+  }
+  for (const metadata::ImageRoot& root : TRY(metadata::cancel_pending_image_roots(etcd_, silent_hosts, context))) {
+    spdlog::warn("cancelled the unfinished {}: its process sends no heartbeat", root.name);
   }
   return {};
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/clock.h"
 #include "metadata/collection_roots.h"
 
 namespace sparsefs::maintenance {
@@ -30,7 +31,22 @@ class HeartbeatMonitor {
   SteadyClock::time_point last_change_time_;
 };
 
-// Lists the hosts once, and fences those that `monitor` reports.
-Status fence_expired_hosts(etcd::KeyValueStore& etcd, HeartbeatMonitor& monitor, const CallContext& context);
+// Releases what killed and paused processes retain. Not thread-safe.
+class HostFencer {
+ public:
+  // A pending backup retains all older garbage and is cheap to repeat, so it is cancelled long before the fencing.
+  static constexpr Duration kBackupTimeout = std::chrono::seconds(20);
+
+  HostFencer(etcd::KeyValueStore& etcd, Duration fence_timeout)
+      : etcd_(etcd), fence_monitor_(fence_timeout), backup_monitor_(kBackupTimeout) {}
+
+  // Lists the hosts once. `clock` is read after that.
+  Status run_pass(const Clock& clock, const CallContext& context);
+
+ private:
+  etcd::KeyValueStore& etcd_;
+  HeartbeatMonitor fence_monitor_;
+  HeartbeatMonitor backup_monitor_;
+};
 
 }  // namespace sparsefs::maintenance

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
 #include <thread>
 
 #include "base/metrics.h"
@@ -19,6 +20,7 @@ namespace {
 
 // For the requests of hosts.
 constexpr Duration kPollInterval = std::chrono::seconds(1);
+constexpr Duration kPassCheckInterval = std::chrono::seconds(10);
 
 // A poll reads every host's registration. Two intervals stay below kMaxObservationGap, so that no time is left
 // uncounted if one poll falls between two heartbeats.
@@ -35,15 +37,15 @@ Pass make_unconditional_pass(std::function<Status()> run_pass) {
 
 // Repeats `run_pass` on a new thread, with a pause of `interval` after each pass.
 std::jthread start_periodic_task(const std::string& name, Duration interval, const std::stop_token& stop_token,
-                                 Pass run_pass) {
+                                 TaskHealth& health, Pass run_pass) {
   const prometheus::Labels labels{{"task", name}};
   auto& success_count = get_counter("maintenance_passes", "Maintenance passes that succeeded", labels);
   auto& failure_count = get_counter("maintenance_failures", "Maintenance passes that failed", labels);
   auto& success_time = get_gauge("maintenance_last_success_timestamp_seconds",
                                  "Unix time at which a pass last succeeded, or none was due", labels);
-  return std::jthread([=, &success_count, &failure_count, &success_time, run_pass = std::move(run_pass)] {
-    TaskHealth health(name, get_system_clock());
+  return std::jthread([=, &health, &success_count, &failure_count, &success_time, run_pass = std::move(run_pass)] {
     do {
+      health.record_start();
       if (const Result<bool> has_run = run_pass(); has_run) {
         if (*has_run) success_count.Increment();
         success_time.SetToCurrentTime();
@@ -55,6 +57,15 @@ std::jthread start_periodic_task(const std::string& name, Duration interval, con
       }
     } while (sleep_unless_stopped(interval, stop_token));
   });
+}
+
+// A rebuild may take hours, and `status` reports the missing fragments themselves, so repair has no timeout.
+void monitor_passes(std::map<std::string, TaskHealth>& health_by_task, const std::stop_token& stop_token) {
+  while (sleep_unless_stopped(kPassCheckInterval, stop_token)) {
+    for (auto& [name, health] : health_by_task) {
+      if (name != "repair") health.check_running_pass();
+    }
+  }
 }
 
 // The first mount creates the filesystem, and a new cluster usually starts maintenance before that.
@@ -95,19 +106,21 @@ Status run_maintenance(const MaintenanceOptions& options, store::StoreBackend& s
   on_ready();
   const Duration poll_interval = std::min(options.interval, kPollInterval);
   wait_for_filesystem(etcd, poll_interval, contexts);
-  HeartbeatMonitor monitor(options.fence_timeout);
+  HostFencer fencer(etcd, options.fence_timeout);
   metadata::LockReaper lock_reaper(etcd, get_system_clock());
   BackupManager backups(etcd, store, catalog, contexts);
   Compactor compactor(etcd, *session, store, contexts);
   Collector collector({etcd, *session, store, backups, options.compaction ? &compactor : nullptr, get_system_clock()},
                       options, contexts);
 
+  std::map<std::string, TaskHealth> health_by_task;
   std::vector<std::jthread> tasks;
   const auto start_task = [&](const std::string& name, Duration interval, Pass run_pass) {
-    tasks.push_back(start_periodic_task(name, interval, stop_token, std::move(run_pass)));
+    TaskHealth& health = health_by_task.try_emplace(name, name, get_system_clock()).first->second;
+    tasks.push_back(start_periodic_task(name, interval, stop_token, health, std::move(run_pass)));
   };
   start_task("fencing", get_fencing_interval(options.fence_timeout), make_unconditional_pass([&] {
-               return fence_expired_hosts(etcd, monitor, contexts.make_request_context());
+               return fencer.run_pass(get_system_clock(), contexts.make_request_context());
              }));
   start_task("lock_expiry", metadata::LockReaper::kPassInterval,
              make_unconditional_pass([&] { return lock_reaper.run_pass(contexts.make_request_context()); }));
@@ -130,6 +143,7 @@ Status run_maintenance(const MaintenanceOptions& options, store::StoreBackend& s
     start_task("backup", std::min(options.interval, options.backup_interval),
                make_backup_pass(backups, *session, options.backup_interval));
   }
+  monitor_passes(health_by_task, stop_token);
   for (std::jthread& task : tasks) task.join();
   return {};
 }

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/file.h"
+#include "etcd/compaction_hold.h"
 #include "etcd/etcd_gateway.h"
 #include "etcd/restore_generation.h"
 #include "metadata/backup_import.h"
@@ -170,7 +171,12 @@ Status scan_backup_keys(etcd::KeyValueStore& etcd, etcd::Sequence sequence, cons
 Result<BackupSummary> write_backup(etcd::KeyValueStore& etcd, const std::filesystem::path& path,
                                    const CallContext& context, etcd::Sequence sequence) {
   TRY(read_format_version(etcd, context));
-  if (sequence == 0) sequence = TRY(etcd.execute({.on_success = {etcd::Get{keys::kFormat}}}, context)).revision;
+  if (sequence == 0) {
+    return etcd::retry_with_compaction_hold(etcd, context, [&](const CallContext& attempt) -> Result<BackupSummary> {
+      const etcd::Sequence current = TRY(etcd.execute({.on_success = {etcd::Get{keys::kFormat}}}, attempt)).revision;
+      return write_backup(etcd, path, attempt, current);
+    });
+  }
   BackupSummary summary{sequence};
   std::string text = etcd::Json{{"sparsefs_backup_version", kBackupVersion}, {"sequence", sequence}}.dump() + '\n';
   const auto append_key = [&](const etcd::Put& key) {

@@ -1,5 +1,6 @@
 #include "metadata/collection_roots.h"
 
+#include "etcd/compaction_hold.h"
 #include "etcd/request_timeout.h"
 #include "metadata/format_version.h"
 #include "metadata/keys.h"
@@ -19,6 +20,7 @@ Status add_base_pin(etcd::KeyValueStore& etcd, const etcd::KeyValue& key, RootSn
     const auto stored = read_inode(etcd, pin.inode_id, key.create_revision, context);
     // The pinned head was committed before the pin's creation, and so were all its uploads.
     if (has_error_code(stored, ErrorCode::kConflict)) {
+      snapshot.has_unresolved_pin = true;
       snapshot.min_upload_id = std::max(snapshot.min_upload_id, key.create_revision);
       return {};
     }
@@ -43,56 +45,7 @@ Status add_image_root(const etcd::KeyValue& key, RootSnapshot& snapshot) {
   return {};
 }
 
-}  // namespace
-
-Status prune_abandoned_keys(etcd::KeyValueStore& etcd, const CallContext& context) {
-  const etcd::RequestTimeout timeout(context);
-  const etcd::Sequence now =
-      TRY(etcd.execute({.on_success = {etcd::Get{keys::kFormat}}}, timeout.make_context())).revision;
-  std::set<std::string, std::less<>> pin_ids;
-  std::vector<etcd::Operation> deletions;
-  const auto add_pin = [&](const etcd::KeyValue& key) {
-    pin_ids.emplace(keys::get_pin_id(key.key));
-    return Status();
-  };
-  const auto check_reader = [&](const etcd::KeyValue& key) {
-    if (!pin_ids.contains(key.key.substr(keys::kReaders.size() + keys::kNumberLength + 1)))
-      deletions.emplace_back(etcd::Delete{key.key});
-    return Status();
-  };
-  const auto check_slot = [&](const etcd::KeyValue& key) -> Status {
-    if (key.mod_revision + kMaxRequestSlotAge < now) {
-      TRY(etcd.execute({{etcd::require_mod_revision(key.key, key.mod_revision)}, {etcd::Delete{key.key}}},
-                       timeout.make_context()));
-    }
-    return {};
-  };
-  TRY(etcd.scan(std::string(keys::kPins), now, add_pin, timeout.make_context()));
-  TRY(etcd.scan(std::string(keys::kReaders), now, check_reader, timeout.make_context()));
-  TRY(etcd.scan(std::string(keys::kRequestSlots), now, check_slot, timeout.make_context()));
-  TRY(etcd.execute_in_batches(deletions, timeout.make_context()));
-  return {};
-}
-
-Result<std::vector<HostRegistration>> list_hosts(etcd::KeyValueStore& etcd, const CallContext& context) {
-  std::vector<HostRegistration> hosts;
-  const auto add_host = [&](const etcd::KeyValue& key) -> Status {
-    const HostInfo host = TRY(decode_host(key));
-    Heartbeat heartbeat = TRY(decode_heartbeat(key));
-    hosts.push_back({key.key.substr(keys::kHosts.size()), host.name, host.peer_address, key.mod_revision,
-                     heartbeat.time, heartbeat.role, std::move(heartbeat.problems)});
-    return {};
-  };
-  TRY(etcd.scan(std::string(keys::kHosts), 0, add_host, context));
-  return hosts;
-}
-
-Result<bool> fence_host(etcd::KeyValueStore& etcd, const HostRegistration& host, const CallContext& context) {
-  return delete_registration(etcd, host.session_id,
-                             {etcd::require_mod_revision(keys::format_host(host.session_id), host.heartbeat)}, context);
-}
-
-Result<RootSnapshot> read_root_snapshot(etcd::KeyValueStore& etcd, const CallContext& context) {
+Result<RootSnapshot> scan_roots(etcd::KeyValueStore& etcd, const CallContext& context) {
   const etcd::RequestTimeout timeout(context);
   TRY(read_format_version(etcd, timeout.make_context()));
   etcd::Transaction start{.on_success = {etcd::Put{keys::kCollection}}};
@@ -135,6 +88,85 @@ Result<RootSnapshot> read_root_snapshot(etcd::KeyValueStore& etcd, const CallCon
   const auto add_image = [&](const etcd::KeyValue& key) { return add_image_root(key, snapshot); };
   TRY(etcd.scan(std::string(keys::kImageRoots), snapshot.sequence, add_image, timeout.make_context()));
   return snapshot;
+}
+
+Status delete_abandoned_keys(etcd::KeyValueStore& etcd, const CallContext& context) {
+  const etcd::RequestTimeout timeout(context);
+  const etcd::Sequence now =
+      TRY(etcd.execute({.on_success = {etcd::Get{keys::kFormat}}}, timeout.make_context())).revision;
+  std::set<std::string, std::less<>> pin_ids;
+  std::vector<etcd::Operation> deletions;
+  const auto add_pin = [&](const etcd::KeyValue& key) {
+    pin_ids.emplace(keys::get_pin_id(key.key));
+    return Status();
+  };
+  const auto check_reader = [&](const etcd::KeyValue& key) {
+    if (!pin_ids.contains(key.key.substr(keys::kReaders.size() + keys::kNumberLength + 1)))
+      deletions.emplace_back(etcd::Delete{key.key});
+    return Status();
+  };
+  const auto check_slot = [&](const etcd::KeyValue& key) -> Status {
+    if (key.mod_revision + kMaxRequestSlotAge < now) {
+      TRY(etcd.execute({{etcd::require_mod_revision(key.key, key.mod_revision)}, {etcd::Delete{key.key}}},
+                       timeout.make_context()));
+    }
+    return {};
+  };
+  TRY(etcd.scan(std::string(keys::kPins), now, add_pin, timeout.make_context()));
+  TRY(etcd.scan(std::string(keys::kReaders), now, check_reader, timeout.make_context()));
+  TRY(etcd.scan(std::string(keys::kRequestSlots), now, check_slot, timeout.make_context()));
+  TRY(etcd.execute_in_batches(deletions, timeout.make_context()));
+  return {};
+}
+
+}  // namespace
+
+Status prune_abandoned_keys(etcd::KeyValueStore& etcd, const CallContext& context) {
+  return etcd::retry_with_compaction_hold(
+      etcd, context, [&](const CallContext& attempt) { return delete_abandoned_keys(etcd, attempt); });
+}
+
+Result<std::vector<HostRegistration>> list_hosts(etcd::KeyValueStore& etcd, const CallContext& context) {
+  std::vector<HostRegistration> hosts;
+  const auto add_host = [&](const etcd::KeyValue& key) -> Status {
+    const HostInfo host = TRY(decode_host(key));
+    Heartbeat heartbeat = TRY(decode_heartbeat(key));
+    hosts.push_back({key.key.substr(keys::kHosts.size()), host.name, host.peer_address, key.mod_revision,
+                     heartbeat.time, heartbeat.role, std::move(heartbeat.problems)});
+    return {};
+  };
+  TRY(etcd.scan(std::string(keys::kHosts), 0, add_host, context));
+  return hosts;
+}
+
+Result<bool> fence_host(etcd::KeyValueStore& etcd, const HostRegistration& host, const CallContext& context) {
+  return delete_registration(etcd, host.session_id,
+                             {etcd::require_mod_revision(keys::format_host(host.session_id), host.heartbeat)}, context);
+}
+
+Result<std::vector<ImageRoot>> cancel_pending_image_roots(etcd::KeyValueStore& etcd,
+                                                          std::span<const HostRegistration> hosts,
+                                                          const CallContext& context) {
+  std::vector<ImageRoot> cancelled_roots;
+  if (hosts.empty()) return cancelled_roots;
+  std::vector<ImageRoot> roots = TRY(list_image_roots(etcd, "", context)).roots;
+  std::erase_if(roots, [](const ImageRoot& root) { return root.image.has_value(); });
+  const auto check_pin = [&](const etcd::KeyValue& key) -> Status {
+    const auto root = std::ranges::find(roots, key.create_revision, &ImageRoot::upload_id);
+    const auto is_owner = [&](const HostRegistration& host) {
+      return key.key.starts_with(keys::format_session_pins(host.session_id));
+    };
+    if (root == roots.end() || std::ranges::none_of(hosts, is_owner)) return {};
+    cancelled_roots.push_back(*root);
+    return delete_image_root(etcd, *root, context);
+  };
+  if (!roots.empty()) TRY(etcd.scan(std::string(keys::kPins), 0, check_pin, context));
+  return cancelled_roots;
+}
+
+Result<RootSnapshot> read_root_snapshot(etcd::KeyValueStore& etcd, const CallContext& context) {
+  return etcd::retry_with_compaction_hold(etcd, context,
+                                          [&](const CallContext& attempt) { return scan_roots(etcd, attempt); });
 }
 
 Status replace_head_revision(etcd::KeyValueStore& etcd, InodeId id, const Head& expected,
@@ -197,7 +229,10 @@ Result<std::map<InodeId, std::string>> find_inode_paths(etcd::KeyValueStore& etc
     }
     return {};
   };
-  TRY(etcd.scan(std::string(keys::kEntries), 0, add_entry, context));
+  TRY(etcd::retry_with_compaction_hold(etcd, context, [&](const CallContext& attempt) {
+    names.clear();
+    return etcd.scan(std::string(keys::kEntries), 0, add_entry, attempt);
+  }));
   std::map<InodeId, std::string> paths;
   for (const InodeId id : ids) {
     for (auto name = names.find(id); name != names.end(); name = names.find(name->second.parent)) {

@@ -27,6 +27,10 @@ struct HostRegistration {
 Result<std::vector<HostRegistration>> list_hosts(etcd::KeyValueStore& etcd, const CallContext& context);
 // Removes the registration and all its pins atomically. Returns false if `host.heartbeat` is no longer current.
 Result<bool> fence_host(etcd::KeyValueStore& etcd, const HostRegistration& host, const CallContext& context);
+// Deletes and returns the pending image roots of `hosts`, whose finish_image_root() then fails.
+Result<std::vector<ImageRoot>> cancel_pending_image_roots(etcd::KeyValueStore& etcd,
+                                                          std::span<const HostRegistration> hosts,
+                                                          const CallContext& context);
 
 struct CollectionRoot {
   // The last two are the revisions that an image references, and the image itself under inode ID 0.
@@ -47,6 +51,7 @@ struct RootSnapshot {
   std::vector<ImageRoot> abandoned_image_roots;  // Pending, with an upload ID that is no longer pinned.
   bool has_pending_image_root = false;
   bool has_pending_import = false;
+  bool has_unresolved_pin = false;
   // Above 0 while an image root or an import of backups is pending, or if `roots` lacks a base pin: its host stopped
   // before resolving it, and etcd has compacted that head.
   format::UploadId min_upload_id = 0;

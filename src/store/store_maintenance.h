@@ -10,13 +10,15 @@ struct SweepRequest {
   std::vector<format::UploadId> pinned_upload_ids;  // In any order.
   std::vector<format::ChunkKey> marked_keys;        // In any order; duplicates are allowed.
   format::UploadId min_upload_id = 0;
+  // For a caller that keeps running: slow and unreachable store nodes are swept after the call has returned.
+  bool continues_in_background = false;
 };
 
 // Counts stored objects: fragments on store nodes, whole chunks in a bucket.
 struct SweepResult {
   uint64_t deleted_object_count = 0;
   uint64_t deleted_bytes = 0;
-  std::vector<std::string> skipped_nodes;  // Unreachable; their garbage waits for a later sweep.
+  std::vector<std::string> skipped_nodes;  // Those that had not finished when the call returned.
 };
 
 struct ChunkHealth {

@@ -7,6 +7,7 @@
 #include "metadata/format_version.h"
 #include "metadata/keys.h"
 #include "store/cluster/protocol.h"
+#include "store_server/preallocated_file.h"
 
 namespace sparsefs::store_server {
 namespace {
@@ -115,7 +116,7 @@ Result<bool> RecoveryAgent::copy_record(const std::string& cluster_id, const Cal
   }
   std::ranges::sort(record.backups, {}, &metadata::ImageRoot::sequence);
   if (changed_map != nullptr || record.backups != record_->backups) {
-    TRY(write_file(path_, store::encode_recovery_record(record)));
+    TRY(write_preallocated_json(path_, store::encode_recovery_record(record)));
     record_ = record;
   }
   if (changed_map != nullptr) placement_revision_ = changed_map->mod_revision;

@@ -75,7 +75,7 @@ std::string describe_result(const GcResult& result) {
                         format_byte_size(report.backup_bytes));
   }
   for (const std::string& node : report.sweep.skipped_nodes) {
-    text += std::format("Store node {} was unreachable; its garbage stays until a later collection.\n", node);
+    text += std::format("Store node {} was unreachable or failed; its garbage stays until a later collection.\n", node);
   }
   return text;
 }

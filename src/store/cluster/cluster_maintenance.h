@@ -13,8 +13,6 @@ inline constexpr uint64_t kFragmentsPerListing = 100'000;
 std::vector<NodeReport> query_node_statuses(NodeClient& client, const std::shared_ptr<const PlacementMap>& map,
                                             const CallContext& context);
 
-Result<SweepResult> sweep_nodes(NodeClient& client, const SweepRequest& request, const CallContext& context);
-
 void add_repair_result(RepairResult& total, const RepairResult& part);
 
 }  // namespace sparsefs::store

@@ -32,6 +32,7 @@ ClusterStore::ClusterStore(net::HttpClient& http, etcd::KeyValueStore& etcd, Pla
       last_read_scheme_(scheme),
       placement_(etcd, std::move(map), kPlacementPollInterval),
       client_(http, placement_),
+      sweep_dispatcher_(client_, etcd),
       repair_coordinator_(client_, scheme) {}
 
 Status ClusterStore::run_round(TransferWindow& window, uint64_t size, int round, const CallContext& context,
@@ -191,7 +192,7 @@ Result<StoreUsage> ClusterStore::get_usage(const CallContext& context) {
 }
 
 Result<SweepResult> ClusterStore::sweep(const SweepRequest& request, const CallContext& context) {
-  return sweep_nodes(client_, request, context);
+  return sweep_dispatcher_.sweep_nodes(request, context);
 }
 
 Result<ChunkHealth> ClusterStore::verify(const format::ChunkRef& chunk, const CallContext& context) {

@@ -6,6 +6,7 @@
 #include "store/cluster/erasure_code.h"
 #include "store/cluster/repair_coordinator.h"
 #include "store/cluster/space_survey.h"
+#include "store/cluster/sweep_dispatcher.h"
 #include "store/transfer_window.h"
 
 namespace sparsefs::store {
@@ -44,6 +45,7 @@ class ClusterStore final : public StoreBackend {
   PlacementCache placement_;
   NodeClient client_;
   SpaceSurvey space_survey_{client_, write_scheme_};
+  SweepDispatcher sweep_dispatcher_;
   RepairCoordinator repair_coordinator_;
   TransferWindow put_window_{"put"};
   TransferWindow get_window_{"get"};

@@ -81,4 +81,20 @@ bool SweepFilter::is_garbage(const format::ChunkKey& key) const {
          !std::ranges::all_of(compute_bit_indexes(key), is_set);
 }
 
+SweepPlan::SweepPlan(const SweepRequest& request, size_t max_filter_key_count) {
+  const size_t shard_count = std::min<size_t>(kGroupCount, request.marked_keys.size() / max_filter_key_count + 1);
+  for (size_t shard = 0; shard < shard_count; ++shard) {
+    filters_.try_emplace(get_group_shard(shard, shard_count).end, request, request.marked_keys.size() / shard_count);
+  }
+  std::vector<SweepFilter*> filters_by_group;
+  for (auto& [end_group, filter] : filters_) filters_by_group.resize(end_group, &filter);
+  for (const format::ChunkKey& key : request.marked_keys) filters_by_group[get_placement_group(key.id)]->mark(key);
+}
+
+std::vector<Buffer> SweepPlan::encode_request(uint32_t first_group) const {
+  CHECK(first_group < kGroupCount);
+  const auto& [end_group, filter] = *filters_.upper_bound(first_group);
+  return filter.encode({first_group, end_group});
+}
+
 }  // namespace sparsefs::store

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "store/policy/placement.h"
 #include "store/store_maintenance.h"
 
@@ -32,6 +34,19 @@ class SweepFilter {
   std::vector<format::UploadId> pinned_upload_ids_;  // Sorted.
   uint64_t seed_ = 0;
   Buffer bits_;
+};
+
+// The filters of one sweep, each for a range of placement groups.
+class SweepPlan {
+ public:
+  explicit SweepPlan(const SweepRequest& request, size_t max_filter_key_count = SweepFilter::kMaxKeyCount);
+
+  // Returns the request for the groups from `first_group` to the end of its filter's range.
+  std::vector<Buffer> encode_request(uint32_t first_group) const;
+  format::UploadId max_upload_id() const { return filters_.begin()->second.max_upload_id(); }
+
+ private:
+  std::map<uint32_t, SweepFilter> filters_;  // By the end of the range.
 };
 
 }  // namespace sparsefs::store

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/result.h"
+
+namespace sparsefs::store_server {
+
+// Replaces `path` by `json` and trailing spaces, atomically and durably. It overwrites the file `path`.spare and
+// exchanges the two. After one call, later ones therefore need no free space while `json` grows by under 16 KiB, except
+// on a copy-on-write filesystem.
+Status write_preallocated_json(const std::filesystem::path& path, std::string json);
+
+}  // namespace sparsefs::store_server
