@@ -79,6 +79,7 @@ Flush OpenFileModel::begin_close(HandleModel& handle, ProcessId process_id) {
     const Certainty is_deferred{handles_.has_writable_descriptor() || !host_.has_visible_processes,
                                 has_duplicate && use.last_write == 0 && cuts_.empty() && !committed_.contents.empty()};
     flush.commits = flush.commits & !is_deferred;
+    if (use.last_write > 0 && is_deferred.is_possible) handle.uses.at(process_id).last_write = 0;  // All truncated.
     // The shell of `sh -c 'cmd > file'` closes the file for a command that was killed before its first write.
     if (handle.has_killed_closer) record_death(kUnknown, kUnknown);
   }
@@ -146,7 +147,8 @@ void OpenFileModel::record_release(HandleModel& handle) {
 void OpenFileModel::record_open(ProcessId process_id, bool has_succeeded) {
   const Certainty is_writer = handles_.is_living_writer(process_id, get_progress());
   effects_.discards_abandoned_changes =
-      (kUnknown | has_succeeded) & !(is_writer & (kUnknown | host_.has_visible_processes));
+      effects_.discards_abandoned_changes |
+      ((kUnknown | has_succeeded) & !(is_writer & (kUnknown | host_.has_visible_processes)));
   effects_.resolves_failed_close = has_succeeded;
 }
 
@@ -222,7 +224,9 @@ void OpenFileModel::check_observation(const Observation& observation) {
     has_lost_stores_ = false;
   }
   if (is_dirty()) check_resolution();
-  effects_ = {};
+  // An open that timed out behind a suspended flush has still asked for the discard.
+  const bool is_postponed = is_dirty() && running_flush_count_ > 0;
+  effects_ = {.discards_abandoned_changes = effects_.discards_abandoned_changes & kUnknown & is_postponed};
 }
 
 CommitProgress OpenFileModel::get_progress() const {

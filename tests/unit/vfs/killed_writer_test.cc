@@ -85,6 +85,23 @@ TEST_F(KilledWriterTest, ExitThatClosesAnIdleHandleFirstStillCommits) {
   EXPECT_EQ(read_head(), "Base");
 }
 
+TEST_F(KilledWriterTest, ProcessThatWritesDuringTheCloseOfADuplicateRemainsALivingWriter) {
+  const ProcessId writer = host.start_process();
+  const FileHandlePointer handle = open_and_write(writer, 0, "B");
+  host.duplicate_descriptor(writer, handle);
+  host.get_kernel().on_barrier = [&](bool has_passed) {
+    EXPECT_TRUE(!has_passed || host.write_text(writer, handle, 1, "A"));
+  };
+  ASSERT_TRUE(host.close_descriptor(writer, handle));
+  host.get_kernel().on_barrier = nullptr;
+  const ProcessId victim = host.start_process();
+  open_and_write(victim, 4, "!");
+  kill_process(victim);
+  EXPECT_EQ(read_head(), "Base");
+  ASSERT_TRUE(host.close_descriptor(writer, handle));
+  EXPECT_EQ(read_head(), "BAse!");
+}
+
 TEST_F(KilledWriterTest, OpenWaitsForAPostponedDiscard) {
   const ProcessId writer = host.start_process();
   const FileHandlePointer handle = open_and_write(writer, 0, "B");
