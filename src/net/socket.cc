@@ -17,10 +17,26 @@ Status enable_option(const File& socket, int level, int option) {
   return {};
 }
 
+bool is_loopback(const SocketAddress& address) {
+  if (address.storage.ss_family == AF_INET6) {
+    return IN6_IS_ADDR_LOOPBACK(&reinterpret_cast<const sockaddr_in6*>(&address.storage)->sin6_addr);
+  }
+  return ntohl(reinterpret_cast<const sockaddr_in*>(&address.storage)->sin_addr.s_addr) >> IN_CLASSA_NSHIFT ==
+         IN_LOOPBACKNET;
+}
+
+// Without the fq queueing discipline, BBR arms a high-resolution timer for each burst of packets, although loopback has
+// no congestion. Reno does not pace, and every user may select it. A failure leaves the host's default.
+void disable_pacing(const File& socket) {
+  constexpr std::string_view kAlgorithm = "reno";
+  setsockopt(socket.descriptor(), IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
+}
+
 Result<File> open_socket(const SocketAddress& address) {
   File socket(::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (socket.descriptor() < 0) return make_socket_error("socket");
   TRY(enable_option(socket, IPPROTO_TCP, TCP_NODELAY));
+  if (is_loopback(address)) disable_pacing(socket);
   // Also set on client sockets, so that their ephemeral ports never prevent a server from binding.
   TRY(enable_option(socket, SOL_SOCKET, SO_REUSEADDR));
   return socket;

@@ -31,7 +31,8 @@ bool is_ip_address(const std::string& host);
 // Blocks unless the host is an IP address. Returns at least one address.
 Result<std::vector<SocketAddress>> resolve_address(const HostPort& address);
 
-// Every socket is non-blocking, close-on-exec and has TCP_NODELAY, which accepted sockets inherit.
+// Every socket is non-blocking, close-on-exec and has TCP_NODELAY, which accepted sockets inherit. On a loopback
+// address it does not pace; on others it has the host's congestion control.
 Result<File> open_listener(std::string_view address);
 Result<uint16_t> get_local_port(const File& socket);
 // The socket becomes writable once check_connected() can tell the outcome.
