@@ -20,12 +20,16 @@ namespace sparsefs::net {
 
 namespace asio = boost::asio;
 
-size_t get_io_thread_count() {
-  constexpr int kMaxThreadCount = 16;
+size_t count_usable_cores() {
   cpu_set_t cores;
   // The call fails only with more cores than cpu_set_t holds.
-  if (sched_getaffinity(0, sizeof cores, &cores) != 0) return kMaxThreadCount;
-  return std::min(CPU_COUNT(&cores), kMaxThreadCount);
+  if (sched_getaffinity(0, sizeof cores, &cores) != 0) return CPU_SETSIZE;
+  return CPU_COUNT(&cores);
+}
+
+size_t get_io_thread_count() {
+  constexpr size_t kMaxThreadCount = 16;
+  return std::min(count_usable_cores(), kMaxThreadCount);
 }
 
 struct EventLoop::State {
@@ -62,6 +66,19 @@ Result<std::shared_ptr<EventLoop>> EventLoop::create(std::string thread_name) {
   } catch (const boost::system::system_error& error) {
     return make_error(ErrorCode::kIo, "cannot create an event loop: {}", error.code().message());
   }
+}
+
+Result<std::shared_ptr<EventLoop>> EventLoop::create_without_thread() {
+  try {
+    return std::shared_ptr<EventLoop>(new EventLoop(std::make_unique<State>()));
+  } catch (const boost::system::system_error& error) {
+    return make_error(ErrorCode::kIo, "cannot create an event loop: {}", error.code().message());
+  }
+}
+
+void EventLoop::run_events(Deadline deadline) {
+  state_->context.run_one_until(deadline);
+  state_->context.poll();
 }
 
 bool EventLoop::post(std::move_only_function<void()> task) {

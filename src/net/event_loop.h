@@ -9,6 +9,7 @@
 
 namespace sparsefs::net {
 
+size_t count_usable_cores();
 // The number of I/O threads of one client or server: one per usable core, at most 16.
 size_t get_io_thread_count();
 
@@ -16,8 +17,12 @@ size_t get_io_thread_count();
 class EventLoop {
  public:
   static Result<std::shared_ptr<EventLoop>> create(std::string thread_name);
+  // Creates a loop with no thread. Its tasks and callbacks run in run_events(), on one thread at a time.
+  static Result<std::shared_ptr<EventLoop>> create_without_thread();
   ~EventLoop();
 
+  // Waits until `deadline` for the first event, and runs all that are ready. Only for a loop with no thread.
+  void run_events(Deadline deadline);
   // Thread-safe. After stop(), destroys `task` uncalled and returns false.
   bool post(std::move_only_function<void()> task);
   // Runs the queued tasks, then `final_task`, which must destroy every Waiter of this loop, and joins the thread.

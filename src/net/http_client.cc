@@ -17,8 +17,12 @@ constexpr Duration kConnectTimeout = std::chrono::seconds(2);
 constexpr Duration kPoolSweepInterval = std::chrono::seconds(10);
 constexpr uint64_t kMaxResponseSize = 256 * kMiB;
 constexpr size_t kResolverThreadCount = 8;
+// More than the puts and gets that a mount has in flight. Each loop holds three descriptors.
+constexpr size_t kMaxCallerLoopCount = 512;
 
 using ResponseCallback = std::move_only_function<void(Result<HttpResponse>)>;
+
+}  // namespace
 
 class Call;
 
@@ -34,6 +38,9 @@ struct ClientResources {
   TlsContext tls_context;
   ConnectionPool pool;
   ThreadPool resolver{"http-resolver", kResolverThreadCount};
+  Mutex mutex;
+  std::vector<std::unique_ptr<ClientWorker>> idle_caller_workers GUARDED_BY(mutex);
+  size_t caller_worker_count GUARDED_BY(mutex) = 0;
 };
 
 // One request and its response. After construction it runs on the thread of its worker.
@@ -217,14 +224,40 @@ class Call : public std::enable_shared_from_this<Call> {
   std::optional<std::stop_callback<std::function<void()>>> stop_callback_;
 };
 
-void schedule_pool_sweep(Waiter& waiter, ConnectionPool& pool) {
-  waiter.wait_until(make_deadline(kPoolSweepInterval), [&waiter, &pool](bool) {
-    pool.close_expired_streams();
-    schedule_pool_sweep(waiter, pool);
+namespace {
+
+void close_idle_caller_workers(ClientResources& resources) {
+  std::vector<std::unique_ptr<ClientWorker>> workers;  // Destroyed after the lock is released.
+  const MutexLock lock(resources.mutex);
+  workers.swap(resources.idle_caller_workers);
+  resources.caller_worker_count -= workers.size();
+}
+
+void schedule_pool_sweep(Waiter& waiter, ClientResources& resources) {
+  waiter.wait_until(make_deadline(kPoolSweepInterval), [&waiter, &resources](bool) {
+    resources.pool.close_expired_streams();
+    close_idle_caller_workers(resources);
+    schedule_pool_sweep(waiter, resources);
   });
 }
 
 }  // namespace
+
+CallerLoop::CallerLoop(ClientResources& resources, std::unique_ptr<ClientWorker> worker)
+    : resources_(resources), worker_(std::move(worker)) {}
+
+CallerLoop::~CallerLoop() {
+  if (worker_->call_count > 0) run_events(Deadline());  // Registers the calls that have not started.
+  while (!worker_->calls.empty()) (*worker_->calls.begin())->cancel();
+  const MutexLock lock(resources_.mutex);
+  resources_.idle_caller_workers.push_back(std::move(worker_));
+}
+
+void CallerLoop::run_events(Deadline deadline) { worker_->loop->run_events(deadline); }
+
+void CallerLoop::interrupt_wait() {
+  worker_->loop->post([] {});
+}
 
 struct HttpClient::State {
   ClientResources resources;
@@ -260,20 +293,36 @@ Result<HttpResponse> HttpClient::send(const std::string& address, HttpRequest re
 }
 
 void HttpClient::send_async(const std::string& address, HttpRequest request, const CallContext& context,
-                            ResponseCallback callback) {
+                            ResponseCallback callback, CallerLoop* caller_loop) {
   std::call_once(state_->pool_sweep_flag, [this] {
     ClientWorker& worker = state_->workers.front();
-    worker.loop->post([&worker, &pool = state_->resources.pool] {
-      schedule_pool_sweep(worker.pool_sweep_waiter.emplace(*worker.loop), pool);
+    worker.loop->post([&worker, &resources = state_->resources] {
+      schedule_pool_sweep(worker.pool_sweep_waiter.emplace(*worker.loop), resources);
     });
   });
   // Ties go to the lowest index, so a lightly loaded process starts few threads.
+  const auto get_call_count = [](const ClientWorker& other) { return other.call_count.load(); };
   ClientWorker& worker =
-      *std::ranges::min_element(state_->workers, {}, [](const ClientWorker& other) { return other.call_count.load(); });
+      caller_loop != nullptr ? *caller_loop->worker_ : *std::ranges::min_element(state_->workers, {}, get_call_count);
   const auto call = std::make_shared<Call>(state_->resources, worker, address, context, std::move(callback));
   if (!worker.loop->post([call, request = std::move(request)]() mutable { call->start(std::move(request)); })) {
     call->cancel_unstarted();
   }
+}
+
+std::unique_ptr<CallerLoop> HttpClient::try_acquire_caller_loop() {
+  ClientResources& resources = state_->resources;
+  const MutexLock lock(resources.mutex);
+  if (resources.idle_caller_workers.empty()) {
+    if (resources.caller_worker_count >= kMaxCallerLoopCount) return nullptr;
+    auto loop = EventLoop::create_without_thread();
+    if (!loop) return nullptr;
+    resources.idle_caller_workers.push_back(std::make_unique<ClientWorker>(*std::move(loop)));
+    ++resources.caller_worker_count;
+  }
+  auto caller_loop = std::make_unique<CallerLoop>(resources, std::move(resources.idle_caller_workers.back()));
+  resources.idle_caller_workers.pop_back();
+  return caller_loop;
 }
 
 }  // namespace sparsefs::net

@@ -39,7 +39,7 @@ Status ClusterStore::run_round(TransferWindow& window, uint64_t size, int round,
                                const std::function<Status(RequestGroup&)>& transfer) {
   if (!window.acquire(size, context))
     return make_error(ErrorCode::kUnavailable, "timed out behind other store requests");
-  RequestGroup group(client_, placement_.get_map(), context, round);
+  RequestGroup group(client_, placement_.get_map(), context, round, client_.try_acquire_caller_loop());
   const SteadyClock::time_point start = SteadyClock::now();
   Status status = transfer(group);
   // In an overloaded fleet, the queues are at a minority of the nodes, so a typical fragment's latency misses them.

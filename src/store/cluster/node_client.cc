@@ -44,7 +44,7 @@ NodeClient::~NodeClient() {
 }
 
 void NodeClient::send_attempt(const PlacementMap& map, const NodeRequest& request, const CallContext& context,
-                              std::move_only_function<void(NodeReply)> callback) {
+                              std::move_only_function<void(NodeReply)> callback, net::CallerLoop* caller_loop) {
   const StoreMember& member = map.members().at(request.node);
   const SteadyClock::time_point start = clock_.now();
   const Duration timeout = std::max(Duration(1), std::chrono::ceil<Duration>(context.deadline - start));
@@ -78,7 +78,7 @@ void NodeClient::send_attempt(const PlacementMap& map, const NodeRequest& reques
     MutexLock lock(mutex_);
     if (--running_attempt_count_ == 0) idle_.notify_all();
   };
-  http_.send_async(member.address, std::move(message), attempt_context, std::move(on_response));
+  http_.send_async(member.address, std::move(message), attempt_context, std::move(on_response), caller_loop);
 }
 
 NodeReply NodeClient::interpret_response(const Result<net::HttpResponse>& response, Operation operation,

@@ -29,9 +29,11 @@ class NodeClient {
   // Cancels the requests that still run, and waits for their callbacks.
   ~NodeClient();
 
-  // Makes one attempt. `callback` runs on an I/O thread.
+  // Makes one attempt. `callback` runs in `caller_loop`, or on an I/O thread if that is null.
   void send_attempt(const PlacementMap& map, const NodeRequest& request, const CallContext& context,
-                    std::move_only_function<void(NodeReply)> callback) EXCLUDES(mutex_);
+                    std::move_only_function<void(NodeReply)> callback, net::CallerLoop* caller_loop = nullptr)
+      EXCLUDES(mutex_);
+  std::unique_ptr<net::CallerLoop> try_acquire_caller_loop() { return http_.try_acquire_caller_loop(); }
   // Pings `node` and one other node, for comparison, unless that happened recently.
   void probe_node(const PlacementMap& map, NodeIndex node);
 

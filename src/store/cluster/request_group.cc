@@ -6,12 +6,15 @@
 
 namespace sparsefs::store {
 
-RequestGroup::RequestGroup(NodeClient& client, std::shared_ptr<const PlacementMap> map, CallContext context, int round)
+RequestGroup::RequestGroup(NodeClient& client, std::shared_ptr<const PlacementMap> map, CallContext context, int round,
+                           std::unique_ptr<net::CallerLoop> caller_loop)
     : client_(client),
       map_(std::move(map)),
       context_(std::move(context)),
       policy_(client.health(), client.clock(), map_->count_active_nodes(), round, net::get_jitter_generator()()),
-      wake_on_stop_(context_.stop_token, [queue = completions_.get()] {
+      caller_loop_(std::move(caller_loop)),
+      wake_on_stop_(context_.stop_token, [queue = completions_.get(), loop = caller_loop_.get()] {
+        if (loop != nullptr) return loop->interrupt_wait();
         MutexLock lock(queue->mutex);
         queue->changed.notify_all();
       }) {}
@@ -33,18 +36,21 @@ void RequestGroup::send_attempt(RequestId id) {
   const Request& request = requests_[id];
   // The policy ends an attempt before this deadline, so that a timeout is never mistaken for a broken connection.
   const Deadline deadline = context_.with_timeout(RequestPolicy::kMaxAttemptTimeout + std::chrono::seconds(5)).deadline;
-  client_.send_attempt(*map_, request.message, {deadline, context_.priority, request.stop_source.get_token()},
-                       [queue = completions_, id, &clock = client_.clock()](NodeReply reply) {
-                         MutexLock lock(queue->mutex);
-                         queue->entries.push_back({id, std::move(reply), clock.now()});
-                         queue->changed.notify_all();
-                       });
+  client_.send_attempt(
+      *map_, request.message, {deadline, context_.priority, request.stop_source.get_token()},
+      [queue = completions_, id, &clock = client_.clock()](NodeReply reply) {
+        MutexLock lock(queue->mutex);
+        queue->entries.push_back({id, std::move(reply), clock.now()});
+        queue->changed.notify_all();
+      },
+      caller_loop_.get());
 }
 
 std::vector<RequestGroup::Completion> RequestGroup::wait_for_completions(Deadline deadline) {
   CompletionQueue& queue = *completions_;
+  if (caller_loop_) caller_loop_->run_events(deadline);  // Fills the queue on this thread.
   MutexLock lock(queue.mutex);
-  while (queue.entries.empty() && !context_.stop_token.stop_requested()) {
+  while (!caller_loop_ && queue.entries.empty() && !context_.stop_token.stop_requested()) {
     if (!queue.changed.wait_until(queue.mutex, deadline)) break;
   }
   return std::exchange(queue.entries, {});

@@ -10,8 +10,10 @@ namespace sparsefs::store {
 // Destruction cancels what still runs. For one thread.
 class RequestGroup {
  public:
-  // `round` is the number of earlier groups of the call that failed.
-  RequestGroup(NodeClient& client, std::shared_ptr<const PlacementMap> map, CallContext context, int round = 0);
+  // `round` is the number of earlier groups of the call that failed. With a `caller_loop`, the calling thread does the
+  // socket and TLS work, and the requests make progress only while it waits in this group.
+  RequestGroup(NodeClient& client, std::shared_ptr<const PlacementMap> map, CallContext context, int round = 0,
+               std::unique_ptr<net::CallerLoop> caller_loop = nullptr);
   ~RequestGroup();
 
   RequestId start(NodeRequest request);
@@ -60,6 +62,7 @@ class RequestGroup {
   const CallContext context_;
   RequestPolicy policy_;
   const std::shared_ptr<CompletionQueue> completions_ = std::make_shared<CompletionQueue>();
+  const std::unique_ptr<net::CallerLoop> caller_loop_;
   const std::stop_callback<std::function<void()>> wake_on_stop_;
   std::deque<Request> requests_;
 };
