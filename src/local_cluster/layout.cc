@@ -6,6 +6,7 @@
 #include <random>
 
 #include "local_cluster/credentials.h"
+#include "net/event_loop.h"
 #include "store/store_factory.h"
 
 namespace sparsefs::local_cluster {
@@ -92,6 +93,9 @@ Result<std::vector<std::string>> plan_new_cluster(ClusterState& state, uint64_t 
   settings.insert(settings.end(),
                   {"meta_node.listen_host=" + state.host, "store_node.allow_fault_injection=true",
                    "mount.data_directory=data/mount", std::format("cache.peer_listen_address={}:0", state.host)});
+  // The nodes share this machine's cores.
+  settings.push_back(
+      std::format("store_node.io_thread_count={}", std::clamp<size_t>(net::count_usable_cores() / 8, 2, 16)));
   return settings;
 }
 

@@ -123,6 +123,7 @@ StoreNodeOptions StoreNodeOptions::parse(ConfigReader& reader) {
   reader.read_boolean("store_node.allow_fault_injection", options.allow_fault_injection);
   reader.read_byte_size("store_node.capacity", options.capacity, 0, uint64_t{1} << 60);
   reader.read_byte_size("store_node.request_memory", options.request_memory, 16 * kMiB, 64 * kGiB);
+  reader.read_integer("store_node.io_thread_count", options.io_thread_count, 1, 16);
   reader.read_duration("store_node.scrub_interval", options.scrub_interval, std::chrono::seconds(1),
                        std::chrono::days(365));
   reader.read_duration("store_node.disk_timeout", options.disk_timeout, 1s, 1h);
@@ -141,10 +142,11 @@ Status run_store_node(const StoreNodeOptions& options, const net::TlsOptions& tl
   std::optional<store::PlacementCache> placement;
   std::optional<StoreService> service;
   std::atomic<bool> is_serving = false;
-  const auto server =
-      TRY(net::HttpServer::start({options.listen_address, tls}, [&](std::unique_ptr<net::PendingRequest> request) {
-        if (is_serving) service->dispatch_request(std::move(request));
-      }));
+  const net::HttpServerOptions server_options{
+      .listen_address = options.listen_address, .tls = tls, .max_thread_count = options.io_thread_count};
+  const auto server = TRY(net::HttpServer::start(server_options, [&](std::unique_ptr<net::PendingRequest> request) {
+    if (is_serving) service->dispatch_request(std::move(request));
+  }));
   store::StoreMember member{options.name, options.advertise_address, options.rack, store::ServerState::kActive,
                             directory.path_in_filesystem()};
   if (member.address.empty()) {

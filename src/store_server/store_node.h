@@ -19,6 +19,7 @@ struct StoreNodeOptions {
   bool allow_fault_injection = false;
   uint64_t capacity = 0;                 // Limit on stored bytes. 0: the free space of the filesystem.
   uint64_t request_memory = 128 * kMiB;  // Limit on the bodies of admitted requests.
+  uint64_t io_thread_count = 16;         // Also limited to the number of cores.
   Duration scrub_interval = std::chrono::days(7);
   Duration disk_timeout = DiskHealth::kDefaultTimeout;
   std::vector<std::string> meta_endpoints;  // For the RecoveryAgent's own client.
