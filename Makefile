@@ -23,8 +23,7 @@ build-all: configure-development
 
 CONFIGURE = cmake -S . -B $(BUILD) -G Ninja -DCMAKE_PREFIX_PATH=$(realpath $(ENV)) \
   -DCMAKE_CXX_COMPILER=$(realpath $(ENV))/bin/x86_64-conda-linux-gnu-$(COMPILER) -DCMAKE_CXX_COMPILER_LAUNCHER=ccache \
-  -DCMAKE_C_COMPILER=$(realpath $(ENV))/bin/x86_64-conda-linux-gnu-gcc \
-  -DFETCHCONTENT_SOURCE_DIR_BORINGSSL=$(BORINGSSL_SOURCE_DIRECTORY) -DSPARSEFS_SANITIZE=$(SANITIZE)
+  -DSPARSEFS_SANITIZE=$(SANITIZE)
 
 configure: $(PRODUCT_STAMP)
 	@test -f $(BUILD)/build.ninja || $(CONFIGURE) -DBUILD_TESTING=$(if $(wildcard $(DEVELOPMENT_STAMP)),ON,OFF)

@@ -19,12 +19,8 @@ constexpr int kNodeValidityDays = 10 * 365;
 using Extensions = std::vector<std::pair<int, std::string>>;
 
 Result<PrivateKey> generate_key() {
-  const OpenSslPointer<EC_KEY, EC_KEY_free> curve_key(EC_KEY_new_by_curve_name(NID_X9_62_prime256v1));
-  PrivateKey key(EVP_PKEY_new());
-  if (!curve_key || !key || EC_KEY_generate_key(curve_key.get()) != 1 ||
-      EVP_PKEY_set1_EC_KEY(key.get(), curve_key.get()) != 1) {
-    return make_error(ErrorCode::kIo, "cannot generate a P-256 key: {}", take_openssl_error());
-  }
+  PrivateKey key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
+  if (!key) return make_error(ErrorCode::kIo, "cannot generate a P-256 key: {}", take_openssl_error());
   return key;
 }
 
@@ -52,7 +48,7 @@ Result<Certificate> sign_certificate(const std::string& common_name, EVP_PKEY* s
   X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
   for (const auto& [identifier, value] : extensions) {
     const OpenSslPointer<X509_EXTENSION, X509_EXTENSION_free> extension(
-        X509V3_EXT_nconf_nid(nullptr, &context, identifier, value.c_str()));
+        X509V3_EXT_conf_nid(nullptr, &context, identifier, value.c_str()));
     is_valid = is_valid && extension && X509_add_ext(certificate, extension.get(), -1) == 1;
   }
   if (!is_valid || X509_sign(certificate, issuer_key, EVP_sha256()) <= 0) {

@@ -159,6 +159,7 @@ class Call : public std::enable_shared_from_this<Call> {
     HttpResponse response{header.status, std::move(header.fields), {reader_->finish_message()}};
     waiter_->detach_socket();
     if (header.is_keep_alive && header.status >= 200 && !has_send_failed_ && !reader_->has_input()) {
+      stream_->release_buffers();
       resources_.pool.return_stream(address_, std::move(stream_));
     }
     finish(std::move(response));

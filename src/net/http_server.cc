@@ -137,6 +137,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (phase_ == Phase::kReadBody || phase_ == Phase::kDiscardBody || phase_ == Phase::kSendResponse) {
       deadline_ = make_deadline(resources_.options.stall_timeout);
     }
+    if (phase_ == Phase::kReadHeader) stream_.release_buffers();
     waiter_.wait_for_socket(stream_.get_socket().descriptor(), *state, deadline_,
                             [this](bool is_ready) { is_ready || is_body_arriving() ? advance() : close(); });
   }
@@ -246,6 +247,7 @@ void Connection::dispatch_request() {
     return refuse_request(413, std::format("content-length {} exceeds the limit of {} bytes", *header.body_size,
                                            resources_.options.max_body_size));
   }
+  stream_.release_buffers();  // The request may wait for admission.
   resources_.dispatcher(std::make_unique<SuspendedRequest>(make_handle(), header));
 }
 

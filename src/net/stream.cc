@@ -4,7 +4,6 @@
 #include <openssl/x509v3.h>
 
 #include <algorithm>
-#include <climits>
 #include <cstring>
 
 #include "base/units.h"
@@ -20,8 +19,6 @@ constexpr size_t kYieldInterval = kMiB;
 // Retires a connection before AES-GCM's limit of 2^24.5 records per key (RFC 8446, section 5.5).
 constexpr uint64_t kMaxTransferredBytes = 128 * kGiB;
 
-int clamp_to_int(size_t size) { return static_cast<int>(std::min<size_t>(size, INT_MAX)); }
-
 bool is_certificate_rejection(int reason) {
   switch (reason) {
     case SSL_R_SSLV3_ALERT_BAD_CERTIFICATE:
@@ -31,7 +28,7 @@ bool is_certificate_rejection(int reason) {
     case SSL_R_SSLV3_ALERT_CERTIFICATE_UNKNOWN:
     case SSL_R_TLSV1_ALERT_UNKNOWN_CA:
     case SSL_R_TLSV1_ALERT_ACCESS_DENIED:
-    case SSL_R_TLSV1_ALERT_CERTIFICATE_REQUIRED:
+    case SSL_R_TLSV13_ALERT_CERTIFICATE_REQUIRED:
       return true;
     default:
       return false;
@@ -61,19 +58,17 @@ const BIO_METHOD* Stream::get_bio_method() {
     BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "sparsefs stream");
     CHECK(method != nullptr);
     // A socket failure is also reported as a retry, which keeps the session able to read a pending alert or response.
-    BIO_meth_set_read(method, [](BIO* bio, char* data, int size) {
-      const MutableByteSpan output(reinterpret_cast<uint8_t*>(data), size);
-      const size_t count = static_cast<Stream*>(BIO_get_data(bio))->receive_buffered(output);
+    BIO_meth_set_read_ex(method, [](BIO* bio, char* data, size_t size, size_t* count) {
+      *count = static_cast<Stream*>(BIO_get_data(bio))->receive_buffered({reinterpret_cast<uint8_t*>(data), size});
       BIO_clear_retry_flags(bio);
-      if (count == 0) BIO_set_retry_read(bio);
-      return count > 0 ? static_cast<int>(count) : -1;
+      if (*count == 0) BIO_set_retry_read(bio);
+      return *count > 0 ? 1 : 0;
     });
-    BIO_meth_set_write(method, [](BIO* bio, const char* data, int size) {
-      const ByteSpan bytes = as_byte_span(std::string_view(data, size));
-      const size_t count = static_cast<Stream*>(BIO_get_data(bio))->send_buffered(bytes);
+    BIO_meth_set_write_ex(method, [](BIO* bio, const char* data, size_t size, size_t* count) {
+      *count = static_cast<Stream*>(BIO_get_data(bio))->send_buffered(as_byte_span({data, size}));
       BIO_clear_retry_flags(bio);
-      if (count == 0) BIO_set_retry_write(bio);
-      return count > 0 ? static_cast<int>(count) : -1;
+      if (*count == 0) BIO_set_retry_write(bio);
+      return *count > 0 ? 1 : 0;
     });
     BIO_meth_set_ctrl(method, [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
     return method;
@@ -100,12 +95,8 @@ Status Stream::start_client_tls(SSL_CTX* context, const std::string& host) {
   SSL* session = session_.get();
   SSL_set_connect_state(session);
   SSL_set_hostflags(session, X509_CHECK_FLAG_NEVER_CHECK_SUBJECT);
-  // BoringSSL's SSL_set1_host() matches only DNS names.
-  const bool is_name_set =
-      is_ip_address(host)
-          ? X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session), host.c_str()) == 1
-          : SSL_set1_host(session, host.c_str()) == 1 && SSL_set_tlsext_host_name(session, host.c_str()) == 1;
-  if (!is_name_set) {
+  if (SSL_set1_host(session, host.c_str()) != 1 ||
+      (!is_ip_address(host) && SSL_set_tlsext_host_name(session, host.c_str()) != 1)) {
     return make_error(ErrorCode::kInvalidArgument, "invalid TLS server name '{}': {}", host, take_openssl_error());
   }
   return {};
@@ -177,6 +168,10 @@ Result<IoState> Stream::flush() {
   return IoState::kNeedsWrite;
 }
 
+void Stream::release_buffers() {
+  if (session_) SSL_free_buffers(session_.get());
+}
+
 void Stream::set_remaining_input_size(uint64_t size) {
   // Part of `size` may have left the socket already, in an incomplete TLS record.
   const uint64_t unreceived_size = size - std::min<uint64_t>(size, SSL3_RT_MAX_PACKET_SIZE + input_.end - input_.begin);
@@ -185,8 +180,8 @@ void Stream::set_remaining_input_size(uint64_t size) {
   if (setsockopt(socket_.descriptor(), SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof mark) == 0) low_water_mark_ = mark;
 }
 
-Result<IoState> Stream::interpret_tls_failure(int call_result) {
-  const int error = SSL_get_error(session_.get(), call_result);
+Result<IoState> Stream::interpret_tls_failure() {
+  const int error = SSL_get_error(session_.get(), 0);
   if (error == SSL_ERROR_WANT_READ || error == SSL_ERROR_WANT_WRITE) {
     if (socket_error_) return std::unexpected(*socket_error_);
     return error == SSL_ERROR_WANT_READ ? IoState::kNeedsRead : IoState::kNeedsWrite;
@@ -198,9 +193,7 @@ Result<IoState> Stream::interpret_tls_failure(int call_result) {
   const int reason = ERR_GET_REASON(ERR_peek_error());
   const std::string description = take_openssl_error();
   send_output();  // Delivers the alert, if there is one.
-  // The result is X509_V_ERR_INVALID_CALL until a certificate has been checked.
-  if (const long result = SSL_get_verify_result(session_.get());
-      result != X509_V_OK && result != X509_V_ERR_INVALID_CALL) {
+  if (const long result = SSL_get_verify_result(session_.get()); result != X509_V_OK) {
     return make_error(ErrorCode::kPermissionDenied, "the peer's certificate failed verification: {}",
                       X509_verify_cert_error_string(result));
   }
@@ -214,7 +207,7 @@ Result<IoState> Stream::advance_handshake() {
   if (!session_) return IoState::kDone;
   ERR_clear_error();
   IoState state = IoState::kDone;
-  if (const int result = SSL_do_handshake(session_.get()); result != 1) state = TRY(interpret_tls_failure(result));
+  if (SSL_do_handshake(session_.get()) != 1) state = TRY(interpret_tls_failure());
   const IoState flush_state = TRY(flush());
   return flush_state == IoState::kDone ? state : flush_state;
 }
@@ -226,10 +219,8 @@ Result<size_t> Stream::read(MutableByteSpan output) {
   if (session_) {
     // SSL_get_error() requires an empty queue, and peeking is much cheaper than clearing.
     if (ERR_peek_error() != 0) ERR_clear_error();
-    const int result = SSL_read(session_.get(), output.data(), clamp_to_int(output.size()));
-    if (result > 0) return result;
-    TRY(interpret_tls_failure(result));
-    return 0;
+    if (SSL_read_ex(session_.get(), output.data(), output.size(), &count) != 1) TRY(interpret_tls_failure());
+    return count;
   }
   count = receive_buffered(output);
   if (socket_error_) return std::unexpected(*socket_error_);
@@ -241,9 +232,8 @@ Result<size_t> Stream::write(ByteSpan bytes) {
   size_t count = 0;
   if (session_) {
     if (ERR_peek_error() != 0) ERR_clear_error();
-    const int result = SSL_write(session_.get(), bytes.data(), clamp_to_int(bytes.size()));
-    if (result > 0) return result;
-    TRY(interpret_tls_failure(result));
+    if (SSL_write_ex(session_.get(), bytes.data(), bytes.size(), &count) == 1) return count;
+    TRY(interpret_tls_failure());
     return 0;
   }
   count = send_buffered(bytes);

@@ -27,6 +27,8 @@ class Stream {
   // Buffers a prefix of `bytes` and returns its size; after 0, call again with the same `bytes` once writable.
   Result<size_t> write(ByteSpan bytes);
   Result<IoState> flush();
+  // Frees OpenSSL's record buffers unless they hold data. Call it between messages, before a long wait.
+  void release_buffers();
   // Declares that read() is certain to return `size` more bytes. The socket then becomes readable only once a batch of
   // them has arrived, which saves wakeups. Call it before each wait, and with 0 after the last of those bytes.
   void set_remaining_input_size(uint64_t size);
@@ -59,7 +61,7 @@ class Stream {
   size_t send_buffered(ByteSpan bytes);
   bool send_output();
   bool should_yield();
-  Result<IoState> interpret_tls_failure(int call_result);
+  Result<IoState> interpret_tls_failure();
 
   File socket_;
   OpenSslPointer<SSL, SSL_free> session_;

@@ -14,9 +14,9 @@ auto load_configured_file(std::string_view key, const std::filesystem::path& pat
 }
 
 std::string format_time(const ASN1_TIME* time) {
-  int64_t unix_time = 0;
-  ASN1_TIME_to_posix(time, &unix_time);
-  return std::format("{:%F %T} UTC", std::chrono::sys_seconds(std::chrono::seconds(unix_time)));
+  std::tm fields{};
+  ASN1_TIME_to_tm(time, &fields);
+  return std::format("{:%F %T} UTC", std::chrono::sys_seconds(std::chrono::seconds(timegm(&fields))));
 }
 
 Status check_validity_period(const X509* certificate, std::string_view key, const std::filesystem::path& path) {
@@ -50,8 +50,7 @@ Status load_identity(SSL_CTX* context, const TlsOptions& options) {
   const auto chain = TRY(load_configured_file("tls.certificate_file", options.certificate_file, load_certificates));
   const auto key = TRY(load_configured_file("tls.key_file", options.key_file, load_private_key));
   TRY(check_validity_period(chain.front().get(), "tls.certificate_file", options.certificate_file));
-  if (SSL_CTX_use_certificate(context, chain.front().get()) != 1 || SSL_CTX_use_PrivateKey(context, key.get()) != 1 ||
-      SSL_CTX_check_private_key(context) != 1) {
+  if (SSL_CTX_use_cert_and_key(context, chain.front().get(), key.get(), nullptr, 1) != 1) {
     return make_error(ErrorCode::kInvalidArgument, "tls.key_file {} does not match tls.certificate_file {}: {}",
                       options.key_file.string(), options.certificate_file.string(), take_openssl_error());
   }
@@ -75,7 +74,7 @@ Result<TlsContext> create_tls_context(const TlsOptions& options, TlsRole role) {
 
   // The client also accepts TLS 1.2, the highest version that etcd 3.5.0 to 3.5.7 serve.
   CHECK(SSL_CTX_set_min_proto_version(context, role == TlsRole::kServer ? TLS1_3_VERSION : TLS1_2_VERSION) == 1);
-  // The TLS 1.3 cipher suites are not configurable. AES-128-GCM is chosen if both peers have AES instructions.
+  CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384") == 1);
   CHECK(SSL_CTX_set_cipher_list(context, "ECDHE+AES128+AESGCM:ECDHE+AESGCM") == 1);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   // Every certificate in tls.ca_file is a trust anchor, as it is for etcd, even if it is not self-signed.
