@@ -2,10 +2,11 @@
 
 namespace sparsefs::store {
 
-TransferWindow::TransferWindow(const std::string& direction)
+TransferWindow::TransferWindow(const std::string& direction, size_t min_count)
     : limit_gauge_(
-          get_gauge("store_window_bytes", "Adaptive limit on the bytes in flight", {{"direction", direction}})) {
-  limit_gauge_.Set(WindowPolicy().limit_bytes());
+          get_gauge("store_window_bytes", "Adaptive limit on the bytes in flight", {{"direction", direction}})),
+      policy_(min_count) {
+  limit_gauge_.Set(policy_.limit_bytes());
 }
 
 bool TransferWindow::acquire(uint64_t size, const CallContext& context) {

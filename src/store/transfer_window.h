@@ -12,7 +12,7 @@ namespace sparsefs::store {
 // Blocks transfers until a WindowPolicy admits them, in the order of their priority. Thread-safe.
 class TransferWindow {
  public:
-  explicit TransferWindow(const std::string& direction);
+  TransferWindow(const std::string& direction, size_t min_count);
 
   // Returns false if `context` expired first.
   bool acquire(uint64_t size, const CallContext& context) EXCLUDES(mutex_);

@@ -13,7 +13,9 @@ constexpr uint64_t kMaxSmallRequestSize = 160 * kKiB;
 constexpr uint64_t kSmallQueueMemory = 32 * kMiB;
 constexpr uint64_t kMaintenanceRequestSize = 8 * kMiB;
 constexpr size_t kMaintenanceConcurrency = 6;
-constexpr size_t kMaxQueueLength = 4096;
+constexpr size_t kMaxQueueLength = 16384;
+constexpr uint64_t kMaxUnadmittedBodySize = 8 * kKiB;
+constexpr uint64_t kNearlyFullDivisor = 10;  // Of the capacity: with less available, a node is nearly full.
 constexpr size_t kMaxMaintenanceQueueLength = 16;
 constexpr size_t kThreadsPerQueue = 32;
 constexpr size_t kMaxClientIdSize = 64;
@@ -40,6 +42,12 @@ AdmissionRequest describe_request(const net::PendingRequest& request) {
 bool reads_only_index(store::Operation operation) {
   using enum store::Operation;
   return std::ranges::contains(std::array{kLocate, kList, kStatus, kDigest, kParity, kFind}, operation);
+}
+
+net::HttpResponse make_overload_response() {
+  static auto& rejections = get_counter("node_rejected_requests", "Requests refused because of overload");
+  rejections.Increment();
+  return {store::kOverloadedStatus, {}, {Buffer::copy_from(as_byte_span("the node is overloaded"))}};
 }
 
 uint64_t generate_continuity_token() {
@@ -82,6 +90,7 @@ void StoreService::refresh_state() {
   applied_version_ = map->version();
 
   const store::NodeStatus status = get_status();
+  is_nearly_full_ = status.available_bytes < status.capacity_bytes / kNearlyFullDivisor;
   if (std::exchange(logged_disk_error_, status.disk_error) != status.disk_error) {
     const std::string directory = options_.data_directory.string();
     status.disk_error.empty() ? spdlog::info("the disk responds again ({})", directory)
@@ -172,33 +181,79 @@ void StoreService::admit_request(store::Operation operation, std::unique_ptr<net
   if (faults_.should_fail_request()) {
     return request->discard_body_and_respond(make_response(make_error(ErrorCode::kUnavailable, "injected error")));
   }
-  // A ping skips the queues: it tells a busy node from a dead one.
-  if (operation == store::Operation::kPing) {
-    return request->accept(
-        [this](const net::HttpRequest&, net::HttpResponder responder) { responder(make_response(net::HttpBody())); });
+  using enum store::Operation;
+  if ((operation == kPing || operation == kHeartbeat || operation == kGet) &&
+      request->get_content_length() > kMaxUnadmittedBodySize) {
+    return request->discard_body_and_respond(
+        make_response(make_error(ErrorCode::kInvalidArgument, "the body exceeds {} bytes", kMaxUnadmittedBodySize)));
   }
+  // These skip the queues: they tell a busy node from a dead one.
+  if (operation == kPing || operation == kHeartbeat) {
+    return request->accept([this, operation](const net::HttpRequest& message, net::HttpResponder responder) {
+      responder(make_response(operation == kPing ? net::HttpBody() : answer_heartbeat(message.body)));
+    });
+  }
+  if (operation == kGet) return admit_get(std::move(request));
   AdmissionRequest admission = describe_request(*request);
   RequestQueue& queue = select_queue(operation, admission.size);
   if (&queue == &maintenance_queue_) admission.size = kMaintenanceRequestSize;
-  queue.admission->enqueue(
-      std::move(admission), [this, &queue, operation, request = std::move(request)](AdmissionPermit permit) mutable {
-        if (!permit) {
-          static auto& rejections = get_counter("node_rejected_requests", "Requests refused because of overload");
-          rejections.Increment();
-          return request->discard_body_and_respond(
-              {store::kOverloadedStatus, {}, {Buffer::copy_from(as_byte_span("the node is overloaded"))}});
-        }
-        request->accept([this, &queue, operation, permit = std::move(permit)](net::HttpRequest message,
-                                                                              net::HttpResponder responder) {
-          if (operation == store::Operation::kPut) {
-            return start_put(store::get_received_body(message.body), std::move(responder));
-          }
-          queue.pool.submit(
-              [this, operation, permit, message = std::move(message), responder = std::move(responder)]() mutable {
-                run_request(operation, message, std::move(responder));
-              });
-        });
+  auto transfer = operation == kPut ? meter_->begin_transfer() : nullptr;
+  queue.admission->enqueue(std::move(admission), [this, &queue, operation, transfer = std::move(transfer),
+                                                  request = std::move(request)](AdmissionPermit permit) mutable {
+    if (!permit) return request->discard_body_and_respond(make_overload_response());
+    request->accept([this, &queue, operation, transfer = std::move(transfer), permit = std::move(permit)](
+                        net::HttpRequest message, net::HttpResponder responder) {
+      if (operation == kPut) {
+        transfer->set_size(net::get_body_size(message.body));
+        return start_put(store::get_received_body(message.body), std::move(responder));
+      }
+      queue.pool.submit(
+          [this, operation, permit, message = std::move(message), responder = std::move(responder)]() mutable {
+            run_request(operation, message, std::move(responder));
+          });
+    });
+  });
+}
+
+// Readers ask both candidates of a fragment, so the one that lacks it answers from its index, before admission.
+void StoreService::admit_get(std::unique_ptr<net::PendingRequest> request) {
+  // The handler owns these until the reply is sent.
+  struct Resources {
+    AdmissionPermit permit;
+    std::unique_ptr<TransferMeter::Transfer> transfer;
+  };
+  request->accept([this, admission = describe_request(*request), resources = std::make_shared<Resources>()](
+                      net::HttpRequest message, net::HttpResponder responder) mutable {
+    if (const Status status = check_presence(store::get_received_body(message.body)); !status) {
+      return send_response(make_response(std::unexpected(status.error())), 0, std::move(responder));
+    }
+    resources->transfer = meter_->begin_transfer();
+    resources->transfer->set_size(admission.size);
+    RequestQueue& queue = select_queue(store::Operation::kGet, admission.size);
+    auto on_admission = [this, &queue, resources, message = std::move(message),
+                         responder = std::move(responder)](AdmissionPermit permit) mutable {
+      if (!permit) return responder(make_overload_response());
+      resources->permit = std::move(permit);
+      queue.pool.submit([this, resources = std::move(resources), message = std::move(message),
+                         responder = std::move(responder)]() mutable {
+        run_request(store::Operation::kGet, message, std::move(responder));
       });
+    };
+    queue.admission->enqueue(std::move(admission), std::move(on_admission));
+  });
+}
+
+Status StoreService::check_presence(const Buffer& get_request) const {
+  const store::FragmentId id = TRY(store::decode_fragment_request(get_request)).id;
+  if (std::ranges::contains(disk_.locate(id.layout.chunk.key), id, &store::StoredFragment::id)) return {};
+  return make_error(ErrorCode::kNotFound, "no such fragment");
+}
+
+Result<net::HttpBody> StoreService::answer_heartbeat(const net::HttpBody& body) {
+  down_list_.set_list(TRY(store::DownList::parse(as_string_view(store::get_received_body(body).span()))));
+  store::HeartbeatReply reply = meter_->summarize_transfers();
+  reply.has_disk_error = !disk_.health().check_usable();
+  return net::HttpBody{store::encode_json_message(reply)};
 }
 
 void StoreService::run_request(store::Operation operation, const net::HttpRequest& request,
@@ -266,6 +321,7 @@ Result<net::HttpBody> StoreService::execute_operation(store::Operation operation
       return net::HttpBody{store::encode_json_message(get_status())};
     case store::Operation::kPut:
     case store::Operation::kPing:
+    case store::Operation::kHeartbeat:
     case store::Operation::kFaults:
       break;
   }
@@ -277,6 +333,8 @@ net::HttpResponse StoreService::make_response(Result<net::HttpBody> body) const 
       body ? net::HttpResponse{200, {}, *std::move(body)} : store::make_error_response(body.error());
   response.headers.emplace(store::kPlacementHeader, std::to_string(applied_version_));
   response.headers.emplace(store::kQueueLengthHeader, std::to_string(bulk_queue_.admission->count_queued()));
+  if (is_nearly_full_) response.headers.emplace(store::kNearlyFullHeader, "1");
+  if (auto list = down_list_.get_header_value()) response.headers.emplace(store::kDownListHeader, *std::move(list));
   return response;
 }
 

@@ -5,6 +5,7 @@
 #include "net/http_server.h"
 #include "store_server/admission_queue.h"
 #include "store_server/fault_injector.h"
+#include "store_server/heartbeat_state.h"
 #include "store_server/node_operations.h"
 #include "store_server/store_node.h"
 
@@ -35,6 +36,9 @@ class StoreService {
   };
 
   void admit_request(store::Operation operation, std::unique_ptr<net::PendingRequest> request);
+  void admit_get(std::unique_ptr<net::PendingRequest> request);
+  Status check_presence(const Buffer& get_request) const;
+  Result<net::HttpBody> answer_heartbeat(const net::HttpBody& body);
   RequestQueue& select_queue(store::Operation operation, uint64_t size);
   void run_request(store::Operation operation, const net::HttpRequest& request, net::HttpResponder responder);
   void start_put(const Buffer& record, net::HttpResponder responder);
@@ -52,6 +56,9 @@ class StoreService {
   store::PlacementCache& placement_;
   std::atomic<uint64_t> applied_version_ = 0;
   std::atomic<uint64_t> continuity_token_;
+  std::atomic<bool> is_nearly_full_ = false;
+  const std::shared_ptr<TransferMeter> meter_ = std::make_shared<TransferMeter>(get_system_clock());
+  DownListRelay down_list_{get_system_clock()};
   std::string logged_disk_error_;
   Mutex stall_mutex_;
   DiskHealth::Operation injected_stall_ GUARDED_BY(stall_mutex_);  // Stalled puts simulate a hung disk.

@@ -2,6 +2,7 @@
 
 #include "cli/server_command.h"
 #include "etcd/space_manager.h"
+#include "store/cluster/node_monitor.h"
 
 namespace sparsefs::cli {
 namespace {
@@ -17,6 +18,10 @@ class MaintenanceCommand : public ServerCommand {
     const etcd::SpaceManagerOptions space_options{config.etcd.endpoints, config.meta_node.compaction_retention};
     const std::jthread space_manager(etcd::run_space_manager, std::ref(*http), std::cref(space_options));
     const Connection connection = TRY(connect_to_cluster(config, stop_token));
+    std::jthread node_monitor;
+    if (!config.store.s3) {
+      node_monitor = std::jthread(store::run_node_monitor, std::ref(*http), std::ref(*connection.etcd));
+    }
     const auto catalog = TRY(store::open_backup_catalog(config.store, *connection.http, *connection.etcd,
                                                         {make_deadline(config.connect_timeout), {}, stop_token}));
     return maintenance::run_maintenance(config.maintenance, *connection.store, *catalog, *connection.etcd, on_ready,

@@ -14,9 +14,6 @@ using namespace std::chrono_literals;
 
 // Replies announce new versions, so polling only covers a client that is idle.
 constexpr Duration kPlacementPollInterval = 60s;
-constexpr Duration kQueueDelayTarget = 400ms;
-// Pings also wait on a congested link. Without a bound, congestion would raise the latency target that limits it.
-constexpr Duration kMaxRoundTripTime = 200ms;
 constexpr int kVerifyRoundCount = 3;  // Verification reports an outage instead of waiting for its end.
 constexpr int kMaxHashMismatches = 2 * (kMaxDataFragments + kMaxParityFragments);
 
@@ -44,8 +41,7 @@ Status ClusterStore::run_round(TransferWindow& window, uint64_t size, int round,
   Status status = transfer(group);
   // In an overloaded fleet, the queues are at a minority of the nodes, so a typical fragment's latency misses them.
   window.release(size, status ? SteadyClock::now() - start : 0s,
-                 kQueueDelayTarget +
-                     3 * std::min<SteadyClock::duration>(client_.health().get_round_trip_time(), kMaxRoundTripTime));
+                 WindowPolicy::compute_target_latency(group.policy().compute_round_trip_time()));
   if (!status) placement_.request_refresh();
   return status;
 }
@@ -165,12 +161,12 @@ Result<format::VerifiedBlocks> ClusterStore::read_blocks(ChunkLayout& layout, By
   }
 }
 
-// A chunk that is not on its primary nodes counts as absent, which costs its caller one put.
+// A chunk that is not on its candidates counts as absent, which costs its caller one put.
 bool ClusterStore::is_stored(const format::ChunkRef& chunk, const CallContext& context) {
   const auto map = placement_.get_map();
   std::vector<NodeIndex> nodes =
-      map->place_chunk(chunk.key.id, ChunkLayout{chunk, write_scheme_}.count_fragments()).primary_nodes;
-  std::erase_if(nodes, [&](NodeIndex node) { return node == kNoNode || client_.health().is_unresponsive(node); });
+      map->place_chunk(chunk.key.id, ChunkLayout{chunk, write_scheme_}.count_fragments()).list_candidates();
+  std::erase_if(nodes, [&](NodeIndex node) { return client_.health().is_unresponsive(node); });
   const auto scheme = check_redundancy(client_, map, chunk, nodes, context);
   return scheme && scheme->parity_fragments >= write_scheme_.parity_fragments;
 }
@@ -201,10 +197,9 @@ Result<ChunkHealth> ClusterStore::verify(const format::ChunkRef& chunk, const Ca
   if (!blocks && context.is_expired()) return std::unexpected(blocks.error());
   if (!blocks) return ChunkHealth{false, false, blocks.error().message};
 
-  std::vector<NodeIndex> primary_nodes =
-      placement_.get_map()->place_chunk(chunk.key.id, layout.count_fragments()).primary_nodes;
-  std::erase(primary_nodes, kNoNode);
-  auto scheme = check_redundancy(client_, placement_.get_map(), chunk, primary_nodes, context);
+  const std::vector<NodeIndex> candidates =
+      placement_.get_map()->place_chunk(chunk.key.id, layout.count_fragments()).list_candidates();
+  auto scheme = check_redundancy(client_, placement_.get_map(), chunk, candidates, context);
   // The second search of all nodes covers a fragment that moved during the first.
   for (int search = 0; search < 2 && !scheme; ++search) {
     std::ignore = placement_.refresh(1s, context);  // A stale map can only understate the redundancy.

@@ -47,8 +47,8 @@ class ClusterStore final : public StoreBackend {
   SpaceSurvey space_survey_{client_, write_scheme_};
   SweepDispatcher sweep_dispatcher_;
   RepairCoordinator repair_coordinator_;
-  TransferWindow put_window_{"put"};
-  TransferWindow get_window_{"get"};
+  TransferWindow put_window_{"put", WindowPolicy::kMinPutCount};
+  TransferWindow get_window_{"get", WindowPolicy::kMinGetCount};
 };
 
 }  // namespace sparsefs::store

@@ -14,11 +14,15 @@ constexpr size_t kMaxPlacementMapSize = kMiB;  // Below etcd's request limit.
 constexpr Duration kMinRefreshInterval = 250ms;
 constexpr Duration kRefreshTimeout = 5s;
 
+bool allows_alternates(etcd::KeyValueStore& etcd) { return etcd.get_format_version() >= 3; }
+
 }  // namespace
 
 Result<PlacementMap> read_placement_map(etcd::KeyValueStore& etcd, const CallContext& context) {
   const auto entry = TRY(etcd.get(metadata::keys::kStorePlacement, context));
-  return entry ? PlacementMap::parse(entry->value) : PlacementMap();
+  PlacementMap map = entry ? TRY(PlacementMap::parse(entry->value)) : PlacementMap();
+  if (allows_alternates(etcd)) map.enable_alternates();
+  return map;
 }
 
 Result<PlacementMap> update_placement_map(etcd::KeyValueStore& etcd, const std::function<Status(PlacementMap&)>& update,
@@ -47,7 +51,14 @@ PlacementCache::PlacementCache(etcd::KeyValueStore& etcd, PlacementMap map, Dura
       refresh_thread_([this, poll_interval](std::stop_token token) { run_refresh_loop(poll_interval, token); }) {}
 
 std::shared_ptr<const PlacementMap> PlacementCache::get_map() const {
+  // Any transaction of this process may reveal a new format version, which changes no key of the map.
+  const bool needs_alternates = allows_alternates(etcd_);
   MutexLock lock(mutex_);
+  if (needs_alternates && !map_->has_alternates()) {
+    PlacementMap map = *map_;
+    map.enable_alternates();
+    map_ = std::make_shared<const PlacementMap>(std::move(map));
+  }
   return map_;
 }
 

@@ -37,7 +37,7 @@ class PlacementCache {
   Status last_read_status_ GUARDED_BY(read_mutex_);
   mutable Mutex mutex_;
   ConditionVariable changed_;
-  std::shared_ptr<const PlacementMap> map_ GUARDED_BY(mutex_);
+  mutable std::shared_ptr<const PlacementMap> map_ GUARDED_BY(mutex_);
   bool is_refresh_requested_ GUARDED_BY(mutex_) = false;
   std::jthread refresh_thread_;
 };

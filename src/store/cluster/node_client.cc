@@ -25,6 +25,14 @@ struct LinkedStopSource {
   std::stop_callback<Forwarder> second_link;
 };
 
+void record_reply_headers(NodeHealth& health, NodeIndex node, const net::HttpHeaders& headers) {
+  if (get_integer_header(headers, kQueueLengthHeader) > 0) health.record_busy(node);
+  if (get_integer_header(headers, kNearlyFullHeader) > 0) health.record_nearly_full(node);
+  const auto list = headers.find(kDownListHeader);
+  health.record_down_list(list == headers.end() ? std::nullopt
+                                                : std::optional(DownList::parse(list->second).value_or(DownList())));
+}
+
 }  // namespace
 
 RequestClass NodeRequest::get_class(Priority priority) const {
@@ -60,18 +68,19 @@ void NodeClient::send_attempt(const PlacementMap& map, const NodeRequest& reques
     MutexLock lock(mutex_);
     ++running_attempt_count_;
   }
-  health_.record_start(request.node);
+  const uint64_t put_size = request.operation == Operation::kPut ? net::get_body_size(request.body) : 0;
+  health_.record_start(request.node, put_size);
   get_store_metrics().requests.Increment();
-  if (request.operation == Operation::kPut) get_store_metrics().sent_bytes.Increment(net::get_body_size(request.body));
+  get_store_metrics().sent_bytes.Increment(put_size);
 
   auto stop = std::make_unique<LinkedStopSource>(context.stop_token, shutdown_.get_token());
   const CallContext attempt_context{context.deadline, context.priority, stop->source.get_token()};
   auto on_response = [this, stop = std::move(stop), callback = std::move(callback), node = request.node,
                       operation = request.operation, request_class = request.get_class(context.priority), start,
-                      map_version = map.version()](const Result<net::HttpResponse>& response) mutable {
+                      put_size, map_version = map.version()](const Result<net::HttpResponse>& response) mutable {
     NodeReply reply = interpret_response(response, operation, map_version);
-    health_.record_end(node);
-    if (response && get_integer_header(response->headers, kQueueLengthHeader) > 0) health_.record_busy(node);
+    health_.record_end(node, put_size);
+    if (response) record_reply_headers(health_, node, response->headers);
     if (reply.body && operation != Operation::kPing) health_.record_success(node, request_class, start);
     if (has_error_code(reply.body, ErrorCode::kNoSpace)) health_.record_full(node);
     callback(std::move(reply));

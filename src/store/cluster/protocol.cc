@@ -6,6 +6,7 @@
 
 #include "base/json.h"
 #include "store/cluster/node_faults.h"
+#include "store/policy/down_list.h"
 
 template <>
 struct nlohmann::adl_serializer<sparsefs::Duration> {
@@ -19,9 +20,9 @@ namespace sparsefs::store {
 namespace {
 
 constexpr std::string_view kTargetPrefix = "/v1/";
-constexpr std::array<std::string_view, 16> kOperationNames = {
-    "put",    "get",  "locate", "check",  "delete",    "list",   "sweep", "repair",
-    "status", "ping", "faults", "digest", "supersede", "parity", "find",  "probe"};
+constexpr std::array<std::string_view, 17> kOperationNames = {
+    "put",  "get",    "locate", "check",     "delete", "list", "sweep", "repair",   "status",
+    "ping", "faults", "digest", "supersede", "parity", "find", "probe", "heartbeat"};
 constexpr size_t kMaxErrorMessageSize = 1024;
 
 constexpr std::array<std::pair<ErrorCode, int>, 10> kErrorStatuses = {{{ErrorCode::kInvalidArgument, 400},
@@ -55,6 +56,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, placement_version, c
                                                 continuity_token, has_chunks_without_parity)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeFaults, latency_ms, bandwidth_mibps, error_rate, corrupt_rate,
                                                 drop_reply_rate, stall_puts, stall_gets, discard)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HeartbeatReply, median_latency_ms, bytes_per_second, has_disk_error)
 
 template <typename Message>
 Buffer encode_json_message(const Message& message) {
@@ -84,6 +86,7 @@ INSTANTIATE_JSON_MESSAGE(RepairReply)
 INSTANTIATE_JSON_MESSAGE(SweepReply)
 INSTANTIATE_JSON_MESSAGE(NodeStatus)
 INSTANTIATE_JSON_MESSAGE(NodeFaults)
+INSTANTIATE_JSON_MESSAGE(HeartbeatReply)
 
 std::string get_operation_target(Operation operation) {
   return std::format("{}{}", kTargetPrefix, kOperationNames.at(std::to_underlying(operation)));
@@ -131,6 +134,7 @@ Buffer encode_fragment_request(const FragmentRequest& request) {
   encoder.write_varint(request.placement_version);
   encoder.write_fixed(request.replacement.data_fragments);
   encoder.write_fixed(request.replacement.parity_fragments);
+  if (request.keeper != kNoNode) encoder.write_fixed(request.keeper);
   return Buffer::copy_from(encoder.get_bytes());
 }
 
@@ -144,6 +148,7 @@ Result<FragmentRequest> decode_fragment_request(const Buffer& body) {
   request.placement_version = decoder.read_varint();
   if (decoder.get_remaining_size() > 0)
     request.replacement = {decoder.read_fixed<uint8_t>(), decoder.read_fixed<uint8_t>()};
+  if (decoder.get_remaining_size() > 0) request.keeper = decoder.read_fixed<NodeIndex>();
   if (!decoder.is_valid() || range.offset % format::kBlockSize != 0 ||
       (range.end() % format::kBlockSize != 0 && range.end() != payload_size)) {
     return make_error(ErrorCode::kInvalidArgument, "the range must be whole blocks of the {}-byte payload",

@@ -27,7 +27,8 @@ enum class Operation {
   kSupersede,
   kParity,
   kFind,
-  kProbe
+  kProbe,
+  kHeartbeat
 };
 
 std::string get_operation_target(Operation operation);
@@ -40,6 +41,8 @@ inline constexpr const char* kTimeoutHeader = "sparsefs-timeout-ms";
 inline constexpr const char* kReadSizeHeader = "sparsefs-read-size";  // Fragment bytes that the node will read.
 inline constexpr const char* kPlacementHeader = "sparsefs-placement-version";
 inline constexpr const char* kQueueLengthHeader = "sparsefs-queue-length";
+inline constexpr const char* kNearlyFullHeader = "sparsefs-nearly-full";
+inline constexpr const char* kDownListHeader = "sparsefs-down-list";
 inline constexpr int kOverloadedStatus = 429;
 
 std::string format_node_identity(std::string_view cluster_id, std::string_view name);
@@ -57,6 +60,7 @@ struct FragmentRequest {
   ByteRange range;                 // For get: whole blocks of the payload.
   uint64_t placement_version = 0;  // For check, delete and supersede.
   ErasureScheme replacement;       // For supersede: the scheme under which the chunk is complete.
+  NodeIndex keeper = kNoNode;      // For delete: the node that has confirmed its own copy.
 };
 Buffer encode_fragment_request(const FragmentRequest& request);
 Result<FragmentRequest> decode_fragment_request(const Buffer& body);
@@ -124,7 +128,7 @@ struct SweepReply {
   uint64_t deleted_bytes = 0;
 };
 
-// Defined for GroupRange, RepairRequest, RepairReply, SweepReply, NodeStatus and NodeFaults.
+// Defined for GroupRange, RepairRequest, RepairReply, SweepReply, NodeStatus, NodeFaults and HeartbeatReply.
 template <typename Message>
 Buffer encode_json_message(const Message& message);
 template <typename Message>

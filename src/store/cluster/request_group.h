@@ -31,6 +31,7 @@ class RequestGroup {
   bool is_within_threshold(RequestId id) const { return is_pending(id) && !needs_hedge(id); }
   // An error while the request is pending.
   Status get_status(RequestId id) const;
+  const RequestPolicy& policy() const { return policy_; }
   const PlacementMap& map() const { return *map_; }
   const std::shared_ptr<const PlacementMap>& shared_map() const { return map_; }
   const CallContext& context() const { return context_; }

@@ -25,6 +25,8 @@ constexpr Duration kMinPutFailureDuration = 1s;  // Longer than a burst of trans
 constexpr Duration kMinHangDuration = 40s;       // At least two attempts have timed out.
 constexpr Duration kMinPingInterval = 1s;
 constexpr Duration kPingLifetime = 10s;
+constexpr Duration kMinLatencyLifetime = 5min;  // Longer than the pause between two cycles.
+constexpr Duration kNearlyFullLifetime = 5min;
 constexpr Duration kMaxPingSample = 2s;  // The reply of a node that was paused says nothing about the load.
 constexpr double kLatencyWeight = 1.0 / 16;
 constexpr double kRetryTokensPerSuccess = 0.1;
@@ -54,7 +56,7 @@ bool NodeHealth::is_suspect(NodeIndex node) const {
   const Node& state = nodes_[node];
   const bool is_half_open =
       state.failure.length > 0s || (state.slowness.length > 0s && state.straggler_score >= kSuspectScore);
-  if (is_half_open && state.running_request_count > 0) return true;
+  if ((is_half_open && state.running_request_count > 0) || down_list_.contains(node)) return true;
   return state.failure.is_active(clock_.now()) || state.slowness.is_active(clock_.now()) ||
          is_ping_overdue(state, kSuspectPingAllowance);
 }
@@ -62,7 +64,13 @@ bool NodeHealth::is_suspect(NodeIndex node) const {
 bool NodeHealth::is_down(NodeIndex node) const {
   MutexLock lock(mutex_);
   const Node& state = nodes_[node];
-  return state.failure.is_active(clock_.now()) || is_ping_overdue(state, kSuspectPingAllowance);
+  return state.failure.is_active(clock_.now()) || is_ping_overdue(state, kSuspectPingAllowance) ||
+         std::ranges::contains(down_list_.down_nodes, node);
+}
+
+bool NodeHealth::is_listed(NodeIndex node) const {
+  MutexLock lock(mutex_);
+  return down_list_.contains(node);
 }
 
 bool NodeHealth::is_unresponsive(NodeIndex node) const {
@@ -103,6 +111,12 @@ bool NodeHealth::is_working(NodeIndex node) const {
   MutexLock lock(mutex_);
   const Node& state = nodes_[node];
   return !state.put_failure.is_active(clock_.now()) && !is_ping_overdue(state, kUnresponsivePingAllowance);
+}
+
+PutLoad NodeHealth::get_put_load(NodeIndex node) const {
+  MutexLock lock(mutex_);
+  const Node& state = nodes_[node];
+  return {clock_.now() < state.nearly_full_until, state.unacknowledged_bytes};
 }
 
 bool NodeHealth::is_ping_overdue(const Node& node, Duration allowance) const {
@@ -160,22 +174,35 @@ SteadyClock::duration NodeHealth::get_round_trip_time() const {
   return find_round_trip_time();
 }
 
-void NodeHealth::record_start(NodeIndex node) {
+SteadyClock::duration NodeHealth::get_round_trip_time(NodeIndex node) const {
   MutexLock lock(mutex_);
-  ++nodes_[node].running_request_count;
+  const Node& state = nodes_[node];
+  return clock_.now() < state.min_latency_expiry ? state.min_latency : 0s;
 }
 
-void NodeHealth::record_end(NodeIndex node) {
+void NodeHealth::record_start(NodeIndex node, uint64_t put_size) {
   MutexLock lock(mutex_);
-  --nodes_[node].running_request_count;
+  Node& state = nodes_[node];
+  ++state.running_request_count;
+  state.unacknowledged_bytes += put_size;
+}
+
+void NodeHealth::record_end(NodeIndex node, uint64_t put_size) {
+  MutexLock lock(mutex_);
+  Node& state = nodes_[node];
+  --state.running_request_count;
+  state.unacknowledged_bytes -= put_size;
 }
 
 void NodeHealth::record_success(NodeIndex node, const RequestClass& request_class, SteadyClock::time_point start) {
   const SteadyClock::duration latency = std::max<SteadyClock::duration>(clock_.now() - start, 1us);
+  const bool is_get = !request_class.is_put && request_class.size_exponent >= 0;
+  if (is_get) read_hedge_budget_.record_reply(latency, is_busy(node));
   MutexLock lock(mutex_);
   Node& state = nodes_[node];
   state.failure = {};
   state.last_success = clock_.now();
+  state.min_latency = std::min(state.min_latency, latency);
   state.silence_start.reset();
   if (request_class.is_put) {
     state.fullness = state.put_failure = {};
@@ -235,6 +262,21 @@ void NodeHealth::record_full(NodeIndex node) {
   nodes_[node].fullness.start_period(clock_.now());
 }
 
+void NodeHealth::record_nearly_full(NodeIndex node) {
+  MutexLock lock(mutex_);
+  nodes_[node].nearly_full_until = clock_.now() + kNearlyFullLifetime;
+}
+
+void NodeHealth::record_down_list(std::optional<DownList> list) {
+  MutexLock lock(mutex_);
+  if (list) {
+    down_list_ = *std::move(list);
+    down_list_time_ = clock_.now();
+  } else if (clock_.now() - down_list_time_ > DownList::kLifetime) {
+    down_list_ = {};
+  }
+}
+
 bool NodeHealth::Node::can_start_ping(SteadyClock::time_point now) const {
   return !ping_start && now >= ping_end + kMinPingInterval;
 }
@@ -264,6 +306,10 @@ void NodeHealth::finish_ping(NodeIndex node, bool is_answered) {
   state.silence_start = has_timed_out ? std::optional(state.silence_start.value_or(*state.ping_start)) : std::nullopt;
   state.ping_start.reset();
   if (state.ping_latency) {
+    if (now >= state.min_latency_expiry || state.ping_latency <= state.min_latency) {
+      state.min_latency = *state.ping_latency;
+      state.min_latency_expiry = now + kMinLatencyLifetime;
+    }
     mean_ping_latency_ +=
         (std::min<SteadyClock::duration>(*state.ping_latency, kMaxPingSample) - mean_ping_latency_) / 8;
   }

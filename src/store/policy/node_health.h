@@ -6,7 +6,8 @@
 #include "base/call_context.h"
 #include "base/clock.h"
 #include "base/mutex.h"
-#include "store/policy/placement.h"
+#include "store/policy/down_list.h"
+#include "store/policy/read_hedge_budget.h"
 
 namespace sparsefs::store {
 
@@ -19,17 +20,27 @@ struct RequestClass {
   auto operator<=>(const RequestClass&) const = default;
 };
 
+// Of a fragment's two candidates, the one with the lesser load gets it.
+struct PutLoad {
+  bool is_nearly_full = false;
+  uint64_t unacknowledged_bytes = 0;  // Of this client's puts.
+
+  auto operator<=>(const PutLoad&) const = default;
+};
+
 // One client's view of which nodes to avoid. A node is judged against the other nodes, never against a fixed latency,
 // so a saturated client link or a uniformly slow store makes no node suspect. No I/O. Thread-safe.
 class NodeHealth {
  public:
   explicit NodeHealth(const Clock& clock) : clock_(clock) {}
 
-  // A suspect node has failed, has not answered a ping, or is much slower than the others. Once its penalty
+  // A suspect node has failed, has not answered a ping, is much slower than the others, or is listed. Once its penalty
   // expires, it gets one real request at a time until it proves healthy.
   bool is_suspect(NodeIndex node) const;
   // Suspect for another reason than slowness.
   bool is_down(NodeIndex node) const;
+  // True if the node is on the down list. No predicate below this one depends on that list.
+  bool is_listed(NodeIndex node) const;
   // True if a ping has gone unanswered for seconds.
   bool is_unresponsive(NodeIndex node) const;
   // True if a recent reply said that requests wait for admission.
@@ -44,6 +55,7 @@ class NodeHealth {
   bool is_usable(NodeIndex node) const;
   // True if the node is usable, or would be if it had space.
   bool is_working(NodeIndex node) const;
+  PutLoad get_put_load(NodeIndex node) const;
 
   // The age past which a request of the class is a straggler. `sibling_latency` is that of a request sent with it.
   SteadyClock::duration get_straggler_threshold(const RequestClass& request_class,
@@ -54,14 +66,20 @@ class NodeHealth {
   bool has_newer_success(const RequestClass& request_class, SteadyClock::time_point start) const;
   // The lowest recent ping latency: what a request costs without queueing or transfer.
   SteadyClock::duration get_round_trip_time() const;
+  // The same for one node, or zero without a recent ping.
+  SteadyClock::duration get_round_trip_time(NodeIndex node) const;
 
-  void record_start(NodeIndex node);
-  void record_end(NodeIndex node);
+  // `put_size` is the body size of a put, and 0 for other requests.
+  void record_start(NodeIndex node, uint64_t put_size);
+  void record_end(NodeIndex node, uint64_t put_size);
   void record_success(NodeIndex node, const RequestClass& request_class, SteadyClock::time_point start);
   void record_straggler(NodeIndex node, size_t node_count);
   void record_failure(NodeIndex node, const RequestClass& request_class, SteadyClock::time_point start);
   void record_busy(NodeIndex node);
   void record_full(NodeIndex node);
+  void record_nearly_full(NodeIndex node);
+  // Call it for each reply, also one without a list. An idle client keeps its list for its next requests.
+  void record_down_list(std::optional<DownList> list);
   // Both return false if the node has a running or a recent ping.
   bool can_start_ping(NodeIndex node) const;
   bool try_start_ping(NodeIndex node);
@@ -75,6 +93,7 @@ class NodeHealth {
   bool try_consume_hedge_token();
   // 20 successes earn one hedge at a suspect node. The initial tokens cover the requests in flight when a node fails.
   bool try_consume_failover_token();
+  ReadHedgeBudget& read_hedge_budget() { return read_hedge_budget_; }
 
  private:
   // Doubles each time that it starts again after it expired.
@@ -99,7 +118,11 @@ class NodeHealth {
     std::optional<SteadyClock::time_point> silence_start;  // Of the first of a series of pings that timed out.
     SteadyClock::time_point last_success;
     Deadline busy_until;
+    Deadline nearly_full_until;
+    uint64_t unacknowledged_bytes = 0;
     std::optional<SteadyClock::duration> ping_latency;
+    SteadyClock::duration min_latency{};  // Of the pings and of the requests after them.
+    Deadline min_latency_expiry;
 
     bool can_start_ping(SteadyClock::time_point now) const;
   };
@@ -117,7 +140,10 @@ class NodeHealth {
   static constexpr double kMaxFailoverTokens = 64;
 
   const Clock& clock_;
+  ReadHedgeBudget read_hedge_budget_{clock_};
   mutable Mutex mutex_;
+  DownList down_list_ GUARDED_BY(mutex_);
+  SteadyClock::time_point down_list_time_ GUARDED_BY(mutex_);
   mutable std::map<NodeIndex, Node> nodes_ GUARDED_BY(mutex_);
   std::map<RequestClass, Latencies> latencies_ GUARDED_BY(mutex_);
   SteadyClock::duration mean_ping_latency_ GUARDED_BY(mutex_){};

@@ -6,6 +6,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 #include <numeric>
+#include <ranges>
 
 #include "base/json.h"
 
@@ -17,17 +18,31 @@ constexpr std::array<std::string_view, 3> kServerStateNames = {"active", "draini
 
 uint64_t hash_group(uint32_t group, uint64_t seed) { return XXH3_64bits_withSeed(&group, sizeof group, seed); }
 
-// Gives each newly selected node the fragment index of a node that is no longer selected, or else a vacant index.
-void update_primary_nodes(std::vector<NodeIndex>& primary_nodes, std::span<const NodeIndex> selected) {
-  for (NodeIndex& primary : primary_nodes) {
-    if (!std::ranges::contains(selected, primary)) primary = kNoNode;
-  }
+void vacate_unselected(std::vector<NodeIndex>& nodes, std::span<const NodeIndex> selected) {
+  std::ranges::replace_if(nodes, [&](NodeIndex node) { return !std::ranges::contains(selected, node); }, kNoNode);
+}
+
+// Gives each newly selected node the fragment index of a node that is no longer selected, or else a vacant index, and
+// clears newest_nodes there.
+void update_primary_nodes(Placement& placement, std::span<const NodeIndex> selected) {
+  std::vector<NodeIndex>& nodes = placement.primary_nodes;
+  vacate_unselected(nodes, selected);
   for (const NodeIndex node : selected) {
-    if (!std::ranges::contains(primary_nodes, node)) *std::ranges::find(primary_nodes, kNoNode) = node;
+    if (std::ranges::contains(nodes, node)) continue;
+    const size_t index = std::ranges::find(nodes, kNoNode) - nodes.begin();
+    nodes[index] = node;
+    placement.newest_nodes[index] = kNoNode;
   }
 }
 
 }  // namespace
+
+std::vector<NodeIndex> Placement::list_candidates() const {
+  std::vector<NodeIndex> nodes = primary_nodes;
+  nodes.insert(nodes.end(), alternate_nodes.begin(), alternate_nodes.end());
+  std::erase(nodes, kNoNode);
+  return nodes;
+}
 
 std::string_view get_member_state_name(ServerState state) { return kServerStateNames.at(std::to_underlying(state)); }
 
@@ -147,8 +162,85 @@ std::vector<NodeIndex> PlacementMap::rank_nodes(std::span<const NodeIndex> nodes
   return ranked;
 }
 
-// Rendezvous hashing selects the set of primary nodes. Replaying the transitions assigns their fragment indexes, so
-// that the nodes that stay in the set keep theirs (journal/placement.md).
+// An alternate is paired with a primary node of its own rack if possible, since the rack limit never forbids that
+// choice.
+void PlacementMap::update_alternate_nodes(Placement& placement, std::span<const NodeIndex> selected,
+                                          std::span<const uint64_t> scores) const {
+  const std::vector<NodeIndex>& primaries = placement.primary_nodes;
+  std::vector<NodeIndex>& alternates = placement.alternate_nodes;
+  const auto shares_rack = [&](size_t index, NodeIndex node) {
+    return node != kNoNode && failure_domains_[node] == failure_domains_[primaries[index]];
+  };
+  // The score decides among several indexes, because the lowest ones belong to the nodes that joined first.
+  const auto select_index = [&](const auto& is_eligible) {
+    std::optional<size_t> best;
+    for (size_t index = 0; index < primaries.size(); ++index) {
+      if (is_eligible(index) && (!best || scores[primaries[index]] > scores[primaries[*best]])) best = index;
+    }
+    return best;
+  };
+  vacate_unselected(alternates, selected);
+  for (const NodeIndex node : selected) {
+    if (std::ranges::contains(alternates, node)) continue;
+    alternates[select_index([&](size_t index) { return alternates[index] == kNoNode; }).value_or(0)] = node;
+  }
+  for (size_t index = 0; index < alternates.size(); ++index) {
+    while (alternates[index] != kNoNode && !shares_rack(index, alternates[index])) {
+      const std::optional<size_t> partner = select_index([&](size_t other) {
+        return shares_rack(other, alternates[index]) && !shares_rack(other, alternates[other]);
+      });
+      if (!partner) break;
+      std::swap(alternates[index], alternates[*partner]);
+    }
+  }
+}
+
+// `selected` are the best nodes of the ranking: first the primary nodes, and then the alternates.
+void PlacementMap::update_candidates(Placement& placement, std::span<const NodeIndex> selected,
+                                     std::span<const uint64_t> scores) const {
+  const size_t primary_count = std::min(selected.size(), placement.primary_nodes.size());
+  const std::vector<NodeIndex> previous_alternates = placement.alternate_nodes;
+  update_primary_nodes(placement, selected.first(primary_count));
+  update_alternate_nodes(placement, selected.subspan(primary_count), scores);
+  for (size_t index = 0; index < previous_alternates.size(); ++index) {
+    const auto [primary, alternate] = placement.get_candidates(index);
+    NodeIndex& newest = placement.newest_nodes[index];
+    const bool is_alternate_newer =
+        newest != kNoNode && alternate != kNoNode && (newest == alternate || alternate != previous_alternates[index]);
+    newest = is_alternate_newer ? alternate : primary;
+  }
+}
+
+// Replaces each alternate that could take its rack above the limit with the best free node in the rack of its primary
+// node, or with none. Then moves the alternates to the front of the fallback nodes.
+void PlacementMap::enforce_rack_limit(Placement& placement) const {
+  std::vector<NodeIndex>& alternates = placement.alternate_nodes;
+  const auto is_alternate = [&](NodeIndex node) { return std::ranges::contains(alternates, node); };
+  std::vector<NodeIndex> counted_nodes = placement.primary_nodes;
+  for (const NodeIndex node : placement.fallback_nodes | std::views::take(alternates.size())) {
+    const auto alternate = std::ranges::find(alternates, node);
+    if (alternate == alternates.end()) continue;
+    const uint32_t domain = failure_domains_[placement.primary_nodes[alternate - alternates.begin()]];
+    if (failure_domains_[node] == domain) continue;
+    if (count_in_rack(node, counted_nodes) < placement.rack_limit) {
+      counted_nodes.push_back(node);
+      continue;
+    }
+    const auto replacement = std::ranges::find_if(placement.fallback_nodes, [&](NodeIndex other) {
+      return failure_domains_[other] == domain && !is_alternate(other);
+    });
+    *alternate = replacement == placement.fallback_nodes.end() ? kNoNode : *replacement;
+  }
+  std::ranges::stable_partition(placement.fallback_nodes, is_alternate);
+  for (size_t index = 0; index < alternates.size(); ++index) {
+    NodeIndex& newest = placement.newest_nodes[index];
+    const NodeIndex primary = placement.primary_nodes[index];
+    if (newest != primary) newest = alternates[index] == kNoNode ? primary : alternates[index];
+  }
+}
+
+// Rendezvous hashing selects the sets of primary nodes and of alternates. Replaying the transitions assigns their
+// fragment indexes, so that the nodes that stay in a set keep theirs (journal/placement.md, journal/two-candidates.md).
 Placement PlacementMap::place_chunk(const Hash& chunk_id, size_t fragment_count) const {
   const uint32_t group = get_placement_group(chunk_id);
   std::vector<uint64_t> scores(members_.size());
@@ -157,38 +249,50 @@ Placement PlacementMap::place_chunk(const Hash& chunk_id, size_t fragment_count)
   std::iota(nodes_by_score.begin(), nodes_by_score.end(), 0);
   std::ranges::sort(nodes_by_score, {}, [&](NodeIndex node) { return std::pair(scores[node], node); });
 
-  Placement placement{std::vector<NodeIndex>(fragment_count, kNoNode), {}};
+  const std::vector<NodeIndex> no_nodes(fragment_count, kNoNode);
+  Placement placement{no_nodes, no_nodes, no_nodes};
+  const size_t candidate_count = has_alternates_ ? 2 * fragment_count : fragment_count;
   std::vector<uint8_t> is_active(members_.size());
-  uint64_t entry_score = UINT64_MAX;  // A node that joins with a higher score cannot become a primary node.
+  std::vector<NodeIndex> selected;
+  uint64_t entry_score = UINT64_MAX;  // A node that joins with a higher score cannot become a candidate.
   for (const NodeIndex node : transitions_) {
     is_active[node] ^= 1;
-    if (is_active[node] ? scores[node] > entry_score : !std::ranges::contains(placement.primary_nodes, node)) continue;
-    const std::vector<NodeIndex> selected = rank_nodes(nodes_by_score, is_active, fragment_count);
-    update_primary_nodes(placement.primary_nodes, selected);
-    // If the last primary node is the best node of its rack, then so is every primary node, and none has a higher
-    // score.
-    const auto get_domain = [this](NodeIndex primary) { return failure_domains_[primary]; };
-    const bool has_distinct_racks =
-        selected.size() == fragment_count && std::ranges::count(selected, get_domain(selected.back()), get_domain) == 1;
+    if (is_active[node] ? scores[node] > entry_score : !std::ranges::contains(selected, node)) continue;
+    std::vector<NodeIndex> ranked = rank_nodes(nodes_by_score, is_active, candidate_count);
+    if (ranked == selected) continue;
+    selected = std::move(ranked);
+    update_candidates(placement, selected, scores);
+    // If the last candidate is the best node of its rack, then so is every candidate, and none has a higher score.
+    const bool has_distinct_racks = selected.size() == candidate_count && count_in_rack(selected.back(), selected) == 1;
     entry_score = has_distinct_racks ? scores[selected.back()] : UINT64_MAX;
   }
   // Without the rotation, the first nodes to join would hold all data fragments and serve all reads.
-  std::ranges::rotate(placement.primary_nodes, placement.primary_nodes.begin() + hash_group(group, 0) % fragment_count);
-  for (const NodeIndex node : rank_nodes(nodes_by_score, is_active, members_.size())) {
-    if (!std::ranges::contains(placement.primary_nodes, node)) placement.fallback_nodes.push_back(node);
+  for (auto* nodes : {&placement.primary_nodes, &placement.alternate_nodes, &placement.newest_nodes}) {
+    std::ranges::rotate(*nodes, nodes->begin() + hash_group(group, 0) % fragment_count);
   }
+  for (const NodeIndex node : rank_nodes(nodes_by_score, is_active, members_.size())) {
+    if (std::ranges::contains(placement.primary_nodes, node)) {
+      placement.rack_limit = std::max(placement.rack_limit, count_in_rack(node, placement.primary_nodes));
+    } else {
+      placement.fallback_nodes.push_back(node);
+    }
+  }
+  enforce_rack_limit(placement);
   return placement;
+}
+
+size_t PlacementMap::count_in_rack(NodeIndex node, std::span<const NodeIndex> nodes) const {
+  return std::ranges::count_if(
+      nodes, [&](NodeIndex other) { return other != kNoNode && failure_domains_[other] == failure_domains_[node]; });
 }
 
 NodeIndex PlacementMap::select_fallback_node(std::span<const NodeIndex> candidates,
                                              std::span<const NodeIndex> occupied) const {
   NodeIndex best_node = kNoNode;
-  ptrdiff_t best_count = PTRDIFF_MAX;
+  size_t best_count = SIZE_MAX;
   for (const NodeIndex candidate : candidates) {
     if (std::ranges::contains(occupied, candidate)) continue;
-    const ptrdiff_t count = std::ranges::count_if(occupied, [&](NodeIndex node) {
-      return node != kNoNode && failure_domains_[node] == failure_domains_[candidate];
-    });
+    const size_t count = count_in_rack(candidate, occupied);
     if (count < best_count) std::tie(best_node, best_count) = std::pair(candidate, count);
   }
   return best_node;

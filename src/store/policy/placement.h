@@ -42,9 +42,19 @@ struct StoreMember {
   std::string path_in_filesystem;  // Of the data directory, from which the node tells that its disk is not mounted.
 };
 
+// A fragment is in place on either of its two candidates: its primary node and its alternate. All candidates of a chunk
+// are distinct nodes.
 struct Placement {
-  std::vector<NodeIndex> primary_nodes;   // By fragment index; kNoNode where there are too few active nodes.
-  std::vector<NodeIndex> fallback_nodes;  // The other active nodes, in failover order.
+  std::vector<NodeIndex> primary_nodes;    // By fragment index; kNoNode where there are too few active nodes.
+  std::vector<NodeIndex> alternate_nodes;  // Likewise.
+  std::vector<NodeIndex> newest_nodes;     // By fragment index: the node that became its candidate last.
+  std::vector<NodeIndex> fallback_nodes;  // The active nodes that are not primary, in failover order: alternates first.
+  // The most primary nodes in one rack. No choice among the candidates puts more fragments in a rack.
+  size_t rack_limit = 0;
+
+  std::array<NodeIndex, 2> get_candidates(size_t index) const { return {primary_nodes[index], alternate_nodes[index]}; }
+  // Returns the candidates of all fragments, without kNoNode.
+  std::vector<NodeIndex> list_candidates() const;
 };
 
 // The store nodes of a cluster and the history of their changes, from which every client derives the same placement.
@@ -66,12 +76,17 @@ class PlacementMap {
   // If so, the primary nodes are such a choice.
   bool can_survive_rack_loss(size_t data_count, size_t parity_count) const;
 
+  // Until this call no fragment has an alternate. The repair of older formats would move their fragments back.
+  void enable_alternates() { has_alternates_ = true; }
   // Activating or deactivating one node changes at most one primary node of a chunk.
   Placement place_chunk(const Hash& chunk_id, size_t fragment_count) const;
   // Returns the first of `candidates` whose rack has the fewest of the `occupied` nodes, or kNoNode if all are
   // occupied.
   NodeIndex select_fallback_node(std::span<const NodeIndex> candidates, std::span<const NodeIndex> occupied) const;
+  // Returns how many of `nodes`, which may include kNoNode, are in the rack of `node`.
+  size_t count_in_rack(NodeIndex node, std::span<const NodeIndex> nodes) const;
 
+  bool has_alternates() const { return has_alternates_; }
   const std::string& cluster_id() const { return cluster_id_; }
   uint64_t version() const { return version_; }
   const std::vector<StoreMember>& members() const { return members_; }
@@ -80,7 +95,13 @@ class PlacementMap {
   void index_members();
   std::vector<NodeIndex> rank_nodes(std::span<const NodeIndex> nodes_by_score, const std::vector<uint8_t>& is_active,
                                     size_t count) const;
+  void update_alternate_nodes(Placement& placement, std::span<const NodeIndex> selected,
+                              std::span<const uint64_t> scores) const;
+  void enforce_rack_limit(Placement& placement) const;
+  void update_candidates(Placement& placement, std::span<const NodeIndex> selected,
+                         std::span<const uint64_t> scores) const;
 
+  bool has_alternates_ = false;  // Follows the cluster's format version, and is not serialized.
   std::string cluster_id_;
   uint64_t version_ = 0;
   std::vector<StoreMember> members_;

@@ -39,54 +39,127 @@ std::set<uint8_t> list_indexes(std::span<const FragmentHolder> holders, bool inc
   return indexes;
 }
 
-std::vector<NodeIndex> select_targets(const PlacementMap& map, const ChunkLayout& layout, const Placement& placement,
-                                      std::span<const NodeAvailability> availability,
-                                      std::span<const FragmentHolder> holders) {
-  const auto is_writable = [&](NodeIndex node) { return availability[node] <= NodeAvailability::kSlow; };
-  std::vector<NodeIndex> targets = placement.primary_nodes;
-  for (size_t index = 0; index < targets.size(); ++index) {
-    const NodeIndex primary = targets[index];
-    if (primary != kNoNode && !is_writable(primary) && !holds_fragment(holders, index, primary))
-      targets[index] = kNoNode;
+// Chooses the node on which each fragment of one layout should end up.
+class TargetSelector {
+ public:
+  TargetSelector(const PlacementMap& map, const Placement& placement, std::span<const NodeAvailability> availability,
+                 std::span<const FragmentHolder> holders)
+      : map_(map),
+        placement_(placement),
+        availability_(availability),
+        holders_(holders),
+        targets_(placement.primary_nodes.size(), kNoNode) {}
+
+  std::vector<NodeIndex> select_targets(size_t data_count) {
+    // Waiting for an absent candidate saves a rebuild, but only while the chunk can afford one more loss.
+    const bool can_wait = list_indexes(holders_, false).size() > data_count;
+    assign_targets([&](size_t index) { return find_holding_candidate(index); });
+    assign_targets(
+        [&](size_t index) { return can_wait && may_be_on_absent_node(index) ? kNoNode : select_candidate(index); });
+    assign_targets([&](size_t index) {
+      return find_holder(holders_, index, [&](NodeIndex node) {
+        return map_.members()[node].state == ServerState::kActive && !std::ranges::contains(targets_, node);
+      });
+    });
+    std::vector<NodeIndex> spare_nodes;
+    assign_targets([&](size_t index) {
+      if (can_wait && has_absent_candidate(index)) return kNoNode;
+      if (spare_nodes.empty()) spare_nodes = list_spare_nodes();
+      return map_.select_fallback_node(spare_nodes, targets_);
+    });
+    return targets_;
   }
-  for (size_t index = 0; index < targets.size(); ++index) {
-    if (targets[index] != kNoNode) continue;
-    targets[index] = find_holder(holders, index, [&](NodeIndex node) {
-      return map.members()[node].state == ServerState::kActive && !std::ranges::contains(targets, node);
+
+ private:
+  // Passes each fragment index without a target to `select_node`, which may return kNoNode.
+  template <typename Selector>
+  void assign_targets(const Selector& select_node) {
+    for (size_t index = 0; index < targets_.size(); ++index) {
+      if (targets_[index] == kNoNode) targets_[index] = select_node(index);
+    }
+  }
+
+  bool is_writable(NodeIndex node) const { return node != kNoNode && availability_[node] <= NodeAvailability::kSlow; }
+
+  bool has_absent_candidate(size_t index) const {
+    return std::ranges::any_of(placement_.get_candidates(index), [&](NodeIndex node) {
+      return node != kNoNode && availability_[node] == NodeAvailability::kAbsent;
     });
   }
-  // Waiting for an absent primary node saves a rebuild, but only while the chunk can afford one more loss.
-  const bool can_wait = list_indexes(holders, false).size() > layout.count_data_fragments();
-  std::vector<NodeIndex> fallback_nodes;
-  std::ranges::copy_if(placement.fallback_nodes, std::back_inserter(fallback_nodes), is_writable);
-  std::ranges::stable_sort(fallback_nodes, {}, [&](NodeIndex node) { return availability[node]; });
-  for (size_t index = 0; index < targets.size(); ++index) {
-    const NodeIndex primary = placement.primary_nodes[index];
-    const bool is_deferred = can_wait && primary != kNoNode && availability[primary] == NodeAvailability::kAbsent;
-    if (targets[index] == kNoNode && !is_deferred) targets[index] = map.select_fallback_node(fallback_nodes, targets);
+
+  bool may_be_on_absent_node(size_t index) const {
+    return has_absent_candidate(index) && !list_indexes(holders_, true).contains(index);
   }
-  return targets;
-}
+
+  NodeIndex find_holding_candidate(size_t index) const {
+    for (const NodeIndex node : placement_.get_candidates(index)) {
+      if (holds_fragment(holders_, index, node)) return node;
+    }
+    return kNoNode;
+  }
+
+  bool can_use_alternate(size_t index) const {
+    const NodeIndex alternate = placement_.alternate_nodes[index];
+    return is_writable(alternate) && std::ranges::none_of(holders_, [&](const FragmentHolder& holder) {
+             return holder.node == alternate && holder.fragment.id.index != index;
+           });
+  }
+
+  NodeIndex select_candidate(size_t index) const {
+    const auto [primary, alternate] = placement_.get_candidates(index);
+    if (!can_use_alternate(index)) return is_writable(primary) ? primary : kNoNode;
+    if (!is_writable(primary)) return alternate;
+    // A damaged copy is overwritten, because a primary node refuses to delete it.
+    for (const NodeIndex node : {primary, alternate}) {
+      const auto is_copy = [&](const FragmentHolder& holder) {
+        return holder.node == node && holder.fragment.id.index == index;
+      };
+      if (std::ranges::any_of(holders_, is_copy)) return node;
+    }
+    if (availability_[primary] != availability_[alternate]) {
+      return availability_[primary] < availability_[alternate] ? primary : alternate;
+    }
+    // Moves fill the node that a change of the membership has made a candidate. Rebuilds refill a replaced disk.
+    return list_indexes(holders_, false).contains(index) ? placement_.newest_nodes[index] : primary;
+  }
+
+  // The primary node of a fragment that is on its alternate is spare too.
+  std::vector<NodeIndex> list_spare_nodes() const {
+    std::vector<NodeIndex> nodes = placement_.fallback_nodes;
+    nodes.insert(nodes.end(), placement_.primary_nodes.begin(), placement_.primary_nodes.end());
+    std::erase_if(nodes, [&](NodeIndex node) { return !is_writable(node); });
+    std::ranges::stable_sort(nodes, {}, [&](NodeIndex node) { return availability_[node]; });
+    return nodes;
+  }
+
+  const PlacementMap& map_;
+  const Placement& placement_;
+  const std::span<const NodeAvailability> availability_;
+  const std::span<const FragmentHolder> holders_;
+  std::vector<NodeIndex> targets_;  // By fragment index.
+};
 
 // `holders` are those of `layout`, and may be none.
 RepairPlan plan_layout(const PlacementMap& map, std::span<const NodeAvailability> availability,
                        const ChunkLayout& layout, std::span<const FragmentHolder> holders) {
   const Placement placement = map.place_chunk(layout.chunk.key.id, layout.count_fragments());
-  RepairPlan plan{.is_recoverable = true,
-                  .layout = layout,
-                  .targets = select_targets(map, layout, placement, availability, holders)};
+  RepairPlan plan{
+      .is_recoverable = true,
+      .layout = layout,
+      .targets = TargetSelector(map, placement, availability, holders).select_targets(layout.count_data_fragments())};
   for (size_t index = 0; index < plan.targets.size(); ++index) {
     const NodeIndex target = plan.targets[index];
     if (target == kNoNode || holds_fragment(holders, index, target)) continue;
     plan.transfers.emplace_back(index, find_holder(holders, index, [](NodeIndex) { return true; }), target);
   }
   if (!plan.is_complete()) return plan;
-  // Two passes may pick different fallback nodes, so one fallback node's copy never justifies deleting another's. All
-  // passes under one version agree on the primary nodes and on the inactive nodes.
+  // Two passes may pick different targets, so a copy justifies deleting only those of a lower rank: the primary node,
+  // the alternate, other active nodes, inactive nodes. All passes under one version agree on those ranks.
   for (const FragmentHolder& holder : holders) {
     const NodeIndex target = plan.targets[holder.fragment.id.index];
-    if (holder.node != target && (target == placement.primary_nodes[holder.fragment.id.index] ||
-                                  map.members()[holder.node].state != ServerState::kActive)) {
+    const auto [primary, alternate] = placement.get_candidates(holder.fragment.id.index);
+    if (holder.node == target || holder.node == primary) continue;
+    if (target == primary || target == alternate || map.members()[holder.node].state != ServerState::kActive) {
       plan.surplus.push_back(holder);
     }
   }

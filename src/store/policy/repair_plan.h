@@ -23,7 +23,7 @@ inline bool have_same_chunk(const FragmentHolder& left, const FragmentHolder& ri
   return left.fragment.id.layout.chunk == right.fragment.id.layout.chunk;
 }
 
-// What brings one chunk to full redundancy at its primary nodes.
+// What brings one chunk to full redundancy on the candidates of its fragments.
 struct RepairPlan {
   struct Transfer {
     uint8_t index;

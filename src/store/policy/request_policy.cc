@@ -56,6 +56,7 @@ RequestPolicy::Action RequestPolicy::poll_request(RequestId id) {
     const Deadline deadline = std::min(request.attempt_deadline, request.attempt_start + kMaxAttemptTimeout);
     action.cancels_attempt = request.has_timed_out = clock_.now() >= deadline;
   }
+  if (!request.was_suspect_at_start && health_.is_listed(request.node)) request.needs_hedge = true;
   evaluate_latency(request, action);
   action.next_poll_time = std::min(action.next_poll_time, request.retry_time.value_or(Deadline::max()));
   return action;
@@ -70,9 +71,24 @@ void RequestPolicy::record_failure(RequestId id, ErrorCode code, ReplySource sou
   TrackedRequest& request = requests_[id];
   if (code == ErrorCode::kUnavailable && !request.has_timed_out && schedule_retry(request, source)) return;
   request.state = State::kFailed;
+  request.error_code = code;
   if (code == ErrorCode::kUnavailable || code == ErrorCode::kIo) {
     health_.record_failure(request.node, request.request_class, request.first_start);
   }
+}
+
+RequestProgress RequestPolicy::get_progress(RequestId id) const {
+  if (is_pending(id)) return {needs_hedge(id) ? RequestState::kOverdue : RequestState::kRunning};
+  if (has_succeeded(id)) return {RequestState::kSucceeded};
+  return {has_timed_out(id) ? RequestState::kTimedOut : RequestState::kFailed, requests_[id].error_code};
+}
+
+SteadyClock::duration RequestPolicy::compute_round_trip_time() const {
+  SteadyClock::duration longest = health_.get_round_trip_time();
+  for (const TrackedRequest& request : requests_) {
+    if (request.state == State::kSucceeded) longest = std::max(longest, health_.get_round_trip_time(request.node));
+  }
+  return longest;
 }
 
 bool RequestPolicy::schedule_retry(TrackedRequest& request, ReplySource source) {

@@ -5,11 +5,9 @@
 #include "net/retry.h"
 #include "store/cluster/protocol.h"
 #include "store/policy/node_health.h"
+#include "store/policy/request_progress.h"
 
 namespace sparsefs::store {
-
-// Counts from 0, in the order in which the requests of one call were added.
-using RequestId = size_t;
 
 enum class ReplySource { kNode, kOverloadedNode, kTransport };
 
@@ -48,6 +46,10 @@ class RequestPolicy {
   bool has_succeeded(RequestId id) const { return requests_[id].state == State::kSucceeded; }
   bool has_timed_out(RequestId id) const { return requests_[id].has_timed_out; }
   bool needs_hedge(RequestId id) const { return requests_[id].needs_hedge; }
+  RequestProgress get_progress(RequestId id) const;
+  size_t count_requests() const { return requests_.size(); }
+  // What the call would have cost without queueing or transfer: the round trip to the farthest node that served it.
+  SteadyClock::duration compute_round_trip_time() const;
 
  private:
   enum class State { kPending, kSucceeded, kFailed };
@@ -61,6 +63,7 @@ class RequestPolicy {
     net::Backoff overload_backoff{Duration(200), Duration(3200)};
     int failure_count = 0;
     State state = State::kPending;
+    ErrorCode error_code = ErrorCode::kUnavailable;
     bool is_straggler = false;
     bool needs_hedge = false;
     bool has_timed_out = false;

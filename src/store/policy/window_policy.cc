@@ -6,14 +6,20 @@ namespace sparsefs::store {
 namespace {
 
 constexpr uint64_t kMinLimit = 4 * kMiB;
-constexpr uint64_t kMaxLimit = 512 * kMiB;
-// With fewer, the wait for one straggler halves the throughput of a host while the store has capacity to spare.
-constexpr size_t kMinConcurrency = 4;
+constexpr uint64_t kMaxLimit = 768 * kMiB;
+constexpr Duration kQueueDelayTarget{400};
+// Pings also wait on a congested link. Without a bound, congestion would raise the latency target that limits it.
+constexpr Duration kMaxRoundTripTime{200};
 
 }  // namespace
 
+SteadyClock::duration WindowPolicy::compute_target_latency(SteadyClock::duration round_trip_time) {
+  return kQueueDelayTarget + 3 * std::min<SteadyClock::duration>(round_trip_time, kMaxRoundTripTime);
+}
+
 bool WindowPolicy::try_start_transfer(uint64_t size) {
-  if (running_count_ >= kMinConcurrency && running_bytes_ + size > limit_bytes_) return false;
+  if (running_count_ >= kMaxTransferCount) return false;
+  if (running_count_ >= min_count_ && running_bytes_ + size > limit_bytes_) return false;
   running_bytes_ += size;
   ++running_count_;
   return true;

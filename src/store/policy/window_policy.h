@@ -15,6 +15,16 @@ class WindowPolicy {
     bool has_waiters = false;  // Without them the limit was not what held the client back, so it does not grow.
   };
 
+  // With fewer, the wait for one straggler leaves the link of a host idle while the store has capacity to spare.
+  static constexpr size_t kMinPutCount = 8;
+  static constexpr size_t kMinGetCount = 4;
+  static constexpr size_t kMaxTransferCount = 128;
+
+  // `min_count` transfers may run whatever the limit is.
+  explicit WindowPolicy(size_t min_count) : min_count_(min_count) {}
+
+  // `round_trip_time` is that of the farthest node of the transfer: a smaller window does not shorten it.
+  static SteadyClock::duration compute_target_latency(SteadyClock::duration round_trip_time);
   // A tree node or a single block is bound by latency and adds little load, so it bypasses the window.
   static bool is_exempt(uint64_t size) { return size <= 256 * kKiB; }
 
@@ -24,7 +34,8 @@ class WindowPolicy {
   uint64_t limit_bytes() const { return limit_bytes_; }
 
  private:
-  uint64_t limit_bytes_ = 24 * kMiB;
+  size_t min_count_;
+  uint64_t limit_bytes_ = min_count_ * 6 * kMiB;  // A whole chunk with the parity of 4+2.
   uint64_t running_bytes_ = 0;
   size_t running_count_ = 0;
 };

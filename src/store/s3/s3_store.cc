@@ -112,8 +112,8 @@ class S3Store : public StoreBackend {
   const std::unique_ptr<S3Bucket> bucket_;
   etcd::KeyValueStore& etcd_;
   const std::string marker_;
-  TransferWindow put_window_{"put"};
-  TransferWindow get_window_{"get"};
+  TransferWindow put_window_{"put", WindowPolicy::kMinPutCount};
+  TransferWindow get_window_{"get", WindowPolicy::kMinGetCount};
 };
 
 }  // namespace

@@ -11,6 +11,9 @@ namespace {
 
 using Chunks = uint8_t;  // Bit i is the chunk of upload i. As a revision, 0 means that there is none.
 
+// By membership version: the primary node and the alternate of every chunk. The third node is a fallback node.
+constexpr std::array<std::array<uint8_t, 2>, 2> kCandidates{{{0, 1}, {2, 0}}};
+
 struct File {
   Chunks head = 0;
   Chunks history = 0;
@@ -33,7 +36,8 @@ struct Host {
 
 struct Repairer {
   Chunks chunk = 0;
-  uint8_t home_node = 0;
+  uint8_t version = 0;
+  uint8_t target_node = 0;
   bool is_copied = false;
 
   auto operator<=>(const Repairer&) const = default;
@@ -52,8 +56,8 @@ struct State {
   std::array<Host, 2> hosts;
   std::array<Repairer, 2> repairers;
   Backups backups;
-  std::array<Chunks, 2> nodes{1, 0};
-  uint8_t home_node = 0;  // The membership changes once, which moves every chunk's home.
+  std::array<Chunks, 3> nodes{1, 0, 0};
+  uint8_t version = 0;  // Of the membership, which changes once.
   Chunks issued_ids = 1;
   Chunks selected = 0;           // For deletion, by any snapshot so far.
   Chunks unreached_so_far = 0;   // By a snapshot that reads the files one after the other.
@@ -85,7 +89,7 @@ class Transitions {
 
  private:
   bool is_enabled(Safeguard safeguard) const { return safeguard != removed_; }
-  Chunks get_stored_chunks() const { return state_.nodes[0] | state_.nodes[1]; }
+  Chunks get_stored_chunks() const { return state_.nodes[0] | state_.nodes[1] | state_.nodes[2]; }
 
   bool is_retained(Chunks revision) const {
     return std::ranges::any_of(state_.files,
@@ -141,7 +145,8 @@ class Transitions {
       next.hosts[index].upload = next_id;
       next.hosts[index].has_upload_pin = true;
     });
-    for (size_t node = 0; node <= state_.home_node; ++node) {
+    const size_t node_count = scope_.repairer_count == 0 ? 1 : state_.nodes.size();  // Only repair tells nodes apart.
+    for (size_t node = 0; node < node_count; ++node) {
       add_action("put", host.upload != 0, [&](State& next) {
         next.nodes[node] |= host.upload;
         next.hosts[index].is_put_acknowledged = true;
@@ -228,25 +233,31 @@ class Transitions {
   // A repairer holds a chunk that it has read, so its copy can arrive after a sweep.
   void visit_repair_actions(size_t index) const {
     const Repairer repairer = state_.repairers[index];
-    add_action("change membership", state_.home_node == 0, [&](State& next) { next.home_node = 1; });
+    add_action("change membership", state_.version == 0, [&](State& next) { next.version = 1; });
     for (Chunks chunk = 1; chunk <= state_.issued_ids && repairer.chunk == 0; chunk <<= 1) {
-      for (uint8_t known_home = 0; known_home <= state_.home_node; ++known_home) {
-        add_action("read misplaced copy", (state_.nodes[1 - known_home] & chunk) != 0,
-                   [&](State& next) { next.repairers[index] = {chunk, known_home}; });
+      for (uint8_t version = 0; version <= state_.version; ++version) {
+        for (const uint8_t target : kCandidates[version]) {
+          add_action("read a copy", (get_stored_chunks() & ~state_.nodes[target] & chunk) != 0,
+                     [&](State& next) { next.repairers[index] = {chunk, version, target}; });
+          add_action("check a candidate's copy", (state_.nodes[target] & chunk) != 0,
+                     [&](State& next) { next.repairers[index] = {chunk, version, target, true}; });
+        }
       }
     }
     if (repairer.chunk == 0) return;
-    add_action("copy to home", !repairer.is_copied, [&](State& next) {
-      next.nodes[repairer.home_node] |= repairer.chunk;
+    add_action("copy to a candidate", !repairer.is_copied, [&](State& next) {
+      next.nodes[repairer.target_node] |= repairer.chunk;
       next.repairers[index].is_copied = true;
     });
-    add_action("delete misplaced copy", repairer.is_copied || !is_enabled(Safeguard::kCopyBeforeDelete),
-               [&](State& next) {
-                 if (repairer.home_node == state_.home_node || !is_enabled(Safeguard::kMembershipCheck)) {
-                   next.nodes[1 - repairer.home_node] &= ~repairer.chunk;
-                 }
-                 next.repairers[index] = {};
-               });
+    if (!repairer.is_copied && is_enabled(Safeguard::kCopyBeforeDelete)) return;
+    const bool is_current = repairer.version == state_.version || !is_enabled(Safeguard::kMembershipCheck);
+    for (size_t node = 0; node < state_.nodes.size(); ++node) {
+      const bool is_kept = node == kCandidates[repairer.version][0] && is_enabled(Safeguard::kPrimaryCopyKept);
+      add_action("delete misplaced copy", node != repairer.target_node && !is_kept, [&](State& next) {
+        if (is_current) next.nodes[node] &= ~repairer.chunk;
+        next.repairers[index] = {};
+      });
+    }
   }
 
   void visit_collection_actions() const {
@@ -287,7 +298,7 @@ bool satisfies_invariant(const State& state) {
   for (const Host& host : state.hosts) {
     required |= (host.has_base_pin ? host.base : 0) | (host.has_tree_pin ? host.tree : 0);
   }
-  return (required & ~(state.nodes[0] | state.nodes[1])) == 0;
+  return (required & ~(state.nodes[0] | state.nodes[1] | state.nodes[2])) == 0;
 }
 
 struct Step {

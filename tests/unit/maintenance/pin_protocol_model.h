@@ -36,8 +36,9 @@ enum class Safeguard : uint8_t {
   kPendingBackupHold,      // A pending backup keeps every chunk from before it began.
   kFencingCheckOnBackup,   // A backup is finished only while it is still pending.
   kPublishBeforeDelete,    // A backup is deleted only after the store lists its successor.
-  kCopyBeforeDelete,       // Repair deletes a misplaced copy only after the home node has stored it.
-  kMembershipCheck,        // It does so only under the membership version with which it chose the home node.
+  kCopyBeforeDelete,       // Repair deletes a misplaced copy only after a candidate has stored it.
+  kMembershipCheck,        // It does so only under the membership version with which it chose that candidate.
+  kPrimaryCopyKept,        // The copy on the alternate never justifies deleting that on the primary node.
 };
 
 struct Scope {

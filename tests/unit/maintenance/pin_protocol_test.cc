@@ -54,6 +54,7 @@ TEST(PinProtocol, LosesAChunkWithoutAnyOneSafeguard) {
       {"fencing check on backup", Safeguard::kFencingCheckOnBackup, kBackups},
       {"publish before delete", Safeguard::kPublishBeforeDelete, kBackups},
       {"copy before delete", Safeguard::kCopyBeforeDelete, kRepair},
+      {"primary copy kept", Safeguard::kPrimaryCopyKept, kRepair},
       {"membership check", Safeguard::kMembershipCheck, kRepair}};
   for (const auto& [name, safeguard, scope] : cases) {
     const std::vector<std::string> counterexample = explore_states(scope, safeguard).counterexample;

@@ -109,7 +109,9 @@ TEST(RepairPlan, NeverConvertsToAnotherParityCountOrFewerDataFragments) {
 TEST(RepairPlan, SlowNodeIsTheLastChoiceForARebuild) {
   PlacementMap map("cluster");
   for (int node = 0; node < 5; ++node) map.update_member({std::to_string(node)});
-  const auto [primary_nodes, fallback_nodes] = map.place_chunk(kChunk.key.id, 3);
+  const Placement placement = map.place_chunk(kChunk.key.id, 3);
+  const std::vector<NodeIndex>& primary_nodes = placement.primary_nodes;
+  const std::vector<NodeIndex>& fallback_nodes = placement.fallback_nodes;
   std::vector availability(5, NodeAvailability::kWritable);
   availability[primary_nodes[2]] = NodeAvailability::kDead;
   availability[fallback_nodes[0]] = NodeAvailability::kSlow;

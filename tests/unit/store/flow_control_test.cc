@@ -18,7 +18,7 @@ size_t fill_window(TransferWindow& window, Duration latency, uint64_t size) {
 }
 
 TEST(TransferWindow, ShrinksUnderQueueingButNeverCloses) {
-  TransferWindow window("test");
+  TransferWindow window("test", 4);
   const size_t initial_count = fill_window(window, 10ms, kMiB);
   EXPECT_EQ(fill_window(window, 1s, kMiB), initial_count);
   EXPECT_EQ(fill_window(window, 1s, kMiB), initial_count / 2);
@@ -27,12 +27,24 @@ TEST(TransferWindow, ShrinksUnderQueueingButNeverCloses) {
 }
 
 TEST(WindowPolicy, GrowsOnlyWhileTransfersWait) {
-  WindowPolicy policy;
+  WindowPolicy policy(4);
   const uint64_t initial_limit = policy.limit_bytes();
   for (const bool has_waiters : {false, true}) {
     ASSERT_TRUE(policy.try_start_transfer(kMiB));
     policy.finish_transfer({kMiB, 10ms, 400ms, has_waiters});
     EXPECT_EQ(policy.limit_bytes(), initial_limit + (has_waiters ? kMiB : 0));
+  }
+}
+
+TEST(WindowPolicy, AdmitsEightTo128Puts) {
+  WindowPolicy policy(WindowPolicy::kMinPutCount);
+  for (const auto& [latency, expected_count] : {std::pair(10ms, 128), {1000ms, 8}}) {
+    int count = 0;
+    for (int round = 0; round < 10; ++round) {
+      for (count = 0; policy.try_start_transfer(6 * kMiB);) ++count;
+      for (int index = 0; index < count; ++index) policy.finish_transfer({6 * kMiB, latency, 400ms, true});
+    }
+    EXPECT_EQ(count, expected_count);
   }
 }
 

@@ -5,22 +5,11 @@
 #include <random>
 #include <set>
 
+#include "store/placement_fixture.h"
 #include "store/policy/repair_plan.h"
 
 namespace sparsefs::store {
 namespace {
-
-Hash make_group_hash(uint32_t group) { return {{static_cast<uint8_t>(group >> 8), static_cast<uint8_t>(group)}}; }
-
-StoreMember make_member(size_t index, size_t rack_count) {
-  return {std::format("store-{}", index), "host:1", rack_count == 0 ? "" : std::format("rack-{}", index % rack_count)};
-}
-
-PlacementMap make_map(size_t node_count, size_t rack_count = 0) {
-  PlacementMap map("cluster");
-  for (size_t index = 0; index < node_count; ++index) map.update_member(make_member(index, rack_count));
-  return map;
-}
 
 TEST(Placement, OneMembershipChangeMovesOnlyThatNodesFragments) {
   for (const size_t rack_count : {0, 4}) {

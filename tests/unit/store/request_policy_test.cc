@@ -85,5 +85,17 @@ TEST_F(RequestPolicyTest, AttemptCountDependsOnTheSourceOfTheError) {
   }
 }
 
+TEST_F(RequestPolicyTest, RoundTripTimeIsThatOfTheFarthestNodeThatServedTheCall) {
+  for (const NodeIndex node : {0, 1}) ASSERT_TRUE(health.try_start_ping(node));
+  clock.advance(1ms);
+  health.finish_ping(0, true);
+  clock.advance(499ms);
+  health.finish_ping(1, true);
+  finish_put(add_put(0), 0, clock.now() - 600ms);
+  EXPECT_EQ(policy.compute_round_trip_time(), 1ms);
+  finish_put(add_put(1), 1, clock.now() - 600ms);
+  EXPECT_EQ(policy.compute_round_trip_time(), 500ms);
+}
+
 }  // namespace
 }  // namespace sparsefs::store

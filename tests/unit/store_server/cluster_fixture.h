@@ -41,7 +41,7 @@ class StoreClusterTest : public MetadataTest {
   store::RepairResult run_repair();
   // Returns the number of fragments written.
   uint64_t repair_until_settled();
-  // Starts from a state in which every fragment is at its primary node and nowhere else.
+  // Starts from a state in which every fragment is on one of its candidates and nowhere else.
   void put_settled_chunks(size_t count, format::UploadId upload_id = 1);
   void damage_data_files(size_t node, uint64_t offset);
   // Restarts the node with an empty directory.

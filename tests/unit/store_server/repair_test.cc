@@ -119,7 +119,10 @@ TEST_F(RepairTest, AddingAndDrainingANodeMoveOnlyItsShare) {
   EXPECT_ERROR(store::remove_store_node(*server.http, etcd, "store-0", false, context), kNotEmpty);
   unwrap(store::drain_store_node(etcd, "store-0", 6, context));
   EXPECT_ERROR(store::remove_store_node(*server.http, etcd, "store-0", false, context), kNotEmpty);
-  EXPECT_EQ(repair_until_settled(), drained_count);
+  // An alternate that takes the place of the drained node hands over the fragment that it had.
+  const uint64_t written_count = repair_until_settled();
+  EXPECT_GE(written_count, drained_count);
+  EXPECT_LE(written_count, drained_count * 3 / 2);
   unwrap(store::remove_store_node(*server.http, etcd, "store-0", false, context));
   stop_node(0);
   EXPECT_EQ(count_fragments(), fragment_count);
