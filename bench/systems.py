@@ -9,7 +9,7 @@ import socket
 import subprocess
 import tempfile
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -112,8 +112,8 @@ class SparseFs(System):
         self.cluster.up()
 
     @contextlib.contextmanager
-    def open_mount(self) -> Iterator[Mount]:
-        node = self.cluster.add_node("mount")
+    def open_mount(self, settings: Sequence[str] = ()) -> Iterator[Mount]:
+        node = self.cluster.add_node("mount", dict(text.split("=", 1) for text in settings))
         yield Mount(Path(node["mountpoint"]), node["pid"])
         self.cluster.run_cluster_command("remove", node["name"])
         shutil.rmtree(node["data_dir"])

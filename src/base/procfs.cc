@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/capability.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <sys/uio.h>
@@ -15,6 +16,26 @@
 
 namespace sparsefs::procfs {
 namespace {
+
+// The argument of PROCMAP_QUERY, which the headers of kernels before 6.11 lack.
+struct MappingQuery {
+  static constexpr uint64_t kWritable = 0x02;
+  static constexpr uint64_t kShared = 0x08;
+  static constexpr uint64_t kCoveringOrNext = 0x10;
+
+  uint64_t size = sizeof(MappingQuery);
+  uint64_t query_flags = kWritable | kShared | kCoveringOrNext;
+  uint64_t query_address = 0;
+  uint64_t start_address = 0;
+  uint64_t end_address = 0;
+  uint64_t flags = 0;
+  uint64_t page_size = 0;
+  uint64_t file_offset = 0;
+  uint64_t inode_number = 0;
+  uint32_t device_major = 0;
+  uint32_t device_minor = 0;
+  std::array<uint64_t, 3> name_and_build_id{};  // Zeros ask for neither.
+};
 
 std::string make_path(TaskId id, std::string_view name) {
   return id == kSelf ? std::format("/proc/self/{}", name) : std::format("/proc/{}/{}", id, name);
@@ -131,6 +152,28 @@ Result<std::vector<Mapping>> list_mappings(TaskId id, uint64_t end_address) {
   return mappings;
 }
 
+Result<std::vector<Mapping>> list_shared_writable_mappings(TaskId id) {
+  const File file = TRY(File::open(make_path(id, "maps"), O_RDONLY));
+  std::vector<Mapping> mappings;
+  for (MappingQuery query; ioctl(file.descriptor(), _IOWR('f', 17, MappingQuery), &query) == 0;
+       query = {.query_address = query.end_address}) {
+    mappings.push_back({.addresses = {query.start_address, query.end_address - query.start_address},
+                        .is_writable = true,
+                        .is_shared = true,
+                        .file_offset = query.file_offset,
+                        .file = {makedev(query.device_major, query.device_minor), query.inode_number}});
+  }
+  if (errno == ENOENT) return mappings;
+  mappings = TRY(list_mappings(id));
+  std::erase_if(mappings, [](const Mapping& mapping) { return !mapping.is_writable || !mapping.is_shared; });
+  return mappings;
+}
+
+Result<bool> has_io_ring(TaskId id) {
+  const std::string text = TRY(read_file(make_path(id, "maps")));
+  return text.contains("anon_inode:[io_uring]") || text.contains(" /[aio]");
+}
+
 bool has_ptrace_capability() {
   static const uint64_t capabilities = read_status(kSelf).value_or(TaskStatus{}).effective_capabilities;
   return (capabilities >> CAP_SYS_PTRACE & 1) != 0;
@@ -148,6 +191,14 @@ Status read_memory(TaskId id, uint64_t address, MutableByteSpan output) {
   const iovec remote{std::bit_cast<void*>(address), output.size()};
   if (std::cmp_equal(process_vm_readv(static_cast<pid_t>(id), &local, 1, &remote, 1, 0), output.size())) return {};
   return make_error(ErrorCode::kIo, "cannot read {} bytes at {:#x} of thread {}", output.size(), address, id);
+}
+
+Status write_memory(TaskId id, uint64_t address, ByteSpan bytes) {
+  if (is_attach_restricted()) return make_attach_error();
+  const iovec local{const_cast<uint8_t*>(bytes.data()), bytes.size()};
+  const iovec remote{std::bit_cast<void*>(address), bytes.size()};
+  if (std::cmp_equal(process_vm_writev(static_cast<pid_t>(id), &local, 1, &remote, 1, 0), bytes.size())) return {};
+  return make_error(ErrorCode::kIo, "cannot write {} bytes at {:#x} of thread {}", bytes.size(), address, id);
 }
 
 // This runs for each component of each path.

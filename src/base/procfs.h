@@ -77,6 +77,7 @@ struct Mount {
   dev_t device = 0;
   std::string root;
   std::string mount_point;
+  std::string type;
 };
 
 // /proc/ID/syscall. It does not say to which ABI `number` belongs.
@@ -120,13 +121,18 @@ Result<std::filesystem::path> read_link(TaskId id, std::string_view name);
 Result<std::vector<FileIdentity>> list_open_files(TaskId id);
 // The mappings that begin below `end_address`, in address order. Waits for an exec and for the mmap lock.
 Result<std::vector<Mapping>> list_mappings(TaskId id, uint64_t end_address = UINT64_MAX);
+// These two wait likewise. From Linux 6.11 on, the first does not format the other mappings, and is far faster.
+Result<std::vector<Mapping>> list_shared_writable_mappings(TaskId id);
+// Whether the task has mapped a ring of io_uring or of io_setup(2).
+Result<bool> has_io_ring(TaskId id);
 
 bool has_ptrace_capability();
 // Whether kernel.yama.ptrace_scope now keeps this process from reading the system calls and the memory of others. Yama
-// logs each refusal under the mmap lock of the target, so the two readers below fail without asking the kernel then.
+// logs each refusal under the mmap lock of the target, so the functions below fail without asking the kernel then.
 bool is_attach_restricted();
-// Waits for an exec and for the mmap lock.
+// These two wait for an exec and for the mmap lock.
 Status read_memory(TaskId id, uint64_t address, MutableByteSpan output);
+Status write_memory(TaskId id, uint64_t address, ByteSpan bytes);
 // Returns the call that a thread is blocked in. Fails with kUnavailable if it still runs after `timeout`. Waits for an
 // exec.
 Result<SystemCall> read_system_call(TaskId id, SteadyClock::duration timeout);

@@ -117,7 +117,10 @@ std::vector<Mount> parse_mounts(std::string_view text) {
     const auto device = parse_device(words.read_word(), 10);
     const std::string root(words.read_word());
     const std::string mount_point(words.read_word());
-    if (id && device && !mount_point.empty()) mounts.push_back({*id, *device, root, mount_point});
+    if (!id || !device || mount_point.empty()) continue;
+    std::string_view word = words.read_word();
+    while (!word.empty() && word != "-") word = words.read_word();
+    mounts.push_back({*id, *device, root, mount_point, std::string(words.read_word())});
   }
   return mounts;
 }

@@ -27,14 +27,16 @@ class KernelNotifier final : public vfs::KernelCache {
     prometheus::Gauge& count_;
   };
 
-  // Both must be called before the first request after INIT is served.
+  // These must be called before the first request after INIT is served.
   void set_session(fuse_session* session, dev_t device) {
     session_ = session;
     device_ = device;
   }
   void enable_direct_mappings() { supports_direct_mappings_ = true; }
+  void enable_parallel_writes() { supports_parallel_writes_ = true; }
 
   bool supports_direct_mappings() const override { return supports_direct_mappings_; }
+  bool supports_parallel_writes() const override { return supports_parallel_writes_; }
   bool is_background_queue_congested() const override { return 2 * background_count_.Value() >= kMaxBackgroundCount; }
   dev_t get_device() const override { return device_; }
 
@@ -50,6 +52,7 @@ class KernelNotifier final : public vfs::KernelCache {
   dev_t device_ = 0;
   prometheus::Gauge& background_count_ = get_gauge("background_requests", "Page reads and writebacks being served");
   std::atomic<bool> supports_direct_mappings_ = false;
+  std::atomic<bool> supports_parallel_writes_ = false;
 };
 
 }  // namespace sparsefs::fuse

@@ -21,6 +21,8 @@ constexpr unsigned kMaxThreadCount = 100000;
 constexpr unsigned kMaxIdleThreadCount = 128;
 // From this many on, the kernel leaves out read-ahead and periodic writeback.
 constexpr unsigned kCongestionThreshold = 256;
+// The protocol of Linux 6.9, whose inode I/O modes allow parallel writes together with mappings of direct handles.
+constexpr unsigned kIoModesMinorVersion = 40;
 
 void initialize_connection(void* user_data, fuse_conn_info* connection) {
   // With ASYNC_DIO, writeback caching or ATOMIC_O_TRUNC, changes escape the inode lock that a cut relies on. The kernel
@@ -30,7 +32,9 @@ void initialize_connection(void* user_data, fuse_conn_info* connection) {
     fuse_unset_feature_flag(connection, feature);
   }
   if (fuse_set_feature_flag(connection, FUSE_CAP_DIRECT_IO_ALLOW_MMAP)) {
-    static_cast<Server*>(user_data)->notifier.enable_direct_mappings();
+    KernelNotifier& notifier = static_cast<Server*>(user_data)->notifier;
+    notifier.enable_direct_mappings();
+    if (connection->proto_minor >= kIoModesMinorVersion) notifier.enable_parallel_writes();
   } else {
     spdlog::warn("before Linux 6.6, a shared mapping of an O_RDWR descriptor fails with ENODEV unless it has O_DSYNC");
   }

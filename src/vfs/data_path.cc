@@ -35,21 +35,13 @@ DataPath::DataPath(const Environment& environment, InodeTable& inodes, Attribute
       processes_(environment.services.processes),
       inodes_(inodes),
       attributes_(attributes),
-      committer_(committer) {}
-
-HandleMode DataPath::choose_handle_mode(int open_flags) const {
-  // Only a page-cache handle gets an FSYNC after each O_DSYNC write. O_SYNC includes the O_DSYNC bit.
-  if ((open_flags & O_DSYNC) != 0) return HandleMode::kPageCache;
-  // Only direct handles write in parallel.
-  if ((open_flags & O_ACCMODE) != O_RDONLY) return HandleMode::kDirect;
-  // A read from a direct handle pins its buffer, and an mmap() of one drops every page of the file, pinned or not.
-  const bool bypasses_cache = (open_flags & O_DIRECT) != 0 && kernel_cache_.supports_direct_mappings();
-  return bypasses_cache ? HandleMode::kDirect : HandleMode::kPageCache;
-}
+      committer_(committer),
+      handle_modes_(environment, inodes) {}
 
 Status DataPath::add_handle(const FileHandlePointer& handle, bool holds_directory_lock, const Caller& caller) {
   // Its generation may have had no handle, and then no invalidation, during some changes.
   if (handle->has_retired_generation()) kernel_cache_.invalidate_retired_pages(*handle->get_node(), kWholeFile);
+  handle_modes_.record_file_size(*handle, handle->get_file()->get_state().size);
   if (!mappable_files_.add_handle(handle)) return {};
   // The handle must not be mapped before the kernel has dropped the clone's pages, which it does under the inode lock.
   if (holds_directory_lock) return make_error(ErrorCode::kStale, "a clone into the file may be running");
@@ -58,6 +50,7 @@ Status DataPath::add_handle(const FileHandlePointer& handle, bool holds_director
 }
 
 void DataPath::remove_handle(const FileHandle& handle) {
+  handle_modes_.remove_handle(handle);
   mappable_files_.remove_handle(handle);
   handle.get_node()->get_partial_writes().remove_handle(handle);
 }
@@ -82,6 +75,7 @@ Result<Buffer> DataPath::read_range(FileHandle& handle, ByteRange range, IoPath 
     if (!barrier_.write_back_pages(node.get_id(), context)) kernel_cache_.invalidate_pages(node, range);
   }
   Buffer bytes = TRY(convert_io_result(handle.get_file()->read(range, caller.stop_token)));
+  if (is_implicitly_direct(handle)) TRY(protect_read_buffer(node, range.offset, {bytes.data(), bytes.size()}, caller));
   if (mappable_files_.may_have_dirty_pages()) {
     TRY(convert_io_result(write_mapped_buffers(node, range.offset, {bytes.data(), bytes.size()}, caller)));
   }
@@ -123,6 +117,7 @@ Status DataPath::truncate_file(FileHandle& handle, uint64_t size, const Caller& 
   if (size > 0) handle.mark_accessed();
   const HandleSet::PendingOpen pending_open(handle.get_node()->get_handles());
   const RunningChange change = TRY(committer_.begin_truncation(handle, caller));
+  handle_modes_.record_file_size(handle, size);
   // The kernel drops the pages itself. The guard's lock only excludes write_mapped_buffer(), which has no inode lock.
   const auto apply = [&](ByteRange) { return handle.get_file()->truncate(size); };
   TRY(convert_io_result(apply_direct_change(*handle.get_node(), {size, 0}, apply)));
@@ -137,6 +132,7 @@ Status DataPath::allocate_range(FileHandle& handle, ByteRange range, int mode, c
   }
   handle.mark_accessed();
   TRY(committer_.begin_change(handle, caller));
+  if (mode == 0) handle_modes_.record_file_size(handle, std::max(range.end(), handle.get_file()->get_state().size));
   const bool clear = (mode & kClearModes) != 0;
   const auto apply = [&](ByteRange) {
     return handle.get_file()->allocate_range(range, clear, (mode & FALLOC_FL_KEEP_SIZE) == 0);
@@ -223,6 +219,21 @@ void DataPath::record_page_read(FileHandle& handle, ByteRange range, const Calle
   const ProcessId process_id = may_be_inheritor ? processes_.get_process_status(caller.thread_id).id : kUnknownProcess;
   if (process_id == kUnknownProcess) return node.get_page_faults().clear_range(range);
   node.get_page_faults().record_fault(range, process_id);
+}
+
+Status DataPath::protect_read_buffer(KernelInode& source, uint64_t source_offset, ByteSpan bytes,
+                                     const Caller& caller) {
+  if (bytes.empty()) return {};
+  const Status status =
+      processes_.protect_read_buffer(caller.thread_id, inodes_.get_inode(source).id, source_offset, bytes);
+  if (status || (has_error_code(status, ErrorCode::kPermissionDenied) && !mappable_files_.may_have_dirty_pages())) {
+    return {};
+  }
+  handle_modes_.disable_implicit_direct_reads();
+  return make_error(ErrorCode::kIo,
+                    "a read that bypasses the page cache could lose its bytes: {}. Reopen the file: this mount now "
+                    "acts as with mount.direct_read_min_size = 0",
+                    status.error().message);
 }
 
 Status DataPath::write_mapped_buffers(KernelInode& source, uint64_t source_offset, ByteSpan bytes,

@@ -2,6 +2,7 @@
 
 #include "vfs/attribute_operations.h"
 #include "vfs/file_committer.h"
+#include "vfs/handle_mode_policy.h"
 #include "vfs/mappable_file_table.h"
 #include "vfs/torn_write_detector.h"
 
@@ -31,7 +32,7 @@ class DataPath {
   DataPath(const Environment& environment, InodeTable& inodes, AttributeOperations& attributes,
            FileCommitter& committer);
 
-  HandleMode choose_handle_mode(int open_flags) const;
+  HandleModePolicy& get_handle_modes() { return handle_modes_; }
   // Must precede the reply to the open. With `holds_directory_lock`, as in CREATE, it fails with kStale where it would
   // wait for a barrier. remove_handle() must follow, also if it fails.
   Status add_handle(const FileHandlePointer& handle, bool holds_directory_lock, const Caller& caller);
@@ -64,6 +65,8 @@ class DataPath {
   // `bytes` are the result of a direct read at `source_offset`. The kernel has pinned the pages of the caller's buffer,
   // and still drops them on many calls. So the parts that lie in a mapping of this mount are also written to its file.
   Status write_mapped_buffers(KernelInode& source, uint64_t source_offset, ByteSpan bytes, const Caller& caller);
+  // For an implicitly direct handle: covers the mappings that write_mapped_buffers() misses, or fails the read.
+  Status protect_read_buffer(KernelInode& source, uint64_t source_offset, ByteSpan bytes, const Caller& caller);
   Status write_mapped_buffer(FileHandle& target, uint64_t offset, ByteSpan bytes, const Caller& caller);
   // Whether the writeback through `handle` can only hold stores to the mappings of revoked handles.
   static bool is_revoked_writeback(FileHandle& handle);
@@ -81,6 +84,7 @@ class DataPath {
   InodeTable& inodes_;
   AttributeOperations& attributes_;
   FileCommitter& committer_;
+  HandleModePolicy handle_modes_;
   MappableFileTable mappable_files_;
   TornWriteDetector torn_writes_{processes_};
 };
