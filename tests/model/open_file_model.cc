@@ -100,7 +100,7 @@ Flush OpenFileModel::begin_close(HandleModel& handle, ProcessId process_id) {
 }
 
 void OpenFileModel::take_cut(const Flush& flush) {
-  if (!flush.commits.is_possible) return;
+  if (!flush.commits.is_possible || (flush.is_close && is_abandoned_.is_certain)) return;
   add_cut(/*is_awaited=*/true);
   if (flush.is_close) return;
   for (const auto& cut : cuts_) cut->permit_sync();
@@ -380,6 +380,11 @@ void OpenFileModel::check_discard(const Observation& observation) {
                  "revoked", "a handle is still usable after its changes were discarded");
   }
   contents_ = committed_.contents;
+  // An unreadable file does not show which revision it is at.
+  if (!observation.contents && !cuts_.empty()) {
+    committed_.permit_sync();
+    committed_.revision = std::make_shared<Revision>(contents_, kUnknown);
+  }
   may_be_behind_own_commit_ |= !cuts_.empty() && host_.has_faults;
   has_lost_stores_ = false;
 }

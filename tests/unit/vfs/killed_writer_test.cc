@@ -102,6 +102,16 @@ TEST_F(KilledWriterTest, ProcessThatWritesDuringTheCloseOfADuplicateRemainsALivi
   EXPECT_EQ(read_head(), "BAse!");
 }
 
+TEST_F(KilledWriterTest, FailedClosesOfTwoHandlesKeepTheWritesOfADuplicate) {
+  const ProcessId writer = host.start_process();
+  const FileHandlePointer handle = open_and_write(writer, 0, "B");
+  host.duplicate_descriptor(writer, handle);
+  EXPECT_FALSE(fail_close(writer, unwrap(host.open_file(writer, name, O_RDWR))));
+  EXPECT_FALSE(fail_close(writer, handle));
+  EXPECT_TRUE(host.close_descriptor(writer, handle));
+  EXPECT_EQ(read_head(), "Base");
+}
+
 TEST_F(KilledWriterTest, OpenWaitsForAPostponedDiscard) {
   const ProcessId writer = host.start_process();
   const FileHandlePointer handle = open_and_write(writer, 0, "B");

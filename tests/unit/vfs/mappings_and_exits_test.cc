@@ -127,6 +127,16 @@ TEST_F(TornWriteTest, ExitLeavesADraft) {
   wait_until([&] { return count_revisions(false) == 1; });
 }
 
+TEST_F(TornWriteTest, CloseThatWaitsForTheWriteCommitsNothing) {
+  host.get_processes().write_call_range.reset();
+  host.get_kernel().on_barrier = [&](bool) {
+    host.get_processes().update_process(job, [](auto& process) { process.phase = ProcessPhase::kKilled; });
+  };
+  const ProcessId closer = host.start_process();
+  EXPECT_FALSE(host.close_descriptor(closer, open_and_write(closer, 0, "C")));
+  EXPECT_TRUE(read_head() == base);
+}
+
 TEST_F(TornWriteTest, ExitOfALockHolderCommitsNothing) {
   host.get_processes().update_process(job, [](auto& process) { process.phase = ProcessPhase::kExiting; });
   host.get_filesystem().get_committer().close_remaining_files(job, host.make_caller(job));
