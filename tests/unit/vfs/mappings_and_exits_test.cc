@@ -42,6 +42,14 @@ TEST_F(OrphanMappingTest, EachRestartedJobGetsANewGeneration) {
   EXPECT_EQ(unwrap(host.read_text(reader)), "bASe");
 }
 
+TEST_F(OrphanMappingTest, ForgetOfALaterGenerationCountsForItsNode) {
+  const KernelInodePointer node = open_and_write(next_job, 1, "A")->get_node();
+  ASSERT_NE(node->get_current_id(), node->get_id());
+  InodeTable& inodes = host.get_filesystem().get_inodes();
+  inodes.forget_node(node->get_current_id(), inodes.get_state(*node).lookup_count);
+  EXPECT_EQ(inodes.get_state(*node).lookup_count, 0);
+}
+
 TEST_F(OrphanMappingTest, WritebackOfARevokedHandleIsDropped) {
   const FileHandlePointer handle = open_and_write(next_job, 1, "A");
   EXPECT_TRUE(host.store_text(orphan_handle, 0, "KKKK"));
