@@ -16,6 +16,7 @@ declare -A checks=(
   [two-copies]='redundancy erase_disks_after_outage sessions'
   [unfenced-lock]='locks pause_lock_holder locks'
   [unordered-commit]='last-commit-wins hold_commit_request sessions'
+  [write-clears-discard-error]='errors kill_worker edits'
 )
 scratch=$(realpath -m "$1")
 shift

@@ -5,8 +5,11 @@ set -euo pipefail
 
 declare -A expected_rules=(
   [deferred-epoch-looks-clean]='durable'
-  [delayed-commit-overwrites]='last-commit-wins'
+  [delayed-commit-overwrites]='last-commit-wins|conditional-commit'
+  [killed-rewrite-abandoned]='durable|availability|revoked'
   [retry-misses-head]='durable|draft'
+  [synced-base-unprotected]='commit-point|durable|abandoned'
+  [unconditional-late-commit]='conditional-commit'
 )
 scratch=$(realpath -m "$1")
 
