@@ -15,6 +15,7 @@ Result<Config> parse_config(ConfigReader& reader) {
       .cache = cache::CacheOptions::parse(reader),
   };
   config.maintenance = maintenance::MaintenanceOptions::parse(reader, config.store.s3.has_value());
+  config.maintenance.compaction_window_size = config.mount.chunk_size;
   reader.read_duration("meta.connect_timeout", config.connect_timeout, Duration(100), std::chrono::hours(24));
   net::read_address(reader, "metrics.listen_address", config.metrics_listen_address);
   TRY(reader.finish());

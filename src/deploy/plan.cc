@@ -93,6 +93,16 @@ Result<std::vector<HostEntry>> parse_host_entries(const std::vector<std::string>
   return entries;
 }
 
+// A mark takes many cores and gigabytes, which would delay etcd's heartbeats or a training job.
+std::vector<std::string> select_default_maintenance_hosts(const DeployOptions& options) {
+  const std::vector<HostEntry>& meta_hosts = options.hosts_by_role.at(Role::kMeta);
+  for (const HostEntry& entry : options.hosts_by_role.at(Role::kStore)) {
+    if (!std::ranges::contains(meta_hosts, entry.host, &HostEntry::host)) return {entry.host};
+  }
+  if (meta_hosts.empty()) return {};
+  return {meta_hosts.front().host};
+}
+
 DeployOptions parse_deploy_options(ConfigReader& reader) {
   DeployOptions options;
   std::string data_directory = "/var/lib/sparsefs";
@@ -100,8 +110,7 @@ DeployOptions parse_deploy_options(ConfigReader& reader) {
   for (const Role role : kRoles) {
     const std::string key = std::format("deploy.{}_hosts", role);
     std::vector<std::string> patterns;
-    if (role == Role::kMaintenance && !options.hosts_by_role[Role::kMeta].empty())
-      patterns = {options.hosts_by_role[Role::kMeta][0].host};
+    if (role == Role::kMaintenance) patterns = select_default_maintenance_hosts(options);
     reader.read_string_list(key, patterns);
     const auto entries =
         parse_host_entries(patterns, role == Role::kStore || role == Role::kMount ? kMaxInstanceCount : 1);

@@ -24,6 +24,7 @@ struct CompactionServices {
   metadata::Session& session;
   store::ChunkStore& store;
   const MaintenanceContexts contexts;
+  const uint64_t window_size = format::kMaxChunkSize;
   format::ExtentTrees trees{make_store_loader(store, contexts.io_timeout), kTreeCacheSize};
   ThreadPool window_pool{"compact-window", kWindowConcurrency};
 };

@@ -21,13 +21,13 @@ bool may_need_compaction(const MarkedFile& file) {
 }  // namespace
 
 Compactor::Compactor(etcd::KeyValueStore& etcd, metadata::Session& session, store::ChunkStore& store,
-                     MaintenanceContexts contexts)
-    : services_{etcd, session, store, std::move(contexts)}, file_pool_("compact-file", kFileConcurrency) {}
+                     MaintenanceContexts contexts, uint64_t window_size)
+    : services_{etcd, session, store, std::move(contexts), window_size}, file_pool_("compact-file", kFileConcurrency) {}
 
 void Compactor::record_change(const metadata::FileChange& change) {
   if (!change.head || (change.head->extent_count < 2 && !change.has_older_entries)) return;
   const MutexLock lock(mutex_);
-  files_.try_emplace(change.inode_id);
+  files_[change.inode_id].pacer.record_head(*change.head);
   waiting_files_.insert(change.inode_id);
 }
 
@@ -37,7 +37,12 @@ void Compactor::record_marked_files(std::span<const MarkedFile> files) {
   for (const MarkedFile& file : files) {
     if (!may_need_compaction(file)) continue;
     files_.insert(previous_files.extract(file.inode_id));
-    if (std::exchange(files_[file.inode_id].last_mark, file) != file) waiting_files_.insert(file.inode_id);
+    FileState& state = files_[file.inode_id];
+    state.pacer.record_stored_bytes(file.stored_bytes);
+    // A file that is waiting may have a newer head than the mark's.
+    if (std::exchange(state.last_mark, file) != file && waiting_files_.insert(file.inode_id).second) {
+      state.pacer.record_head(file.head);
+    }
   }
   for (auto& [id, state] : previous_files) {
     if (waiting_files_.contains(id) || running_files_.contains(id)) files_.emplace(id, std::move(state));
@@ -50,7 +55,7 @@ void Compactor::schedule_waiting_files() {
   const MutexLock lock(mutex_);
   for (const metadata::InodeId id : std::exchange(waiting_files_, {})) {
     FileState& file = files_.at(id);
-    if (running_files_.contains(id) || file.delay_pass_count > 0) {
+    if (running_files_.contains(id) || file.delay_pass_count > 0 || !file.pacer.count_pass()) {
       file.delay_pass_count = std::max(file.delay_pass_count - 1, 0);
       waiting_files_.insert(id);
       continue;
@@ -88,6 +93,8 @@ void Compactor::run_file_task(metadata::InodeId id, FileHints hints) {
   const bool is_delayed = outcome.value_or(CompactionOutcome::kDeferred) == CompactionOutcome::kDeferred;
   file.delay_pass_count =
       is_delayed ? kDelayPassCount : static_cast<int>(hints.duplicate_ratios.size() / kEntriesPerDelayPass);
+  file.pacer.record_examination(outcome == CompactionOutcome::kCompact ? std::optional(hints.examined_head)
+                                                                       : std::nullopt);
   file.hints = std::move(hints);
   running_files_.erase(id);
   if (outcome != CompactionOutcome::kCompact) waiting_files_.insert(id);
@@ -97,8 +104,9 @@ void Compactor::run_file_task(metadata::InodeId id, FileHints hints) {
 Result<CompactionOutcome> Compactor::compact_file(metadata::InodeId id, FileHints& hints) {
   const auto stored = metadata::read_inode(services_.etcd, id, 0, services_.contexts.make_request_context());
   if (has_error_code(stored, ErrorCode::kNotFound)) return CompactionOutcome::kCompact;
-  const CompactionOutcome head_outcome =
-      TRY(head_compactor_.compact_head(id, TRY(stored).inode.head, hints.last_branch_sequence));
+  const metadata::Head head = TRY(stored).inode.head;
+  hints.examined_head = head.revision;
+  const CompactionOutcome head_outcome = TRY(head_compactor_.compact_head(id, head, hints.last_branch_sequence));
   return std::max(head_outcome, TRY(compact_history(services_, id, hints.duplicate_ratios)));
 }
 

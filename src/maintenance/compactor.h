@@ -4,6 +4,7 @@
 #include <set>
 
 #include "maintenance/collection.h"
+#include "maintenance/examination_pacer.h"
 #include "maintenance/head_compactor.h"
 #include "maintenance/history_compactor.h"
 #include "metadata/change_reader.h"
@@ -15,7 +16,7 @@ namespace sparsefs::maintenance {
 class Compactor {
  public:
   Compactor(etcd::KeyValueStore& etcd, metadata::Session& session, store::ChunkStore& store,
-            MaintenanceContexts contexts);
+            MaintenanceContexts contexts, uint64_t window_size);
 
   void record_change(const metadata::FileChange& change) EXCLUDES(mutex_);
   // Finds the files whose changes this process has missed. `files` are all those of the filesystem that have data.
@@ -28,10 +29,12 @@ class Compactor {
   struct FileHints {
     etcd::Sequence last_branch_sequence = 0;
     format::DuplicateRatios duplicate_ratios;
+    format::Revision examined_head;
   };
 
   struct FileState {
     FileHints hints;
+    ExaminationPacer pacer;
     std::optional<MarkedFile> last_mark;
     int delay_pass_count = 0;  // An attempt that fails can copy gigabytes for nothing.
   };

@@ -26,7 +26,8 @@ constexpr size_t kMaxReplacementAttemptCount = 32;
 }  // namespace
 
 Result<format::CompactionPlan> HeadCompactor::plan_batch(const format::Revision& revision) {
-  format::CompactionPolicy policy;
+  format::CompactionPolicy policy{.window_size = services_.window_size};
+  policy.max_batch_window_count *= format::kMaxChunkSize / policy.window_size;
   auto plan = TRY(format::plan_compaction(trees_, revision, policy, contexts_.make_pass_context()));
   if (plan.windows.empty()) return plan;
   const store::StoreUsage usage = TRY(services_.store.get_usage(contexts_.make_request_context()));

@@ -57,7 +57,7 @@ Result<CompactionOutcome> compact_entries(CompactionServices& services, metadata
   sort_entries(entries);
   const std::vector<format::RetainedRevision> history = link_revisions(entries);
   const store::StoreUsage usage = TRY(services.store.get_usage(contexts.make_request_context()));
-  format::HistoryPolicy policy;
+  format::HistoryPolicy policy{.window_size = services.window_size};
   if (usage.available_bytes < usage.capacity_bytes / 2) policy.max_duplicate_ratio = kMaxDuplicateRatioIfHalfFull;
   format::HistoryRewriter rewriter(services.trees, services.make_reader(), services.window_pool, history, policy,
                                    contexts.make_pass_context());

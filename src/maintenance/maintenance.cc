@@ -109,7 +109,7 @@ Status run_maintenance(const MaintenanceOptions& options, store::StoreBackend& s
   HostFencer fencer(etcd, options.fence_timeout);
   metadata::LockReaper lock_reaper(etcd, get_system_clock());
   BackupManager backups(etcd, store, catalog, contexts);
-  Compactor compactor(etcd, *session, store, contexts);
+  Compactor compactor(etcd, *session, store, contexts, options.compaction_window_size);
   Collector collector({etcd, *session, store, backups, options.compaction ? &compactor : nullptr, get_system_clock()},
                       options, contexts);
 

@@ -16,6 +16,8 @@ struct MaintenanceOptions {
   // Bounds the retries of one request to etcd, or for one chunk.
   Duration io_timeout = std::chrono::minutes(1);
   bool compaction = true;
+  // mount.chunk_size. A larger window would count every new file as fragmented.
+  uint64_t compaction_window_size = format::kMaxChunkSize;
   store::RepairOptions repair;
 
   static MaintenanceOptions parse(ConfigReader& reader, bool uses_s3);

@@ -1,5 +1,7 @@
 #include "store_server/node_operations.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/metrics.h"
 #include "store/cluster/census.h"
 #include "store/cluster/sweep_filter.h"
@@ -12,17 +14,29 @@ constexpr Duration kSweepDuration = std::chrono::seconds(5);
 constexpr uint32_t kGroupsPerListing = 16;  // Bounds how long one listing holds the index's lock.
 // Fragments that were written together are adjacent on disk, so a larger batch punches fewer, larger holes.
 constexpr size_t kSweepBatchSize = 8192;
+constexpr double kMaxDeletionLoad = 0.5;
 
 struct NodeMetrics {
   prometheus::Counter& written_bytes = get_counter("node_written_bytes", "Fragment bytes made durable");
   prometheus::Counter& read_bytes = get_counter("node_read_bytes", "Fragment bytes read for gets");
   prometheus::Counter& swept_bytes = get_counter("node_swept_bytes", "Fragment bytes deleted as garbage");
+  prometheus::Gauge& deletion_load = get_gauge(
+      "node_deletion_load", "Share of the time that the disk needs to delete as many fragments as are written");
   prometheus::Histogram& write_seconds = get_latency_histogram("node_write_seconds", "Durable write of a fragment");
 };
 
 NodeMetrics& get_node_metrics() {
   static NodeMetrics metrics;
   return metrics;
+}
+
+void report_deletion_load(double load) {
+  get_node_metrics().deletion_load.Set(load);
+  if (load <= kMaxDeletionLoad) return;
+  spdlog::warn(
+      "the disk needs {:.0f}% of the time to delete as many fragments as are written, and above 100% garbage grows "
+      "without bound: mount it with nodiscard and run fstrim periodically, or add store nodes",
+      100 * load);
 }
 
 Result<store::FragmentId> verify_whole_record(const Buffer& record) {
@@ -59,6 +73,7 @@ Result<store::FragmentId> NodeOperations::verify_put(const Buffer& record) {
 
 void NodeOperations::start_put(const store::FragmentId& id, const Buffer& record,
                                FragmentDisk::WriteCallback callback) {
+  deletion_monitor_.record_put();
   disk_.start_write(
       id, record,
       [start_time = SteadyClock::now(), size = record.size(), callback = std::move(callback)](Status status) mutable {
@@ -174,7 +189,11 @@ Result<net::HttpBody> NodeOperations::sweep_groups(const Buffer& body, const std
       }
       reply.next_group = groups.end;
     }
+    const SteadyClock::time_point start = SteadyClock::now();
     reply.deleted_bytes += TRY(disk_.remove(garbage));
+    if (const auto load = deletion_monitor_.record_batch(garbage.size(), start, SteadyClock::now())) {
+      report_deletion_load(*load);
+    }
     reply.deleted_fragment_count += garbage.size();
   }
   get_node_metrics().swept_bytes.Increment(reply.deleted_bytes);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store_server/deletion_monitor.h"
 #include "store_server/fragment_disk.h"
 #include "store_server/group_repair.h"
 
@@ -38,6 +39,7 @@ class NodeOperations {
   etcd::KeyValueStore& etcd_;
   store::PlacementCache& placement_;
   GroupRepair repair_;
+  DeletionMonitor deletion_monitor_{SteadyClock::now()};
   // Held across a deletion, so that a check either sees it or makes it fail.
   Mutex fence_mutex_;
   uint64_t fence_version_ GUARDED_BY(fence_mutex_) = 0;

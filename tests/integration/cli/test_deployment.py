@@ -68,6 +68,7 @@ def test_example_scales_to_700_machines_and_a_second_run_keeps_credentials(tmp_p
     config = tomllib.loads((tmp_path / "hosts/store-04.example.com/store-0.toml").read_text())
     assert config["store_node"]["rack"] == "rack-b" and config["store"]["data_fragments"] == 4
     assert "allow_fault_injection" not in config["store_node"]
+    assert [path.parent.name for path in tmp_path.glob("hosts/*/maintenance-0.toml")] == ["store-01.example.com"]
 
 
 @pytest.mark.parametrize(
