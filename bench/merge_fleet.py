@@ -7,6 +7,7 @@ host reported an error or a verified file is not at a revision that the cycles c
 import argparse
 import json
 import math
+import re
 from collections import defaultdict
 from pathlib import Path
 from typing import Any
@@ -28,6 +29,7 @@ def get_end_time(record: Record) -> float:
 
 def summarize_records(records: list[Record], volume_key: str) -> Record:
     summary: Record = {"count": len(records), "host_count": len({record["host_index"] for record in records})}
+    summary["data"] = ", ".join(sorted({record.get("data", "random") for record in records}))
     for key in dict.fromkeys(key for record in records for key in record):
         values = [record[key] for record in records if key in record]
         if key.endswith("_seconds"):
@@ -86,13 +88,38 @@ def find_violations(cycles: list[Record], verifications: list[Record], failures:
     return violations
 
 
-def merge_records(records: list[Record]) -> Record:
+def parse_scheme(text: str) -> float:
+    """Returns the bytes that the erasure scheme `text`, such as "4+2", sends per stored byte."""
+    match = re.fullmatch(r"([1-9][0-9]*)\+([0-9]+)", text)
+    if not match:
+        raise argparse.ArgumentTypeError(f"{text} is not of the form K+M, such as 4+2")
+    return 1 + int(match[2]) / int(match[1])
+
+
+def compare_with_link_time(cycles: list[Record], link_seconds_per_byte: float) -> Record:
+    """A cycle's link time is the time to send its `stored_bytes` with parity. A cycle that stored nothing has none."""
+    times = [
+        (cycle["elapsed_seconds"], cycle["stored_bytes"] * link_seconds_per_byte)
+        for cycle in cycles
+        if cycle.get("stored_bytes", 0) > 0
+    ]
+    if not times:
+        return {}
+    return {
+        "link_seconds": summarize_samples([link_seconds for _, link_seconds in times]),
+        "link_time_ratio": summarize_samples([seconds / link_seconds for seconds, link_seconds in times]),
+    }
+
+
+def merge_records(records: list[Record], link_seconds_per_byte: float | None = None) -> Record:
     failures = [record for record in records if "error" in record]
     by_workload = group_records([record for record in records if "error" not in record], "workload")
     cycles = by_workload["fleet"]
     summary: Record = {}
     if cycles:
         summary["cycles"] = summarize_records(cycles, "written_bytes")
+        if link_seconds_per_byte:
+            summary["cycles"] |= compare_with_link_time(cycles, link_seconds_per_byte)
     for workload in (*READ_WORKLOADS, "fleet-verify"):
         if by_workload[workload]:
             summary[workload] = summarize_records(by_workload[workload], "read_bytes")
@@ -104,9 +131,15 @@ def merge_records(records: list[Record]) -> Record:
 def main(argument_list: list[str]) -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("paths", nargs="+", type=Path, metavar="FILE", help="one JSON record a line")
-    records = [
-        json.loads(line) for path in parser.parse_args(argument_list).paths for line in path.read_text().splitlines()
-    ]
-    summary = merge_records(records)
+    parser.add_argument("--link-mbit-s", type=float, help="each host's link rate; adds cycle time / link time")
+    parser.add_argument("--scheme", type=parse_scheme, metavar="K+M", help="the erasure scheme, or 1+0 for S3")
+    arguments = parser.parse_args(argument_list)
+    link_seconds_per_byte = None
+    if arguments.link_mbit_s is not None:
+        if arguments.link_mbit_s <= 0 or not arguments.scheme:
+            parser.error("--link-mbit-s must be positive, and needs --scheme")
+        link_seconds_per_byte = arguments.scheme * 8 / (arguments.link_mbit_s * 1e6)
+    records = [json.loads(line) for path in arguments.paths for line in path.read_text().splitlines()]
+    summary = merge_records(records, link_seconds_per_byte)
     print(json.dumps(summary, indent=1))
     return 1 if summary["errors"] or summary["violations"] else 0

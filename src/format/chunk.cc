@@ -10,8 +10,6 @@ namespace {
 // Separates chunk IDs from every other hash, and versions their definition.
 constexpr std::string_view kChunkIdDomain = "sparsefs chunk 1";
 
-uint64_t count_blocks(uint64_t length) { return (length + kBlockSize - 1) / kBlockSize; }
-
 Hash hash_block(ByteSpan data, size_t block_index) {
   const size_t offset = block_index * kBlockSize;
   return compute_block_hash(data.subspan(offset, std::min<size_t>(kBlockSize, data.size() - offset)));

@@ -67,7 +67,7 @@ class HistoryRewriter {
   // Returns a revision with the bytes and holes of revision `index`. It references only chunks of that revision, of
   // `reference`, which is what has become of its reference, and new ones under `upload_id`.
   Result<Revision> apply_rewrite(size_t index, RevisionRewrite rewrite, const Revision& reference, UploadId upload_id,
-                                 const TreeNodeWriter& writer);
+                                 const TreeNodeWriter& writer, const DataChunkWriter& data_writer);
 
  private:
   const Revision& get_reference(size_t index) const { return history_[history_[index].reference_index].revision; }

@@ -73,9 +73,9 @@ Status run_mount(const MountOptions& options, const MountServices& services, con
                                                      services.store, services.http, services.etcd));
   const auto session =
       TRY(metadata::start_session(services.etcd, {options.host_name, read_path->get_peer_address()}, context));
-  const overlay::OverlayOptions overlay_options{options.io_timeout,        options.staging_size,
-                                                options.chunk_size,        options.upload_concurrency,
-                                                options.write_memory_size, options.staging_memory_size};
+  const overlay::OverlayOptions overlay_options{
+      options.io_timeout,        options.staging_size,        options.chunk_size, options.upload_concurrency,
+      options.write_memory_size, options.staging_memory_size, options.compression};
   const auto overlay = TRY(overlay::Overlay::create(
       overlay_options, {services.store, read_path->get_trees(), *read_path, *session}, options.data_directory));
 

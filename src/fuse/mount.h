@@ -22,6 +22,7 @@ struct MountOptions {
   uint64_t upload_concurrency = 64;
   uint64_t write_memory_size = 256 * kMiB;
   uint64_t staging_memory_size = 512 * kMiB;
+  bool compression = true;
 
   static MountOptions parse(ConfigReader& reader);
 };

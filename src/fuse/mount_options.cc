@@ -23,6 +23,7 @@ MountOptions MountOptions::parse(ConfigReader& reader) {
   reader.read_byte_size("mount.staging_size", options.staging_size, 8 * kMiB, 1024 * kGiB);
   reader.read_byte_size("mount.staging_memory_size", options.staging_memory_size, 0, 1024 * kGiB);
   reader.read_byte_size("mount.chunk_size", options.chunk_size, format::kBlockSize, format::kMaxChunkSize);
+  reader.read_boolean("mount.compression", options.compression);
   reader.read_integer("mount.upload_concurrency", options.upload_concurrency, 1, 1024);
   reader.read_byte_size("mount.write_memory_size", options.write_memory_size, kMiB, 1024 * kGiB);
   return options;

@@ -3,6 +3,7 @@
 #include "base/thread_pool.h"
 #include "format/compaction.h"
 #include "maintenance/mark.h"
+#include "store/data_chunk.h"
 
 namespace sparsefs::maintenance {
 
@@ -18,6 +19,12 @@ struct CompactionServices {
   }
   format::TreeNodeWriter make_writer(format::UploadId upload_id) {
     return make_store_writer(store, upload_id, contexts);
+  }
+  format::DataChunkWriter make_data_writer(format::UploadId upload_id) {
+    return [this, upload_id](Buffer plain, bool should_compress) {
+      store::DataChunk chunk(store, BufferList(std::move(plain)), should_compress, etcd.get_format_version());
+      return chunk.put(upload_id, contexts.make_request_context());
+    };
   }
 
   etcd::KeyValueStore& etcd;

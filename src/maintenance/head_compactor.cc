@@ -90,9 +90,9 @@ Result<HeadCompactor::Batch> HeadCompactor::rewrite_windows(metadata::InodeId id
   TRY(services_.window_pool.run_parallel(
       plan.windows.size(), CompactionServices::kWindowConcurrency, [&](size_t index) -> Status {
         batch.windows[index] =
-            TRY(format::rewrite_window(trees_, revision, plan.windows[index], reader, upload_id,
-                                       services_.make_writer(upload_id), contexts_.make_request_context()));
-        rewritten_bytes.Increment(batch.windows[index].chunk.length);
+            TRY(format::rewrite_window(trees_, revision, plan.windows[index], reader,
+                                       services_.make_data_writer(upload_id), contexts_.make_request_context()));
+        rewritten_bytes.Increment(batch.windows[index].chunk.get_plain_length());
         return {};
       }));
   return batch;

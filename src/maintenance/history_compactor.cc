@@ -79,8 +79,9 @@ Result<CompactionOutcome> compact_entries(CompactionServices& services, metadata
       rewriter.keep_revision(index);
     } else {
       rewritten_bytes.Increment(rewrite->copied_bytes);
-      const format::Revision revision = TRY(rewriter.apply_rewrite(
-          index, *std::move(rewrite), reference.entry.head.revision, upload_id, services.make_writer(upload_id)));
+      const format::Revision revision =
+          TRY(rewriter.apply_rewrite(index, *std::move(rewrite), reference.entry.head.revision, upload_id,
+                                     services.make_writer(upload_id), services.make_data_writer(upload_id)));
       const Status status = metadata::replace_history_revision(services.etcd, entries[index], revision, reference, *pin,
                                                                contexts.make_request_context());
       // The entry was trimmed, or the head was compacted meanwhile.

@@ -189,6 +189,8 @@ class EtcdSession final : public Session {
     });
   }
 
+  uint64_t get_format_version() override { return etcd_.get_format_version(); }
+
   bool is_compaction_pending(InodeId id) override {
     const MutexLock lock(mutex_);
     const auto expiry = pending_compaction_expiries_.find(id);

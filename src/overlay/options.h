@@ -19,6 +19,7 @@ struct OverlayOptions {
   uint64_t write_memory_size = 256 * kMiB;
   // The part of staging_size that is in memory.
   uint64_t staging_memory_size = 512 * kMiB;
+  bool compression = true;
   // A layer is sealed at this size if the file's uploads have caught up, and otherwise at a quarter of staging_size.
   uint64_t min_layer_bytes = 16 * kMiB;
   // Also limits the extents of one clone, and of one step of a seek or a tree merge.

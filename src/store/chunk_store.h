@@ -21,6 +21,8 @@ class PreparedChunk {
   virtual const Hash& get_id() const = 0;
   // As ChunkStore::put().
   virtual Status put(format::UploadId upload_id, const CallContext& context) = 0;
+  // Returns the erasure scheme of the last successful put, if the store has schemes.
+  virtual format::SchemeHint get_scheme_hint() const { return {}; }
 };
 
 // Immutable, durable chunks. Calls fail over and retry until their context expires. Thread-safe.

@@ -23,6 +23,7 @@ class ReclaimingStore::ReclaimingChunk final : public PreparedChunk {
   Status put(format::UploadId upload_id, const CallContext& context) override {
     return store_.run_put([&] { return chunk_->put(upload_id, context); }, context);
   }
+  format::SchemeHint get_scheme_hint() const override { return chunk_->get_scheme_hint(); }
 
  private:
   ReclaimingStore& store_;

@@ -35,27 +35,6 @@ void copy_overlap(uint64_t source_offset, ByteSpan source, uint64_t offset, Muta
 
 }  // namespace
 
-// Output number `index` of the SplitMix64 generator.
-uint64_t mix_seed(uint64_t seed, uint64_t index) {
-  uint64_t value = seed + (index + 1) * 0x9e3779b97f4a7c15;
-  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
-  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
-  return value ^ (value >> 31);
-}
-
-void generate_bytes(uint64_t seed, uint64_t offset, MutableByteSpan output) {
-  const uint64_t first_index = offset / kWordSize;
-  const uint64_t last_index = (offset + output.size()) / kWordSize;
-  for (uint64_t index = first_index + 1; index < last_index; ++index) {
-    const uint64_t word = mix_seed(seed, index);
-    std::memcpy(&output[index * kWordSize - offset], &word, kWordSize);
-  }
-  for (const uint64_t index : {first_index, last_index}) {
-    const uint64_t word = mix_seed(seed, index);
-    copy_overlap(index * kWordSize, get_storage(&word), offset, output);
-  }
-}
-
 std::vector<Delta> plan_deltas(const Step& step) {
   uint64_t draw_count = 0;
   const auto draw_below = [&](uint64_t limit) { return mix_seed(step.seed, draw_count++) % limit; };
@@ -68,21 +47,26 @@ std::vector<Delta> plan_deltas(const Step& step) {
       const uint64_t region_stride = offset_count / kHotRegionCount;
       offset = draw_below(kHotRegionCount) * region_stride + offset % (region_stride / kHotSpanDivisor + 1);
     }
-    delta = {{kTableSize + offset, length}, draw_below(UINT64_MAX)};
+    delta = {{kTableSize + offset, length}, draw_below(UINT64_MAX), step.data_kind};
   }
   return deltas;
 }
 
-Step make_fill_step(uint64_t seed, uint64_t file_size) {
+Step make_fill_step(uint64_t seed, uint64_t file_size, DataKind data_kind) {
   const uint64_t span = file_size - kTableSize;
-  return {.seed = seed, .delta_count = 1, .min_delta_size = span, .max_delta_size = span, .span = span};
+  return {.seed = seed,
+          .delta_count = 1,
+          .min_delta_size = span,
+          .max_delta_size = span,
+          .span = span,
+          .data_kind = data_kind};
 }
 
 void render_pieces(const std::vector<Delta>& pieces, uint64_t offset, MutableByteSpan output) {
   uint64_t position = 0;
   for (const Delta& piece : pieces) {
     std::ranges::fill(output.subspan(position, piece.range.offset - offset - position), uint8_t{0});
-    generate_bytes(piece.seed, piece.range.offset, output.subspan(piece.range.offset - offset, piece.range.length));
+    piece.render_bytes(output.subspan(piece.range.offset - offset, piece.range.length));
     position = piece.range.end() - offset;
   }
   std::ranges::fill(output.subspan(position), uint8_t{0});
@@ -102,8 +86,8 @@ Result<Header> Header::read(const File& file) {
   Header header{.magic = 0};
   if (actual_size > kTableSize) TRY(file.read_at(0, get_storage(&header)));
   if (header.magic != kMagic) return make_error(ErrorCode::kInvalidArgument, "not a file made by sparsefs bench");
-  if (header.version != kVersion) {
-    return make_error(ErrorCode::kUnsupported, "table version {} is not the supported {}", header.version, kVersion);
+  if (header.version == 0 || header.version > kVersion) {
+    return make_error(ErrorCode::kUnsupported, "table version {} is not from 1 to {}", header.version, kVersion);
   }
   if (header.file_size != actual_size) {
     return make_error(ErrorCode::kCorrupt, "file size is {}, expected {}", actual_size, header.file_size);
@@ -123,7 +107,11 @@ Result<Header> Header::append_step(const Step& step) const {
     return make_error(ErrorCode::kInvalidArgument, "{} deltas of {} to {} bytes do not fit a span of {} in {} bytes",
                       step.delta_count, step.min_delta_size, step.max_delta_size, step.span, file_size);
   }
+  if (static_cast<size_t>(step.data_kind) >= kDataKindNames.size()) {
+    return make_error(ErrorCode::kCorrupt, "data kind {} is unknown", static_cast<size_t>(step.data_kind));
+  }
   Header next = *this;
+  if (step.data_kind != DataKind::kRandom) next.version = kVersion;
   ++next.step_count;
   for (const uint64_t field : std::bit_cast<std::array<uint64_t, sizeof step / kWordSize>>(step)) {
     next.digest = mix_seed(next.digest, field);
@@ -154,6 +142,12 @@ Result<FileModel> FileModel::load(const File& file) {
   return model;
 }
 
+std::string_view FileModel::describe_data() const {
+  const DataKind kind = steps_.empty() ? DataKind::kRandom : steps_.front().data_kind;
+  const bool is_uniform = std::ranges::all_of(steps_, [&](const Step& step) { return step.data_kind == kind; });
+  return is_uniform ? get_data_kind_name(kind) : "mixed";
+}
+
 Status FileModel::append_step(const Step& step) {
   header_ = TRY(header_.append_step(step));
   steps_.push_back(step);
@@ -163,7 +157,8 @@ Status FileModel::append_step(const Step& step) {
 
 std::vector<Delta> FileModel::find_pieces(ByteRange range) const {
   std::vector<Delta> pieces;
-  streams_.visit(range, [&](ByteRange piece, Stream stream) { pieces.push_back({piece, stream.seed}); });
+  streams_.visit(range,
+                 [&](ByteRange piece, Stream stream) { pieces.push_back({piece, stream.seed, stream.data_kind}); });
   return pieces;
 }
 

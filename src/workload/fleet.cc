@@ -48,8 +48,9 @@ Status create_fleet_files(const Options& options) {
   for (const std::string& name : list_file_names(options, get_cold_file_name(options.host_index))) {
     FileModel model(options.file_size);
     seed = mix_seed(seed, UINT64_MAX);
-    if (!options.is_sparse) TRY(model.append_step(make_fill_step(seed, options.file_size)));
+    if (!options.is_sparse) TRY(model.append_step(make_fill_step(seed, options.file_size, options.data_kind)));
     Json record = make_fleet_record(options, name);
+    record["data"] = get_data_kind_name(options.data_kind);
     record.update(TRY(publish_file(options, options.directory / name, model)));
     record.update({{"step_count", model.header().step_count}, {"digest", model.header().format_digest()}});
     print_record(record, options.is_json);
@@ -73,6 +74,7 @@ Status run_fleet_cycles(const Options& options) {
     const double due_time = first_time + interval_seconds * index;
     TRY(sleep_for_seconds(due_time - get_unix_time(), options.stop_token));
     Json record = make_fleet_record(options, name);
+    record["data"] = get_data_kind_name(options.data_kind);
     record["cycle_index"] = index;
     if (index == 0 || interval_seconds > 0) record["start_delay_seconds"] = get_unix_time() - due_time;
     const Result<Json> result =

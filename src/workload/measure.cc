@@ -89,9 +89,14 @@ void TrafficMeter::add_traffic(Json& record) const {
   if (!initial_counters_) return;
   const auto counters = query_counters(directory_);
   if (!counters) return;
+  const auto get_increase = [&](const char* name) {
+    return counters->value(name, int64_t{0}) - initial_counters_->value(name, int64_t{0});
+  };
   for (const char* name : {"store_sent_bytes", "store_received_bytes", "peer_received_bytes"}) {
-    record[name] = counters->value(name, int64_t{0}) - initial_counters_->value(name, int64_t{0});
+    record[name] = get_increase(name);
   }
+  // After compression, but without parity and retries.
+  record["stored_bytes"] = get_increase("uploaded_bytes") - get_increase("compression_saved_bytes");
 }
 
 void print_record(const Json& record, bool is_json) {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/units.h"
+#include "workload/data_generator.h"
 
 namespace sparsefs::workload {
 
@@ -17,6 +18,7 @@ struct Options {
   uint64_t file_size = 2 * kGiB;
   bool is_sparse = false;
   uint64_t seed = 0;
+  DataKind data_kind = DataKind::kRandom;
   bool is_json = false;
 
   uint64_t cycle_count = 3;

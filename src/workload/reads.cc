@@ -40,7 +40,8 @@ Result<OpenedFile> open_and_load(const Options& options) {
   File file = TRY(std::move(opened));
   const double open_seconds = stopwatch.get_seconds();
   FileModel model = TRY(FileModel::load(file));
-  Json record = {{"digest", model.header().format_digest()},
+  Json record = {{"data", model.describe_data()},
+                 {"digest", model.header().format_digest()},
                  {"step_count", model.header().step_count},
                  {"open_seconds", open_seconds}};
   TRY(sleep_for_seconds(options.start_time - get_unix_time(), options.stop_token));

@@ -53,7 +53,8 @@ class WriteWorkload {
       }
       TRY(model_.header().append_step(make_next_step()));  // Refuses bad delta sizes before the long write.
     }
-    if (!options_.is_sparse) TRY(model_.append_step(make_fill_step(options_.seed, options_.file_size)));
+    if (!options_.is_sparse)
+      TRY(model_.append_step(make_fill_step(options_.seed, options_.file_size, options_.data_kind)));
     add_phase("publish", TRY(publish_file(options_, options_.get_path(), model_)));
     return {};
   }
@@ -109,7 +110,8 @@ class WriteWorkload {
 
   const Options& options_;
   FileModel model_;
-  Json report_ = {{"workload", options_.workload}, {"seed", options_.seed}};
+  Json report_ = {
+      {"workload", options_.workload}, {"data", get_data_kind_name(options_.data_kind)}, {"seed", options_.seed}};
 };
 
 }  // namespace

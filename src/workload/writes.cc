@@ -112,7 +112,7 @@ Status write_deltas(const Options& options, Workers& workers, const File& file, 
   const auto run_task = [&](const Schedule::Task& task, MutableByteSpan buffer) -> Status {
     const ByteRange range = task.delta.range;
     const MutableByteSpan bytes = buffer.last(range.length);
-    generate_bytes(task.delta.seed, range.offset, bytes);
+    task.delta.render_bytes(bytes);
     for (const size_t predecessor : task.predecessors) completions.wait_for_task(predecessor);
     if (options.bytes_per_second > 0) {
       const double due_seconds = static_cast<double>(task.preceding_bytes) / options.bytes_per_second;
@@ -136,7 +136,8 @@ Step make_step(const Options& options, uint64_t seed, uint64_t file_size) {
           .min_delta_size = options.min_delta_size,
           .max_delta_size = options.max_delta_size,
           .span = std::min(options.span, file_size) - kTableSize,
-          .hot_percent = options.hot_percent};
+          .hot_percent = static_cast<uint32_t>(options.hot_percent),
+          .data_kind = options.data_kind};
 }
 
 Result<Json> publish_file(const Options& options, const std::filesystem::path& path, const FileModel& model) {
@@ -158,7 +159,7 @@ Result<Json> run_commits(const Options& options, const Header& header, const Ste
   for (const Delta& delta : plan_deltas(step)) {
     TRY(sleep_for_seconds(0, options.stop_token));
     const MutableByteSpan bytes = buffer.span().first(delta.range.length);
-    generate_bytes(delta.seed, delta.range.offset, bytes);
+    delta.render_bytes(bytes);
     const Stopwatch stopwatch;
     File file = TRY(File::open(options.get_path(), O_RDWR));
     TRY(file.write_at(delta.range.offset, bytes));

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/mutex.h"
+#include "etcd/restore_generation.h"
 #include "metadata/session.h"
 
 namespace sparsefs {
@@ -37,6 +38,7 @@ class MemorySession : public metadata::Session {
   std::optional<metadata::PreparedPin> prepare_pin(metadata::InodeId) override { return std::nullopt; }
   Status mark_synced(metadata::BasePin&, etcd::Sequence, const CallContext&) override { return {}; }
   bool is_compaction_pending(metadata::InodeId) override { return false; }
+  uint64_t get_format_version() override { return format_version; }
 
   Roots list_roots() EXCLUDES(mutex_);
   metadata::Head get_head(metadata::InodeId id) EXCLUDES(mutex_);
@@ -47,6 +49,7 @@ class MemorySession : public metadata::Session {
   // Replaces the head's revision and keeps its sequence, as compaction does.
   void replace_head_revision(metadata::InodeId id, const format::Revision& revision) EXCLUDES(mutex_);
 
+  std::atomic<uint64_t> format_version = etcd::kSupportedFormatVersion;
   std::atomic<std::optional<ErrorCode>> commit_error;  // While set, commits fail with it and do not apply.
   std::atomic<bool> drops_commit_replies = false;      // Commits apply, and fail with kUnavailable.
 

@@ -55,6 +55,13 @@ std::string list_workload_names() {
   return names;
 }
 
+Result<workload::DataKind> parse_data_kind(std::string_view name) {
+  const auto& names = workload::kDataKindNames;
+  const size_t index = std::ranges::find(names, name) - names.begin();
+  if (index == names.size()) return make_error(ErrorCode::kInvalidArgument, "--data {} is not random or bf16", name);
+  return static_cast<workload::DataKind>(index);
+}
+
 Status check_range(std::string_view name, uint64_t value, uint64_t minimum, uint64_t maximum) {
   if (value >= minimum && value <= maximum) return {};
   return make_error(ErrorCode::kInvalidArgument, "{} is {}, but must be from {} to {}", name, value, minimum, maximum);
@@ -93,6 +100,8 @@ class BenchCommand : public Command {
                            "The file to create or reuse, and to keep (default: a temporary file)");
     arguments.add_optional("--size", ByteSizeArgument{&options_.file_size}, "The size of a new file");
     arguments.add_optional("--sparse", &options_.is_sparse, "Create a new file as one hole instead of filling it");
+    arguments.add_optional("--data", &data_kind_name_,
+                           "What to write: random bytes, or bf16 values that compress like weights");
     arguments.add_optional("--seed", &seed_, "The seed of data and offsets (default: random)");
     arguments.add_optional("--json", &options_.is_json, "Print each record as one line of JSON");
     define_traffic_arguments(arguments);
@@ -108,6 +117,7 @@ class BenchCommand : public Command {
     }
     const Workload& workload = found->second;
     apply_defaults(workload);
+    options_.data_kind = TRY(parse_data_kind(data_kind_name_));
     options_.stop_token = stop_token;
     TRY(check_options(options_));
     if (workload.run != workload::run_write_workload && !options_.verify_directory.empty()) {
@@ -178,6 +188,7 @@ class BenchCommand : public Command {
   }
 
   workload::Options options_;
+  std::string data_kind_name_ = "random";
   std::optional<uint64_t> seed_;
   std::optional<uint64_t> delta_count_;
   std::optional<uint64_t> thread_count_;

@@ -11,8 +11,9 @@ namespace sparsefs::cli {
 namespace {
 
 // Column titles and metric names.
-constexpr std::array<std::pair<const char*, const char*>, 6> kByteRates{{{"WRITE/s", "written_bytes"},
+constexpr std::array<std::pair<const char*, const char*>, 7> kByteRates{{{"WRITE/s", "written_bytes"},
                                                                          {"READ/s", "read_bytes"},
+                                                                         {"SAVED/s", "compression_saved_bytes"},
                                                                          {"TO STORE/s", "store_sent_bytes"},
                                                                          {"FROM STORE/s", "store_received_bytes"},
                                                                          {"TO PEERS/s", "peer_sent_bytes"},

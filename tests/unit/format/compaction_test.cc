@@ -24,8 +24,9 @@ class Compaction : public testing::TestWithParam<int> {
     };
     std::vector<RewrittenWindow> windows;
     for (const ByteRange window : plan_revision(revision).windows) {
-      windows.push_back(
-          rewrite_window(model_.trees, revision, window, reader, kCompactionUploadId, writer_, model_.context).value());
+      windows.push_back(rewrite_window(model_.trees, revision, window, reader,
+                                       model_.chunks.make_data_writer(kCompactionUploadId), model_.context)
+                            .value());
     }
     return windows;
   }

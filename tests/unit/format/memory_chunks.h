@@ -4,7 +4,8 @@
 #include <map>
 
 #include "base/mutex.h"
-#include "format/extent_tree.h"
+#include "format/chunk_codec.h"
+#include "format/compaction.h"
 
 namespace sparsefs::format {
 
@@ -27,6 +28,16 @@ class MemoryChunks {
       written_bytes += chunk.data().size();
       put_chunk(upload_id, chunk);
       return Status();
+    };
+  }
+
+  DataChunkWriter make_data_writer(UploadId upload_id) {
+    return [writer = make_writer(upload_id), upload_id](Buffer data, bool should_compress) -> Result<ChunkRef> {
+      const BufferList plain(std::move(data));
+      const StoredChunk stored = should_compress ? compress_chunk(plain) : StoredChunk{plain};
+      const auto chunk = VerifiedBlocks::create_chunk(stored.data.join());
+      TRY(writer(chunk));
+      return ChunkRef{{upload_id, chunk.chunk_id()}, static_cast<uint32_t>(stored.data.size()), {}, stored.encoding};
     };
   }
 
