@@ -8,6 +8,7 @@
 #include "net/connection_pool.h"
 #include "net/event_loop.h"
 #include "net/http_codec.h"
+#include "net/send_window.h"
 #include "net/tls_context.h"
 
 namespace sparsefs::net {
@@ -19,6 +20,8 @@ constexpr uint64_t kMaxResponseSize = 256 * kMiB;
 constexpr size_t kResolverThreadCount = 8;
 // More than the puts and gets that a mount has in flight. Each loop holds three descriptors.
 constexpr size_t kMaxCallerLoopCount = 512;
+// A smaller upload is bound by latency and adds little load, so it bypasses the send window.
+constexpr uint64_t kMinWindowedSize = 32 * kKiB;
 
 using ResponseCallback = std::move_only_function<void(Result<HttpResponse>)>;
 
@@ -32,11 +35,13 @@ struct ClientWorker {
   // Accessed only on the loop's thread.
   std::unordered_set<std::shared_ptr<Call>> calls;
   std::optional<Waiter> pool_sweep_waiter;
+  std::optional<Waiter> window_poll_waiter;
 };
 
 struct ClientResources {
   TlsContext tls_context;
   ConnectionPool pool;
+  std::optional<SendWindow> send_window;
   ThreadPool resolver{"http-resolver", kResolverThreadCount};
   Mutex mutex;
   std::vector<std::unique_ptr<ClientWorker>> idle_caller_workers GUARDED_BY(mutex);
@@ -47,12 +52,13 @@ struct ClientResources {
 class Call : public std::enable_shared_from_this<Call> {
  public:
   Call(ClientResources& resources, ClientWorker& worker, std::string address, CallContext context,
-       ResponseCallback callback)
+       ResponseCallback callback, std::shared_ptr<UploadTrace> upload)
       : resources_(resources),
         worker_(worker),
         address_(std::move(address)),
         context_(std::move(context)),
-        callback_(std::move(callback)) {
+        callback_(std::move(callback)),
+        upload_(std::move(upload)) {
     ++worker_.call_count;
   }
 
@@ -66,11 +72,7 @@ class Call : public std::enable_shared_from_this<Call> {
     });
     if (const Status status = prepare_request(std::move(request)); !status) return fail(status.error());
     if (fail_if_expired()) return;
-    stream_ = resources_.pool.take_stream(address_);
-    if (!stream_) return resolve_host();
-    is_reused_ = true;
-    phase_ = Phase::kSendRequest;
-    advance();
+    enter_send_window();
   }
 
   void cancel() { fail({ErrorCode::kCancelled, "request cancelled"}); }
@@ -88,6 +90,69 @@ class Call : public std::enable_shared_from_this<Call> {
     reader_.emplace(method == "HEAD" ? MessageKind::kResponseToHead : MessageKind::kResponse);
     writer_ = TRY(MessageWriter::create_for_request(std::move(request), address_));
     return {};
+  }
+
+  // A connection is taken only after the first grant, so that waiting uploads need none.
+  void enter_send_window() {
+    granted_bytes_ = writer_->get_size();
+    if (upload_ && granted_bytes_ >= kMinWindowedSize) {
+      auto on_grant = [loop = worker_.loop, weak_self = weak_from_this()](uint64_t size) {
+        loop->post([weak_self, size] {
+          if (const auto self = weak_self.lock(); self && self->callback_) self->use_grant(size);
+        });
+      };
+      sender_ = resources_.send_window->add_sender(upload_->order, std::exchange(granted_bytes_, 0), on_grant);
+      if (!request_grant()) return;
+    }
+    acquire_stream();
+  }
+
+  // Returns false if the call must wait for use_grant().
+  bool request_grant() {
+    const uint64_t size = resources_.send_window->request_grant(*sender_);
+    granted_bytes_ += size;
+    if (size > 0 || granted_bytes_ == writer_->get_size()) return true;
+    waiter_->wait_until(context_.deadline, [this](bool) { fail_with_timeout(); });
+    return false;
+  }
+
+  void use_grant(uint64_t size) {
+    granted_bytes_ += size;
+    stream_ ? advance() : acquire_stream();
+  }
+
+  // Must precede the end of `stream_`, whose socket the window reads.
+  void leave_send_window() {
+    if (sender_) upload_->retransmitted_bytes += resources_.send_window->remove_sender(*std::exchange(sender_, {}));
+  }
+
+  void acquire_stream() {
+    if (std::exchange(has_started_, true)) return resolve_host();
+    if (upload_) upload_->send_time = SteadyClock::now();
+    stream_ = resources_.pool.take_stream(address_);
+    if (!stream_) return resolve_host();
+    is_reused_ = true;
+    begin_request();
+    advance();
+  }
+
+  void begin_request() {
+    phase_ = Phase::kSendRequest;
+    if (upload_ && !is_reused_) upload_->connect_duration = SteadyClock::now() - upload_->send_time.load();
+    if (sender_) resources_.send_window->attach_socket(*sender_, stream_->get_socket().descriptor());
+  }
+
+  // Returns false if the call must wait for use_grant().
+  bool finish_phase() {
+    if (phase_ == Phase::kHandshake) {
+      begin_request();
+      return true;
+    }
+    const bool uses_grants = phase_ == Phase::kSendRequest && sender_ && !has_send_failed_;
+    if (!uses_grants || granted_bytes_ == writer_->get_size()) {
+      phase_ = static_cast<Phase>(std::to_underlying(phase_) + 1);
+    }
+    return !uses_grants || request_grant();
   }
 
   void resolve_host() {
@@ -134,7 +199,7 @@ class Call : public std::enable_shared_from_this<Call> {
       case Phase::kHandshake:
         return stream_->advance_handshake();
       case Phase::kSendRequest: {
-        Result<IoState> state = writer_->advance(*stream_);
+        Result<IoState> state = writer_->advance(*stream_, granted_bytes_);
         // The peer may have sent a response or a TLS alert before it closed, and that explains the failure better.
         has_send_failed_ = !state;
         return state.value_or(IoState::kDone);
@@ -148,13 +213,16 @@ class Call : public std::enable_shared_from_this<Call> {
 
   void advance() {
     if (fail_if_expired()) return;
-    for (; phase_ != Phase::kFinished; phase_ = static_cast<Phase>(std::to_underlying(phase_) + 1)) {
+    while (phase_ != Phase::kFinished) {
       const Result<IoState> state = advance_phase();
       if (!state) return handle_transport_error(state.error());
-      if (*state == IoState::kDone) continue;
-      return waiter_->wait_for_socket(stream_->get_socket().descriptor(), *state, context_.deadline,
-                                      [this](bool is_ready) { is_ready ? advance() : fail_with_timeout(); });
+      if (*state != IoState::kDone) {
+        return waiter_->wait_for_socket(stream_->get_socket().descriptor(), *state, context_.deadline,
+                                        [this](bool is_ready) { is_ready ? advance() : fail_with_timeout(); });
+      }
+      if (!finish_phase()) return;
     }
+    leave_send_window();
     MessageHeader header = std::move(reader_->get_header());
     HttpResponse response{header.status, std::move(header.fields), {reader_->finish_message()}};
     waiter_->detach_socket();
@@ -169,9 +237,10 @@ class Call : public std::enable_shared_from_this<Call> {
     // A pooled connection can be dead without a FIN, as after a reboot of the server. The server may also have
     // executed the request, so only an idempotent one is repeated.
     if (std::exchange(is_reused_, false) && is_idempotent_ && !reader_->has_input()) {
+      leave_send_window();
       close_stream();
       writer_->rewind();
-      return resolve_host();
+      return enter_send_window();
     }
     if (error.code == ErrorCode::kInvalidArgument) error.code = ErrorCode::kUnavailable;  // A malformed response.
     fail(error);
@@ -197,6 +266,7 @@ class Call : public std::enable_shared_from_this<Call> {
     const auto self = shared_from_this();
     stop_callback_.reset();
     waiter_.reset();
+    leave_send_window();
     // The kernel would still deliver an abandoned request, and the server would spend its link and disk on it.
     if (stream_ && !result) discard_output_on_close(stream_->get_socket());
     stream_.reset();
@@ -210,11 +280,15 @@ class Call : public std::enable_shared_from_this<Call> {
   ClientWorker& worker_;
   const std::string address_;
   const CallContext context_;
-  ResponseCallback callback_;  // Null once the call has finished.
+  ResponseCallback callback_;                  // Null once the call has finished.
+  const std::shared_ptr<UploadTrace> upload_;  // May be null.
+  std::optional<SendWindow::SenderId> sender_;
+  uint64_t granted_bytes_ = 0;
   HostPort host_port_;
   std::vector<SocketAddress> remaining_addresses_;
   Phase phase_ = Phase::kHandshake;
   bool is_idempotent_ = false;
+  bool has_started_ = false;  // A repetition does not use the pool.
   bool is_reused_ = false;
   bool has_send_failed_ = false;
   std::unique_ptr<Stream> stream_;
@@ -231,6 +305,12 @@ void close_idle_caller_workers(ClientResources& resources) {
   const MutexLock lock(resources.mutex);
   workers.swap(resources.idle_caller_workers);
   resources.caller_worker_count -= workers.size();
+}
+
+void schedule_window_poll(Waiter& waiter, SendWindow& window, Duration delay) {
+  waiter.wait_until(make_deadline(delay), [&waiter, &window](bool) {
+    if (const auto next_delay = window.poll_sockets()) schedule_window_poll(waiter, window, *next_delay);
+  });
 }
 
 void schedule_pool_sweep(Waiter& waiter, ClientResources& resources) {
@@ -271,6 +351,13 @@ Result<std::unique_ptr<HttpClient>> HttpClient::create(const TlsOptions& options
   auto state = std::make_unique<State>();
   state->resources.tls_context = TRY(create_tls_context(options, TlsRole::kClient));
   for (ClientWorker& worker : state->workers) worker.loop = TRY(EventLoop::create("http-client"));
+  std::optional<SendWindow>& window = state->resources.send_window;
+  window.emplace(get_system_clock(), read_send_queue, [&window, &worker = state->workers.front()] {
+    worker.loop->post([&] {
+      if (!worker.window_poll_waiter) worker.window_poll_waiter.emplace(*worker.loop);
+      schedule_window_poll(*worker.window_poll_waiter, *window, Duration::zero());
+    });
+  });
   return std::unique_ptr<HttpClient>(new HttpClient(std::move(state)));
 }
 
@@ -278,6 +365,7 @@ HttpClient::~HttpClient() {
   for (ClientWorker& worker : state_->workers) {
     worker.loop->stop([&worker] {
       worker.pool_sweep_waiter.reset();
+      worker.window_poll_waiter.reset();
       while (!worker.calls.empty()) (*worker.calls.begin())->cancel();
     });
   }
@@ -293,7 +381,7 @@ Result<HttpResponse> HttpClient::send(const std::string& address, HttpRequest re
 }
 
 void HttpClient::send_async(const std::string& address, HttpRequest request, const CallContext& context,
-                            ResponseCallback callback, CallerLoop* caller_loop) {
+                            ResponseCallback callback, CallerLoop* caller_loop, std::shared_ptr<UploadTrace> upload) {
   std::call_once(state_->pool_sweep_flag, [this] {
     ClientWorker& worker = state_->workers.front();
     worker.loop->post([&worker, &resources = state_->resources] {
@@ -304,7 +392,8 @@ void HttpClient::send_async(const std::string& address, HttpRequest request, con
   const auto get_call_count = [](const ClientWorker& other) { return other.call_count.load(); };
   ClientWorker& worker =
       caller_loop != nullptr ? *caller_loop->worker_ : *std::ranges::min_element(state_->workers, {}, get_call_count);
-  const auto call = std::make_shared<Call>(state_->resources, worker, address, context, std::move(callback));
+  const auto call =
+      std::make_shared<Call>(state_->resources, worker, address, context, std::move(callback), std::move(upload));
   if (!worker.loop->post([call, request = std::move(request)]() mutable { call->start(std::move(request)); })) {
     call->cancel_unstarted();
   }

@@ -6,6 +6,7 @@
 #include "base/call_context.h"
 #include "net/http_message.h"
 #include "net/tls.h"
+#include "net/upload_trace.h"
 
 namespace sparsefs::net {
 
@@ -46,9 +47,11 @@ class HttpClient {
 
   Result<HttpResponse> send(const std::string& address, HttpRequest request, const CallContext& context);
 
-  // Calls `callback` exactly once, on an I/O thread or in `caller_loop`, which it must not block.
+  // Calls `callback` exactly once, on an I/O thread or in `caller_loop`, which it must not block. A request with
+  // an `upload` trace shares one SendWindow with the others.
   void send_async(const std::string& address, HttpRequest request, const CallContext& context,
-                  std::move_only_function<void(Result<HttpResponse>)> callback, CallerLoop* caller_loop = nullptr);
+                  std::move_only_function<void(Result<HttpResponse>)> callback, CallerLoop* caller_loop = nullptr,
+                  std::shared_ptr<UploadTrace> upload = nullptr);
   // Returns null if 512 are in use or the process has no free descriptor; send_async() then uses an I/O thread.
   std::unique_ptr<CallerLoop> try_acquire_caller_loop();
 

@@ -17,13 +17,16 @@ class MessageWriter {
   static Result<MessageWriter> create_for_request(HttpRequest request, std::string_view address);
   static Result<MessageWriter> create_for_response(HttpResponse response, bool is_head_request, bool is_keep_alive);
 
-  Result<IoState> advance(Stream& stream);
-  void rewind() { part_index_ = part_offset_ = 0; }
+  // Sends the message up to `end_offset`, which may change only after kDone.
+  Result<IoState> advance(Stream& stream, uint64_t end_offset = UINT64_MAX);
+  void rewind() { offset_ = part_index_ = part_offset_ = 0; }
+  uint64_t get_size() const { return get_body_size(parts_); }
 
  private:
   MessageWriter(std::string_view header, HttpBody body);
 
   HttpBody parts_;
+  uint64_t offset_ = 0;
   size_t part_index_ = 0;
   size_t part_offset_ = 0;
 };

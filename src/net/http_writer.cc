@@ -59,13 +59,16 @@ Result<MessageWriter> MessageWriter::create_for_response(HttpResponse response, 
   return MessageWriter(header, allows_body && !is_head_request ? std::move(response.body) : HttpBody());
 }
 
-Result<IoState> MessageWriter::advance(Stream& stream) {
+Result<IoState> MessageWriter::advance(Stream& stream, uint64_t end_offset) {
   for (; part_index_ < parts_.size(); ++part_index_, part_offset_ = 0) {
     const Buffer& part = parts_[part_index_];
     while (part_offset_ < part.size()) {
-      const size_t count = TRY(stream.write(part.span().subspan(part_offset_)));
+      if (offset_ == end_offset) return stream.flush();
+      const size_t size = std::min(part.size() - part_offset_, end_offset - offset_);
+      const size_t count = TRY(stream.write(part.span().subspan(part_offset_, size)));
       if (count == 0) return IoState::kNeedsWrite;
       part_offset_ += count;
+      offset_ += count;
     }
   }
   return stream.flush();

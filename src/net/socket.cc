@@ -1,8 +1,10 @@
 #include "net/socket.h"
 
 #include <arpa/inet.h>
+#include <linux/sockios.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <charconv>
@@ -130,6 +132,17 @@ Result<File> start_connect(const SocketAddress& address) {
 bool has_unread_input(const File& socket) {
   char byte = 0;
   return recv(socket.descriptor(), &byte, 1, MSG_PEEK) > 0;
+}
+
+SendQueueState read_send_queue(int descriptor) {
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  int queued_bytes = 0;
+  if (getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &length) == 0 && info.tcpi_state == TCP_ESTABLISHED) {
+    ioctl(descriptor, SIOCOUTQ, &queued_bytes);
+  }
+  return {static_cast<uint64_t>(queued_bytes), queued_bytes > 0 && info.tcpi_unacked == 0, info.tcpi_total_retrans,
+          info.tcpi_snd_mss};
 }
 
 void discard_output_on_close(const File& socket) {

@@ -23,6 +23,13 @@ struct SocketAddress {
   socklen_t length = 0;
 };
 
+struct SendQueueState {
+  uint64_t queued_bytes = 0;          // Written and not acknowledged.
+  bool is_receiver_full = false;      // The queued bytes wait for the peer to read.
+  uint32_t retransmission_count = 0;  // Segments, since the connection was made.
+  uint32_t segment_size = 0;
+};
+
 // Accepts "name:port", "1.2.3.4:port" and "[::1]:port".
 Result<HostPort> parse_address(std::string_view address);
 // Reads a config key that is empty or that parse_address() accepts.
@@ -40,6 +47,8 @@ Result<File> start_connect(const SocketAddress& address);
 Status check_connected(const File& socket);
 // Ignores the low-water mark.
 bool has_unread_input(const File& socket);
+// Reports an empty queue for a connection that has failed, so that the next write finds the error.
+SendQueueState read_send_queue(int descriptor);
 // Makes close() reset the connection and discard the bytes that are not sent yet.
 void discard_output_on_close(const File& socket);
 

@@ -37,7 +37,9 @@ Result<std::unique_ptr<StoreBackend>> open_chunk_store(const StoreOptions& optio
   }
   const ErasureScheme scheme{static_cast<uint8_t>(options.data_fragments),
                              static_cast<uint8_t>(options.parity_fragments)};
-  return std::make_unique<ClusterStore>(http, etcd, std::move(map), scheme);
+  auto store = std::make_unique<ClusterStore>(http, etcd, std::move(map), scheme);
+  if (options.keeps_connections_open) store->keep_connections_open();
+  return store;
 }
 
 }  // namespace sparsefs::store

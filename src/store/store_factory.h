@@ -12,7 +12,8 @@ namespace sparsefs::store {
 struct StoreOptions {
   uint64_t data_fragments = 1;
   uint64_t parity_fragments = 2;
-  std::optional<S3Options> s3;  // Set if store.backend is "s3".
+  std::optional<S3Options> s3;          // Set if store.backend is "s3".
+  bool keeps_connections_open = false;  // Set by a mount, and not in the config file.
 
   static StoreOptions parse(ConfigReader& reader);
 };

@@ -39,6 +39,13 @@ AdmissionRequest describe_request(const net::PendingRequest& request) {
           static_cast<Priority>(priority), request.get_content_length() + read_size, make_deadline(queue_timeout)};
 }
 
+net::HttpResponder add_queue_time(net::HttpResponder responder, SteadyClock::duration duration) {
+  return [responder = std::move(responder), duration](net::HttpResponse response) mutable {
+    response.headers.emplace(store::kQueueTimeHeader, std::to_string(std::chrono::floor<Duration>(duration).count()));
+    responder(std::move(response));
+  };
+}
+
 bool reads_only_index(store::Operation operation) {
   using enum store::Operation;
   return std::ranges::contains(std::array{kLocate, kList, kStatus, kDigest, kParity, kFind}, operation);
@@ -199,13 +206,15 @@ void StoreService::admit_request(store::Operation operation, std::unique_ptr<net
   if (&queue == &maintenance_queue_) admission.size = kMaintenanceRequestSize;
   auto transfer = operation == kPut ? meter_->begin_transfer() : nullptr;
   queue.admission->enqueue(std::move(admission), [this, &queue, operation, transfer = std::move(transfer),
+                                                  arrival_time = SteadyClock::now(),
                                                   request = std::move(request)](AdmissionPermit permit) mutable {
     if (!permit) return request->discard_body_and_respond(make_overload_response());
-    request->accept([this, &queue, operation, transfer = std::move(transfer), permit = std::move(permit)](
-                        net::HttpRequest message, net::HttpResponder responder) {
+    request->accept([this, &queue, operation, transfer = std::move(transfer), permit = std::move(permit),
+                     queue_duration = SteadyClock::now() - arrival_time](net::HttpRequest message,
+                                                                         net::HttpResponder responder) {
       if (operation == kPut) {
         transfer->set_size(net::get_body_size(message.body));
-        return start_put(store::get_received_body(message.body), std::move(responder));
+        return start_put(store::get_received_body(message.body), add_queue_time(std::move(responder), queue_duration));
       }
       queue.pool.submit(
           [this, operation, permit, message = std::move(message), responder = std::move(responder)]() mutable {

@@ -48,7 +48,9 @@ class MountCommand : public ServerCommand {
                                : "run `modprobe fuse`; a container needs `--device /dev/fuse`";
       return make_error(device.error().code, "{} ({})", device.error().message, remedy);
     }
-    const Connection connection = TRY(connect_to_cluster(config, stop_token));
+    config::Config client_config = config;
+    client_config.store.keeps_connections_open = true;
+    const Connection connection = TRY(connect_to_cluster(client_config, stop_token));
     TRY(metadata::wait_until_mountable(*connection.etcd,
                                        {make_deadline(config.connect_timeout), Priority::kDemandRead, stop_token}));
     const std::jthread binding_monitor([&](const std::stop_token& monitor_stop_token) {

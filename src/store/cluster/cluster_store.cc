@@ -34,11 +34,13 @@ ClusterStore::ClusterStore(net::HttpClient& http, etcd::KeyValueStore& etcd, Pla
 
 Status ClusterStore::run_round(TransferWindow& window, uint64_t size, int round, const CallContext& context,
                                const std::function<Status(RequestGroup&)>& transfer) {
+  const SteadyClock::time_point arrival_time = SteadyClock::now();
   if (!window.acquire(size, context))
     return make_error(ErrorCode::kUnavailable, "timed out behind other store requests");
   RequestGroup group(client_, placement_.get_map(), context, round, client_.try_acquire_caller_loop());
   const SteadyClock::time_point start = SteadyClock::now();
   Status status = transfer(group);
+  group.trace_put(start - arrival_time);
   // In an overloaded fleet, the queues are at a minority of the nodes, so a typical fragment's latency misses them.
   window.release(size, status ? SteadyClock::now() - start : 0s,
                  WindowPolicy::compute_target_latency(group.policy().compute_round_trip_time()));

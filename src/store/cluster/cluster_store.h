@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "store/cluster/cluster_maintenance.h"
+#include "store/cluster/connection_warmer.h"
 #include "store/cluster/erasure_code.h"
 #include "store/cluster/repair_coordinator.h"
 #include "store/cluster/space_survey.h"
@@ -16,6 +17,9 @@ class ClusterStore final : public StoreBackend {
  public:
   // New chunks are written with `scheme`; chunks of any scheme can be read.
   ClusterStore(net::HttpClient& http, etcd::KeyValueStore& etcd, PlacementMap map, ErasureScheme scheme);
+
+  // For a client that is idle between bursts of requests. Call it before any other method.
+  void keep_connections_open() { connection_warmer_.emplace(client_); }
 
   Status put(format::UploadId upload_id, const format::VerifiedBlocks& chunk, const CallContext& context) override;
   std::unique_ptr<PreparedChunk> prepare_chunk(const BufferList& data) override;
@@ -49,6 +53,7 @@ class ClusterStore final : public StoreBackend {
   RepairCoordinator repair_coordinator_;
   TransferWindow put_window_{"put", WindowPolicy::kMinPutCount};
   TransferWindow get_window_{"get", WindowPolicy::kMinGetCount};
+  std::optional<ConnectionWarmer> connection_warmer_;
 };
 
 }  // namespace sparsefs::store

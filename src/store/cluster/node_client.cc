@@ -52,7 +52,8 @@ NodeClient::~NodeClient() {
 }
 
 void NodeClient::send_attempt(const PlacementMap& map, const NodeRequest& request, const CallContext& context,
-                              std::move_only_function<void(NodeReply)> callback, net::CallerLoop* caller_loop) {
+                              std::move_only_function<void(NodeReply)> callback, net::CallerLoop* caller_loop,
+                              const std::shared_ptr<net::UploadTrace>& upload) {
   const StoreMember& member = map.members().at(request.node);
   const SteadyClock::time_point start = clock_.now();
   const Duration timeout = std::max(Duration(1), std::chrono::ceil<Duration>(context.deadline - start));
@@ -77,17 +78,20 @@ void NodeClient::send_attempt(const PlacementMap& map, const NodeRequest& reques
   const CallContext attempt_context{context.deadline, context.priority, stop->source.get_token()};
   auto on_response = [this, stop = std::move(stop), callback = std::move(callback), node = request.node,
                       operation = request.operation, request_class = request.get_class(context.priority), start,
-                      put_size, map_version = map.version()](const Result<net::HttpResponse>& response) mutable {
+                      put_size, upload,
+                      map_version = map.version()](const Result<net::HttpResponse>& response) mutable {
     NodeReply reply = interpret_response(response, operation, map_version);
     health_.record_end(node, put_size);
     if (response) record_reply_headers(health_, node, response->headers);
-    if (reply.body && operation != Operation::kPing) health_.record_success(node, request_class, start);
+    if (reply.body && operation != Operation::kPing) {
+      health_.record_success(node, request_class, upload ? upload->send_time.load() : start);
+    }
     if (has_error_code(reply.body, ErrorCode::kNoSpace)) health_.record_full(node);
     callback(std::move(reply));
     MutexLock lock(mutex_);
     if (--running_attempt_count_ == 0) idle_.notify_all();
   };
-  http_.send_async(member.address, std::move(message), attempt_context, std::move(on_response), caller_loop);
+  http_.send_async(member.address, std::move(message), attempt_context, std::move(on_response), caller_loop, upload);
 }
 
 NodeReply NodeClient::interpret_response(const Result<net::HttpResponse>& response, Operation operation,
@@ -96,24 +100,28 @@ NodeReply NodeClient::interpret_response(const Result<net::HttpResponse>& respon
   if (get_integer_header(response->headers, kPlacementHeader) > map_version) placement_.request_refresh();
   Result<Buffer> body = parse_response(*response);
   if (body && operation == Operation::kGet) get_store_metrics().received_bytes.Increment(body->size());
-  return {std::move(body), response->status == kOverloadedStatus ? ReplySource::kOverloadedNode : ReplySource::kNode};
+  return {std::move(body), response->status == kOverloadedStatus ? ReplySource::kOverloadedNode : ReplySource::kNode,
+          Duration(get_integer_header(response->headers, kQueueTimeHeader))};
+}
+
+bool NodeClient::ping_node(const PlacementMap& map, NodeIndex node, size_t count) {
+  if (!health_.try_start_ping(node)) return false;
+  for (size_t index = 0; index < count; ++index) {
+    send_attempt(map, {node, Operation::kPing}, {make_deadline(kPingTimeout)},
+                 [this, node, index](const NodeReply& reply) {
+                   if (index == 0) health_.finish_ping(node, reply.source != ReplySource::kTransport);
+                 });
+  }
+  return true;
 }
 
 void NodeClient::probe_node(const PlacementMap& map, NodeIndex node) {
-  const auto send_ping = [&](NodeIndex target) {
-    if (!health_.try_start_ping(target)) return false;
-    send_attempt(map, {target, Operation::kPing}, {make_deadline(kPingTimeout)},
-                 [this, target](const NodeReply& reply) {
-                   health_.finish_ping(target, reply.source != ReplySource::kTransport);
-                 });
-    return true;
-  };
   // A comparison ping may hang too, so others follow until one is answered.
-  if (!send_ping(node) && health_.get_round_trip_time() > SteadyClock::duration::zero()) return;
+  if (!ping_node(map, node) && health_.get_round_trip_time() > SteadyClock::duration::zero()) return;
   std::vector<NodeIndex> nodes = map.list_serving_nodes();
   std::erase_if(nodes, [&](NodeIndex other) { return other == node || !health_.can_start_ping(other); });
   const auto next = std::ranges::upper_bound(nodes, node);
-  if (!nodes.empty()) send_ping(next == nodes.end() ? nodes.front() : *next);
+  if (!nodes.empty()) ping_node(map, next == nodes.end() ? nodes.front() : *next);
 }
 
 }  // namespace sparsefs::store

@@ -20,6 +20,7 @@ struct NodeRequest {
 struct NodeReply {
   Result<Buffer> body;
   ReplySource source = ReplySource::kNode;
+  Duration queue_duration{};  // Spent in the node's admission queue.
 };
 
 // Sends requests to store nodes and keeps what their replies reveal: health and the placement version. Thread-safe.
@@ -29,11 +30,14 @@ class NodeClient {
   // Cancels the requests that still run, and waits for their callbacks.
   ~NodeClient();
 
-  // Makes one attempt. `callback` runs in `caller_loop`, or on an I/O thread if that is null.
+  // Makes one attempt. `callback` runs in `caller_loop`, or on an I/O thread if that is null. A put has
+  // an `upload` trace.
   void send_attempt(const PlacementMap& map, const NodeRequest& request, const CallContext& context,
-                    std::move_only_function<void(NodeReply)> callback, net::CallerLoop* caller_loop = nullptr)
-      EXCLUDES(mutex_);
+                    std::move_only_function<void(NodeReply)> callback, net::CallerLoop* caller_loop = nullptr,
+                    const std::shared_ptr<net::UploadTrace>& upload = nullptr) EXCLUDES(mutex_);
   std::unique_ptr<net::CallerLoop> try_acquire_caller_loop() { return http_.try_acquire_caller_loop(); }
+  // Sends `count` pings at once. Returns false instead if the node has a running or a recent ping.
+  bool ping_node(const PlacementMap& map, NodeIndex node, size_t count = 1);
   // Pings `node` and one other node, for comparison, unless that happened recently.
   void probe_node(const PlacementMap& map, NodeIndex node);
 

@@ -41,6 +41,7 @@ inline constexpr const char* kTimeoutHeader = "sparsefs-timeout-ms";
 inline constexpr const char* kReadSizeHeader = "sparsefs-read-size";  // Fragment bytes that the node will read.
 inline constexpr const char* kPlacementHeader = "sparsefs-placement-version";
 inline constexpr const char* kQueueLengthHeader = "sparsefs-queue-length";
+inline constexpr const char* kQueueTimeHeader = "sparsefs-queue-ms";  // How long a put waited for admission.
 inline constexpr const char* kNearlyFullHeader = "sparsefs-nearly-full";
 inline constexpr const char* kDownListHeader = "sparsefs-down-list";
 inline constexpr int kOverloadedStatus = 429;

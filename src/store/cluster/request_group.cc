@@ -2,9 +2,15 @@
 
 #include <ranges>
 
+#include "store/put_trace.h"
 #include "store/store_metrics.h"
 
 namespace sparsefs::store {
+namespace {
+
+constexpr Duration kSmallPutLead = std::chrono::seconds(2);
+
+}  // namespace
 
 RequestGroup::RequestGroup(NodeClient& client, std::shared_ptr<const PlacementMap> map, CallContext context, int round,
                            std::unique_ptr<net::CallerLoop> caller_loop)
@@ -33,7 +39,13 @@ RequestId RequestGroup::start(NodeRequest request) {
 }
 
 void RequestGroup::send_attempt(RequestId id) {
-  const Request& request = requests_[id];
+  Request& request = requests_[id];
+  request.attempt_time = client_.clock().now();
+  if (request.message.operation == Operation::kPut) {
+    // A hedge keeps the position of its put, and the single blocks of a small file overtake large puts.
+    const bool is_small = request.message.get_class(context_.priority).size_exponent == 0;
+    request.upload = std::make_shared<net::UploadTrace>(is_small ? start_time_ - kSmallPutLead : start_time_);
+  }
   // The policy ends an attempt before this deadline, so that a timeout is never mistaken for a broken connection.
   const Deadline deadline = context_.with_timeout(RequestPolicy::kMaxAttemptTimeout + std::chrono::seconds(5)).deadline;
   client_.send_attempt(
@@ -43,7 +55,31 @@ void RequestGroup::send_attempt(RequestId id) {
         queue->entries.push_back({id, std::move(reply), clock.now()});
         queue->changed.notify_all();
       },
-      caller_loop_.get());
+      caller_loop_.get(), request.upload);
+}
+
+void RequestGroup::exclude_send_queue_time(RequestId id) {
+  const auto& upload = requests_[id].upload;
+  if (upload) policy_.postpone_attempt(id, std::min(upload->send_time.load(), client_.clock().now()));
+}
+
+void RequestGroup::trace_put(SteadyClock::duration window_duration) const {
+  if (!last_put_) return;
+  const Request& last = requests_[last_put_->id];
+  const SteadyClock::time_point send_time = last.upload->send_time;
+  SteadyClock::time_point first_send_time = last.attempt_time;
+  uint64_t retransmitted_bytes = 0;
+  for (RequestId id = 0; id < requests_.size(); ++id) {
+    const auto& upload = requests_[id].upload;
+    if (upload) first_send_time = std::min(first_send_time, upload->send_time.load());
+    if (upload && !is_pending(id)) retransmitted_bytes += upload->retransmitted_bytes;
+  }
+  PutPhases phases{.hedge_wait = last.attempt_time - first_send_time,
+                   .connect = last.upload->connect_duration,
+                   .node_queue = last_put_->reply.queue_duration};
+  phases.window = window_duration + (send_time - start_time_) - phases.hedge_wait;
+  phases.transfer = last_put_->time - send_time - phases.connect - phases.node_queue;
+  record_put(phases, map_->members()[last.message.node].name, retransmitted_bytes);
 }
 
 std::vector<RequestGroup::Completion> RequestGroup::wait_for_completions(Deadline deadline) {
@@ -57,6 +93,7 @@ std::vector<RequestGroup::Completion> RequestGroup::wait_for_completions(Deadlin
 }
 
 void RequestGroup::handle_completion(const Completion& completion) {
+  exclude_send_queue_time(completion.id);
   Request& request = requests_[completion.id];
   const Result<Buffer>& body = completion.reply.body;
   request.status = body ? Status() : std::unexpected(body.error());
@@ -68,6 +105,7 @@ void RequestGroup::handle_completion(const Completion& completion) {
       request.status.error().code = ErrorCode::kUnavailable;
     }
   }
+  if (request.status && request.upload) last_put_ = completion;
   if (request.status) return policy_.record_success(completion.id, completion.time);
   Error& error = request.status.error();
   error.message = std::format("store node {}: {}", map_->members()[request.message.node].name, error.message);
@@ -82,6 +120,7 @@ bool RequestGroup::poll_requests(Deadline wake_time) {
   for (RequestId id = 0; id < requests_.size(); ++id) {
     if (!is_pending(id)) continue;
     const bool needed_hedge = needs_hedge(id);
+    exclude_send_queue_time(id);
     const RequestPolicy::Action action = policy_.poll_request(id);
     if (action.sends_attempt) send_attempt(id);
     if (action.cancels_attempt) requests_[id].stop_source.request_stop();

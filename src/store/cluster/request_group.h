@@ -31,6 +31,8 @@ class RequestGroup {
   bool is_within_threshold(RequestId id) const { return is_pending(id) && !needs_hedge(id); }
   // An error while the request is pending.
   Status get_status(RequestId id) const;
+  // Passes the put request that succeeded last to record_put(). The call waited `window_duration` for this group.
+  void trace_put(SteadyClock::duration window_duration) const;
   const RequestPolicy& policy() const { return policy_; }
   const PlacementMap& map() const { return *map_; }
   const std::shared_ptr<const PlacementMap>& shared_map() const { return map_; }
@@ -41,6 +43,9 @@ class RequestGroup {
     NodeRequest message;
     std::stop_source stop_source;
     Status status;
+    // Of the last attempt.
+    SteadyClock::time_point attempt_time;
+    std::shared_ptr<net::UploadTrace> upload;
   };
   struct Completion {
     RequestId id;
@@ -54,6 +59,7 @@ class RequestGroup {
   };
 
   void send_attempt(RequestId id);
+  void exclude_send_queue_time(RequestId id);
   std::vector<Completion> wait_for_completions(Deadline deadline);
   void handle_completion(const Completion& completion);
   bool poll_requests(Deadline wake_time);
@@ -61,11 +67,13 @@ class RequestGroup {
   NodeClient& client_;
   const std::shared_ptr<const PlacementMap> map_;
   const CallContext context_;
+  const SteadyClock::time_point start_time_ = client_.clock().now();
   RequestPolicy policy_;
   const std::shared_ptr<CompletionQueue> completions_ = std::make_shared<CompletionQueue>();
   const std::unique_ptr<net::CallerLoop> caller_loop_;
   const std::stop_callback<std::function<void()>> wake_on_stop_;
   std::deque<Request> requests_;
+  std::optional<Completion> last_put_;
 };
 
 // Runs one request with the retries of a RequestGroup.

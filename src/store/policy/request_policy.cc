@@ -37,6 +37,14 @@ void RequestPolicy::begin_attempt(TrackedRequest& request) {
   request.attempt_deadline = compute_attempt_deadline(request);
 }
 
+void RequestPolicy::postpone_attempt(RequestId id, SteadyClock::time_point time) {
+  TrackedRequest& request = requests_[id];
+  const SteadyClock::duration delay = time - request.attempt_start;
+  request.first_start += delay;
+  request.attempt_start += delay;
+  request.attempt_deadline += delay;
+}
+
 Deadline RequestPolicy::compute_attempt_deadline(const TrackedRequest& request) const {
   if (is_long_operation(request.operation)) return clock_.now() + kMaxAttemptTimeout;
   return clock_.now() +

@@ -35,6 +35,8 @@ class RequestPolicy {
 
   // The caller sends the first attempt at once.
   RequestId add_request(const Request& request);
+  // The current attempt has waited in this client until `time`, which must not count as the latency of its node.
+  void postpone_attempt(RequestId id, SteadyClock::time_point time);
   Action poll_request(RequestId id);
   void record_success(RequestId id, SteadyClock::time_point reply_time);
   // The request stays pending if it will be retried.
