@@ -29,6 +29,7 @@ constexpr Duration kMinLatencyLifetime = 5min;  // Longer than the pause between
 constexpr Duration kNearlyFullLifetime = 5min;
 constexpr Duration kMaxPingSample = 2s;  // The reply of a node that was paused says nothing about the load.
 constexpr double kLatencyWeight = 1.0 / 16;
+constexpr double kPutWeight = 1.0 / 8;
 constexpr double kRetryTokensPerSuccess = 0.1;
 constexpr double kHedgeTokensPerSuccess = 0.01;
 constexpr double kMaxHedgeTokens = 8;
@@ -116,7 +117,10 @@ bool NodeHealth::is_working(NodeIndex node) const {
 PutLoad NodeHealth::get_put_load(NodeIndex node) const {
   MutexLock lock(mutex_);
   const Node& state = nodes_[node];
-  return {clock_.now() < state.nearly_full_until, state.unacknowledged_bytes};
+  // The averages of all nodes count as one more sample, since a node may have none.
+  const double seconds_per_byte = (state.put_averages.latency_seconds + kPutWeight * put_averages_.latency_seconds) /
+                                  (state.put_averages.backlog_bytes + kPutWeight * put_averages_.backlog_bytes);
+  return {clock_.now() < state.nearly_full_until, state.unacknowledged_bytes * seconds_per_byte};
 }
 
 bool NodeHealth::is_ping_overdue(const Node& node, Duration allowance) const {
@@ -191,6 +195,10 @@ void NodeHealth::record_end(NodeIndex node, uint64_t put_size) {
   MutexLock lock(mutex_);
   Node& state = nodes_[node];
   --state.running_request_count;
+  if (put_size == 0) return;
+  for (PutAverages* averages : {&state.put_averages, &put_averages_}) {
+    averages->backlog_bytes += (state.unacknowledged_bytes - averages->backlog_bytes) * kPutWeight;
+  }
   state.unacknowledged_bytes -= put_size;
 }
 
@@ -207,6 +215,9 @@ void NodeHealth::record_success(NodeIndex node, const RequestClass& request_clas
   if (request_class.is_put) {
     state.fullness = state.put_failure = {};
     state.put_failure_start.reset();
+    for (PutAverages* averages : {&state.put_averages, &put_averages_}) {
+      averages->latency_seconds += (Seconds(latency).count() - averages->latency_seconds) * kPutWeight;
+    }
   }
   if (latency <= compute_straggler_threshold(get_typical_latency(request_class))) {
     state.straggler_score = std::max(0, state.straggler_score - 1);

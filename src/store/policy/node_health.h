@@ -23,7 +23,7 @@ struct RequestClass {
 // Of a fragment's two candidates, the one with the lesser load gets it.
 struct PutLoad {
   bool is_nearly_full = false;
-  uint64_t unacknowledged_bytes = 0;  // Of this client's puts.
+  double backlog_seconds = 0;  // This client's unacknowledged bytes, over the rate at which the node acknowledges them.
 
   auto operator<=>(const PutLoad&) const = default;
 };
@@ -104,6 +104,11 @@ class NodeHealth {
     bool is_active(SteadyClock::time_point now) const { return now < end; }
     void start_period(SteadyClock::time_point now);
   };
+  // Moving averages over puts. By Little's law, their ratio is the rate of acknowledgements.
+  struct PutAverages {
+    double backlog_bytes = 0;
+    double latency_seconds = 0;
+  };
   struct Node {
     Penalty failure;
     Penalty slowness;
@@ -120,6 +125,7 @@ class NodeHealth {
     Deadline busy_until;
     Deadline nearly_full_until;
     uint64_t unacknowledged_bytes = 0;
+    PutAverages put_averages;
     std::optional<SteadyClock::duration> ping_latency;
     SteadyClock::duration min_latency{};  // Of the pings and of the requests after them.
     Deadline min_latency_expiry;
@@ -142,6 +148,7 @@ class NodeHealth {
   const Clock& clock_;
   ReadHedgeBudget read_hedge_budget_{clock_};
   mutable Mutex mutex_;
+  PutAverages put_averages_ GUARDED_BY(mutex_){kMiB, 0.01};  // Of all nodes.
   DownList down_list_ GUARDED_BY(mutex_);
   SteadyClock::time_point down_list_time_ GUARDED_BY(mutex_);
   mutable std::map<NodeIndex, Node> nodes_ GUARDED_BY(mutex_);

@@ -58,6 +58,20 @@ TEST_F(PlannerTest, PutLeavesAPrimaryNodeThatIsLoadedNearlyFullOrListed) {
   EXPECT_EQ(begin_put(), expected);
 }
 
+TEST_F(PlannerTest, PutWeighsUnacknowledgedBytesByTheRateOfTheirNode) {
+  const auto [primary, alternate] = placement.get_candidates(0);
+  for (const NodeIndex node : {primary, alternate}) {
+    health.record_start(node, kMiB);
+    health.record_end(node, kMiB);
+    health.record_success(node, {.is_put = true}, clock.now() - (node == primary ? 120ms : 30ms));
+  }
+  health.record_start(primary, kMiB);
+  health.record_start(alternate, 2 * kMiB);
+  EXPECT_EQ(begin_put()[0], alternate);
+  health.record_start(alternate, 3 * kMiB);
+  EXPECT_EQ(begin_put()[0], primary);
+}
+
 TEST_F(PlannerTest, PutIgnoresLoadWithoutAlternates) {
   map = make_map(20);
   health.record_start(placement.primary_nodes[0], kMiB);
