@@ -247,24 +247,35 @@ Placement PlacementMap::place_chunk(const Hash& chunk_id, size_t fragment_count)
   std::ranges::transform(name_hashes_, scores.begin(), [&](uint64_t seed) { return hash_group(group, seed); });
   std::vector<NodeIndex> nodes_by_score(members_.size());
   std::iota(nodes_by_score.begin(), nodes_by_score.end(), 0);
-  std::ranges::sort(nodes_by_score, {}, [&](NodeIndex node) { return std::pair(scores[node], node); });
+  const auto get_score = [&](NodeIndex node) { return std::pair(scores[node], node); };
+  std::ranges::sort(nodes_by_score, {}, get_score);
 
   const std::vector<NodeIndex> no_nodes(fragment_count, kNoNode);
   Placement placement{no_nodes, no_nodes, no_nodes};
   const size_t candidate_count = has_alternates_ ? 2 * fragment_count : fragment_count;
   std::vector<uint8_t> is_active(members_.size());
   std::vector<NodeIndex> selected;
-  uint64_t entry_score = UINT64_MAX;  // A node that joins with a higher score cannot become a candidate.
+  std::vector<NodeIndex> selected_by_score;
+  // Orders the active nodes as rank_nodes() does, as far as `selected` reaches.
+  const auto get_rank = [&](NodeIndex node) {
+    const auto is_better_in_rack = [&](NodeIndex other) {
+      return failure_domains_[other] == failure_domains_[node] && get_score(other) < get_score(node);
+    };
+    return std::pair(std::ranges::count_if(selected, is_better_in_rack), get_score(node));
+  };
   for (const NodeIndex node : transitions_) {
     is_active[node] ^= 1;
-    if (is_active[node] ? scores[node] > entry_score : !std::ranges::contains(selected, node)) continue;
-    std::vector<NodeIndex> ranked = rank_nodes(nodes_by_score, is_active, candidate_count);
-    if (ranked == selected) continue;
-    selected = std::move(ranked);
+    if (is_active[node]) {
+      // A join makes no other node a candidate, so only the candidates need a new ranking.
+      if (selected.size() == candidate_count && get_rank(node) > get_rank(selected.back())) continue;
+      selected_by_score.insert(std::ranges::lower_bound(selected_by_score, get_score(node), {}, get_score), node);
+    } else {
+      if (!std::ranges::contains(selected, node)) continue;
+      selected_by_score = nodes_by_score;
+    }
+    selected = rank_nodes(selected_by_score, is_active, candidate_count);
+    std::erase_if(selected_by_score, [&](NodeIndex other) { return !std::ranges::contains(selected, other); });
     update_candidates(placement, selected, scores);
-    // If the last candidate is the best node of its rack, then so is every candidate, and none has a higher score.
-    const bool has_distinct_racks = selected.size() == candidate_count && count_in_rack(selected.back(), selected) == 1;
-    entry_score = has_distinct_racks ? scores[selected.back()] : UINT64_MAX;
   }
   // Without the rotation, the first nodes to join would hold all data fragments and serve all reads.
   for (auto* nodes : {&placement.primary_nodes, &placement.alternate_nodes, &placement.newest_nodes}) {

@@ -11,13 +11,15 @@ constexpr Scope kTwoHosts{.host_count = 2, .upload_count = 2};
 constexpr Scope kCompaction{.host_count = 1, .upload_count = 2, .has_compactor = true};
 constexpr Scope kFolds{.host_count = 1, .upload_count = 3, .has_folds = true};
 constexpr Scope kBackups{.host_count = 1, .upload_count = 1, .has_backups = true};
-constexpr Scope kRepair{.host_count = 1, .upload_count = 1, .repairer_count = 2};
+constexpr Scope kUploadAndRepair{.host_count = 1, .upload_count = 1, .repairer_count = 1};
+constexpr Scope kRepair{.host_count = 1, .repairer_count = 2};  // Repairers of different chunks do not interact.
 
 void expect_invariant(Scope scope, const std::vector<std::string>& specific_actions) {
   const Exploration result = explore_states(scope, Safeguard::kNone);
   std::println("{} states", result.state_count);
   EXPECT_EQ(result.counterexample, std::vector<std::string>());
-  for (const char* action : {"commit edit", "rename", "clone", "restore", "fence", "renew base pin", "sweep"}) {
+  EXPECT_EQ(result.executed_actions.contains("commit edit"), scope.upload_count > 0);
+  for (const char* action : {"rename", "clone", "restore", "fence", "renew base pin", "sweep"}) {
     EXPECT_TRUE(result.executed_actions.contains(action)) << action;
   }
   for (const std::string& action : specific_actions) EXPECT_TRUE(result.executed_actions.contains(action)) << action;
@@ -31,6 +33,7 @@ TEST(PinProtocol, LosesNoChunkWithBackups) {
   expect_invariant(kBackups, {"delete older backup", "lose etcd and restore"});
 }
 TEST(PinProtocol, LosesNoChunkWithFolds) { expect_invariant(kFolds, {"pin tree", "commit tree"}); }
+TEST(PinProtocol, LosesNoChunkWithARepairer) { expect_invariant(kUploadAndRepair, {"delete misplaced copy"}); }
 TEST(PinProtocol, LosesNoChunkWithTwoRepairers) { expect_invariant(kRepair, {"delete misplaced copy"}); }
 
 TEST(PinProtocol, LosesAChunkWithoutAnyOneSafeguard) {
