@@ -12,6 +12,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/mutex.h"
 #include "base/word_reader.h"
 
 namespace sparsefs::procfs {
@@ -78,6 +79,30 @@ int read_ptrace_scope() {
   constexpr int kDefaultScope = 1;
   char digit = 0;
   return file && pread(file->descriptor(), &digit, 1, 0) == 1 ? digit - '0' : kDefaultScope;
+}
+
+struct CachedFile {
+  Mutex mutex;
+  TaskId id GUARDED_BY(mutex) = 0;
+  std::shared_ptr<const File> file GUARDED_BY(mutex);
+};
+
+Result<SystemCall> poll_system_call(const File& file, TaskId id, SteadyClock::duration timeout) {
+  // The thread usually sleeps within microseconds, and the shortest pause takes about 60.
+  constexpr int kAttemptsBeforePause = 8;
+  constexpr std::chrono::microseconds kMaxPause{2000};
+  const Deadline deadline = SteadyClock::now() + timeout;
+  std::chrono::microseconds pause{10};
+  for (int attempt = 1;; ++attempt) {
+    std::array<char, 256> text{};
+    const ssize_t length = TEMP_FAILURE_RETRY(pread(file.descriptor(), text.data(), text.size(), 0));
+    if (length < 0) return make_system_error("cannot read " + make_path(id, "syscall"));
+    if (const auto call = parse_system_call(std::string_view(text.data(), length))) return *call;
+    if (attempt < kAttemptsBeforePause) continue;
+    if (SteadyClock::now() >= deadline) return make_error(ErrorCode::kUnavailable, "thread {} is running", id);
+    std::this_thread::sleep_for(pause);
+    pause = std::min(2 * pause, kMaxPause);
+  }
 }
 
 }  // namespace
@@ -203,24 +228,28 @@ Status write_memory(TaskId id, uint64_t address, ByteSpan bytes) {
 
 // This runs for each component of each path.
 Result<SystemCall> read_system_call(TaskId id, SteadyClock::duration timeout) {
-  // The thread usually sleeps within microseconds, and the shortest pause takes about 60.
-  constexpr int kAttemptsBeforePause = 8;
-  constexpr std::chrono::microseconds kMaxPause{2000};
   if (is_attach_restricted()) return make_attach_error();
-  const Deadline deadline = SteadyClock::now() + timeout;
-  const std::string path = make_path(id, "syscall");
-  const File file = TRY(File::open(path, O_RDONLY));
-  std::chrono::microseconds pause{10};
-  for (int attempt = 1;; ++attempt) {
-    std::array<char, 256> text{};
-    const ssize_t length = TEMP_FAILURE_RETRY(pread(file.descriptor(), text.data(), text.size(), 0));
-    if (length < 0) return make_system_error("cannot read " + path);
-    if (const auto call = parse_system_call(std::string_view(text.data(), length))) return *call;
-    if (attempt < kAttemptsBeforePause) continue;
-    if (SteadyClock::now() >= deadline) return make_error(ErrorCode::kUnavailable, "thread {} is running", id);
-    std::this_thread::sleep_for(pause);
-    pause = std::min(2 * pause, kMaxPause);
+  return poll_system_call(TRY(File::open(make_path(id, "syscall"), O_RDONLY)), id, timeout);
+}
+
+// The kernel checks the permission at each read. The file of a thread that has ended fails, even if its ID is in use.
+Result<SystemCall> read_recurring_system_call(TaskId id, SteadyClock::duration timeout) {
+  static std::array<CachedFile, 128> cached_files;
+  if (is_attach_restricted()) return make_attach_error();
+  CachedFile& cached = cached_files[id % cached_files.size()];
+  std::shared_ptr<const File> file;
+  if (const MutexLock lock(cached.mutex); cached.id == id) file = cached.file;
+  if (file) {
+    if (auto call = poll_system_call(*file, id, timeout); call || has_error_code(call, ErrorCode::kUnavailable))
+      return call;
   }
+  file = std::make_shared<const File>(TRY(File::open(make_path(id, "syscall"), O_RDONLY)));
+  {
+    const MutexLock lock(cached.mutex);
+    cached.id = id;
+    cached.file = file;
+  }
+  return poll_system_call(*file, id, timeout);
 }
 
 std::string read_boot_id() {

@@ -136,6 +136,9 @@ Status write_memory(TaskId id, uint64_t address, ByteSpan bytes);
 // Returns the call that a thread is blocked in. Fails with kUnavailable if it still runs after `timeout`. Waits for an
 // exec.
 Result<SystemCall> read_system_call(TaskId id, SteadyClock::duration timeout);
+// The same for a thread that is inspected often. It keeps up to 128 files open, because the open costs more than the
+// read.
+Result<SystemCall> read_recurring_system_call(TaskId id, SteadyClock::duration timeout);
 
 // Empty if the file cannot be read.
 std::string read_boot_id();

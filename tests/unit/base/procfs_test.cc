@@ -46,6 +46,33 @@ TEST(ProcfsTest, DescriptorAndMappingNameTheSameFile) {
   EXPECT_TRUE(std::ranges::contains(list_descriptors(kSelf).value(), file.descriptor()));
 }
 
+TEST(ProcfsTest, SystemCallIsCurrentAtEachReadAndAbsentAfterTheExit) {
+  if (is_attach_restricted()) GTEST_SKIP() << "kernel.yama.ptrace_scope forbids the read";
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(pipe(descriptors.data()), 0);
+  const File read_end(descriptors[0]);
+  const File write_end(descriptors[1]);
+  for (int thread_index = 0; thread_index < 150; ++thread_index) {  // More threads than files stay open.
+    std::atomic<TaskId> id = 0;
+    std::jthread reader([&] {
+      id = get_thread_id();
+      id.notify_one();
+      std::array<char, 2> bytes{};
+      for (const size_t size : {1, 2}) EXPECT_EQ(read(read_end.descriptor(), bytes.data(), size), 1);
+    });
+    id.wait(0);
+    for (const size_t size : {1, 2}) {
+      for (SystemCall call; call.number != SYS_read || call.arguments[2] != size;) {
+        call = read_recurring_system_call(id, std::chrono::minutes(1)).value();
+      }
+      EXPECT_EQ(write(write_end.descriptor(), "x", 1), 1);
+    }
+    reader.join();
+    while (!is_absent(id)) std::this_thread::yield();
+    EXPECT_TRUE(has_error_code(read_recurring_system_call(id, {}), ErrorCode::kNotFound));
+  }
+}
+
 TEST(ProcfsTest, RegistersOfAKernelWorkerAreNoSystemCall) {
   const SystemCall call = parse_system_call("262 0xffffff9c 0x10 0x20 0x0 0x0 0x5 0x7ffc0 0x7f001\n").value();
   EXPECT_EQ(call.number, 262);
