@@ -22,16 +22,18 @@ Status handle_read(Server& server, fuse_req_t request, fuse_ino_t, size_t size, 
 
 Status handle_write(Server& server, fuse_req_t request, fuse_ino_t, const char* data, size_t size, off_t offset,
                     fuse_file_info* info) {
-  const Buffer payload = take_write_payload();
+  Buffer payload = take_write_payload();
   CHECK(payload.empty() || payload.size() == size);
-  const vfs::WriteRequest write{.offset = static_cast<uint64_t>(offset),
-                                .bytes = payload.empty() ? as_byte_span({data, size}) : payload.span(),
-                                .path = decode_io_path(*info),
-                                .flags = info->flags,
-                                .buffer = payload};
+  overlay::DeferredWork work_after_reply;
+  vfs::WriteRequest write{.offset = static_cast<uint64_t>(offset),
+                          .bytes = payload.empty() ? as_byte_span({data, size}) : payload.span(),
+                          .path = decode_io_path(*info),
+                          .flags = info->flags,
+                          .buffer = std::move(payload),
+                          .work_after_reply = &work_after_reply};
   std::optional<KernelNotifier::BackgroundRequest> background_request;
   if (write.path == vfs::IoPath::kWriteback) background_request.emplace(server.notifier);
-  TRY(server.filesystem.get_data_path().write_range(get_handle(info), write, get_caller(request, info)));
+  TRY(server.filesystem.get_data_path().write_range(get_handle(info), std::move(write), get_caller(request, info)));
   fuse_reply_write(request, size);
   return {};
 }

@@ -52,12 +52,11 @@ void initialize_connection(void* user_data, fuse_conn_info* connection) {
 // statx never answers that request, which hangs the caller; as an unknown request it gets ENOSYS, and then GETATTR.
 ssize_t read_request(int descriptor, void* buffer, size_t capacity, void* user_data) {
   constexpr uint32_t kStatxOpcode = 52;
-  constexpr ssize_t kMaxSmallWriteSize = 32 * kKiB;
   begin_request_read();
   const ssize_t length = receive_request(descriptor, buffer, capacity);
   const bool has_request = length >= static_cast<ssize_t>(sizeof(fuse_in_header));
   uint32_t& opcode = static_cast<fuse_in_header*>(buffer)->opcode;
-  end_request_read(has_request && opcode == FUSE_WRITE && length <= kMaxSmallWriteSize);
+  end_request_read(has_request && opcode == FUSE_WRITE && std::cmp_less_equal(length, kMaxSmallWriteSize));
   if (has_request) {
     if (opcode == kStatxOpcode) opcode = 0;
   } else if (const int error_number = errno; error_number == ENODEV || error_number == ECONNABORTED) {

@@ -1,6 +1,7 @@
 #include "fuse/write_receiver.h"
 
 #include <linux/fuse.h>
+#include <sys/mman.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -9,13 +10,13 @@
 #include <atomic>
 #include <cerrno>
 
-#include "overlay/staging_area.h"
+#include "overlay/staging_segment.h"
 
 namespace sparsefs::fuse {
 namespace {
 
 constexpr size_t kHeaderSize = sizeof(fuse_in_header) + sizeof(fuse_write_in);
-constexpr size_t kMaxPayloadSize = overlay::StagingArea::kSegmentSize;
+constexpr size_t kMaxPayloadSize = overlay::StagingSegment::kCapacity;
 constexpr int kRequestsAfterLargeWrite = 1024;
 
 // Only this many further requests are read with a pooled buffer, so a mount without large writes does not pay for one.
@@ -23,8 +24,28 @@ std::atomic<int> remaining_pooled_reads = 0;
 thread_local Buffer payload;
 
 bool is_large_write(const void* buffer, ssize_t length) {
-  return length > static_cast<ssize_t>(kHeaderSize + overlay::StagingArea::kMaxSharedWriteSize) &&
+  return length > static_cast<ssize_t>(kHeaderSize + kMaxSmallWriteSize) &&
          static_cast<const fuse_in_header*>(buffer)->opcode == FUSE_WRITE;
+}
+
+// Frees the memory of the whole pages in `bytes`.
+void release_pages(MutableByteSpan bytes) {
+  const auto page_size = static_cast<size_t>(getpagesize());
+  void* start = bytes.data();
+  size_t size = bytes.size();
+  if (std::align(page_size, page_size, start, size)) madvise(start, size - size % page_size, MADV_DONTNEED);
+}
+
+ssize_t read_unpooled_request(int descriptor, void* buffer, size_t capacity) {
+  const ssize_t length = read(descriptor, buffer, capacity);
+  if (!is_large_write(buffer, length)) return length;
+  remaining_pooled_reads = kRequestsAfterLargeWrite;
+  // The pages of libfuse's buffer would stay resident as long as their thread, outside every memory limit.
+  const MutableByteSpan body(static_cast<uint8_t*>(buffer) + kHeaderSize, length - kHeaderSize);
+  payload = Buffer::allocate(kMaxPayloadSize).slice(0, body.size());
+  std::ranges::copy(body, payload.data());
+  release_pages(body);
+  return length;
 }
 
 }  // namespace
@@ -32,9 +53,7 @@ bool is_large_write(const void* buffer, ssize_t length) {
 ssize_t receive_request(int descriptor, void* buffer, size_t capacity) {
   payload = {};
   if (remaining_pooled_reads <= 0 || capacity < kHeaderSize + kMaxPayloadSize) {
-    const ssize_t length = read(descriptor, buffer, capacity);
-    if (is_large_write(buffer, length)) remaining_pooled_reads = kRequestsAfterLargeWrite;
-    return length;
+    return read_unpooled_request(descriptor, buffer, capacity);
   }
   payload = Buffer::allocate(kMaxPayloadSize);
   uint8_t* body = static_cast<uint8_t*>(buffer) + kHeaderSize;

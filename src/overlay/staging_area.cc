@@ -17,6 +17,24 @@ constexpr Duration kMemoryStallTime{100};
 
 }  // namespace
 
+StagingArea::BlockedWrite::BlockedWrite(StagingArea& area, WriteData& data) : area_(area) {
+  static auto& overflow_bytes =
+      get_counter("overflow_bytes", "Bytes of blocked writes that waited on the staging disk");
+  if (data.get_buffer().empty()) return;
+  {
+    const MutexLock lock(area_.mutex_);
+    holds_buffer_ = area_.blocked_buffer_count_ < std::max(kMinBlockedBufferCount, area_.max_memory_segment_count_ / 4);
+    area_.blocked_buffer_count_ += holds_buffer_;
+  }
+  if (!holds_buffer_ && data.move_to(area_.take_overflow_segment())) overflow_bytes.Increment(data.get_size());
+}
+
+StagingArea::BlockedWrite::~BlockedWrite() {
+  if (!holds_buffer_) return;
+  const MutexLock lock(area_.mutex_);
+  --area_.blocked_buffer_count_;
+}
+
 StagingArea::StagingArea(uint32_t segment_count, uint32_t max_memory_segment_count)
     : segment_count_(segment_count), max_memory_segment_count_(max_memory_segment_count) {
   for (uint32_t index = 0; index < segment_count; ++index) free_segments_.push_front(index);
@@ -32,26 +50,26 @@ Result<std::unique_ptr<StagingArea>> StagingArea::create(const std::filesystem::
 
 Result<StagedBytes> StagingArea::try_write(const WriteData& data) {
   static auto& spilled_bytes = get_counter("spilled_bytes", "Staging space that was taken on disk and not in memory");
-  const ByteSpan bytes = data.get_bytes();
-  CHECK(!bytes.empty() && bytes.size() <= kSegmentSize);
-  std::shared_ptr<StagingSegment> segment =
-      bytes.size() <= kMaxSharedWriteSize ? take_partial_segment(bytes.size()) : nullptr;
+  const size_t size = data.get_size();
+  CHECK(size > 0 && size <= kSegmentSize);
+  std::shared_ptr<StagingSegment> segment = size <= kMaxSharedWriteSize ? take_partial_segment(size) : nullptr;
+  bool is_spill = false;
   if (!segment) {
     const Slot slot = TRY(take_slot());
-    if (!slot.is_in_memory) {
-      const uint64_t file_offset = uint64_t{slot.index} / kStripeCount * kSegmentSize;
-      segment = share_segment(std::make_unique<FileSegment>(stripes_[slot.index % kStripeCount], file_offset), slot);
-      spilled_bytes.Increment(kSegmentSize);
+    is_spill = !slot.is_in_memory;
+    if (is_spill) {
+      segment = share_segment(make_file_segment(slot.index), slot);
     } else if (data.get_buffer().size() > kMaxSharedWriteSize) {
-      return StagedBytes{share_segment(std::make_unique<MemorySegment>(data.get_buffer(), bytes.size()), slot)};
+      return StagedBytes{share_segment(std::make_unique<MemorySegment>(data.get_buffer(), size), slot)};
     } else {
       segment = share_segment(std::make_unique<MemorySegment>(Buffer::allocate(kSegmentSize), 0), slot);
     }
   }
-  const uint32_t offset = TRY(segment->append(bytes));
-  if (bytes.size() <= kMaxSharedWriteSize) {
+  const uint32_t offset = TRY(data.append_to(*segment));
+  if (is_spill) spilled_bytes.Increment(kSegmentSize);
+  if (size <= kMaxSharedWriteSize) {
     const MutexLock lock(mutex_);
-    partial_segments_.push_back({segment, static_cast<uint32_t>(kSegmentSize - offset - bytes.size())});
+    partial_segments_.push_back({segment, static_cast<uint32_t>(kSegmentSize - offset - size)});
   }
   return StagedBytes{std::move(segment), offset};
 }
@@ -110,6 +128,22 @@ bool StagingArea::should_wait_for_memory(SteadyClock::time_point now) const {
   return memory_segment_count_ == max_memory_segment_count_ && now < last_memory_segment_time_ + kMemoryStallTime;
 }
 
+std::unique_ptr<StagingSegment> StagingArea::make_file_segment(uint64_t index) const {
+  return std::make_unique<FileSegment>(stripes_[index % kStripeCount], index / kStripeCount * kSegmentSize);
+}
+
+std::shared_ptr<StagingSegment> StagingArea::take_overflow_segment() {
+  const MutexLock lock(mutex_);
+  const uint64_t index = overflow_indexes_.allocate(1);
+  ++overflow_segment_count_;
+  return {make_file_segment(index).release(), [this, index](StagingSegment* released) {
+            std::default_delete<StagingSegment>()(released);
+            const MutexLock release_lock(mutex_);
+            overflow_indexes_.release({index, 1});
+            --overflow_segment_count_;
+          }};
+}
+
 std::shared_ptr<StagingSegment> StagingArea::share_segment(std::unique_ptr<StagingSegment> segment, Slot slot) {
   return {segment.release(), [this, slot](StagingSegment* released) {
             const bool is_used = std::unique_ptr<StagingSegment>(released)->get_size() > 0;
@@ -144,7 +178,8 @@ void StagingArea::trim_if_idle(Duration idle_time) {
   // One stripe per lock hold, so that a new write waits for one truncation at most.
   for (const File& stripe : stripes_) {
     const MutexLock lock(mutex_);
-    const bool is_idle = is_empty() && SteadyClock::now() - last_release_time_ >= idle_time;
+    const bool is_idle =
+        is_empty() && overflow_segment_count_ == 0 && SteadyClock::now() - last_release_time_ >= idle_time;
     if (!is_idle || release_count_ == release_count_at_trim_) return;
     if (ftruncate(stripe.descriptor(), 0) != 0) return;
     if (&stripe == &stripes_.back()) release_count_at_trim_ = release_count_;

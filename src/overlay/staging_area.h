@@ -7,7 +7,8 @@
 #include <stop_token>
 #include <vector>
 
-#include "overlay/staging_segment.h"
+#include "base/extent_allocator.h"
+#include "overlay/write_data.h"
 
 namespace sparsefs::overlay {
 
@@ -22,22 +23,6 @@ struct StagedBytes {
   bool operator==(const StagedBytes&) const = default;
 };
 
-// The bytes of one write. If they are all of a Buffer that nothing will change, staging may keep that in place of a
-// copy.
-class WriteData {
- public:
-  template <std::convertible_to<ByteSpan> Range>
-  WriteData(const Range& bytes) : bytes_(bytes) {}
-  explicit WriteData(Buffer buffer) : bytes_(buffer.span()), buffer_(std::move(buffer)) {}
-
-  ByteSpan get_bytes() const { return bytes_; }
-  const Buffer& get_buffer() const { return buffer_; }
-
- private:
-  ByteSpan bytes_;
-  Buffer buffer_;
-};
-
 // Local space for writes that are not uploaded yet, in segments. They are in memory while uploads keep releasing that.
 // When uploads stall, further ones are striped over unlinked sparse files, because writes to one file serialize on its
 // inode lock, and because a crash then leaves nothing to mistake for data. A write always goes to unused space, so one
@@ -48,6 +33,24 @@ class StagingArea {
 
   // A longer write has a segment of its own.
   static constexpr uint32_t kMaxSharedWriteSize = kSegmentSize / 2;
+
+  // Bounds the memory of the writes that wait, for space or for anything else. The kernel has one queue for all
+  // requests, so the mount cannot leave them unread. They keep their buffers up to a quarter of `memory_size`, and at
+  // least kMinBlockedBufferCount. The bytes of further ones move to the files, beyond `size`, unless the disk refuses
+  // them.
+  class BlockedWrite {
+   public:
+    BlockedWrite(StagingArea& area, WriteData& data);
+    ~BlockedWrite();
+    BlockedWrite(const BlockedWrite&) = delete;
+    BlockedWrite& operator=(const BlockedWrite&) = delete;
+
+   private:
+    StagingArea& area_;
+    bool holds_buffer_ = false;
+  };
+
+  static constexpr uint32_t kMinBlockedBufferCount = 32;
 
   // At most `memory_size` of `size`, and at most half of it, is in memory.
   static Result<std::unique_ptr<StagingArea>> create(const std::filesystem::path& directory, uint64_t size,
@@ -86,6 +89,9 @@ class StagingArea {
   // Returns a segment with room for `length` bytes that only the caller appends to, or null.
   std::shared_ptr<StagingSegment> take_partial_segment(size_t length) EXCLUDES(mutex_);
   Result<Slot> take_slot() EXCLUDES(mutex_);
+  std::unique_ptr<StagingSegment> make_file_segment(uint64_t index) const;
+  // Returns a file segment that has no slot.
+  std::shared_ptr<StagingSegment> take_overflow_segment() EXCLUDES(mutex_);
   // The segment releases `slot` when it is destroyed.
   std::shared_ptr<StagingSegment> share_segment(std::unique_ptr<StagingSegment> segment, Slot slot);
   void release_slot(Slot slot, bool is_used) EXCLUDES(mutex_);
@@ -102,6 +108,9 @@ class StagingArea {
   // At most one for each concurrent writer. The back is taken first, so consecutive writes of one thread are adjacent.
   std::vector<PartialSegment> partial_segments_ GUARDED_BY(mutex_);
   uint32_t memory_segment_count_ GUARDED_BY(mutex_) = 0;
+  uint32_t blocked_buffer_count_ GUARDED_BY(mutex_) = 0;
+  uint32_t overflow_segment_count_ GUARDED_BY(mutex_) = 0;
+  ExtentAllocator overflow_indexes_ GUARDED_BY(mutex_){segment_count_};
   SteadyClock::time_point last_memory_segment_time_ GUARDED_BY(mutex_);  // When one was last taken.
   uint64_t release_count_ GUARDED_BY(mutex_) = 0;                        // Of segments that were used.
   uint64_t release_count_at_trim_ GUARDED_BY(mutex_) = 0;

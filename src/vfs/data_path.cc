@@ -82,7 +82,7 @@ Result<Buffer> DataPath::read_range(FileHandle& handle, ByteRange range, IoPath 
   return bytes;
 }
 
-Status DataPath::write_range(FileHandle& handle, const WriteRequest& request, const Caller& caller) {
+Status DataPath::write_range(FileHandle& handle, WriteRequest request, const Caller& caller) {
   handle.mark_accessed();
   const ByteRange range{request.offset, request.bytes.size()};
   // The kernel would give an error to the next close of any handle. The msync of a revoked handle fails by itself.
@@ -285,7 +285,7 @@ Status DataPath::record_own_stores(FileHandle& handle, const Caller& closer) {
   return committer_.begin_change(handle, closer);
 }
 
-Status DataPath::stage_and_apply_write(FileHandle& handle, const WriteRequest& request, const Caller& caller) {
+Status DataPath::stage_and_apply_write(FileHandle& handle, WriteRequest& request, const Caller& caller) {
   KernelInode& node = *handle.get_node();
   ByteRange range{request.offset, request.bytes.size()};
   std::optional<ThreadId> writer;
@@ -306,9 +306,12 @@ Status DataPath::stage_and_apply_write(FileHandle& handle, const WriteRequest& r
   }
   if (range.length == 0) return {};
   const auto file = handle.get_file();
-  const auto data = request.buffer.empty() ? overlay::WriteData(request.bytes) : overlay::WriteData(request.buffer);
-  const overlay::StagedRange write{range, TRY(convert_io_result(file->stage_bytes(data, caller.stop_token)))};
-  overlay::DeferredWork work;  // Every write needs the lock of the page cache guard.
+  auto data = request.buffer.empty() ? overlay::WriteData(request.bytes)
+                                     : overlay::WriteData(std::exchange(request.buffer, {}));
+  const overlay::StagedRange write{range,
+                                   TRY(convert_io_result(file->stage_bytes(std::move(data), caller.stop_token)))};
+  overlay::DeferredWork own_work;  // Every write needs the lock of the page cache guard.
+  overlay::DeferredWork& work = request.work_after_reply != nullptr ? *request.work_after_reply : own_work;
   const auto apply = [&](ByteRange part) { return convert_io_result(apply_part(*file, write, part, writer, work)); };
   if (request.path == IoPath::kDirect) return apply_direct_change(node, range, std::ref(apply));
   const Status status = writeback ? node.get_page_cache().apply_writeback(range, std::ref(apply))

@@ -20,7 +20,10 @@ struct WriteRequest {
   ByteSpan bytes;
   IoPath path = IoPath::kDirect;
   int flags = 0;  // The status flags of the descriptor, plus those of this call.
-  Buffer buffer;  // If not empty it is `bytes`, and the file may keep it.
+  Buffer buffer;  // If not empty it is `bytes`, and the file may keep it or free it.
+  // If set, the uploads that fall due start at its destruction, which can then follow the reply. Where the kernel
+  // serializes a file's writes, every writer waits for that reply.
+  overlay::DeferredWork* work_after_reply = nullptr;
 };
 
 enum class SeekTarget { kData, kHole };
@@ -40,7 +43,7 @@ class DataPath {
 
   // The result is short only at the end of the file.
   Result<Buffer> read_range(FileHandle& handle, ByteRange range, IoPath path, const Caller& caller);
-  Status write_range(FileHandle& handle, const WriteRequest& request, const Caller& caller);
+  Status write_range(FileHandle& handle, WriteRequest request, const Caller& caller);
   // Drops the pages that write() calls through the page cache may have left stale. Each FSYNC must call it, which
   // follows every such call and holds the inode lock; and each FLUSH, because a killed caller sends no FSYNC.
   void finish_cached_writes(KernelInode& node, bool holds_inode_lock);
@@ -70,7 +73,8 @@ class DataPath {
   Status write_mapped_buffer(FileHandle& target, uint64_t offset, ByteSpan bytes, const Caller& caller);
   // Whether the writeback through `handle` can only hold stores to the mappings of revoked handles.
   static bool is_revoked_writeback(FileHandle& handle);
-  Status stage_and_apply_write(FileHandle& handle, const WriteRequest& request, const Caller& caller);
+  // Takes `request.buffer`.
+  Status stage_and_apply_write(FileHandle& handle, WriteRequest& request, const Caller& caller);
   // Applies a change that bypasses the page cache.
   Status apply_direct_change(KernelInode& node, ByteRange range, const PageCacheGuard::Apply& apply);
   bool may_have_dirty_pages(KernelInode& node, ByteRange range);
