@@ -2,13 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include <atomic>
 #include <map>
 
 #include "base/metrics.h"
 #include "base/mutex.h"
 #include "etcd/etcd_gateway.h"
-#include "etcd/member_selector.h"
+#include "etcd/member_transport.h"
 #include "etcd/record_checksum.h"
 #include "etcd/restore_generation.h"
 #include "net/retry.h"
@@ -16,12 +15,11 @@
 namespace sparsefs::etcd {
 namespace {
 
-// A paused member, or a proposal forwarded to a dead leader, gives no error for 7 s. The timeout of an attempt starts
+// A paused member gives no error, and a proposal that was dropped gives none for 8 s. The timeout of an attempt starts
 // short, and doubles after each round of timeouts so that a merely slow cluster still gets to answer. It also
 // follows the latency of the last reply, so that an overloaded cluster does not get every request three times.
 constexpr Duration kMinAttemptTimeout{1000};
 constexpr Duration kMaxAttemptTimeout{8000};
-constexpr Duration kSlowAttemptTime{100};
 // A database that is full of old revisions recovers within seconds.
 constexpr Duration kSpaceRecoveryTimeout = std::chrono::seconds(30);
 
@@ -218,20 +216,16 @@ struct EtcdClient::State {
   Result<TransactionResult> try_each_member(const Transaction& transaction, const CallContext& context,
                                             Attempts& attempts) {
     for (size_t remaining_count = options.endpoints.size();;) {
-      const size_t index = selector.select_member();
-      const SteadyClock::time_point start_time = SteadyClock::now();
+      const MemberSelector::Attempt attempt = transport.get_selector().start_attempt();
       const CallContext attempt_context = context.with_timeout(attempts.timeout);
-      auto result = send_to_member(options.endpoints[index], transaction, attempt_context);
+      auto result = send_to_member(attempt, transaction, attempt_context);
       ++attempts.count;
       if (result) {
         result->was_resent = attempts.count > 1;
-        const auto latency = std::chrono::duration_cast<Duration>(SteadyClock::now() - start_time);
-        last_latency = latency;
-        if (latency > kSlowAttemptTime) selector.report_slow_reply(index);
         return result;
       }
-      if (!attempts.record_error(index, result.error(), options.endpoints.size())) return result;
-      selector.report_failure(index);
+      if (!attempts.record_error(attempt.index, result.error(), options.endpoints.size())) return result;
+      transport.get_selector().report_failure(attempt);
       if (attempt_context.is_expired() && ++attempts.timeout_count % options.endpoints.size() == 0) {
         attempts.timeout = std::min(2 * attempts.timeout, kMaxAttemptTimeout);
       }
@@ -241,14 +235,17 @@ struct EtcdClient::State {
     }
   }
 
-  Result<TransactionResult> send_to_member(const std::string& endpoint, const Transaction& transaction,
+  Result<TransactionResult> send_to_member(const MemberSelector::Attempt& attempt, const Transaction& transaction,
                                            const CallContext& context) {
+    const std::string& endpoint = options.endpoints[attempt.index];
     for (;;) {
       TRY(check_availability());
       const TransactionCodec codec(get_generation());
-      const std::string body =
-          TRY(call_gateway(http, endpoint, "/v3/kv/txn", codec.encode_request(transaction), context));
-      auto reply = TRY(decode_json(body, "an etcd reply", [&](const Json& json) { return codec.decode_reply(json); }));
+      const std::string body = TRY(transport.send_transaction(attempt, codec.encode_request(transaction), context));
+      auto [reply, term] = TRY(decode_json(body, "an etcd reply", [&](const Json& json) {
+        return std::pair(codec.decode_reply(json), get_integer(json.at("header"), "raft_term"));
+      }));
+      transport.get_selector().report_reply(attempt, term);
       if (auto* result = std::get_if<TransactionResult>(&reply)) return verify_checksums(std::move(*result), endpoint);
       auto& current = std::get<KnownGeneration>(reply);
       current.generation = TRY(decode_restore_generation(current.value));
@@ -281,8 +278,7 @@ struct EtcdClient::State {
 
   net::HttpClient& http;
   const EtcdOptions options;
-  MemberSelector selector{http, options.endpoints};
-  std::atomic<Duration> last_latency = Duration::zero();
+  MemberTransport transport{http, options.endpoints};
   Mutex mutex;
   KnownGeneration known_generation GUARDED_BY(mutex);
   Status availability GUARDED_BY(mutex);
@@ -300,7 +296,8 @@ Result<TransactionResult> EtcdClient::execute(const Transaction& transaction, co
   const std::vector<std::string>& endpoints = state_->options.endpoints;
   if (endpoints.empty()) return make_error(ErrorCode::kInvalidArgument, "meta.endpoints is not set");
 
-  Attempts attempts{.timeout = std::clamp(4 * state_->last_latency.load(), kMinAttemptTimeout, kMaxAttemptTimeout)};
+  const Duration last_latency = state_->transport.get_selector().get_last_latency();
+  Attempts attempts{.timeout = std::clamp(4 * last_latency, kMinAttemptTimeout, kMaxAttemptTimeout)};
   auto result =
       net::retry_while_unavailable(context, [&] { return state_->try_each_member(transaction, context, attempts); });
   retries.Increment(static_cast<double>(attempts.count - 1));

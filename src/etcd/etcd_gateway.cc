@@ -59,9 +59,14 @@ Json nest_transaction(Json transaction) {
 
 Result<std::string> call_gateway(net::HttpClient& http, const std::string& address, const std::string& target,
                                  const Json& request, const CallContext& context) {
-  const net::HttpResponse response = TRY(http.send(
-      address, {.method = "POST", .target = target, .body = {Buffer::copy_from(as_byte_span(request.dump()))}},
-      context));
+  return decode_gateway_response(address, TRY(http.send(address, make_gateway_request(target, request), context)));
+}
+
+net::HttpRequest make_gateway_request(const std::string& target, const Json& request) {
+  return {.method = "POST", .target = target, .body = {Buffer::copy_from(as_byte_span(request.dump()))}};
+}
+
+Result<std::string> decode_gateway_response(const std::string& address, const net::HttpResponse& response) {
   std::string body(response.body.empty() ? "" : as_string_view(response.body.front().span()));
   if (response.status == 200) return body;
   const auto [code, message] =

@@ -1,36 +1,68 @@
 #pragma once
 
-#include <atomic>
+#include <optional>
+#include <vector>
 
-#include "net/http_client.h"
+#include "base/clock.h"
+#include "base/mutex.h"
 
 namespace sparsefs::etcd {
 
+// A reply that takes longer is slow.
+inline constexpr Duration kSlowAttemptTime{100};
+
+struct ProbeResult {
+  uint64_t term = 0;
+  bool is_leader = false;
+};
+
 // Chooses the etcd member for each request: the leader, which saves a hop, unless it is slow or failing. A burst from
-// many hosts thereby spreads over the members. Thread-safe.
+// many hosts thereby spreads over the members. It also follows the Raft term, because etcd reports no error for a
+// request that went to the previous leader, directly or through a follower. Does no I/O. Thread-safe.
 class MemberSelector {
  public:
-  MemberSelector(net::HttpClient& http, std::vector<std::string> endpoints);
-
-  // Returns an index into the endpoints. Now and then it also probes the members, in the background.
-  size_t select_member();
-  // Both move on to another member, unless a concurrent call already has; a slow reply only to a healthy one.
-  void report_failure(size_t index);
-  void report_slow_reply(size_t index);
-
- private:
-  // Shared with the callbacks of the probes.
-  struct Preference {
-    std::vector<std::atomic<bool>> is_healthy;
-    std::atomic<size_t> index;
+  struct Attempt {
+    size_t index = 0;   // Of the member.
+    uint64_t term = 0;  // As known at `start_time`; 0 before the first reply.
+    SteadyClock::time_point start_time;
+    bool probes_all_members = false;
   };
 
-  void probe_member(size_t index);
+  MemberSelector(size_t member_count, size_t first_index, const Clock& clock)
+      : clock_(clock), members_(member_count), preferred_index_(first_index) {}
 
-  net::HttpClient& http_;
-  const std::vector<std::string> endpoints_;
-  const std::shared_ptr<Preference> preference_;
-  std::atomic<uint64_t> request_count_ = 0;
+  Attempt start_attempt() EXCLUDES(mutex_);
+  // Whether an election is known now that was not when `attempt` started.
+  bool has_term_changed(const Attempt& attempt) EXCLUDES(mutex_);
+  // For an attempt that is slow. Returns the member whose status the caller must now request, if one is due.
+  std::optional<size_t> start_election_probe(const Attempt& attempt) EXCLUDES(mutex_);
+
+  void report_reply(const Attempt& attempt, uint64_t term) EXCLUDES(mutex_);
+  void report_failure(const Attempt& attempt) EXCLUDES(mutex_);
+  // `status` is absent if the member did not answer, has no leader or is a learner.
+  void report_status(size_t index, std::optional<ProbeResult> status, SteadyClock::duration latency) EXCLUDES(mutex_);
+
+  // Of the last attempt that got a reply.
+  Duration get_last_latency() EXCLUDES(mutex_);
+
+ private:
+  struct Member {
+    bool is_healthy = false;
+    Deadline next_probe_time;
+  };
+
+  bool is_from_earlier_term(const Attempt& attempt) const REQUIRES(mutex_);
+  void set_term(uint64_t term, size_t reporter_index) REQUIRES(mutex_);
+  std::optional<size_t> find_next_healthy_member(size_t index) const REQUIRES(mutex_);
+
+  const Clock& clock_;
+  Mutex mutex_;
+  std::vector<Member> members_ GUARDED_BY(mutex_);
+  size_t preferred_index_ GUARDED_BY(mutex_);
+  uint64_t term_ GUARDED_BY(mutex_) = 0;
+  uint64_t attempt_count_ GUARDED_BY(mutex_) = 0;
+  Duration last_latency_ GUARDED_BY(mutex_){0};
+  Deadline next_probe_time_ GUARDED_BY(mutex_);
 };
 
 }  // namespace sparsefs::etcd
