@@ -9,12 +9,9 @@ namespace sparsefs::cache {
 // The ReadPath, with peer discovery as a parameter so that it runs without etcd.
 class HostCache : public ReadPath {
  public:
-  // A HostLister for any file.
-  using InodeHostLister = std::function<Result<std::vector<std::string>>(metadata::InodeId, const CallContext&)>;
-
   static Result<std::unique_ptr<HostCache>> create(const CacheOptions& options, const std::filesystem::path& directory,
                                                    const net::TlsOptions& tls, store::ChunkStore& store,
-                                                   net::HttpClient& http, InodeHostLister list_hosts);
+                                                   net::HttpClient& http, HostLister list_hosts);
   ~HostCache() override;
 
   std::unique_ptr<FileChunkReader> open_file(metadata::InodeId id) override;
@@ -22,12 +19,10 @@ class HostCache : public ReadPath {
   std::string get_peer_address() const override { return peers_ ? peers_->get_address() : std::string(); }
 
  private:
-  HostCache(const CacheOptions& options, std::unique_ptr<DiskCache> disk, store::ChunkStore& store,
-            InodeHostLister list_hosts);
+  HostCache(const CacheOptions& options, std::unique_ptr<DiskCache> disk, store::ChunkStore& store);
   Result<Buffer> load_node(const format::ChunkRef& chunk, const CallContext& context);
 
   store::ChunkStore& store_;
-  const InodeHostLister list_hosts_;
   BlockCache cache_;
   std::unique_ptr<PeerCache> peers_;  // Null if the peer cache is off.
   format::ExtentTrees trees_;

@@ -1,7 +1,7 @@
 #include "cache/read_path.h"
 
 #include "cache/host_cache.h"
-#include "metadata/etcd_session.h"
+#include "metadata/live_peers.h"
 #include "net/socket.h"
 
 namespace sparsefs::cache {
@@ -24,14 +24,8 @@ CacheOptions CacheOptions::parse(ConfigReader& reader) {
 Result<std::unique_ptr<ReadPath>> ReadPath::create(const CacheOptions& options, const std::filesystem::path& directory,
                                                    const net::TlsOptions& tls, store::ChunkStore& store,
                                                    net::HttpClient& http, etcd::KeyValueStore& etcd) {
-  const auto list_hosts = [&etcd](metadata::InodeId id,
-                                  const CallContext& context) -> Result<std::vector<std::string>> {
-    std::vector<metadata::HostInfo> hosts = TRY(metadata::list_inode_hosts(etcd, id, context, kMaxTrackerCount));
-    std::vector<std::string> addresses;
-    for (metadata::HostInfo& host : hosts) {
-      if (!host.peer_address.empty()) addresses.push_back(std::move(host.peer_address));
-    }
-    return addresses;
+  const auto list_hosts = [&etcd](const CallContext& context) {
+    return metadata::list_live_peers(etcd, kMaxTrackerCount, context);
   };
   return HostCache::create(options, directory, tls, store, http, list_hosts);
 }

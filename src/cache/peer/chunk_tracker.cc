@@ -22,7 +22,7 @@ uint64_t compute_affinity(uint64_t requester_hash, uint64_t holder_hash) {
 
 }  // namespace
 
-LookupResponse ChunkTracker::assign_source(const PeerRequest& request) {
+LookupResponse ChunkTracker::assign_source(const PeerRequest& request, LookupMode mode) {
   const Deadline now = SteadyClock::now();
   const CoverageMap blocks(request.range);
   MutexLock lock(mutex_);
@@ -33,9 +33,13 @@ LookupResponse ChunkTracker::assign_source(const PeerRequest& request) {
 
   LookupResponse response{request.ticket == kUnassignedTicket ? ++entry.last_ticket : request.ticket};
   entry.last_ticket = std::max(entry.last_ticket, response.ticket);
+  PeerRequest part = request;
+  part.ticket = response.ticket;
+  if (mode == LookupMode::kPrefix) part.range.length = compute_prefix_length(entry, part);
+  if (part.range != request.range) response.prefix_length = part.range.length;
   uint32_t depth = 0;
-  if (Holder* source = choose_source(entry, request, response.ticket)) {
-    source->assigned_block_count += blocks.get_block_count();
+  if (Holder* source = choose_source(entry, part)) {
+    source->assigned_block_count += CoverageMap(part.range).get_block_count();
     response.source = source->address;
     depth = source->depth + 1;
   }
@@ -80,20 +84,41 @@ ChunkTracker::Entry& ChunkTracker::find_or_create_entry(const format::ChunkRef& 
   return entries_.back();
 }
 
+// Returns the longest prefix of the range that one holder has. If none has its first block, returns the prefix that no
+// holder has, so the store sends no block twice although clones need different parts of a chunk.
+uint64_t ChunkTracker::compute_prefix_length(const Entry& entry, const PeerRequest& request) {
+  const ByteRange range = request.range;
+  const auto extend_prefix = [&](uint64_t length) { return std::min(length + format::kBlockSize, range.length); };
+  CoverageMap held_blocks;
+  uint64_t length = 0;
+  for (const Holder& holder : entry.holders) {
+    if (!holder.may_serve(request)) continue;
+    held_blocks.add(holder.blocks);
+    while (length < range.length && holder.blocks.contains(CoverageMap({range.offset, extend_prefix(length)}))) {
+      length = extend_prefix(length);
+    }
+  }
+  if (length > 0) return length;
+  while (length < range.length && !held_blocks.overlaps(CoverageMap({range.offset, extend_prefix(length)}))) {
+    length = extend_prefix(length);
+  }
+  return length;
+}
+
 // Prefers the holders with spare fan-out, and among them the shallowest. After a failure it prefers the latest, which
 // is the least likely to have cancelled its fetch or evicted the blocks too.
-ChunkTracker::Holder* ChunkTracker::choose_source(Entry& entry, const PeerRequest& request, Ticket ticket) {
+ChunkTracker::Holder* ChunkTracker::choose_source(Entry& entry, const PeerRequest& request) {
   const CoverageMap blocks(request.range);
   const uint64_t requester_hash = compute_peer_hash(request.requester, 1);
   const auto compute_cost = [&](const Holder& holder) {
     const int capacity = holder.fan_out * holder.blocks.get_block_count();
     const int overload = std::max(0, holder.assigned_block_count + blocks.get_block_count() - capacity);
-    const uint64_t rank = request.failed_source.empty() ? holder.depth : ticket - holder.ticket;
+    const uint64_t rank = request.failed_source.empty() ? holder.depth : request.ticket - holder.ticket;
     return std::tuple(overload, rank, compute_affinity(requester_hash, holder.address_hash));
   };
   Holder* best = nullptr;
   for (Holder& holder : entry.holders) {
-    if (!holder.blocks.contains(blocks) || holder.ticket >= ticket || holder.address == request.requester) continue;
+    if (!holder.blocks.contains(blocks) || !holder.may_serve(request)) continue;
     if (best == nullptr || compute_cost(holder) < compute_cost(*best)) best = &holder;
   }
   return best;

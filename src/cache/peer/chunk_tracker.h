@@ -17,7 +17,7 @@ class ChunkTracker {
   // Forgets the least recently requested chunks beyond `max_holder_count` (host, chunk) pairs.
   explicit ChunkTracker(size_t max_holder_count = 131072) : max_holder_count_(max_holder_count) {}
 
-  LookupResponse assign_source(const PeerRequest& request) EXCLUDES(mutex_);
+  LookupResponse assign_source(const PeerRequest& request, LookupMode mode = LookupMode::kWholeRange) EXCLUDES(mutex_);
 
  private:
   struct Holder {
@@ -29,6 +29,8 @@ class ChunkTracker {
     uint32_t depth = 0;
     Ticket ticket = kStoreTicket;
     Deadline expiry;
+
+    bool may_serve(const PeerRequest& request) const { return ticket < request.ticket && address != request.requester; }
   };
   struct Entry {
     format::ChunkRef chunk;
@@ -39,7 +41,9 @@ class ChunkTracker {
 
   Entry& find_or_create_entry(const format::ChunkRef& chunk) REQUIRES(mutex_);
   int assign_fan_out(Entry& entry, const PeerRequest& request) REQUIRES(mutex_);
-  static Holder* choose_source(Entry& entry, const PeerRequest& request, Ticket ticket);
+  // For both, `request` has its assigned ticket.
+  static uint64_t compute_prefix_length(const Entry& entry, const PeerRequest& request);
+  static Holder* choose_source(Entry& entry, const PeerRequest& request);
 
   const size_t max_holder_count_;
   Mutex mutex_;

@@ -5,18 +5,31 @@
 #include <array>
 #include <climits>
 
+#include "cache/peer/sharing_detector.h"
 #include "net/socket.h"
 
 namespace sparsefs::cache {
 namespace {
 
-constexpr size_t kDiscoveryThreadCount = 4;
-constexpr int kMaxSourceCount = 6;  // Tried for one fetch before the store.
-constexpr size_t kCrowdedHostCount = 8;
-// After this many remote lookups in a row that found no source, with no upload meanwhile, the hosts evidently read
-// different data. Only every kSamplingInterval-th chunk is then looked up, the same ones on all hosts, until one hits.
-constexpr uint64_t kMaxUselessLookupCount = 64;
-constexpr uint64_t kSamplingInterval = 8;
+constexpr int kMaxSourceCount = 6;   // Tried for one part before the store.
+constexpr size_t kMaxPartCount = 4;  // Of one fetch. They are sequential.
+constexpr Ticket kCrowdedTicket = 8;
+// A fetch of this size that skips its lookup is still reported, for the hosts that start later.
+constexpr uint64_t kMinAnnouncedLength = 1 * kMiB;
+
+// `parts` are consecutive and cover `range`.
+Result<format::VerifiedBlocks> concatenate_parts(const format::ChunkRef& chunk, ByteRange range,
+                                                 std::vector<format::VerifiedBlocks> parts) {
+  if (parts.size() == 1) return std::move(parts.front());
+  Buffer data = Buffer::allocate(range.length);
+  uint64_t position = 0;
+  for (const format::VerifiedBlocks& part : parts) {
+    CHECK(position + part.data().size() <= data.size());
+    std::ranges::copy(part.data().span(), data.data() + position);
+    position += part.data().size();
+  }
+  return format::VerifiedBlocks::verify(chunk, parts.front().block_hashes(), range.offset, std::move(data));
+}
 
 Result<std::string> make_advertised_address(const PeerOptions& options, uint16_t port) {
   if (net::parse_address(options.advertise_address)) return options.advertise_address;
@@ -40,20 +53,39 @@ Result<std::string> make_advertised_address(const PeerOptions& options, uint16_t
 
 class PeerCache::FileSource : public BlockSource, public std::enable_shared_from_this<FileSource> {
  public:
-  FileSource(PeerCache& peers, HostLister list_hosts)
-      : peers_(peers),
-        trackers_(std::make_shared<TrackerList>(std::move(list_hosts), peers.discovery_pool_,
-                                                peers.stop_source_.get_token())) {}
+  explicit FileSource(PeerCache& peers) : peers_(peers), sharing_(peers.server_->get_upload_count()) {}
 
   Result<format::VerifiedBlocks> fetch(const format::ChunkRef& chunk, ByteRange range, std::atomic<Ticket>& ticket,
                                        const CallContext& context) override {
-    PeerRequest request{peers_.address_, chunk, range, ticket};
-    for (int count = 0; count < kMaxSourceCount && ticket != kStoreTicket && should_look_up(chunk); ++count) {
+    sharing_.update_served_count(peers_.server_->get_upload_count());
+    if (ticket == kUnassignedTicket && !sharing_.should_look_up(chunk.key)) {
+      ticket = kStoreTicket;
+      if (range.length >= kMinAnnouncedLength) peers_.trackers_.announce_fetch({peers_.address_, chunk, range, ticket});
+    }
+    std::vector<format::VerifiedBlocks> parts;
+    for (ByteRange rest = range; rest.length > 0;) {
+      const LookupMode mode = parts.size() + 1 < kMaxPartCount ? LookupMode::kPrefix : LookupMode::kWholeRange;
+      parts.push_back(TRY(fetch_prefix({peers_.address_, chunk, rest, ticket}, mode, ticket, context)));
+      const uint64_t length = parts.back().data().size();
+      rest = {rest.offset + length, rest.length - std::min(length, rest.length)};
+    }
+    return concatenate_parts(chunk, range, std::move(parts));
+  }
+
+ private:
+  // Returns at least the first block of `request.range`.
+  Result<format::VerifiedBlocks> fetch_prefix(PeerRequest request, LookupMode mode, std::atomic<Ticket>& ticket,
+                                              const CallContext& context) {
+    ByteRange prefix = request.range;
+    for (int count = 0; count < kMaxSourceCount && ticket != kStoreTicket; ++count) {
       request.upload_backlog = peers_.server_->get_upload_backlog();
-      const std::optional<LookupResponse> response = look_up(request, context);
-      if (response) ticket = request.ticket = std::min(request.ticket, response->ticket);
-      if (!response || response->source.empty()) break;
-      Result<format::VerifiedBlocks> blocks = peers_.client_.get_blocks(response->source, request, context);
+      const std::optional<LookupResponse> response = look_up(request, mode, context);
+      if (!response) break;
+      ticket = request.ticket = std::min(request.ticket, response->ticket);
+      prefix.length = response->prefix_length == 0 ? request.range.length : response->prefix_length;
+      if (response->source.empty()) break;
+      Result<format::VerifiedBlocks> blocks = peers_.client_.get_blocks(
+          response->source, {request.requester, request.chunk, prefix, request.ticket}, context);
       if (blocks) return blocks;
       if (context.is_expired()) break;
       peers_.source_failure_counter_.Increment();
@@ -61,73 +93,50 @@ class PeerCache::FileSource : public BlockSource, public std::enable_shared_from
     }
     // A retry keeps its position in the tree. Turning to the store here would restart the stampede.
     if (context.is_expired()) return make_error(ErrorCode::kUnavailable, "the fetch expired while waiting for a peer");
-    return peers_.store_source_.fetch(chunk, range, ticket, context);
+    if (prefix == request.range) ticket = kStoreTicket;  // Otherwise the fetch may yet wait for a peer.
+    return peers_.store_.get(request.chunk, prefix, context);
   }
 
- private:
-  bool should_look_up(const format::ChunkRef& chunk) {
-    const uint64_t upload_count = peers_.server_->get_upload_count();
-    if (last_upload_count_.exchange(upload_count) != upload_count) useless_lookup_count_ = 0;
-    return useless_lookup_count_ < kMaxUselessLookupCount || chunk.key.id.bytes.back() % kSamplingInterval == 0;
-  }
-
-  std::optional<LookupResponse> look_up(const PeerRequest& request, const CallContext& context) {
-    for (const std::string& tracker : trackers_->get_trackers(request.chunk)) {
-      const bool is_local = tracker == peers_.address_;
-      Result<LookupResponse> response =
-          is_local ? peers_.server_->get_tracker().assign_source(request)
-                   : peers_.client_.look_up(tracker, request, trackers_->get_host_count() == kMaxTrackerCount, context);
-      if (!response) continue;
-      peers_.lookup_counter_.Increment();
-      if (response->source.empty()) {
-        if (!is_local) ++useless_lookup_count_;
-      } else {
-        record_hit();
-      }
-      return *std::move(response);
+  std::optional<LookupResponse> look_up(const PeerRequest& request, LookupMode mode, const CallContext& context) {
+    std::optional<LookupResponse> response = peers_.trackers_.look_up(request, mode, sharing_.is_shared(), context);
+    if (!response) return response;
+    const bool is_hit = !response->source.empty();
+    sharing_.record_lookup(request.chunk.key, is_hit);
+    peers_.lookup_counter_.Increment();
+    if (is_hit) peers_.lookup_hit_counter_.Increment();
+    if (is_hit && response->ticket >= kCrowdedTicket) {
+      MutexLock lock(peers_.mutex_);
+      peers_.crowded_source_ = weak_from_this();
     }
-    return std::nullopt;
-  }
-
-  void record_hit() {
-    peers_.lookup_hit_counter_.Increment();
-    useless_lookup_count_ = 0;
-    if (trackers_->get_host_count() < kCrowdedHostCount) return;
-    MutexLock lock(peers_.mutex_);
-    peers_.crowded_source_ = weak_from_this();
+    return response;
   }
 
   PeerCache& peers_;
-  const std::shared_ptr<TrackerList> trackers_;
-  std::atomic<uint64_t> useless_lookup_count_ = 0;
-  std::atomic<uint64_t> last_upload_count_ = 0;
+  SharingDetector sharing_;
 };
 
 PeerCache::PeerCache(const PeerOptions& options, std::unique_ptr<PeerServer> server, std::string address,
-                     store::ChunkStore& store, net::HttpClient& http)
+                     store::ChunkStore& store, net::HttpClient& http, HostLister list_hosts)
     : server_(std::move(server)),
       address_(std::move(address)),
-      store_source_(store),
+      store_(store),
       client_(http, options.timeouts),
+      trackers_(std::move(list_hosts), client_, server_->get_tracker(), options.timeouts),
       lookup_counter_(get_counter("peer_lookups", "Lookups that a tracker answered")),
       lookup_hit_counter_(get_counter("peer_lookup_hits", "Lookups that named a peer as the source")),
-      source_failure_counter_(get_counter("peer_source_failures", "Named peers that did not deliver the blocks")),
-      discovery_pool_("peer-discovery", kDiscoveryThreadCount) {}
-
-PeerCache::~PeerCache() { stop_source_.request_stop(); }
+      source_failure_counter_(get_counter("peer_source_failures", "Named peers that did not deliver the blocks")) {}
 
 Result<std::unique_ptr<PeerCache>> PeerCache::start(const PeerOptions& options, const net::TlsOptions& tls,
-                                                    BlockCache& cache, store::ChunkStore& store,
-                                                    net::HttpClient& http) {
+                                                    BlockCache& cache, store::ChunkStore& store, net::HttpClient& http,
+                                                    HostLister list_hosts) {
   auto server = PeerServer::start(options.listen_address, tls, options.upload_bytes_per_second, cache);
   if (!server) return make_error(server.error().code, "cache.peer_listen_address: {}", server.error().message);
   std::string address = TRY(make_advertised_address(options, (*server)->get_port()));
-  return std::unique_ptr<PeerCache>(new PeerCache(options, *std::move(server), std::move(address), store, http));
+  return std::unique_ptr<PeerCache>(
+      new PeerCache(options, *std::move(server), std::move(address), store, http, std::move(list_hosts)));
 }
 
-std::shared_ptr<BlockSource> PeerCache::create_source(HostLister list_hosts) {
-  return std::make_shared<FileSource>(*this, std::move(list_hosts));
-}
+std::shared_ptr<BlockSource> PeerCache::create_source() { return std::make_shared<FileSource>(*this); }
 
 std::shared_ptr<BlockSource> PeerCache::find_crowded_source() {
   MutexLock lock(mutex_);

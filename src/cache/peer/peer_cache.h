@@ -1,23 +1,22 @@
 #pragma once
 
-#include "cache/peer/peer_client.h"
 #include "cache/peer/peer_server.h"
-#include "cache/peer/tracker_list.h"
+#include "cache/peer/tracker_client.h"
 
 namespace sparsefs::cache {
 
 // Exchanges blocks with other hosts. Before a fetch, a host asks the chunk's tracker whether an earlier host has or is
-// fetching the same blocks. Any failure falls back to the store. Thread-safe.
+// fetching the same blocks, through whatever file. Any failure falls back to the store. At its destruction, no fetch
+// from one of its sources may be running. Thread-safe.
 class PeerCache {
  public:
   static Result<std::unique_ptr<PeerCache>> start(const PeerOptions& options, const net::TlsOptions& tls,
-                                                  BlockCache& cache, store::ChunkStore& store, net::HttpClient& http);
-  // The cache must have no running fetch from one of this object's sources.
-  ~PeerCache();
+                                                  BlockCache& cache, store::ChunkStore& store, net::HttpClient& http,
+                                                  HostLister list_hosts);
 
   const std::string& get_address() const { return address_; }
-  // Returns the source for the chunks of one file. Does no I/O.
-  std::shared_ptr<BlockSource> create_source(HostLister list_hosts);
+  // Returns the source for the chunks of one open file. Does no I/O.
+  std::shared_ptr<BlockSource> create_source();
   // Returns the source of the file that many hosts were most recently found to share, or null. It serves tree nodes,
   // whose file is unknown to the caller.
   std::shared_ptr<BlockSource> find_crowded_source() EXCLUDES(mutex_);
@@ -26,19 +25,18 @@ class PeerCache {
   class FileSource;
 
   PeerCache(const PeerOptions& options, std::unique_ptr<PeerServer> server, std::string address,
-            store::ChunkStore& store, net::HttpClient& http);
+            store::ChunkStore& store, net::HttpClient& http, HostLister list_hosts);
 
   const std::unique_ptr<PeerServer> server_;
   const std::string address_;
-  StoreSource store_source_;
+  store::ChunkStore& store_;
   PeerClient client_;
+  TrackerClient trackers_;
   prometheus::Counter& lookup_counter_;
   prometheus::Counter& lookup_hit_counter_;
   prometheus::Counter& source_failure_counter_;
   Mutex mutex_;
   std::weak_ptr<BlockSource> crowded_source_ GUARDED_BY(mutex_);
-  std::stop_source stop_source_;
-  ThreadPool discovery_pool_;
 };
 
 }  // namespace sparsefs::cache

@@ -25,6 +25,23 @@ Result<format::VerifiedBlocks> verify_response(const PeerRequest& request, const
                                         body.slice(0, request.range.length));
 }
 
+net::HttpRequest make_http_request(std::string_view target, const PeerRequest& request) {
+  return {"POST", std::string(target), {}, {encode_peer_request(request)}};
+}
+
+Result<LookupResponse> parse_lookup_response(const Result<net::HttpResponse>& response, ByteRange range,
+                                             LookupMode mode) {
+  if (!response) return std::unexpected(response.error());
+  if (response->status != 200)
+    return make_error(ErrorCode::kUnavailable, "lookup returned status {}", response->status);
+  LookupResponse decoded = TRY(decode_lookup_response(response->body.front().span()));
+  if (decoded.prefix_length != 0 && (mode != LookupMode::kPrefix || decoded.prefix_length >= range.length)) {
+    return make_error(ErrorCode::kCorrupt, "unexpected prefix of {} bytes for a range of {}", decoded.prefix_length,
+                      range.length);
+  }
+  return decoded;
+}
+
 }  // namespace
 
 prometheus::Counter& get_peer_received_counter() {
@@ -34,19 +51,27 @@ prometheus::Counter& get_peer_received_counter() {
 PeerClient::PeerClient(net::HttpClient& http, PeerTimeouts timeouts)
     : http_(http),
       timeouts_(timeouts),
-      received_counter_(get_peer_received_counter()),
-      exclusion_counter_(get_counter("peer_exclusions", "Times that a dead, stalled or corrupt peer was excluded")) {}
+      states_(std::make_shared<PeerStates>(
+          get_counter("peer_exclusions", "Times that a dead, stalled or corrupt peer was excluded"))),
+      received_counter_(get_peer_received_counter()) {}
 
-Result<LookupResponse> PeerClient::look_up(const std::string& address, const PeerRequest& request,
-                                           bool is_tracker_shared, const CallContext& context) {
-  const net::HttpResponse response =
-      TRY(send(address, kLookupTarget, request, is_tracker_shared ? timeouts_.response : timeouts_.lookup, context));
-  if (response.status != 200) {
-    return exclude_peer(address, {ErrorCode::kUnavailable, std::format("lookup returned status {}", response.status)});
-  }
-  Result<LookupResponse> decoded = decode_lookup_response(response.body.front().span());
-  if (!decoded) return exclude_peer(address, decoded.error());
-  return decoded;
+void PeerClient::start_lookup(const std::string& address, const PeerRequest& request, LookupMode mode, Duration timeout,
+                              std::move_only_function<void(Result<LookupResponse>)> callback) {
+  if (is_excluded(address)) return callback(make_error(ErrorCode::kUnavailable, "peer {} is excluded", address));
+  auto on_response = [states = states_, address, range = request.range, mode,
+                      callback = std::move(callback)](const Result<net::HttpResponse>& response) mutable {
+    Result<LookupResponse> decoded = parse_lookup_response(response, range, mode);
+    if (decoded) {
+      MutexLock lock(states->mutex);
+      states->slow_mark_expiries.erase(address);
+    } else if (decoded.error().code != ErrorCode::kCancelled) {
+      decoded = states->exclude_peer(address, decoded.error());
+    }
+    callback(std::move(decoded));
+  };
+  http_.send_async(address,
+                   make_http_request(mode == LookupMode::kPrefix ? kPrefixLookupTarget : kLookupTarget, request),
+                   {make_deadline(timeout)}, std::move(on_response));
 }
 
 Result<format::VerifiedBlocks> PeerClient::get_blocks(const std::string& address, const PeerRequest& request,
@@ -54,26 +79,40 @@ Result<format::VerifiedBlocks> PeerClient::get_blocks(const std::string& address
   const Deadline pending_deadline = make_deadline(timeouts_.pending);
   net::HttpResponse response;
   do {
-    response = TRY(send(address, kBlocksTarget, request, timeouts_.response, context));
+    response = TRY(request_blocks(address, request, context));
   } while (response.status == kStatusPending && SteadyClock::now() < pending_deadline);
   if (response.status == kStatusAbsent || response.status == kStatusBusy) {
     return make_error(ErrorCode::kNotFound, "peer {} returned status {}", address, response.status);
   }
   if (response.status != 200) {
-    return exclude_peer(address, {ErrorCode::kUnavailable, std::format("the last status was {}", response.status)});
+    return states_->exclude_peer(address,
+                                 {ErrorCode::kUnavailable, std::format("the last status was {}", response.status)});
   }
   Result<format::VerifiedBlocks> blocks = verify_response(request, response.body.front());
-  if (!blocks) return exclude_peer(address, blocks.error());
+  if (!blocks) return states_->exclude_peer(address, blocks.error());
   received_counter_.Increment(request.range.length);
   return blocks;
 }
 
-Result<net::HttpResponse> PeerClient::send(const std::string& address, std::string_view target,
-                                           const PeerRequest& request, Duration timeout, const CallContext& context) {
+void PeerClient::mark_slow(const std::string& address, Duration duration) {
+  MutexLock lock(states_->mutex);
+  std::erase_if(states_->slow_mark_expiries,
+                [now = SteadyClock::now()](const auto& entry) { return entry.second < now; });
+  states_->slow_mark_expiries[address] = make_deadline(duration);
+}
+
+bool PeerClient::is_slow(const std::string& address) {
+  MutexLock lock(states_->mutex);
+  const auto entry = states_->slow_mark_expiries.find(address);
+  return entry != states_->slow_mark_expiries.end() && SteadyClock::now() < entry->second;
+}
+
+Result<net::HttpResponse> PeerClient::request_blocks(const std::string& address, const PeerRequest& request,
+                                                     const CallContext& context) {
   if (is_excluded(address)) return make_error(ErrorCode::kUnavailable, "peer {} is excluded", address);
-  Result<net::HttpResponse> response = http_.send(
-      address, {"POST", std::string(target), {}, {encode_peer_request(request)}}, context.with_timeout(timeout));
-  if (!response && !context.is_expired()) return exclude_peer(address, response.error());
+  Result<net::HttpResponse> response =
+      http_.send(address, make_http_request(kBlocksTarget, request), context.with_timeout(timeouts_.response));
+  if (!response && !context.is_expired()) return states_->exclude_peer(address, response.error());
   return response;
 }
 
@@ -94,17 +133,16 @@ bool PeerClient::is_excluded(const std::string& address) {
   return true;
 }
 
-std::unexpected<Error> PeerClient::exclude_peer(const std::string& address, Error error) {
-  MutexLock lock(states_->mutex);
+std::unexpected<Error> PeerClient::PeerStates::exclude_peer(const std::string& address, Error error) {
+  MutexLock lock(mutex);
   const Deadline now = SteadyClock::now();
-  std::erase_if(states_->by_address,
-                [now](const auto& entry) { return entry.second.probe_time + kFailureRetention < now; });
-  PeerState& state = states_->by_address[address];
+  std::erase_if(by_address, [now](const auto& entry) { return entry.second.probe_time + kFailureRetention < now; });
+  PeerState& state = by_address[address];
   if (!std::exchange(state.is_excluded, true)) {
     state.probe_interval = std::clamp(2 * state.probe_interval, kMinProbeInterval, kMaxProbeInterval);
     if (error.code == ErrorCode::kCorrupt) state.probe_interval = kMaxProbeInterval;
     state.probe_time = now + state.probe_interval;
-    exclusion_counter_.Increment();
+    exclusion_counter.Increment();
     spdlog::warn("skipping peer {} for at least {} ms: {}", address, state.probe_interval.count(), error.message);
   }
   return std::unexpected(std::move(error));

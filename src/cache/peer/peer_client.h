@@ -16,13 +16,16 @@ class PeerClient {
  public:
   PeerClient(net::HttpClient& http, PeerTimeouts timeouts);
 
-  // A shared tracker, one of a full list, gets a longer timeout: if any one of its many hosts gives up on it, the next
-  // tracker sends that host to the store.
-  Result<LookupResponse> look_up(const std::string& address, const PeerRequest& request, bool is_tracker_shared,
-                                 const CallContext& context);
+  // Calls `callback` once, on this thread or an I/O thread, possibly after this object's destruction.
+  void start_lookup(const std::string& address, const PeerRequest& request, LookupMode mode, Duration timeout,
+                    std::move_only_function<void(Result<LookupResponse>)> callback);
   // Waits for as long as the peer reports a live fetch, up to PeerTimeouts::pending.
   Result<format::VerifiedBlocks> get_blocks(const std::string& address, const PeerRequest& request,
                                             const CallContext& context);
+
+  // The mark lasts for `duration`, or until the peer answers a lookup. It does not affect the other methods.
+  void mark_slow(const std::string& address, Duration duration);
+  bool is_slow(const std::string& address);
 
  private:
   struct PeerState {
@@ -30,22 +33,24 @@ class PeerClient {
     Duration probe_interval{0};
     Deadline probe_time;
   };
-  // Shared with the callbacks of probes.
+  // Shared with the callbacks of lookups and probes.
   struct PeerStates {
+    std::unexpected<Error> exclude_peer(const std::string& address, Error error) EXCLUDES(mutex);
+
+    prometheus::Counter& exclusion_counter;
     Mutex mutex;
     std::map<std::string, PeerState> by_address GUARDED_BY(mutex);  // Only peers that have failed.
+    std::map<std::string, Deadline> slow_mark_expiries GUARDED_BY(mutex);
   };
 
-  Result<net::HttpResponse> send(const std::string& address, std::string_view target, const PeerRequest& request,
-                                 Duration timeout, const CallContext& context);
+  Result<net::HttpResponse> request_blocks(const std::string& address, const PeerRequest& request,
+                                           const CallContext& context);
   bool is_excluded(const std::string& address);
-  std::unexpected<Error> exclude_peer(const std::string& address, Error error);
 
   net::HttpClient& http_;
   const PeerTimeouts timeouts_;
-  const std::shared_ptr<PeerStates> states_ = std::make_shared<PeerStates>();
+  const std::shared_ptr<PeerStates> states_;
   prometheus::Counter& received_counter_;
-  prometheus::Counter& exclusion_counter_;
 };
 
 prometheus::Counter& get_peer_received_counter();

@@ -12,6 +12,8 @@ struct PeerTimeouts {
   Duration response = std::chrono::seconds(8);
   // For a peer that keeps reporting a live fetch. Long, because all hosts would turn to a throttled store at once.
   Duration pending = std::chrono::seconds(60);
+  // Until a host that knows of no other reader also asks the next tracker.
+  Duration hedge_delay{250};
 
   // Leaves a read that gives up after `io_timeout` the time to ask the store after a silent peer.
   void limit_to_fraction_of(Duration io_timeout) {

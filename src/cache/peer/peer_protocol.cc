@@ -57,6 +57,7 @@ Buffer encode_lookup_response(const LookupResponse& response) {
   format::ByteEncoder encoder;
   encoder.write_varint(response.ticket);
   write_address(encoder, response.source);
+  if (response.prefix_length != 0) encoder.write_varint(response.prefix_length / format::kBlockSize);
   return Buffer::copy_from(encoder.get_bytes());
 }
 
@@ -65,6 +66,9 @@ Result<LookupResponse> decode_lookup_response(ByteSpan bytes) {
   LookupResponse response;
   response.ticket = decoder.read_varint(kUnassignedTicket - 1);
   response.source = read_address(decoder);
+  if (decoder.get_remaining_size() != 0) {
+    response.prefix_length = decoder.read_varint(format::kMaxChunkSize / format::kBlockSize) * format::kBlockSize;
+  }
   if (!decoder.is_valid() || decoder.get_remaining_size() != 0) {
     return make_error(ErrorCode::kCorrupt, "malformed lookup response of {} bytes", bytes.size());
   }

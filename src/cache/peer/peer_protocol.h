@@ -8,6 +8,8 @@ namespace sparsefs::cache {
 
 // POST with a PeerRequest. The body of a 200 response is a LookupResponse.
 inline constexpr std::string_view kLookupTarget = "/v1/lookup";
+// The same with LookupMode::kPrefix. Release 0.2.0 neither sends nor serves it.
+inline constexpr std::string_view kPrefixLookupTarget = "/v2/lookup";
 // POST with a PeerRequest. The body of a 200 response is the bytes of the range, then the chunk's block hashes.
 inline constexpr std::string_view kBlocksTarget = "/v1/blocks";
 // GET.
@@ -30,9 +32,13 @@ struct PeerRequest {
   bool operator==(const PeerRequest&) const = default;
 };
 
+// With kPrefix, the response may apply to only the start of a range that no single host holds.
+enum class LookupMode { kWholeRange, kPrefix };
+
 struct LookupResponse {
   Ticket ticket = kStoreTicket;
-  std::string source;  // A peer address, or empty for the store.
+  std::string source;          // A peer address, or empty for the store.
+  uint32_t prefix_length = 0;  // The bytes to get from `source`, in whole blocks; 0 is the whole range.
 
   bool operator==(const LookupResponse&) const = default;
 };

@@ -53,13 +53,16 @@ Result<std::unique_ptr<PeerServer>> PeerServer::start(const std::string& listen_
 void PeerServer::handle_request(const net::HttpRequest& request, net::HttpResponder respond,
                                 std::shared_ptr<Upload> upload) {
   if (request.target == kHealthTarget) return respond({});
-  if (request.method != "POST" || (request.target != kLookupTarget && request.target != kBlocksTarget)) {
+  const bool is_lookup = request.target == kLookupTarget || request.target == kPrefixLookupTarget;
+  if (request.method != "POST" || (!is_lookup && request.target != kBlocksTarget)) {
     return respond(make_text_response(400, "unknown method or target"));
   }
   Result<PeerRequest> decoded = decode_peer_request(request.body.front().span());
   if (!decoded) return respond(make_text_response(400, decoded.error().message));
-  if (request.target == kLookupTarget)
-    return respond({200, {}, {encode_lookup_response(tracker_.assign_source(*decoded))}});
+  if (is_lookup) {
+    const LookupMode mode = request.target == kLookupTarget ? LookupMode::kWholeRange : LookupMode::kPrefix;
+    return respond({200, {}, {encode_lookup_response(tracker_.assign_source(*decoded, mode))}});
+  }
   if (++request_count_ > kMaxBlockRequestCount) {
     --request_count_;
     return respond({kStatusBusy});

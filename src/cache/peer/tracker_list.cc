@@ -10,63 +10,44 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kTrackerCountPerChunk = 4;
 constexpr Duration kListTimeout = 3s;
-// A list that is not full is refreshed at intervals that double between these bounds.
-constexpr Duration kMinRefreshInterval = 200ms;
-constexpr Duration kMaxRefreshInterval = 5s;
-// A host that closes the file keeps tracking. It stays in the list for up to this long, or the fastest hosts would take
-// their records away from the slowest.
-constexpr Duration kReplacementInterval = 60s;
+// For a list that is not full or has just changed. After an outage of etcd, live hosts look dead for a moment.
+constexpr Duration kShortRefreshInterval = 3s;
+constexpr Duration kLongRefreshInterval = 60s;
 
 }  // namespace
 
 std::vector<std::string> TrackerList::get_trackers(const format::ChunkRef& chunk) {
   MutexLock lock(mutex_);
-  if (!is_refreshing_ && SteadyClock::now() >= refresh_time_) {
+  const Duration interval = is_stable_ ? kLongRefreshInterval : kShortRefreshInterval;
+  if (!is_refreshing_ && (!last_refresh_time_ || clock_.now() >= *last_refresh_time_ + interval)) {
     is_refreshing_ = true;
-    refresh_time_ = make_deadline(kListTimeout);
-    pool_.submit([weak_self = weak_from_this()] {
-      if (const auto self = weak_self.lock()) self->refresh_hosts();
-    });
+    pool_.submit([this] { refresh_hosts(); });
   }
-  while (refresh_interval_ == Duration::zero() && refreshed_.wait_until(mutex_, refresh_time_)) {
-  }
+  while (!last_refresh_time_) refreshed_.wait(mutex_);
 
   // One host can track for a few. That also makes all partial lists agree, whatever their length.
-  std::vector<std::pair<uint64_t, const std::string*>> ranking;
-  ranking.reserve(addresses_.size());
-  for (const std::string& address : addresses_) {
-    const bool is_full = addresses_.size() == kMaxTrackerCount;
-    ranking.emplace_back(is_full ? compute_peer_hash(address, ~ChunkRefHasher{}(chunk)) : ranking.size(), &address);
-  }
-  std::ranges::sort(ranking);
-  std::vector<std::string> trackers(std::min(ranking.size(), kTrackerCountPerChunk));
-  for (size_t index = 0; index < trackers.size(); ++index) trackers[index] = *ranking[index].second;
+  if (addresses_.size() < kMaxTrackerCount) return addresses_;
+  std::vector<std::string> trackers = addresses_;
+  std::ranges::sort(trackers, {}, [seed = ~ChunkRefHasher{}(chunk)](const std::string& address) {
+    return compute_peer_hash(address, seed);
+  });
   return trackers;
 }
 
-size_t TrackerList::get_host_count() {
+void TrackerList::report_outdated() {
   MutexLock lock(mutex_);
-  return addresses_.size();
+  is_stable_ = false;
 }
 
 void TrackerList::refresh_hosts() {
-  const auto listed = list_hosts_({make_deadline(kListTimeout), Priority::kDemandRead, stop_token_});
+  auto listed = list_hosts_({make_deadline(kListTimeout), Priority::kDemandRead, stop_source_.get_token()});
   MutexLock lock(mutex_);
   if (listed) {
-    if (SteadyClock::now() >= replacement_time_) {
-      addresses_.clear();
-      replacement_time_ = make_deadline(kReplacementInterval);
-    }
-    for (const std::string& address : *listed) {
-      if (addresses_.size() < kMaxTrackerCount && !std::ranges::contains(addresses_, address))
-        addresses_.push_back(address);
-    }
+    is_stable_ = listed->size() == kMaxTrackerCount && (addresses_.empty() || addresses_ == *listed);
+    addresses_ = *std::move(listed);
   }
-  refresh_interval_ = std::clamp(2 * refresh_interval_, kMinRefreshInterval, kMaxRefreshInterval);
-  refresh_time_ = make_deadline(refresh_interval_);
-  if (addresses_.size() == kMaxTrackerCount) refresh_time_ = std::max(refresh_time_, replacement_time_);
+  last_refresh_time_ = clock_.now();
   is_refreshing_ = false;
   refreshed_.notify_all();
 }

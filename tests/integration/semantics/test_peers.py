@@ -1,11 +1,10 @@
-"""The peer cache: many hosts that read one cold revision."""
+"""The peer cache: many hosts that read the same cold chunks."""
 
 import contextlib
+import os
 import signal
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from subprocess import PIPE
 
 import pytest
 
@@ -14,12 +13,21 @@ from support.cold_files import MIB, CounterDelta, check_range, check_slices, pub
 
 HOST_COUNT = 6
 FILE_SIZE = 64 * MIB
-HOLDER_SCRIPT = 'exec 3< "$1" && cat <&3 > /dev/null && echo ready && read -r line'
+DELTA_SIZE = MIB // 4
+
+
+@contextlib.contextmanager
+def start_fleet(host_count):
+    """Host 0 is mounted first, which makes it the tracker."""
+    with Cluster(mounts=1, meta=1, maintenance=0, config={"cache.memory_size": "64MiB"}) as cluster:
+        for _ in range(1, host_count):
+            cluster.add_mount()
+        yield cluster
 
 
 @pytest.fixture(scope="module")
 def fleet():
-    with Cluster(mounts=HOST_COUNT, meta=1, maintenance=0, config={"cache.memory_size": "64MiB"}) as cluster:
+    with start_fleet(HOST_COUNT) as cluster:
         yield cluster
 
 
@@ -30,7 +38,7 @@ def contents(fleet, request):
 
 @pytest.fixture
 def descriptors(fleet, contents, request):
-    """The test's file, open on every host. Host 0 opens it first, which makes it the tracker."""
+    """The test's file, open on every host."""
     with contextlib.ExitStack() as stack:
         stack.callback(fleet.set_faults)
         yield [stack.enter_context(open(mount / request.node.name, "rb")).fileno() for mount in fleet.mounts]
@@ -60,6 +68,29 @@ def test_no_host_serves_more_than_two_copies(fleet, contents, descriptors):
     assert max(sent_bytes) <= 2 * FILE_SIZE
 
 
+def test_store_sends_one_copy_of_a_base_to_diverged_clones(fleet, contents, request):
+    clones = []
+    for index, mount in enumerate(fleet.mounts):
+        path = mount / f"clone-{index}"
+        fleet.run("clone", mount / request.node.name, path)
+        expected = bytearray(contents)
+        with open(path, "r+b", buffering=0) as file:
+            # Each host needs other parts of each of the base's chunks.
+            for offset in range((index + 1) * MIB // 2, FILE_SIZE, 4 * MIB):
+                expected[offset : offset + DELTA_SIZE] = delta = os.urandom(DELTA_SIZE)
+                os.pwrite(file.fileno(), delta, offset)
+        clones.append((path, expected))
+
+    def check_clone(clone):
+        with open(clone[0], "rb") as file:
+            check_range(file.fileno(), clone[1], 0, FILE_SIZE)
+
+    counters = CounterDelta(fleet, *fleet.mounts)
+    run_in_threads(check_clone, clones)
+    delta_bytes = HOST_COUNT * DELTA_SIZE * FILE_SIZE // (4 * MIB)
+    assert counters["store_received_bytes"] <= 1.5 * FILE_SIZE + delta_bytes
+
+
 def test_hosts_that_read_different_ranges_exchange_no_blocks(fleet, contents, descriptors):
     counters = CounterDelta(fleet, *fleet.mounts)
     run_in_threads(lambda index: check_range(descriptors[index], contents, (10 * index + 1) * MIB, 8 * MIB), range(6))
@@ -69,23 +100,16 @@ def test_hosts_that_read_different_ranges_exchange_no_blocks(fleet, contents, de
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL], ids=["paused", "killed"])
-def test_failed_tracker_and_source_is_skipped(fleet, contents, request, signal_number):
-    node = fleet.add_node("mount")
-    paths = [mount / request.node.name for mount in [Path(node["mountpoint"]), *fleet.mounts]]
-    with contextlib.ExitStack() as stack:
-        stack.callback(fleet.run_cluster_command, "remove", node["name"])
-        # Another process holds the file, because children of this one would block closing it on the paused mount.
-        holder = stack.enter_context(
-            subprocess.Popen(["sh", "-c", HOLDER_SCRIPT, "sh", paths[0]], stdin=PIPE, stdout=PIPE)
-        )
-        assert holder.stdout.readline() == b"ready\n"
-        descriptors = [stack.enter_context(open(path, "rb")).fileno() for path in paths[1:]]
-        counters = CounterDelta(fleet, *fleet.mounts)
-        fleet.send_signal(node["name"], signal_number)
-        if signal_number == signal.SIGSTOP:
-            stack.callback(fleet.resume, node["name"])
+def test_failed_tracker_and_source_is_skipped(signal_number):
+    with start_fleet(HOST_COUNT + 1) as cluster, contextlib.ExitStack() as stack:
+        tracker, *readers = cluster.mounts
+        contents = publish_file(tracker / "file", FILE_SIZE)
+        (tracker / "file").read_bytes()
+        descriptors = [stack.enter_context(open(mount / "file", "rb")).fileno() for mount in readers]
+        counters = CounterDelta(cluster, *readers)
+        cluster.send_signal("mount-0", signal_number)
         run_in_threads(lambda descriptor: check_range(descriptor, contents, 0, FILE_SIZE), descriptors)
-        assert counters["peer_exclusions"] >= HOST_COUNT
+        wait_until(lambda: counters["peer_exclusions"] >= HOST_COUNT, "every host to exclude the tracker")
         assert counters["store_received_bytes"] <= 1.5 * FILE_SIZE
 
 
@@ -93,12 +117,10 @@ def test_silent_peer_leaves_time_to_read_from_the_store(fleet, contents, request
     node = fleet.add_node("mount")
     with contextlib.ExitStack() as stack:
         stack.callback(fleet.run_cluster_command, "remove", node["name"])
-        mount = stack.enter_context(fleet.open_cold_mount({"mount.io_timeout": "8s"}))
-        command = ["sh", "-c", HOLDER_SCRIPT, "sh", Path(node["mountpoint"]) / request.node.name]
+        mount = stack.enter_context(fleet.open_cold_mount({"mount.io_timeout": "8s", "cache.use_peers": True}))
         descriptor = stack.enter_context(open(mount / request.node.name, "rb")).fileno()
-        # The reader is the tracker, so the paused host fails as a source, which has the longer timeout.
-        holder = stack.enter_context(subprocess.Popen(command, stdin=PIPE, stdout=PIPE))
-        assert holder.stdout.readline() == b"ready\n"
+        # The paused host is not the tracker, so it fails as a source, which has the longer timeout.
+        (Path(node["mountpoint"]) / request.node.name).read_bytes()
         counters = CounterDelta(fleet, mount)
         fleet.send_signal(node["name"], signal.SIGSTOP)
         stack.callback(fleet.resume, node["name"])

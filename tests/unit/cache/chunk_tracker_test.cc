@@ -57,6 +57,34 @@ TEST(ChunkTrackerTest, NamesOnlyASourceThatCoversTheRange) {
   EXPECT_EQ(tracker.assign_source(make_request("c", 0, {0, 2 * kMiB})).source, "a");
 }
 
+TEST(ChunkTrackerTest, StoreSendsEachBlockOnceTo600DivergedClones) {
+  constexpr int kChunkCount = 200;
+  constexpr uint64_t kBlockCount = format::kMaxChunkSize / format::kBlockSize;
+  ChunkTracker tracker;
+  std::minstd_rand generator(1);
+  std::map<std::string, uint64_t> sent_bytes;
+  for (int chunk_index = 0; chunk_index < kChunkCount; ++chunk_index) {
+    for (int host_index = 0; host_index < 600; ++host_index) {
+      // In half of the clones, a delta has replaced the start or the end of the chunk.
+      const uint64_t boundary = (1 + generator() % (kBlockCount - 1)) * format::kBlockSize;
+      PeerRequest request = make_request(std::format("host-{}:1", host_index), chunk_index);
+      const uint64_t choice = generator() % 4;
+      if (choice == 0) request.range = {0, boundary};
+      if (choice == 1) request.range = {boundary, format::kMaxChunkSize - boundary};
+      while (request.range.length > 0) {
+        const LookupResponse response = tracker.assign_source(request, LookupMode::kPrefix);
+        const uint64_t length = response.prefix_length == 0 ? request.range.length : response.prefix_length;
+        sent_bytes[response.source] += length;
+        request.range = {request.range.offset + length, request.range.length - length};
+        request.ticket = response.ticket;
+      }
+    }
+  }
+  EXPECT_EQ(sent_bytes[""], kChunkCount * format::kMaxChunkSize);
+  for (const auto& [host, byte_count] : sent_bytes)
+    EXPECT_LE(byte_count, 1.7 * kChunkCount * format::kMaxChunkSize) << host;
+}
+
 TEST(ChunkTrackerTest, ReplacesAFailedSourceWithAnEarlierHostOnly) {
   ChunkTracker tracker;
   std::map<std::string, Ticket> tickets;
@@ -92,8 +120,13 @@ TEST(PeerProtocolTest, RoundTripsAndRefusesMalformedRequests) {
                                 {format::kBlockSize, UINT64_MAX}}) {
     EXPECT_FALSE(decode_peer_request(encode_peer_request(make_request("host:1", 3, range)).span()));
   }
-  const LookupResponse response{7, "host:2"};
-  EXPECT_EQ(decode_lookup_response(encode_lookup_response(response).span()).value(), response);
+  for (const auto& response : {LookupResponse{7, "host:2"}, LookupResponse{7, "", format::kBlockSize}}) {
+    EXPECT_EQ(decode_lookup_response(encode_lookup_response(response).span()).value(), response);
+  }
+}
+
+TEST(PeerProtocolTest, WholeRangeResponseKeepsTheEncodingOfVersion1) {
+  EXPECT_EQ(as_string_view(encode_lookup_response({7, "host:2"}).span()), "\x07\x06host:2");
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "cache/cache_test_helpers.h"
 #include "cache/host_cache.h"
+#include "cache/peer/sharing_detector.h"
 
 namespace sparsefs::cache {
 namespace {
@@ -10,12 +11,21 @@ constexpr uint64_t kChunkSize = kMiB;
 constexpr uint64_t kChunkCount = 12;
 constexpr uint64_t kFileSize = kChunkCount * kChunkSize;
 
+Result<LookupResponse> send_lookup(PeerClient& client, const std::string& address, const PeerRequest& request) {
+  const auto promise = std::make_shared<std::promise<Result<LookupResponse>>>();
+  auto future = promise->get_future();
+  client.start_lookup(address, request, LookupMode::kWholeRange, std::chrono::seconds(30),
+                      [promise](Result<LookupResponse> result) { promise->set_value(std::move(result)); });
+  return future.get();
+}
+
 // Hosts in one process that talk over loopback TLS and share a store with one file.
 class PeerCacheTest : public net::HttpFixture {
  protected:
   PeerCacheTest() {
     cache_options_.peers.listen_address = "127.0.0.1:0";
-    cache_options_.peers.timeouts = {std::chrono::seconds(30), std::chrono::seconds(30), std::chrono::seconds(60)};
+    cache_options_.peers.timeouts = {std::chrono::seconds(30), std::chrono::seconds(30), std::chrono::seconds(60),
+                                     std::chrono::seconds(30)};
     format::ExtentTrees trees(
         [](const format::ChunkRef&, const CallContext&) { return make_error(ErrorCode::kNotFound, "no base"); }, kMiB);
     for (uint64_t index = 0; index < kChunkCount; ++index) {
@@ -26,7 +36,7 @@ class PeerCacheTest : public net::HttpFixture {
   }
 
   HostCache& add_host() {
-    const auto list_hosts = [this](metadata::InodeId, const CallContext&) -> Result<std::vector<std::string>> {
+    const auto list_hosts = [this](const CallContext&) -> Result<std::vector<std::string>> {
       ++list_count_;
       if (addresses_.empty()) return make_error(ErrorCode::kUnavailable, "etcd is down");
       return std::vector(addresses_.begin(), addresses_.begin() + std::min(addresses_.size(), kMaxTrackerCount));
@@ -44,7 +54,7 @@ class PeerCacheTest : public net::HttpFixture {
   }
 
   void read_file(HostCache& host) {
-    const auto reader = host.open_file(1);
+    const auto reader = host.open_file(++last_inode_id_);  // Each reads its own clone.
     for (uint64_t offset = 0; offset < kFileSize; offset += kChunkSize) read_range(host, *reader, {offset, kChunkSize});
   }
 
@@ -55,18 +65,21 @@ class PeerCacheTest : public net::HttpFixture {
     return reads;
   }
 
-  // Starts a server that answers every request for blocks with `response`, or never, and makes `tracker` name it as
-  // the holder of the whole file.
-  void register_faulty_peer(const HostCache& tracker, const std::optional<net::HttpResponse>& response) {
+  // Starts a server that answers every request with `response`, or never.
+  void start_faulty_peer(const std::optional<net::HttpResponse>& response) {
     start_server([this, response](std::unique_ptr<net::PendingRequest> pending) {
       MutexLock lock(mutex_);
       ++faulty_request_count_;
       response ? pending->discard_body_and_respond(*response) : unanswered_.push_back(std::move(pending));
     });
+  }
+
+  // Makes `tracker` name a faulty peer as the holder of the whole file.
+  void register_faulty_peer(const HostCache& tracker, const std::optional<net::HttpResponse>& response) {
+    start_faulty_peer(response);
     PeerClient client(*client_, cache_options_.peers.timeouts);
     for (const format::RangeEdit& edit : edits_) {
-      net::get_value(client.look_up(tracker.get_peer_address(), {address_, *edit.chunk, {0, kChunkSize}}, false,
-                                    net::make_test_context()));
+      net::get_value(send_lookup(client, tracker.get_peer_address(), {address_, *edit.chunk, {0, kChunkSize}}));
     }
   }
 
@@ -89,6 +102,7 @@ class PeerCacheTest : public net::HttpFixture {
   std::vector<format::RangeEdit> edits_;
   format::Revision revision_;
   std::vector<std::string> addresses_;  // Changed only while no host reads.
+  std::atomic<metadata::InodeId> last_inode_id_ = 0;
   std::atomic<int> list_count_ = 0;
   std::atomic<int> faulty_request_count_ = 0;
   Mutex mutex_;
@@ -146,6 +160,53 @@ TEST_F(PeerCacheTest, LookupsAreSampledOnceTheyFindNothing) {
   EXPECT_LT(get_metric("peer_lookups"), initial_count + kReadCount);
 }
 
+TEST_F(PeerCacheTest, LaterHostFindsTheChunksOfAHostThatSamples) {
+  constexpr uint64_t kReadSize = 2 * format::kBlockSize;
+  add_host();
+  HostCache& host = add_host();
+  const auto reader = hosts_.front()->open_file(1);
+  for (uint64_t index = 1; index <= SharingDetector::kMaxMissCount; ++index)
+    read_range(*hosts_.front(), *reader, {kFileSize - index * kReadSize, kReadSize});
+  for (const uint64_t index : {3, 1}) read_range(*hosts_.front(), *reader, {index * kChunkSize, kChunkSize});
+  store_.get_bytes = 0;
+  for (const uint64_t index : {3, 1}) read_range(host, *host.open_file(2), {index * kChunkSize, kChunkSize});
+  EXPECT_EQ(store_.get_bytes, revision_.root->length);
+}
+
+TEST_F(PeerCacheTest, RangeIsAssembledFromPeersAndTheStore) {
+  constexpr uint64_t kOffset = 5 * kChunkSize;
+  for (const uint64_t offset : {kOffset, kOffset + kChunkSize / 2}) {
+    HostCache& host = add_host();
+    read_range(host, *host.open_file(1), {offset, kChunkSize / 4});
+  }
+  HostCache& host = add_host();
+  read_range(host, *host.open_file(2), {kOffset, kChunkSize});
+  EXPECT_EQ(store_.get_bytes, kChunkSize + hosts_.size() * revision_.root->length);
+}
+
+TEST_F(PeerCacheTest, LoneReaderDoesNotWaitForASilentTracker) {
+  cache_options_.peers.timeouts.lookup = std::chrono::hours(1);
+  cache_options_.peers.timeouts.hedge_delay = Duration(10);
+  start_faulty_peer(std::nullopt);
+  addresses_.push_back(address_);
+  HostCache& host = add_host();
+  for (const uint64_t index : {7, 2, 9}) read_range(host, *host.open_file(1), {index * kChunkSize, kChunkSize});
+  wait_until([&] { return faulty_request_count_ > 0; });
+  server_.reset();
+  EXPECT_EQ(faulty_request_count_, 1);
+}
+
+TEST_F(PeerCacheTest, SilentTrackerCostsNoCopy) {
+  cache_options_.peers.timeouts.lookup = std::chrono::seconds(2);
+  cache_options_.peers.timeouts.hedge_delay = Duration(10);
+  start_faulty_peer(std::nullopt);
+  for (int index = 0; index < 4; ++index) add_host();
+  addresses_ = {address_, addresses_.front()};
+  for (auto& read : start_reads()) read.get();
+  server_.reset();
+  EXPECT_EQ(get_store_copy_count(), 1);
+}
+
 TEST_F(PeerCacheTest, NextHostTakesOverFromADeadTrackerAndSource) {
   for (int index = 0; index < 4; ++index) add_host();
   read_file(*hosts_.front());
@@ -190,10 +251,10 @@ TEST_F(PeerCacheTest, UsesAnExcludedPeerAgainAfterAProbeSucceeds) {
   });
   PeerClient client(*client_, cache_options_.peers.timeouts);
   const PeerRequest request{"host:1", *edits_.front().chunk, {0, kChunkSize}};
-  EXPECT_FALSE(client.look_up(address_, request, false, net::make_test_context()));
+  EXPECT_FALSE(send_lookup(client, address_, request));
   is_healthy = true;
-  EXPECT_FALSE(client.look_up(address_, request, false, net::make_test_context()));
-  wait_until([&] { return client.look_up(address_, request, false, net::make_test_context()).has_value(); });
+  EXPECT_FALSE(send_lookup(client, address_, request));
+  wait_until([&] { return send_lookup(client, address_, request).has_value(); });
   server_.reset();
 }
 

@@ -1,0 +1,48 @@
+#include "metadata/live_peers.h"
+
+#include "metadata/keys.h"
+#include "metadata/records.h"
+#include "support/etcd_fixture.h"
+
+namespace sparsefs::metadata {
+namespace {
+
+using namespace std::chrono_literals;
+using Addresses = std::vector<std::string>;
+
+class LivePeersTest : public MetadataTest {
+ protected:
+  // Without `age`, the record is that of format version 2. Keys sort in the reverse order of their creation.
+  void register_host(const std::string& address, std::optional<Duration> age) {
+    etcd::Json record = {{"name", "host"}, {"peer_address", address}};
+    if (age) record["time"] = (get_wall_time() - *age).time_since_epoch().count();
+    const etcd::Put put{keys::format_host(std::to_string(--session_number)), record.dump()};
+    unwrap(etcd.execute({.on_success = {put}}, context));
+  }
+
+  int session_number = 999;
+};
+
+TEST_F(LivePeersTest, ListsTheOldestHostsThatCanTrack) {
+  for (int index = 0; index < 5; ++index) register_host(std::format("dead:{}", index), 1min);
+  register_host("", 0s);
+  register_host("old-release:1", std::nullopt);
+  for (const char* address : {"a:1", "a:1", "b:1", "c:1"}) register_host(address, 0s);
+  register_host("old-release:2", std::nullopt);
+  EXPECT_EQ(unwrap(list_live_peers(etcd, 2, context)), (Addresses{"a:1", "b:1"}));
+  EXPECT_EQ(unwrap(list_live_peers(etcd, 9, context)), (Addresses{"a:1", "b:1", "c:1"}));
+}
+
+TEST_F(LivePeersTest, OneClockThatIsAheadHidesNoHost) {
+  register_host("a:1", 0s);
+  register_host("ahead:1", -1h);
+  EXPECT_EQ(unwrap(list_live_peers(etcd, 2, context)), (Addresses{"a:1", "ahead:1"}));
+}
+
+TEST_F(LivePeersTest, LocalClockThatIsAheadHidesNoHost) {
+  for (const char* address : {"a:1", "b:1"}) register_host(address, 1h);
+  EXPECT_EQ(unwrap(list_live_peers(etcd, 2, context)), (Addresses{"a:1", "b:1"}));
+}
+
+}  // namespace
+}  // namespace sparsefs::metadata
