@@ -81,15 +81,15 @@ class TransactionCodec {
  public:
   explicit TransactionCodec(KnownGeneration known) : known_(std::move(known)) {}
 
-  // A read is flat, because only then is it served without a Raft proposal. An update is nested, which also keeps the
-  // caller's failure branch from writing in the wrong generation. Either way, the last result of the outer failure
-  // branch is the generation key.
-  Json encode_request(const Transaction& transaction) const {
+  // Unless `proposes_reads`, a read is flat, because only then is it served without a Raft proposal. An update is
+  // nested, which also keeps the caller's failure branch from writing in the wrong generation. Either way, the last
+  // result of the outer failure branch is the generation key.
+  Json encode_request(const Transaction& transaction, bool proposes_reads) const {
     Json request = {{"compare", Json::array()},
                     {"success", encode_operations(transaction.on_success)},
                     {"failure", encode_operations(transaction.on_failure)}};
     for (const Compare& condition : transaction.conditions) request["compare"].push_back(encode_compare(condition));
-    if (!is_read_only(transaction)) request = nest_transaction(std::move(request));
+    if (proposes_reads || !is_read_only(transaction)) request = nest_transaction(std::move(request));
     request["compare"].push_back(encode_compare(
         known_.value.empty()
             ? require_absent(kRestoreGenerationKey)
@@ -241,7 +241,8 @@ struct EtcdClient::State {
     for (;;) {
       TRY(check_availability());
       const TransactionCodec codec(get_generation());
-      const std::string body = TRY(transport.send_transaction(attempt, codec.encode_request(transaction), context));
+      const std::string body =
+          TRY(transport.send_transaction(attempt, codec.encode_request(transaction, attempt.proposes_reads), context));
       auto [reply, term] = TRY(decode_json(body, "an etcd reply", [&](const Json& json) {
         return std::pair(codec.decode_reply(json), get_integer(json.at("header"), "raft_term"));
       }));

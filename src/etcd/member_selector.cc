@@ -16,12 +16,20 @@ constexpr int kProbeLatencyFactor = 4;
 // default. Between them the delay follows the latency, so a cluster that is only busy gets few probes.
 constexpr Duration kMinProbeDelay{500};
 constexpr Duration kMaxProbeDelay{1500};
+// Before etcd 3.4.20, a new leader drops read index requests until its first commit, and a member that sent one serves
+// no read for 5 s plus two election timeouts. Proposals are not affected (journal/etcd-failover.md).
+constexpr Duration kReadProposalPeriod = std::chrono::seconds(15);
 
 }  // namespace
 
 MemberSelector::Attempt MemberSelector::start_attempt() {
   const MutexLock lock(mutex_);
-  return {preferred_index_, term_, clock_.now(), ++attempt_count_ % kProbePeriod == kFirstProbe && members_.size() > 1};
+  const Deadline now = clock_.now();
+  return {.index = preferred_index_,
+          .term = term_,
+          .start_time = now,
+          .probes_all_members = ++attempt_count_ % kProbePeriod == kFirstProbe && members_.size() > 1,
+          .proposes_reads = now < read_proposal_end_time_};
 }
 
 bool MemberSelector::has_term_changed(const Attempt& attempt) {
@@ -61,6 +69,10 @@ void MemberSelector::report_reply(const Attempt& attempt, uint64_t term) {
 void MemberSelector::report_failure(const Attempt& attempt) {
   const MutexLock lock(mutex_);
   if (is_from_earlier_term(attempt)) return;
+  // A client that knows no term cannot tell whether an election caused its timeout.
+  if (term_ == 0 && clock_.now() - attempt.start_time > kMinProbeDelay) {
+    read_proposal_end_time_ = clock_.now() + kReadProposalPeriod;
+  }
   members_[attempt.index].is_healthy = false;
   if (preferred_index_ != attempt.index) return;
   preferred_index_ = find_next_healthy_member(attempt.index).value_or((attempt.index + 1) % members_.size());
@@ -88,7 +100,10 @@ bool MemberSelector::is_from_earlier_term(const Attempt& attempt) const {
 
 // An election means that some member has failed, so only the one that reported the term is used until the next probes.
 void MemberSelector::set_term(uint64_t term, size_t reporter_index) {
-  if (term_ != 0) attempt_count_ = 0;
+  if (term_ != 0) {
+    attempt_count_ = 0;
+    read_proposal_end_time_ = clock_.now() + kReadProposalPeriod;
+  }
   term_ = term;
   for (size_t index = 0; index < members_.size(); ++index) members_[index].is_healthy = index == reporter_index;
   preferred_index_ = reporter_index;

@@ -26,6 +26,7 @@ class MemberSelector {
     uint64_t term = 0;  // As known at `start_time`; 0 before the first reply.
     SteadyClock::time_point start_time;
     bool probes_all_members = false;
+    bool proposes_reads = false;  // A read must go through the Raft log.
   };
 
   MemberSelector(size_t member_count, size_t first_index, const Clock& clock)
@@ -63,6 +64,7 @@ class MemberSelector {
   uint64_t attempt_count_ GUARDED_BY(mutex_) = 0;
   Duration last_latency_ GUARDED_BY(mutex_){0};
   Deadline next_probe_time_ GUARDED_BY(mutex_);
+  Deadline read_proposal_end_time_ GUARDED_BY(mutex_);
 };
 
 }  // namespace sparsefs::etcd

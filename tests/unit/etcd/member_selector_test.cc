@@ -50,6 +50,15 @@ TEST_F(MemberSelectorTest, ElectionEndsEarlierAttemptsWithoutBlamingTheirMember)
   EXPECT_FALSE(selector.has_term_changed(next_attempt));
 }
 
+TEST_F(MemberSelectorTest, ReadsAreProposedOnlyAfterAnElection) {
+  EXPECT_FALSE(selector.start_attempt().proposes_reads);
+  selector.report_reply(selector.start_attempt(), kTerm + 1);
+  clock.advance(8s);
+  EXPECT_TRUE(selector.start_attempt().proposes_reads);
+  clock.advance(8s);
+  EXPECT_FALSE(selector.start_attempt().proposes_reads);
+}
+
 TEST_F(MemberSelectorTest, SlowReplyDoesNotMoveToThePreviousLeader) {
   selector.report_status(2, ProbeResult{kTerm + 1, true}, 1ms);
   selector.report_status(0, ProbeResult{kTerm, true}, 1ms);

@@ -1,7 +1,7 @@
 #include "metadata/live_peers.h"
 
+#include "etcd/etcd_gateway.h"
 #include "metadata/keys.h"
-#include "metadata/records.h"
 #include "support/etcd_fixture.h"
 
 namespace sparsefs::metadata {
