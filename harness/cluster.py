@@ -159,8 +159,8 @@ class Cluster:
 
     @contextlib.contextmanager
     def open_cold_mount(self, config: Config | None = None) -> Iterator[Path]:
-        """Yields the path of a temporary mount with an empty cache."""
-        node = self.add_node("mount", config)
+        """Yields the path of a temporary mount with an empty cache. By default it reads only from the store."""
+        node = self.add_node("mount", {"cache.use_peers": False, **(config or {})})
         try:
             assert is_live_mount(node["mountpoint"], self.binary), f"{node['mountpoint']} is not a live mount"
             yield Path(node["mountpoint"])

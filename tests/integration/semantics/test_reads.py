@@ -54,7 +54,7 @@ def test_sequential_read_is_read_ahead_and_fetches_each_byte_once(cluster, conte
 
 def test_random_small_read_fetches_at_most_two_blocks(cluster, contents):
     offsets = random.Random(1).sample(range(MIB, FILE_SIZE - 4 * KIB), 200)
-    with cluster.open_cold_mount() as mount, open(mount / "model", "rb") as file:
+    with cluster.open_cold_mount({"cache.use_peers": True}) as mount, open(mount / "model", "rb") as file:
         counters = CounterDelta(cluster, mount)
         for offset in offsets:
             check_range(file.fileno(), contents, offset, 4 * KIB)

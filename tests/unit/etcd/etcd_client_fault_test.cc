@@ -51,8 +51,12 @@ TEST_F(EtcdClientFaultTest, RecordsHaveAChecksumFromFormatVersion3) {
 }
 
 TEST_F(EtcdClientFaultTest, UpdateAtTheQuotaHasAnUnknownOutcome) {
-  const auto result =
-      client.execute({.on_success = {Put{kKey, std::string(kMiB, 'v')}}}, make_context(std::chrono::seconds(3)));
+  // etcd does not count the size of a nested put, so it refuses one only once the database is full.
+  Result<TransactionResult> result;
+  wait_until([&] {
+    result = client.execute({.on_success = {Put{kKey, std::string(kMiB, 'v')}}}, make_context(std::chrono::seconds(3)));
+    return !result;
+  });
   ASSERT_TRUE(has_error_code(result, ErrorCode::kUnavailable));
   EXPECT_TRUE(result.error().message.contains("database space exceeded")) << result.error().message;
 }
