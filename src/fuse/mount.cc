@@ -97,7 +97,9 @@ Status run_mount(const MountOptions& options, const MountServices& services, con
                                           .clock = get_system_clock()};
   vfs::Filesystem filesystem({.io_timeout = options.io_timeout,
                               .shutdown_timeout = options.shutdown_timeout,
-                              .is_read_only = options.read_only},
+                              .is_read_only = options.read_only,
+                              .direct_read_min_size = options.direct_read_min_size,
+                              .direct_read_all_files = options.direct_read_all_files},
                              filesystem_services, root);
   Server server{filesystem, barrier, notifier};
   return serve_requests(server, options, mountpoint, on_ready, stop_token);

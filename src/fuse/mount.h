@@ -22,6 +22,9 @@ struct MountOptions {
   uint64_t upload_concurrency = 64;
   uint64_t write_memory_size = 256 * kMiB;
   uint64_t staging_memory_size = 512 * kMiB;
+  // See vfs::Options.
+  uint64_t direct_read_min_size = kGiB;
+  bool direct_read_all_files = false;
   bool compression = true;
 
   static MountOptions parse(ConfigReader& reader);

@@ -26,6 +26,8 @@ MountOptions MountOptions::parse(ConfigReader& reader) {
   reader.read_boolean("mount.compression", options.compression);
   reader.read_integer("mount.upload_concurrency", options.upload_concurrency, 1, 1024);
   reader.read_byte_size("mount.write_memory_size", options.write_memory_size, kMiB, 1024 * kGiB);
+  reader.read_byte_size("mount.direct_read_min_size", options.direct_read_min_size, 0, format::kMaxFileSize);
+  reader.read_boolean("mount.direct_read_all_files", options.direct_read_all_files);
   return options;
 }
 
