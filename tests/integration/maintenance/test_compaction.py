@@ -147,6 +147,19 @@ def test_large_deltas_are_not_rewritten(idle_cluster):
     assert get_maintenance_metric(idle_cluster, "compaction_rewritten_bytes_total") == 0
 
 
+def test_new_file_of_small_chunks_is_not_rewritten(start_cluster):
+    cluster = start_cluster(meta=1, mounts=1, maintenance=0, config={"mount.chunk_size": "64KiB"})
+    publish_file(cluster.mounts[0] / "file", 8 * MIB)
+    cluster.add_node("maintenance", {"maintenance.interval": "100ms"})
+    wait_until(lambda: get_maintenance_metric(cluster, "compaction_compact_files") == 1, "the planner")
+    assert get_maintenance_metric(cluster, "compaction_rewritten_bytes_total") == 0
+
+    contents = bytearray(publish_file(cluster.mounts[0] / "fragmented", 2 * MIB))
+    commit_deltas(cluster.mounts[0] / "fragmented", contents, random.Random(1), *TINY_WRITES)
+    wait_until(lambda: get_maintenance_metric(cluster, "compaction_batches_total") > 0, "a batch")
+    assert_committed(cluster, "fragmented", contents)
+
+
 def test_mostly_overwritten_chunks_are_rewritten_until_storage_is_within_the_bound(idle_cluster):
     path = idle_cluster.mounts[0] / "file"
     contents = bytearray(publish_file(path, FILE_SIZE))
