@@ -74,8 +74,10 @@ the time of its decision; [the manual](../README.md#documentation) describes it 
 
 - [Collection](collection.md)
 - [When to collect](collection-pacing.md)
+- [What stopped collection](collection-stalls.md)
 - [Compaction](compaction.md)
 - [Compaction of histories](history-compaction.md)
+- [How often the compactor examines a file](compaction-pacing.md)
 - [Backups](backups.md)
 - [Recovery must not destroy what it could recover](recovery-safety.md)
 

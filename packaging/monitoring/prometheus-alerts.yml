@@ -66,6 +66,11 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "The disk of store node {{ $labels.instance }} has failed or is hung."}
+      - alert: SparsefsSlowDeletions
+        expr: sparsefs_node_deletion_load > 0.5 and rate(sparsefs_node_swept_bytes_total[30m]) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "The disk of store node {{ $labels.instance }} may not delete garbage as fast as it arrives."}
       - alert: SparsefsReducedRedundancy
         expr: max(sparsefs_repair_degraded_chunks) > 0
         for: 30m
