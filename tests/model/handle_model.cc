@@ -27,7 +27,9 @@ Certainty HandleSetModel::is_living_writer(ProcessId process_id, CommitProgress 
     result = result | Certainty{may_have_changes || !host_.has_visible_processes, is_certain};
   }
   const bool is_running = host_.processes.at(process_id).state == ProcessState::kRunning;
-  return result & Certainty{!host_.has_visible_processes, is_running};
+  const bool may_appear_held =
+      has_usable_handle([&](const HandleModel& handle) { return handle.get_use(process_id).may_appear_held; });
+  return result & Certainty{!host_.has_visible_processes || may_appear_held, is_running};
 }
 
 Certainty HandleSetModel::has_living_writer(CommitProgress progress) const {

@@ -43,7 +43,8 @@ struct HandleModel {
   // What one process has done with the handle.
   struct Use {
     bool has_failed_change = false;
-    bool has_closed = false;  // A descriptor, since its last change.
+    bool has_closed = false;       // A descriptor, since its last change.
+    bool may_appear_held = false;  // Its close failed while it had a revoked descriptor, which looks like a duplicate.
     size_t last_write = 0;
     size_t last_change = 0;  // A write or a truncation.
   };

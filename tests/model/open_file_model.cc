@@ -315,6 +315,10 @@ Certainty OpenFileModel::classify_changes() const {
 
 void OpenFileModel::record_failed_close(const Flush& flush) {
   if (is_abandoned_.is_certain && flush.start_step == step_) return;
+  const auto is_held = [&](const HandleModel* handle) { return handle->descriptors.contains(flush.process_id); };
+  if (flush.handle->uses.contains(flush.process_id)) {
+    flush.handle->uses.at(flush.process_id).may_appear_held = std::ranges::any_of(host_.revoked_handles, is_held);
+  }
   const bool has_own_writes = flush.handle->get_use(flush.process_id).last_write > get_progress().applied_count;
   if (!is_abandoned_.is_possible && (!may_have_failed_close() || has_own_writes)) {
     failed_close_change_ = std::max(failed_close_change_, flush.change_count);
