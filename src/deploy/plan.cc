@@ -166,8 +166,20 @@ PlannedProcess plan_node(const DeployOptions& options, Role role, const HostEntr
   return node;
 }
 
+std::vector<size_t> count_machines_by_rack(const DeployOptions& options) {
+  std::map<std::string, std::set<std::string>> hosts_by_rack;
+  for (const HostEntry& entry : options.hosts_by_role.at(Role::kStore)) {
+    hosts_by_rack[entry.rack.empty() ? entry.host : entry.rack].insert(entry.host);
+  }
+  std::vector<size_t> counts;
+  counts.reserve(hosts_by_rack.size());
+  for (const auto& [rack, hosts] : hosts_by_rack) counts.push_back(hosts.size());
+  return counts;
+}
+
 // Returns the settings that every node shares, without those that the input sets itself.
-std::vector<std::string> plan_shared_settings(const DeployOptions& options, ConfigReader& reader) {
+std::vector<std::string> plan_shared_settings(const DeployOptions& options, ConfigReader& reader,
+                                              std::optional<store::ErasureScheme> current_code) {
   std::vector<std::string> endpoints;
   std::vector<std::string> members;
   for (const HostEntry& entry : options.hosts_by_role.at(Role::kMeta)) {
@@ -175,19 +187,19 @@ std::vector<std::string> plan_shared_settings(const DeployOptions& options, Conf
     members.push_back(entry.host + "=" + format_address(options, entry.host, kMetaPeerPort));
   }
   std::vector<std::string> settings = local_cluster::make_cluster_settings(endpoints, members);
-  std::set<std::string> store_hosts;
-  for (const HostEntry& entry : options.hosts_by_role.at(Role::kStore)) store_hosts.insert(entry.host);
   std::string fragment_count;
   reader.read_string("store.data_fragments", fragment_count);
   reader.read_string("store.parity_fragments", fragment_count);
-  if (fragment_count.empty())
-    std::ranges::copy(local_cluster::choose_redundancy(store_hosts.size()), std::back_inserter(settings));
+  if (fragment_count.empty()) {
+    const store::ErasureScheme code = store::choose_default_scheme(count_machines_by_rack(options), current_code);
+    std::ranges::copy(local_cluster::make_code_settings(code, current_code), std::back_inserter(settings));
+  }
   return settings;
 }
 
 }  // namespace
 
-Result<DeploymentPlan> plan_deployment(ConfigReader& reader) {
+Result<DeploymentPlan> plan_deployment(ConfigReader& reader, std::optional<store::ErasureScheme> current_code) {
   const DeployOptions options = parse_deploy_options(reader);
   if (!TRY(config::parse_config(reader)).store.s3 && options.hosts_by_role.at(Role::kStore).empty()) {
     reader.reject("deploy.store_hosts", "expected at least one host, unless store.backend is s3");
@@ -199,7 +211,7 @@ Result<DeploymentPlan> plan_deployment(ConfigReader& reader) {
 
   DeploymentPlan plan;
   plan.shared_config = TRY(local_cluster::merge_config(reader.format_toml(), local_cluster::kClusterConfigName,
-                                                       plan_shared_settings(options, reader)));
+                                                       plan_shared_settings(options, reader, current_code)));
   for (const auto& [role, entries] : options.hosts_by_role) {
     for (const HostEntry& entry : entries) {
       PlannedProcess& node = plan.nodes_by_host[entry.host].emplace_back(plan_node(options, role, entry));

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "local_cluster/code_settings.h"
 #include "local_cluster/state.h"
 
 namespace sparsefs::deploy {
@@ -19,7 +20,7 @@ struct DeploymentPlan {
 };
 
 // Assigns names, ports and directories from the [deploy] section. A node's assignment depends only on its own machine,
-// so adding machines changes no existing node.
-Result<DeploymentPlan> plan_deployment(ConfigReader& reader);
+// so adding machines changes no existing node. `current_code` is that of the deployment that the plan updates.
+Result<DeploymentPlan> plan_deployment(ConfigReader& reader, std::optional<store::ErasureScheme> current_code = {});
 
 }  // namespace sparsefs::deploy

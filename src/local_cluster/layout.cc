@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "local_cluster/code_settings.h"
 #include "local_cluster/credentials.h"
 #include "net/event_loop.h"
 #include "store/store_factory.h"
@@ -99,13 +100,19 @@ Result<std::vector<std::string>> plan_new_cluster(ClusterState& state, uint64_t 
   return settings;
 }
 
-// Tells whether the config file still has the redundancy that `up` chose for `store_count` nodes.
-Result<bool> has_default_redundancy(const std::string& config_text, size_t store_count) {
-  ConfigReader actual_reader = TRY(ConfigReader::parse(config_text, kClusterConfigName));
-  ConfigReader default_reader = TRY(ConfigReader::parse("", kClusterConfigName, choose_redundancy(store_count)));
-  const store::StoreOptions actual = store::StoreOptions::parse(actual_reader);
-  const store::StoreOptions chosen = store::StoreOptions::parse(default_reader);
-  return actual.data_fragments == chosen.data_fragments && actual.parity_fragments == chosen.parity_fragments;
+// Returns no settings if the user has chosen the code of an existing cluster, in its config file or in `overrides`.
+Result<std::vector<std::string>> plan_code(const std::string& config_text, const std::vector<std::string>& overrides,
+                                           size_t old_store_count, size_t store_count) {
+  std::optional<store::ErasureScheme> current;
+  if (old_store_count > 0) {
+    current = TRY(parse_code(config_text));
+    const auto sets_code = [](std::string_view setting) { return setting.starts_with("store.data_fragments"); };
+    if (current != store::choose_default_scheme(std::vector<size_t>(old_store_count, 1)) ||
+        std::ranges::any_of(overrides, sets_code)) {
+      return std::vector<std::string>();
+    }
+  }
+  return make_code_settings(store::choose_default_scheme(std::vector<size_t>(store_count, 1), current), current);
 }
 
 }  // namespace
@@ -148,8 +155,9 @@ Status prepare_local_cluster(const std::filesystem::path& directory, const Clust
   TRY(grow_role(state, Role::kMaintenance, counts.maintenance_count, "--maintenance"));
   TRY(grow_role(state, Role::kMount, counts.mount_count, "--mounts"));
   const size_t store_count = state.count_nodes(Role::kStore);
-  if (is_new || (store_count != old_store_count && TRY(has_default_redundancy(config_text, old_store_count)))) {
-    std::ranges::copy(choose_redundancy(store_count), std::back_inserter(settings));
+  if (is_new || store_count != old_store_count) {
+    std::ranges::copy(TRY(plan_code(config_text, overrides, old_store_count, store_count)),
+                      std::back_inserter(settings));
   }
   std::ranges::copy(overrides, std::back_inserter(settings));
   config_text = TRY(merge_config(config_text, config_path, settings));

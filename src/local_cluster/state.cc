@@ -116,9 +116,4 @@ std::vector<std::string> make_cluster_settings(const std::vector<std::string>& e
           "meta.endpoints=" + nlohmann::json(endpoints).dump(), "meta_node.members=" + nlohmann::json(members).dump()};
 }
 
-std::vector<std::string> choose_redundancy(size_t store_count) {
-  return {std::format("store.data_fragments={}", store_count >= 6 ? 4 : 1),
-          std::format("store.parity_fragments={}", std::clamp<size_t>(store_count, 1, 3) - 1)};
-}
-
 }  // namespace sparsefs::local_cluster

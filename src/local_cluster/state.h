@@ -56,7 +56,5 @@ Result<std::string> merge_config(std::string_view text, const std::filesystem::p
 // Returns the overrides that name the metadata cluster, and the credentials in tls/ beside the config file.
 std::vector<std::string> make_cluster_settings(const std::vector<std::string>& endpoints,
                                                const std::vector<std::string>& members);
-// Returns the overrides for 4+2 erasure coding from six store nodes on, and otherwise for up to three copies.
-std::vector<std::string> choose_redundancy(size_t store_count);
 
 }  // namespace sparsefs::local_cluster

@@ -74,7 +74,8 @@ class UpCommand : public ClusterCommand {
  public:
   void define_arguments(Arguments& arguments) override {
     define_start_arguments(arguments, "every node");
-    arguments.add_optional("--stores", &shape_.store_count, "Store nodes (default: 3); 4+2 erasure coding from 6 on");
+    arguments.add_optional("--stores", &shape_.store_count,
+                           "Store nodes (default: 3); erasure coding: 4+2 from 6 on, 12+3 from 30 on");
     arguments.add_optional("--mounts", &shape_.mount_count, "Mounts, at DIR/mnt/0, DIR/mnt/1, ... (default: 2)");
     arguments.add_optional("--meta", &shape_.meta_count, "etcd members (default: 3)");
     arguments.add_optional("--maintenance", &shape_.maintenance_count, "Maintenance nodes (default: 1)");

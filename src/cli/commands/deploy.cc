@@ -1,5 +1,6 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "base/progress_line.h"
 #include "base/thread_pool.h"
@@ -32,6 +33,18 @@ Status write_host_directory(const deploy::DeploymentPlan& plan, const std::strin
   return local_cluster::save_cluster_state(directory, state);
 }
 
+// Returns the code of the deployment that an earlier run wrote to `output`, if there is one.
+Result<std::optional<store::ErasureScheme>> read_current_code(const std::filesystem::path& output) {
+  std::error_code error;
+  if (!exists(output / "hosts.txt", error)) return std::nullopt;
+  const std::string host_list = TRY(read_file(output / "hosts.txt"));
+  for (const auto host : std::views::split(host_list, '\n')) {
+    const std::filesystem::path path = output / "hosts" / std::string_view(host) / local_cluster::kClusterConfigName;
+    if (exists(path, error)) return local_cluster::parse_code(TRY(read_file(path)));
+  }
+  return std::nullopt;
+}
+
 // In the format of Prometheus's file-based service discovery.
 std::string format_scrape_targets(const deploy::DeploymentPlan& plan) {
   nlohmann::json groups = nlohmann::json::array();
@@ -55,7 +68,8 @@ class DeployCommand : public Command {
 
   Status run(const std::stop_token& stop_token) override {
     ConfigReader reader = TRY(ConfigReader::load(config_path_, overrides_));
-    const deploy::DeploymentPlan plan = TRY(deploy::plan_deployment(reader));
+    const std::optional<store::ErasureScheme> current_code = TRY(read_current_code(output_));
+    const deploy::DeploymentPlan plan = TRY(deploy::plan_deployment(reader, current_code));
     TRY(local_cluster::ensure_certificate_authority(output_ / "ca"));
     std::vector<std::string> hosts;
     std::string host_list;

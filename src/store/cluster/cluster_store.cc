@@ -26,7 +26,7 @@ std::unexpected<Error> make_expiry_error(const CallContext& context, std::string
 
 ClusterStore::ClusterStore(net::HttpClient& http, etcd::KeyValueStore& etcd, PlacementMap map, ErasureScheme scheme)
     : write_scheme_(scheme),
-      last_read_scheme_(scheme),
+      scheme_predictor_(scheme),
       placement_(etcd, std::move(map), kPlacementPollInterval),
       client_(http, placement_),
       sweep_dispatcher_(client_, etcd),
@@ -58,6 +58,9 @@ class ClusterStore::PreparedFragments final : public PreparedChunk {
   const Hash& get_id() const override { return id_; }
   Status put(format::UploadId upload_id, const CallContext& context) override {
     return store_.put_fragments({upload_id, id_}, chunk_, context);
+  }
+  format::SchemeHint get_scheme_hint() const override {
+    return {chunk_.scheme.data_fragments, chunk_.scheme.parity_fragments};
   }
 
  private:
@@ -111,7 +114,7 @@ Status ClusterStore::put_fragments(const format::ChunkKey& key, EncodedChunk& ch
 Result<format::VerifiedBlocks> ClusterStore::get(const format::ChunkRef& chunk, ByteRange range,
                                                  const CallContext& context) {
   const ScopedTimer timer(get_store_metrics().get_seconds);
-  ChunkLayout layout{chunk, last_read_scheme_};
+  ChunkLayout layout{chunk, scheme_predictor_.predict_scheme(chunk)};
   return read_chunk(layout, range, INT_MAX, context);
 }
 
@@ -145,7 +148,7 @@ Result<format::VerifiedBlocks> ClusterStore::read_blocks(ChunkLayout& layout, By
       return {};
     });
     if (status) {
-      last_read_scheme_ = layout.scheme;
+      scheme_predictor_.record_layout(layout);
       return *std::move(blocks);
     }
     if (!mismatch_nodes.empty() || excluded_node != kNoNode) {
@@ -166,8 +169,8 @@ Result<format::VerifiedBlocks> ClusterStore::read_blocks(ChunkLayout& layout, By
 // A chunk that is not on its candidates counts as absent, which costs its caller one put.
 bool ClusterStore::is_stored(const format::ChunkRef& chunk, const CallContext& context) {
   const auto map = placement_.get_map();
-  std::vector<NodeIndex> nodes =
-      map->place_chunk(chunk.key.id, ChunkLayout{chunk, write_scheme_}.count_fragments()).list_candidates();
+  const ChunkLayout layout{chunk, std::max(write_scheme_, scheme_predictor_.predict_scheme(chunk))};
+  std::vector<NodeIndex> nodes = map->place_chunk(chunk.key.id, layout.count_fragments()).list_candidates();
   std::erase_if(nodes, [&](NodeIndex node) { return client_.health().is_unresponsive(node); });
   const auto scheme = check_redundancy(client_, map, chunk, nodes, context);
   return scheme && scheme->parity_fragments >= write_scheme_.parity_fragments;
@@ -194,7 +197,7 @@ Result<SweepResult> ClusterStore::sweep(const SweepRequest& request, const CallC
 }
 
 Result<ChunkHealth> ClusterStore::verify(const format::ChunkRef& chunk, const CallContext& context) {
-  ChunkLayout layout{chunk, last_read_scheme_};
+  ChunkLayout layout{chunk, scheme_predictor_.predict_scheme(chunk)};
   const auto blocks = read_chunk(layout, {0, chunk.length}, kVerifyRoundCount, context);
   if (!blocks && context.is_expired()) return std::unexpected(blocks.error());
   if (!blocks) return ChunkHealth{false, false, blocks.error().message};

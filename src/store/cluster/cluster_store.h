@@ -1,13 +1,12 @@
 #pragma once
 
-#include <atomic>
-
 #include "store/cluster/cluster_maintenance.h"
 #include "store/cluster/connection_warmer.h"
 #include "store/cluster/erasure_code.h"
 #include "store/cluster/repair_coordinator.h"
 #include "store/cluster/space_survey.h"
 #include "store/cluster/sweep_dispatcher.h"
+#include "store/policy/scheme_predictor.h"
 #include "store/transfer_window.h"
 
 namespace sparsefs::store {
@@ -45,7 +44,7 @@ class ClusterStore final : public StoreBackend {
                    const std::function<Status(RequestGroup&)>& transfer);
 
   const ErasureScheme write_scheme_;
-  std::atomic<ErasureScheme> last_read_scheme_;
+  SchemePredictor scheme_predictor_;
   PlacementCache placement_;
   NodeClient client_;
   SpaceSurvey space_survey_{client_, write_scheme_};

@@ -6,6 +6,7 @@
 #include "store/placement_fixture.h"
 #include "store/policy/get_planner.h"
 #include "store/policy/put_planner.h"
+#include "store/policy/scheme_predictor.h"
 #include "support/manual_clock.h"
 
 namespace sparsefs::store {
@@ -176,6 +177,15 @@ TEST_F(PlannerTest, GetWithoutBudgetDecodesAroundADownNodeButNotAroundASlowOne) 
     get.update_request(0, kAbsent);
     EXPECT_EQ(get.plan_requests().size(), is_down ? 8 : 1);
   }
+}
+
+TEST(SchemePredictor, FollowsAConversionOnlyForChunksWithTheSameHint) {
+  SchemePredictor predictor({12, 3});
+  const format::ChunkRef chunk{.scheme_hint = {3, 2}};
+  EXPECT_EQ(predictor.predict_scheme(chunk), (ErasureScheme{3, 2}));
+  predictor.record_layout({chunk, {4, 2}});
+  EXPECT_EQ(predictor.predict_scheme(chunk), (ErasureScheme{4, 2}));
+  EXPECT_EQ(predictor.predict_scheme({}), (ErasureScheme{12, 3}));
 }
 
 }  // namespace

@@ -28,6 +28,27 @@ TEST_F(CandidatesTest, FragmentOnItsAlternateIsInPlace) {
   expect_readable(*store);
 }
 
+TEST_F(CandidatesTest, SmallReadsOfMixedCodesNeedNoSearch) {
+  start_cluster(8, {4, 2});
+  const format::VerifiedBlocks data = store::make_random_chunk(kMiB, 1);
+  std::vector<format::ChunkRef> refs;
+  for (const store::ErasureScheme scheme : {store::ErasureScheme{2, 1}, {4, 2}, {12, 3}}) {
+    const auto writer = open_store(scheme);
+    const auto chunk = writer->prepare_chunk(BufferList(data.data()));
+    unwrap(chunk->put(scheme.data_fragments, context));
+    refs.push_back({{scheme.data_fragments, chunk->get_id()}, kMiB, chunk->get_scheme_hint()});
+  }
+  EXPECT_EQ(refs[2].scheme_hint.data_fragments, 5);
+  repair_until_settled();
+  const store::StoreMetrics& metrics = store::get_store_metrics();
+  // A late reply adds pings, so one undisturbed round is the evidence.
+  wait_until([&] {
+    const double request_count = metrics.requests.Value();
+    for (const format::ChunkRef& ref : refs) unwrap(store->get(ref, {kMiB / 2, 4096}, context));
+    return metrics.requests.Value() - request_count <= 2 * refs.size();
+  });
+}
+
 TEST_F(CandidatesTest, ClientLearnsOfADownNodeFromAnotherNodesReply) {
   start_cluster(4, {1, 2});
   const std::jthread monitor(store::run_node_monitor, std::ref(*server.http), std::ref(etcd));
