@@ -10,9 +10,10 @@ class PlainReader {
   explicit PlainReader(BlockCache& cache) : cache_(cache) {}
 
   // As in BlockCache, but with the offsets and the lengths of plain bytes.
-  Status read(std::vector<ChunkRead> reads, const std::shared_ptr<BlockSource>& source, const CallContext& context);
+  Status read(std::vector<ChunkRead> reads, const std::shared_ptr<BlockSource>& source,
+              const CallContext& context) const;
   Result<Buffer> read_range(const format::ChunkRef& chunk, ByteRange range, const std::shared_ptr<BlockSource>& source,
-                            const CallContext& context);
+                            const CallContext& context) const;
 
  private:
   BlockCache& cache_;

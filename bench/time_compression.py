@@ -1,0 +1,149 @@
+"""Measures what compression saves on the wire, and what it costs where no link limits the speed.
+
+With files, such as real checkpoints, it writes unaligned deltas of 1 to 16 MiB from each, checks them through a second
+mount, and prints the bytes sent per byte written with 4+2, with 12+3 and on S3.
+Without, it alternates random and bf16 data on six store nodes whose data is in tmpfs, and prints the speeds.
+"""
+
+import argparse
+import contextlib
+import os
+import random
+import statistics
+import time
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from bench.measurements import GIB, MIB, Session, Sizes
+from bench.run_suite import create_temporary_directory
+from bench.systems import BenchError, SparseFs
+from bench.time_cycle import FILE_ARGUMENTS, format_samples
+from harness.cluster import BINARY, Cluster
+from harness.minio_server import install_test_credentials
+from harness.processes import run_command
+
+DATA_KINDS = ("random", "bf16")
+SCHEMES = {"4+2": (4, 2), "12+3": (12, 3), "S3": None}
+DELTA_COUNT = 100
+MAX_DELTA_SIZE = 16 * MIB
+PAGE_SIZE = 4096
+
+
+def measure_sent_ratio(cluster: Cluster, name: str, source: memoryview) -> float:
+    generator = random.Random(1)
+    deltas = {}
+    for index in range(DELTA_COUNT):
+        length = generator.randint(MIB, MAX_DELTA_SIZE)
+        start = generator.randint(0, len(source) - length)
+        deltas[index * 2 * MAX_DELTA_SIZE + generator.randrange(MAX_DELTA_SIZE)] = source[start : start + length]
+    initial_bytes = cluster.get_stats()["store_sent_bytes"]
+    with (cluster.mounts[0] / name).open("wb", buffering=0) as file, ThreadPoolExecutor(16) as executor:
+        list(executor.map(lambda offset: os.pwrite(file.fileno(), deltas[offset], offset), deltas))
+    with (cluster.mounts[1] / name).open("rb", buffering=0) as file:
+        if any(os.pread(file.fileno(), len(delta), offset) != bytes(delta) for offset, delta in deltas.items()):
+            raise BenchError(f"{name} differs from what was written")
+    (cluster.mounts[0] / name).unlink()
+    return float(cluster.get_stats()["store_sent_bytes"] - initial_bytes) / sum(map(len, deltas.values()))
+
+
+def print_sent_ratios(arguments: argparse.Namespace, binary: Path) -> None:
+    install_test_credentials()
+    sources = {"random": os.urandom(4 * MAX_DELTA_SIZE)} | {path.name: path.read_bytes() for path in arguments.files}
+    for label, scheme in SCHEMES.items():
+        config = {"store.data_fragments": scheme[0], "store.parity_fragments": scheme[1]} if scheme else {}
+        with contextlib.ExitStack() as cleanups:
+            cluster = Cluster(
+                create_temporary_directory(arguments.tmpfs_directory, cleanups) / "cluster",
+                stores=sum(scheme or ()),
+                meta=1,
+                config={**config, "cache.size": "256MiB"},
+                binary=binary,
+                backend="nodes" if scheme else "s3",
+            )
+            cleanups.enter_context(cluster)
+            ratios = {name: measure_sent_ratio(cluster, name, memoryview(data)) for name, data in sources.items()}
+        print(f"{binary} {label}:", ", ".join(f"{name} {ratio:.3f}" for name, ratio in ratios.items()), flush=True)
+
+
+def time_page_reads(path: Path, offsets: list[int]) -> float:
+    """Returns the median microseconds of a read. A writable handle bypasses the page cache."""
+    samples = []
+    with path.open("r+b", buffering=0) as file:
+        for offset in offsets:
+            start_time = time.perf_counter()
+            os.pread(file.fileno(), PAGE_SIZE, offset)
+            samples.append(1e6 * (time.perf_counter() - start_time))
+    return statistics.median(samples)
+
+
+def measure_speeds(arguments: argparse.Namespace, binary: Path, source: Path) -> dict[str, float]:
+    """`source` is a file of `sparsefs bench` that is named after its data kind."""
+    size, figures = source.stat().st_size, {}
+    with contextlib.ExitStack() as cleanups:
+        directory = create_temporary_directory(arguments.data_directory, cleanups)
+        tmpfs_directory = create_temporary_directory(arguments.tmpfs_directory, cleanups)
+        system = SparseFs(directory, cleanups, binary, 6, ["maintenance.interval=1h"])
+        system.move_stores(tmpfs_directory)
+        session = Session(system, BINARY, Sizes(1), timeout=300)
+        cycle_arguments = [*FILE_ARGUMENTS, f"--count={arguments.count}", f"--data={source.name}"]
+        with system.open_mount() as mount:
+            with system.inject_faults("--discard"):
+                session.run_workload("cycle", "warm-up", *cycle_arguments, mount=mount)
+                records = {"discarded cycle": session.run_workload("cycle", "lost", *cycle_arguments, mount=mount)}
+            records["cycle"] = session.run_workload("cycle", "edited", *cycle_arguments, mount=mount)
+            start_time = time.monotonic()
+            run_command("cp", source, mount.path / "copy")
+            figures["cp, GiB/s"] = size / GIB / (time.monotonic() - start_time)
+        session.run_cold("verify", "edited", f"--digest={records['cycle']['digest']}", "--skip-holes")
+        records |= {workload: session.run_cold(workload, "copy") for workload in ("verify", "mmap")}
+        with system.open_mount() as mount:
+            records["read"] = session.run_workload("read", "copy", mount=mount)
+            offsets = random.Random(1).sample(range(0, size, PAGE_SIZE), 500)
+            figures["4 KiB from the disk cache, us"] = time_page_reads(mount.path / "copy", offsets)
+        with system.open_mount() as mount:
+            figures["4 KiB from the store, us"] = time_page_reads(mount.path / "copy", offsets)
+            figures["4 KiB from memory, us"] = time_page_reads(mount.path / "copy", offsets)
+    for name, record in records.items():
+        figures[f"{name}, GiB/s"] = record["bytes_per_second"] / GIB
+        figures[f"{name}, mount CPU s/GiB"] = record["mount_cpu_seconds_per_gib"]
+    return figures
+
+
+def print_speeds(arguments: argparse.Namespace, binaries: list[Path]) -> None:
+    columns = [(binary, kind) for binary in binaries for kind in DATA_KINDS]
+    samples: defaultdict[str, list[list[float]]] = defaultdict(lambda: [[] for _ in columns])
+    with contextlib.ExitStack() as cleanups:
+        directory = create_temporary_directory(arguments.tmpfs_directory, cleanups)
+        for kind in DATA_KINDS:
+            file_arguments = [f"--file={kind}", f"--data={kind}", f"--size={arguments.size}"]
+            run_command(BINARY, "bench", directory, "--workload=publish", *file_arguments)
+        for _ in range(arguments.rounds):
+            for index, (binary, kind) in enumerate(columns):
+                for name, figure in measure_speeds(arguments, binary, directory / kind).items():
+                    samples[name][index].append(figure)
+    print("median (range):", " | ".join(f"{binary} {kind}" for binary, kind in columns))
+    for name, row in samples.items():
+        print(f"{name}:", " | ".join(map(format_samples, row)))
+
+
+def main(argument_list: list[str]) -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_option = parser.add_argument
+    add_option("files", nargs="*", type=Path, metavar="FILE", help="at least 16 MiB; it is read into memory")
+    add_option("--binary", type=Path, action="append", help="the sparsefs under test; repeat it to alternate several")
+    add_option("--count", type=int, default=1000, help="deltas per cycle; 1000 are 8.3 GiB")
+    add_option("--size", default="3GiB", help="of the file that is copied and read")
+    add_option("--rounds", type=int, default=3, help="new clusters for each binary and data kind")
+    add_option("--data-directory", type=Path, default=Path("/var/tmp"), help="for the caches and etcd")
+    add_option("--tmpfs-directory", type=Path, default=Path("/dev/shm"), help="needs 24 GiB with the defaults")
+    arguments = parser.parse_args(argument_list)
+    if any(not path.is_file() or path.stat().st_size < MAX_DELTA_SIZE for path in arguments.files):
+        parser.error("each FILE must have at least 16 MiB")
+    binaries = [binary.absolute() for binary in arguments.binary or [BINARY]]
+    if arguments.files:
+        for binary in binaries:
+            print_sent_ratios(arguments, binary)
+    else:
+        print_speeds(arguments, binaries)
+    return 0
