@@ -6,15 +6,17 @@ already in memory, as load_state_dict does, and is then compared with the tensor
 
 import argparse
 import contextlib
-import tempfile
 import time
+from collections import defaultdict
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import safetensors.torch
 import torch  # type: ignore[import-not-found]
 
-from bench.measurements import MIB, REMOTE_PROFILE
+from bench.measurements import GIB, MIB, REMOTE_PROFILE
+from bench.read_support import Samples, add_cluster_options, print_samples, start_session
 from bench.systems import BenchError, SparseFs
 
 Tensors = dict[str, torch.Tensor]
@@ -37,12 +39,18 @@ LOADERS: dict[str, Callable[[Path], Tensors]] = {
 }
 
 
-def generate_tensors(layer_count: int) -> Tensors:
-    return {
-        f"layers.{index}.{name}": torch.randn(shape, dtype=torch.bfloat16)
-        for index in range(layer_count)
-        for name, shape in LAYER_SHAPES.items()
-    }
+def generate_tensors(layer_count: int, divisor: int) -> Tensors:
+    def generate_layer(index: int) -> Tensors:
+        generator = torch.Generator()
+        generator.seed()
+        return {
+            f"layers.{index}.{name}": torch.randn([size // divisor for size in shape], generator=generator).bfloat16()
+            for name, shape in LAYER_SHAPES.items()
+        }
+
+    with ThreadPoolExecutor() as executor:
+        layers = executor.map(generate_layer, range(layer_count))
+        return {name: tensor for layer in layers for name, tensor in layer.items()}
 
 
 def time_sequential_read(directory: Path) -> float:
@@ -67,39 +75,41 @@ def time_load(loader_name: str, directory: Path, model: Tensors, expected: Tenso
     return elapsed_seconds
 
 
-def run_round(system: SparseFs, model: Tensors, expected: Tensors, thread_counts: list[int]) -> str:
-    size = sum(tensor.nbytes for tensor in expected.values())
+def run_round(system: SparseFs, model: Tensors, expected: Tensors, thread_counts: list[int], samples: Samples) -> None:
     with system.open_mount() as mount:
         read_seconds = time_sequential_read(mount.path)
-    results = [f"read {size / MIB / read_seconds:.0f} MiB/s"]
+    samples["read GiB/s"].append(sum(tensor.nbytes for tensor in expected.values()) / GIB / read_seconds)
     for thread_count in thread_counts:
         torch.set_num_threads(thread_count)
         for name in LOADERS:
             with system.open_mount() as mount:
-                seconds = time_load(name, mount.path, model, expected)
-            results.append(f"{name}/{thread_count} {size / MIB / seconds:.0f} ({read_seconds / seconds:.2f}x)")
-    return ", ".join(results)
+                samples[f"{name}/{thread_count} x"].append(read_seconds / time_load(name, mount.path, model, expected))
 
 
 def main(argument_list: list[str]) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--binary", type=Path, default=Path("build/bin/sparsefs"), help="the sparsefs under test")
+    add_cluster_options(parser)
+    parser.add_argument("--baseline", type=Path, help="a sparsefs to alternate with")
     parser.add_argument("--layers", type=int, default=8, help="416 MiB each")
+    parser.add_argument("--divisor", type=int, choices=[1, 2, 4, 8], default=1, help="of each dimension of each tensor")
     parser.add_argument("--threads", type=int, nargs="+", default=[1, 16], help="PyTorch thread counts")
-    parser.add_argument("--rounds", type=int, default=3, help="each runs without and with the remote profile")
-    parser.add_argument("--data-directory", type=Path, default=Path("/var/tmp"), help="needs 4 times the model's size")
+    parser.add_argument("--local", action="store_true", help="leave out the remote profile")
     arguments = parser.parse_args(argument_list)
-    expected = generate_tensors(arguments.layers)
+    expected = generate_tensors(arguments.layers, arguments.divisor)
     model = {name: torch.zeros_like(tensor) for name, tensor in expected.items()}
+    samples: dict[str, Samples] = defaultdict(lambda: defaultdict(list))
     with contextlib.ExitStack() as cleanups:
-        directory = Path(cleanups.enter_context(tempfile.TemporaryDirectory(dir=arguments.data_directory.absolute())))
-        system = SparseFs(directory, cleanups, arguments.binary.absolute(), 6, [])
-        with system.open_mount() as mount:
-            safetensors.torch.save_file(expected, mount.path / "model.safetensors")
-            torch.save(expected, mount.path / "model.pt")
-        with system.open_mount() as mount:
-            time_sequential_read(mount.path)  # The first read after the save is slow, and would inflate the ratios.
-        for _ in range(arguments.rounds):
-            print("local: ", run_round(system, model, expected, arguments.threads), flush=True)
-            with system.inject_faults(*REMOTE_PROFILE):
-                print("remote:", run_round(system, model, expected, arguments.threads), flush=True)
+        systems = {}
+        for label in ["baseline", "binary"] if arguments.baseline else ["binary"]:
+            systems[label] = system = start_session(arguments, getattr(arguments, label), cleanups)[0]
+            with system.open_mount() as mount:
+                safetensors.torch.save_file(expected, mount.path / "model.safetensors")
+                torch.save(expected, mount.path / "model.pt")
+            with system.open_mount() as mount:
+                for name in LOADERS:  # The first read of a file costs the store nodes more than later ones.
+                    time_load(name, mount.path, model, expected)
+            if not arguments.local:
+                cleanups.enter_context(system.inject_faults(*REMOTE_PROFILE))
+        for label in list(systems) * arguments.rounds:
+            run_round(systems[label], model, expected, arguments.threads, samples[label])
+    print_samples(samples)

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/range_map.h"
+#include "base/result.h"
+
+namespace sparsefs::cache {
+
+// Where the members of a checkpoint start: the tensors of a safetensors file, or the entries of a ZIP archive such as
+// torch.save writes. Loaders visit each start in turn before they read any member, which costs a round trip each unless
+// the starts are fetched ahead (journal/model-loading.md). It is only a hint for read-ahead. Not thread-safe.
+class MemberIndex {
+ public:
+  // Returns all of a range that lies inside the file.
+  using ReadFunction = std::function<Result<Buffer>(ByteRange)>;
+
+  static constexpr uint64_t kMaxDirectorySize = 4 * kMiB;
+  static constexpr size_t kPrefetchedMemberCount = 64;
+
+  // The result is empty for another format, and for a header or central directory above kMaxDirectorySize.
+  static Result<MemberIndex> load(uint64_t file_size, const ReadFunction& read);
+
+  const std::vector<uint64_t>& get_offsets() const { return offsets_; }
+  // If the two requests visit consecutive members, returns what the visits to the next ones will ask for, once each.
+  std::vector<ByteRange> predict_requests(ByteRange previous_request, ByteRange request, bool is_mapped);
+
+ private:
+  size_t count_members_before(uint64_t offset) const;
+
+  std::vector<uint64_t> offsets_;  // Sorted, distinct, and below the size of the file.
+  size_t predicted_count_ = 0;
+};
+
+}  // namespace sparsefs::cache
