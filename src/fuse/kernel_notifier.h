@@ -35,6 +35,14 @@ class KernelNotifier final : public vfs::KernelCache {
   void enable_direct_mappings() { supports_direct_mappings_ = true; }
   void enable_parallel_writes() { supports_parallel_writes_ = true; }
 
+  Status store_pages(vfs::KernelInodeId id, uint64_t offset, const Buffer& bytes) override {
+    // NOLINTNEXTLINE(bugprone-invalid-enum-default-initialization): a memory buffer has no fuse_buf_flags.
+    fuse_bufvec buffers{.count = 1, .buf = {{.size = bytes.size(), .mem = bytes.data()}}};
+    const int result =
+        fuse_lowlevel_notify_store(session_, id, static_cast<off_t>(offset), &buffers, FUSE_BUF_NO_SPLICE);
+    if (result == 0) return {};
+    return make_error(ErrorCode::kIo, "FUSE_NOTIFY_STORE failed with error number {}", -result);
+  }
   bool supports_direct_mappings() const override { return supports_direct_mappings_; }
   bool supports_parallel_writes() const override { return supports_parallel_writes_; }
   bool is_background_queue_congested() const override { return 2 * background_count_.Value() >= kMaxBackgroundCount; }

@@ -99,7 +99,8 @@ Status run_mount(const MountOptions& options, const MountServices& services, con
                               .shutdown_timeout = options.shutdown_timeout,
                               .is_read_only = options.read_only,
                               .direct_read_min_size = options.direct_read_min_size,
-                              .direct_read_all_files = options.direct_read_all_files},
+                              .direct_read_all_files = options.direct_read_all_files,
+                              .prefill = {.thread_count = options.prefill_thread_count}},
                              filesystem_services, root);
   Server server{filesystem, barrier, notifier};
   return serve_requests(server, options, mountpoint, on_ready, stop_token);

@@ -36,9 +36,12 @@ DataPath::DataPath(const Environment& environment, InodeTable& inodes, Attribute
       inodes_(inodes),
       attributes_(attributes),
       committer_(committer),
-      handle_modes_(environment, inodes) {}
+      handle_modes_(environment, inodes),
+      prefiller_(environment.options.prefill, kernel_cache_) {}
 
 Status DataPath::add_handle(const FileHandlePointer& handle, bool holds_directory_lock, const Caller& caller) {
+  if (is_open_for_writing(handle->get_open_flags()))
+    TRY(convert_io_result(prefiller_.add_writer(*handle, caller.stop_token)));
   // Its generation may have had no handle, and then no invalidation, during some changes.
   if (handle->has_retired_generation()) kernel_cache_.invalidate_retired_pages(*handle->get_node(), kWholeFile);
   handle_modes_.record_file_size(*handle, handle->get_file()->get_state().size);
@@ -50,6 +53,7 @@ Status DataPath::add_handle(const FileHandlePointer& handle, bool holds_director
 }
 
 void DataPath::remove_handle(const FileHandle& handle) {
+  prefiller_.remove_handle(handle);
   handle_modes_.remove_handle(handle);
   mappable_files_.remove_handle(handle);
   handle.get_node()->get_partial_writes().remove_handle(handle);
@@ -62,7 +66,8 @@ Result<Buffer> DataPath::read_range(FileHandle& handle, ByteRange range, IoPath 
   if (path != IoPath::kDirect) {
     handle.get_node()->begin_page_read();
     record_page_read(handle, range, caller);
-    Result<Buffer> bytes = handle.get_file()->read(range, caller.stop_token);
+    const std::optional<Buffer> marker = prefiller_.record_page_read(handle, range);
+    Result<Buffer> bytes = marker ? *marker : handle.get_file()->read(range, caller.stop_token);
     handle.get_node()->end_page_read();
     return convert_io_result(std::move(bytes));
   }
@@ -199,7 +204,7 @@ void DataPath::announce_read_call(FileHandle& handle, ByteRange request, IoPath 
   const auto file = handle.get_file();
   if (file->is_read_ahead(request)) return;
   const auto call = processes_.find_read_call_range(caller.thread_id);
-  if (!call && path == IoPath::kPageCache) file->mark_mapped();
+  if (!call && path == IoPath::kPageCache) handle.mark_mapped();
   if (call && call->offset < request.end() && call->end() > request.end()) {
     file->announce_read({request.offset, call->end() - request.offset});
   }
@@ -207,7 +212,7 @@ void DataPath::announce_read_call(FileHandle& handle, ByteRange request, IoPath 
 
 void DataPath::record_page_read(FileHandle& handle, ByteRange range, const Caller& caller) {
   if (handle.try_mark_first_page_read() && !processes_.find_read_call_range(caller.thread_id)) {
-    handle.get_file()->mark_mapped();
+    handle.mark_mapped();
   }
   // The pages of a retired generation are never written back.
   if (handle.has_retired_generation()) return;

@@ -4,6 +4,7 @@
 #include "vfs/file_committer.h"
 #include "vfs/handle_mode_policy.h"
 #include "vfs/mappable_file_table.h"
+#include "vfs/page_prefiller.h"
 #include "vfs/torn_write_detector.h"
 
 namespace sparsefs::vfs {
@@ -36,6 +37,7 @@ class DataPath {
            FileCommitter& committer);
 
   HandleModePolicy& get_handle_modes() { return handle_modes_; }
+  PagePrefiller& get_prefiller() { return prefiller_; }
   // Must precede the reply to the open. With `holds_directory_lock`, as in CREATE, it fails with kStale where it would
   // wait for a barrier. remove_handle() must follow, also if it fails.
   Status add_handle(const FileHandlePointer& handle, bool holds_directory_lock, const Caller& caller);
@@ -89,6 +91,7 @@ class DataPath {
   AttributeOperations& attributes_;
   FileCommitter& committer_;
   HandleModePolicy handle_modes_;
+  PagePrefiller prefiller_;
   MappableFileTable mappable_files_;
   TornWriteDetector torn_writes_{processes_};
 };

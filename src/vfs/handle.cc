@@ -37,6 +37,11 @@ void FileHandle::mark_accessed() {
   has_accessed_ = true;
 }
 
+void FileHandle::mark_mapped() {
+  is_mapped_ = true;
+  get_file()->mark_mapped();
+}
+
 Status FileHandle::check_usable() const {
   if (!is_revoked_) return {};
   return make_error(ErrorCode::kIo, "the descriptor was shared with a writer whose unsynced changes were discarded");

@@ -19,6 +19,9 @@ class KernelCache {
   void invalidate_pages(KernelInode& node, ByteRange range);
   // The same for the retired cache generations alone. The kernel applies no change to those, so this must follow each.
   void invalidate_retired_pages(KernelInode& node, ByteRange range);
+  // Overwrites or adds whole pages, and extends the kernel's size to them. `id` includes a cache generation. It waits
+  // for reads of those pages, so the caller must hold no lock.
+  virtual Status store_pages(KernelInodeId id, uint64_t offset, const Buffer& bytes) = 0;
 
   // From Linux 6.6 on, a direct handle can have shared mappings, and a direct read first writes back dirty pages.
   virtual bool supports_direct_mappings() const = 0;

@@ -1,0 +1,50 @@
+"""The mount fills the page cache ahead of a scan, and never leaves a page with old bytes."""
+
+import mmap
+import os
+
+import pytest
+
+from harness.cluster import wait_until
+from support.file_model import MIB, Mapping, assert_same_bytes
+
+FILE_SIZE = 64 * MIB + 12345
+SCAN_LENGTH = 34 * MIB
+
+
+@pytest.mark.parametrize("change", ["pwrite", "store", "truncate", "remote commit"])
+def test_reader_sees_a_change_to_prefilled_pages(testbed, change):
+    reader, _ = testbed.open_base_file(os.O_RDONLY, size=FILE_SIZE)
+    expected = reader.expected
+    reader.assert_range(0, SCAN_LENGTH)
+    wait_until(lambda: testbed.local.get_counter("page_prefill_bytes") > 0, "the first prefilled pages")
+    offsets = range(SCAN_LENGTH, FILE_SIZE, MIB)
+    if change == "truncate":
+        for size in (SCAN_LENGTH + 1, FILE_SIZE):
+            os.truncate(reader.path, size)
+        expected[SCAN_LENGTH + 1 :] = bytes(FILE_SIZE - SCAN_LENGTH - 1)
+    elif change == "store":
+        with Mapping(testbed.open_file(reader.path).descriptor, FILE_SIZE) as mapping:
+            for offset in offsets:
+                mapping.store_random(expected, offset, 5000)
+    else:
+        writer = testbed.open_file(
+            (testbed.local if change == "pwrite" else testbed.remote) / "model", expected=expected
+        )
+        for offset in offsets:
+            writer.write_random(offset, 5000)
+        writer.close()
+    if change == "remote commit":
+        reader.close()
+        reader = testbed.open_file(reader.path, os.O_RDONLY, expected)
+    reader.assert_contents()
+
+
+def test_prefilled_mapping_has_every_byte_and_downloads_it_once(testbed):
+    reader, base = testbed.open_base_file(os.O_RDONLY, size=FILE_SIZE)
+    with Mapping(reader.descriptor, FILE_SIZE, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
+        for offset in range(0, FILE_SIZE, MIB):
+            if offset == SCAN_LENGTH:
+                wait_until(lambda: testbed.local.get_counter("page_prefill_bytes") > 16 * MIB, "the prefill")
+            assert_same_bytes(mapping.load(offset, min(MIB, FILE_SIZE - offset)), base[offset : offset + MIB])
+    assert testbed.local.get_fetched_bytes() < 1.2 * FILE_SIZE
