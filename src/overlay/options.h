@@ -30,6 +30,7 @@ struct OverlayOptions {
   size_t max_uploaded_range_count = 400000;
   // They are also folded once this many uploaded bytes, and half as many as are still in use, have been overwritten.
   uint64_t min_garbage_bytes = 32 * kMiB;
+  Duration slow_flush_threshold = std::chrono::seconds(5);
 };
 
 struct OverlayServices {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "overlay/layer_stack.h"
+#include "store/put_trace.h"
 
 namespace sparsefs::overlay {
 
@@ -44,6 +45,7 @@ struct WriteState {
   bool refuses_changes = false;    // The last cut has been taken.
   bool is_fold_scheduled = false;  // Keeps a second task out of the pool's queue.
 
+  store::PutTrace put_trace;  // Since the last flush.
   SteadyClock::time_point last_progress_time;
   std::optional<Error> last_background_error;
   std::optional<Error> permanent_error;

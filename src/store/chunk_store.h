@@ -36,6 +36,8 @@ class ChunkStore {
   // For a chunk of 1 to kMaxChunkSize bytes. Does no I/O. The default joins and hashes `data`; a store may instead
   // encode it in the same pass, and send it from its parts.
   virtual std::unique_ptr<PreparedChunk> prepare_chunk(const BufferList& data);
+  // True while a new put would only wait behind others that have not started. Does not block.
+  virtual bool has_put_backlog() const { return false; }
 
   // Returns align_to_blocks(range, chunk.length). Fails with kNotFound or kCorrupt only if every place that could
   // hold the chunk has answered.

@@ -23,6 +23,7 @@ class ReclaimingStore final : public ChunkStore {
   bool is_stored(const format::ChunkRef& chunk, const CallContext& context) override {
     return store_.is_stored(chunk, context);
   }
+  bool has_put_backlog() const override { return store_.has_put_backlog(); }
   Result<StoreUsage> get_usage(const CallContext& context) override { return store_.get_usage(context); }
 
  private:

@@ -37,11 +37,12 @@ void TransferWindow::release(uint64_t size, SteadyClock::duration latency, Stead
 void TransferWindow::admit_waiters() {
   while (!waiters_.empty()) {
     Waiter& waiter = *waiters_.begin()->second;
-    if (!policy_.try_start_transfer(waiter.size)) return;
+    if (!policy_.try_start_transfer(waiter.size)) break;
     waiters_.erase(waiters_.begin());
     waiter.is_admitted = true;
     waiter.admitted.notify_one();
   }
+  has_backlog_ = waiters_.size() > 1;
 }
 
 }  // namespace sparsefs::store

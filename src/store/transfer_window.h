@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 
 #include "base/call_context.h"
@@ -18,6 +19,8 @@ class TransferWindow {
   bool acquire(uint64_t size, const CallContext& context) EXCLUDES(mutex_);
   // `latency` is zero for a transfer that failed.
   void release(uint64_t size, SteadyClock::duration latency, SteadyClock::duration target_latency) EXCLUDES(mutex_);
+  // Whether more transfers wait than are needed to keep the window full.
+  bool has_backlog() const { return has_backlog_; }
 
  private:
   struct Waiter {
@@ -29,6 +32,7 @@ class TransferWindow {
   void admit_waiters() REQUIRES(mutex_);
 
   prometheus::Gauge& limit_gauge_;
+  std::atomic<bool> has_backlog_ = false;
   Mutex mutex_;
   std::multimap<Priority, Waiter*> waiters_ GUARDED_BY(mutex_);
   WindowPolicy policy_ GUARDED_BY(mutex_);

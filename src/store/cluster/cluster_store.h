@@ -25,6 +25,7 @@ class ClusterStore final : public StoreBackend {
   Result<format::VerifiedBlocks> get(const format::ChunkRef& chunk, ByteRange range,
                                      const CallContext& context) override;
   bool is_stored(const format::ChunkRef& chunk, const CallContext& context) override;
+  bool has_put_backlog() const override { return put_window_.has_backlog(); }
   Result<StoreUsage> get_usage(const CallContext& context) override;
   Result<SweepResult> sweep(const SweepRequest& request, const CallContext& context) override;
   Result<ChunkHealth> verify(const format::ChunkRef& chunk, const CallContext& context) override;

@@ -62,6 +62,7 @@ class S3Store : public StoreBackend {
   }
 
   // A bucket has no capacity.
+  bool has_put_backlog() const override { return put_window_.has_backlog(); }
   Result<StoreUsage> get_usage(const CallContext&) override { return StoreUsage{kNominalCapacity, kNominalCapacity}; }
 
   Result<SweepResult> sweep(const SweepRequest& request, const CallContext& context) override {

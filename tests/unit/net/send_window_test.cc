@@ -98,7 +98,7 @@ TEST_F(SendWindowTest, GrantsAcknowledgedBytesToTheEarliestUpload) {
   EXPECT_TRUE(window_.poll_sockets());
   EXPECT_EQ(earlier.granted_bytes, 0);
 
-  running.socket.queued_bytes -= kGrantSize;
+  running.socket.queued_bytes -= kGrantSize / 2;
   EXPECT_TRUE(window_.poll_sockets());
   EXPECT_EQ(earlier.granted_bytes, kGrantSize);
   EXPECT_EQ(later.granted_bytes, 0);
