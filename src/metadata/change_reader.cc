@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "etcd/compaction_hold.h"
 #include "etcd/request_timeout.h"
 #include "metadata/keys.h"
 #include "metadata/records.h"
@@ -50,7 +51,11 @@ Result<std::vector<FileChange>> ChangeReader::read_changes(const CallContext& co
     }
     return {};
   };
-  TRY(etcd_.scan(std::string(keys::kChanges), 0, add_marker, timeout.make_context()));
+  TRY(etcd::retry_with_compaction_hold(etcd_, context, [&](const CallContext& attempt) {
+    changed_ids.clear();
+    returned_markers.clear();
+    return etcd_.scan(std::string(keys::kChanges), 0, add_marker, attempt);
+  }));
 
   // If a file has changed again, the other markers of its batch wait for the next call.
   for (const auto markers : returned_markers | std::views::chunk(etcd::kMaxOperationCount)) {

@@ -113,7 +113,8 @@ class GcCommand : public Command {
     const auto catalog =
         TRY(store::open_backup_catalog(config.store, *connection.http, etcd, contexts.make_request_context()));
     maintenance::BackupManager backups(etcd, *connection.store, *catalog, contexts);
-    TRY(backups.list_backups());  // A pending import would keep all older garbage.
+    // A pending import keeps all older garbage. The newer garbage is collected before its failure is reported.
+    const auto imported_backups = backups.list_backups();
     const std::optional<metadata::RetentionPolicy> retention =
         keep_count_ ? metadata::RetentionPolicy{*keep_count_}
                     : TRY(metadata::resolve_retention(etcd, options.keep_revisions, contexts.make_request_context()));
@@ -129,6 +130,7 @@ class GcCommand : public Command {
               line.update(std::format("Marked {}{}", format_byte_size(marked_bytes), is_sweeping ? "; sweeping" : ""));
             }};
     result.report = TRY(maintenance::collect_garbage(etcd, *connection.store, collection, contexts));
+    TRY(imported_backups);
     if (const auto ids = result.report.trimmed.files | std::views::keys; !ids.empty()) {
       result.paths = TRY(metadata::find_inode_paths(etcd, {ids.begin(), ids.end()}, contexts.make_request_context()));
     }

@@ -116,7 +116,7 @@ def test_store_node_is_reactivated_changes_its_address_and_is_replaced_in_anothe
     cluster.add_node("store", {"store_node.rack": "new"})
     wait_for_success(cluster, "status")
     nodes = json.loads(cluster.run_with_config("status", "--json", check=False).stdout)["store"]
-    assert (nodes[0]["address"], nodes[0]["state"]) == (address, "active")
+    assert ("store-0", address, "active") in [(node["name"], node["address"], node["state"]) for node in nodes]
     cluster.kill("store-2")
     cluster.kill("store-3")
     assert_committed(cluster, "model", contents)
