@@ -9,6 +9,7 @@ import sys
 MODULES = {
     "suite": "run_suite",
     "cycle": "time_cycle",
+    "compression": "time_compression",
     "s3": "run_s3",
     "aging": "aging",
     "idle": "idle_cluster",

@@ -24,6 +24,8 @@ from harness.minio_server import install_test_credentials
 from harness.processes import run_command
 
 DATA_KINDS = ("random", "bf16")
+# The data kind and the value of mount.compression.
+VARIANTS = (("random", "false"), ("random", "true"), ("bf16", "true"))
 SCHEMES = {"4+2": (4, 2), "12+3": (12, 3), "S3": None}
 DELTA_COUNT = 100
 MAX_DELTA_SIZE = 16 * MIB
@@ -47,7 +49,7 @@ def measure_sent_ratio(cluster: Cluster, name: str, source: memoryview) -> float
     return float(cluster.get_stats()["store_sent_bytes"] - initial_bytes) / sum(map(len, deltas.values()))
 
 
-def print_sent_ratios(arguments: argparse.Namespace, binary: Path) -> None:
+def print_sent_ratios(arguments: argparse.Namespace) -> None:
     install_test_credentials()
     sources = {"random": os.urandom(4 * MAX_DELTA_SIZE)} | {path.name: path.read_bytes() for path in arguments.files}
     for label, scheme in SCHEMES.items():
@@ -58,12 +60,12 @@ def print_sent_ratios(arguments: argparse.Namespace, binary: Path) -> None:
                 stores=sum(scheme or ()),
                 meta=1,
                 config={**config, "cache.size": "256MiB"},
-                binary=binary,
+                binary=arguments.binary,
                 backend="nodes" if scheme else "s3",
             )
             cleanups.enter_context(cluster)
             ratios = {name: measure_sent_ratio(cluster, name, memoryview(data)) for name, data in sources.items()}
-        print(f"{binary} {label}:", ", ".join(f"{name} {ratio:.3f}" for name, ratio in ratios.items()), flush=True)
+        print(f"{label}:", ", ".join(f"{name} {ratio:.3f}" for name, ratio in ratios.items()), flush=True)
 
 
 def time_page_reads(path: Path, offsets: list[int]) -> float:
@@ -77,13 +79,13 @@ def time_page_reads(path: Path, offsets: list[int]) -> float:
     return statistics.median(samples)
 
 
-def measure_speeds(arguments: argparse.Namespace, binary: Path, source: Path) -> dict[str, float]:
+def measure_speeds(arguments: argparse.Namespace, source: Path, setting: str) -> dict[str, float]:
     """`source` is a file of `sparsefs bench` that is named after its data kind."""
     size, figures = source.stat().st_size, {}
     with contextlib.ExitStack() as cleanups:
         directory = create_temporary_directory(arguments.data_directory, cleanups)
         tmpfs_directory = create_temporary_directory(arguments.tmpfs_directory, cleanups)
-        system = SparseFs(directory, cleanups, binary, 6, ["maintenance.interval=1h"])
+        system = SparseFs(directory, cleanups, arguments.binary, 6, ["maintenance.interval=1h", setting])
         system.move_stores(tmpfs_directory)
         session = Session(system, BINARY, Sizes(1), timeout=300)
         cycle_arguments = [*FILE_ARGUMENTS, f"--count={arguments.count}", f"--data={source.name}"]
@@ -110,19 +112,18 @@ def measure_speeds(arguments: argparse.Namespace, binary: Path, source: Path) ->
     return figures
 
 
-def print_speeds(arguments: argparse.Namespace, binaries: list[Path]) -> None:
-    columns = [(binary, kind) for binary in binaries for kind in DATA_KINDS]
-    samples: defaultdict[str, list[list[float]]] = defaultdict(lambda: [[] for _ in columns])
+def print_speeds(arguments: argparse.Namespace) -> None:
+    samples: defaultdict[str, list[list[float]]] = defaultdict(lambda: [[] for _ in VARIANTS])
     with contextlib.ExitStack() as cleanups:
         directory = create_temporary_directory(arguments.tmpfs_directory, cleanups)
         for kind in DATA_KINDS:
             file_arguments = [f"--file={kind}", f"--data={kind}", f"--size={arguments.size}"]
             run_command(BINARY, "bench", directory, "--workload=publish", *file_arguments)
         for _ in range(arguments.rounds):
-            for index, (binary, kind) in enumerate(columns):
-                for name, figure in measure_speeds(arguments, binary, directory / kind).items():
+            for index, (kind, value) in enumerate(VARIANTS):
+                for name, figure in measure_speeds(arguments, directory / kind, f"mount.compression={value}").items():
                     samples[name][index].append(figure)
-    print("median (range):", " | ".join(f"{binary} {kind}" for binary, kind in columns))
+    print("median (range):", " | ".join(f"{kind}, compression={value}" for kind, value in VARIANTS))
     for name, row in samples.items():
         print(f"{name}:", " | ".join(map(format_samples, row)))
 
@@ -131,7 +132,7 @@ def main(argument_list: list[str]) -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     add_option = parser.add_argument
     add_option("files", nargs="*", type=Path, metavar="FILE", help="at least 16 MiB; it is read into memory")
-    add_option("--binary", type=Path, action="append", help="the sparsefs under test; repeat it to alternate several")
+    add_option("--binary", type=Path, default=BINARY, help="the sparsefs under test")
     add_option("--count", type=int, default=1000, help="deltas per cycle; 1000 are 8.3 GiB")
     add_option("--size", default="3GiB", help="of the file that is copied and read")
     add_option("--rounds", type=int, default=3, help="new clusters for each binary and data kind")
@@ -140,10 +141,9 @@ def main(argument_list: list[str]) -> int:
     arguments = parser.parse_args(argument_list)
     if any(not path.is_file() or path.stat().st_size < MAX_DELTA_SIZE for path in arguments.files):
         parser.error("each FILE must have at least 16 MiB")
-    binaries = [binary.absolute() for binary in arguments.binary or [BINARY]]
+    arguments.binary = arguments.binary.absolute()
     if arguments.files:
-        for binary in binaries:
-            print_sent_ratios(arguments, binary)
+        print_sent_ratios(arguments)
     else:
-        print_speeds(arguments, binaries)
+        print_speeds(arguments)
     return 0
