@@ -1,13 +1,17 @@
 """Self-identifying file data, and its run-length representation.
 
 A file is an array of 8-byte cells. A write fills each of its cells with its unique stamp and the cell's own index, so
-any data read back names the write that produced it and the offset it was written to. All offsets and sizes in the
-checker are in cells.
+any data read back names the write that produced it and the offset it was written to. The stamp selects one of three
+codes for the index, so that writes differ in how they compress. A cell is that code XOR the stamp, and then the code.
+All offsets and sizes in the checker are in cells.
 """
 
 import bisect
+import random
 from array import array
 from collections.abc import Iterable, Iterator
+
+from harness.sample_data import HIGH_BYTE_TABLE
 
 CELL_BYTES = 8
 CELLS_PER_MIB = 2**20 // CELL_BYTES
@@ -15,18 +19,41 @@ MAX_FILE_CELLS = 10 * CELLS_PER_MIB
 ZERO_STAMP = 0
 GARBAGE_STAMP = -1  # Bytes that no write produced at this offset.
 
-_TEMPLATE = array("I", bytes(MAX_FILE_CELLS * CELL_BYTES))
-_TEMPLATE[1::2] = array("I", range(1, MAX_FILE_CELLS + 1))
-
 Extent = tuple[int, int, int]  # start, end, stamp
+
+
+def _xor_bytes(left: bytes | array, right: bytes | array) -> bytes:
+    return (int.from_bytes(left) ^ int.from_bytes(right)).to_bytes(memoryview(left).nbytes)
+
+
+def _build_index_codes() -> list[bytes]:
+    """Returns tables of a distinct 4-byte code for each cell: counters, incompressible words and fp32 weights."""
+    generator = random.Random(0)
+    counters = array("I", range(1, MAX_FILE_CELLS + 1)).tobytes()
+    words = bytearray(counters)
+    for plane in (1, 2):
+        words[plane::4] = _xor_bytes(counters[plane::4], counters[::4].translate(generator.randbytes(256)))
+    words[3::4] = generator.randbytes(MAX_FILE_CELLS)
+    weights = words.copy()
+    weights[3::4] = words[3::4].translate(HIGH_BYTE_TABLE)
+    return [counters, bytes(words), bytes(weights)]
+
+
+_INDEX_CODES = _build_index_codes()
 
 
 def encode_cells(start: int, end: int, stamp: int) -> bytes:
     if stamp == ZERO_STAMP:
         return bytes((end - start) * CELL_BYTES)
-    words = _TEMPLATE[2 * start : 2 * end]
-    words[0::2] = array("I", [stamp]) * (len(words) // 2)
+    codes = _INDEX_CODES[stamp % len(_INDEX_CODES)][4 * start : 4 * end]
+    words = array("I", bytes(2 * len(codes)))
+    words[0::2] = array("I", _xor_bytes(codes, array("I", [stamp]) * (len(codes) // 4)))
+    words[1::2] = array("I", codes)
     return words.tobytes()
+
+
+def decode_first_stamp(data: bytes) -> int:
+    return int.from_bytes(data[:4], "little") ^ int.from_bytes(data[4:CELL_BYTES], "little")
 
 
 def _find_run_end(stamp_bytes: bytes, index: int) -> int:
@@ -45,8 +72,9 @@ def _find_run_end(stamp_bytes: bytes, index: int) -> int:
 def decode_cells(data: bytes, start: int) -> list[Extent]:
     """Returns the extents of `data`, which was read at cell `start`. Every byte is verified."""
     cell_count = len(data) // CELL_BYTES
-    stamps = array("I", data[: cell_count * CELL_BYTES])[0::2]
-    stamp_bytes = stamps.tobytes()
+    words = array("I", data[: cell_count * CELL_BYTES])
+    stamp_bytes = _xor_bytes(words[0::2], words[1::2])
+    stamps = array("I", stamp_bytes)
     extents: list[Extent] = []
     index = 0
     while index < cell_count:

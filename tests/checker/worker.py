@@ -17,7 +17,7 @@ import zlib
 from collections.abc import Callable, Iterator
 
 from checker import layout
-from checker.content import CELL_BYTES, CELLS_PER_MIB, MAX_FILE_CELLS, decode_cells, encode_cells
+from checker.content import CELL_BYTES, CELLS_PER_MIB, MAX_FILE_CELLS, decode_cells, decode_first_stamp, encode_cells
 from checker.host import Host, run_concurrently
 from checker.records import get_time
 from checker.system_calls import copy_range
@@ -339,7 +339,7 @@ def poll_published_file(host: Host) -> None:
         with contextlib.suppress(OSError), host.open_directory() as directory:
             with host.recorder.record_call("read_published") as result:
                 data = layout.read_file(layout.PUBLISHED_NAME, directory)
-                result.update(stamp=int.from_bytes(data[:4], "little"), checksum=zlib.crc32(data))
+                result.update(stamp=decode_first_stamp(data), checksum=zlib.crc32(data))
 
 
 def run_worker(host: Host, seed: str) -> None:

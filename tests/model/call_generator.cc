@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include "support/sample_bytes.h"
+
 namespace sparsefs::model {
 namespace {
 
@@ -109,8 +111,12 @@ ByteRange CallGenerator::draw_range(uint64_t offset_limit) {
 }
 
 Bytes CallGenerator::draw_bytes(uint64_t length) {
-  Bytes bytes(length, '\0');
-  for (char& byte : bytes) byte = static_cast<char>(random_.draw_between(1, 255));
+  // Short writes are never compressed, and only random bytes tell them apart.
+  const uint64_t seed = random_.draw_below(UINT64_MAX);
+  const Buffer samples =
+      length < kKiB ? make_sample_bytes(SampleKind::kRandom, length, seed) : make_mixed_bytes(length, 2 * length, seed);
+  Bytes bytes(as_string_view(samples.span()));
+  std::ranges::replace(bytes, '\0', '\1');
   return bytes;
 }
 

@@ -8,6 +8,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include "base/metrics.h"
 #include "base/mutex.h"
 #include "base/thread_pool.h"
 #include "model/scenario.h"
@@ -56,8 +57,9 @@ TEST(ModelTest, EveryScenarioKeepsThePromises) {
   };
   const Status status = ThreadPool("model", thread_count).run_parallel(run_count, thread_count, run_seed);
   ASSERT_TRUE(status) << status.error().message;
-  std::cout << std::format("{} scenarios, {} steps, {} commits, {} drafts\n", run_count, total.step_count,
-                           total.commit_count, total.draft_count);
+  std::cout << std::format("{} scenarios, {} steps, {} commits, {} drafts, {} bytes saved by compression\n", run_count,
+                           total.step_count, total.commit_count, total.draft_count,
+                           collect_metric_totals()["compression_saved_bytes"]);
 }
 
 }  // namespace

@@ -3,10 +3,12 @@
 namespace sparsefs::model {
 
 ScenarioSettings draw_settings(RandomSource& random) {
+  // Only the largest unit fills the staging area, whose least size is one segment, and gives a chunk several blocks.
+  // Chunks of the smallest are too short to be compressed.
+  const uint64_t unit_size = random.draw_percent(5) ? 16 * kKiB : random.draw_element(std::array{1U, 1U, 1U, 255U});
   ScenarioSettings settings{.host_count = random.draw_between(2, 3),
                             .file_count = random.draw_between(1, 2),
-                            // Only the large unit fills the staging area, whose least size is one segment.
-                            .unit_size = random.draw_percent(5) ? 16 * kKiB : 1,
+                            .unit_size = unit_size,
                             .append_percent = random.draw_element(std::array{10U, 20U, 75U})};
   HostSettings& host = settings.host;
   host.has_faults = random.draw_percent(60);
@@ -37,6 +39,7 @@ ScenarioSettings draw_settings(RandomSource& random) {
                           .max_uploaded_range_count = random.draw_between(2, 12),
                           .min_garbage_bytes = random.draw_between(1, 60) * settings.unit_size};
   host.overlay_options.staging_memory_size = random.draw_below(2) * kMiB;
+  host.overlay_options.compression = random.draw_percent(90);
   host.tree_options = {.cache_size = random.draw_percent(50) ? 1 : kMiB, .max_node_entries = random.draw_between(4, 8)};
   if (host.has_faults) {
     settings.faults = {random.draw_element(std::array{0U, 0U, 1U, 5U}),

@@ -34,15 +34,16 @@ def flip_byte(path, offset):
         os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
 
 
-def merge_fleet_records(records, directory):
+def merge_fleet_records(records, directory, *arguments):
     path = directory / "records.jsonl"
     path.write_text("".join(json.dumps(record) + "\n" for record in records))
-    result = subprocess.run([sys.executable, "-m", "bench", "merge-fleet", path], capture_output=True, cwd=REPOSITORY)
+    command = [sys.executable, "-m", "bench", "merge-fleet", path, *arguments]
+    result = subprocess.run(command, capture_output=True, cwd=REPOSITORY)
     return result.returncode, json.loads(result.stdout)
 
 
 @pytest.mark.parametrize("workload", ["cycle", "read-modify-write", "tiny", "commit", "publish", "rewrite"])
-@pytest.mark.parametrize("creation_arguments", [[], ["--sparse"]])
+@pytest.mark.parametrize("creation_arguments", [[], ["--sparse"], ["--data=bf16"]])
 def test_write_workload_verifies_and_removes_its_file(tmp_path, workload, creation_arguments):
     [report] = run_bench(tmp_path, tmp_path, f"--workload={workload}", *SMALL_CYCLES, *creation_arguments)
     assert report["verify"]["read_bytes"] == FILE_SIZE
@@ -56,15 +57,22 @@ def test_overlapping_deltas_give_the_same_file_with_any_thread_count(tmp_path):
     assert (tmp_path / "1").read_bytes() == (tmp_path / "32").read_bytes()
 
 
-def test_data_is_incompressible_and_not_repeated_by_a_second_run_with_the_same_seed(tmp_path):
+@pytest.mark.parametrize(("data_kind", "min_ratio"), [("random", 1), ("bf16", 0.75)])
+def test_data_is_not_repeated_in_a_file_or_by_a_second_run_with_the_same_seed(tmp_path, data_kind, min_ratio):
     payloads = []
     for _ in range(2):
-        run_bench(tmp_path, *SMALL_CYCLES, "--seed=7", "--file=f")
+        run_bench(tmp_path, *SMALL_CYCLES, "--seed=7", "--file=f", f"--data={data_kind}")
         payloads.append((tmp_path / "f").read_bytes()[MIB:])
     assert payloads[0] != payloads[1]
-    assert len(zlib.compress(payloads[1], 1)) >= len(payloads[1])
+    assert len(zlib.compress(payloads[1], 1)) >= min_ratio * len(payloads[1])
     blocks = [payloads[1][offset : offset + 64] for offset in range(0, len(payloads[1]), 64)]
     assert len(set(blocks)) == len(blocks)
+
+
+def test_file_of_both_data_kinds_verifies_without_an_argument(tmp_path):
+    for data_kind in ("random", "bf16", "random"):
+        run_bench(tmp_path, *SMALL_CYCLES, "--file=f", f"--data={data_kind}")
+    assert run_bench(tmp_path, "--file=f", "--workload=verify")[0]["data"] == "mixed"
 
 
 @pytest.mark.parametrize("offset", [MIB - 1, MIB, 9 * MIB + 5, FILE_SIZE - 1])
@@ -110,6 +118,7 @@ def test_foreign_file_is_left_unchanged(tmp_path, workload):
     ("argument", "message"),
     [
         ("--workload=none", "--workload none"),
+        ("--data=fp4", "--data fp4"),
         ("--threads=0", "--threads"),
         ("--size=1MiB", "--size"),
         ("--size=8MiB", "do not fit"),
@@ -138,7 +147,7 @@ def test_fleet_on_hot_files_verifies_and_a_lost_commit_is_reported(shared_direct
         with ThreadPoolExecutor() as executor:
             return [record for records in executor.map(run_host, range(2)) for record in records]
 
-    setup_records = run_on_all_hosts("fleet-setup", f"--size={FILE_SIZE}")
+    setup_records = run_on_all_hosts("fleet-setup", f"--size={FILE_SIZE}", "--data=bf16")
     cycles = run_on_all_hosts("fleet", "--max-delta=100KiB", "--count=8", "--cycles=24", f"--start-time={time.time()}")
     verifications = run_on_all_hosts("fleet-verify")
     exit_status, summary = merge_fleet_records(cycles + verifications, tmp_path)
@@ -148,6 +157,16 @@ def test_fleet_on_hot_files_verifies_and_a_lost_commit_is_reported(shared_direct
     stale_verifications = [record | {"digest": initial_digests[record["file"]]} for record in verifications]
     exit_status, summary = merge_fleet_records(cycles + stale_verifications, tmp_path)
     assert (exit_status, len(summary["violations"])) == (1, 3)
+
+
+def test_merge_divides_each_cycle_time_by_its_own_link_time(tmp_path):
+    cycle = {"workload": "fleet", "file": "f", "start_time": 0, "written_bytes": 10**9, "data": "bf16"}
+    records = [
+        cycle | {"host_index": index, "stored_bytes": stored_bytes, "elapsed_seconds": 3}
+        for index, stored_bytes in enumerate([10**8, 2 * 10**8, 0])
+    ]
+    _, summary = merge_fleet_records(records, tmp_path, "--link-mbit-s=1000", "--scheme=12+3")
+    assert summary["cycles"]["link_time_ratio"] == pytest.approx({"p50": 1.5, "p99": 3, "max": 3})
 
 
 def test_cycle_benchmark_reports_the_cpu_time_of_mount_and_nodes(tmp_path):

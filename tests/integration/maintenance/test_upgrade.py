@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import re
 import signal
 from concurrent.futures import ThreadPoolExecutor
@@ -11,6 +12,7 @@ from threading import Event
 import pytest
 
 from harness.cluster import BINARY, run_sparsefs, wait_until
+from harness.sample_data import generate_weights
 from support.cold_files import compute_digest
 from support.live_mounts import IsolatedCluster
 from support.maintenance_support import collect_garbage, replace_file, run_fsck
@@ -49,7 +51,7 @@ def commit_until_stopped(path, stop_event):
     """Returns the contents of each acknowledged commit."""
     revisions = []
     while not stop_event.wait(0.1):
-        revisions.append(os.urandom(20_000))
+        revisions.append(generate_weights(random.Random(), 150_000))
         with path.open("r+b", buffering=0) as file:
             file.write(revisions[-1])
     return revisions
@@ -84,13 +86,17 @@ def test_rolling_upgrade_loses_nothing_and_raises_the_version_last(old_cluster):
     for contents in (b"first", b"second"):
         replace_file(first / "replaced", contents)
     assert list_revisions(cluster, second / "replaced") == [b"second", b"first"]
+    assert sorted(list_revisions(cluster, second / "model")) == sorted(revisions)
 
     revisions += run_under_load(cluster, [0], lambda: cluster.restart("mount-1"))
     assert get_format(cluster) == {"version": 2, "outdated_processes": ["store node store-2"]}
+    assert [cluster.get_stats(mount).get("compression_saved_bytes", 0) for mount in (first, second)] == [0, 0]
 
     def finish_upgrade():
         cluster.restart("store-2")
         wait_until(lambda: get_format(cluster)["version"] == 3, "format version 3")
+        for mount in (first, second):
+            wait_until(lambda m=mount: cluster.get_stats(m).get("compression_saved_bytes"), "a compressed chunk")
 
     revisions += run_under_load(cluster, [0, 1], finish_upgrade)
     replace_file(second / "replaced", b"third")
@@ -116,7 +122,7 @@ def test_old_processes_refuse_an_upgraded_cluster(old_cluster):
         os.close(descriptor)
     assert REFUSAL in cluster.read_node_log("mount-1")
     assert (first / "model").read_bytes() == b"before"
-    contents = os.urandom(5 << 20)
+    contents = generate_weights(random.Random(1), 5 << 20)
     (first / "after").write_bytes(contents)
 
     for command in ("gc", "fsck"):
@@ -140,7 +146,7 @@ def test_old_mount_reads_what_a_new_one_stores_while_a_store_node_is_down():
         cluster.binary = BINARY
         cluster.restart("mount-0")
         cluster.kill("store-0")
-        contents = os.urandom(9 << 20)
+        contents = generate_weights(random.Random(2), 9 << 20)
         (cluster.mounts[0] / "model").write_bytes(contents)
         cluster.kill("store-1")
         assert compute_digest((cluster.mounts[1] / "model").read_bytes()) == compute_digest(contents)
