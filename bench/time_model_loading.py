@@ -39,12 +39,18 @@ LOADERS: dict[str, Callable[[Path], Tensors]] = {
 }
 
 
-def generate_tensors(layer_count: int, divisor: int) -> Tensors:
+def generate_tensor(shape: list[int], data_kind: str, generator: torch.Generator) -> torch.Tensor:
+    if data_kind == "bf16":
+        return torch.randn(shape, generator=generator).bfloat16()
+    return torch.randint(-(1 << 15), 1 << 15, shape, generator=generator, dtype=torch.int16)
+
+
+def generate_tensors(layer_count: int, divisor: int, data_kind: str) -> Tensors:
     def generate_layer(index: int) -> Tensors:
         generator = torch.Generator()
         generator.seed()
         return {
-            f"layers.{index}.{name}": torch.randn([size // divisor for size in shape], generator=generator).bfloat16()
+            f"layers.{index}.{name}": generate_tensor([size // divisor for size in shape], data_kind, generator)
             for name, shape in LAYER_SHAPES.items()
         }
 
@@ -93,9 +99,10 @@ def main(argument_list: list[str]) -> None:
     parser.add_argument("--layers", type=int, default=8, help="416 MiB each")
     parser.add_argument("--divisor", type=int, choices=[1, 2, 4, 8], default=1, help="of each dimension of each tensor")
     parser.add_argument("--threads", type=int, nargs="+", default=[1, 16], help="PyTorch thread counts")
+    parser.add_argument("--data", choices=["bf16", "random"], default="bf16", help="random tensors do not compress")
     parser.add_argument("--local", action="store_true", help="leave out the remote profile")
     arguments = parser.parse_args(argument_list)
-    expected = generate_tensors(arguments.layers, arguments.divisor)
+    expected = generate_tensors(arguments.layers, arguments.divisor, arguments.data)
     model = {name: torch.zeros_like(tensor) for name, tensor in expected.items()}
     samples: dict[str, Samples] = defaultdict(lambda: defaultdict(list))
     with contextlib.ExitStack() as cleanups:

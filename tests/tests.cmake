@@ -25,11 +25,15 @@ add_executable(model_test ${model_sources} tests/unit/vfs/simulated_host.cc)
 target_link_libraries(model_test PRIVATE sparsefs_vfs sparsefs_maintenance test_support GTest::gtest_main)
 add_test(NAME model COMMAND model_test)
 
-# Every build compiles the fuzz target; only `make fuzz`, which uses Clang, links it.
+# Every build compiles the fuzz targets; only `make fuzz`, which uses Clang, links them.
 add_library(parser_fuzzer_object OBJECT tests/fuzz/parser_fuzzer.cc)
 target_link_libraries(parser_fuzzer_object PUBLIC sparsefs_cache sparsefs_maintenance sparsefs_store_server
   sparsefs_metadata_server)
+add_library(codec_fuzzer_object OBJECT tests/fuzz/codec_fuzzer.cc)
+target_link_libraries(codec_fuzzer_object PUBLIC sparsefs_format)
 if(SPARSEFS_SANITIZE MATCHES fuzzer)
-  add_executable(parser_fuzzer)
-  target_link_libraries(parser_fuzzer PRIVATE parser_fuzzer_object -fsanitize=fuzzer)
+  foreach(name parser_fuzzer codec_fuzzer)
+    add_executable(${name})
+    target_link_libraries(${name} PRIVATE ${name}_object -fsanitize=fuzzer)
+  endforeach()
 endif()

@@ -1,12 +1,14 @@
 .PHONY: fuzz test-asan test-tsan
 
 FUZZ_SECONDS ?= 300
+# parser or codec
+FUZZER ?= parser
 SANITIZED_TESTS ?= test
 
 fuzz:
-	$(MAKE) build-all BUILD=build-fuzz COMPILER=clang++ SANITIZE=fuzzer-no-link,address,undefined TARGET=parser_fuzzer
-	mkdir -p build-fuzz/corpus
-	cd build-fuzz && bin/parser_fuzzer -fork=$(JOBS) -max_total_time=$(FUZZ_SECONDS) -max_len=8192 corpus
+	$(MAKE) build-all BUILD=build-fuzz COMPILER=clang++ SANITIZE=fuzzer-no-link,address,undefined TARGET=$(FUZZER)_fuzzer
+	mkdir -p build-fuzz/$(FUZZER)-corpus
+	cd build-fuzz && bin/$(FUZZER)_fuzzer -fork=$(JOBS) -max_total_time=$(FUZZ_SECONDS) -max_len=8192 $(FUZZER)-corpus
 
 # The nodes of a cluster run in the background, so their reports go to files, and any file is a failure.
 test-asan: SANITIZE = address,undefined
