@@ -27,4 +27,4 @@ An unreachable node now offers no space.
 
 ## Result
 
-The same workload ran 600 cycles with no error, in one run. The slowest took 1.3 s, and every chunk was 4+2 at the end.
+The same workload ran 600 cycles with no error, once on six nodes and once on eight. The slowest took 1.4 s, and every chunk was 4+2 at the end.
