@@ -15,11 +15,12 @@ from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from bench.measurements import GIB, MIB, Session, Sizes
+from bench.measurements import GIB, MIB
+from bench.read_support import add_cluster_options, start_session
 from bench.run_suite import create_temporary_directory
-from bench.systems import BenchError, SparseFs
+from bench.systems import BenchError
 from bench.time_cycle import FILE_ARGUMENTS, format_samples
-from harness.cluster import BINARY, Cluster
+from harness.cluster import Cluster
 from harness.minio_server import install_test_credentials
 from harness.processes import run_command
 
@@ -59,7 +60,7 @@ def print_sent_ratios(arguments: argparse.Namespace) -> None:
                 create_temporary_directory(arguments.tmpfs_directory, cleanups) / "cluster",
                 stores=sum(scheme or ()),
                 meta=1,
-                config={**config, "cache.size": "256MiB"},
+                config={**config, "cache.size": "256MiB", **dict(text.split("=", 1) for text in arguments.set)},
                 binary=arguments.binary,
                 backend="nodes" if scheme else "s3",
             )
@@ -83,13 +84,9 @@ def measure_speeds(arguments: argparse.Namespace, source: Path, setting: str) ->
     """`source` is a file of `sparsefs bench` that is named after its data kind."""
     size, figures = source.stat().st_size, {}
     with contextlib.ExitStack() as cleanups:
-        directory = create_temporary_directory(arguments.data_directory, cleanups)
-        tmpfs_directory = create_temporary_directory(arguments.tmpfs_directory, cleanups)
-        system = SparseFs(directory, cleanups, arguments.binary, 6, ["maintenance.interval=1h", setting])
-        system.move_stores(tmpfs_directory)
-        session = Session(system, BINARY, Sizes(1), timeout=300)
+        system, session = start_session(arguments, arguments.binary, cleanups)
         cycle_arguments = [*FILE_ARGUMENTS, f"--count={arguments.count}", f"--data={source.name}"]
-        with system.open_mount() as mount:
+        with system.open_mount([setting]) as mount:
             with system.inject_faults("--discard"):
                 session.run_workload("cycle", "warm-up", *cycle_arguments, mount=mount)
                 records = {"discarded cycle": session.run_workload("cycle", "lost", *cycle_arguments, mount=mount)}
@@ -118,7 +115,7 @@ def print_speeds(arguments: argparse.Namespace) -> None:
         directory = create_temporary_directory(arguments.tmpfs_directory, cleanups)
         for kind in DATA_KINDS:
             file_arguments = [f"--file={kind}", f"--data={kind}", f"--size={arguments.size}"]
-            run_command(BINARY, "bench", directory, "--workload=publish", *file_arguments)
+            run_command(arguments.binary, "bench", directory, "--workload=publish", *file_arguments)
         for _ in range(arguments.rounds):
             for index, (kind, value) in enumerate(VARIANTS):
                 for name, figure in measure_speeds(arguments, directory / kind, f"mount.compression={value}").items():
@@ -130,14 +127,11 @@ def print_speeds(arguments: argparse.Namespace) -> None:
 
 def main(argument_list: list[str]) -> int:
     parser = argparse.ArgumentParser(description=__doc__)
+    add_cluster_options(parser)
     add_option = parser.add_argument
     add_option("files", nargs="*", type=Path, metavar="FILE", help="at least 16 MiB; it is read into memory")
-    add_option("--binary", type=Path, default=BINARY, help="the sparsefs under test")
     add_option("--count", type=int, default=1000, help="deltas per cycle; 1000 are 8.3 GiB")
     add_option("--size", default="3GiB", help="of the file that is copied and read")
-    add_option("--rounds", type=int, default=3, help="new clusters for each binary and data kind")
-    add_option("--data-directory", type=Path, default=Path("/var/tmp"), help="for the caches and etcd")
-    add_option("--tmpfs-directory", type=Path, default=Path("/dev/shm"), help="needs 24 GiB with the defaults")
     arguments = parser.parse_args(argument_list)
     if any(not path.is_file() or path.stat().st_size < MAX_DELTA_SIZE for path in arguments.files):
         parser.error("each FILE must have at least 16 MiB")
