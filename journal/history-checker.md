@@ -130,6 +130,25 @@ What went wrong, all of it in the checker:
 - **One fault ended another.** The end of an etcd member's partition unblocked the proxies of a host that was to be
   fenced. `coverage` reported it, and the two no longer overlap.
 
+## Killed writers under the rules of 0.3.0
+
+A killed edit of an unsynced base may become the head, and a kill can come at any instant. A checksum per flush cannot
+describe those heads.
+
+| Option | Verdict |
+|---|---|
+| Sync the base before every edit | The prototype's way. It never checks the commit of a killed edit |
+| Accept any head after a kill on an unsynced base | It would also accept wrong bytes |
+| Keep ordinary jobs protected, by syncing only before a resize, and end some with atomic changes whose checksums are recorded first | Chosen. Each possible head is known, and the analysis derives from the recorded fsyncs which outcome is required |
+
+The `errors` rule allowed any EIO within 30 s of any fault, a killed worker included, so it would have accepted the new
+error however often it came. A killed worker now explains only unfinished calls and one error. The error depends on when
+its caller started, so every other iteration of `edits` forks its second job before the first one runs.
+
+A minute with 52 killed workers and no other fault had no violation: 775 heads in `edits`, 58 killed jobs that had to
+commit, and 70 errors that each reported a discard. `sessions` had no commit by a killed writer in that run, so only its
+synthetic histories test that branch of its oracle.
+
 ## Sanitizers and fuzzing
 
 The sanitizer runs gave no report, but their slowness exposed a test that took an idle node's release of preallocated

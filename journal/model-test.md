@@ -13,7 +13,7 @@ and the real commit transactions.
 |---|---|---|
 | Metadata | `MemorySession`; a real etcd; the real session over `MemoryKeyValueStore` | The last. `MemorySession` has no delayed requests, and the worst fault below was in the session's code. A real etcd cannot deliver one chosen request late without a proxy |
 | Threads | A deterministic scheduler; real threads | Real threads. Pools, timed mutexes and condition variables all use real time, and replacing them would test other code. So a seed does not replay exactly, and the oracle must accept a timeout at any call |
-| Weak oracle | With faults, a mount that fails every call passes | A quarter of the seeds have no faults and long timeouts, and require success and every draft. The others end by requiring a write and an fsync to succeed |
+| Weak oracle | With faults, a mount that fails every call passes | Two seeds in five have no faults and long timeouts, and require success and every draft. The others end by requiring a write and an fsync to succeed |
 | Concurrent calls | Free threads and a linearizability search; suspension | A flush stops at a chosen barrier or request while other steps run. One caller runs at a time, so the contents of each cut are known |
 | Cases that the rules leave open | Avoid them; keep a set of states; observe | The model computes what is required and what is permitted. Whether the file is dirty, and which handles are revoked, only selects among the permitted outcomes |
 
@@ -39,7 +39,7 @@ The model cannot find the last two, because it suspends only flushes.
 
 ## Sensitivity
 
-docs/verification.md has the three patches that are kept. Nine other defects were tried once each, with 400 seeds:
+docs/verification.md has the patches that are kept. Nine other defects were tried once each on 0.2.0, with 400 seeds:
 
 | Defect | Seeds |
 |---|---|
@@ -68,3 +68,46 @@ the better tool for those.
   commits at RELEASE, just after the close returns. Both are permitted and not fixed.
 - A draft can be saved twice, if its reply is lost and the history drops it before the retry. It was seen once, and is
   harmless.
+
+## The oracle for the rules of 0.3.0
+
+The old oracle failed 90 of 120 seeds under the new rules, and still 92 of 400 with several assertions relaxed. Relaxing
+was the wrong direction, so it was rewritten from the rules.
+
+Each fact is a `Certainty`: true, false, or open because of a fault or a suspended flush. The rules are then written once
+as boolean expressions, whose "possible" half permits an outcome and whose "certain" half requires it. The old oracle had
+a `may_` and a `must_` version of each rule.
+
+| Question | Answer |
+|---|---|
+| Is the base synced? | Certainly after a successful fsync or a commit with the mark, possibly after a failed fsync, otherwise not. Each collection compares that with the stored mark |
+| Is a zero a hole? | In three seeds of four no zero is ever written, so it is. A second byte array for holes would have had to follow clones and compaction |
+| Which base, after a commit whose reply was lost? | The changes are classified against every candidate, and an outcome is required only if all agree |
+| Does a close continue after a kill? | The close is suspended and killed in one action, so seeds without faults can require its commit |
+| Did a commit have to be conditional? | A cut for which no process ever waited must replace its own base |
+
+It found these faults in the new code, which had passed its directed tests:
+
+| Fault | Seeds that showed it | Effect |
+|---|---|---|
+| The commit that continues a killed close took a new epoch for its old cut | 2 of 300 | Later writes counted as committed. **A discard dropped them and left their handles usable** |
+| A request for a discard lapsed after `resolution_timeout`, or its task kept the file open | About 1 in 100 | An open joined a failed close's changes, or an old base |
+| A process that wrote during its own slow close of a duplicate counted as gone | About 1 in 500 | Another writer's failed close discarded its changes |
+| A discarded commit moved the pin of an empty base | About 1 in 400 | A killed writer's commit replaced a newer head |
+| A base that another host synced counted as unsynced once the head had moved | About 1 in 1,000 | A survivor's close published the dead writer's half |
+| An exit that closed an idle handle first was an inheritor for the others | 1 of 3,600 | It committed nothing |
+| A failed close of a second handle hid a duplicate of the first | 1 of 3,600 | The duplicate's writes became a draft |
+
+Three others needed real processes or reading, because the model has no page cache and suspends no write:
+
+- Ranks that were forked from a parent with a mapping published a killed rank's half, in about 70 of 315 random jobs. The page
+  attribution now applies at a death too, and 2 of 477 jobs still did. That may be the stated limit for pages that another
+  process read, but the cause of those two was not traced.
+- A close that waited at the barrier for a `write()` took its cut just after a kill had torn that write. Checking at the
+  cut whether the thread had exited still left 6 torn heads in 30; adding its pending signals left 1 in 90, presumably a
+  thread between dequeuing the signal and dropping its address space. With the pending signals of the process's other
+  threads, 0 in 240. Treating every partial write at a barrier as torn was simpler, and failed the close after a short count.
+- FORGET did not strip the cache generation from its node ID, so those nodes were never removed.
+
+The oracle leaves three readings open: a truncation that removes nothing, a rewrite of equal bytes on a base with no hole,
+and the death of a process whose own changes are all committed.

@@ -4,7 +4,7 @@
 set -euo pipefail
 
 declare -A expected_rules=(
-  [deferred-epoch-looks-clean]='durable'
+  [deferred-epoch-looks-clean]='durable|exact-read'
   [delayed-commit-overwrites]='last-commit-wins|conditional-commit'
   [killed-rewrite-abandoned]='durable|availability|revoked'
   [retry-misses-head]='durable|draft'
