@@ -6,6 +6,7 @@ import mmap
 import os
 import signal
 import threading
+import time
 
 import pytest
 
@@ -193,6 +194,26 @@ def test_exit_during_a_write_of_another_thread_leaves_a_draft(testbed, call, end
         assert job.wait_for_exit() == 0
     wait_until(lambda: not testbed.get_log()[-1]["was_head"], "the draft")
     testbed.assert_head(base)
+
+
+def run_job_that_is_killed_in_a_close(connection, path):
+    """The close of a duplicate waits for another thread's write, which the kill ends early."""
+    descriptor = os.open(path, os.O_RDWR)
+    threading.Thread(target=os.pwrite, args=(descriptor, b"x" * LARGE_WRITE_SIZE, 0)).start()
+    while os.pread(descriptor, 8, 0) != b"x" * 8:
+        pass
+    threading.Thread(target=os.close, args=(os.dup(descriptor),)).start()
+    time.sleep(0.003)
+    os.kill(os.getpid(), signal.SIGKILL)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="the mount may need CAP_SYS_PTRACE to read the length of a write")
+def test_close_that_waits_for_a_killed_write_commits_no_part_of_it(testbed):
+    base = publish_synced_file(testbed)
+    job = testbed.start_process(run_job_that_is_killed_in_a_close, testbed.local / "model")
+    assert job.wait_for_exit() == -signal.SIGKILL
+    head = (testbed.remote / "model").read_bytes()
+    assert_same_bytes(head, b"x" * LARGE_WRITE_SIZE if head.startswith(b"x" * 8) else base)
 
 
 @pytest.mark.parametrize(("call", "ending"), WRITE_CALL_CASES)
