@@ -96,7 +96,7 @@ It found these faults in the new code, which had passed its directed tests:
 | A discarded commit moved the pin of an empty base | About 1 in 400 | A killed writer's commit replaced a newer head |
 | A base that another host synced counted as unsynced once the head had moved | About 1 in 1,000 | A survivor's close published the dead writer's half |
 | An exit that closed an idle handle first was an inheritor for the others | 1 of 3,600 | It committed nothing |
-| A failed close of a second handle hid a duplicate of the first | 1 of 3,600 | The duplicate's writes became a draft |
+| A failed or running close of a second handle hid a duplicate of the first, or a discard overtook the check for one | About 1 in 2,000 | The duplicate's writes became a draft |
 
 Three others needed real processes or reading, because the model has no page cache and suspends no write:
 
