@@ -12,13 +12,13 @@ namespace sparsefs::overlay {
 
 struct OverlayOptions {
   Duration io_timeout = std::chrono::minutes(5);
-  uint64_t staging_size = kGiB;
+  uint64_t staging_size = 2 * kGiB;
   uint64_t chunk_size = format::kMaxChunkSize;
-  uint64_t upload_concurrency = 64;
+  uint64_t upload_concurrency = 146;  // Of which one file gets 128.
   // The memory of the range maps of all files.
   uint64_t write_memory_size = 256 * kMiB;
   // The part of staging_size that is in memory.
-  uint64_t staging_memory_size = 512 * kMiB;
+  uint64_t staging_memory_size = kGiB;
   bool compression = true;
   // A layer is sealed at this size if the file's uploads have caught up, and otherwise at a quarter of staging_size.
   uint64_t min_layer_bytes = 16 * kMiB;

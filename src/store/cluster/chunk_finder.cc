@@ -6,8 +6,9 @@
 namespace sparsefs::store {
 namespace {
 
-// The best-ranked nodes of a group are primary nodes under every scheme, so they are asked first, one at a time.
-constexpr size_t kRankedRoundCount = 4;
+// The best-ranked nodes of a group are candidates under every scheme, so they are asked first, one at a time. Each
+// holds a fragment of at least half of the chunks.
+constexpr size_t kRankedRoundCount = 8;
 // The second search of all nodes covers a fragment that moved during the first.
 constexpr size_t kBroadcastRoundCount = 2;
 constexpr size_t kConcurrency = 16;

@@ -25,7 +25,6 @@ constexpr Duration kMinPutFailureDuration = 1s;  // Longer than a burst of trans
 constexpr Duration kMinHangDuration = 40s;       // At least two attempts have timed out.
 constexpr Duration kMinPingInterval = 1s;
 constexpr Duration kPingLifetime = 10s;
-constexpr Duration kMinLatencyLifetime = 5min;  // Longer than the pause between two cycles.
 constexpr Duration kNearlyFullLifetime = 5min;
 constexpr Duration kMaxPingSample = 2s;  // The reply of a node that was paused says nothing about the load.
 constexpr double kLatencyWeight = 1.0 / 16;
@@ -180,8 +179,7 @@ SteadyClock::duration NodeHealth::get_round_trip_time() const {
 
 SteadyClock::duration NodeHealth::get_round_trip_time(NodeIndex node) const {
   MutexLock lock(mutex_);
-  const Node& state = nodes_[node];
-  return clock_.now() < state.min_latency_expiry ? state.min_latency : 0s;
+  return nodes_[node].min_latencies[1];
 }
 
 void NodeHealth::record_start(NodeIndex node, uint64_t put_size) {
@@ -210,7 +208,7 @@ void NodeHealth::record_success(NodeIndex node, const RequestClass& request_clas
   Node& state = nodes_[node];
   state.failure = {};
   state.last_success = clock_.now();
-  state.min_latency = std::min(state.min_latency, latency);
+  for (SteadyClock::duration& minimum : state.min_latencies) minimum = std::min(minimum, latency);
   state.silence_start.reset();
   if (request_class.is_put) {
     state.fullness = state.put_failure = {};
@@ -317,10 +315,7 @@ void NodeHealth::finish_ping(NodeIndex node, bool is_answered) {
   state.silence_start = has_timed_out ? std::optional(state.silence_start.value_or(*state.ping_start)) : std::nullopt;
   state.ping_start.reset();
   if (state.ping_latency) {
-    if (now >= state.min_latency_expiry || state.ping_latency <= state.min_latency) {
-      state.min_latency = *state.ping_latency;
-      state.min_latency_expiry = now + kMinLatencyLifetime;
-    }
+    state.min_latencies = {*state.ping_latency, std::min(state.min_latencies[0], *state.ping_latency)};
     mean_ping_latency_ +=
         (std::min<SteadyClock::duration>(*state.ping_latency, kMaxPingSample) - mean_ping_latency_) / 8;
   }

@@ -66,7 +66,7 @@ class NodeHealth {
   bool has_newer_success(const RequestClass& request_class, SteadyClock::time_point start) const;
   // The lowest recent ping latency: what a request costs without queueing or transfer.
   SteadyClock::duration get_round_trip_time() const;
-  // The same for one node, or zero without a recent ping.
+  // The same for one node, or zero before its second ping.
   SteadyClock::duration get_round_trip_time(NodeIndex node) const;
 
   // `put_size` is the body size of a put, and 0 for other requests.
@@ -127,8 +127,8 @@ class NodeHealth {
     uint64_t unacknowledged_bytes = 0;
     PutAverages put_averages;
     std::optional<SteadyClock::duration> ping_latency;
-    SteadyClock::duration min_latency{};  // Of the pings and of the requests after them.
-    Deadline min_latency_expiry;
+    // The lowest latency of any request, from the last ping on and from the one before it on.
+    std::array<SteadyClock::duration, 2> min_latencies{};
 
     bool can_start_ping(SteadyClock::time_point now) const;
   };

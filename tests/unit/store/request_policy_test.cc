@@ -86,11 +86,12 @@ TEST_F(RequestPolicyTest, AttemptCountDependsOnTheSourceOfTheError) {
 }
 
 TEST_F(RequestPolicyTest, RoundTripTimeIsThatOfTheFarthestNodeThatServedTheCall) {
-  for (const NodeIndex node : {0, 1}) ASSERT_TRUE(health.try_start_ping(node));
-  clock.advance(1ms);
-  health.finish_ping(0, true);
-  clock.advance(499ms);
-  health.finish_ping(1, true);
+  for (const auto& [node, latency] : {std::pair(1, 1ms), {1, 500ms}, {1, 500ms}, {2, 1ms}, {0, 1ms}, {0, 500ms}}) {
+    clock.advance(1s);
+    ASSERT_TRUE(health.try_start_ping(node));
+    clock.advance(latency);
+    health.finish_ping(node, true);
+  }
   finish_put(add_put(0), 0, clock.now() - 600ms);
   EXPECT_EQ(policy.compute_round_trip_time(), 1ms);
   finish_put(add_put(1), 1, clock.now() - 600ms);
