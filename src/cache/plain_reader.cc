@@ -72,11 +72,15 @@ Status PlainReader::read(std::vector<ChunkRead> reads, const std::shared_ptr<Blo
 
 Result<Buffer> PlainReader::read_range(const format::ChunkRef& chunk, ByteRange range,
                                        const std::shared_ptr<BlockSource>& source, const CallContext& context) const {
-  Buffer stored =
-      TRY(cache_.read_range(chunk.strip_encoding(), format::find_stored_range(chunk, range), source, context));
-  if (!chunk.is_encoded()) return stored;
+  if (!chunk.is_encoded()) return cache_.read_range(chunk, range, source, context);
+  const ByteRange slots = format::find_stored_range(chunk, range);
+  // The disk tier reads whole pages without a copy.
+  const uint64_t begin = slots.offset / kPageSize * kPageSize;
+  const uint64_t end = std::min<uint64_t>(chunk.length, (slots.end() + kPageSize - 1) / kPageSize * kPageSize);
+  const Buffer pages = TRY(cache_.read_range(chunk.strip_encoding(), {begin, end - begin}, source, context));
   Buffer output = Buffer::allocate(range.length);
-  TRY(format::decode_range(chunk, stored.span(), range.offset, output.span()));
+  TRY(format::decode_range(chunk, pages.span().subspan(slots.offset - begin, slots.length), range.offset,
+                           output.span()));
   return output;
 }
 
