@@ -15,6 +15,7 @@ class ProgressLine {
 
   // Redraws at most 10 times a second.
   void update(std::string_view text);
+  bool is_terminal() const { return is_terminal_; }
 
  private:
   const bool is_terminal_;

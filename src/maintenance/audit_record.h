@@ -19,7 +19,7 @@ struct AuditRecord {
   etcd::Sequence sequence = 0;  // No chunk has vanished since this sequence.
   // No revision lacks a chunk. False while an upload from before `sequence`, or a damaged base, may still be committed.
   bool is_conclusive = false;
-  // Every chunk has fragments on two or more nodes, so a census notices whatever one node loses.
+  // Every chunk has parity, so a census reports whatever one node loses as degraded.
   bool tolerates_one_restart = false;
 
   bool holds_for(const StoreContinuity& current) const;

@@ -22,11 +22,19 @@ struct FsckReport {
 // Receives the verified and the total byte count, from one thread at a time.
 using FsckProgress = std::function<void(uint64_t verified_bytes, uint64_t total_bytes)>;
 
-// Verifies the trees of `roots`, and every fragment of every chunk that they reference. Leaves `paths` empty.
-Result<FsckReport> check_roots(std::span<const metadata::CollectionRoot> roots, store::StoreBackend& store,
-                               const MaintenanceContexts& contexts, const FsckProgress& progress);
+using RootLister = std::function<Result<std::vector<metadata::CollectionRoot>>()>;
 
-// Checks every head and history entry. Safe under load: a revision that was dropped meanwhile is not reported.
+// Returns every head and history entry.
+Result<std::vector<metadata::CollectionRoot>> list_retained_roots(etcd::KeyValueStore& etcd,
+                                                                  const MaintenanceContexts& contexts);
+
+// Verifies the trees of the listed roots, and every fragment of every chunk that they reference, unless a later list no
+// longer references that chunk. The store gets `segment_size` chunks at a time. Leaves `paths` empty.
+Result<FsckReport> check_roots(const RootLister& list_roots, store::StoreBackend& store,
+                               const MaintenanceContexts& contexts, const FsckProgress& progress,
+                               size_t segment_size = 100'000);
+
+// Runs check_roots() on list_retained_roots(), and fills `paths`.
 Result<FsckReport> check_filesystem(etcd::KeyValueStore& etcd, store::StoreBackend& store,
                                     const MaintenanceContexts& contexts, const FsckProgress& progress);
 

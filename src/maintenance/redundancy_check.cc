@@ -39,7 +39,8 @@ Result<std::string> explain_census(const store::CensusReport& census, uint64_t e
   if (previous && census.has_chunks_without_parity && previous->continuity != continuity) previous.reset();
 
   AuditRecord record = previous.value_or(AuditRecord());
-  if (!record.is_conclusive || !census.incomplete_chunks.empty()) {
+  // While a record holds, a stored chunk has lost one fragment at most. So an incomplete one is not retained.
+  if (!record.is_conclusive) {
     const AuditReport audit =
         TRY(audit_retained_chunks(etcd, store, make_lost_chunk_finder(census, find_absent_chunks), contexts));
     if (!audit.loss.empty()) return std::format("Data is lost: {}. `sparsefs fsck` names the files.", audit.loss);
@@ -47,7 +48,7 @@ Result<std::string> explain_census(const store::CensusReport& census, uint64_t e
     record.is_conclusive = audit.are_base_pins_whole && audit.min_pinned_upload_id > record.sequence;
   }
   record.continuity = continuity;
-  record.tolerates_one_restart = census.incomplete_chunks.empty() && !census.has_chunks_without_parity;
+  record.tolerates_one_restart = !census.has_chunks_without_parity;
   if (uses_record && record.sequence != 0 && record != previous) {
     // After a failure, the next call only audits again.
     std::ignore = write_audit_record(etcd, record, contexts.make_request_context());

@@ -25,10 +25,16 @@ struct ChunkHealth {
   bool is_readable = false;         // Every byte was read and matches the chunk ID.
   bool is_fully_redundant = false;  // Every fragment is intact, and each is on a different node.
   std::string problem;              // Empty if both hold.
+
+  bool is_healthy() const { return is_readable && is_fully_redundant; }
 };
 
+// Receives a chunk that has been found healthy. Called from several threads at once.
+using VerifyProgress = std::function<void(const format::ChunkRef&)>;
+
 struct RepairOptions {
-  uint64_t bytes_per_second = 32 * kMiB;  // Limit on what each node reads and writes for repair. 0 is unlimited.
+  // Limit on what each node reads and writes for repair, below which it follows its bandwidth. 0 turns off both.
+  uint64_t bytes_per_second = kGiB;
   // A node's fragments are rebuilt elsewhere once the passes of one StoreMaintenance have missed the node for this
   // long.
   Duration dead_node_timeout = std::chrono::seconds(30);
@@ -36,10 +42,15 @@ struct RepairOptions {
   Duration min_chunk_age = std::chrono::seconds(5);
   // After this time a pass only rebuilds. Moves could prolong it for hours, and only a new pass notices a dead node.
   Duration move_duration = std::chrono::seconds(30);
+
+  // A node with more fragments takes longer to restart, and its needless rebuild costs more.
+  Duration compute_dead_node_timeout(uint64_t fragment_count) const {
+    return dead_node_timeout + std::chrono::seconds(8 * (fragment_count / 1'000'000));
+  }
 };
 
 struct RepairResult {
-  uint64_t scanned_chunk_count = 0;
+  uint64_t scanned_chunk_count = 0;  // Those that were listed, because the summaries did not vouch for them.
   uint64_t rebuilt_fragment_count = 0;
   uint64_t moved_fragment_count = 0;
   uint64_t written_bytes = 0;
@@ -58,6 +69,13 @@ class StoreMaintenance {
 
   // Reads and checks every stored fragment of the chunk. Damage that it finds is fixed by the next repair pass.
   virtual Result<ChunkHealth> verify(const format::ChunkRef& chunk, const CallContext& context) = 0;
+
+  // Has the store verify `chunks` itself, if it can. Returns those that it has not found healthy, for verify().
+  virtual std::vector<format::ChunkRef> find_suspect_chunks(std::span<const format::ChunkRef> chunks,
+                                                            const VerifyProgress& /*progress*/,
+                                                            const CallContext& /*context*/) {
+    return {chunks.begin(), chunks.end()};
+  }
 
   // Makes one pass over all stored chunks, committed or not: rebuilds missing and damaged fragments, and moves
   // misplaced ones. Concurrent and interrupted passes are safe.

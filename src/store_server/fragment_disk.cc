@@ -11,12 +11,11 @@
 #include <random>
 
 #include "base/range_map.h"
+#include "store_server/index_loader.h"
 
 namespace sparsefs::store_server {
 namespace {
 
-constexpr size_t kIndexReadSize = 4 * kMiB;
-constexpr std::array<uint8_t, kIndexEntrySize> kEmptyIndexEntry{};
 constexpr uint64_t kMaxRecordSize = format::kMaxChunkSize + kPageSize;
 constexpr uint64_t kMaxRunSize = 128 * kMiB;
 constexpr uint64_t kRecordsPerRun = 256;  // A small commit must not wait for a large allocation.
@@ -25,10 +24,6 @@ constexpr Duration kDataFileLockTimeout = std::chrono::minutes(1);
 
 uint64_t round_down_to_page(uint64_t size) { return size / kPageSize * kPageSize; }
 uint64_t round_up_to_page(uint64_t size) { return round_down_to_page(size + kPageSize - 1); }
-uint64_t get_extent_size(const store::FragmentId& id) { return round_up_to_page(id.get_record_size()); }
-
-// Sorts before every fragment of the chunk.
-store::FragmentId make_lower_bound(const format::ChunkKey& key) { return {{{key, 0}, {}}, 0}; }
 
 std::string get_data_file_name(size_t index) { return std::format("data.{}", index); }
 
@@ -62,7 +57,7 @@ FragmentDisk::FragmentDisk(std::filesystem::path directory, File index_file, uin
       // tmpfs locks the inode for every write, so there consecutive records must go to different files.
       uses_runs_(!is_on_tmpfs(index_file_.file())),
       health_(get_system_clock(), timeout),
-      change_token_((uint64_t{std::random_device{}()} << 31) + 1) {}
+      initial_change_token_((uint64_t{std::random_device{}()} << 31) + 1) {}
 
 Result<std::unique_ptr<FragmentDisk>> FragmentDisk::open(const std::filesystem::path& directory, uint64_t capacity,
                                                          Duration timeout) {
@@ -76,104 +71,44 @@ Result<std::unique_ptr<FragmentDisk>> FragmentDisk::open(const std::filesystem::
     disk->data_files_.emplace_back(std::move(file));
   }
   TRY(TRY(File::open(directory, O_RDONLY | O_DIRECTORY)).sync());
-  TRY(disk->load_entries(TRY(disk->read_index())));
+  TRY(disk->load_entries());
   disk->writer_ = TRY(AsyncWriter::create([self = disk.get()] { self->commit_batch(); }));
   return disk;
 }
 
-Result<std::vector<FragmentDisk::Entry>> FragmentDisk::read_index() {
-  const off_t file_size = ::lseek(index_file_.file().descriptor(), 0, SEEK_END);
-  if (file_size < 0) return make_system_error("cannot get the size of the fragment index");
-  const uint64_t slot_count = file_size / kIndexEntrySize;
-  std::vector<Entry> entries;
-  entries.reserve(slot_count);
-  const Buffer buffer = Buffer::allocate(kIndexReadSize);
-  MutexLock lock(mutex_);
-  slot_allocator_ = ExtentAllocator(slot_count);
-  for (uint64_t slot = 0; slot < slot_count; ++slot) {
-    const uint64_t offset = slot * kIndexEntrySize;
-    if (offset % kIndexReadSize == 0) {
-      TRY(index_file_.file().read_at(offset, buffer.span().first(std::min(kIndexReadSize, file_size - offset))));
-    }
-    const ByteSpan bytes = buffer.span().subspan(offset % kIndexReadSize, kIndexEntrySize);
-    if (std::ranges::equal(bytes, kEmptyIndexEntry)) {
-      slot_allocator_.release({slot, 1});
-      continue;
-    }
-    if (const std::optional<IndexEntry> entry = decode_index_entry(bytes)) {
-      entries.emplace_back(entry->id, Location{.offset = entry->offset,
-                                               .slot = static_cast<uint32_t>(slot),
-                                               .file_index = entry->file_index,
-                                               .is_damaged = entry->is_damaged});
-    } else {
-      spdlog::warn("entry {} of the fragment index is damaged; repair will rebuild its fragment", slot);
-      slot_allocator_.release({slot, 1});
-    }
-  }
-  return entries;
-}
-
-Status FragmentDisk::load_entries(std::vector<Entry> entries) {
-  std::ranges::sort(entries, {},
-                    [](const Entry& entry) { return std::pair(entry.second.file_index, entry.second.offset); });
-  std::array<RangeSet, kDataFileCount> used_ranges;
+Status FragmentDisk::load_entries() {
   std::array<uint64_t, kDataFileCount> file_sizes{};
   for (size_t index = 0; index < kDataFileCount; ++index) {
     const off_t size = ::lseek(data_files_[index].file().descriptor(), 0, SEEK_END);
     if (size < 0) return make_system_error("cannot get the size of a data file");
     file_sizes[index] = size;
   }
-  std::vector<Entry> rejected;
-  size_t accepted_count = 0;
-  for (const Entry& entry : entries) {
-    const auto& [id, location] = entry;
-    const ByteRange extent{location.offset, get_extent_size(id)};
-    // An entry past the end of its file belongs to a data file that was deleted or truncated.
-    if (extent.end() > file_sizes[location.file_index] || used_ranges[location.file_index].overlaps(extent)) {
-      rejected.push_back(entry);
-      continue;
-    }
-    used_ranges[location.file_index].assign(extent, {});
-    entries[accepted_count++] = entry;
-  }
-  entries.erase(entries.begin() + accepted_count, entries.end());
-  std::ranges::sort(entries, std::less(), &Entry::first);  // Appending to the map avoids its cache misses.
-  for (auto& [id, location] : entries) {
-    MutexLock lock(mutex_);
-    damaged_count_ += location.is_damaged;
-    // A crash while a fragment is being replaced leaves two entries.
-    if (!locations_.empty() && locations_.rbegin()->first == id) {
-      if (Location& kept = locations_.rbegin()->second; kept.is_damaged) std::swap(kept, location);
-      damaged_count_ -= location.is_damaged;
-      used_ranges[location.file_index].erase({location.offset, get_extent_size(id)});
-      rejected.emplace_back(id, location);
-      continue;
-    }
-    locations_.emplace_hint(locations_.end(), id, location);
-    used_bytes_ += get_extent_size(id);
-    has_chunks_without_parity_ |= id.layout.scheme.parity_fragments == 0;
-    ++allocated_record_count_;
-  }
+  LoadedSpace space = TRY(load_index(index_file_.file(), file_sizes, commit_pool_, index_));
+  for (const uint32_t slot : space.rejected_slots) TRY(clear_index_slot(slot));
   // This sync also covers entries that a killed process wrote or cleared, before their space is reused.
-  TRY(clear_index_entries(rejected));
-  MutexLock lock(mutex_);
-  for (const auto& [id, location] : rejected) slot_allocator_.release({location.slot, 1});
-  for (size_t index = 0; index < kDataFileCount; ++index) {
-    data_allocators_[index] = ExtentAllocator(2 * kMaxDataOffset);
-    for (const ByteRange gap : used_ranges[index].find_gaps({0, 2 * kMaxDataOffset})) {
-      data_allocators_[index].release(gap);
-      if (gap.end() < 2 * kMaxDataOffset) {
-        punch_hole(index, gap);
-      } else if (::ftruncate(data_files_[index].file().descriptor(), gap.offset) != 0) {
-        return make_system_error("cannot truncate a data file");
-      }
+  TRY(sync_file(index_file_));
+  TRY(punch_pool_.run_parallel(kDataFileCount, kDataFileCount, [&](size_t index) -> Status {
+    const LoadedSpace::DataFile& file = space.data_files[index];
+    ExtentAllocator allocator(file.end);
+    for (const ByteRange gap : file.gaps) {
+      allocator.release(gap);
+      punch_hole(index, gap);
     }
-  }
+    if (::ftruncate(data_files_[index].file().descriptor(), file.end) != 0)
+      return make_system_error("cannot truncate a data file");
+    MutexLock lock(mutex_);
+    data_allocators_[index] = std::move(allocator);
+    used_bytes_ += file.used_bytes;
+    allocated_record_count_ += file.record_count;
+    return {};
+  }));
+  MutexLock lock(mutex_);
+  slot_allocator_ = std::move(space.slot_allocator);
   return {};
 }
 
 Result<FragmentDisk::Reservation> FragmentDisk::reserve_space(const store::FragmentId& id) {
-  const uint64_t size = get_extent_size(id);
+  const uint64_t size = round_up_to_page(id.get_record_size());
   Reservation reservation;
   TRY(health_.check_usable());
   MutexLock lock(mutex_);
@@ -190,12 +125,11 @@ Result<FragmentDisk::Reservation> FragmentDisk::reserve_space(const store::Fragm
     reservation.old_run = std::exchange(run_, {file_index, range});
   }
   used_bytes_ += size;
-  has_chunks_without_parity_ |= id.layout.scheme.parity_fragments == 0;
   ++allocated_record_count_;
   ++pending_write_count_;
-  run_.last_write_time = SteadyClock::now();
-  reservation.location = {run_.range.offset, ++write_count_, run_.last_write_time,
-                          static_cast<uint32_t>(slot_allocator_.allocate(1)), run_.file_index};
+  last_write_time_ = std::max(SteadyClock::now(), last_write_time_ + SteadyClock::duration(1));
+  reservation.location = {run_.range.offset, last_write_time_, static_cast<uint32_t>(slot_allocator_.allocate(1)),
+                          run_.file_index};
   run_.range = {run_.range.offset + size, run_.range.length - size};
   return reservation;
 }
@@ -204,7 +138,7 @@ void FragmentDisk::trim_if_idle(Duration idle_time) {
   Run run;
   {
     MutexLock lock(mutex_);
-    if (SteadyClock::now() - run_.last_write_time < idle_time) return;
+    if (SteadyClock::now() - last_write_time_ < idle_time) return;
     run = run_;
     run_.range = {};
   }
@@ -232,7 +166,7 @@ void FragmentDisk::start_write(const store::FragmentId& id, const Buffer& record
       discard_run(old_run);
     };
   }
-  request.on_completion = [this, entry = Entry(id, location), callback = std::move(callback),
+  request.on_completion = [this, entry = IndexedFragment(id, location), callback = std::move(callback),
                            operation = health_.begin_operation()](Status status) mutable {
     batch_.emplace_back(entry, std::move(callback), std::move(status), std::move(operation));
   };
@@ -266,7 +200,7 @@ void FragmentDisk::commit_batch() {
 void FragmentDisk::sync_records(std::span<PendingWrite> writes) {
   std::vector<size_t> file_indexes;
   for (const PendingWrite& write : writes) {
-    const size_t file_index = write.entry.second.file_index;
+    const size_t file_index = write.entry.location.file_index;
     if (write.status && !std::ranges::contains(file_indexes, file_index)) file_indexes.push_back(file_index);
   }
   const Status status = commit_pool_.run_parallel(
@@ -276,11 +210,11 @@ void FragmentDisk::sync_records(std::span<PendingWrite> writes) {
   }
 }
 
-Status FragmentDisk::write_index_entry(const Entry& entry) const {
-  const auto& [id, location] = entry;
+Status FragmentDisk::write_index_entry(const IndexedFragment& entry) const {
+  const Location& location = entry.location;
   return index_file_.file().write_at(
       uint64_t{location.slot} * kIndexEntrySize,
-      encode_index_entry({id, location.offset, location.file_index, location.is_damaged}));
+      encode_index_entry({entry.get_id(), location.offset, location.file_index, location.is_damaged}));
 }
 
 void FragmentDisk::store_damage_mark(const store::FragmentId& id) {
@@ -288,8 +222,7 @@ void FragmentDisk::store_damage_mark(const store::FragmentId& id) {
   const DiskHealth::Operation operation = health_.begin_operation();
   {
     MutexLock index_lock(index_mutex_);
-    Location location;
-    if (MutexLock lock(mutex_); locations_.contains(id)) location = locations_.at(id);
+    const Location location = index_.find(id).value_or(Location());
     if (!location.is_damaged) return;
     if (const Status status = write_index_entry({id, location}); !status) return health_.record_error(status.error());
   }
@@ -306,19 +239,11 @@ void FragmentDisk::enable_durable_marks() {
 }
 
 void FragmentDisk::publish_write(PendingWrite write) {
-  std::vector<Entry> replaced;
-  {
-    MutexLock lock(mutex_);
-    ++change_token_;
-    if (const auto [entry, is_new] = locations_.insert(write.entry); !is_new) {
-      damaged_count_ -= entry->second.is_damaged;
-      replaced.emplace_back(entry->first, std::exchange(entry->second, write.entry.second));
-    }
-  }
-  if (replaced.empty()) return finish_write(std::move(write));
-  commit_pool_.submit([this, write = std::move(write), replaced = std::move(replaced)]() mutable {
-    write.status = clear_index_entries(replaced);
-    if (write.status) release_space(replaced);
+  const std::optional<IndexedFragment> replaced = index_.insert(write.entry);
+  if (!replaced) return finish_write(std::move(write));
+  commit_pool_.submit([this, write = std::move(write), replaced = *replaced]() mutable {
+    write.status = clear_index_entries({&replaced, 1});
+    if (write.status) release_space({&replaced, 1});
     finish_write(std::move(write));
   });
 }
@@ -356,41 +281,30 @@ Result<store::FragmentRecord> FragmentDisk::read_record(const store::FragmentId&
 }
 
 Result<store::FragmentRecord> FragmentDisk::read(const store::FragmentId& id, ByteRange range) {
-  Result<store::FragmentRecord> record;
-  std::optional<Location> location;
-  while (true) {
-    {
-      MutexLock lock(mutex_);
-      const auto entry = locations_.find(id);
-      if (entry == locations_.end()) return make_error(ErrorCode::kNotFound, "no such fragment");
-      // A read that raced with a removal or a replacement proves no damage.
-      if (location && location->generation == entry->second.generation) {
-        if (std::exchange(entry->second.is_damaged, true))
-          return make_error(ErrorCode::kCorrupt, "{}", record.error().message);
-        ++damaged_count_;
-        ++change_token_;
-        break;
-      }
-      location = entry->second;
-    }
-    record = read_record(id, *location, range);
+  std::optional<Location> location = index_.find(id);
+  while (location) {
+    Result<store::FragmentRecord> record = read_record(id, *location, range);
     if (record) return record;
+    const SteadyClock::time_point write_time = location->write_time;
+    if (index_.mark_damaged(id, write_time)) {
+      spdlog::warn("found a damaged fragment: {}", record.error().message);
+      store_damage_mark(id);
+    }
+    // A read that raced with a removal or a replacement proves no damage.
+    location = index_.find(id);
+    if (location && location->write_time == write_time)
+      return make_error(ErrorCode::kCorrupt, "{}", record.error().message);
   }
-  spdlog::warn("found a damaged fragment: {}", record.error().message);
-  store_damage_mark(id);
-  return make_error(ErrorCode::kCorrupt, "{}", record.error().message);
+  return make_error(ErrorCode::kNotFound, "no such fragment");
 }
 
-Result<uint64_t> FragmentDisk::remove(std::span<const store::FragmentId> ids) {
-  std::vector<Entry> entries;
+Result<uint64_t> FragmentDisk::remove(std::span<const store::FragmentId> ids, uint64_t sweep_sequence) {
+  std::vector<IndexedFragment> entries;
   uint64_t byte_count = 0;
   for (const store::FragmentId& id : ids) {
-    MutexLock lock(mutex_);
-    if (const auto entry = locations_.extract(id)) {
-      entries.emplace_back(id, entry.mapped());
-      damaged_count_ -= entry.mapped().is_damaged;
-      byte_count += get_extent_size(id);
-      ++change_token_;
+    if (const std::optional<IndexedFragment> entry = index_.erase(id, sweep_sequence)) {
+      entries.push_back(*entry);
+      byte_count += entry->get_extent().length;
     }
   }
   if (entries.empty()) return 0;
@@ -423,21 +337,22 @@ Status FragmentDisk::sync_file(SyncedFile& file) {
   return health_.check_not_failed();
 }
 
-Status FragmentDisk::clear_index_entries(std::span<const Entry> entries) {
-  for (const auto& [id, location] : entries) {
-    const DiskHealth::Operation operation = health_.begin_operation();
-    MutexLock index_lock(index_mutex_);
-    const Status status = index_file_.file().write_at(uint64_t{location.slot} * kIndexEntrySize, kEmptyIndexEntry);
-    if (!status) health_.record_error(status.error());
-    TRY(status);
-  }
+Status FragmentDisk::clear_index_slot(uint32_t slot) {
+  const DiskHealth::Operation operation = health_.begin_operation();
+  MutexLock index_lock(index_mutex_);
+  Status status = index_file_.file().write_at(uint64_t{slot} * kIndexEntrySize, kEmptyIndexEntry);
+  if (!status) health_.record_error(status.error());
+  return status;
+}
+
+Status FragmentDisk::clear_index_entries(std::span<const IndexedFragment> entries) {
+  for (const IndexedFragment& entry : entries) TRY(clear_index_slot(entry.location.slot));
   return sync_file(index_file_);
 }
 
-void FragmentDisk::release_space(std::span<const Entry> entries) {
+void FragmentDisk::release_space(std::span<const IndexedFragment> entries) {
   std::array<RangeSet, kDataFileCount> ranges;
-  for (const auto& [id, location] : entries)
-    ranges[location.file_index].assign({location.offset, get_extent_size(id)}, {});
+  for (const IndexedFragment& entry : entries) ranges[entry.location.file_index].assign(entry.get_extent(), {});
   std::ignore = punch_pool_.run_parallel(kDataFileCount, entries.size(), [&](size_t index) -> Status {
     ranges[index].visit({0, UINT64_MAX}, [&](ByteRange range, Covered) {
       punch_hole(index, range);
@@ -447,9 +362,9 @@ void FragmentDisk::release_space(std::span<const Entry> entries) {
     });
     return {};
   });
-  for (const auto& [id, location] : entries) {
+  for (const IndexedFragment& entry : entries) {
     MutexLock lock(mutex_);
-    slot_allocator_.release({location.slot, 1});
+    slot_allocator_.release({entry.location.slot, 1});
     --allocated_record_count_;
   }
 }
@@ -463,32 +378,39 @@ void FragmentDisk::punch_hole(size_t file_index, ByteRange range) const {
   }
 }
 
-store::StoredFragment FragmentDisk::describe_fragment(const store::FragmentId& id, const Location& location) const {
-  return {id, location.is_damaged || health_.has_failed(),
-          location.generation == 0 ? Duration::max()
-                                   : std::chrono::floor<Duration>(SteadyClock::now() - location.write_time)};
+std::vector<store::StoredFragment> FragmentDisk::apply_disk_failure(
+    std::vector<store::StoredFragment> fragments) const {
+  if (!health_.has_failed()) return fragments;
+  for (store::StoredFragment& fragment : fragments) fragment.is_damaged = true;
+  return fragments;
 }
 
 std::vector<store::StoredFragment> FragmentDisk::locate(const format::ChunkKey& key) const {
-  std::vector<store::StoredFragment> fragments;
-  MutexLock lock(mutex_);
-  for (auto it = locations_.lower_bound(make_lower_bound(key));
-       it != locations_.end() && it->first.layout.chunk.key == key; ++it) {
-    fragments.push_back(describe_fragment(it->first, it->second));
-  }
-  return fragments;
+  return apply_disk_failure(index_.locate_chunk(key));
 }
 
 std::vector<store::StoredFragment> FragmentDisk::list(store::GroupRange groups) const {
-  std::vector<store::StoredFragment> fragments;
-  if (groups.begin >= store::kGroupCount) return fragments;
-  const Hash first_id{{static_cast<uint8_t>(groups.begin >> 8), static_cast<uint8_t>(groups.begin)}};
-  MutexLock lock(mutex_);
-  for (auto it = locations_.lower_bound(make_lower_bound({0, first_id}));
-       it != locations_.end() && store::get_placement_group(it->first.layout.chunk.key.id) < groups.end; ++it) {
-    fragments.push_back(describe_fragment(it->first, it->second));
+  return apply_disk_failure(index_.list_groups(groups));
+}
+
+store::CellListing FragmentDisk::list_cells(const store::CellListRequest& request) const {
+  store::CellListing listing;
+  for (const store::GroupCells cells : request.cells) index_.append_cells(cells, request.sweep_cutoff, listing);
+  listing.fragments = apply_disk_failure(std::move(listing.fragments));
+  return listing;
+}
+
+std::vector<IndexSummary> FragmentDisk::summarize_group(uint32_t group, bool is_by_cell,
+                                                        std::span<const uint64_t> sweep_cutoffs) const {
+  std::vector<IndexSummary> summaries = is_by_cell ? index_.summarize_cells(group, sweep_cutoffs)
+                                                   : std::vector{index_.summarize_group(group, sweep_cutoffs)};
+  if (!health_.has_failed()) return summaries;
+  // Like a damaged fragment, a failed disk adds a random term that nothing cancels.
+  for (IndexSummary& summary : summaries) {
+    if (summary.shapes.empty()) continue;
+    for (uint64_t& digest : summary.digests) digest += initial_change_token_;
   }
-  return fragments;
+  return summaries;
 }
 
 DiskUsage FragmentDisk::get_usage() const {
@@ -497,18 +419,14 @@ DiskUsage FragmentDisk::get_usage() const {
   struct statvfs filesystem{};
   const bool has_filesystem = !is_hung && ::fstatvfs(index_file_.file().descriptor(), &filesystem) == 0;
   uint64_t available_bytes = has_filesystem ? filesystem.f_bavail * filesystem.f_frsize : 0;
+  const FragmentIndex::Counters counters = index_.get_counters();
   MutexLock lock(mutex_);
   if (capacity_ > 0) available_bytes = std::min(available_bytes, capacity_ - std::min(capacity_, used_bytes_));
-  return {used_bytes_ + available_bytes,
-          used_bytes_,
-          available_bytes,
-          allocated_record_count_,
-          damaged_count_,
+  return {used_bytes_ + available_bytes, used_bytes_, available_bytes, allocated_record_count_, counters.damaged_count,
           health_status && !is_read_only_ && available_bytes >= kMaxRecordSize,
-          change_token_ + health_.has_failed(),  // A failure makes list() report every fragment as damaged.
-          health_status ? "" : health_status.error().message,
-          is_hung,
-          has_chunks_without_parity_};
+          // A failure makes list() report every fragment as damaged.
+          initial_change_token_ + counters.change_count + health_.has_failed(),
+          health_status ? "" : health_status.error().message, is_hung, counters.has_chunks_without_parity};
 }
 
 void FragmentDisk::set_read_only(bool is_read_only) {

@@ -4,8 +4,8 @@
 
 #include "base/extent_allocator.h"
 #include "base/thread_pool.h"
-#include "store/cluster/protocol.h"
 #include "store_server/async_writer.h"
+#include "store_server/fragment_index.h"
 #include "store_server/index_entry.h"
 #include "store_server/probe_file.h"
 #include "store_server/synced_file.h"
@@ -46,12 +46,17 @@ class FragmentDisk {
   // Returns the verified `range` of the payload. On kCorrupt the fragment is marked damaged, but kept for the sake of
   // its other blocks.
   Result<store::FragmentRecord> read(const store::FragmentId& id, ByteRange range) EXCLUDES(mutex_);
-  // Returns the bytes freed. Absent fragments are ignored.
-  Result<uint64_t> remove(std::span<const store::FragmentId> ids) EXCLUDES(mutex_);
+  // Returns the bytes freed. Absent fragments are ignored. A sweep, and nothing else, passes its sequence.
+  Result<uint64_t> remove(std::span<const store::FragmentId> ids, uint64_t sweep_sequence = 0) EXCLUDES(mutex_);
 
-  std::vector<store::StoredFragment> locate(const format::ChunkKey& key) const EXCLUDES(mutex_);
+  std::vector<store::StoredFragment> locate(const format::ChunkKey& key) const;
   // In the order of FragmentId.
-  std::vector<store::StoredFragment> list(store::GroupRange groups) const EXCLUDES(mutex_);
+  std::vector<store::StoredFragment> list(store::GroupRange groups) const;
+  store::CellListing list_cells(const store::CellListRequest& request) const;
+  // Returns one summary, or one for each cell.
+  std::vector<IndexSummary> summarize_group(uint32_t group, bool is_by_cell,
+                                            std::span<const uint64_t> sweep_cutoffs) const;
+  std::vector<uint64_t> list_sweep_sequences() const { return index_.list_sweep_sequences(); }
   // After a failure the open files still serve what reads they can, but writes fail and every fragment is listed as
   // damaged.
   DiskHealth& health() { return health_; }
@@ -71,22 +76,11 @@ class FragmentDisk {
  private:
   static constexpr size_t kCommitThreadCount = 16;
 
-  struct Location {
-    uint64_t offset = 0;
-    uint64_t generation = 0;  // Tells apart two writes of one fragment; 0 for one loaded at start.
-    SteadyClock::time_point write_time;
-    uint32_t slot = 0;
-    uint8_t file_index = 0;
-    bool is_damaged = false;
-  };
-  using Entry = std::pair<store::FragmentId, Location>;
-
   // Preallocated space for the next records. Writes into it do not lock the inode, merge in the block layer, and share
   // their syncs (journal/store-disk-layout.md).
   struct Run {
     uint8_t file_index = 0;
     ByteRange range;
-    SteadyClock::time_point last_write_time;
   };
 
   struct Reservation {
@@ -96,7 +90,7 @@ class FragmentDisk {
   };
 
   struct PendingWrite {
-    Entry entry;
+    IndexedFragment entry;
     WriteCallback callback;
     Status status;
     DiskHealth::Operation operation;
@@ -104,24 +98,24 @@ class FragmentDisk {
 
   FragmentDisk(std::filesystem::path directory, File index_file, uint64_t capacity, Duration timeout);
 
-  Result<std::vector<Entry>> read_index() EXCLUDES(mutex_);
-  Status load_entries(std::vector<Entry> entries) EXCLUDES(mutex_);
+  Status load_entries() EXCLUDES(mutex_);
   Result<Reservation> reserve_space(const store::FragmentId& id) EXCLUDES(mutex_);
   void discard_run(const Run& run) EXCLUDES(mutex_);
   // Syncs the records in `batch_`, then writes and syncs their entries, then calls their callbacks.
   void commit_batch() EXCLUDES(mutex_);
   void sync_records(std::span<PendingWrite> writes) EXCLUDES(mutex_);
-  Status write_index_entry(const Entry& entry) const;
+  Status write_index_entry(const IndexedFragment& entry) const;
   void store_damage_mark(const store::FragmentId& id) EXCLUDES(mutex_, index_mutex_);
   void publish_write(PendingWrite write) EXCLUDES(mutex_);
   void finish_write(PendingWrite write) EXCLUDES(mutex_);
   Result<store::FragmentRecord> read_record(const store::FragmentId& id, const Location& location,
                                             ByteRange range) const;
   Status sync_file(SyncedFile& file);
-  Status clear_index_entries(std::span<const Entry> entries) EXCLUDES(mutex_, index_mutex_);
-  void release_space(std::span<const Entry> entries) EXCLUDES(mutex_);
+  Status clear_index_slot(uint32_t slot) EXCLUDES(index_mutex_);
+  Status clear_index_entries(std::span<const IndexedFragment> entries) EXCLUDES(index_mutex_);
+  void release_space(std::span<const IndexedFragment> entries) EXCLUDES(mutex_);
   void punch_hole(size_t file_index, ByteRange range) const;
-  store::StoredFragment describe_fragment(const store::FragmentId& id, const Location& location) const REQUIRES(mutex_);
+  std::vector<store::StoredFragment> apply_disk_failure(std::vector<store::StoredFragment> fragments) const;
 
   const std::filesystem::path directory_;
   SyncedFile index_file_;
@@ -131,20 +125,19 @@ class FragmentDisk {
   mutable DiskHealth health_;
   ProbeFile probe_file_{directory_ / "probe", health_};
   std::atomic<bool> has_durable_marks_ = false;
+  const uint64_t initial_change_token_;
+  FragmentIndex index_;
 
-  // Held while a published entry is rewritten or cleared, so that a mark cannot revive it. Taken before `mutex_`.
+  // Held while a published entry is rewritten or cleared, so that a mark cannot revive it. Taken before the lock of
+  // `index_`.
   Mutex index_mutex_;
   mutable Mutex mutex_;
-  std::map<store::FragmentId, Location> locations_ GUARDED_BY(mutex_);
   std::array<ExtentAllocator, kDataFileCount> data_allocators_ GUARDED_BY(mutex_);
   Run run_ GUARDED_BY(mutex_);
   ExtentAllocator slot_allocator_ GUARDED_BY(mutex_);
-  uint64_t write_count_ GUARDED_BY(mutex_) = 0;
+  SteadyClock::time_point last_write_time_ GUARDED_BY(mutex_);
   uint64_t used_bytes_ GUARDED_BY(mutex_) = 0;
   uint64_t allocated_record_count_ GUARDED_BY(mutex_) = 0;
-  uint64_t damaged_count_ GUARDED_BY(mutex_) = 0;
-  uint64_t change_token_ GUARDED_BY(mutex_);
-  bool has_chunks_without_parity_ GUARDED_BY(mutex_) = false;
   bool is_read_only_ GUARDED_BY(mutex_) = false;
   size_t pending_write_count_ GUARDED_BY(mutex_) = 0;
   ConditionVariable writes_finished_;

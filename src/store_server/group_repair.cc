@@ -4,10 +4,11 @@
 
 #include <ranges>
 
-#include "store/cluster/chunk_check.h"
+#include "base/metrics.h"
 #include "store/cluster/chunk_get.h"
 #include "store/cluster/cluster_maintenance.h"
 #include "store/cluster/erasure_code.h"
+#include "store/cluster/index_comparison.h"
 
 namespace sparsefs::store_server {
 namespace {
@@ -16,7 +17,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kWorkDuration = 10s;
 constexpr Duration kStepTimeout = 30s;
-constexpr uint64_t kMaxJobsPerBatch = 16;
+constexpr uint64_t kMaxJobsPerBatch = 256;
 
 uint32_t get_holder_group(const store::FragmentHolder& holder) {
   return store::get_placement_group(holder.fragment.id.layout.chunk.key.id);
@@ -33,6 +34,41 @@ std::vector<store::NodeAvailability> classify_nodes(const store::PlacementMap& m
   return availability;
 }
 
+uint64_t estimate_transfer_size(const store::RepairPlan& plan) {
+  const bool has_rebuild = std::ranges::contains(plan.transfers, store::kNoNode, &store::RepairPlan::Transfer::source);
+  const uint64_t written_size = plan.transfers.size() * plan.layout.get_payload_size(0);
+  return written_size + (has_rebuild ? plan.layout.chunk.length : written_size);
+}
+
+// Returns the plan for one chunk if `request` asks for that work now. Otherwise counts the chunk in `reply`.
+std::optional<store::RepairPlan> plan_chunk(store::GroupPlacements& placements, const store::RepairRequest& request,
+                                            std::span<const store::NodeAvailability> availability,
+                                            std::span<const store::FragmentHolder> holders, store::RepairReply& reply) {
+  const auto is_recent = [&](const store::FragmentHolder& holder) {
+    return holder.fragment.age < request.options.min_chunk_age;
+  };
+  if (std::ranges::any_of(holders, is_recent)) {
+    reply.found_no_work = false;
+    return std::nullopt;
+  }
+  if (request.max_spare_count != store::kAnySpareCount) {
+    reply.found_no_work = false;
+    const store::Redundancy redundancy = store::assess_redundancy(holders);
+    if (redundancy.is_full()) return std::nullopt;
+    const int spare_count = static_cast<int>(redundancy.intact_count - redundancy.layout.count_data_fragments());
+    if (spare_count > request.max_spare_count) {
+      reply.next_spare_count = std::min(reply.next_spare_count, spare_count);
+      return std::nullopt;
+    }
+  }
+  store::RepairPlan plan = store::plan_repair(placements, availability, holders, request.scheme);
+  if (plan.has_work()) reply.found_no_work = false;
+  if (plan.is_recoverable && (request.is_rebuild_only ? plan.restores_redundancy : plan.has_work())) return plan;
+  reply.result.incomplete_chunk_count += !plan.is_recoverable;
+  reply.result.degraded_chunk_count += plan.is_recoverable && !plan.is_complete();
+  return std::nullopt;
+}
+
 }  // namespace
 
 CallContext GroupRepair::Pass::make_context() const {
@@ -47,52 +83,56 @@ Result<store::RepairReply> GroupRepair::repair_groups(const store::RepairRequest
     pass.map = client_.placement().get_map();
   }
   std::vector<store::NodeAvailability> availability = classify_nodes(*pass.map, request);
-  std::vector<store::NodeIndex> nodes = pass.map->list_serving_nodes();
-  std::erase_if(nodes, [&](store::NodeIndex node) { return availability[node] >= store::NodeAvailability::kAbsent; });
-  std::vector<store::NodeIndex> failed_nodes;
-  const std::vector<store::FragmentHolder> holders =
-      store::list_fragments(client_, pass.map, request.groups, nodes, failed_nodes, pass.make_context());
-  for (const store::NodeIndex node : failed_nodes) availability[node] = store::NodeAvailability::kAbsent;
+  store::RepairReply reply{.next_group = request.groups.end};
+  const std::vector<store::FragmentHolder> holders = list_suspect_chunks(pass, request, availability, reply);
   classify_slow_nodes(availability);
 
-  store::RepairReply reply{.next_group = request.groups.end, .found_no_work = failed_nodes.empty()};
+  store::GroupPlacements placements(*pass.map);
   std::vector<Job> jobs;
-  // At a low rate, a full batch would outlast the caller's timeout.
-  const uint64_t rate = pacer_.compute_rate(request.options.bytes_per_second);
-  const size_t batch_size = rate == 0 ? kMaxJobsPerBatch : std::min(rate / kMiB + 1, kMaxJobsPerBatch);
+  uint64_t batch_size = 0;
   const Deadline deadline = make_deadline(kWorkDuration);
   uint32_t current_group = request.groups.begin;
   for (const auto chunk_holders : holders | std::views::chunk_by(store::have_same_chunk)) {
     const uint32_t group = get_holder_group(chunk_holders.front());
     if (stop_token.stop_requested()) return make_error(ErrorCode::kUnavailable, "the node is stopping");
-    if (std::exchange(current_group, group) != group && SteadyClock::now() > deadline) {
+    // One group may take minutes. The next request starts it again, which is progress only if this one wrote something.
+    const bool can_return = std::exchange(current_group, group) != group || reply.result.written_bytes > 0;
+    if (can_return && SteadyClock::now() > deadline) {
       reply.next_group = group;
       break;
     }
     ++reply.result.scanned_chunk_count;
-    const auto is_recent = [&](const store::FragmentHolder& holder) {
-      return holder.fragment.age < pass.options.min_chunk_age;
-    };
-    if (std::ranges::any_of(chunk_holders, is_recent)) {
-      reply.found_no_work = false;
-      continue;
-    }
-    store::RepairPlan plan = store::plan_repair(*pass.map, availability, chunk_holders, request.scheme);
-    if (plan.has_work()) reply.found_no_work = false;
-    if (!plan.is_recoverable) {
-      ++reply.result.incomplete_chunk_count;
-    } else if (request.is_rebuild_only ? !plan.restores_redundancy : !plan.has_work()) {
-      reply.result.degraded_chunk_count += !plan.is_complete();
-    } else {
-      jobs.push_back({chunk_holders, std::move(plan)});
-    }
-    if (jobs.size() == batch_size) {
+    std::optional<store::RepairPlan> plan = plan_chunk(placements, request, availability, chunk_holders, reply);
+    if (!plan) continue;
+    batch_size += estimate_transfer_size(*plan);
+    jobs.push_back({chunk_holders, *std::move(plan)});
+    if (jobs.size() == kMaxJobsPerBatch || batch_size >= pacer_.compute_batch_size(pass.options.bytes_per_second)) {
       run_jobs(pass, jobs, reply.result);
+      batch_size = 0;
       classify_slow_nodes(availability);
     }
   }
   run_jobs(pass, jobs, reply.result);
   return reply;
+}
+
+std::vector<store::FragmentHolder> GroupRepair::list_suspect_chunks(const Pass& pass,
+                                                                    const store::RepairRequest& request,
+                                                                    std::vector<store::NodeAvailability>& availability,
+                                                                    store::RepairReply& reply) {
+  std::vector<store::NodeIndex> nodes = pass.map->list_serving_nodes();
+  std::erase_if(nodes, [&](store::NodeIndex node) { return availability[node] >= store::NodeAvailability::kAbsent; });
+  std::vector<uint16_t> groups = request.suspect_groups;
+  if (!request.has_summaries) {
+    for (uint32_t group = request.groups.begin; group < std::min(request.groups.end, store::kGroupCount); ++group)
+      groups.push_back(group);
+  }
+  store::IndexComparison comparison(client_, pass.map, nodes, store::make_repair_comparison_options(request));
+  const std::vector<store::GroupCells> cells = comparison.find_suspect_cells(groups, pass.make_context());
+  std::vector<store::FragmentHolder> holders = comparison.list_cells(cells, pass.make_context());
+  for (const store::NodeIndex node : comparison.failed_nodes()) availability[node] = store::NodeAvailability::kAbsent;
+  reply.found_no_work = comparison.failed_nodes().empty();
+  return holders;
 }
 
 // A node that this worker has found slow gets rebuilt fragments only if no other can take them.
@@ -104,9 +144,23 @@ void GroupRepair::classify_slow_nodes(std::vector<store::NodeAvailability>& avai
 }
 
 void GroupRepair::run_jobs(const Pass& pass, std::vector<Job>& jobs, store::RepairResult& total) {
+  if (jobs.empty()) return;
+  const Clock& clock = client_.clock();
+  if (pass.options.bytes_per_second > 0)
+    sleep_unless_stopped(pacer_.get_next_start_time() - clock.now(), pass.stop_token);
+  const SteadyClock::time_point start = clock.now();
+  std::ignore = pool_.run_parallel(jobs.size(), kConcurrency, [&](size_t index) {
+    jobs[index].status = transfer_fragments(pass, jobs[index]);
+    return Status();
+  });
+  uint64_t size = 0;
+  for (const Job& job : jobs) size += job.read_bytes + job.result.written_bytes;
+  pacer_.record_batch(size, start, clock.now(), pass.options.bytes_per_second);
+  get_gauge("node_repair_rate_bytes", "Bytes a second that the node last allowed itself for repair; 0 is unlimited")
+      .Set(pacer_.compute_rate(pass.options.bytes_per_second));
   std::ignore = pool_.run_parallel(jobs.size(), kConcurrency, [&](size_t index) -> Status {
     Job& job = jobs[index];
-    Status status = transfer_fragments(pass, job);
+    Status status = job.status;
     // A chunk that has vanished was swept meanwhile.
     const bool is_lost = has_error_code(status, ErrorCode::kCorrupt) || has_error_code(status, ErrorCode::kNotFound);
     job.result.incomplete_chunk_count = is_lost;
@@ -133,12 +187,17 @@ Status GroupRepair::transfer_fragments(const Pass& pass, Job& job) {
     Result<store::FragmentRecord> record = make_error(ErrorCode::kNotFound, "no intact copy");
     if (source != store::kNoNode) record = copy_record(pass, id, source);
     const bool is_copy = record.has_value();
-    if (!is_copy) {
-      if (rebuilt_records.empty()) rebuilt_records = TRY(rebuild_records(pass, job));
+    if (is_copy) {
+      job.read_bytes += id.get_record_size();
+    } else {
+      if (rebuilt_records.empty()) {
+        rebuilt_records = TRY(rebuild_records(pass, job));
+        job.read_bytes += layout.chunk.length;
+      }
       record = rebuilt_records[index];
     }
-    const Status put_status = transfer_record(pass, id.get_record_size(),
-                                              {target, store::Operation::kPut, {record->payload, record->trailer}});
+    const Status put_status = store::call_node(
+        client_, pass.map, {target, store::Operation::kPut, {record->payload, record->trailer}}, pass.make_context());
     if (!put_status) {
       status = put_status;
       continue;
@@ -158,9 +217,10 @@ Result<store::FragmentRecord> GroupRepair::copy_record(const Pass& pass, const s
     TRY(store::verify_record(id, range, record));
     return {};
   };
-  TRY(transfer_record(
-      pass, range.length,
-      {source, store::Operation::kGet, {store::encode_fragment_request({id, range})}, range.length, parse_reply}));
+  TRY(store::call_node(
+      client_, pass.map,
+      {source, store::Operation::kGet, {store::encode_fragment_request({id, range})}, range.length, parse_reply},
+      pass.make_context()));
   return record;
 }
 
@@ -172,18 +232,15 @@ Result<std::vector<store::FragmentRecord>> GroupRepair::rebuild_records(const Pa
     for (const store::FragmentHolder& holder : job.holders) get.add_source(holder.fragment.id, holder.node);
     return get.run();
   };
-  std::optional<format::VerifiedBlocks> chunk;
-  TRY(run_paced_transfer(pass, layout.chunk.length, [&]() -> Status {
-    chunk = TRY(store::read_around_damage(layout.chunk, {0, layout.chunk.length}, read_range));
-    return {};
-  }));
-  return store::encode_chunk(layout, *chunk);
+  return store::encode_chunk(layout,
+                             TRY(store::read_around_damage(layout.chunk, {0, layout.chunk.length}, read_range)));
 }
 
 // The check makes the target refuse deletions under older placement versions, under which its copy may be surplus.
 Status GroupRepair::delete_surplus(const Pass& pass, const store::RepairPlan& plan) {
   for (const auto& [fragment, node] : plan.surplus) {
-    const Buffer body = store::encode_fragment_request({fragment.id, {}, pass.map->version()});
+    const Buffer body =
+        store::encode_fragment_request({fragment.id, {}, pass.map->version(), {}, plan.targets[fragment.id.index]});
     const CallContext context = pass.make_context();
     TRY(store::call_node(
         client_, pass.map,
@@ -207,20 +264,6 @@ Status GroupRepair::delete_superseded(const Pass& pass, const store::RepairPlan&
     TRY(store::call_node(client_, pass.map, {node, store::Operation::kSupersede, {body}}, pass.make_context()));
   }
   return {};
-}
-
-Status GroupRepair::run_paced_transfer(const Pass& pass, uint64_t size, const std::function<Status()>& transfer) {
-  const Clock& clock = client_.clock();
-  sleep_unless_stopped(pacer_.reserve_transfer(size, pass.options.bytes_per_second) - clock.now(), pass.stop_token);
-  const SteadyClock::time_point start = clock.now();
-  TRY(transfer());
-  pacer_.record_transfer(size, clock.now() - start);
-  return {};
-}
-
-Status GroupRepair::transfer_record(const Pass& pass, uint64_t size, store::NodeRequest request) {
-  return run_paced_transfer(
-      pass, size, [&] { return store::call_node(client_, pass.map, std::move(request), pass.make_context()); });
 }
 
 }  // namespace sparsefs::store_server

@@ -27,8 +27,14 @@ class GroupRepair {
     std::span<const store::FragmentHolder> holders;
     store::RepairPlan plan;
     store::RepairResult result;
+    uint64_t read_bytes = 0;
+    Status status;
   };
 
+  // Returns the fragments of the chunks that may need work. Marks the nodes that fail to answer as absent.
+  std::vector<store::FragmentHolder> list_suspect_chunks(const Pass& pass, const store::RepairRequest& request,
+                                                         std::vector<store::NodeAvailability>& availability,
+                                                         store::RepairReply& reply);
   void classify_slow_nodes(std::vector<store::NodeAvailability>& availability);
   void run_jobs(const Pass& pass, std::vector<Job>& jobs, store::RepairResult& total);
   Status transfer_fragments(const Pass& pass, Job& job);
@@ -36,14 +42,11 @@ class GroupRepair {
   Result<std::vector<store::FragmentRecord>> rebuild_records(const Pass& pass, const Job& job);
   Status delete_surplus(const Pass& pass, const store::RepairPlan& plan);
   Status delete_superseded(const Pass& pass, const store::RepairPlan& plan);
-  // Waits until `size` more bytes fit the repair rate, and then runs `transfer`.
-  Status run_paced_transfer(const Pass& pass, uint64_t size, const std::function<Status()>& transfer);
-  Status transfer_record(const Pass& pass, uint64_t size, store::NodeRequest request);
 
-  static constexpr size_t kConcurrency = 4;
+  static constexpr size_t kConcurrency = 32;
 
   store::NodeClient client_;
-  RepairPacer pacer_{client_.clock()};
+  RepairPacer pacer_;
   ThreadPool pool_{"store-rebuild", kConcurrency};
 };
 

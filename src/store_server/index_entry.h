@@ -3,10 +3,12 @@
 #include <optional>
 
 #include "store/cluster/fragment.h"
+#include "store/policy/placement.h"
 
 namespace sparsefs::store_server {
 
 inline constexpr size_t kIndexEntrySize = 64;  // Divides a sector, so an entry is written whole or not at all.
+inline constexpr std::array<uint8_t, kIndexEntrySize> kEmptyIndexEntry{};
 inline constexpr size_t kDataFileCount = 4;
 inline constexpr uint64_t kMaxDataOffset = uint64_t{1} << 60;
 
@@ -23,5 +25,10 @@ struct IndexEntry {
 std::array<uint8_t, kIndexEntrySize> encode_index_entry(const IndexEntry& entry);
 // Returns nothing unless `bytes` are one entry with a valid checksum and valid fields.
 std::optional<IndexEntry> decode_index_entry(ByteSpan bytes);
+// Returns the placement group of an entry without validating it.
+inline uint32_t peek_placement_group(ByteSpan bytes) {
+  constexpr size_t kChunkIdOffset = store::kEncodedFragmentIdSize - sizeof(Hash);
+  return store::get_placement_group({{bytes[kChunkIdOffset], bytes[kChunkIdOffset + 1]}});
+}
 
 }  // namespace sparsefs::store_server

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/metrics.h"
-#include "store/cluster/census.h"
 #include "store/cluster/sweep_filter.h"
 
 namespace sparsefs::store_server {
@@ -11,7 +10,7 @@ namespace {
 
 constexpr Duration kEtcdTimeout = std::chrono::seconds(5);
 constexpr Duration kSweepDuration = std::chrono::seconds(5);
-constexpr uint32_t kGroupsPerListing = 16;  // Bounds how long one listing holds the index's lock.
+constexpr uint32_t kGroupsPerListing = 16;
 // Fragments that were written together are adjacent on disk, so a larger batch punches fewer, larger holes.
 constexpr size_t kSweepBatchSize = 8192;
 constexpr double kMaxDeletionLoad = 0.5;
@@ -45,22 +44,16 @@ Result<store::FragmentId> verify_whole_record(const Buffer& record) {
   return id;
 }
 
-// Replies with one integer for each placement group in `body`.
-template <typename Integer>
-Result<net::HttpBody> summarize_groups(const FragmentDisk& disk, const Buffer& body,
-                                       Integer (*summarize_group)(std::span<const store::StoredFragment>)) {
-  std::vector<Integer> summaries;
-  for (const uint32_t group : TRY(store::decode_integer_list<uint16_t>(body))) {
-    summaries.push_back(summarize_group(disk.list({group, group + 1})));
-  }
-  return net::HttpBody{store::encode_integer_list<Integer>(summaries)};
-}
-
 }  // namespace
 
 NodeOperations::NodeOperations(std::string name, FragmentDisk& disk, net::HttpClient& http, etcd::KeyValueStore& etcd,
                                store::PlacementCache& placement)
-    : name_(std::move(name)), disk_(disk), etcd_(etcd), placement_(placement), repair_(http, placement) {
+    : name_(std::move(name)),
+      disk_(disk),
+      etcd_(etcd),
+      placement_(placement),
+      repair_(http, placement),
+      verifier_(http, etcd) {
   get_node_metrics();
 }
 
@@ -132,11 +125,14 @@ Result<net::HttpBody> NodeOperations::supersede_fragment(const Buffer& body) {
   });
 }
 
+Status NodeOperations::require_placement_version(uint64_t version) {
+  if (placement_.get_map()->version() >= version) return {};
+  return placement_.refresh(Duration::zero(), {make_deadline(kEtcdTimeout), Priority::kMaintenance});
+}
+
 Result<net::HttpBody> NodeOperations::remove_fragment(
     const store::FragmentRequest& request, const std::function<Status(const store::PlacementMap&)>& check_request) {
-  if (placement_.get_map()->version() < request.placement_version) {
-    TRY(placement_.refresh(Duration::zero(), {make_deadline(kEtcdTimeout), Priority::kMaintenance}));
-  }
+  TRY(require_placement_version(request.placement_version));
   MutexLock lock(fence_mutex_);
   const auto map = placement_.get_map();
   TRY(check_request(*map));
@@ -160,11 +156,31 @@ Result<net::HttpBody> NodeOperations::list_fragments(const Buffer& body) const {
 }
 
 Result<net::HttpBody> NodeOperations::digest_groups(const Buffer& body) const {
-  return summarize_groups(disk_, body, store::compute_group_digest);
+  std::vector<uint64_t> digests;
+  for (const uint32_t group : TRY(store::decode_integer_list<uint16_t>(body)))
+    digests.push_back(disk_.summarize_group(group, false, {}).front().digests.front());
+  return net::HttpBody{store::encode_integer_list<uint64_t>(digests)};
 }
 
-Result<net::HttpBody> NodeOperations::find_min_parity_counts(const Buffer& body) const {
-  return summarize_groups(disk_, body, store::find_min_parity_count);
+Result<net::HttpBody> NodeOperations::summarize_index(const Buffer& body) {
+  const auto request = TRY(store::decode_json_message<store::SummaryRequest>(body));
+  TRY(require_placement_version(request.placement_version));
+  const std::vector<store::Summary> rows = TRY(summarizer_.summarize_index(request, *placement_.get_map()));
+  return net::HttpBody{store::encode_summaries(rows, request.count_digests())};
+}
+
+Result<net::HttpBody> NodeOperations::list_cells(const Buffer& body) const {
+  const auto request = TRY(store::decode_json_message<store::CellListRequest>(body));
+  if (std::ranges::adjacent_find(request.cells, std::greater_equal(), &store::GroupCells::group) != request.cells.end())
+    return make_error(ErrorCode::kInvalidArgument, "the groups of a listing must be in ascending order");
+  return net::HttpBody{store::encode_cell_listing(disk_.list_cells(request))};
+}
+
+Result<net::HttpBody> NodeOperations::verify_chunks(const Buffer& body, const std::stop_token& stop_token) {
+  const store::VerifyRequest request = TRY(store::decode_verify_request(body));
+  TRY(require_placement_version(request.placement_version));
+  return net::HttpBody{
+      store::encode_integer_list<uint8_t>(verifier_.verify_chunks(request, *placement_.get_map(), stop_token))};
 }
 
 Result<net::HttpBody> NodeOperations::find_chunks(const Buffer& body) const {
@@ -190,7 +206,7 @@ Result<net::HttpBody> NodeOperations::sweep_groups(const Buffer& body, const std
       reply.next_group = groups.end;
     }
     const SteadyClock::time_point start = SteadyClock::now();
-    reply.deleted_bytes += TRY(disk_.remove(garbage));
+    reply.deleted_bytes += TRY(disk_.remove(garbage, filter.max_upload_id()));
     if (const auto load = deletion_monitor_.record_batch(garbage.size(), start, SteadyClock::now())) {
       report_deletion_load(*load);
     }

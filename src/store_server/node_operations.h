@@ -1,8 +1,10 @@
 #pragma once
 
+#include "store_server/chunk_verifier.h"
 #include "store_server/deletion_monitor.h"
 #include "store_server/fragment_disk.h"
 #include "store_server/group_repair.h"
+#include "store_server/index_summarizer.h"
 
 namespace sparsefs::store_server {
 
@@ -23,12 +25,16 @@ class NodeOperations {
   Result<net::HttpBody> locate_fragments(const Buffer& body) const;
   Result<net::HttpBody> list_fragments(const Buffer& body) const;
   Result<net::HttpBody> digest_groups(const Buffer& body) const;
-  Result<net::HttpBody> find_min_parity_counts(const Buffer& body) const;
+  Result<net::HttpBody> summarize_index(const Buffer& body);
+  Result<net::HttpBody> list_cells(const Buffer& body) const;
+  Result<net::HttpBody> verify_chunks(const Buffer& body, const std::stop_token& stop_token);
   Result<net::HttpBody> find_chunks(const Buffer& body) const;
   Result<net::HttpBody> sweep_groups(const Buffer& body, const std::stop_token& stop_token);
   Result<net::HttpBody> repair_groups(const Buffer& body, const std::stop_token& stop_token);
 
  private:
+  // Rereads the placement map if the cached one is older than `version`.
+  Status require_placement_version(uint64_t version);
   Result<net::HttpBody> remove_fragment(const store::FragmentRequest& request,
                                         const std::function<Status(const store::PlacementMap&)>& check_request)
       EXCLUDES(fence_mutex_);
@@ -39,6 +45,8 @@ class NodeOperations {
   etcd::KeyValueStore& etcd_;
   store::PlacementCache& placement_;
   GroupRepair repair_;
+  ChunkVerifier verifier_;
+  IndexSummarizer summarizer_{name_, disk_};
   DeletionMonitor deletion_monitor_{SteadyClock::now()};
   // Held across a deletion, so that a check either sees it or makes it fail.
   Mutex fence_mutex_;

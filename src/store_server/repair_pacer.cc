@@ -5,27 +5,45 @@
 namespace sparsefs::store_server {
 namespace {
 
-constexpr double kThroughputShare = 0.2;
-constexpr uint64_t kMinRate = 2 * kMiB;  // Redundancy is restored under any overload.
-// The duration of a smaller transfer is mostly latency.
+constexpr double kThroughputShare = 1.0 / 6;
+constexpr uint64_t kInitialRate = 4 * kMiB;  // The first batch is one chunk, which is harmless on any link.
+constexpr uint64_t kMinRate = kMiB;          // Redundancy is restored under any overload.
+constexpr uint64_t kMaxBatchSize = 256 * kMiB;
+// The duration of a smaller batch is mostly latency.
 constexpr uint64_t kMinMeasuredSize = 512 * kKiB;
-constexpr double kSampleWeight = 1.0 / 8;
+constexpr double kSampleWeight = 1.0 / 4;
 
 }  // namespace
 
 uint64_t RepairPacer::compute_rate(uint64_t configured_rate) const {
   MutexLock lock(mutex_);
-  if (!mean_log_throughput_) return configured_rate;
+  if (!mean_log_throughput_) return std::min(configured_rate, kInitialRate);
   const auto share = static_cast<uint64_t>(kThroughputShare * std::exp(*mean_log_throughput_));
   return std::min(configured_rate, std::max(share, kMinRate));
 }
 
-void RepairPacer::record_transfer(uint64_t size, SteadyClock::duration duration) {
-  if (size < kMinMeasuredSize) return;
-  const double sample = std::log(size / std::max(std::chrono::duration<double>(duration).count(), 1e-6));
+uint64_t RepairPacer::compute_batch_size(uint64_t configured_rate) const {
+  return std::min(compute_rate(configured_rate == 0 ? UINT64_MAX : configured_rate), kMaxBatchSize);
+}
+
+Deadline RepairPacer::get_next_start_time() const {
   MutexLock lock(mutex_);
-  const double mean = mean_log_throughput_.value_or(sample);
-  mean_log_throughput_ = mean + (sample - mean) * kSampleWeight;
+  return next_start_time_;
+}
+
+void RepairPacer::record_batch(uint64_t size, SteadyClock::time_point start, SteadyClock::time_point end,
+                               uint64_t configured_rate) {
+  using Seconds = std::chrono::duration<double>;
+  if (size >= kMinMeasuredSize) {
+    const double sample = std::log(size / std::max(Seconds(end - start).count(), 1e-6));
+    MutexLock lock(mutex_);
+    const double mean = mean_log_throughput_.value_or(sample);
+    mean_log_throughput_ = mean + (sample - mean) * kSampleWeight;
+  }
+  if (configured_rate == 0) return;
+  const Seconds period(static_cast<double>(size) / compute_rate(configured_rate));
+  MutexLock lock(mutex_);
+  next_start_time_ = std::max(next_start_time_, start) + std::chrono::round<SteadyClock::duration>(period);
 }
 
 }  // namespace sparsefs::store_server

@@ -2,30 +2,30 @@
 
 #include <optional>
 
-#include "store_server/rate_limiter.h"
+#include "base/mutex.h"
+#include "base/units.h"
 
 namespace sparsefs::store_server {
 
-// Limits a node's repair traffic to the configured rate, and to a fifth of the throughput that its transfers achieve.
-// Priorities cannot protect clients when links or cores are the bottleneck, but there the throughput falls as the load
-// rises. It does no I/O and never waits. Thread-safe.
+// Limits a node's repair traffic to the configured rate, and to a sixth of the bandwidth that is available to it. The
+// transfers of a batch run at once and at full speed, which measures that bandwidth, and a pause follows. Priorities
+// cannot protect clients when links or cores are the bottleneck, but there the measurement falls as the load rises
+// (journal/rebuild-rate.md). It does no I/O and never waits. Thread-safe.
 class RepairPacer {
  public:
-  explicit RepairPacer(const Clock& clock) : limiter_(clock) {}
-
   // Returns bytes per second. A `configured_rate` of 0 is unlimited, and so is the result.
   uint64_t compute_rate(uint64_t configured_rate) const EXCLUDES(mutex_);
-  void record_transfer(uint64_t size, SteadyClock::duration duration) EXCLUDES(mutex_);
-
-  // Returns the time at which a transfer of `size` bytes may start.
-  Deadline reserve_transfer(uint64_t size, uint64_t configured_rate) {
-    return limiter_.reserve(size, compute_rate(configured_rate));
-  }
+  // Returns the bytes at which a batch is full: those of one second.
+  uint64_t compute_batch_size(uint64_t configured_rate) const EXCLUDES(mutex_);
+  Deadline get_next_start_time() const EXCLUDES(mutex_);
+  // `size` counts the bytes read and written.
+  void record_batch(uint64_t size, SteadyClock::time_point start, SteadyClock::time_point end, uint64_t configured_rate)
+      EXCLUDES(mutex_);
 
  private:
-  RateLimiter limiter_;
   mutable Mutex mutex_;
   std::optional<double> mean_log_throughput_ GUARDED_BY(mutex_);  // Geometric, so that one slow node moves it little.
+  Deadline next_start_time_ GUARDED_BY(mutex_);
 };
 
 }  // namespace sparsefs::store_server

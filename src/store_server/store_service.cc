@@ -13,6 +13,7 @@ constexpr uint64_t kMaxSmallRequestSize = 160 * kKiB;
 constexpr uint64_t kSmallQueueMemory = 32 * kMiB;
 constexpr uint64_t kMaintenanceRequestSize = 8 * kMiB;
 constexpr size_t kMaintenanceConcurrency = 6;
+constexpr size_t kVerifyConcurrency = 2;
 constexpr size_t kMaxQueueLength = 16384;
 constexpr uint64_t kMaxUnadmittedBodySize = 8 * kKiB;
 constexpr uint64_t kNearlyFullDivisor = 10;  // Of the capacity: with less available, a node is nearly full.
@@ -48,7 +49,7 @@ net::HttpResponder add_queue_time(net::HttpResponder responder, SteadyClock::dur
 
 bool reads_only_index(store::Operation operation) {
   using enum store::Operation;
-  return std::ranges::contains(std::array{kLocate, kList, kStatus, kDigest, kParity, kFind}, operation);
+  return std::ranges::contains(std::array{kLocate, kList, kStatus, kDigest, kSummary, kListCells, kFind}, operation);
 }
 
 net::HttpResponse make_overload_response() {
@@ -78,13 +79,15 @@ StoreService::StoreService(StoreNodeOptions options, FragmentDisk& disk, net::Ht
       index_queue_("store-index", {kSmallQueueMemory, kMaxQueueLength}, kThreadsPerQueue),
       maintenance_queue_("store-maintain",
                          {kMaintenanceConcurrency * kMaintenanceRequestSize, kMaxMaintenanceQueueLength},
-                         kMaintenanceConcurrency) {
+                         kMaintenanceConcurrency),
+      verify_queue_("store-fsck", {kVerifyConcurrency * kMaintenanceRequestSize, kMaxMaintenanceQueueLength},
+                    kVerifyConcurrency) {
   refresh_state();
 }
 
 StoreService::~StoreService() {
   shutdown_.request_stop();
-  for (RequestQueue* queue : {&bulk_queue_, &small_queue_, &index_queue_, &maintenance_queue_})
+  for (RequestQueue* queue : {&bulk_queue_, &small_queue_, &index_queue_, &maintenance_queue_, &verify_queue_})
     queue->admission->close();
   faults_.stop();
   disk_.wait_for_writes();
@@ -129,7 +132,9 @@ store::NodeStatus StoreService::get_status() const {
           usage.error,
           usage.is_hung,
           continuity_token_,
-          usage.has_chunks_without_parity};
+          usage.has_chunks_without_parity,
+          true,
+          disk_.list_sweep_sequences()};
 }
 
 Status StoreService::check_disk(store::Operation operation) const {
@@ -180,6 +185,7 @@ Status StoreService::replace_faults(const net::HttpBody& body) {
 
 StoreService::RequestQueue& StoreService::select_queue(store::Operation operation, uint64_t size) {
   if (operation == store::Operation::kSweep || operation == store::Operation::kRepair) return maintenance_queue_;
+  if (operation == store::Operation::kVerify) return verify_queue_;
   if (size > kMaxSmallRequestSize) return bulk_queue_;
   return reads_only_index(operation) ? index_queue_ : small_queue_;
 }
@@ -203,7 +209,7 @@ void StoreService::admit_request(store::Operation operation, std::unique_ptr<net
   if (operation == kGet) return admit_get(std::move(request));
   AdmissionRequest admission = describe_request(*request);
   RequestQueue& queue = select_queue(operation, admission.size);
-  if (&queue == &maintenance_queue_) admission.size = kMaintenanceRequestSize;
+  if (&queue == &maintenance_queue_ || &queue == &verify_queue_) admission.size = kMaintenanceRequestSize;
   auto transfer = operation == kPut ? meter_->begin_transfer() : nullptr;
   queue.admission->enqueue(std::move(admission), [this, &queue, operation, transfer = std::move(transfer),
                                                   arrival_time = SteadyClock::now(),
@@ -313,8 +319,12 @@ Result<net::HttpBody> StoreService::execute_operation(store::Operation operation
       return operations_.supersede_fragment(body);
     case store::Operation::kDigest:
       return operations_.digest_groups(body);
-    case store::Operation::kParity:
-      return operations_.find_min_parity_counts(body);
+    case store::Operation::kSummary:
+      return operations_.summarize_index(body);
+    case store::Operation::kListCells:
+      return operations_.list_cells(body);
+    case store::Operation::kVerify:
+      return operations_.verify_chunks(body, shutdown_.get_token());
     case store::Operation::kFind:
       return operations_.find_chunks(body);
     case store::Operation::kProbe:

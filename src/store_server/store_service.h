@@ -25,8 +25,9 @@ class StoreService {
   void refresh_state();
 
  private:
-  // Requests of one queue never wait for another queue's memory or threads. Repair needs its own, since it waits for
-  // requests to other nodes. Requests that only read the index need theirs, since a hung disk blocks all other threads.
+  // Requests of one queue never wait for another queue's memory or threads. Repair and verification need their own,
+  // since they wait for requests to other nodes. Requests that only read the index need theirs, since a hung disk
+  // blocks all other threads.
   struct RequestQueue {
     RequestQueue(const std::string& name, const AdmissionLimits& limits, size_t thread_count)
         : admission(std::make_shared<AdmissionQueue>(get_system_clock(), limits)), pool(name, thread_count) {}
@@ -69,6 +70,7 @@ class StoreService {
   RequestQueue small_queue_;
   RequestQueue index_queue_;
   RequestQueue maintenance_queue_;
+  RequestQueue verify_queue_;
 };
 
 }  // namespace sparsefs::store_server

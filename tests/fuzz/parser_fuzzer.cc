@@ -14,8 +14,10 @@
 #include "metadata/records.h"
 #include "metadata_server/raft_log.h"
 #include "net/http_codec.h"
+#include "store/cluster/group_summary.h"
 #include "store/cluster/node_faults.h"
 #include "store/cluster/protocol.h"
+#include "store/cluster/remote_verification.h"
 #include "store/cluster/sweep_filter.h"
 #include "store_server/index_entry.h"
 
@@ -60,6 +62,10 @@ void parse_store_messages(const Buffer& input) {
   std::ignore = store::decode_fragment_request(input);
   std::ignore = store::decode_fragment_list(input);
   std::ignore = store::decode_key_list(input);
+  std::ignore = store::decode_cell_listing(input);
+  std::ignore = store::decode_verify_request(input);
+  std::array<store::Summary, 2> summaries;
+  std::ignore = store::add_summaries(input, 2, summaries);
   std::ignore = maintenance::decode_audit_record(as_string_view(input.span()));
   if (const auto entry = store_server::decode_index_entry(input.span())) {
     CHECK(std::ranges::equal(store_server::encode_index_entry(*entry), input.span()));
@@ -71,6 +77,8 @@ void parse_store_messages(const Buffer& input) {
 void parse_json_messages(const Buffer& input) {
   std::ignore = store::decode_json_message<store::RepairRequest>(input);
   std::ignore = store::decode_json_message<store::GroupRange>(input);
+  std::ignore = store::decode_json_message<store::SummaryRequest>(input);
+  std::ignore = store::decode_json_message<store::CellListRequest>(input);
   std::ignore = store::parse_node_faults({input});
   const etcd::KeyValue record{"key", std::string(as_string_view(input.span())), 1, 1};
   std::ignore = metadata::decode_commit(record);
@@ -140,6 +148,8 @@ std::vector<Parser> list_parsers() {
        {store::encode_fragment_request({kFragmentId, {0, kChunkRef.length}}),
         store::encode_key_list({&kChunkRef.key, 1}), Buffer::copy_from(store_server::encode_index_entry({kFragmentId})),
         make_buffer(maintenance::encode_audit_record({{1, 2, {3, 4}}, 5})), store::encode_fragment_list({&fragment, 1}),
+        store::encode_cell_listing({{fragment}, {1}}), store::encode_verify_request({1, {4, 2}, {kChunkRef}}),
+        store::encode_summaries(std::array{store::Summary{1, {2, 3}}}, 2),
         concatenate(store::SweepFilter({9, {3}}, 1).encode({0, 1}))}},
       {parse_json_messages,
        {store::encode_json_message(store::RepairRequest{}), store::encode_json_message(store::NodeFaults{}),

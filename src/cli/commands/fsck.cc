@@ -1,5 +1,6 @@
 #include "maintenance/fsck.h"
 
+#include <iostream>
 #include <nlohmann/json.hpp>
 
 #include "base/progress_line.h"
@@ -9,6 +10,8 @@
 
 namespace sparsefs::cli {
 namespace {
+
+constexpr Duration kProgressLogInterval = std::chrono::seconds(10);
 
 std::string get_path(const maintenance::FsckReport& report, metadata::InodeId id) {
   const auto path = report.paths.find(id);
@@ -50,15 +53,24 @@ std::string describe_report(const maintenance::FsckReport& report) {
   return format_table(rows) + summary;
 }
 
-Result<maintenance::FsckReport> run_check(const config::Config& config, const std::stop_token& stop_token) {
+// Without a terminal, progress is a line every 10 s if `logs_progress`.
+Result<maintenance::FsckReport> run_check(const config::Config& config, bool logs_progress,
+                                          const std::stop_token& stop_token) {
   const Connection connection = TRY(connect_to_cluster(config, stop_token));
   const maintenance::MaintenanceContexts contexts{config.maintenance.io_timeout, stop_token};
   TRY(metadata::check_filesystem_not_replaced(*connection.etcd, contexts.make_request_context()));
   ProgressLine line;
-  return maintenance::check_filesystem(
-      *connection.etcd, *connection.store, contexts, [&](uint64_t verified_bytes, uint64_t total_bytes) {
-        line.update(std::format("Verified {} of {}", format_byte_size(verified_bytes), format_byte_size(total_bytes)));
-      });
+  line.update("Reading the extent trees");
+  Deadline next_log_time = logs_progress && !line.is_terminal() ? make_deadline(kProgressLogInterval) : Deadline::max();
+  const auto show_progress = [&](uint64_t verified_bytes, uint64_t total_bytes) {
+    const std::string text =
+        std::format("Verified {} of {}", format_byte_size(verified_bytes), format_byte_size(total_bytes));
+    line.update(text);
+    if (SteadyClock::now() < next_log_time) return;
+    next_log_time = make_deadline(kProgressLogInterval);
+    std::cerr << text << '\n';
+  };
+  return maintenance::check_filesystem(*connection.etcd, *connection.store, contexts, show_progress);
 }
 
 class FsckCommand : public Command {
@@ -69,7 +81,8 @@ class FsckCommand : public Command {
   }
 
   Status run(const std::stop_token& stop_token) override {
-    const maintenance::FsckReport report = TRY(run_check(TRY(load_config(config_arguments_)), stop_token));
+    const maintenance::FsckReport report =
+        TRY(run_check(TRY(load_config(config_arguments_)), !output_.is_json, stop_token));
     output_.print(encode_report(report), describe_report(report));
     if (report.damaged_revisions.empty()) return {};
     const size_t degraded_count =

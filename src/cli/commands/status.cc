@@ -145,7 +145,7 @@ Result<std::string> find_redundancy_problem(const config::Config& config, const 
   store::NodeClient client(*connection.http, placement);
   const store::ErasureScheme scheme{static_cast<uint8_t>(config.store.data_fragments),
                                     static_cast<uint8_t>(config.store.parity_fragments)};
-  const store::CensusReport census = TRY(store::run_census(client, scheme, make_context()));
+  const store::CensusReport census = TRY(store::run_census(client, *connection.etcd, scheme, make_context()));
   const auto store = TRY(store::open_chunk_store(config.store, *connection.http, *connection.etcd, make_context()));
   const auto find_absent_chunks = [&](std::vector<format::ChunkRef> chunks) {
     return store::find_absent_chunks(client, std::move(chunks), make_context());

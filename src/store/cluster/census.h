@@ -15,20 +15,14 @@ struct CensusReport {
   // Have too few fragments to be read: abandoned puts, garbage or losses.
   std::vector<format::ChunkRef> incomplete_chunks;
   uint64_t placement_version = 0;
-  std::vector<uint64_t> continuity_tokens;  // Of the serving nodes, before the census.
+  std::vector<uint64_t> continuity_tokens;  // Of the serving nodes; 0 for one that changed during the census.
   bool has_chunks_without_parity = false;   // On a node, or under the configured scheme.
 };
 
-// Fails unless every node that has not been removed answers, and its disk passes a probe. A put or a sweep in progress
-// gets 3 s to finish. The search for rack-dependent chunks is complete only if the racks suffice for
-// `configured_scheme`.
-Result<CensusReport> run_census(NodeClient& client, ErasureScheme configured_scheme, const CallContext& context);
-
-// `fragments` are those of one node in one placement group, in the order of FragmentId. If the digests of all nodes
-// add up to zero, then every chunk of the group has all its fragments intact on distinct nodes, or none of them.
-uint64_t compute_group_digest(std::span<const StoredFragment> fragments);
-
-// Returns the least parity count above 0 among the schemes of `fragments`, or 0 if there is none.
-uint8_t find_min_parity_count(std::span<const StoredFragment> fragments);
+// Fails unless every node that has not been removed answers, and its disk passes a probe. A put in progress gets 3 s to
+// finish, and a chunk that a sweep has begun to delete is ignored. The search for rack-dependent chunks is complete
+// only if the racks suffice for `configured_scheme`.
+Result<CensusReport> run_census(NodeClient& client, etcd::KeyValueStore& etcd, ErasureScheme configured_scheme,
+                                const CallContext& context);
 
 }  // namespace sparsefs::store

@@ -60,15 +60,4 @@ std::expected<ErasureScheme, std::string> check_redundancy(NodeClient& client,
                                      redundancy.layout.count_fragments(), reasons));
 }
 
-std::vector<FragmentHolder> list_fragments(NodeClient& client, const std::shared_ptr<const PlacementMap>& map,
-                                           GroupRange groups, std::span<const NodeIndex> nodes,
-                                           std::vector<NodeIndex>& failed_nodes, const CallContext& context) {
-  RequestGroup group(client, map, context);
-  std::vector<FragmentHolder> holders = collect_holders(group, Operation::kList, encode_json_message(groups), nodes);
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    if (!group.has_succeeded(index)) failed_nodes.push_back(nodes[index]);
-  }
-  return holders;
-}
-
 }  // namespace sparsefs::store

@@ -25,10 +25,4 @@ std::expected<ErasureScheme, std::string> check_redundancy(NodeClient& client,
                                                            std::span<const NodeIndex> nodes,
                                                            const CallContext& context);
 
-// Asks each of `nodes` for all its fragments in `groups`, and returns them sorted by sort_holders(). Appends the nodes
-// that did not answer to `failed_nodes`.
-std::vector<FragmentHolder> list_fragments(NodeClient& client, const std::shared_ptr<const PlacementMap>& map,
-                                           GroupRange groups, std::span<const NodeIndex> nodes,
-                                           std::vector<NodeIndex>& failed_nodes, const CallContext& context);
-
 }  // namespace sparsefs::store

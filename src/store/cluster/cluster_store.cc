@@ -4,6 +4,7 @@
 #include "store/cluster/chunk_check.h"
 #include "store/cluster/chunk_get.h"
 #include "store/cluster/chunk_put.h"
+#include "store/cluster/remote_verification.h"
 #include "store/policy/put_policy.h"
 #include "store/store_metrics.h"
 
@@ -30,7 +31,7 @@ ClusterStore::ClusterStore(net::HttpClient& http, etcd::KeyValueStore& etcd, Pla
       placement_(etcd, std::move(map), kPlacementPollInterval),
       client_(http, placement_),
       sweep_dispatcher_(client_, etcd),
-      repair_coordinator_(client_, scheme) {}
+      repair_coordinator_(client_, etcd, scheme) {}
 
 Status ClusterStore::run_round(TransferWindow& window, uint64_t size, int round, const CallContext& context,
                                const std::function<Status(RequestGroup&)>& transfer) {
@@ -213,6 +214,12 @@ Result<ChunkHealth> ClusterStore::verify(const format::ChunkRef& chunk, const Ca
   }
   if (!scheme && context.is_expired()) return make_expiry_error(context, scheme.error());
   return ChunkHealth{true, scheme.has_value(), scheme.error_or("")};
+}
+
+std::vector<format::ChunkRef> ClusterStore::find_suspect_chunks(std::span<const format::ChunkRef> chunks,
+                                                                const VerifyProgress& progress,
+                                                                const CallContext& context) {
+  return verify_on_nodes(client_, write_scheme_, chunks, progress, context);
 }
 
 Result<RepairResult> ClusterStore::repair(const RepairOptions& options, const CallContext& context) {

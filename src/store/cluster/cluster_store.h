@@ -29,6 +29,9 @@ class ClusterStore final : public StoreBackend {
   Result<StoreUsage> get_usage(const CallContext& context) override;
   Result<SweepResult> sweep(const SweepRequest& request, const CallContext& context) override;
   Result<ChunkHealth> verify(const format::ChunkRef& chunk, const CallContext& context) override;
+  std::vector<format::ChunkRef> find_suspect_chunks(std::span<const format::ChunkRef> chunks,
+                                                    const VerifyProgress& progress,
+                                                    const CallContext& context) override;
   Result<RepairResult> repair(const RepairOptions& options, const CallContext& context) override;
 
  private:

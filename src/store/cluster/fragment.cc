@@ -36,14 +36,21 @@ uint32_t FragmentId::get_trailer_size() const {
          kEncodedFragmentIdSize + kChecksumSize;
 }
 
+std::array<uint8_t, kEncodedFragmentIdSize> pack_fragment_id(const FragmentId& id) {
+  struct Fields {
+    uint8_t version;
+    ErasureScheme scheme;
+    uint8_t index;
+    uint32_t chunk_length;
+    format::ChunkKey key;
+  };
+  static_assert(std::has_unique_object_representations_v<Fields>);
+  return std::bit_cast<std::array<uint8_t, kEncodedFragmentIdSize>>(
+      Fields{kFragmentFormatVersion, id.layout.scheme, id.index, id.layout.chunk.length, id.layout.chunk.key});
+}
+
 void encode_fragment_id(const FragmentId& id, format::ByteEncoder& encoder) {
-  encoder.write_fixed(kFragmentFormatVersion);
-  encoder.write_fixed(id.layout.scheme.data_fragments);
-  encoder.write_fixed(id.layout.scheme.parity_fragments);
-  encoder.write_fixed(id.index);
-  encoder.write_fixed(id.layout.chunk.length);
-  encoder.write_fixed(id.layout.chunk.key.upload_id);
-  encoder.write_hash(id.layout.chunk.key.id);
+  encoder.write_bytes(pack_fragment_id(id));
 }
 
 Result<FragmentId> decode_fragment_id(format::ByteDecoder& decoder) {

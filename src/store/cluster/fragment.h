@@ -55,6 +55,7 @@ struct FragmentId {
 };
 
 inline constexpr size_t kEncodedFragmentIdSize = 48;
+std::array<uint8_t, kEncodedFragmentIdSize> pack_fragment_id(const FragmentId& id);
 void encode_fragment_id(const FragmentId& id, format::ByteEncoder& encoder);
 // Fails with kUnsupported for a newer format, and otherwise with kInvalidArgument.
 Result<FragmentId> decode_fragment_id(format::ByteDecoder& decoder);

@@ -22,6 +22,8 @@ struct NodeStatus {
   // While it stays the same, fragments leave the node's index only by a sweep or by repair. 0 is unknown.
   uint64_t continuity_token = 0;
   bool has_chunks_without_parity = false;  // At any time since the node started.
+  bool has_summaries = false;  // Whether it knows the operations summary and list-cells, which release 0.2.0 lacks.
+  std::vector<uint64_t> sweep_sequences;  // Of the sweeps whose tombstones it has.
 };
 
 struct NodeReport {

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/json.h"
+#include "store/cluster/group_summary.h"
 #include "store/cluster/node_faults.h"
 #include "store/policy/down_list.h"
 
@@ -20,9 +21,9 @@ namespace sparsefs::store {
 namespace {
 
 constexpr std::string_view kTargetPrefix = "/v1/";
-constexpr std::array<std::string_view, 17> kOperationNames = {
-    "put",  "get",    "locate", "check",     "delete", "list", "sweep", "repair",   "status",
-    "ping", "faults", "digest", "supersede", "parity", "find", "probe", "heartbeat"};
+constexpr std::array<std::string_view, 19> kOperationNames = {
+    "put",    "get",    "locate",    "check",   "delete",     "list",   "sweep", "repair", "status",   "ping",
+    "faults", "digest", "supersede", "summary", "list-cells", "verify", "find",  "probe",  "heartbeat"};
 constexpr size_t kMaxErrorMessageSize = 1024;
 
 constexpr std::array<std::pair<ErrorCode, int>, 10> kErrorStatuses = {{{ErrorCode::kInvalidArgument, 400},
@@ -43,17 +44,23 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GroupRange, begin, end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ErasureScheme, data_fragments, parity_fragments)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RepairOptions, bytes_per_second, dead_node_timeout, min_chunk_age)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RepairRequest, groups, placement_version, dead_nodes, absent_nodes,
-                                                full_nodes, options, is_rebuild_only, scheme)
+                                                full_nodes, options, is_rebuild_only, scheme, max_spare_count,
+                                                has_summaries, suspect_groups, sweep_cutoffs)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SummaryRequest, groups, is_by_cell, sweep_cutoffs, placement_version,
+                                                scheme, unwritable_nodes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GroupCells, group, cell_mask)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CellListRequest, cells, sweep_cutoff)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RepairResult, scanned_chunk_count, rebuilt_fragment_count,
                                                 moved_fragment_count, written_bytes, degraded_chunk_count,
                                                 incomplete_chunk_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RepairReply, next_group, result, found_no_work)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RepairReply, next_group, result, found_no_work, next_spare_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SweepReply, next_group, deleted_fragment_count, deleted_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, placement_version, capacity_bytes, used_bytes,
                                                 available_bytes, fragment_count, damaged_fragment_count,
                                                 active_request_count, queued_request_count, accepts_puts,
                                                 injected_fault_counts, change_token, disk_error, is_disk_hung,
-                                                continuity_token, has_chunks_without_parity)
+                                                continuity_token, has_chunks_without_parity, has_summaries,
+                                                sweep_sequences)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeFaults, latency_ms, bandwidth_mibps, error_rate, corrupt_rate,
                                                 drop_reply_rate, stall_puts, stall_gets, discard)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HeartbeatReply, median_latency_ms, bytes_per_second, has_disk_error)
@@ -84,6 +91,8 @@ INSTANTIATE_JSON_MESSAGE(GroupRange)
 INSTANTIATE_JSON_MESSAGE(RepairRequest)
 INSTANTIATE_JSON_MESSAGE(RepairReply)
 INSTANTIATE_JSON_MESSAGE(SweepReply)
+INSTANTIATE_JSON_MESSAGE(SummaryRequest)
+INSTANTIATE_JSON_MESSAGE(CellListRequest)
 INSTANTIATE_JSON_MESSAGE(NodeStatus)
 INSTANTIATE_JSON_MESSAGE(NodeFaults)
 INSTANTIATE_JSON_MESSAGE(HeartbeatReply)

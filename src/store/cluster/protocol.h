@@ -25,7 +25,9 @@ enum class Operation {
   kFaults,
   kDigest,
   kSupersede,
-  kParity,
+  kSummary,
+  kListCells,
+  kVerify,
   kFind,
   kProbe,
   kHeartbeat
@@ -80,7 +82,7 @@ inline constexpr size_t kMaxFindKeyCount = 4096;
 Buffer encode_key_list(std::span<const format::ChunkKey> keys);
 Result<std::vector<format::ChunkKey>> decode_key_list(const Buffer& body);
 
-// The request of digest and parity is a list of placement groups, and the reply has one integer for each.
+// The request of digest is a list of placement groups, and the reply has one integer for each.
 template <std::integral Integer>
 Buffer encode_integer_list(std::span<const Integer> values) {
   format::ByteEncoder encoder;
@@ -106,6 +108,9 @@ Result<std::vector<Integer>> decode_integer_reply(const Buffer& body, size_t exp
   return make_error(ErrorCode::kCorrupt, "expected {} integers, got {} bytes", expected_count, body.size());
 }
 
+// The spare fragments of a chunk are its intact ones beyond those that a read needs.
+inline constexpr int kAnySpareCount = 255;
+
 struct RepairRequest {
   GroupRange groups;
   uint64_t placement_version = 0;
@@ -115,6 +120,11 @@ struct RepairRequest {
   RepairOptions options;
   bool is_rebuild_only = false;  // Leaves the chunks alone whose fragments are only misplaced or surplus.
   ErasureScheme scheme;          // The configured one.
+  // Any other value limits the work to rebuilding the chunks with at most this many spare fragments.
+  int max_spare_count = kAnySpareCount;
+  bool has_summaries = false;  // Of all nodes. If so, only `suspect_groups` of `groups` are examined.
+  std::vector<uint16_t> suspect_groups;
+  std::vector<uint64_t> sweep_cutoffs;  // As in SummaryRequest.
 };
 
 // Sweep and repair return after a few seconds; the caller continues at `next_group`.
@@ -122,6 +132,7 @@ struct RepairReply {
   uint32_t next_group = 0;
   RepairResult result;
   bool found_no_work = false;  // Another request would do nothing either, until a fragment or a node changes.
+  int next_spare_count = kAnySpareCount;  // The least among the degraded chunks that `max_spare_count` excluded.
 };
 struct SweepReply {
   uint32_t next_group = 0;
@@ -129,7 +140,8 @@ struct SweepReply {
   uint64_t deleted_bytes = 0;
 };
 
-// Defined for GroupRange, RepairRequest, RepairReply, SweepReply, NodeStatus, NodeFaults and HeartbeatReply.
+// Defined for GroupRange, RepairRequest, RepairReply, SweepReply, SummaryRequest, CellListRequest, NodeStatus,
+// NodeFaults and HeartbeatReply.
 template <typename Message>
 Buffer encode_json_message(const Message& message);
 template <typename Message>

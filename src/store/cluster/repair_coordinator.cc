@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "store/cluster/cluster_maintenance.h"
+#include "store/cluster/index_comparison.h"
 #include "store/cluster/repair_scheduler.h"
 
 namespace sparsefs::store {
@@ -13,6 +14,21 @@ using namespace std::chrono_literals;
 constexpr size_t kMinShardsPerNode = 2;
 constexpr Duration kSurveyInterval = 2s;
 constexpr Duration kTakeoverPollInterval = 250ms;
+constexpr Duration kComparisonTimeout = 2min;
+// More suspect groups than this may be a replaced or failed disk, whose rebuild is long enough for its order to matter.
+constexpr size_t kMaxUnorderedGroupCount = 1024;
+
+// Divides `groups` into ranges, enough to occupy all workers and to bound each listing.
+std::vector<GroupRange> divide_into_shards(std::span<const uint16_t> groups, size_t worker_count,
+                                           uint64_t fragment_count) {
+  const uint64_t listing_count = fragment_count * groups.size() / kGroupCount / kFragmentsPerListing;
+  std::vector<GroupRange> shards(std::min(std::max(worker_count * kMinShardsPerNode, listing_count), groups.size()));
+  for (size_t index = 0; index < shards.size(); ++index) {
+    shards[index] = {groups[index * groups.size() / shards.size()],
+                     groups[(index + 1) * groups.size() / shards.size() - 1] + 1U};
+  }
+  return shards;
+}
 
 // One thread per worker node, each sending it the shards that a RepairScheduler assigns.
 class WorkerThreads {
@@ -20,14 +36,16 @@ class WorkerThreads {
   struct Totals {
     RepairResult result;
     bool found_work = false;
+    int next_spare_count = kAnySpareCount;
     Status status;  // An error if shards are left.
   };
 
   WorkerThreads(NodeClient& client, std::shared_ptr<const PlacementMap> map, RepairRequest request,
-                std::span<const GroupRange> shards, Deadline move_deadline)
+                std::span<const uint16_t> groups, std::span<const GroupRange> shards, Deadline move_deadline)
       : client_(client),
         map_(std::move(map)),
         request_(std::move(request)),
+        groups_(groups),
         move_deadline_(move_deadline),
         scheduler_(client.clock(), shards) {}
 
@@ -83,6 +101,10 @@ class WorkerThreads {
     RepairRequest request = request_;
     while (const std::optional<GroupRange> groups = wait_for_shard(worker, context)) {
       request.groups = *groups;
+      if (request.has_summaries) {
+        request.suspect_groups.assign(std::ranges::lower_bound(groups_, groups->begin),
+                                      std::ranges::lower_bound(groups_, groups->end));
+      }
       request.is_rebuild_only = client_.clock().now() >= move_deadline_;
       RepairReply reply;
       const Status status =
@@ -91,6 +113,7 @@ class WorkerThreads {
       MutexLock lock(mutex_);
       if (status) {
         add_repair_result(totals_.result, reply.result);
+        totals_.next_spare_count = std::min(totals_.next_spare_count, reply.next_spare_count);
         scheduler_.record_progress(worker, reply.next_group);
       } else {
         totals_.status = status;
@@ -104,6 +127,7 @@ class WorkerThreads {
   NodeClient& client_;
   const std::shared_ptr<const PlacementMap> map_;
   const RepairRequest request_;
+  const std::span<const uint16_t> groups_;
   const Deadline move_deadline_;
   Mutex mutex_;
   ConditionVariable changed_;
@@ -120,17 +144,24 @@ Result<RepairCoordinator::Survey> RepairCoordinator::survey_nodes(const RepairOp
   TRY(client_.placement().refresh(0ms, context));
   Survey survey{client_.placement().get_map()};
   RepairRequest& request = survey.request;
-  request = {.placement_version = survey.map->version(), .options = options, .scheme = scheme_};
+  request = {.placement_version = survey.map->version(), .options = options, .scheme = scheme_, .has_summaries = true};
   const std::vector<NodeIndex> nodes = survey.map->list_serving_nodes();
   const std::vector<NodeReport> reports = query_node_statuses(client_, survey.map, context);
   const SteadyClock::time_point now = client_.clock().now();
+  request.sweep_cutoffs = TRY(select_sweep_cutoffs(reports, etcd_, context));
+  if (std::ranges::all_of(reports, [](const NodeReport& report) { return report.status.has_value(); }))
+    max_fragment_count_ = 0;
+  for (const auto& [member, status] : reports) {
+    if (status) max_fragment_count_ = std::max(max_fragment_count_, status->fragment_count);
+  }
+  const Duration dead_node_timeout = options.compute_dead_node_timeout(max_fragment_count_);
   bool has_all_tokens = true;
   for (size_t index = 0; index < nodes.size(); ++index) {
     const Result<NodeStatus>& status = reports[index].status;
     // A failed disk needs no case here: its node lists every fragment as damaged, and may still serve some.
     if (!status || status->is_disk_hung) {
       const SteadyClock::duration absence = now - absence_starts_.try_emplace(nodes[index], now).first->second;
-      (absence >= options.dead_node_timeout ? request.dead_nodes : request.absent_nodes).push_back(nodes[index]);
+      (absence >= dead_node_timeout ? request.dead_nodes : request.absent_nodes).push_back(nodes[index]);
       continue;
     }
     absence_starts_.erase(nodes[index]);
@@ -138,6 +169,7 @@ Result<RepairCoordinator::Survey> RepairCoordinator::survey_nodes(const RepairOp
     survey.fragment_count += status->fragment_count;
     survey.fingerprint += std::format("{} ", status->change_token);
     has_all_tokens = has_all_tokens && status->change_token != 0;
+    request.has_summaries = request.has_summaries && status->has_summaries;
     if (!status->accepts_puts) request.full_nodes.push_back(nodes[index]);
   }
   survey.fingerprint += as_string_view(encode_json_message(request).span());
@@ -145,49 +177,60 @@ Result<RepairCoordinator::Survey> RepairCoordinator::survey_nodes(const RepairOp
   return survey;
 }
 
-Result<RepairCoordinator::ScanOutcome> RepairCoordinator::scan_groups(const Survey& survey, Deadline move_deadline,
-                                                                      RepairResult& total, const CallContext& context) {
-  std::vector<GroupRange> shards(std::clamp<size_t>(
-      std::max(survey.workers.size() * kMinShardsPerNode, survey.fragment_count / kFragmentsPerListing), 1,
-      kGroupCount));
-  for (size_t index = 0; index < shards.size(); ++index) shards[index] = get_group_shard(index, shards.size());
+Result<RepairCoordinator::ScanOutcome> RepairCoordinator::scan_groups(const Survey& survey,
+                                                                      std::span<const uint16_t> groups,
+                                                                      Deadline move_deadline, RepairResult& total,
+                                                                      const CallContext& context) {
+  std::vector<GroupRange> shards = divide_into_shards(groups, survey.workers.size(), survey.fragment_count);
   // Each pass spends its time for moves on different shards.
   std::ranges::shuffle(shards, net::get_jitter_generator());
-  WorkerThreads threads(client_, survey.map, survey.request, shards, move_deadline);
+  WorkerThreads threads(client_, survey.map, survey.request, groups, shards, move_deadline);
   for (const NodeIndex worker : survey.workers) threads.start_worker(worker, context);
-  bool has_node_died = false;
-  while (!has_node_died && !threads.wait_for_workers(context.with_timeout(kSurveyInterval)) && !context.is_expired()) {
+  bool is_interrupted = false;
+  while (!is_interrupted && !threads.wait_for_workers(context.with_timeout(kSurveyInterval)) && !context.is_expired()) {
     const Result<Survey> current = survey_nodes(survey.request.options, context);
-    has_node_died = current && !std::ranges::includes(survey.request.dead_nodes, current->request.dead_nodes);
+    is_interrupted = current && (current->request.dead_nodes != survey.request.dead_nodes ||
+                                 !std::ranges::includes(current->request.absent_nodes, survey.request.absent_nodes));
   }
   const WorkerThreads::Totals totals = threads.stop_workers();
   // Only the counts of work add up over the scans of a pass; the others describe the state after the last one.
   total.scanned_chunk_count = total.degraded_chunk_count = total.incomplete_chunk_count = 0;
   add_repair_result(total, totals.result);
-  if (has_node_died && !context.is_expired()) return ScanOutcome::kNodeDied;
+  if (is_interrupted && !context.is_expired()) return ScanOutcome{true};
   TRY(totals.status);
-  rebuilt_nodes_ = survey.request.dead_nodes;
-  return totals.found_work ? ScanOutcome::kFoundWork : ScanOutcome::kFoundNoWork;
+  return ScanOutcome{false, totals.found_work, totals.next_spare_count};
 }
 
+// After a loss, each scan rebuilds only the chunks with the fewest spare fragments. The last scan does everything else,
+// so moves, which may wait for a slow node, delay no rebuild.
 Result<RepairResult> RepairCoordinator::run_pass(const RepairOptions& options, const CallContext& context) {
   MutexLock lock(mutex_);
-  const Deadline move_deadline = client_.clock().now() + options.move_duration;
   RepairResult total;
-  while (true) {
-    const Survey survey = TRY(survey_nodes(options, context));
+  for (int max_spare_count = 0;;) {
+    Survey survey = TRY(survey_nodes(options, context));
+    if (survey.workers.empty()) return make_error(ErrorCode::kUnavailable, "no store node can run the repair pass");
     if (!survey.fingerprint.empty() && survey.fingerprint == idle_fingerprint_) return idle_result_;
     idle_fingerprint_.clear();
-    // Moves, which may wait for a slow node, come after the rebuild of a newly dead one.
-    const bool is_rebuild_first = !std::ranges::includes(rebuilt_nodes_, survey.request.dead_nodes);
-    const ScanOutcome outcome = TRY(scan_groups(survey, is_rebuild_first ? Deadline() : move_deadline, total, context));
-    if (outcome == ScanOutcome::kFoundNoWork && total.written_bytes == 0) {
+    IndexComparison comparison(client_, survey.map, survey.workers, make_repair_comparison_options(survey.request));
+    const std::vector<uint16_t> groups =
+        comparison.find_suspect_groups(survey.fragment_count, context.with_timeout(kComparisonTimeout));
+    if (comparison.failed_nodes().size() == survey.workers.size())
+      return make_error(ErrorCode::kUnavailable, "no store node sent the summary of its index");
+    const bool has_new_loss = !std::ranges::includes(rebuilt_nodes_, survey.request.dead_nodes) ||
+                              (survey.request.has_summaries && groups.size() > kMaxUnorderedGroupCount);
+    if (!has_new_loss || groups.empty()) max_spare_count = kAnySpareCount;
+    const bool is_last_scan = max_spare_count == kAnySpareCount;
+    survey.request.max_spare_count = max_spare_count;
+    const Deadline move_deadline = is_last_scan ? client_.clock().now() + options.move_duration : Deadline();
+    const ScanOutcome outcome = TRY(scan_groups(survey, groups, move_deadline, total, context));
+    max_spare_count = outcome.is_interrupted ? 0 : outcome.next_spare_count;
+    if (outcome.is_interrupted || !is_last_scan) continue;
+    rebuilt_nodes_ = survey.request.dead_nodes;
+    if (!outcome.found_work && total.written_bytes == 0 && comparison.failed_nodes().empty()) {
       idle_fingerprint_ = survey.fingerprint;
       idle_result_ = total;
     }
-    const bool has_time_for_moves = is_rebuild_first && client_.clock().now() < move_deadline;
-    if (outcome == ScanOutcome::kFoundNoWork || (outcome == ScanOutcome::kFoundWork && !has_time_for_moves))
-      return total;
+    return total;
   }
 }
 

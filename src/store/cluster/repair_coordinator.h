@@ -4,12 +4,13 @@
 
 namespace sparsefs::store {
 
-// The client's half of repair: finds out which nodes are missing, and hands the placement groups to the others.
-// Thread-safe; passes run one at a time.
+// The client's half of repair: finds out which nodes are missing and which placement groups may need work, and hands
+// those to the other nodes. Thread-safe; passes run one at a time.
 class RepairCoordinator {
  public:
   // Chunks with the parity count of `scheme` and fewer data fragments are converted to it.
-  RepairCoordinator(NodeClient& client, ErasureScheme scheme) : client_(client), scheme_(scheme) {}
+  RepairCoordinator(NodeClient& client, etcd::KeyValueStore& etcd, ErasureScheme scheme)
+      : client_(client), etcd_(etcd), scheme_(scheme) {}
 
   Result<RepairResult> run_pass(const RepairOptions& options, const CallContext& context) EXCLUDES(mutex_);
 
@@ -22,18 +23,24 @@ class RepairCoordinator {
     // Equal in two surveys only if a pass would find the same in both. Empty if a node cannot tell.
     std::string fingerprint;
   };
-  enum class ScanOutcome { kFoundNoWork, kFoundWork, kNodeDied };
+  struct ScanOutcome {
+    bool is_interrupted = false;  // By the death or the return of a node.
+    bool found_work = false;
+    int next_spare_count = kAnySpareCount;
+  };
 
   Result<Survey> survey_nodes(const RepairOptions& options, const CallContext& context) REQUIRES(mutex_);
-  // Covers all placement groups once, unless another node dies first. After `move_deadline` it only rebuilds.
-  Result<ScanOutcome> scan_groups(const Survey& survey, Deadline move_deadline, RepairResult& total,
-                                  const CallContext& context) REQUIRES(mutex_);
+  // Covers `groups` once, unless it is interrupted. After `move_deadline` it only rebuilds.
+  Result<ScanOutcome> scan_groups(const Survey& survey, std::span<const uint16_t> groups, Deadline move_deadline,
+                                  RepairResult& total, const CallContext& context) REQUIRES(mutex_);
 
   NodeClient& client_;
+  etcd::KeyValueStore& etcd_;
   const ErasureScheme scheme_;
   Mutex mutex_;  // Held for a whole pass.
   std::map<NodeIndex, SteadyClock::time_point> absence_starts_ GUARDED_BY(mutex_);
   std::vector<NodeIndex> rebuilt_nodes_ GUARDED_BY(mutex_);  // The dead nodes of the last complete scan.
+  uint64_t max_fragment_count_ GUARDED_BY(mutex_) = 0;       // Of one node, when all last answered or since.
   std::string idle_fingerprint_ GUARDED_BY(mutex_);          // Of the last scan, if it found no work.
   RepairResult idle_result_ GUARDED_BY(mutex_);
 };

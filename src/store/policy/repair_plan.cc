@@ -140,9 +140,10 @@ class TargetSelector {
 };
 
 // `holders` are those of `layout`, and may be none.
-RepairPlan plan_layout(const PlacementMap& map, std::span<const NodeAvailability> availability,
+RepairPlan plan_layout(GroupPlacements& placements, std::span<const NodeAvailability> availability,
                        const ChunkLayout& layout, std::span<const FragmentHolder> holders) {
-  const Placement placement = map.place_chunk(layout.chunk.key.id, layout.count_fragments());
+  const PlacementMap& map = placements.map();
+  const Placement& placement = placements.place_layout(layout);
   RepairPlan plan{
       .is_recoverable = true,
       .layout = layout,
@@ -177,11 +178,7 @@ std::vector<ErasureScheme> list_candidate_schemes(std::span<const FragmentHolder
                                                   ErasureScheme configured_scheme) {
   std::vector<ErasureScheme> schemes;
   const ChunkLayout& greatest = holders.back().fragment.id.layout;
-  if (configured_scheme.parity_fragments == greatest.scheme.parity_fragments && configured_scheme > greatest.scheme &&
-      configured_scheme.data_fragments <= kMaxDataFragments &&
-      ChunkLayout{greatest.chunk, configured_scheme}.count_fragments() > greatest.count_fragments()) {
-    schemes.push_back(configured_scheme);
-  }
+  if (should_convert_layout(greatest, configured_scheme)) schemes.push_back(configured_scheme);
   for (const FragmentHolder& holder : holders | std::views::reverse) {
     if (!std::ranges::contains(schemes, get_scheme(holder))) schemes.push_back(get_scheme(holder));
   }
@@ -208,21 +205,42 @@ bool is_readable_without_domain(const PlacementMap& map, std::span<const Fragmen
 
 }  // namespace
 
+bool should_convert_layout(const ChunkLayout& layout, ErasureScheme configured_scheme) {
+  return configured_scheme.parity_fragments == layout.scheme.parity_fragments && configured_scheme > layout.scheme &&
+         configured_scheme.data_fragments <= kMaxDataFragments &&
+         ChunkLayout{layout.chunk, configured_scheme}.count_fragments() > layout.count_fragments();
+}
+
 void sort_holders(std::vector<FragmentHolder>& holders) {
   std::ranges::sort(holders, [](const FragmentHolder& left, const FragmentHolder& right) {
     return left.fragment.id < right.fragment.id || (left.fragment.id == right.fragment.id && left.node < right.node);
   });
 }
 
-// Only lesser schemes are ever deleted, so concurrent passes cannot delete each other's results.
+const Placement& GroupPlacements::place_layout(const ChunkLayout& layout) {
+  const uint32_t group = get_placement_group(layout.chunk.key.id);
+  if (std::exchange(group_, group) != group) placements_.clear();
+  const auto [entry, is_new] = placements_.try_emplace(layout.count_fragments());
+  if (is_new) entry->second = map_.place_chunk(layout.chunk.key.id, layout.count_fragments());
+  return entry->second;
+}
+
 RepairPlan plan_repair(const PlacementMap& map, std::span<const NodeAvailability> availability,
                        std::span<const FragmentHolder> holders, ErasureScheme configured_scheme) {
+  GroupPlacements placements(map);
+  return plan_repair(placements, availability, holders, configured_scheme);
+}
+
+// Only lesser schemes are ever deleted, so concurrent passes cannot delete each other's results.
+RepairPlan plan_repair(GroupPlacements& placements, std::span<const NodeAvailability> availability,
+                       std::span<const FragmentHolder> holders, ErasureScheme configured_scheme) {
+  const PlacementMap& map = placements.map();
   const Redundancy redundancy = assess_redundancy(holders);
   if (!redundancy.is_readable()) return {};
   RepairPlan best_plan;
   for (const ErasureScheme scheme : list_candidate_schemes(holders, configured_scheme)) {
     const auto scheme_holders = std::ranges::equal_range(holders, scheme, {}, get_scheme);
-    RepairPlan plan = plan_layout(map, availability, {redundancy.layout.chunk, scheme}, scheme_holders);
+    RepairPlan plan = plan_layout(placements, availability, {redundancy.layout.chunk, scheme}, scheme_holders);
     plan.restores_redundancy =
         (!redundancy.is_full() && std::ranges::contains(plan.transfers, kNoNode, &RepairPlan::Transfer::source)) ||
         (spreads_over_racks(map, plan) && depends_on_one_rack(map, holders));

@@ -45,11 +45,32 @@ struct RepairPlan {
   bool is_complete() const { return is_recoverable && !std::ranges::contains(targets, kNoNode); }
 };
 
+// Keeps the placements of the last placement group, since computing one costs many times more than the rest of a plan.
+// Not thread-safe.
+class GroupPlacements {
+ public:
+  explicit GroupPlacements(const PlacementMap& map) : map_(map) {}
+
+  // The result is valid until a call for another group.
+  const Placement& place_layout(const ChunkLayout& layout);
+  const PlacementMap& map() const { return map_; }
+
+ private:
+  const PlacementMap& map_;
+  uint32_t group_ = kGroupCount;
+  std::map<uint32_t, Placement> placements_;  // By fragment count.
+};
+
 // `holders` are the sorted fragments of one chunk on the reachable nodes; `availability` is by node index. The plan is
 // for the greatest scheme that can be completed. That may be `configured_scheme`, if the chunk has the same parity
 // count and fewer data fragments.
 RepairPlan plan_repair(const PlacementMap& map, std::span<const NodeAvailability> availability,
                        std::span<const FragmentHolder> holders, ErasureScheme configured_scheme = {});
+RepairPlan plan_repair(GroupPlacements& placements, std::span<const NodeAvailability> availability,
+                       std::span<const FragmentHolder> holders, ErasureScheme configured_scheme);
+
+// Whether plan_repair() converts a chunk of this layout, given enough writable nodes.
+bool should_convert_layout(const ChunkLayout& layout, ErasureScheme configured_scheme);
 
 struct Redundancy {
   ChunkLayout layout;

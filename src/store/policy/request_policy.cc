@@ -17,7 +17,8 @@ constexpr Duration kSmallGetHedgeDelay = 500ms;
 // The latency of these depends on the work that the node finds, so it says nothing about the node.
 bool is_long_operation(Operation operation) {
   return operation == Operation::kSweep || operation == Operation::kRepair || operation == Operation::kList ||
-         operation == Operation::kCheck || operation == Operation::kDigest;
+         operation == Operation::kCheck || operation == Operation::kDigest || operation == Operation::kSummary ||
+         operation == Operation::kListCells || operation == Operation::kVerify;
 }
 
 }  // namespace

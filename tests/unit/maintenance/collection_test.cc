@@ -55,7 +55,7 @@ class RetainedFiles : public MetadataTest {
   }
 
   Result<FsckReport> run_check() {
-    return check_roots(snapshot_.roots, store_, contexts_, [](uint64_t, uint64_t) {});
+    return check_roots([this] { return snapshot_.roots; }, store_, contexts_, [](uint64_t, uint64_t) {});
   }
 
   void expect_damage_where_referenced(const format::ChunkRef& chunk, bool is_readable) {
@@ -69,6 +69,7 @@ class RetainedFiles : public MetadataTest {
     for (const DamagedRevision& damage : report.damaged_revisions) {
       actual.emplace_back(damage.root.inode_id, damage.root.head.sequence, damage.is_readable);
     }
+    std::ranges::sort(expected);
     EXPECT_EQ(actual, expected);
   }
 

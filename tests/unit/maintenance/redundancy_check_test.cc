@@ -65,11 +65,19 @@ TEST_F(RedundancyCheckTest, AuditIsRepeatedOnlyIfAChunkCanHaveVanished) {
   }
 }
 
-TEST_F(RedundancyCheckTest, OneRestartNeedsAnAuditIfAChunkMayBeOnOneNode) {
-  census.incomplete_chunks = {store.add_random_chunk(10)};
+TEST_F(RedundancyCheckTest, RemnantsNeedAnAuditOnlyIfTwoNodesCanHaveLostFragments) {
   EXPECT_TRUE(needs_audit());
-  census.incomplete_chunks.clear();
+  census.incomplete_chunks = {store.add_random_chunk(10)};
+  EXPECT_FALSE(needs_audit());
   ++census.continuity_tokens[0];
+  EXPECT_FALSE(needs_audit());
+  census.incomplete_chunks = {unwrap(session->pin_head(file_id, {}, context)).inode.head.revision.root.value()};
+  ++census.continuity_tokens[0];
+  ++census.continuity_tokens[1];
+  EXPECT_TRUE(find_problem().starts_with("Data is lost"));
+}
+
+TEST_F(RedundancyCheckTest, OneRestartNeedsAnAuditIfAChunkMayBeOnOneNode) {
   EXPECT_TRUE(needs_audit());
   census.has_chunks_without_parity = true;
   ++census.continuity_tokens[0];

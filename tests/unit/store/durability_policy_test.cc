@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "store/cluster/census.h"
+#include "store/cluster/group_summary.h"
 #include "store/cluster/repair_scheduler.h"
 #include "store/policy/put_policy.h"
 #include "store/policy/repair_plan.h"

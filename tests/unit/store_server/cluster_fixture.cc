@@ -116,7 +116,7 @@ size_t StoreClusterTest::count_fully_redundant_chunks() {
 Result<store::CensusReport> StoreClusterTest::try_census(store::ErasureScheme scheme) {
   store::PlacementCache placement(etcd, TRY(store::read_placement_map(etcd, context)), std::chrono::hours(1));
   store::NodeClient client(*server.http, placement);
-  return store::run_census(client, scheme, context);
+  return store::run_census(client, etcd, scheme, context);
 }
 
 store::RepairResult StoreClusterTest::run_repair() {

@@ -71,7 +71,7 @@ TEST_F(HungDiskTest, CensusFailsBeforeTheNodeReachesItsTimeout) {
   store::PlacementCache placement(etcd, unwrap(store::read_placement_map(etcd, context)), 1h);
   store::NodeClient client(*server.http, placement);
   wait_until([&] {
-    EXPECT_ERROR(store::run_census(client, {1, 2}, make_context(1s)), kUnavailable);
+    EXPECT_ERROR(store::run_census(client, etcd, {1, 2}, make_context(1s)), kUnavailable);
     return count_injected_faults("stall") > 0;
   });
 }

@@ -180,9 +180,9 @@ TEST_F(DurabilityTest, IdleRepairPassOnlyAsksForEachNodesStatus) {
   run_repair();
   const uint64_t initial_count = count_injected_faults("latency");
   set_all_faults({.latency_ms = 0.001});
-  EXPECT_EQ(run_repair().scanned_chunk_count, chunks.size());
+  EXPECT_EQ(run_repair().scanned_chunk_count, 0);
   set_all_faults({});
-  // A status request and, if that is late, a ping. A scan would list each node 12 times.
+  // A status request and, if that is late, a ping.
   EXPECT_LT(count_injected_faults("latency") - initial_count, 6 * 6);
   damage_data_files(0, 10);
   const size_t intact_count = count_fully_redundant_chunks();
