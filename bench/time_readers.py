@@ -11,6 +11,7 @@ import os
 import random
 import threading
 import time
+import uuid
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -38,7 +39,7 @@ def scan_in_background(path: Path) -> Iterator[None]:
     stop_event = threading.Event()
 
     def scan_file(descriptor: int) -> None:
-        buffer, offset = bytearray(4 * MIB), SPAN + random.randrange(64) * GIB
+        buffer, offset = bytearray(4 * MIB), SPAN
         while not stop_event.wait(len(buffer) / SCAN_BYTES_PER_SECOND):
             offset += os.preadv(descriptor, [buffer], offset)
 
@@ -54,26 +55,31 @@ def scan_in_background(path: Path) -> Iterator[None]:
 READERS: dict[str, Callable[[Path], contextlib.AbstractContextManager[object]]] = {
     "alone": contextlib.nullcontext,
     "idle": lambda path: path.open("rb"),
+    "idle first": lambda path: path.open("rb"),
     "scan": scan_in_background,
     "private map": lambda path: map_file(path, mmap.MAP_PRIVATE),
     "shared map": lambda path: map_file(path, mmap.MAP_SHARED),
 }
 
 
-def measure_cycles(session: Session, mount: Mount, file_name: str, delta_count: int, samples: Samples) -> None:
-    def run_cycle() -> float:
-        options = ["--sparse", "--size=800GiB", "--hot-percent=0", f"--span={SPAN}", f"--count={delta_count}"]
-        record = session.run_workload("cycle", file_name, *options, mount=mount)
-        return float(record["written_bytes"] / record["elapsed_seconds"] / GIB)
-
-    run_cycle()
+def measure_cycles(system: SparseFs, session: Session, mount: Mount, delta_count: int, samples: Samples) -> None:
+    """Each cycle has a new file, since discarded chunks cannot be read. "Idle first" precedes the mount's first edit."""
+    file_names = {name: f"{uuid.uuid4()}.bin" for name in ["warm-up", *random.sample(list(READERS), len(READERS))]}
+    with system.open_mount() as other_mount:
+        for name, file_name in file_names.items():
+            session.run_workload("publish", file_name, "--sparse", "--size=800GiB", mount=other_mount)
+            if name != "idle first":
+                session.run_workload("cycle", file_name, "--count=1", mount=mount)
     rates = {}
-    for name in random.sample(list(READERS), len(READERS)):
-        with READERS[name](mount.path / file_name):
-            rates[name] = run_cycle()
-    for name in READERS:
-        is_reference = name == "alone"
-        samples["cycle GiB/s" if is_reference else f"{name} x"].append(rates[name] / (is_reference or rates["alone"]))
+    with system.inject_faults("--discard"):
+        for name, file_name in file_names.items():
+            with READERS.get(name, READERS["alone"])(mount.path / file_name):
+                options = ["--hot-percent=0", f"--span={SPAN}", f"--count={delta_count}"]
+                record = session.run_workload("cycle", file_name, *options, mount=mount)
+            rates[name] = record["written_bytes"] / record["elapsed_seconds"] / GIB
+    samples["cycle GiB/s"].append(rates["alone"])
+    for name in list(READERS)[1:]:
+        samples[f"{name} x"].append(rates[name] / rates["alone"])
 
 
 def time_random_reads(path: Path) -> float:
@@ -124,12 +130,11 @@ def main(argument_list: list[str]) -> None:
     with contextlib.ExitStack() as cleanups:
         system, session = start_session(arguments, arguments.binary, cleanups)
         session.run_cold("publish", BASE_FILE, f"--size={arguments.size_mib * MIB}")
-        for index, variant in enumerate(list(samples) * arguments.rounds):
+        for variant in list(samples) * arguments.rounds:
             with system.open_mount([variant]) as mount:
                 measure_warm_reads(mount.path / BASE_FILE, "unedited", samples[variant])
                 record = session.run_workload("cycle", BASE_FILE, "--count=6", mount=mount)
                 measure_warm_reads(mount.path / BASE_FILE, "edited", samples[variant])
-                with system.inject_faults("--discard"):
-                    measure_cycles(session, mount, f"cycle-{index}.bin", arguments.count, samples[variant])
+                measure_cycles(system, session, mount, arguments.count, samples[variant])
         session.verify_file(BASE_FILE, record)
     print_samples(samples)

@@ -93,22 +93,26 @@ Result<MemberIndex> MemberIndex::load(uint64_t file_size, const ReadFunction& re
   return index;
 }
 
-std::vector<ByteRange> MemberIndex::predict_requests(ByteRange previous_request, ByteRange request, bool is_mapped) {
-  // The kernel reads up to 1 MiB around a page fault, and a loader's buffer for one header is at most this large.
-  constexpr uint64_t kFaultRadius = 512 * kKiB;
-  constexpr uint64_t kMaxReadLength = 256 * kKiB;
+std::vector<ByteRange> MemberIndex::predict_requests(ByteRange request, bool is_mapped) {
+  // Visits to cached pages cause no request.
+  constexpr size_t kMaxSkippedCount = 8;
+  // The most that the kernel reads on each side of a page fault, and that a loader buffers for one header.
+  const uint64_t max_visit_length = is_mapped ? kMiB : 256 * kKiB;
   const size_t first_index = count_members_before(request.offset);
   const size_t end_index = count_members_before(request.end());
-  if (first_index == end_index || count_members_before(previous_request.end()) != first_index ||
-      count_members_before(previous_request.offset) == first_index) {
-    return {};
-  }
+  if (first_index == end_index) return {};
+  // The requests of one visit can arrive in any order.
+  const bool is_near = std::max(first_index, next_index_) - std::min(first_index, next_index_) <= kMaxSkippedCount;
+  visit_count_ = is_near ? visit_count_ + 1 : 0;
+  visit_length_ = std::min(std::max(is_near ? visit_length_ : 0, request.length + kPageSize), max_visit_length);
+  next_index_ = end_index;
+  const size_t limit =
+      std::min(end_index + std::min(kGrowthFactor * visit_count_, kMaxPredictedCount), offsets_.size());
   std::vector<ByteRange> requests;
-  const size_t limit = std::min(end_index + kPrefetchedMemberCount, offsets_.size());
-  for (predicted_count_ = std::max(predicted_count_, end_index); predicted_count_ < limit; ++predicted_count_) {
-    const uint64_t page_offset = offsets_[predicted_count_] / kPageSize * kPageSize;
-    requests.push_back(is_mapped ? ByteRange{page_offset - std::min(page_offset, kFaultRadius), 2 * kFaultRadius}
-                                 : ByteRange{page_offset, std::min(request.length + kPageSize, kMaxReadLength)});
+  for (size_t index = std::max(predicted_end_index_, end_index); index < limit; predicted_end_index_ = ++index) {
+    const uint64_t page_offset = offsets_[index] / kPageSize * kPageSize;
+    const uint64_t preceding_length = is_mapped ? std::min(page_offset, visit_length_) : 0;
+    requests.push_back({page_offset - preceding_length, preceding_length + visit_length_});
   }
   return requests;
 }

@@ -18,20 +18,25 @@ class MemberIndex {
   using ReadFunction = std::function<Result<Buffer>(ByteRange)>;
 
   static constexpr uint64_t kMaxDirectorySize = 4 * kMiB;
-  static constexpr size_t kPrefetchedMemberCount = 64;
+  // How many members are predicted for each one that was visited in order, and at most.
+  static constexpr size_t kGrowthFactor = 8;
+  static constexpr size_t kMaxPredictedCount = 48;
 
   // The result is empty for another format, and for a header or central directory above kMaxDirectorySize.
   static Result<MemberIndex> load(uint64_t file_size, const ReadFunction& read);
 
   const std::vector<uint64_t>& get_offsets() const { return offsets_; }
-  // If the two requests visit consecutive members, returns what the visits to the next ones will ask for, once each.
-  std::vector<ByteRange> predict_requests(ByteRange previous_request, ByteRange request, bool is_mapped);
+  // If `request` continues a walk over the members, returns what the next visits will ask for, once each.
+  std::vector<ByteRange> predict_requests(ByteRange request, bool is_mapped);
 
  private:
   size_t count_members_before(uint64_t offset) const;
 
   std::vector<uint64_t> offsets_;  // Sorted, distinct, and below the size of the file.
-  size_t predicted_count_ = 0;
+  size_t next_index_ = 0;          // After the last member that was visited.
+  size_t visit_count_ = 0;
+  uint64_t visit_length_ = 0;
+  size_t predicted_end_index_ = 0;
 };
 
 }  // namespace sparsefs::cache

@@ -79,13 +79,18 @@ TEST(MemberIndexTest, OnlyVisitsToConsecutiveMembersPredictTheNextOnes) {
     json += std::format(R"("t":{{"data_offsets":[{},0]}},)", index * 8 * kMiB);
   json.resize(kMiB - 8, ' ');
   MemberIndex members = load_index(make_safetensors_header(json));
-  const auto make_visit = [](uint64_t index) { return ByteRange{kMiB / 2 + index * 8 * kMiB, kMiB}; };
-  EXPECT_TRUE(members.predict_requests(make_visit(0), make_visit(2), true).empty());
-  EXPECT_TRUE(members.predict_requests({4 * kMiB, kMiB}, make_visit(1), true).empty());
-  const auto requests = members.predict_requests(make_visit(0), make_visit(1), true);
-  ASSERT_EQ(requests.size(), MemberIndex::kPrefetchedMemberCount);
-  EXPECT_EQ(requests.front(), make_visit(2));
-  EXPECT_EQ(members.predict_requests(make_visit(1), make_visit(2), true), std::vector{make_visit(2 + requests.size())});
+  const auto visit_member = [&](uint64_t index) {
+    return members.predict_requests({kMiB + index * 8 * kMiB, kMiB}, true);
+  };
+  EXPECT_TRUE(visit_member(90).empty());
+  EXPECT_TRUE(visit_member(20).empty());
+  EXPECT_TRUE(members.predict_requests({164 * kMiB, kMiB}, true).empty());
+  const auto requests = visit_member(21);
+  ASSERT_EQ(requests.size(), MemberIndex::kGrowthFactor);
+  EXPECT_EQ(requests.front(), (ByteRange{176 * kMiB, 2 * kMiB}));
+  size_t predicted_count = requests.size();
+  for (uint64_t index = 22; index < 40; ++index) predicted_count += visit_member(index).size();
+  EXPECT_EQ(predicted_count, 18 + MemberIndex::kMaxPredictedCount);
 }
 
 }  // namespace
