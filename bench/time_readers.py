@@ -19,7 +19,7 @@ from pathlib import Path
 
 from bench.measurements import BASE_FILE, GIB, MIB, Session
 from bench.read_support import Samples, add_cluster_options, print_samples, start_session
-from bench.systems import Mount
+from bench.systems import Mount, SparseFs
 
 PAGE_SIZE = 4096
 # The deltas stay below SPAN, and the scanning reader above it, because discarded chunks cannot be read.
@@ -63,7 +63,7 @@ READERS: dict[str, Callable[[Path], contextlib.AbstractContextManager[object]]] 
 
 
 def measure_cycles(system: SparseFs, session: Session, mount: Mount, delta_count: int, samples: Samples) -> None:
-    """Each cycle has a new file, since discarded chunks cannot be read. "Idle first" precedes the mount's first edit."""
+    """Each cycle has a new file, since discarded chunks cannot be read. "Idle first" precedes any local edit."""
     file_names = {name: f"{uuid.uuid4()}.bin" for name in ["warm-up", *random.sample(list(READERS), len(READERS))]}
     with system.open_mount() as other_mount:
         for name, file_name in file_names.items():

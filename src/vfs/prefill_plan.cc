@@ -17,10 +17,11 @@ std::optional<Buffer> PrefillPlan::record_request(ByteRange request, bool is_map
     pending_.erase({request.offset, request.length + options_.min_distance});
   }
 
-  const uint64_t scan_length = options_.min_scan_length;
-  if (request.end() < scan_length || !loaded_.find_gaps({request.end() - scan_length, scan_length}).empty()) {
-    return marker;
-  }
+  // Threads that copy a tensor out of a mapping each read a short part of it, so their runs are added up.
+  const uint64_t run_length = is_mapped ? options_.min_mapped_run_length : options_.min_scan_length;
+  if (request.end() < run_length || !loaded_.find_gaps({request.end() - run_length, run_length}).empty()) return marker;
+  sequential_bytes_ += request.length;
+  if (run_length + sequential_bytes_ < options_.min_scan_length) return marker;
   const uint64_t distance = is_mapped
                                 ? std::clamp(estimate_read_bytes(), options_.distance, options_.max_mapped_distance)
                                 : options_.distance;

@@ -30,6 +30,7 @@ class PrefillPlan {
 
   const PrefillOptions options_;
   const uint64_t file_size_;
+  uint64_t sequential_bytes_ = 0;  // Of the requests that ended a run.
   RangeSet requested_;
   RangeSet loaded_;   // Requested or taken.
   RangeSet pending_;  // To be taken. Disjoint from `loaded_`.

@@ -10,6 +10,7 @@ const uint64_t kPage = getpagesize();
 const uint64_t kBlock = 2 * kPage;
 const PrefillOptions kPrefillOptions{.thread_count = 1,
                                      .min_scan_length = 4 * kBlock,
+                                     .min_mapped_run_length = 2 * kBlock,
                                      .store_size = kBlock,
                                      .marker_interval = 4 * kBlock,
                                      .min_distance = kBlock,
@@ -54,8 +55,14 @@ TEST_F(PrefillPlanTest, ScanMissesOnlyItsStartAndThePartialLastBlock) {
 }
 
 TEST_F(PrefillPlanTest, ShortReadsStoreNothing) {
-  for (uint64_t index = 0; index < 100; ++index) read_pages({index * 4 * kBlock, 3 * kBlock}, /*is_mapped=*/true);
+  for (uint64_t index = 0; index < 100; ++index) read_pages({index * 4 * kBlock, 3 * kBlock}, /*is_mapped=*/false);
+  for (uint64_t index = 100; index < 200; ++index) read_pages({index * 4 * kBlock, kBlock}, /*is_mapped=*/true);
   EXPECT_EQ(cached.byte_count(), missed_bytes);
+}
+
+TEST_F(PrefillPlanTest, ShortRunsOfAMappingAddUpToAScan) {
+  for (uint64_t index = 0; index < 4; ++index) read_pages({index * 4 * kBlock, 3 * kBlock}, /*is_mapped=*/true);
+  EXPECT_GT(cached.byte_count(), 12 * kBlock);
 }
 
 TEST_F(PrefillPlanTest, UnreadPagesStayWithinTheBudget) {
