@@ -51,13 +51,11 @@ Status handle_setattr(Server& server, fuse_req_t request, fuse_ino_t node_id, st
   if (has_size) {
     vfs::FileHandle* handle = info != nullptr ? &get_handle(info) : nullptr;
     TRY(filesystem.truncate_file(node_id, handle, attributes->st_size, get_caller(request)));
-    server.notifier.invalidate_reader_pages(node_id, vfs::kWholeFile);
   }
   const metadata::AttributeChange change = decode_attribute_change(*attributes, fields);
   if (!has_size || change.permissions) {
     TRY(filesystem.get_attribute_operations().change_attributes(*node, change, get_caller(request)));
   }
-  server.notifier.invalidate_reader_attributes(node_id);
   return reply_attributes(request, filesystem.get_inodes().describe_node(*node));
 }
 

@@ -20,7 +20,7 @@ Status handle_read(Server& server, fuse_req_t request, fuse_ino_t, size_t size, 
   return {};
 }
 
-Status handle_write(Server& server, fuse_req_t request, fuse_ino_t node_id, const char* data, size_t size, off_t offset,
+Status handle_write(Server& server, fuse_req_t request, fuse_ino_t, const char* data, size_t size, off_t offset,
                     fuse_file_info* info) {
   Buffer payload = take_write_payload();
   CHECK(payload.empty() || payload.size() == size);
@@ -34,16 +34,14 @@ Status handle_write(Server& server, fuse_req_t request, fuse_ino_t node_id, cons
   std::optional<KernelNotifier::BackgroundRequest> background_request;
   if (write.path == vfs::IoPath::kWriteback) background_request.emplace(server.notifier);
   TRY(server.filesystem.get_data_path().write_range(get_handle(info), std::move(write), get_caller(request, info)));
-  server.notifier.invalidate_reader_pages(node_id, {static_cast<uint64_t>(offset), size});
   fuse_reply_write(request, size);
   return {};
 }
 
-Status handle_fallocate(Server& server, fuse_req_t request, fuse_ino_t node_id, int mode, off_t offset, off_t length,
+Status handle_fallocate(Server& server, fuse_req_t request, fuse_ino_t, int mode, off_t offset, off_t length,
                         fuse_file_info* info) {
   const ByteRange range{static_cast<uint64_t>(offset), static_cast<uint64_t>(length)};
   TRY(server.filesystem.get_data_path().allocate_range(get_handle(info), range, mode, get_caller(request)));
-  server.notifier.invalidate_reader_pages(node_id, range);
   return reply_success(request);
 }
 
@@ -59,13 +57,12 @@ Status handle_lseek(Server& server, fuse_req_t request, fuse_ino_t, off_t offset
 }
 
 Status handle_copy_file_range(Server& server, fuse_req_t request, fuse_ino_t, off_t source_offset,
-                              fuse_file_info* source_info, fuse_ino_t target_id, off_t target_offset,
-                              fuse_file_info* target_info, size_t length, int) {
+                              fuse_file_info* source_info, fuse_ino_t, off_t target_offset, fuse_file_info* target_info,
+                              size_t length, int) {
   constexpr uint64_t kMaxLength = 2 * kGiB;  // The reply has 32 bits.
   const ByteRange source_range{static_cast<uint64_t>(source_offset), std::min<uint64_t>(length, kMaxLength)};
   const uint64_t cloned_length = TRY(server.filesystem.get_data_path().clone_range(
       get_handle(source_info), source_range, get_handle(target_info), target_offset, get_caller(request)));
-  server.notifier.invalidate_reader_pages(target_id, {static_cast<uint64_t>(target_offset), cloned_length});
   fuse_reply_write(request, cloned_length);
   return {};
 }

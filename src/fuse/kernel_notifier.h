@@ -4,7 +4,6 @@
 #include <fuse_lowlevel.h>
 
 #include "base/metrics.h"
-#include "fuse/reader_inodes.h"
 #include "vfs/kernel.h"
 
 namespace sparsefs::fuse {
@@ -28,19 +27,6 @@ class KernelNotifier final : public vfs::KernelCache {
     prometheus::Gauge& count_;
   };
 
-  explicit KernelNotifier(uint64_t reader_inode_min_size) : reader_inodes_(reader_inode_min_size) {}
-
-  ReaderInodes& get_reader_inodes() { return reader_inodes_; }
-  // The kernel applies a change only to the inode that it came through, so each change needs one of these.
-  void invalidate_reader_attributes(vfs::KernelInodeId id) {
-    if (reader_inodes_.has_reader_inode(id)) fuse_lowlevel_notify_inval_inode(session_, id | kReaderInodeBit, -1, 0);
-  }
-  void invalidate_reader_pages(vfs::KernelInodeId id, ByteRange range) {
-    if (!reader_inodes_.has_reader_inode(id)) return;
-    fuse_lowlevel_notify_inval_inode(session_, id | kReaderInodeBit, static_cast<off_t>(range.offset),
-                                     static_cast<off_t>(range.length));
-  }
-
   // These must be called before the first request after INIT is served.
   void set_session(fuse_session* session, dev_t device) {
     session_ = session;
@@ -50,7 +36,6 @@ class KernelNotifier final : public vfs::KernelCache {
   void enable_parallel_writes() { supports_parallel_writes_ = true; }
 
   Status store_pages(vfs::KernelInodeId id, uint64_t offset, const Buffer& bytes) override {
-    if (reader_inodes_.has_reader_inode(id)) id |= kReaderInodeBit;
     // NOLINTNEXTLINE(bugprone-invalid-enum-default-initialization): a memory buffer has no fuse_buf_flags.
     fuse_bufvec buffers{.count = 1, .buf = {{.size = bytes.size(), .mem = bytes.data()}}};
     const int result =
@@ -66,14 +51,11 @@ class KernelNotifier final : public vfs::KernelCache {
  private:
   void send_attribute_invalidation(vfs::KernelInodeId id) override {
     fuse_lowlevel_notify_inval_inode(session_, id, -1, 0);
-    invalidate_reader_attributes(id);
   }
   void send_page_invalidation(vfs::KernelInodeId id, ByteRange range) override {
     fuse_lowlevel_notify_inval_inode(session_, id, static_cast<off_t>(range.offset), static_cast<off_t>(range.length));
-    invalidate_reader_pages(id, range);
   }
 
-  ReaderInodes reader_inodes_;
   fuse_session* session_ = nullptr;
   dev_t device_ = 0;
   prometheus::Gauge& background_count_ = get_gauge("background_requests", "Page reads and writebacks being served");

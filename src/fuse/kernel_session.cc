@@ -59,9 +59,6 @@ ssize_t read_request(int descriptor, void* buffer, size_t capacity, void* user_d
   end_request_read(has_request && opcode == FUSE_WRITE && std::cmp_less_equal(length, kMaxSmallWriteSize));
   if (has_request) {
     if (opcode == kStatxOpcode) opcode = 0;
-    uint64_t& node_id = static_cast<fuse_in_header*>(buffer)->nodeid;
-    is_reader_inode_request = (node_id & kReaderInodeBit) != 0;
-    if (opcode != FUSE_FORGET) node_id &= ~kReaderInodeBit;
   } else if (const int error_number = errno; error_number == ENODEV || error_number == ECONNABORTED) {
     static_cast<Server*>(user_data)->disconnect_source.request_stop();
     errno = error_number;

@@ -81,7 +81,7 @@ Status run_mount(const MountOptions& options, const MountServices& services, con
 
   metadata::ClusterLocks cluster_locks(services.etcd, get_system_clock(), options.host_name);
   cluster_locks.start();
-  KernelNotifier notifier(options.reader_inode_min_size);
+  KernelNotifier notifier;
   Barrier barrier(mountpoint);
   vfs::ProcfsInspector processes(notifier);
   if (const auto limit = vfs::describe_inspection_limit()) spdlog::warn("{}", *limit);

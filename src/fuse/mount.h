@@ -26,7 +26,6 @@ struct MountOptions {
   uint64_t direct_read_min_size = kGiB;
   bool direct_read_all_files = false;
   uint64_t prefill_thread_count = 4;
-  uint64_t reader_inode_min_size = 0;
   bool compression = true;
 
   static MountOptions parse(ConfigReader& reader);

@@ -29,7 +29,6 @@ MountOptions MountOptions::parse(ConfigReader& reader) {
   reader.read_byte_size("mount.direct_read_min_size", options.direct_read_min_size, 0, format::kMaxFileSize);
   reader.read_boolean("mount.direct_read_all_files", options.direct_read_all_files);
   reader.read_integer("mount.prefill_thread_count", options.prefill_thread_count, 0, 16);
-  reader.read_byte_size("mount.reader_inode_min_size", options.reader_inode_min_size, 0, format::kMaxFileSize);
   return options;
 }
 

@@ -16,15 +16,11 @@ Status handle_lookup(Server& server, fuse_req_t request, fuse_ino_t parent_id, c
     const auto description = server.filesystem.get_inodes().lookup_open_node(*node_id);
     return description ? reply_entry(request, *description) : make_error(ErrorCode::kNotFound, "the file is not open");
   }
-  const vfs::Caller caller = get_caller(request);
-  vfs::InodeDescription description = TRY(server.filesystem.get_name_resolver().lookup_entry(parent_id, name, caller));
-  description.id =
-      server.notifier.get_reader_inodes().select_node_id(description.id, description.attributes, caller.thread_id);
-  return reply_entry(request, description);
+  return reply_entry(request,
+                     TRY(server.filesystem.get_name_resolver().lookup_entry(parent_id, name, get_caller(request))));
 }
 
 Status handle_forget(Server& server, fuse_req_t request, fuse_ino_t node_id, uint64_t lookup_count) {
-  server.notifier.get_reader_inodes().forget_lookups(node_id, lookup_count);
   server.filesystem.get_inodes().forget_node(node_id, lookup_count);
   fuse_reply_none(request);
   return {};

@@ -25,10 +25,6 @@ Status handle_open(Server& server, fuse_req_t request, fuse_ino_t node_id, fuse_
     fuse_reply_open(request, info);
     return {};
   }
-  // The kernel repeats the lookup after ESTALE.
-  if (is_reader_inode_request && vfs::is_open_for_writing(info->flags)) {
-    return make_error(ErrorCode::kStale, "a reader inode cannot be opened for writing");
-  }
   encode_handle(server, TRY(server.filesystem.open_file(node_id, info->flags, get_caller(request))), info);
   if (fuse_reply_open(request, info) != 0) destroy_handle(server, info);
   return {};
