@@ -38,14 +38,13 @@ using RecordPointer = std::shared_ptr<const Record>;
 
 class DiskCache::Log {
  public:
-  Log(File file, File direct_file, uint64_t capacity)
-      : file_(std::move(file)), direct_file_(std::move(direct_file)), capacity_(capacity) {}
+  Log(File file, uint64_t capacity) : file_(std::move(file)), capacity_(capacity) {}
 
   bool append(const format::ChunkRef& chunk, const format::VerifiedBlocks& blocks) {
     const ByteSpan data = blocks.data().span();
     const uint64_t length = kPageSize + (data.size() + kPageSize - 1) / kPageSize * kPageSize;
     if (length > capacity_) return false;
-    alignas(kPageSize) std::array<uint8_t, kPageSize> header{};
+    std::array<uint8_t, kPageSize> header{};
     const size_t hashes_length = blocks.block_hashes().size() * sizeof(Hash);
     std::memcpy(header.data(), blocks.block_hashes().data(), hashes_length);
     Record record{chunk, {blocks.offset(), data.size()}, 0, compute_crc64({header.data(), hashes_length})};
@@ -59,8 +58,8 @@ class DiskCache::Log {
     record.position = head_;
     head_ += length;
     if (head_ > capacity_) evict_before(head_ - capacity_);
-    Status status = write_bytes(record.position % capacity_, header);
-    if (status) status = write_bytes(record.position % capacity_ + kPageSize, data);
+    Status status = file_.write_at(record.position % capacity_, header);
+    if (status) status = file_.write_at(record.position % capacity_ + kPageSize, data);
     if (!status) {
       suspend_writes(status.error());
       return false;
@@ -104,13 +103,6 @@ class DiskCache::Log {
   }
 
  private:
-  // `offset` is a multiple of kPageSize. A direct write that the filesystem refuses is repeated through the page cache.
-  Status write_bytes(uint64_t offset, ByteSpan bytes) const {
-    const bool is_aligned = bytes.size() % kPageSize == 0 && std::bit_cast<uintptr_t>(bytes.data()) % kPageSize == 0;
-    if (is_aligned && direct_file_.descriptor() >= 0 && direct_file_.write_at(offset, bytes)) return {};
-    return file_.write_at(offset, bytes);
-  }
-
   RecordPointer find_record(const format::ChunkRef& chunk, ByteRange range) {
     MutexLock lock(mutex_);
     const auto entry = index_.find(chunk);
@@ -174,7 +166,6 @@ class DiskCache::Log {
   }
 
   const File file_;
-  const File direct_file_;  // The same file with O_DIRECT, or not open.
   const uint64_t capacity_;
   prometheus::Counter& hit_counter_ = get_counter("cache_disk_hit_bytes", "Bytes read from the block cache files");
   prometheus::Counter& error_counter_ =
@@ -193,16 +184,12 @@ class DiskCache::Log {
 DiskCache::DiskCache(uint64_t size) : size_(size) {}
 DiskCache::~DiskCache() = default;
 
-Result<std::unique_ptr<DiskCache>> DiskCache::create(const std::filesystem::path& directory, uint64_t size,
-                                                     bool uses_direct_writes) {
+Result<std::unique_ptr<DiskCache>> DiskCache::create(const std::filesystem::path& directory, uint64_t size) {
   std::unique_ptr<DiskCache> cache(new DiskCache(size));
   const uint64_t log_count = std::clamp<uint64_t>(size / kMinLogSize, 1, kMaxLogCount);
   for (uint64_t index = 0; index < log_count; ++index) {
     File file = TRY(File::open(directory, O_TMPFILE | O_RDWR | O_EXCL));
-    const std::string path = std::format("/proc/self/fd/{}", file.descriptor());
-    File direct_file(uses_direct_writes ? ::open(path.c_str(), O_WRONLY | O_DIRECT | O_CLOEXEC) : -1);
-    cache->logs_.push_back(
-        std::make_unique<Log>(std::move(file), std::move(direct_file), size / log_count / kPageSize * kPageSize));
+    cache->logs_.push_back(std::make_unique<Log>(std::move(file), size / log_count / kPageSize * kPageSize));
   }
   return cache;
 }

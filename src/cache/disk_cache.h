@@ -14,10 +14,8 @@ namespace sparsefs::cache {
 // mismatch is a cache miss. Thread-safe.
 class DiskCache {
  public:
-  // The files never hold more than `size` bytes in total. With `uses_direct_writes`, whole pages bypass the page
-  // cache if the filesystem allows it.
-  static Result<std::unique_ptr<DiskCache>> create(const std::filesystem::path& directory, uint64_t size,
-                                                   bool uses_direct_writes = false);
+  // The files never hold more than `size` bytes in total.
+  static Result<std::unique_ptr<DiskCache>> create(const std::filesystem::path& directory, uint64_t size);
   ~DiskCache();
 
   uint64_t get_size() const { return size_; }

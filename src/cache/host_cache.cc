@@ -30,7 +30,7 @@ Result<std::unique_ptr<HostCache>> HostCache::create(const CacheOptions& options
   const uint64_t free_bytes = std::filesystem::space(directory, error).available;
   if (error)
     return make_error(ErrorCode::kIo, "cannot use cache directory {}: {}", directory.string(), error.message());
-  auto disk = TRY(DiskCache::create(directory, std::min(options.size, free_bytes / 4), options.use_direct_writes));
+  auto disk = TRY(DiskCache::create(directory, std::min(options.size, free_bytes / 4)));
   std::unique_ptr<HostCache> host(new HostCache(options, std::move(disk), store));
   if (options.use_peers)
     host->peers_ = TRY(PeerCache::start(options.peers, tls, host->cache_, store, http, std::move(list_hosts)));

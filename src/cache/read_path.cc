@@ -11,7 +11,6 @@ CacheOptions CacheOptions::parse(ConfigReader& reader) {
   reader.read_byte_size("cache.size", options.size, 0, 1024 * kGiB);
   reader.read_byte_size("cache.memory_size", options.memory_size, 16 * kMiB, 1024 * kGiB);
   reader.read_byte_size("cache.tree_memory_size", options.tree_memory_size, 4 * kMiB, 1024 * kGiB);
-  reader.read_boolean("cache.use_direct_writes", options.use_direct_writes);
   reader.read_boolean("cache.use_peers", options.use_peers);
   reader.read_string("cache.peer_listen_address", options.peers.listen_address);
   reader.read_string("cache.peer_advertise_address", options.peers.advertise_address);

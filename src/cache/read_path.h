@@ -15,7 +15,6 @@ struct CacheOptions {
   uint64_t size = 8 * kGiB;  // On disk. Limited to a quarter of the space that is free at start-up.
   uint64_t memory_size = 256 * kMiB;
   uint64_t tree_memory_size = 128 * kMiB;
-  bool use_direct_writes = false;
   bool use_peers = true;
   PeerOptions peers;
 
