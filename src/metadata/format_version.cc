@@ -17,12 +17,6 @@ std::unexpected<Error> make_no_filesystem_error() {
   return make_error(ErrorCode::kNotFound, "the etcd cluster holds no filesystem: it was never mounted");
 }
 
-// The registration that a killed process of version 1 has left announces nothing.
-Result<uint64_t> decode_announced_version(const etcd::KeyValue& key) {
-  return etcd::decode_json(key.value, key.key,
-                           [](const etcd::Json& json) { return json.value("format_version", uint64_t{1}); });
-}
-
 Result<std::vector<std::string>> decode_store_node_names(const etcd::KeyValue& placement_map) {
   return etcd::decode_json(placement_map.value, placement_map.key, [](const etcd::Json& json) {
     std::vector<std::string> names;
@@ -129,6 +123,12 @@ Result<uint64_t> read_format_version(etcd::KeyValueStore& etcd, const CallContex
   const auto format = TRY(etcd.get(keys::kFormat, context));
   if (!format) return make_no_filesystem_error();
   return decode_format_version(format->value);
+}
+
+// The registration that a killed process of version 1 has left announces nothing.
+Result<uint64_t> decode_announced_version(const etcd::KeyValue& key) {
+  return etcd::decode_json(key.value, key.key,
+                           [](const etcd::Json& json) { return json.value("format_version", uint64_t{1}); });
 }
 
 Status announce_store_version(etcd::KeyValueStore& etcd, const std::string& node_name, const CallContext& context) {

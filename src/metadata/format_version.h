@@ -21,6 +21,8 @@ inline constexpr uint64_t kMinWritableFormatVersion = 2;
 std::string encode_format_version(uint64_t version);
 // Decodes the value of keys::kFormat. Fails with kUnsupported if this process does not support that version.
 Result<uint64_t> decode_format_version(std::string_view value);
+// Returns the newest version that the process of a host record or a store announcement supports.
+Result<uint64_t> decode_announced_version(const etcd::KeyValue& key);
 // Fails with kNotFound until the first mount has created the filesystem. Only a metadata restore lowers the version.
 Result<uint64_t> read_format_version(etcd::KeyValueStore& etcd, const CallContext& context);
 

@@ -12,10 +12,12 @@ using Addresses = std::vector<std::string>;
 
 class LivePeersTest : public MetadataTest {
  protected:
-  // Without `age`, the record is that of format version 2. Keys sort in the reverse order of their creation.
-  void register_host(const std::string& address, std::optional<Duration> age) {
-    etcd::Json record = {{"name", "host"}, {"peer_address", address}};
-    if (age) record["time"] = (get_wall_time() - *age).time_since_epoch().count();
+  // Keys sort in the reverse order of their creation.
+  void register_host(const std::string& address, Duration age, uint64_t format_version = 3) {
+    const etcd::Json record = {{"name", "host"},
+                               {"peer_address", address},
+                               {"format_version", format_version},
+                               {"time", (get_wall_time() - age).time_since_epoch().count()}};
     const etcd::Put put{keys::format_host(std::to_string(--session_number)), record.dump()};
     unwrap(etcd.execute({.on_success = {put}}, context));
   }
@@ -26,9 +28,8 @@ class LivePeersTest : public MetadataTest {
 TEST_F(LivePeersTest, ListsTheOldestHostsThatCanTrack) {
   for (int index = 0; index < 5; ++index) register_host(std::format("dead:{}", index), 1min);
   register_host("", 0s);
-  register_host("old-release:1", std::nullopt);
+  register_host("old-release:1", 0s, 2);
   for (const char* address : {"a:1", "a:1", "b:1", "c:1"}) register_host(address, 0s);
-  register_host("old-release:2", std::nullopt);
   EXPECT_EQ(unwrap(list_live_peers(etcd, 2, context)), (Addresses{"a:1", "b:1"}));
   EXPECT_EQ(unwrap(list_live_peers(etcd, 9, context)), (Addresses{"a:1", "b:1", "c:1"}));
 }
