@@ -75,6 +75,8 @@ The tracker. It is as fast as the tree, and only hosts that want a block ever ca
 
 ## Limits
 
+[Cluster-wide trackers](chunk-trackers.md) later removed the first two.
+
 - A host that opens the file after all others have closed it finds no tracker, and reads from the store.
 - A source must cover the whole requested range, so hosts that split a chunk differently can fetch it twice.
 - Tree nodes go through peers only after the host has found a peer for a file that 8 or more hosts have open. Every host
