@@ -95,6 +95,7 @@ It found these faults in the new code, which had passed its directed tests:
 | A process that wrote during its own slow close of a duplicate counted as gone | About 1 in 500 | Another writer's failed close discarded its changes |
 | A discarded commit moved the pin of an empty base | About 1 in 400 | A killed writer's commit replaced a newer head |
 | A base that another host synced counted as unsynced once the head had moved | About 1 in 1,000 | A survivor's close published the dead writer's half |
+| The discard request of a failed close outlived a later death | 1 of 2,400 | Abandoned changes were discarded while an fsync could still commit them |
 | An exit that closed an idle handle first was an inheritor for the others | 1 of 3,600 | It committed nothing |
 | A failed or running close of a second handle hid a duplicate of the first, or a discard overtook the check for one | About 1 in 2,000 | The duplicate's writes became a draft |
 
@@ -110,4 +111,5 @@ Three others needed real processes or reading, because the model has no page cac
 - FORGET did not strip the cache generation from its node ID, so those nodes were never removed.
 
 The oracle leaves three readings open: a truncation that removes nothing, a rewrite of equal bytes on a base with no hole,
-and the death of a process whose own changes are all committed.
+and the death of a process whose own changes are all committed. It also permits a base to count as unsynced if another host
+marked it after the open and it has been trimmed since.

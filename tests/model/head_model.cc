@@ -27,6 +27,10 @@ void HeadModel::record_sync(const std::shared_ptr<Revision>& revision) {
   if (revision == head_ && !head_->contents.empty()) head_->is_synced = true;
 }
 
+void HeadModel::permit_trimming() {
+  for (const auto& revision : replaced_heads_) revision->may_be_trimmed = true;
+}
+
 bool HeadModel::builds_on_head(const Cut& cut) const {
   const auto previous = cut.previous.lock();
   return cut.base == head_ || (previous && (previous->revision == head_ || builds_on_head(*previous)));
@@ -46,6 +50,7 @@ void HeadModel::check_commit(size_t host_index, const Bytes& contents, bool is_s
   const bool may_be_synced = std::ranges::any_of(matches, &Cut::may_be_synced);
   require_rule(may_be_synced || !is_synced, "synced", "the new head is marked as synced, but no fsync asked for it");
 
+  replaced_heads_.push_back(head_);
   head_ = std::make_shared<Revision>(contents, Certainty{may_be_synced, is_synced});
   for (const auto& cut : matches) cut->revision = head_;
   for (auto cut = matches.front(); cut; cut = cut->previous.lock()) cut->is_closed = true;

@@ -28,6 +28,7 @@ std::string describe_difference(const Bytes& actual, const Bytes& expected);
 struct Revision {
   Bytes contents;
   Certainty is_synced;
+  bool may_be_trimmed = false;
 };
 
 // Contents that one host may commit, once.
@@ -45,7 +46,8 @@ struct Cut {
   // A commit is recognized by its contents, which several cuts may have. It closes one and sets this in all.
   std::shared_ptr<Revision> revision;
   bool may_be_synced = false;
-  bool is_closed = false;  // It, or a later cut of the same open file, has applied.
+  bool is_known_synced = false;  // The host has set or read the mark.
+  bool is_closed = false;        // It, or a later cut of the same open file, has applied.
 };
 
 // The head and the drafts of one file, across hosts.
@@ -54,6 +56,8 @@ class HeadModel {
   const std::shared_ptr<Revision>& get_head() const { return head_; }
   // An fsync has succeeded on `revision`.
   void record_sync(const std::shared_ptr<Revision>& revision);
+  // Precedes a collection.
+  void permit_trimming();
   void permit_commit(std::shared_ptr<Cut> cut) { cuts_.push_back(std::move(cut)); }
   void permit_draft(Bytes contents, bool is_required) { drafts_.push_back({std::move(contents), is_required}); }
 
@@ -76,6 +80,7 @@ class HeadModel {
   std::shared_ptr<Revision> head_ = std::make_shared<Revision>();
   StepIndex latest_start_step_ = 0;  // Of the flushes whose commits have applied.
   std::vector<std::shared_ptr<Cut>> cuts_;
+  std::vector<std::shared_ptr<Revision>> replaced_heads_;
   std::vector<Draft> drafts_;
 };
 

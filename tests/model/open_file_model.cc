@@ -296,7 +296,9 @@ void OpenFileModel::record_death(Certainty is_death, Certainty recovers_by_itsel
 // A commit that has been sent may be the base already.
 Certainty OpenFileModel::classify_changes() const {
   const auto classify = [&](const Cut& base) {
-    const Certainty is_synced = base.revision ? base.revision->is_synced : kUnknown & base.may_be_synced;
+    Certainty is_synced = base.revision ? base.revision->is_synced : kUnknown & base.may_be_synced;
+    // A mark that another host set after the open is deleted with its history entry.
+    if (base.revision && base.revision->may_be_trimmed && !base.is_known_synced) is_synced = is_synced & kUnknown;
     // A mount that cannot read the base must protect it.
     return is_checkpoint_edit({.base = base.contents,
                                .is_base_synced = is_synced | (kUnknown & host_.has_faults),

@@ -39,7 +39,9 @@ class OpenFileModel {
         step_(step),
         handles_(host),
         contents_(head.get_head()->contents),
-        committed_{.contents = contents_, .revision = head.get_head()} {}
+        committed_{.contents = contents_,
+                   .revision = head.get_head(),
+                   .is_known_synced = head.get_head()->is_synced.is_certain} {}
 
   HandleSetModel& get_handles() { return handles_; }
   const Bytes& get_contents() const { return contents_; }

@@ -85,6 +85,7 @@ class Scenario {
 
   void collect_garbage() {
     begin_step("collection");
+    for (CheckedFile& file : files_) file.head.permit_trimming();
     cluster_.collect_garbage(settings_.retention);
     for (const CheckedFile& file : files_) {
       const auto history = unwrap(directory_tree_->list_history(file.inode_id, make_context()));
