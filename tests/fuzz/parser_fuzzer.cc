@@ -7,6 +7,7 @@
 
 #include "base/config_reader.h"
 #include "base/procfs.h"
+#include "cache/member_index.h"
 #include "cache/peer/peer_protocol.h"
 #include "etcd/record_checksum.h"
 #include "format/tree_node.h"
@@ -125,6 +126,12 @@ void parse_http(const Buffer& input, net::MessageKind kind) {
   }
 }
 
+void parse_member_index(const Buffer& input) {
+  const auto read = [&](ByteRange range) -> Result<Buffer> { return input.slice(range.offset, range.length); };
+  const auto index = cache::MemberIndex::load(input.size(), read);
+  CHECK(index && (index->get_offsets().empty() || index->get_offsets().back() < input.size()));
+}
+
 void parse_procfs_files(const Buffer& input) {
   const std::string_view text = as_string_view(input.span());
   std::ignore = procfs::parse_status(text);
@@ -161,6 +168,10 @@ std::vector<Parser> list_parsers() {
       // One frame: a checksum record, which accepts any data, with a message of two integers.
       {[](const Buffer& input) { metadata_server::summarize_log_segment(as_string_view(input.span())); },
        {make_buffer(std::string_view("\x0a\0\0\0\0\0\0\0\x08\x04\x10\0\x1a\x04\x08\x01\x10\x02", 18))}},
+      {parse_member_index,
+       {make_buffer("\x20" + std::string(7, '\0') + R"({"a":{"data_offsets":[0,64]}})" + std::string(67, ' ')),
+        make_buffer("PK\3\4PK\1\2" + std::string(90, '\0') + "PK\5\6" + std::string(8, '\0') +
+                    std::string("\x2e\0\0\0\4\0\0\0\0\0", 10))}},
       {parse_procfs_files,
        {make_buffer("State:\tS\nNStgid:\t5\t1\nSigPnd:\t0100\npos:\t0\nflags:\t02\nmnt_id:\t9\n"),
         make_buffer("1 (a) S 0 1 1 0 -1 4"), make_buffer("1000-3000 rw-s 00 103:2a 7 /a"),
