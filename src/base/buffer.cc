@@ -6,6 +6,7 @@
 #include <list>
 #include <new>
 
+#include "base/buffer_reserve.h"
 #include "base/extent_allocator.h"
 #include "base/mutex.h"
 #include "base/result.h"
@@ -35,7 +36,7 @@ class BlockPool {
     MutexLock lock(mutex_);
     // The first fit lets later slabs drain.
     for (auto slab = slabs_.begin();; ++slab) {
-      if (slab == slabs_.end()) slab = add_slab();
+      if (slab == slabs_.end()) slab = slabs_.insert(slab, create_slab());
       if (slab->used_bytes + size > kSlabSize) continue;
       const ByteRange block{slab->allocator.allocate(size), size};
       if (block.end() > kSlabSize) {
@@ -48,11 +49,20 @@ class BlockPool {
     }
   }
 
+  void add_reserved_slab() EXCLUDES(mutex_) {
+    Slab slab = create_slab();
+    std::fill_n(slab.memory.get(), kSlabSize, 0);
+    slab.is_reserved = true;
+    MutexLock lock(mutex_);
+    slabs_.push_front(std::move(slab));
+  }
+
   void trim_slabs() EXCLUDES(mutex_) {
     Slabs surplus;  // Freed after the lock is released.
     MutexLock lock(mutex_);
     for (auto next = slabs_.begin(); next != slabs_.end();) {
       const auto slab = next++;
+      if (slab->is_reserved) continue;
       if (!std::exchange(slab->is_recently_used, slab->used_bytes > 0)) surplus.splice(surplus.end(), slabs_, slab);
     }
   }
@@ -63,13 +73,14 @@ class BlockPool {
     ExtentAllocator allocator;
     size_t used_bytes = 0;
     bool is_recently_used = true;
+    bool is_reserved = false;
   };
   using Slabs = std::list<Slab>;
 
-  Slabs::iterator add_slab() REQUIRES(mutex_) {
+  static Slab create_slab() {
     auto memory = allocate_aligned(kSlabSize, kHugePageSize);
     ::madvise(memory.get(), kSlabSize, MADV_HUGEPAGE);  // Only a hint, so it may fail.
-    return slabs_.insert(slabs_.end(), {std::move(memory), ExtentAllocator()});
+    return {std::move(memory), ExtentAllocator()};
   }
 
   void release_block(Slabs::iterator slab, ByteRange block) EXCLUDES(mutex_) {
@@ -96,6 +107,10 @@ Buffer Buffer::allocate(size_t size) {
   }
   if (size < kMinPooledSize || size > kMaxPooledSize) return {allocate_aligned(size, kPageSize), size};
   return {get_block_pool().allocate_block((size + kPageSize - 1) / kPageSize * kPageSize), size};
+}
+
+void reserve_buffer_memory(uint64_t size) {
+  for (; size >= kSlabSize; size -= kSlabSize) get_block_pool().add_reserved_slab();
 }
 
 void trim_buffer_pool() { get_block_pool().trim_slabs(); }

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include "base/buffer_reserve.h"
 #include "fuse/kernel_session.h"
 #include "metadata/etcd_session.h"
 #include "net/retry.h"
@@ -73,9 +74,18 @@ Status run_mount(const MountOptions& options, const MountServices& services, con
                                                      services.store, services.http, services.etcd));
   const auto session =
       TRY(metadata::start_session(services.etcd, {options.host_name, read_path->get_peer_address()}, context));
-  const overlay::OverlayOptions overlay_options{
-      options.io_timeout,        options.staging_size,        options.chunk_size, options.upload_concurrency,
-      options.write_memory_size, options.staging_memory_size, options.compression};
+  if (!options.read_only) {
+    reserve_buffer_memory(
+        std::min({options.reserved_memory_size, options.staging_memory_size, options.staging_size / 2}));
+  }
+  const overlay::OverlayOptions overlay_options{.io_timeout = options.io_timeout,
+                                                .staging_size = options.staging_size,
+                                                .chunk_size = options.chunk_size,
+                                                .upload_concurrency = options.upload_concurrency,
+                                                .write_memory_size = options.write_memory_size,
+                                                .staging_memory_size = options.staging_memory_size,
+                                                .compression = options.compression,
+                                                .slow_flush_threshold = options.slow_flush_threshold};
   const auto overlay = TRY(overlay::Overlay::create(
       overlay_options, {services.store, read_path->get_trees(), *read_path, *session}, options.data_directory));
 

@@ -22,6 +22,8 @@ struct MountOptions {
   uint64_t upload_concurrency = 64;
   uint64_t write_memory_size = 256 * kMiB;
   uint64_t staging_memory_size = 512 * kMiB;
+  uint64_t reserved_memory_size = 512 * kMiB;
+  Duration slow_flush_threshold = std::chrono::seconds(5);
   // See vfs::Options.
   uint64_t direct_read_min_size = kGiB;
   bool direct_read_all_files = false;

@@ -22,6 +22,8 @@ MountOptions MountOptions::parse(ConfigReader& reader) {
   reader.read_duration("mount.shutdown_timeout", options.shutdown_timeout, Duration{100}, hours(24));
   reader.read_byte_size("mount.staging_size", options.staging_size, 8 * kMiB, 1024 * kGiB);
   reader.read_byte_size("mount.staging_memory_size", options.staging_memory_size, 0, 1024 * kGiB);
+  reader.read_byte_size("mount.reserved_memory_size", options.reserved_memory_size, 0, 1024 * kGiB);
+  reader.read_duration("mount.slow_flush_threshold", options.slow_flush_threshold, Duration{0}, hours(24 * 30));
   reader.read_byte_size("mount.chunk_size", options.chunk_size, format::kBlockSize, format::kMaxChunkSize);
   reader.read_boolean("mount.compression", options.compression);
   reader.read_integer("mount.upload_concurrency", options.upload_concurrency, 1, 1024);
