@@ -39,6 +39,7 @@ the time of its decision; [the manual](../README.md#documentation) describes it 
 - [The value of st_blksize](block-size.md)
 - [Choosing a peer](peer-selection.md)
 - [The peer cache on separate machines](fleet-reads.md)
+- [Trackers for the cluster, not for a file](chunk-trackers.md)
 
 ## Metadata
 
@@ -46,6 +47,7 @@ the time of its decision; [the manual](../README.md#documentation) describes it 
 - [Restarting etcd when any disk may be old](etcd-restart.md)
 - [Keeping etcd under its quota](etcd-space.md)
 - [Keeping the etcd members equal](etcd-divergence.md)
+- [A frozen etcd leader costs one election](etcd-failover.md)
 - [Metadata transactions: no conflicts, exactly once, few round trips](metadata-transactions.md)
 - [A delayed commit must lose to a later one, without its host's help](delayed-commits.md)
 - [The history of a name, its retention, and its cost](history-and-retention.md)
