@@ -110,9 +110,10 @@ Result<net::HttpBody> NodeOperations::delete_fragment(const Buffer& body) {
     // Only the map of another etcd cluster, which was restored from a backup, can lead to such a request.
     const store::ChunkLayout& layout = request.id.layout;
     const store::Placement placement = map.place_chunk(layout.chunk.key.id, layout.count_fragments());
-    if (placement.primary_nodes[request.id.index] != map.find_member(name_)) return {};
-    return make_error(ErrorCode::kConflict, "{} is the fragment's primary node in placement version {}", name_,
-                      map.version());
+    const auto [primary, alternate] = placement.get_candidates(request.id.index);
+    const std::optional<store::NodeIndex> self = map.find_member(name_);
+    if (self != primary && (self != alternate || request.keeper == primary)) return {};
+    return make_error(ErrorCode::kConflict, "the fragment belongs on {} in placement version {}", name_, map.version());
   });
 }
 

@@ -20,6 +20,7 @@
 #include "store/cluster/protocol.h"
 #include "store/cluster/remote_verification.h"
 #include "store/cluster/sweep_filter.h"
+#include "store/policy/down_list.h"
 #include "store_server/index_entry.h"
 
 namespace sparsefs {
@@ -63,6 +64,9 @@ void parse_store_messages(const Buffer& input) {
   std::ignore = store::decode_fragment_request(input);
   std::ignore = store::decode_fragment_list(input);
   std::ignore = store::decode_key_list(input);
+  if (const auto list = store::DownList::parse(as_string_view(input.span()))) {
+    CHECK(store::DownList::parse(list->serialize()) == *list);
+  }
   std::ignore = store::decode_cell_listing(input);
   std::ignore = store::decode_verify_request(input);
   std::array<store::Summary, 2> summaries;
@@ -152,7 +156,7 @@ std::vector<Parser> list_parsers() {
       {parse_tree_node, {format::encode_node(leaf), format::encode_node(parent)}},
       {parse_fragment_record, {concatenate({kChunk.data(), trailer})}},
       {parse_store_messages,
-       {store::encode_fragment_request({kFragmentId, {0, kChunkRef.length}}),
+       {store::encode_fragment_request({kFragmentId, {0, kChunkRef.length}}), make_buffer("3,17;5"),
         store::encode_key_list({&kChunkRef.key, 1}), Buffer::copy_from(store_server::encode_index_entry({kFragmentId})),
         make_buffer(maintenance::encode_audit_record({{1, 2, {3, 4}}, 5})), store::encode_fragment_list({&fragment, 1}),
         store::encode_cell_listing({{fragment}, {1}}), store::encode_verify_request({1, {4, 2}, {kChunkRef}}),

@@ -28,6 +28,22 @@ TEST_F(CandidatesTest, FragmentOnItsAlternateIsInPlace) {
   expect_readable(*store);
 }
 
+TEST_F(CandidatesTest, AlternateDeletesItsCopyOnlyInFavorOfThePrimaryNode) {
+  start_cluster(3, {1, 0});
+  put_chunks(1);
+  store::PlacementCache cache(etcd, unwrap(store::read_placement_map(etcd, context)), 1h);
+  store::NodeClient client(*server.http, cache);
+  const store::Placement placement = cache.get_map()->place_chunk(chunks[0].first.key.id, 1);
+  const auto delete_copy = [&](store::NodeIndex keeper) {
+    const Buffer body =
+        store::encode_fragment_request({{{chunks[0].first, {1, 0}}, 0}, {}, cache.get_map()->version(), {}, keeper});
+    return store::call_node(client, cache.get_map(), {placement.alternate_nodes[0], store::Operation::kDelete, {body}},
+                            context);
+  };
+  EXPECT_ERROR(delete_copy(placement.fallback_nodes.back()), kConflict);
+  EXPECT_TRUE(delete_copy(placement.primary_nodes[0]));
+}
+
 TEST_F(CandidatesTest, SmallReadsOfMixedCodesNeedNoSearch) {
   start_cluster(8, {4, 2});
   const format::VerifiedBlocks data = store::make_random_chunk(kMiB, 1);
