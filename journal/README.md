@@ -59,6 +59,8 @@ the time of its decision; [the manual](../README.md#documentation) describes it 
 
 - [Where to encode, and the chunk size](erasure-coding.md)
 - [Placement that moves the minimum of data](placement.md)
+- [Two candidate nodes for each fragment, and a wider code](two-candidates.md)
+- [A shared list of down and slow nodes](down-list.md)
 - [What an acknowledged put must survive](put-durability.md)
 - [Puts in a full store](full-store.md)
 - [When may the next node be taken down?](status-census.md)
