@@ -17,11 +17,11 @@ struct MountOptions {
   bool allow_other = false;  // On by default for root.
   Duration io_timeout = std::chrono::minutes(5);
   Duration shutdown_timeout = std::chrono::seconds(30);
-  uint64_t staging_size = kGiB;
+  uint64_t staging_size = 2 * kGiB;
   uint64_t chunk_size = format::kMaxChunkSize;
-  uint64_t upload_concurrency = 64;
+  uint64_t upload_concurrency = 146;
   uint64_t write_memory_size = 256 * kMiB;
-  uint64_t staging_memory_size = 512 * kMiB;
+  uint64_t staging_memory_size = kGiB;
   uint64_t reserved_memory_size = 512 * kMiB;
   Duration slow_flush_threshold = std::chrono::seconds(5);
   // See vfs::Options.
