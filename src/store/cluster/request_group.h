@@ -25,10 +25,8 @@ class RequestGroup {
 
   bool is_pending(RequestId id) const { return policy_.is_pending(id); }
   bool has_succeeded(RequestId id) const { return policy_.has_succeeded(id); }
-  bool has_failed(RequestId id) const { return !is_pending(id) && !has_succeeded(id); }
   bool has_timed_out(RequestId id) const { return policy_.has_timed_out(id); }
   bool needs_hedge(RequestId id) const { return policy_.needs_hedge(id); }
-  bool is_within_threshold(RequestId id) const { return is_pending(id) && !needs_hedge(id); }
   // An error while the request is pending.
   Status get_status(RequestId id) const;
   // Passes the put request that succeeded last to record_put(). The call waited `window_duration` for this group.
