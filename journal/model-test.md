@@ -96,6 +96,7 @@ It found these faults in the new code, which had passed its directed tests:
 | A discarded commit moved the pin of an empty base | About 1 in 400 | A killed writer's commit replaced a newer head |
 | A base that another host synced counted as unsynced once the head had moved | About 1 in 1,000 | A survivor's close published the dead writer's half |
 | The discard request of a failed close outlived a later death | 1 of 2,400 | Abandoned changes were discarded while an fsync could still commit them |
+| A killed inheritor still counted as the last closer after a living writer's failed close | 1 of 4,200 | RELEASE abandoned that writer's changes |
 | An exit that closed an idle handle first was an inheritor for the others | 1 of 3,600 | It committed nothing |
 | A failed or running close of a second handle hid a duplicate of the first, or a discard overtook the check for one | About 1 in 2,000 | The duplicate's writes became a draft |
 

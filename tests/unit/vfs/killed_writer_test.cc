@@ -112,6 +112,17 @@ TEST_F(KilledWriterTest, FailedClosesOfTwoHandlesKeepTheWritesOfADuplicate) {
   EXPECT_EQ(read_head(), "Base");
 }
 
+TEST_F(KilledWriterTest, ReleaseIsNoDeathIfALivingProcessClosedAfterAKilledInheritor) {
+  const ProcessId writer = host.start_process();
+  const FileHandlePointer first = open_and_write(writer, 0, "B");
+  kill_process(host.fork_process(writer));
+  const FileHandlePointer second = open_and_write(writer, 1, "A");
+  EXPECT_FALSE(fail_close(writer, first));
+  host.deliver_releases();
+  EXPECT_TRUE(host.close_descriptor(writer, second));
+  EXPECT_EQ(read_head(), "BAse");
+}
+
 TEST_F(KilledWriterTest, OpenWaitsForAPostponedDiscard) {
   const ProcessId writer = host.start_process();
   const FileHandlePointer handle = open_and_write(writer, 0, "B");
