@@ -7,7 +7,6 @@ host reported an error or a verified file is not at a revision that the cycles c
 import argparse
 import json
 import math
-import re
 from collections import defaultdict
 from pathlib import Path
 from typing import Any
@@ -88,20 +87,12 @@ def find_violations(cycles: list[Record], verifications: list[Record], failures:
     return violations
 
 
-def parse_scheme(text: str) -> float:
-    """Returns the bytes that the erasure scheme `text`, such as "4+2", sends per stored byte."""
-    match = re.fullmatch(r"([1-9][0-9]*)\+([0-9]+)", text)
-    if not match:
-        raise argparse.ArgumentTypeError(f"{text} is not of the form K+M, such as 4+2")
-    return 1 + int(match[2]) / int(match[1])
-
-
 def compare_with_link_time(cycles: list[Record], link_seconds_per_byte: float) -> Record:
-    """A cycle's link time is the time to send its `stored_bytes` with parity. A cycle that stored nothing has none."""
+    """A cycle's link time is the time to send its `dirty_bytes` once. A cycle that changed nothing has none."""
     times = [
-        (cycle["elapsed_seconds"], cycle["stored_bytes"] * link_seconds_per_byte)
+        (cycle["elapsed_seconds"], cycle["dirty_bytes"] * link_seconds_per_byte)
         for cycle in cycles
-        if cycle.get("stored_bytes", 0) > 0
+        if cycle.get("dirty_bytes", 0) > 0
     ]
     if not times:
         return {}
@@ -132,13 +123,13 @@ def main(argument_list: list[str]) -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("paths", nargs="+", type=Path, metavar="FILE", help="one JSON record a line")
     parser.add_argument("--link-mbit-s", type=float, help="each host's link rate; adds cycle time / link time")
-    parser.add_argument("--scheme", type=parse_scheme, metavar="K+M", help="the erasure scheme, or 1+0 for S3")
+    parser.add_argument("--wire-ratio", type=float, default=0, help="bytes sent per dirty byte, without retries")
     arguments = parser.parse_args(argument_list)
     link_seconds_per_byte = None
     if arguments.link_mbit_s is not None:
-        if arguments.link_mbit_s <= 0 or not arguments.scheme:
-            parser.error("--link-mbit-s must be positive, and needs --scheme")
-        link_seconds_per_byte = arguments.scheme * 8 / (arguments.link_mbit_s * 1e6)
+        if arguments.link_mbit_s <= 0 or arguments.wire_ratio <= 0:
+            parser.error("--link-mbit-s and --wire-ratio must both be positive")
+        link_seconds_per_byte = arguments.wire_ratio * 8 / (arguments.link_mbit_s * 1e6)
     records = [json.loads(line) for path in arguments.paths for line in path.read_text().splitlines()]
     summary = merge_records(records, link_seconds_per_byte)
     print(json.dumps(summary, indent=1))

@@ -71,6 +71,7 @@ the time of its decision; [the manual](../README.md#documentation) describes it 
 - [HTTP transport](http-transport.md)
 - [Hedging and overload in the chunk store](store-overload.md)
 - [The first run with 600 hosts: a hedge storm](fleet-overload.md)
+- [The tail of the cycle: one send window, late preparation and resident memory](send-window.md)
 - [Repair under load](fleet-repair.md)
 - [The S3 backend](s3-backend.md)
 

@@ -162,10 +162,10 @@ def test_fleet_on_hot_files_verifies_and_a_lost_commit_is_reported(shared_direct
 def test_merge_divides_each_cycle_time_by_its_own_link_time(tmp_path):
     cycle = {"workload": "fleet", "file": "f", "start_time": 0, "written_bytes": 10**9, "data": "bf16"}
     records = [
-        cycle | {"host_index": index, "stored_bytes": stored_bytes, "elapsed_seconds": 3}
-        for index, stored_bytes in enumerate([10**8, 2 * 10**8, 0])
+        cycle | {"host_index": index, "dirty_bytes": dirty_bytes, "elapsed_seconds": 3}
+        for index, dirty_bytes in enumerate([10**8, 2 * 10**8, 0])
     ]
-    _, summary = merge_fleet_records(records, tmp_path, "--link-mbit-s=1000", "--scheme=12+3")
+    _, summary = merge_fleet_records(records, tmp_path, "--link-mbit-s=1000", "--wire-ratio=1.25")
     assert summary["cycles"]["link_time_ratio"] == pytest.approx({"p50": 1.5, "p99": 3, "max": 3})
 
 
