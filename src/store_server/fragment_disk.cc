@@ -40,6 +40,13 @@ bool is_on_tmpfs(const File& file) {
   return ::fstatfs(file.descriptor(), &filesystem) == 0 && filesystem.f_type == TMPFS_MAGIC;
 }
 
+// After a failure the range is still reused; it only is not returned to the filesystem.
+void try_punch_hole(const File& file, ByteRange range) {
+  if (::fallocate(file.descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, range.offset, range.length) != 0) {
+    spdlog::debug("{}", make_system_error("cannot punch a hole").error().message);
+  }
+}
+
 // Direct I/O needs whole pages, so the end of the record is copied and padded.
 std::array<Buffer, 2> pad_record(const Buffer& record) {
   const size_t head_size = round_down_to_page(record.size());
@@ -92,7 +99,7 @@ Status FragmentDisk::load_entries() {
     ExtentAllocator allocator(file.end);
     for (const ByteRange gap : file.gaps) {
       allocator.release(gap);
-      punch_hole(index, gap);
+      try_punch_hole(data_files_[index].file(), gap);
     }
     if (::ftruncate(data_files_[index].file().descriptor(), file.end) != 0)
       return make_system_error("cannot truncate a data file");
@@ -369,13 +376,9 @@ void FragmentDisk::release_space(std::span<const IndexedFragment> entries) {
   }
 }
 
-// After a failure the range is still reused; it only is not returned to the filesystem.
 void FragmentDisk::punch_hole(size_t file_index, ByteRange range) const {
   const DiskHealth::Operation operation = health_.begin_operation();
-  if (::fallocate(data_files_[file_index].file().descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, range.offset,
-                  range.length) != 0) {
-    spdlog::debug("{}", make_system_error("cannot punch a hole").error().message);
-  }
+  try_punch_hole(data_files_[file_index].file(), range);
 }
 
 std::vector<store::StoredFragment> FragmentDisk::apply_disk_failure(

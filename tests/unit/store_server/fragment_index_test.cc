@@ -1,10 +1,11 @@
 #include "store_server/fragment_index.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 
 #include <random>
 
-#include "store_server/index_entry.h"
+#include "store_server/index_loader.h"
 
 namespace sparsefs::store_server {
 namespace {
@@ -96,9 +97,31 @@ TEST(FragmentIndex, DamageOfAReplacedRecordIsNotMarked) {
   EXPECT_FALSE(index.mark_damaged(id, {}));
 }
 
-TEST(IndexEntry, GroupCanBeReadWithoutDecoding) {
-  std::mt19937 random(4);
-  EXPECT_EQ(peek_placement_group(encode_index_entry({generate_id(random)})), kGroup);
+TEST(IndexLoader, LargeFileIsLoadedInPartsWithoutItsInvalidEntries) {
+  constexpr uint32_t kValidCount = 200'000;
+  constexpr uint64_t kFileSize = kValidCount / kDataFileCount * 2 * kPageSize;
+  const auto make_entry = [](uint32_t number) {
+    const Hash id = compute_hash({as_byte_span(std::to_string(number))});
+    return IndexEntry({{{{1, id}, 100}, {1, 2}}, 0}, number / kDataFileCount * 2 * kPageSize, number % kDataFileCount);
+  };
+  format::ByteEncoder encoder;
+  for (uint32_t number = 0; number < kValidCount; ++number) encoder.write_bytes(encode_index_entry(make_entry(number)));
+  encoder.write_bytes(encode_index_entry({make_entry(7).id, kPageSize, 0, true}));  // A damaged duplicate.
+  std::array past_end = encode_index_entry(make_entry(kValidCount));
+  encoder.write_bytes(past_end);
+  past_end.back() ^= 1;
+  encoder.write_bytes(past_end);
+  const File file = File::open(std::filesystem::temp_directory_path(), O_RDWR | O_TMPFILE).value();
+  ASSERT_TRUE(file.write_at(0, encoder.get_bytes()));
+  FragmentIndex index;
+  ThreadPool pool("test-load", 4);
+  LoadedSpace space = load_index(file, {kFileSize, kFileSize, kFileSize, kFileSize}, pool, index).value();
+  EXPECT_EQ(space.rejected_slots, (std::vector{kValidCount, kValidCount + 1}));
+  EXPECT_EQ(space.slot_allocator.allocate(1), kValidCount);
+  EXPECT_EQ(space.data_files[0].gaps.size(), kValidCount / kDataFileCount - 1);
+  EXPECT_EQ(index.list_groups({}).size(), kValidCount);
+  for (uint32_t number = 0; number < kValidCount; ++number)
+    ASSERT_EQ(index.find(make_entry(number).id).transform([](const Location& found) { return found.slot; }), number);
 }
 
 }  // namespace
