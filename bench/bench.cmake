@@ -1,6 +1,10 @@
 # Rooflines for `make bench`.
-add_executable(discard_fs bench/discard_fs.cc)
-target_link_libraries(discard_fs PRIVATE PkgConfig::fuse3 Threads::Threads)
+add_library(roofline STATIC bench/roofline/fragment_channel.cc bench/roofline/minimal_fs.cc src/fuse/write_receiver.cc)
+target_link_libraries(roofline PUBLIC sparsefs_net PkgConfig::fuse3)
+foreach(name discard_fs pipeline_fs pipeline_sink)
+  add_executable(${name} bench/roofline/${name}.cc)
+  target_link_libraries(${name} PRIVATE roofline)
+endforeach()
 add_executable(core_rates bench/core_rates.cc src/workload/data_generator.cc)
 target_link_libraries(core_rates PRIVATE sparsefs_base)
 

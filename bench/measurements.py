@@ -1,6 +1,8 @@
 """The measurements of the suite. Each returns a flat record, such as {"flush_seconds": 0.2}."""
 
 import json
+import os
+import platform
 import socket
 import time
 from collections.abc import Callable
@@ -23,6 +25,7 @@ REMOTE_PROFILE = (REMOTE_LATENCY, "--error-rate=0.01")
 BASE_FILE = "base.bin"
 LARGE_FILE = "large.bin"
 SPARSE_FILE = "sparse.bin"
+UNIFORM_FILE_ARGUMENTS = ("--sparse", "--size=800GiB", "--hot-percent=0")
 
 
 @dataclass(frozen=True)
@@ -35,6 +38,14 @@ class Sizes:
     @property
     def file_size(self) -> int:
         return max(64, self.scale_count(4096)) * MIB
+
+
+def describe_machine() -> str:
+    """Virtual machines give several processor generations one model name, and their rates differ twofold."""
+    lines = [line.partition(":") for line in Path("/proc/cpuinfo").read_text().splitlines()]
+    fields = {name.strip(): value.strip() for name, _, value in lines}
+    processor = f"{fields.get('model name')} (family {fields.get('cpu family')}, model {fields.get('model')})"
+    return f"{os.cpu_count()} cores of {processor}, Linux {platform.release()}"
 
 
 def measure_disk(directory: Path, sizes: Sizes) -> Record:
@@ -166,6 +177,14 @@ class Session:
         arguments = ["--sparse", f"--size={10 * self.sizes.file_size}", f"--count={self.sizes.scale_count(500)}"]
         return self.run_and_verify("cycle", SPARSE_FILE, *arguments, faults=faults)
 
+    def measure_uniform_cycle(self) -> Record:
+        """For systems that store nothing. Few deltas overlap, so each system processes nearly every byte."""
+        with self.system.open_mount() as mount:
+            for file_name, count in (("warm-up.bin", 500), (SPARSE_FILE, 1500)):
+                count_argument = f"--count={self.sizes.scale_count(count)}"
+                record = self.run_workload("cycle", file_name, *UNIFORM_FILE_ARGUMENTS, count_argument, mount=mount)
+        return record
+
     def measure_tiny_writes(self, count: int) -> Record:
         arguments = ["--sparse", f"--size={self.sizes.file_size}", f"--count={self.sizes.scale_count(count)}"]
         return self.run_and_verify("tiny", f"tiny-{count}.bin", *arguments)
@@ -192,6 +211,7 @@ MEASUREMENTS: dict[str, Callable[[Session], Record]] = {
     "commit": lambda session: session.run_and_verify("commit", session.get_base_file()),
     "large_tree_commit": Session.measure_large_tree_commits,
     "cycle": Session.measure_sparse_cycle,
+    "uniform_cycle": Session.measure_uniform_cycle,
     "remote_cycle": lambda session: session.measure_sparse_cycle(REMOTE_PROFILE),
     "tiny": lambda session: session.measure_tiny_writes(200_000),
     "tiny_2m": lambda session: session.measure_tiny_writes(2_000_000),

@@ -16,6 +16,7 @@ FIGURE_COLUMNS = {
     "sent MiB": ("store_sent_bytes", MIB),
     "fetched MiB": ("received_bytes", MIB),
     "CPU s/GiB": ("mount_cpu_seconds_per_gib", 1),
+    "nodes s/GiB": ("node_cpu_seconds_per_gib", 1),
     "peak MiB": ("mount_peak_memory_bytes", MIB),
 }
 
@@ -36,9 +37,9 @@ def evaluate_targets(targets: list[Target], rounds: list[dict[str, Record]]) -> 
 
 
 def format_figures(rounds: list[dict[str, Record]]) -> str:
-    lines = [f"{'median of each measurement':<28}" + "".join(f"{title:>12}" for title in FIGURE_COLUMNS)]
+    lines = [f"{'median of each measurement':<34}" + "".join(f"{title:>12}" for title in FIGURE_COLUMNS)]
     for name in dict.fromkeys(name for records in rounds for name in records):
-        line = f"{name:<28}"
+        line = f"{name:<34}"
         for field, unit in FIGURE_COLUMNS.values():
             values = [records[name][field] / unit for records in rounds if field in records.get(name, {})]
             line += f"{statistics.median(values):>12.{0 if unit == MIB else 2}f}" if values else " " * 12

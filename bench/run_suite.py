@@ -7,25 +7,30 @@ a missed target is only reported.
 import argparse
 import contextlib
 import json
-import os
-import platform
 import subprocess
 import tempfile
 import time
 from pathlib import Path
 
-from bench.measurements import MEASUREMENTS, MIB, Record, Session, Sizes, measure_disk, measure_loopback
+from bench.measurements import MEASUREMENTS, Record, Session, Sizes, describe_machine, measure_disk, measure_loopback
 from bench.report import draw_chart, evaluate_targets, format_figures, format_targets
-from bench.systems import DiscardFs, SeaweedFs, SparseFs, System
+from bench.rooflines import DiscardFs, PipelineFs
+from bench.systems import SeaweedFs, SparseFs, System
 from bench.targets import TARGETS
 from harness.processes import run_command
 
-STORE_COUNTS = {"ec": 6, "copies": 3, "tmpfs": 6}
-REFERENCE_SYSTEMS = ("discard", "seaweedfs")
+STORE_COUNTS = {"ec": 6, "copies": 3, "tmpfs": 6, "unstored": 6, "serialized": 6}
+# The nodes of these clusters discard fragments, and repair would spend CPU time on them.
+DISCARDING_SETTINGS = {
+    "unstored": ["maintenance.interval=1h"],
+    "serialized": ["maintenance.interval=1h", "mount.parallel_writes=false"],
+}
+ROOFLINE_SYSTEMS = ("discard", "serialized_discard", "pipeline")
+REFERENCE_SYSTEMS = (*ROOFLINE_SYSTEMS, "seaweedfs")
 # Too slow to repeat within the suite's time budget.
 FIRST_ROUND_MEASUREMENTS = {"ec.tiny_2m", "ec.large_tree_commit"}
 # Each gets a new instance of the system, because a disk may slow down once earlier data has filled its write cache.
-CYCLE_MEASUREMENTS = ["cycle", "remote_cycle"]
+CYCLE_MEASUREMENTS = ["cycle", "remote_cycle", "uniform_cycle"]
 
 
 def parse_arguments(argument_list: list[str]) -> argparse.Namespace:
@@ -71,12 +76,19 @@ class Suite:
     def start_system(self, name: str, binary: Path, cleanups: contextlib.ExitStack) -> System:
         directory = create_temporary_directory(self.arguments.data_directory, cleanups)
         if name == "discard":
-            return DiscardFs(directory, cleanups, self.arguments.programs / "discard_fs")
+            return DiscardFs(directory, cleanups, self.arguments.programs)
+        if name == "serialized_discard":
+            return DiscardFs(directory, cleanups, self.arguments.programs, "--serialized")
+        if name == "pipeline":
+            return PipelineFs(directory, cleanups, self.arguments.programs)
         if name == "seaweedfs":
             return SeaweedFs(directory, cleanups, self.arguments.weed.absolute())
         # Created before the cluster so that it is deleted after the cluster stops.
         tmpfs_directory = create_temporary_directory(self.arguments.tmpfs_directory, cleanups)
-        system = SparseFs(directory, cleanups, binary, STORE_COUNTS[name], self.arguments.set)
+        settings = DISCARDING_SETTINGS.get(name, []) + self.arguments.set
+        system = SparseFs(directory, cleanups, binary, STORE_COUNTS[name], settings)
+        if name in DISCARDING_SETTINGS:
+            cleanups.enter_context(system.inject_faults("--discard"))
         if name == "tmpfs":
             system.move_stores(tmpfs_directory)
         return system
@@ -90,9 +102,8 @@ class Suite:
                 with contextlib.ExitStack() as cleanups:
                     system = self.start_system(system_name, binary, cleanups)
                     bench_binary = self.arguments.programs / "sparsefs"
-                    session = Session(
-                        system, bench_binary, self.sizes, self.arguments.timeout, system_name != "discard"
-                    )
+                    stores_data = system_name not in (*ROOFLINE_SYSTEMS, *DISCARDING_SETTINGS)
+                    session = Session(system, bench_binary, self.sizes, self.arguments.timeout, stores_data)
                     for name in list(pending_names):
                         record = records[f"{system_name}.{name}"] = MEASUREMENTS[name](session)
                         pending_names.remove(name)
@@ -128,8 +139,8 @@ class Suite:
 
     def write_report(self, binary: Path, rounds: list[dict[str, Record]], output_path: Path) -> None:
         results = evaluate_targets(self.targets, rounds)
-        machine = f"{os.cpu_count()} cores, Linux {platform.release()}"
-        title = f"sparsefs against its targets: {self.sizes.file_size // MIB} MiB file, {machine}"
+        machine = describe_machine()
+        title = f"sparsefs against its targets: {machine}"
         document = {
             "binary": str(binary),
             "machine": machine,

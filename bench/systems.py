@@ -76,15 +76,6 @@ class System(ABC):
             subprocess.run([*unmount_command, path], capture_output=True)
 
 
-class DiscardFs(System):
-    def __init__(self, directory: Path, cleanups: contextlib.ExitStack, program: Path) -> None:
-        super().__init__(directory, cleanups)
-        self.program = program
-
-    def open_mount(self) -> contextlib.AbstractContextManager[Mount]:
-        return self.run_mount_process(lambda path: [self.program, path])
-
-
 class SparseFs(System):
     reports_holes = True
 

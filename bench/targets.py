@@ -68,8 +68,21 @@ TARGETS = [
         "cycle-dense", "Cycle, 4+2, dense file: store writes / disk", 0.85, "ec.dense_cycle.sent_bytes_per_second", DISK
     ),
     require_at_least("cycle-tmpfs", "Cycle, store on tmpfs: GiB/s", 3, "tmpfs.cycle.bytes_per_second", unit=GIB),
+    require_at_least(
+        "pipeline", "Cycle: speed / pipeline", 0.75,
+        "unstored.uniform_cycle.bytes_per_second", "pipeline.uniform_cycle.bytes_per_second",
+    ),
     require_at_most(
-        "cycle-tmpfs", "Cycle, store on tmpfs: mount CPU s/GiB", 1.5, "tmpfs.cycle.mount_cpu_seconds_per_gib"
+        "pipeline", "Cycle: mount CPU / pipeline", 1.3,
+        "unstored.uniform_cycle.mount_cpu_seconds_per_gib", "pipeline.uniform_cycle.mount_cpu_seconds_per_gib",
+    ),
+    require_at_most(
+        "pipeline", "Cycle: nodes' CPU / pipeline", 1.4,
+        "unstored.uniform_cycle.node_cpu_seconds_per_gib", "pipeline.uniform_cycle.node_cpu_seconds_per_gib",
+    ),
+    require_at_least(
+        "serialized", "Serialized cycle: speed / discarding daemon", 0.9,
+        "serialized.uniform_cycle.bytes_per_second", "serialized_discard.uniform_cycle.bytes_per_second",
     ),
     require_at_most(
         "cycle-remote", "Cycle, remote profile: time / local", 1.15,

@@ -10,7 +10,7 @@ import contextlib
 import statistics
 from pathlib import Path
 
-from bench.measurements import GIB, Record, Session, Sizes
+from bench.measurements import GIB, UNIFORM_FILE_ARGUMENTS, Record, Session, Sizes, describe_machine
 from bench.run_suite import create_temporary_directory
 from bench.systems import SparseFs
 from harness.cluster import BINARY
@@ -18,7 +18,6 @@ from harness.cluster import BINARY
 STORE_KINDS = ("discard", "tmpfs", "disk")
 STORE_COUNT = 6
 WARM_UP_DIVISOR = 3
-FILE_ARGUMENTS = ("--sparse", "--size=800GiB", "--hot-percent=0")
 # Repair would spend CPU time on the discarded fragments.
 DEFAULT_SETTINGS = ["maintenance.interval=1h"]
 
@@ -58,7 +57,7 @@ def measure_cycles(arguments: argparse.Namespace, binary: Path, store_kind: str)
             for index in range(arguments.cycles + 1):
                 delta_count = arguments.count if index else max(1, arguments.count // WARM_UP_DIVISOR)
                 name = f"cycle-{index}.bin"
-                cycle_arguments = [*FILE_ARGUMENTS, f"--count={delta_count}", f"--seed={index + 1}"]
+                cycle_arguments = [*UNIFORM_FILE_ARGUMENTS, f"--count={delta_count}", f"--seed={index + 1}"]
                 records[name] = session.run_workload("cycle", name, *cycle_arguments, mount=mount)
         if store_kind != "discard":
             for name, record in records.items():
@@ -85,6 +84,7 @@ def main(argument_list: list[str]) -> int:
     for _ in range(arguments.rounds):
         for (store_kind, binary), samples in records.items():
             samples += measure_cycles(arguments, binary, store_kind)
+    print(describe_machine())
     for (store_kind, binary), samples in records.items():
         print(f"{store_kind} {binary}: {format_records(samples)}")
     return 0
