@@ -56,6 +56,9 @@ ssize_t receive_request(int descriptor, void* buffer, size_t capacity) {
     return read_unpooled_request(descriptor, buffer, capacity);
   }
   payload = Buffer::allocate(kMaxPayloadSize);
+  // The kernel would fault a new huge page in under the mmap lock, and every thread start and every growth of the heap
+  // would wait for that (journal/first-cycle.md). The block lies in at most two huge pages.
+  payload.span().front() = payload.span().back() = 0;
   uint8_t* body = static_cast<uint8_t*>(buffer) + kHeaderSize;
   const std::array<iovec, 3> parts{{{buffer, kHeaderSize},
                                     {payload.data(), kMaxPayloadSize},
