@@ -32,9 +32,11 @@ void initialize_connection(void* user_data, fuse_conn_info* connection) {
     fuse_unset_feature_flag(connection, feature);
   }
   if (fuse_set_feature_flag(connection, FUSE_CAP_DIRECT_IO_ALLOW_MMAP)) {
-    KernelNotifier& notifier = static_cast<Server*>(user_data)->notifier;
-    notifier.enable_direct_mappings();
-    if (connection->proto_minor >= kIoModesMinorVersion) notifier.enable_parallel_writes();
+    Server& server = *static_cast<Server*>(user_data);
+    server.notifier.enable_direct_mappings();
+    if (server.allows_parallel_writes && connection->proto_minor >= kIoModesMinorVersion) {
+      server.notifier.enable_parallel_writes();
+    }
   } else {
     spdlog::warn("before Linux 6.6, a shared mapping of an O_RDWR descriptor fails with ENODEV unless it has O_DSYNC");
   }

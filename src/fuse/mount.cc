@@ -112,7 +112,7 @@ Status run_mount(const MountOptions& options, const MountServices& services, con
                               .direct_read_all_files = options.direct_read_all_files,
                               .prefill = {.thread_count = options.prefill_thread_count}},
                              filesystem_services, root);
-  Server server{filesystem, barrier, notifier};
+  Server server{filesystem, barrier, notifier, options.parallel_writes};
   return serve_requests(server, options, mountpoint, on_ready, stop_token);
 }
 

@@ -15,6 +15,7 @@ struct MountOptions {
   std::string subdirectory;
   bool read_only = false;
   bool allow_other = false;  // On by default for root.
+  bool parallel_writes = true;
   Duration io_timeout = std::chrono::minutes(5);
   Duration shutdown_timeout = std::chrono::seconds(30);
   uint64_t staging_size = 2 * kGiB;

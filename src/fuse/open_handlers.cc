@@ -9,7 +9,8 @@ void encode_handle(Server& server, const vfs::FileHandlePointer& handle, fuse_fi
   server.handles.add_handle(handle, info);
   info->direct_io = handle->get_mode() == vfs::HandleMode::kDirect;
   // An older kernel crashes if two parallel writes meet the writeback of a mapping (journal/older-kernels.md).
-  info->parallel_direct_writes = info->direct_io && server.notifier.supports_direct_mappings();
+  info->parallel_direct_writes =
+      info->direct_io && server.allows_parallel_writes && server.notifier.supports_direct_mappings();
   info->keep_cache = true;  // FileOpener has dropped the pages if they were those of another revision.
 }
 

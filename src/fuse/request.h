@@ -26,6 +26,7 @@ struct Server {
   vfs::Filesystem& filesystem;
   Barrier& barrier;
   KernelNotifier& notifier;
+  const bool allows_parallel_writes;
   KillWatchdog watchdog{filesystem.get_stop_token()};
   HandleTable handles;
   std::stop_source disconnect_source;  // Stopped once the kernel has closed the connection.
