@@ -64,7 +64,7 @@ def main(argument_list: list[str]) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_cluster_options(parser)
     parser.add_argument("--mbit", type=int, nargs="+", default=[1000, 5000], help="rates of the link, each way")
-    parser.add_argument("--count", type=int, default=40, help="deltas per cycle for each 1000 Mbit/s")
+    parser.add_argument("--count", type=int, default=120, help="deltas per cycle for each 1000 Mbit/s")
     parser.add_argument("--size-mib", type=int, default=4096, help="of the file")
     parser.add_argument("--threads", type=int, default=32, help="concurrent deltas")
     parser.add_argument("--remote", action="store_true", help="20 ms of latency and 1%% errors on each store request")
