@@ -68,6 +68,11 @@ of three cycles of 340 MiB took 14.3 s with a minimum of 4 puts, 7.2 s with 8, a
 put. With that latency on all six nodes it takes 2.1 s. Our first estimate of a node's round trip, its lowest ping in five minutes, brought the
 collapse back as soon as idle mounts pinged every node, because it kept the value from before the fault. It now spans two pings.
 
+**128 puts** need 146 upload threads and 1 GiB of staging memory, and neither does much alone. With 300 ms of latency and discarding nodes, one
+run gave 450 MiB/s before, 460 with the memory, 520 to 590 with the threads, and 810 to 840 with both. With 20 ms on a busy machine, three runs showed no gain
+above the noise, and these costs: a peak of 1.4 GiB in place of 0.75, about 4% more CPU time, and a first cycle that was slower in all nine comparisons
+that we made, presumably from touching new memory.
+
 **Read hedges.** A hedge reads k fragments for one, and the rules that fire after a long wait needed no token, although under overload
 every wait is long. Eight mounts read 512 KiB at a time from twelve nodes of 4 MiB/s:
 
