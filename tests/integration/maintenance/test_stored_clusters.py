@@ -1,10 +1,11 @@
 """Data stored by a release opens, whole, in every later one.
 
 Each archive in stored_clusters/ holds the data directories and a metadata backup of one format version. Never change
-one. After a format change, add one:
+one. After a format change, run `make build-previous-release`, point SPARSEFS_PREVIOUS_BINARY at it, and add one:
 `PYTHONPATH=.:tests/integration python tests/integration/maintenance/test_stored_clusters.py NAME.tar.xz`.
 """
 
+import hashlib
 import json
 import os
 import shutil
@@ -18,7 +19,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.cluster import Cluster, wait_until
+from harness.cluster import BINARY, Cluster, wait_until
 from support.etcd_members import Etcd, encode
 from support.maintenance_support import replace_file
 
@@ -27,6 +28,7 @@ LAYOUT = {"stores": 6, "mounts": 1, "meta": 1, "maintenance": 0}
 FIRST_REVISION = b"".join(struct.pack("<Q56x", index + 1) for index in range(6000))
 # Enough scattered edits for a tree of two levels.
 EDIT_OFFSETS = range(10, len(FIRST_REVISION), 300)
+MIXED_OFFSET = 350_001
 FAR_OFFSET = 1 << 40
 BINARY_NAME = os.fsdecode(b"\xff\n name")
 
@@ -89,10 +91,55 @@ def check_version_2_structures(cluster, root):
     assert (root / "directory/narrow").read_bytes() == FIRST_REVISION[::-1]
 
 
+def compute_compressible_bytes():
+    """Returns blocks of bf16 values, of fp32 values whose low half is zero, of zeros and of incompressible bytes."""
+    noise = hashlib.shake_128(b"stored cluster").digest(2002)
+    weights = bytearray(noise)
+    weights[1::2] = bytes(value & 0x80 | 0x3D - (value % 8 == 0) - (value % 128 == 0) * 9 for value in noise[1::2])
+    upcast_weights = b"".join(b"\0\0" + weights[offset : offset + 2] for offset in range(0, len(weights), 2))
+    return bytes(weights * 200 + upcast_weights * 40 + bytes(140_001) + noise * 70 + weights * 20)
+
+
+def write_version_3_structures(cluster, root):
+    wait_until(lambda: get_format_version(cluster) == 3, "format version 3")
+    (root / "directory/weights").write_bytes(compute_compressible_bytes())
+    # The first leaf of this file and its chunks stay as the earlier release stored them.
+    cluster.run("clone", root / "hard", root / "directory/mixed")
+    with (root / "directory/mixed").open("r+b", buffering=0) as file:
+        os.pwrite(file.fileno(), compute_compressible_bytes()[:200_000], MIXED_OFFSET)
+        os.fsync(file.fileno())
+    # Each fragment of 2+1 has two candidates among six nodes, and those of a stopped node go to the second.
+    with cluster.open_cold_mount(
+        {"store.data_fragments": 2, "store.parity_fragments": 1, "mount.chunk_size": "128KiB"}
+    ) as mount:
+        cluster.kill("store-1")
+        with (mount / "directory/mixed").open("ab") as file:
+            file.write(compute_compressible_bytes())
+    cluster.restart("store-1")
+    assert cluster.get_stats(root)["compression_saved_bytes"] > 0
+
+
+def check_version_3_structures(cluster, root):
+    contents = compute_compressible_bytes()
+    assert (root / "directory/weights").read_bytes() == contents
+    expected = compute_second_revision()[:MIXED_OFFSET] + contents[:200_000] + contents
+    assert (root / "directory/mixed").read_bytes() == expected
+    assert [entry["is_synced"] for entry in cluster.get_log(root / "directory/mixed")] == [False, True, True]
+
+
+def get_format_version(cluster):
+    return json.loads(cluster.run_with_config("status", "--json", check=False).stdout)["format"]["version"]
+
+
 def write_archive(path):
-    with Cluster(**LAYOUT) as cluster:
+    """The previous release writes the older structures, so that one file mixes them with the new ones."""
+    with Cluster(**LAYOUT, binary=Path(os.environ["SPARSEFS_PREVIOUS_BINARY"])) as cluster:
         write_files(cluster.mounts[0])
         write_version_2_structures(cluster, cluster.mounts[0])
+        cluster.down()
+        cluster.binary = BINARY
+        cluster.up()
+        write_version_3_structures(cluster, cluster.mounts[0])
         cluster.run_with_config("metadata", "backup", cluster.directory / "data/backup")
         cluster.down()
         with tarfile.open(path, "w:xz") as archive:
@@ -139,6 +186,8 @@ def test_stored_cluster_opens_and_accepts_commits(start_cluster, archive_name, m
     check_files(cluster, cluster.mounts[0])
     if archive_name != "format-1.tar.xz":
         check_version_2_structures(cluster, cluster.mounts[0])
+    if archive_name not in ("format-1.tar.xz", "format-2.tar.xz"):
+        check_version_3_structures(cluster, cluster.mounts[0])
     cluster.run_with_config("fsck")
 
     with (cluster.mounts[0] / "hard").open("ab") as file:
