@@ -7,6 +7,7 @@ Without, it alternates random and bf16 data on six store nodes whose data is in 
 
 import argparse
 import contextlib
+import itertools
 import os
 import random
 import statistics
@@ -16,10 +17,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from bench.measurements import GIB, MIB
-from bench.read_support import add_cluster_options, start_session
+from bench.read_support import Samples, add_cluster_options, print_samples, start_session
 from bench.run_suite import create_temporary_directory
 from bench.systems import BenchError
-from bench.time_cycle import FILE_ARGUMENTS, format_samples
+from bench.time_cycle import format_samples
 from harness.cluster import Cluster
 from harness.minio_server import install_test_credentials
 from harness.processes import run_command
@@ -31,6 +32,7 @@ SCHEMES = {"4+2": (4, 2), "12+3": (12, 3), "S3": None}
 DELTA_COUNT = 100
 MAX_DELTA_SIZE = 16 * MIB
 PAGE_SIZE = 4096
+FILE_ARGUMENTS = ("--sparse", "--size=800GiB", "--hot-percent=0")
 
 
 def measure_sent_ratio(cluster: Cluster, name: str, source: memoryview) -> float:
@@ -69,15 +71,35 @@ def print_sent_ratios(arguments: argparse.Namespace) -> None:
         print(f"{label}:", ", ".join(f"{name} {ratio:.3f}" for name, ratio in ratios.items()), flush=True)
 
 
-def time_page_reads(path: Path, offsets: list[int]) -> float:
-    """Returns the median microseconds of a read. A writable handle bypasses the page cache."""
-    samples = []
-    with path.open("r+b", buffering=0) as file:
-        for offset in offsets:
+def time_page_reads(directory: Path, offsets: list[int], samples: Samples) -> None:
+    """Adds the median microseconds of a read of each data kind. They take turns, because wakeup times drift."""
+    microseconds = defaultdict(list)
+    with contextlib.ExitStack() as cleanups:
+        # A writable handle bypasses the page cache.
+        files = {kind: cleanups.enter_context((directory / kind).open("r+b", buffering=0)) for kind in DATA_KINDS}
+        for offset, (kind, file) in itertools.product(offsets, files.items()):
             start_time = time.perf_counter()
             os.pread(file.fileno(), PAGE_SIZE, offset)
-            samples.append(1e6 * (time.perf_counter() - start_time))
-    return statistics.median(samples)
+            microseconds[kind].append(1e6 * (time.perf_counter() - start_time))
+    for kind, values in microseconds.items():
+        samples[kind].append(statistics.median(values))
+
+
+def print_page_read_times(arguments: argparse.Namespace, sources: list[Path]) -> None:
+    samples: dict[str, Samples] = defaultdict(lambda: defaultdict(list))
+    offsets = random.Random(1).sample(range(0, sources[0].stat().st_size, PAGE_SIZE), 400)
+    with contextlib.ExitStack() as cleanups:
+        system, session = start_session(arguments, arguments.binary, cleanups)
+        run_command("cp", *sources, system.cluster.mounts[0])
+        for _ in range(arguments.rounds):
+            with system.open_mount() as mount:
+                time_page_reads(mount.path, offsets, samples["4 KiB from the store, us"])
+                time_page_reads(mount.path, offsets, samples["4 KiB from memory, us"])
+            with system.open_mount(["cache.memory_size=16MiB"]) as mount:
+                for kind in DATA_KINDS:
+                    session.run_workload("read", kind, mount=mount)
+                time_page_reads(mount.path, offsets, samples["4 KiB from the disk tier, us"])
+    print_samples(samples)
 
 
 def measure_speeds(arguments: argparse.Namespace, source: Path, setting: str) -> dict[str, float]:
@@ -95,14 +117,7 @@ def measure_speeds(arguments: argparse.Namespace, source: Path, setting: str) ->
             run_command("cp", source, mount.path / "copy")
             figures["cp, GiB/s"] = size / GIB / (time.monotonic() - start_time)
         session.run_cold("verify", "edited", f"--digest={records['cycle']['digest']}", "--skip-holes")
-        records |= {workload: session.run_cold(workload, "copy") for workload in ("verify", "mmap")}
-        with system.open_mount() as mount:
-            records["read"] = session.run_workload("read", "copy", mount=mount)
-            offsets = random.Random(1).sample(range(0, size, PAGE_SIZE), 500)
-            figures["4 KiB from the disk cache, us"] = time_page_reads(mount.path / "copy", offsets)
-        with system.open_mount() as mount:
-            figures["4 KiB from the store, us"] = time_page_reads(mount.path / "copy", offsets)
-            figures["4 KiB from memory, us"] = time_page_reads(mount.path / "copy", offsets)
+        records |= {workload: session.run_cold(workload, "copy") for workload in ("verify", "read", "mmap")}
     for name, record in records.items():
         figures[f"{name}, GiB/s"] = record["bytes_per_second"] / GIB
         figures[f"{name}, mount CPU s/GiB"] = record["mount_cpu_seconds_per_gib"]
@@ -116,6 +131,7 @@ def print_speeds(arguments: argparse.Namespace) -> None:
         for kind in DATA_KINDS:
             file_arguments = [f"--file={kind}", f"--data={kind}", f"--size={arguments.size}"]
             run_command(arguments.binary, "bench", directory, "--workload=publish", *file_arguments)
+        print_page_read_times(arguments, [directory / kind for kind in DATA_KINDS])
         for _ in range(arguments.rounds):
             for index, (kind, value) in enumerate(VARIANTS):
                 for name, figure in measure_speeds(arguments, directory / kind, f"mount.compression={value}").items():
