@@ -14,6 +14,7 @@
 #include "metadata/etcd_session.h"
 #include "metadata/format_version.h"
 #include "metadata/lock_reaper.h"
+#include "metadata/policy_inheritance.h"
 
 namespace sparsefs::maintenance {
 namespace {
@@ -128,6 +129,9 @@ Status run_maintenance(const MaintenanceOptions& options, store::StoreBackend& s
              make_unconditional_pass([&] { return upgrade_format(etcd, contexts.make_request_context()); }));
   start_task("backup_import", poll_interval,
              make_unconditional_pass([&] { return backups.list_backups().transform([](const auto& /*list*/) {}); }));
+  start_task("policies", options.interval, make_unconditional_pass([&] {
+               return metadata::propagate_policies(etcd, contexts.make_request_context());
+             }));
   start_task("changes", options.interval, make_unconditional_pass([&] { return collector.process_changes(); }));
   start_task("collection", options.collection_interval, [&] { return collector.collect_if_due(); });
   start_task("space", kPollInterval, [&] { return collector.serve_space_request(); });

@@ -26,6 +26,7 @@ inline constexpr std::string_view kSubdirectories = "sparsefs/subdirectory/";
 inline constexpr std::string_view kHistories = "sparsefs/history/";
 inline constexpr std::string_view kHistoryLinks = "sparsefs/history-link/";
 inline constexpr std::string_view kRemovedHistories = "sparsefs/history-garbage/";
+inline constexpr std::string_view kPolicyUpdates = "sparsefs/policy-update/";
 inline constexpr std::string_view kHosts = "sparsefs/host/";
 inline constexpr std::string_view kPins = "sparsefs/pin/";
 inline constexpr std::string_view kReaders = "sparsefs/reader/";
@@ -72,6 +73,9 @@ inline bool is_head_or_history_entry(std::string_view key) {
 // Every transaction that changes or removes the file's head or history puts this empty key, except those of
 // maintenance, which reads and deletes it.
 inline std::string format_change(InodeId id) { return std::format("{}{:016x}", kChanges, id); }
+
+// An empty key. Some entries of the directory may not have inherited its policy yet.
+inline std::string format_policy_update(InodeId id) { return std::format("{}{:016x}", kPolicyUpdates, id); }
 
 inline std::string format_host(std::string_view session_id) { return std::format("{}{}", kHosts, session_id); }
 inline std::string format_session_pins(std::string_view session_id) { return std::format("{}{}/", kPins, session_id); }

@@ -19,7 +19,12 @@ struct RetentionPolicy {
   uint64_t min_draft_budget = 64 * kMiB;
   // If `keep_revisions` depends on the cluster's setting: the mod revision of that key. A trim stops once it changes.
   std::optional<etcd::Sequence> setting_revision;
+  // The newest kMaxPolicyRevisionCount heads that were committed after this time are kept too.
+  Timestamp keep_after = Timestamp::max();
 };
+
+// Returns `cluster_retention` with the `keep_revisions` and `keep_for` of a file's policy applied.
+RetentionPolicy apply_file_policy(RetentionPolicy cluster_retention, const Policy& policy, Timestamp now);
 
 // Returns for each entry of `history`, which is in the order of Namespace::list_history, whether `policy` keeps it.
 // With a `keep_revisions` of at least 2, the newest synced revision is among those kept. A draft also expires once
