@@ -26,6 +26,7 @@ the time of its decision; [the manual](../README.md#documentation) describes it 
 - [Pinning uncommitted trees](uncommitted-trees.md)
 - [One memory budget for all open files](write-memory.md)
 - [Reusing a chunk that is rewritten unchanged](chunk-reuse.md)
+- [Compressing weights](compression.md)
 - [Tiny writes are bound by wakeups](tiny-writes.md)
 - [Tuning the delta cycle](delta-cycle-tuning.md)
 - [Buffers in huge pages](huge-page-buffers.md)

@@ -18,7 +18,7 @@ struct RangeLimits {
 class MemoryBudget {
  public:
   // A node of a DirtyRangeMap, and its piece of a ChunkPlan.
-  static constexpr uint64_t kBytesPerRange = 160;
+  static constexpr uint64_t kBytesPerRange = 176;
 
   // One file's part of the total. Not thread-safe.
   class Account {
