@@ -18,6 +18,9 @@ namespace sparsefs::fuse {
 //   {"command": "restore", "sequence": SEQUENCE}
 //                         commits that revision again, as another host would, and returns the new sequence; needs
 //                         an `access_mode` that can write
+//   {"command": "policy"} the policy in effect, as `sparsefs policy show --json` prints it
+//   {"command": "set_policy", "values": {KEY: VALUE, ...}}
+//                         changes the policy of a directory, and returns the same
 Result<nlohmann::json> query_mount(const std::filesystem::path& path, const nlohmann::json& request,
                                    int access_mode = O_RDONLY);
 

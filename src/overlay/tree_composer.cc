@@ -73,15 +73,24 @@ Status TreeComposer::merge_top_trees(TreeStack& trees) const {
   PinnedTree& lower = trees.back();
   lower.pins.merge(upper.pins);
   const uint64_t size = std::max(lower.revision.size, upper.revision.size);
-  for (uint64_t offset = 0;;) {
-    const auto extents = TRY(services_.trees.find_extents(upper.revision, {offset, size - offset}, make_context(),
+  lower = TRY(copy_extents(lower, 0, size, upper.revision, {0, size}));
+  return {};
+}
+
+Result<PinnedTree> TreeComposer::copy_extents(PinnedTree tree, uint64_t offset, uint64_t size,
+                                              const format::Revision& source, ByteRange source_range) const {
+  for (uint64_t start = source_range.offset;;) {
+    const auto extents = TRY(services_.trees.find_extents(source, {start, source_range.end() - start}, make_context(),
                                                           options_.max_layer_range_count));
-    if (extents.empty()) return {};
+    if (extents.empty()) return tree.revision.size == size ? tree : apply_edits(tree, {}, size);
     std::vector<format::RangeEdit> edits;
     edits.reserve(extents.size());
-    for (const format::Extent& extent : extents) edits.push_back({extent.range, extent.chunk, extent.chunk_offset});
-    lower = TRY(apply_edits(lower, edits, size));
-    offset = extents.back().range.end();
+    for (const format::Extent& extent : extents) {
+      const ByteRange range{extent.range.offset - source_range.offset + offset, extent.range.length};
+      edits.push_back({range, extent.chunk, extent.chunk_offset});
+    }
+    tree = TRY(apply_edits(tree, edits, size));
+    start = extents.back().range.end();
   }
 }
 

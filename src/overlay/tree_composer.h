@@ -19,6 +19,10 @@ class TreeComposer {
   Result<TreeStack> stack_fold(TreeStack trees, const Fold& fold) const;
   // Returns `tree` with `edits` applied.
   Result<PinnedTree> apply_edits(PinnedTree tree, std::span<const format::RangeEdit> edits, uint64_t size) const;
+  // Returns `tree`, grown to `size`, with the extents of `source_range` of `source` at `offset`. The caller pins
+  // `source`.
+  Result<PinnedTree> copy_extents(PinnedTree tree, uint64_t offset, uint64_t size, const format::Revision& source,
+                                  ByteRange source_range) const;
 
  private:
   CallContext make_context() const { return limit_.with_timeout(options_.io_timeout); }

@@ -5,6 +5,8 @@ namespace sparsefs::vfs {
 CloseAction choose_close_action(const CloseFacts& facts, const std::function<bool()>& has_duplicate) {
   if (facts.role == ProcessRole::kInheritor) return CloseAction::kIgnore;
   const bool is_writer = facts.role == ProcessRole::kWriter;
+  const bool needs_fsync = facts.commit_policy == metadata::CommitPolicy::kFsync;
+  if (needs_fsync && facts.process_phase != ProcessPhase::kKilled) return CloseAction::kIgnore;
   if (facts.file_phase != ClosePhase::kWritebackFailed && (!facts.is_dirty || facts.is_unlinked)) {
     const bool gets_result = facts.process_phase == ProcessPhase::kRunning;
     return is_writer && gets_result && !facts.is_unlinked ? CloseAction::kConfirm : CloseAction::kIgnore;
@@ -28,9 +30,11 @@ ReleaseAction choose_release_action(const ReleaseFacts& facts) {
   if (facts.has_killed_command || (facts.has_killed_last_holder && facts.handle_has_changes)) {
     return ReleaseAction::kRecordDeath;
   }
+  const bool needs_fsync = facts.commit_policy == metadata::CommitPolicy::kFsync;
+  if (needs_fsync && facts.is_last_handle && facts.is_dirty) return ReleaseAction::kRecordUnsyncedClose;
   if (facts.has_failure) return ReleaseAction::kResolveFailure;
   if (facts.is_last_handle && facts.is_dirty) return ReleaseAction::kCommit;
-  return owns_changes ? ReleaseAction::kCommitIfNoWriteRuns : ReleaseAction::kIgnore;
+  return owns_changes && !needs_fsync ? ReleaseAction::kCommitIfNoWriteRuns : ReleaseAction::kIgnore;
 }
 
 }  // namespace sparsefs::vfs

@@ -23,6 +23,7 @@ struct CloseFacts {
   bool handle_has_accessed = false;
   // The handle was prepared for a command, as by `> file`, and a command was killed before the first write.
   bool has_killed_command = false;
+  metadata::CommitPolicy commit_policy = metadata::CommitPolicy::kClose;
 };
 
 enum class CloseAction {
@@ -49,6 +50,7 @@ struct ReleaseFacts {
   bool has_killed_command = false;
   // The kernel fails one close after a failed writeback by itself, and sends no FLUSH for it.
   bool may_have_missed_close = false;
+  metadata::CommitPolicy commit_policy = metadata::CommitPolicy::kClose;
 };
 
 enum class ReleaseAction {
@@ -57,6 +59,7 @@ enum class ReleaseAction {
   kCommitIfNoWriteRuns,  // Otherwise the flush of the running write's process commits.
   kRecordDeath,
   kRecordFailedClose,
+  kRecordUnsyncedClose,
   kResolveFailure,
 };
 

@@ -1,5 +1,8 @@
 #include "vfs/commit_router.h"
 
+#include "vfs/handle.h"
+#include "vfs/policy_rules.h"
+
 namespace sparsefs::vfs {
 
 CommitRouter::CommitRouter(const Environment& environment, InodeTable& inodes, NameLocks& name_locks)
@@ -24,7 +27,14 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
     request.fallback_name = inodes_.get_commit_name(*node);
     const auto name_lock = TRY(name_locks_.lock_name(request.fallback_name, context));
     if (inodes_.get_commit_name(*node) != request.fallback_name) continue;
-    const InodeState::Open open = inodes_.get_state(*node).open;
+    const InodeState state = inodes_.get_state(*node);
+    const InodeState::Open& open = state.open;
+    request.conflict = choose_conflict_action(
+        {.policy = state.inode.policy,
+         .is_append = request.is_append && !node->has_positioned_writes(),
+         .is_moved_append = request.is_moved_append,
+         .is_under_range_lock =
+             !open.lock_key.empty() && node->get_handles().has_handle(&FileHandle::has_taken_range_lock)});
     request.lock_key = open.lock_key;
     if (open.file) request.mtime = open.file->get_state().mtime;
     // The truncation of a lock file must not reach the next holder's file.

@@ -15,13 +15,16 @@ class ControlQueries {
   std::string answer_query(Handle& handle, std::string_view text, const Caller& caller);
 
  private:
-  Result<nlohmann::json> run_query(Handle& handle, std::string_view text, const CallContext& context);
+  Result<nlohmann::json> run_query(Handle& handle, std::string_view text, const Caller& caller);
+  Result<nlohmann::json> set_policy(KernelInode& node, const nlohmann::json& values, uint32_t caller_uid,
+                                    const CallContext& context);
   Result<nlohmann::json> describe_history(InodeId inode_id, const CallContext& context);
   Result<nlohmann::json> describe_differences(InodeId inode_id, const nlohmann::json& from, const nlohmann::json& to,
                                               const CallContext& context);
   Result<nlohmann::json> restore_revision(Handle& handle, InodeId inode_id, const nlohmann::json& sequence,
                                           const CallContext& context);
 
+  const Options& options_;
   const ContextFactory& contexts_;
   metadata::Namespace& directory_tree_;
   metadata::Session& session_;

@@ -4,7 +4,10 @@
 
 namespace sparsefs::vfs {
 
-DeathPolicy choose_death_policy(std::string_view file_name, std::span<const HandleFacts> handles) {
+DeathPolicy choose_death_policy(metadata::CommitPolicy commit_policy, std::string_view file_name,
+                                std::span<const HandleFacts> handles) {
+  if (commit_policy == metadata::CommitPolicy::kFsync) return DeathPolicy::kAbandon;
+  if (commit_policy == metadata::CommitPolicy::kAlways) return DeathPolicy::kCommitAtOnce;
   // SQLite locks single bytes of a database, through any one of a process's descriptors, and no byte of its journal.
   if (file_name.ends_with("-wal") || file_name.ends_with("-journal") ||
       std::ranges::any_of(handles, &HandleFacts::has_taken_range_lock)) {
@@ -23,7 +26,11 @@ bool is_checkpoint_edit(const EditFacts& facts, const std::function<bool()>& cha
 }
 
 bool must_report_discard(const DiscardFacts& facts) {
-  return !facts.caller_started_after_death || !facts.was_written_since;
+  return !facts.was_written_since || (!facts.caller_started_after_death && !facts.is_unsynced_close);
+}
+
+bool is_draft_publishable(const DiscardFacts& facts) {
+  return facts.is_unsynced_close && facts.has_empty_base && facts.has_saved_draft && !facts.was_written_since;
 }
 
 }  // namespace sparsefs::vfs

@@ -4,12 +4,15 @@
 #include <span>
 #include <string_view>
 
+#include "metadata/policy.h"
+
 // What becomes of the unsynced changes of a killed writer (docs/semantics.md, "Killed writers"). No I/O and no state.
 
 namespace sparsefs::vfs {
 
 // The most protective comes first.
 enum class DeathPolicy {
+  kAbandon,            // Whatever the changes are.
   kProtectCheckpoint,  // A checkpoint edit is abandoned, and anything else is treated as under kCommit.
   kCommit,             // At once, or by the flush of a living writer that has unsynced changes.
   kCommitAtOnce,       // The next holder of a database's lock must find the changes.
@@ -22,7 +25,8 @@ struct HandleFacts {
   bool has_taken_range_lock = false;
 };
 
-DeathPolicy choose_death_policy(std::string_view file_name, std::span<const HandleFacts> handles);
+DeathPolicy choose_death_policy(metadata::CommitPolicy commit_policy, std::string_view file_name,
+                                std::span<const HandleFacts> handles);
 
 // The unsynced changes of a file, by any process.
 struct EditFacts {
@@ -41,9 +45,15 @@ bool is_checkpoint_edit(const EditFacts& facts, const std::function<bool()>& cha
 struct DiscardFacts {
   bool caller_started_after_death = false;
   bool was_written_since = false;
+  bool is_unsynced_close = false;  // No writer was killed: the file has `commit=fsync`, and was closed without one.
+  bool has_empty_base = false;
+  bool has_saved_draft = false;
 };
 
-// False only for a restarted job, which cannot depend on the discarded changes and has made its own.
+// False only for a restarted job or a repeated save, which has made its own changes.
 bool must_report_discard(const DiscardFacts& facts);
+// Whether a rename or an fsync commits the draft, as for a temporary file. With a base that has bytes, a rename may
+// instead be the rotation of a checkpoint whose last save was interrupted.
+bool is_draft_publishable(const DiscardFacts& facts);
 
 }  // namespace sparsefs::vfs

@@ -17,6 +17,8 @@ class DraftSaver {
     InodeId inode_id = 0;
     std::string file_description;  // For the log.
     ClosePhase cause = ClosePhase::kAbandoned;
+    // Called once the draft is saved, unless an earlier draft of the file may follow it in the history. May be empty.
+    std::function<void()> on_saved;
   };
 
   explicit DraftSaver(const Environment& environment);
@@ -25,6 +27,8 @@ class DraftSaver {
   void save_draft(Discard discard, std::unique_ptr<overlay::DiscardedChanges> changes) EXCLUDES(mutex_);
   // Returns once each draft of the file is saved, lost, or older than draft_wait_timeout.
   void wait_for_file(InodeId inode_id) EXCLUDES(mutex_);
+  // Returns once each draft of the file is saved or lost, or `context` has expired.
+  void wait_until_saved(InodeId inode_id, const CallContext& context) EXCLUDES(mutex_);
   void wait_until_idle(Deadline deadline) EXCLUDES(mutex_);
   size_t get_lost_draft_count() EXCLUDES(mutex_);
 
@@ -35,6 +39,7 @@ class DraftSaver {
   const ContextFactory& contexts_;
   prometheus::Counter& abandoned_counter_;
   prometheus::Counter& lost_close_counter_;
+  prometheus::Counter& unsynced_counter_;
   prometheus::Counter& saved_counter_;
   prometheus::Counter& lost_counter_;
   Mutex mutex_;

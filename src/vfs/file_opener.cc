@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "vfs/handle.h"
+#include "vfs/policy_rules.h"
 
 namespace sparsefs::vfs {
 namespace {
@@ -69,11 +70,12 @@ void FileOpener::drop_stale_pages(KernelInode& node) {
   if (node.has_stale_kernel_cache_) kernel_cache_.invalidate_pages(node, kWholeFile);
 }
 
-Result<bool> FileOpener::try_move_to_head(const KernelInodePointer& node, const Caller& caller) {
+Result<bool> FileOpener::try_move_to_head(const KernelInodePointer& node, const HandlePredicate& keeps_revision,
+                                          const Caller& caller) {
   const CallContext context = make_context(caller);
   const metadata::PinnedInode head = TRY(session_.pin_head(inodes_.get_inode(*node).id, {}, context));
   const auto refresh_lock = TRY(lock_unless_expired(node->refresh_mutex_, context));
-  if (!inodes_.try_replace_base(node, head, create_file_)) return false;
+  if (!inodes_.try_replace_base(node, head, keeps_revision, create_file_)) return false;
   replace_pages_and_size(*node, /*is_for_writing=*/true, context);
   return true;
 }
@@ -92,7 +94,9 @@ Result<OpenedNode> FileOpener::open_by_path(const KernelInodePointer& node, Cach
   const bool has_no_name = is_retry && !lookup;
   const bool is_retired = generation != node->get_handles().get_generation();
   if (is_retired && !is_retry) return request_retry("the cache generation is retired");
-  if (!has_no_name && inodes_.is_superseded(*node)) return request_retry("the kernel inode is superseded");
+  // With `visibility=open` each commit can supersede a node, and the kernel repeats an open only once.
+  const bool may_be_superseded = has_no_name || (is_retry && has_open_visibility(inodes_.get_inode(*node).policy));
+  if (!may_be_superseded && inodes_.is_superseded(*node)) return request_retry("the kernel inode is superseded");
   // A name keeps resolving to an open file that another host removed, except for O_CREAT, which makes a new file.
   if (lookup && lookup->is_name_unused && is_open_for_writing(open_flags) &&
       processes_.may_be_creating(caller.thread_id)) {
@@ -119,7 +123,7 @@ Result<OpenedNode> FileOpener::open_by_path(const KernelInodePointer& node, Cach
   }
   TRY(status);
   // Another lookup may have superseded it before this open was counted. One host must not have a file open twice.
-  if (!has_no_name && inodes_.is_superseded(*node)) {
+  if (!may_be_superseded && inodes_.is_superseded(*node)) {
     inodes_.remove_reference(*node);
     return request_retry("the kernel inode was superseded during the open");
   }

@@ -31,9 +31,10 @@ class FileOpener {
   // Must follow open_created_node(). The caller must hold no lock.
   void drop_stale_pages(KernelInode& node);
 
-  // Moves an open node and its handles to the head, as if they had been opened now. Returns false if a handle has used
-  // the contents or an open is pending.
-  Result<bool> try_move_to_head(const KernelInodePointer& node, const Caller& caller);
+  // Moves an open node and its handles to the head, as if they had been opened now. Returns false if `keeps_revision`
+  // holds for a handle or an open is pending.
+  Result<bool> try_move_to_head(const KernelInodePointer& node, const HandlePredicate& keeps_revision,
+                                const Caller& caller);
 
  private:
   CallContext make_context(const Caller& caller) const {

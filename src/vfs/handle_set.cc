@@ -54,16 +54,19 @@ bool HandleSet::has_writer() const {
          });
 }
 
-bool HandleSet::has_handle(const std::function<bool(const FileHandle&)>& predicate) {
+bool HandleSet::has_handle(const HandlePredicate& predicate) {
   MutexLock lock(mutex_);
   return std::ranges::any_of(handles_,
                              [&](const FileHandle* handle) { return !handle->is_revoked_ && predicate(*handle); });
 }
 
-bool HandleSet::try_replace_file(const std::function<std::shared_ptr<overlay::OpenFile>()>& create_file) {
+bool HandleSet::try_replace_file(const HandlePredicate& keeps_revision,
+                                 const std::function<std::shared_ptr<overlay::OpenFile>()>& create_file) {
   MutexLock lock(mutex_);
-  const auto has_accessed = [](const FileHandle* handle) { return !handle->is_revoked_ && handle->has_accessed(); };
-  if (pending_open_count_ > 0 || std::ranges::any_of(handles_, has_accessed)) return false;
+  const auto prevents_replacement = [&](const FileHandle* handle) {
+    return !handle->is_revoked_ && keeps_revision(*handle);
+  };
+  if (pending_open_count_ > 0 || std::ranges::any_of(handles_, prevents_replacement)) return false;
   const std::shared_ptr<overlay::OpenFile> file = create_file();
   if (!file) return false;
   for (FileHandle* handle : handles_) {

@@ -13,6 +13,8 @@ namespace sparsefs::vfs {
 
 class FileHandle;
 
+using HandlePredicate = std::function<bool(const FileHandle&)>;
+
 // The handles of one kernel inode, and the opens that are about to add one. Every usable writable handle belongs to
 // the current cache generation. Thread-safe.
 class HandleSet {
@@ -43,7 +45,7 @@ class HandleSet {
   // Grows with each open.
   uint64_t get_open_count() const { return open_count_; }
   // Revoked handles are left out. `predicate` must not block.
-  bool has_handle(const std::function<bool(const FileHandle&)>& predicate) EXCLUDES(mutex_);
+  bool has_handle(const HandlePredicate& predicate) EXCLUDES(mutex_);
 
   CacheGeneration get_generation() const { return generation_; }
   // Starts a new generation if a revoked handle of the current one may be mapped, and no writer uses it.
@@ -52,9 +54,10 @@ class HandleSet {
   std::set<CacheGeneration> list_retired_generations() EXCLUDES(mutex_);
 
   // Calls `create_file`, and gives its result to every handle, as one step with respect to
-  // FileHandle::mark_accessed(). Returns false, and does neither, if a handle has accessed the contents or an open is
+  // FileHandle::mark_accessed(). Returns false, and does neither, if `keeps_revision` holds for a handle or an open is
   // pending; also if the result is null.
-  bool try_replace_file(const std::function<std::shared_ptr<overlay::OpenFile>()>& create_file) EXCLUDES(mutex_);
+  bool try_replace_file(const HandlePredicate& keeps_revision,
+                        const std::function<std::shared_ptr<overlay::OpenFile>()>& create_file) EXCLUDES(mutex_);
 
  private:
   friend class FileHandle;

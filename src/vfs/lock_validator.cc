@@ -1,6 +1,7 @@
 #include "vfs/lock_validator.h"
 
 #include "vfs/handle.h"
+#include "vfs/policy_rules.h"
 
 namespace sparsefs::vfs {
 namespace {
@@ -12,7 +13,7 @@ constexpr int kClosedHandleTimeoutFactor = 20;
 }  // namespace
 
 LockValidator::LockValidator(const Environment& environment, InodeTable& inodes, NameLocks& name_locks,
-                             FileOpener& opener)
+                             FileOpener& opener, DataPath& data_path)
     : options_(environment.options),
       contexts_(environment.contexts),
       clock_(environment.services.clock),
@@ -20,9 +21,11 @@ LockValidator::LockValidator(const Environment& environment, InodeTable& inodes,
       kernel_cache_(environment.services.kernel_cache),
       inodes_(inodes),
       name_locks_(name_locks),
-      opener_(opener) {}
+      opener_(opener),
+      data_path_(data_path) {}
 
-Status LockValidator::validate_base(const KernelInodePointer& node, InodeId locked_id, const Caller& caller) {
+Status LockValidator::validate_base(const FileHandle& handle, InodeId locked_id, const Caller& caller) {
+  const KernelInodePointer& node = handle.get_node();
   const CallContext context = contexts_.make_caller_context(caller.stop_token);
   // Otherwise a commit of this host that has applied, but is not recorded yet, would look like another host's.
   auto name_lock = TRY(name_locks_.lock_name(inodes_.get_commit_name(*node), context));
@@ -38,7 +41,7 @@ Status LockValidator::validate_base(const KernelInodePointer& node, InodeId lock
   Status status = current.transform([](const Inode&) {});
   if (current && current->head.get_order() > state.inode.head.get_order() &&
       current->head.revision != state.inode.head.revision) {
-    status = move_to_head(node, caller);
+    status = move_to_head(handle, caller);
   }
   const bool is_removed = has_error_code(status, ErrorCode::kNotFound);
   TRY(is_removed ? check_replacement(state, context) : status);
@@ -68,23 +71,36 @@ void LockValidator::clear_lock_key(KernelInode& node, const CallContext& context
 }
 
 // Fails with kNotFound if the file was removed meanwhile.
-Status LockValidator::move_to_head(const KernelInodePointer& node, const Caller& caller) {
+Status LockValidator::move_to_head(const FileHandle& locking_handle, const Caller& caller) {
+  const KernelInodePointer& node = locking_handle.get_node();
+  const bool may_replace_pages = has_open_visibility(inodes_.get_inode(*node).policy);
+  const auto keeps_revision = [&](const FileHandle& handle) {
+    return must_keep_revision({.has_open_visibility = may_replace_pages,
+                               .has_accessed = handle.has_accessed(),
+                               .has_requested_lock = handle.has_requested_lock(),
+                               .may_have_writable_mapping = handle.is_mappable() && handle.has_read_pages()});
+  };
+  if (may_replace_pages) {
+    // No page of the old contents may be stored, or written back, after the move.
+    TRY(data_path_.get_prefiller().add_writer(locking_handle, caller.stop_token));
+    kernel_cache_.invalidate_pages(*node, kWholeFile);
+  }
   const auto start_time = clock_.now();
   HandleSet& handles = node->get_handles();
-  while (!node->get_page_cache().may_have_cached_pages()) {
+  while (may_replace_pages || !node->get_page_cache().may_have_cached_pages()) {
     Duration timeout = options_.io_timeout;  // Pending opens end by themselves.
     const auto file = inodes_.get_file(*node);
     if (!file) break;
-    if (handles.has_handle([](const FileHandle& handle) { return handle.has_accessed(); })) {
+    if (handles.has_handle(keeps_revision)) {
       // The previous holder on this host may be about to close its handle, or its RELEASE may be on the way.
       const bool is_in_use =
-          handles.has_handle([](const FileHandle& handle) { return handle.has_accessed() && handle.is_active(); });
+          handles.has_handle([&](const FileHandle& handle) { return keeps_revision(handle) && handle.is_active(); });
       timeout = options_.release_timeout * (is_in_use ? 1 : kClosedHandleTimeoutFactor);
     } else if (const overlay::FileState contents = file->get_state(); contents.is_dirty) {
       if (contents.size == 0) return {};  // O_TRUNC would have given the same file after a later open.
       break;
     } else {
-      const Result<bool> has_moved = opener_.try_move_to_head(node, caller);
+      const Result<bool> has_moved = opener_.try_move_to_head(node, keeps_revision, caller);
       if (has_error_code(has_moved, ErrorCode::kStale)) return make_error(ErrorCode::kNotFound, "the file was removed");
       if (TRY(has_moved)) return {};
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "vfs/data_path.h"
 #include "vfs/file_opener.h"
 
 namespace sparsefs::vfs {
@@ -7,18 +8,19 @@ namespace sparsefs::vfs {
 // Makes sure that the holder of a new lock works on what the previous holder committed. Thread-safe.
 class LockValidator {
  public:
-  LockValidator(const Environment& environment, InodeTable& inodes, NameLocks& name_locks, FileOpener& opener);
+  LockValidator(const Environment& environment, InodeTable& inodes, NameLocks& name_locks, FileOpener& opener,
+                DataPath& data_path);
 
-  // Call once the host holds the lock on `locked_id`. If the contents have changed since `node` was opened, it moves
-  // the node to the head, or fails with kStale if a handle has used the old contents. Afterwards stat and fstat show
-  // whether the previous holder has removed or renamed the file.
-  Status validate_base(const KernelInodePointer& node, InodeId locked_id, const Caller& caller);
+  // Call once the host holds the lock on `locked_id`. If the contents have changed since `handle` was opened, it moves
+  // its node to the head, or fails with kStale if must_keep_revision() holds for a handle. Afterwards stat and fstat
+  // show whether the previous holder has removed or renamed the file.
+  Status validate_base(const FileHandle& handle, InodeId locked_id, const Caller& caller);
   // Call before an orderly release of the node's lock. Later commits are unconditional, and one that is conditional on
   // the lock gets until `context` expires to end.
   void clear_lock_key(KernelInode& node, const CallContext& context);
 
  private:
-  Status move_to_head(const KernelInodePointer& node, const Caller& caller);
+  Status move_to_head(const FileHandle& locking_handle, const Caller& caller);
   Status check_replacement(const InodeState& state, const CallContext& context);
 
   const Options& options_;
@@ -29,6 +31,7 @@ class LockValidator {
   InodeTable& inodes_;
   NameLocks& name_locks_;
   FileOpener& opener_;
+  DataPath& data_path_;
 };
 
 }  // namespace sparsefs::vfs

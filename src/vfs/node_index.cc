@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include "vfs/policy_rules.h"
+
 namespace sparsefs::vfs {
 
 KernelInodePointer NodeIndex::find_node(KernelInodeId id) const {
@@ -61,6 +63,24 @@ KernelInodePointer NodeIndex::bind_name(const EntryName& name, const Inode& inod
   return node;
 }
 
+void NodeIndex::apply_open_visibility(const EntryName& name, const std::optional<Inode>& inode,
+                                      SteadyClock::time_point fetch_time) {
+  const auto can_bypass = [&](KernelInode& node) {
+    const InodeState& state = access_state(node);
+    return has_open_visibility(inode ? inode->policy : state.inode.policy) && state.open.file &&
+           !state.open.file->get_state().is_dirty;
+  };
+  const NameTable::Binding* binding = names_.find_binding(name);
+  if (binding != nullptr && binding->fetch_time <= fetch_time && can_bypass(*binding->node) &&
+      (!inode || inode->id != access_state(*binding->node).inode.id)) {
+    names_.unbind_name(name);
+  }
+  const KernelInodePointer node = inode ? find_current_node(inode->id) : nullptr;
+  if (node && inode->head.get_order() > access_state(*node).inode.head.get_order() && can_bypass(*node)) {
+    supersede_node(*node);
+  }
+}
+
 void NodeIndex::update_inode(KernelInode& node, const Inode& inode, SteadyClock::time_point fetch_time) {
   InodeState& state = access_state(node);
   if (inode.id != state.inode.id) return;
@@ -72,6 +92,9 @@ void NodeIndex::update_inode(KernelInode& node, const Inode& inode, SteadyClock:
     state.inode.mtime = previous.mtime;
   } else if (has_newer_head) {
     node.has_stale_kernel_cache_ = true;
+    // An open that follows this fetch must not join one that pinned an earlier head.
+    if (has_open_visibility(inode.policy))
+      state.min_base_order = std::max(state.min_base_order, inode.head.get_order());
   } else {
     state.inode.head.is_synced |= previous.head.is_synced;
   }

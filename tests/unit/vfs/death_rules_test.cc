@@ -28,7 +28,9 @@ TEST(DeathRulesTest, LogsAndDatabasesAreNotProtected) {
       {"database-journal", {editor}, kCommitAtOnce},
   };
   for (const auto& [file_name, handles, expected] : cases) {
-    EXPECT_EQ(choose_death_policy(file_name, handles), expected) << file_name;
+    EXPECT_EQ(choose_death_policy(metadata::CommitPolicy::kClose, file_name, handles), expected) << file_name;
+    EXPECT_EQ(choose_death_policy(metadata::CommitPolicy::kFsync, file_name, handles), kAbandon) << file_name;
+    EXPECT_EQ(choose_death_policy(metadata::CommitPolicy::kAlways, file_name, handles), kCommitAtOnce) << file_name;
   }
 }
 

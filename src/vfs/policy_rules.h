@@ -1,0 +1,35 @@
+#pragma once
+
+#include "metadata/policy.h"
+
+// What the `conflict` and `visibility` keys decide (docs/policies.md). close_rules.h and death_rules.h apply `commit`.
+// No I/O and no state.
+
+namespace sparsefs::vfs {
+
+inline bool has_open_visibility(const metadata::Policy& policy) {
+  return policy.visibility == metadata::VisibilityPolicy::kOpen;
+}
+
+struct ConflictFacts {
+  metadata::Policy policy;
+  bool is_append = false;        // The commit only adds bytes after its base, all written with O_APPEND.
+  bool is_moved_append = false;  // See metadata::CommitRequest.
+  bool is_under_range_lock = false;
+};
+
+// What a commit does if its base is no longer the head.
+metadata::ConflictPolicy choose_conflict_action(const ConflictFacts& facts);
+
+// One handle of a clean file that is behind the head when a lock is granted.
+struct LockedHandleFacts {
+  bool has_open_visibility = false;
+  bool has_accessed = false;
+  bool has_requested_lock = false;
+  bool may_have_writable_mapping = false;
+};
+
+// If so for any handle, the lock call cannot move the file to the head: all its handles share one page cache.
+bool must_keep_revision(const LockedHandleFacts& facts);
+
+}  // namespace sparsefs::vfs
