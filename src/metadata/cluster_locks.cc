@@ -111,7 +111,7 @@ Result<std::unique_ptr<LockKey>> ClusterLocks::try_acquire(InodeId id, LockMode 
     return nullptr;
   }
   const MutexLock lock(mutex_);
-  held_locks_[lock_key->key_] = {id, kind, lock_key->holder_};
+  held_locks_[lock_key->key_] = {id, std::string(kind), lock_key->holder_};
   return lock_key;
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/mutex.h"
+#include "base/state_codec.h"
 #include "metadata/inode.h"
 #include "metadata/lock_reaper.h"
 
@@ -42,6 +43,7 @@ class LockKey {
   bool is_revoked() const { return holder_->is_revoked; }
 
  private:
+  friend StateCodec<LockKey>;
   friend class ClusterLocks;
 
   ClusterLocks& locks_;
@@ -87,11 +89,12 @@ class ClusterLocks {
   Status run_background_pass(const CallContext& context) EXCLUDES(mutex_);
 
  private:
+  friend StateCodec<ClusterLocks>;
   friend class LockKey;
 
   struct HeldLock {
     InodeId inode_id = 0;
-    std::string_view kind;
+    std::string kind;
     std::shared_ptr<LockHolder> holder;  // Of `reclaimed_key`, if there is one.
     // Excludes other hosts in place of a key that a metadata restore has invalidated. No commit is conditional on it,
     // because the restore may have changed the file, or hidden that the lock had been revoked.

@@ -13,6 +13,7 @@
 #include "metadata/keys.h"
 #include "metadata/pin_registry.h"
 #include "metadata/synced_mark.h"
+#include "metadata/transferable_session.h"
 
 namespace sparsefs::metadata {
 namespace {
@@ -53,7 +54,7 @@ BasePinState make_base_state(const CreatedPin& pin, InodeId id, const Head& head
           .history_key = std::move(history_key)};
 }
 
-class EtcdSession final : public Session {
+class EtcdSession final : public TransferableSession {
  public:
   EtcdSession(etcd::KeyValueStore& etcd, HostInfo host)
       : etcd_(etcd),
@@ -69,10 +70,33 @@ class EtcdSession final : public Session {
     if (!result) spdlog::warn("this host's pins stay until it is fenced: {}", result.error().message);
   }
 
-  Status start(const CallContext& context) {
+  Status start(const CallContext& context) override {
     TRY(replace_registration({}, context));
-    background_thread_ = std::jthread([this](const std::stop_token& stop_token) { run_background_work(stop_token); });
+    next_heartbeat_ = make_deadline(host_.heartbeat_interval);
+    resume();
     return {};
+  }
+
+  SessionState suspend() override {
+    background_thread_ = {};
+    return {get_registration(), registry_, list_base_pins(), observed_revision_};
+  }
+
+  Status adopt_state(const SessionState& state, const CallContext& context) override {
+    if (!TRY(etcd_.execute({{state.registration.make_condition()}}, context)).succeeded) {
+      return make_error(ErrorCode::kFenced, "the running mount is not registered in the configured cluster");
+    }
+    registry_ = state.registry;
+    observed_revision_ = state.observed_revision;
+    const MutexLock lock(mutex_);
+    registration_ = state.registration;
+    base_pins_.assign(state.base_pins.begin(), state.base_pins.end());
+    return {};
+  }
+
+  void resume() override {
+    if (background_thread_.joinable()) return;
+    background_thread_ = std::jthread([this](const std::stop_token& stop_token) { run_background_work(stop_token); });
   }
 
   // The pin is unresolved: it needs no condition on the head, so commits of other hosts cannot make it fail.
@@ -425,13 +449,12 @@ class EtcdSession final : public Session {
   }
 
   void run_background_work(const std::stop_token& stop_token) {
-    Deadline next_heartbeat = make_deadline(host_.heartbeat_interval);
     uint64_t heartbeat_count = 0;
     bool was_healthy = true;
     while (sleep_unless_stopped(kUnpinInterval, stop_token)) {
       const CallContext context{make_deadline(kBackgroundTimeout), Priority::kCommit, stop_token};
-      if (SteadyClock::now() >= next_heartbeat) {
-        next_heartbeat = make_deadline(host_.heartbeat_interval);
+      if (SteadyClock::now() >= next_heartbeat_) {
+        next_heartbeat_ = make_deadline(host_.heartbeat_interval);
         const Status status = send_heartbeat(++heartbeat_count % kHeartbeatsPerReconciliation == 0, context);
         if (!status && was_healthy && !stop_token.stop_requested())
           spdlog::warn("heartbeat failed: {}", status.error().message);
@@ -449,7 +472,8 @@ class EtcdSession final : public Session {
   etcd::KeyValueStore& etcd_;
   const HostInfo host_;
   const std::string process_id_ = generate_random_id();
-  const std::shared_ptr<PinRegistry> registry_ = std::make_shared<PinRegistry>();
+  std::shared_ptr<PinRegistry> registry_ = std::make_shared<PinRegistry>();
+  Deadline next_heartbeat_;  // Only the background thread uses it while that runs.
   prometheus::Counter& conflict_count_;
   std::atomic<etcd::Sequence> observed_revision_ = 0;
   Mutex mutex_;
@@ -463,8 +487,12 @@ class EtcdSession final : public Session {
 
 }  // namespace
 
+std::unique_ptr<TransferableSession> create_session(etcd::KeyValueStore& etcd, HostInfo host) {
+  return std::make_unique<EtcdSession>(etcd, std::move(host));
+}
+
 Result<std::unique_ptr<Session>> start_session(etcd::KeyValueStore& etcd, HostInfo host, const CallContext& context) {
-  auto session = std::make_unique<EtcdSession>(etcd, std::move(host));
+  auto session = create_session(etcd, std::move(host));
   TRY(session->start(context));
   return session;
 }

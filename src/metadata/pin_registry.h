@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/mutex.h"
+#include "base/state_codec.h"
 #include "metadata/records.h"
 
 namespace sparsefs::metadata {
@@ -51,6 +52,8 @@ class PinRegistry {
       EXCLUDES(mutex_);
 
  private:
+  friend StateCodec<PinRegistry>;
+
   Mutex mutex_;
   uint64_t pin_count_ GUARDED_BY(mutex_) = 0;
   std::map<std::string, InodeId> held_pins_ GUARDED_BY(mutex_);
@@ -74,6 +77,11 @@ class PinHandle {
   const std::string& get_pin_id() const { return pin_id_; }
 
  private:
+  friend StateCodec<PinHandle>;
+
+  PinHandle(std::string pin_id, std::shared_ptr<PinRegistry> registry, Registration registration)
+      : registry_(std::move(registry)), registration_(std::move(registration)), pin_id_(std::move(pin_id)) {}
+
   const std::shared_ptr<PinRegistry> registry_;
   const Registration registration_;
   const std::string pin_id_;

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/state_codec.h"
 #include "base/timed_mutex.h"
 #include "metadata/inode.h"
 
@@ -25,6 +26,8 @@ class UploadPin {
   etcd::Compare make_condition() const;
 
  private:
+  friend StateCodec<UploadPin>;
+
   const format::UploadId upload_id_;
   const std::shared_ptr<const PinHandle> handle_;
 };
@@ -81,6 +84,8 @@ class BasePin {
   }
 
  private:
+  friend StateCodec<BasePin>;
+
   TimedMutex update_mutex_;
   mutable Mutex mutex_;  // Ordered before PinRegistry's.
   BasePinState state_ GUARDED_BY(mutex_);

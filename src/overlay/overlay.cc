@@ -30,6 +30,12 @@ std::shared_ptr<OpenFile> Overlay::open_file(metadata::PinnedInode base, CommitF
   return std::make_shared<OpenFile>(*this, std::move(base), std::move(commit));
 }
 
+bool Overlay::drain_staging() {
+  bool is_drained = true;
+  for (const auto& pipeline : list_pipelines()) is_drained &= pipeline->drain_staging();
+  return is_drained;
+}
+
 std::shared_ptr<WritePipeline> Overlay::create_pipeline(const CommittedBase& base, CommitFunction commit) {
   auto pipeline = std::make_shared<WritePipeline>(resources_, base, std::move(commit));
   const MutexLock lock(mutex_);

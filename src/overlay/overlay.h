@@ -20,6 +20,9 @@ class Overlay {
   ~Overlay();
 
   std::shared_ptr<OpenFile> open_file(metadata::PinnedInode base, CommitFunction commit) EXCLUDES(mutex_);
+  // Starts the upload of every staged byte, and commits nothing. Returns true if no upload or fold is running or due.
+  // A file that has failed permanently keeps its staged bytes.
+  bool drain_staging() EXCLUDES(mutex_);
 
   // For OpenFile.
   std::shared_ptr<WritePipeline> create_pipeline(const CommittedBase& base, CommitFunction commit) EXCLUDES(mutex_);

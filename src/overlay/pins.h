@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/state_codec.h"
 #include "base/timed_mutex.h"
 #include "metadata/session.h"
 
@@ -18,6 +19,8 @@ class LazyUploadPin {
   std::shared_ptr<metadata::UploadPin> find_pin() const { return pin_; }
 
  private:
+  friend StateCodec<LazyUploadPin>;
+
   TimedMutex mutex_;  // Held while the pin is created.
   std::atomic<std::shared_ptr<metadata::UploadPin>> pin_;
 };
@@ -51,6 +54,8 @@ class PendingCommit {
       EXCLUDES(mutex_);
 
  private:
+  friend StateCodec<PendingCommit>;
+
   const metadata::CommitRequest request_;
   TimedMutex mutex_;  // Held during the cancellation.
   std::optional<std::optional<metadata::CommitResult>> outcome_ GUARDED_BY(mutex_);

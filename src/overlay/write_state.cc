@@ -4,13 +4,14 @@
 
 namespace sparsefs::overlay {
 
-WriteState::WriteState(const OverlayOptions& options, const CommittedBase& base)
-    : layers(options, base.revision),
-      base_commit(base.commit),
-      base_pin(base.pin),
-      discarded_commit(base.discarded_commit),
-      base_mtime(base.mtime),
-      mtime(base.mtime) {}
+WriteState WriteState::create(const OverlayOptions& options, const CommittedBase& base) {
+  return {.layers = LayerStack(options, base.revision),
+          .base_commit = base.commit,
+          .base_pin = base.pin,
+          .discarded_commit = base.discarded_commit,
+          .base_mtime = base.mtime,
+          .mtime = base.mtime};
+}
 
 CommittedBase WriteState::get_committed_base() const {
   // No commit starts before the discarded one is resolved, so at most one of the two exists.

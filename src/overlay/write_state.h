@@ -24,7 +24,7 @@ struct CommittedBase {
 
 // What the writers, uploaders and flushers of one file share.
 struct WriteState {
-  WriteState(const OverlayOptions& options, const CommittedBase& base);
+  static WriteState create(const OverlayOptions& options, const CommittedBase& base);
 
   CommittedBase get_committed_base() const;
   bool needs_background_fold(const RangeLimits& limits) const {
@@ -57,7 +57,7 @@ struct WriteState {
 class SharedWriteState {
  public:
   SharedWriteState(const OverlayOptions& options, MemoryBudget& budget, const CommittedBase& base)
-      : io_timeout_(options.io_timeout), state_(options, base), account_(budget) {}
+      : io_timeout_(options.io_timeout), state_(WriteState::create(options, base)), account_(budget) {}
 
   // Returns function(WriteState&).
   template <typename Function>

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/state_codec.h"
 #include "vfs/attribute_operations.h"
 #include "vfs/file_committer.h"
 #include "vfs/handle_mode_policy.h"
@@ -63,6 +64,8 @@ class DataPath {
                                const Caller& caller);
 
  private:
+  friend StateCodec<DataPath>;
+
   // The kernel splits a large read into requests, and sends each after the reply to the last. This tells read-ahead
   // where the call ends, or that the request comes from a page fault.
   void announce_read_call(FileHandle& handle, ByteRange request, IoPath path, const Caller& caller);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/state_codec.h"
 #include "vfs/handle.h"
 #include "vfs/history_view.h"
 
@@ -25,6 +26,8 @@ class DirectoryHandle : public Handle {
   Status list_entries(uint64_t first_index, DirectoryOutput& output, const Caller& caller) EXCLUDES(mutex_);
 
  private:
+  friend StateCodec<DirectoryHandle>;
+
   // The page after `last_name_`, which is read while the caller works through the current one.
   struct Prefetch {
     std::future<Result<std::vector<metadata::DirectoryEntry>>> page;

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "base/state_codec.h"
 #include "vfs/file_committer.h"
 #include "vfs/local_locks.h"
 #include "vfs/lock_validator.h"
@@ -32,8 +33,12 @@ class FileLocks {
   Status close_descriptor(FileHandle& handle, const Caller& caller, Status close_status) EXCLUDES(mutex_);
   // RELEASE: releases the locks that were taken through `handle`, and calls FileCommitter::release_handle().
   void release_handle(FileHandle& handle) EXCLUDES(mutex_);
+  // Whether no call is running, and no release is left to the background.
+  bool is_idle() EXCLUDES(mutex_);
 
  private:
+  friend StateCodec<FileLocks>;
+
   using LockKeyPointer = std::unique_ptr<metadata::LockKey>;
 
   enum class CloseOutcome { kSucceeded, kFailed, kKilled };

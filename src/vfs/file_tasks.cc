@@ -34,6 +34,11 @@ void FileTasks::run_when_idle(std::function<void()> callback) {
   callback();
 }
 
+bool FileTasks::is_idle() {
+  MutexLock lock(mutex_);
+  return task_count_ == 0;
+}
+
 void FileTasks::wait_until_idle(Deadline deadline) {
   MutexLock lock(mutex_);
   while (task_count_ > 0 && task_ended_.wait_until(mutex_, deadline)) {

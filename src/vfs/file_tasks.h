@@ -19,6 +19,7 @@ class FileTasks {
   void start_task(std::shared_ptr<void> owner, Kind kind, std::move_only_function<void()> task) EXCLUDES(mutex_);
   // Calls `callback` at once if no task is running, and otherwise on the thread of the last one, with no lock held.
   void run_when_idle(std::function<void()> callback) EXCLUDES(mutex_);
+  bool is_idle() EXCLUDES(mutex_);
   void wait_until_idle(Deadline deadline) EXCLUDES(mutex_);
   void wait_for_resolutions(const CallContext& context) EXCLUDES(mutex_);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/state_codec.h"
 #include "vfs/handle.h"
 
 namespace sparsefs::vfs {
@@ -15,6 +16,8 @@ class HandleList {
   FileHandlePointer find_opened_handle(ThreadId thread_id) EXCLUDES(mutex_);
 
  private:
+  friend StateCodec<HandleList>;
+
   Mutex mutex_;
   std::vector<std::weak_ptr<FileHandle>> handles_ GUARDED_BY(mutex_);  // Oldest first.
 };

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/state_codec.h"
 #include "vfs/environment.h"
 #include "vfs/handle.h"
 #include "vfs/inode_table.h"
@@ -27,6 +28,8 @@ class HandleModePolicy {
   void disable_implicit_direct_reads() { is_disabled_ = true; }
 
  private:
+  friend StateCodec<HandleModePolicy>;
+
   // A handle whose writes the kernel can run in parallel, since they need not extend its large file.
   struct Editor {
     InodeId inode_id = 0;

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/state_codec.h"
 #include "metadata/cluster_locks.h"
 
 namespace sparsefs::vfs {
@@ -48,6 +49,8 @@ class LocalLocks {
   std::optional<LockMode> get_strongest_mode() const;
 
  private:
+  friend StateCodec<LocalLocks>;
+
   std::vector<FileLock> locks_;  // Those of one owner do not overlap.
 };
 

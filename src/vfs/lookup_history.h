@@ -4,6 +4,7 @@
 #include <optional>
 #include <thread>
 
+#include "base/state_codec.h"
 #include "vfs/environment.h"
 
 namespace sparsefs::vfs {
@@ -42,6 +43,8 @@ class LookupHistory {
   bool finish_retry(ThreadId thread_id, KernelInodeId node_id) EXCLUDES(mutex_);
 
  private:
+  friend StateCodec<LookupHistory>;
+
   using Key = std::pair<ThreadId, uint64_t>;
   template <typename T>
   struct Expiring {

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "base/state_codec.h"
 #include "vfs/handle.h"
 
 namespace sparsefs::vfs {
@@ -27,6 +28,8 @@ class MappableFileTable {
   std::vector<FileHandlePointer> list_cached_files() EXCLUDES(mutex_);
 
  private:
+  friend StateCodec<MappableFileTable>;
+
   Mutex mutex_;
   std::map<KernelInodeId, std::vector<FileHandlePointer>> handles_ GUARDED_BY(mutex_);
   std::set<KernelInodeId> cached_files_ GUARDED_BY(mutex_);

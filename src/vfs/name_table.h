@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/state_codec.h"
 #include "vfs/kernel_inode.h"
 
 namespace sparsefs::vfs {
@@ -32,6 +33,8 @@ class NameTable {
   std::vector<EntryName> list_names(const KernelInode& node, NameUse min_use = NameUse::kNone) const;
 
  private:
+  friend StateCodec<NameTable>;
+
   std::map<EntryName, Binding> bindings_;
   std::multimap<KernelInodeId, EntryName> names_by_node_;
 };

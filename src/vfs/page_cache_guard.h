@@ -6,6 +6,7 @@
 #include "base/mutex.h"
 #include "base/range_map.h"
 #include "base/result.h"
+#include "base/state_codec.h"
 
 namespace sparsefs::vfs {
 
@@ -43,6 +44,8 @@ class PageCacheGuard {
   void reset() EXCLUDES(mutex_);
 
  private:
+  friend StateCodec<PageCacheGuard>;
+
   void mark_cached(ByteRange range) REQUIRES(mutex_);
   // Returns false if no page of `range` is cached.
   bool mark_stale(ByteRange range) REQUIRES(mutex_);

@@ -4,6 +4,7 @@
 
 #include "base/mutex.h"
 #include "base/range_map.h"
+#include "base/state_codec.h"
 
 namespace sparsefs::vfs {
 
@@ -27,6 +28,8 @@ class PageFaultTable {
   void remove_process(uint32_t process_id) EXCLUDES(mutex_);
 
  private:
+  friend StateCodec<PageFaultTable>;
+
   struct Fault {
     uint32_t process_id = 0;
 

@@ -16,7 +16,7 @@ std::optional<Buffer> PagePrefiller::record_page_read(const FileHandle& handle, 
   const uint64_t size = file->get_state().size;
   if (size <= options_.min_scan_length || handle.has_retired_generation()) return std::nullopt;
   MutexLock lock(mutex_);
-  if (is_stopped_ || writers_.contains(node->get_id())) return std::nullopt;
+  if (is_stopped_ || is_paused_ || writers_.contains(node->get_id())) return std::nullopt;
   std::shared_ptr<Scan>& scan = scans_[node->get_id()];
   if (!scan) {
     const KernelInodeId id = add_generation(node->get_id(), handle.get_generation());
@@ -61,6 +61,17 @@ void PagePrefiller::stop_all_scans() {
   is_stopped_ = true;
   while (!scans_.empty()) stop_scan(scans_.begin()->first, {});
   while (!running_stores_.empty()) store_finished_.wait(mutex_);
+}
+
+void PagePrefiller::set_paused(bool is_paused) {
+  MutexLock lock(mutex_);
+  is_paused_ = is_paused;
+  for (const auto& [id, scan] : std::exchange(scans_, {})) scan->stop_source.request_stop();
+}
+
+bool PagePrefiller::is_idle() {
+  MutexLock lock(mutex_);
+  return running_stores_.empty();
 }
 
 void PagePrefiller::run_worker(Scan& scan) {

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/state_codec.h"
 #include "base/thread_pool.h"
 #include "vfs/handle.h"
 #include "vfs/kernel.h"
@@ -28,8 +29,13 @@ class PagePrefiller {
   void remove_handle(const FileHandle& handle) EXCLUDES(mutex_);
   // Nothing is stored after it returns.
   void stop_all_scans() EXCLUDES(mutex_);
+  // No store begins during a pause. Does not wait for the running ones.
+  void set_paused(bool is_paused) EXCLUDES(mutex_);
+  bool is_idle() EXCLUDES(mutex_);
 
  private:
+  friend StateCodec<PagePrefiller>;
+
   // The prefill of one file. The mutable fields are guarded by `mutex_`.
   struct Scan {
     const KernelInodePointer node;
@@ -52,6 +58,7 @@ class PagePrefiller {
   Mutex mutex_;
   ConditionVariable store_finished_;
   bool is_stopped_ GUARDED_BY(mutex_);
+  bool is_paused_ GUARDED_BY(mutex_) = false;
   std::map<KernelInodeId, std::shared_ptr<Scan>> scans_ GUARDED_BY(mutex_);
   std::map<KernelInodeId, std::set<const FileHandle*>> writers_ GUARDED_BY(mutex_);
   std::multiset<KernelInodeId> running_stores_ GUARDED_BY(mutex_);

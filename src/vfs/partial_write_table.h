@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/mutex.h"
+#include "base/state_codec.h"
 #include "vfs/caller.h"
 
 namespace sparsefs::vfs {
@@ -30,6 +31,8 @@ class PartialWriteTable {
   void remove_handle(const FileHandle& handle) EXCLUDES(mutex_);
 
  private:
+  friend StateCodec<PartialWriteTable>;
+
   Mutex mutex_;
   std::map<ThreadId, PartialWrite> writes_ GUARDED_BY(mutex_);
   std::atomic<size_t> write_count_ = 0;  // The size of writes_.
