@@ -25,6 +25,18 @@ add_executable(model_test ${model_sources} tests/unit/vfs/simulated_host.cc)
 target_link_libraries(model_test PRIVATE sparsefs_vfs sparsefs_maintenance test_support GTest::gtest_main)
 add_test(NAME model COMMAND model_test)
 
+# The fleet simulator: a program for full-size runs, and a test with short ones.
+file(GLOB simulator_sources CONFIGURE_DEPENDS tests/simulator/*.cc)
+list(FILTER simulator_sources EXCLUDE REGEX "/(main|simulator_test)\\.cc$")
+add_library(simulator STATIC ${simulator_sources})
+target_include_directories(simulator PUBLIC tests)
+target_link_libraries(simulator PUBLIC sparsefs_overlay sparsefs_store_server)
+add_executable(fleet_simulator tests/simulator/main.cc)
+target_link_libraries(fleet_simulator PRIVATE simulator)
+add_executable(simulator_test tests/simulator/simulator_test.cc)
+target_link_libraries(simulator_test PRIVATE simulator GTest::gtest_main)
+add_test(NAME simulator COMMAND simulator_test)
+
 # Every build compiles the fuzz targets; only `make fuzz`, which uses Clang, links them.
 add_library(parser_fuzzer_object OBJECT tests/fuzz/parser_fuzzer.cc)
 target_link_libraries(parser_fuzzer_object PUBLIC sparsefs_cache sparsefs_maintenance sparsefs_store_server

@@ -5,16 +5,14 @@
 #include <random>
 
 #include "base/metrics.h"
+#include "store_server/queue_limits.h"
 
 namespace sparsefs::store_server {
 namespace {
 
-constexpr uint64_t kMaxSmallRequestSize = 160 * kKiB;
-constexpr uint64_t kSmallQueueMemory = 32 * kMiB;
 constexpr uint64_t kMaintenanceRequestSize = 8 * kMiB;
 constexpr size_t kMaintenanceConcurrency = 6;
 constexpr size_t kVerifyConcurrency = 2;
-constexpr size_t kMaxQueueLength = 16384;
 constexpr uint64_t kMaxUnadmittedBodySize = 8 * kKiB;
 constexpr uint64_t kNearlyFullDivisor = 10;  // Of the capacity: with less available, a node is nearly full.
 constexpr size_t kMaxMaintenanceQueueLength = 16;

@@ -10,13 +10,19 @@ constexpr Duration kMaxAcknowledgementAge = std::chrono::seconds(2);
 }  // namespace
 
 void PutPlanner::begin_round(const PlacementMap& map) {
+  begin_round(
+      map, [&](const ChunkLayout& layout) { return map.place_chunk(layout.chunk.key.id, layout.count_fragments()); });
+}
+
+void PutPlanner::begin_round(const PlacementMap& map,
+                             const std::function<Placement(const ChunkLayout&)>& place_layout) {
   map_ = &map;
   const ErasureScheme scheme = select_scheme();
   if (fragments_.empty() || scheme < layout_.scheme || (scheme > layout_.scheme && count_stored_fragments() == 0)) {
     layout_ = {configured_layout_.chunk, scheme};
     fragments_.assign(layout_.count_fragments(), {});
   }
-  placement_ = map.place_chunk(layout_.chunk.key.id, fragments_.size());
+  placement_ = place_layout(layout_);
   target_nodes_ = placement_.primary_nodes;
   for (size_t index = 0; index < fragments_.size(); ++index) {
     if (is_stored(index)) target_nodes_[index] = fragments_[index].stored_node;

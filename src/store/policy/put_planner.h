@@ -22,6 +22,8 @@ class PutPlanner {
 
   // Forgets the requests of the last round, and may change layout(). `map` must outlive the round.
   void begin_round(const PlacementMap& map);
+  // The same for a caller that caches the placements of `map`.
+  void begin_round(const PlacementMap& map, const std::function<Placement(const ChunkLayout&)>& place_layout);
   // Lets later rounds choose a smaller code because nodes are full. Until then, such a round fails with kNoSpace.
   void exclude_full_nodes() { excludes_full_nodes_ = true; }
   void update_request(RequestId id, RequestProgress progress);
