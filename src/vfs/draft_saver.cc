@@ -73,6 +73,11 @@ void DraftSaver::wait_until_saved(InodeId inode_id, const CallContext& context) 
   }
 }
 
+bool DraftSaver::is_idle() {
+  MutexLock lock(mutex_);
+  return pending_drafts_.empty();
+}
+
 void DraftSaver::wait_until_idle(Deadline deadline) {
   MutexLock lock(mutex_);
   while (!pending_drafts_.empty() && draft_finished_.wait_until(mutex_, deadline)) {

@@ -29,6 +29,7 @@ class DraftSaver {
   void wait_for_file(InodeId inode_id) EXCLUDES(mutex_);
   // Returns once each draft of the file is saved or lost, or `context` has expired.
   void wait_until_saved(InodeId inode_id, const CallContext& context) EXCLUDES(mutex_);
+  bool is_idle() EXCLUDES(mutex_);
   void wait_until_idle(Deadline deadline) EXCLUDES(mutex_);
   size_t get_lost_draft_count() EXCLUDES(mutex_);
 

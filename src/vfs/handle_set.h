@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/mutex.h"
+#include "base/state_codec.h"
 #include "overlay/open_file.h"
 #include "vfs/cache_generation.h"
 
@@ -60,6 +61,7 @@ class HandleSet {
                         const std::function<std::shared_ptr<overlay::OpenFile>()>& create_file) EXCLUDES(mutex_);
 
  private:
+  friend StateCodec<HandleSet>;
   friend class FileHandle;
 
   bool has_writer() const REQUIRES(mutex_);

@@ -3,6 +3,7 @@
 #include <map>
 #include <unordered_map>
 
+#include "base/state_codec.h"
 #include "vfs/name_table.h"
 
 namespace sparsefs::vfs {
@@ -23,6 +24,8 @@ class NodeIndex {
 
   // The result is not current.
   KernelInodePointer create_node(KernelInodeKind kind, const Inode& inode);
+  // For the nodes that a crashed process gave to the kernel. IDs only increase.
+  void skip_to_node_id(KernelInodeId id) { next_node_id_ = std::max(next_node_id_, id); }
   KernelInodePointer get_or_create_node(KernelInodeKind kind, const Inode& inode);
   // The caller must count a lookup of the result.
   KernelInodePointer bind_name(const EntryName& name, const Inode& inode, SteadyClock::time_point fetch_time);
@@ -42,6 +45,8 @@ class NodeIndex {
   void remove_if_unused(KernelInode& node);
 
  private:
+  friend StateCodec<NodeIndex>;
+
   // A revision file also has its sequence.
   using NodeKey = std::tuple<KernelInodeKind, InodeId, etcd::Sequence>;
 

@@ -11,8 +11,19 @@ void PeriodicCommitter::add_file(const std::shared_ptr<FlushController>& control
   });
 }
 
+void PeriodicCommitter::set_paused(bool is_paused) {
+  MutexLock lock(mutex_);
+  is_paused_ = is_paused;
+}
+
+bool PeriodicCommitter::is_idle() {
+  MutexLock lock(mutex_);
+  return submitted_files_.empty();
+}
+
 void PeriodicCommitter::start_commits() {
   MutexLock lock(mutex_);
+  if (is_paused_) return;
   std::erase_if(files_, [](const auto& file) { return file.expired(); });
   for (const std::weak_ptr<FlushController>& file : files_) {
     if (!submitted_files_.insert(file).second) continue;

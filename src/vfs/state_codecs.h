@@ -1,0 +1,362 @@
+#pragma once
+
+// The handover of a mount's inodes, handles, flush state and locks. No request and no background task runs meanwhile,
+// so whatever only those hold is empty, and the codecs take no mutex that only those use.
+
+#include "overlay/state_codecs.h"
+#include "vfs/state_transfer.h"
+
+#define WHILE_IDLE THREAD_ANNOTATION(no_thread_safety_analysis)
+
+namespace sparsefs {
+
+// Calls `transfer`, in which each OpenFile that is loaded belongs to `node`.
+inline void transfer_files_of_node(StateArchive& archive, const vfs::KernelInodePointer& node, const auto& transfer) {
+  overlay::CommitFunction commit = archive.get_context<vfs::CommitRouter>().make_commit_function(node);
+  archive.set_context(commit);
+  transfer();
+}
+
+template <>
+struct StateCodec<vfs::PageCacheGuard> {
+  static void transfer(StateArchive& archive, vfs::PageCacheGuard& self) WHILE_IDLE {
+    TRANSFER_MEMBER(cached_);
+    TRANSFER_MEMBER(stale_);
+    TRANSFER_MEMBER(older_stale_);
+    TRANSFER_MEMBER(deferred_);
+  }
+};
+
+template <>
+struct StateCodec<vfs::PageFaultTable> {
+  static void transfer(StateArchive& archive, vfs::PageFaultTable& self) WHILE_IDLE {
+    TRANSFER_MEMBER(faults_);
+    TRANSFER_MEMBER(storing_processes_);
+  }
+};
+
+template <>
+struct StateCodec<vfs::PartialWriteTable> {
+  static void transfer(StateArchive& archive, vfs::PartialWriteTable& self) WHILE_IDLE {
+    TRANSFER_MEMBER(writes_);
+    TRANSFER_MEMBER(write_count_);
+  }
+};
+
+// Each FileHandle adds itself to handles_. Not carried: pending_open_count_, pending_writer_count_.
+template <>
+struct StateCodec<vfs::HandleSet> {
+  static void transfer(StateArchive& archive, vfs::HandleSet& self) {
+    TRANSFER_MEMBER(active_count_);
+    TRANSFER_MEMBER(open_count_);
+    TRANSFER_MEMBER(generation_);
+    TRANSFER_MEMBER(retirement_count_);
+  }
+};
+
+// NodeIndex carries state_, and FlushController partial_writes_, which refers to handles.
+// Not carried: page_read_count_.
+template <>
+struct StateCodec<vfs::KernelInode> {
+  using KernelInode = vfs::KernelInode;
+
+  static std::unique_ptr<KernelInode> create(StateArchive& archive, const KernelInode* saved) {
+    const auto id = archive.transfer_argument("id", saved, &KernelInode::id_);
+    const auto kind = archive.transfer_argument("kind", saved, &KernelInode::kind_);
+    return archive.should_create() ? std::make_unique<KernelInode>(id, kind) : nullptr;
+  }
+
+  static void transfer(StateArchive& archive, KernelInode& self) {
+    TRANSFER_MEMBER(page_cache_);
+    TRANSFER_MEMBER(page_faults_);
+    TRANSFER_MEMBER(handles_);
+    TRANSFER_MEMBER(last_holder_id_);
+    TRANSFER_MEMBER(is_locked_);
+    TRANSFER_MEMBER(has_set_id_bits_);
+    TRANSFER_MEMBER(has_unknown_kernel_size_);
+    TRANSFER_MEMBER(has_stale_kernel_cache_);
+    TRANSFER_MEMBER(commit_policy_);
+    TRANSFER_MEMBER(has_positioned_writes_);
+  }
+
+  static void transfer_with_state(StateArchive& archive, vfs::KernelInodePointer& node) {
+    archive.transfer_field("node", node);
+    if (node) transfer_files_of_node(archive, node, [&] { archive.transfer_field("state", node->state_); });
+  }
+};
+
+template <>
+struct StateCodec<vfs::NameTable> {
+  static void transfer(StateArchive& archive, vfs::NameTable& self) {
+    TRANSFER_MEMBER(bindings_);
+    TRANSFER_MEMBER(names_by_node_);
+  }
+};
+
+template <>
+struct StateCodec<vfs::NodeIndex> {
+  static void transfer(StateArchive& archive, vfs::NodeIndex& self) {
+    TRANSFER_MEMBER(next_node_id_);
+    size_t node_count = self.nodes_.size();
+    archive.transfer_field("node_count", node_count);
+    if (archive.is_loading()) self.nodes_.clear();
+    for (auto& [id, node] : self.nodes_) StateCodec<vfs::KernelInode>::transfer_with_state(archive, node);
+    for (size_t index = 0; index < node_count && archive.should_create(); ++index) {
+      vfs::KernelInodePointer node;
+      StateCodec<vfs::KernelInode>::transfer_with_state(archive, node);
+      if (node) self.nodes_[node->get_id()] = node;
+    }
+    TRANSFER_MEMBER(current_nodes_);
+    TRANSFER_MEMBER(names_);
+  }
+};
+
+template <>
+struct StateCodec<vfs::InodeTable> {
+  static void transfer(StateArchive& archive, vfs::InodeTable& self) WHILE_IDLE {
+    TRANSFER_MEMBER(change_count_);
+    TRANSFER_MEMBER(index_);
+  }
+};
+
+template <>
+struct StateCodec<vfs::Handle> {
+  static vfs::KernelInodePointer transfer_node(StateArchive& archive, const vfs::Handle* saved) {
+    return archive.transfer_argument("node", saved, &vfs::Handle::node_);
+  }
+
+  static void transfer(StateArchive& archive, vfs::Handle& self) WHILE_IDLE { TRANSFER_MEMBER(control_reply_); }
+};
+
+// FlushController sets flush_controller_.
+template <>
+struct StateCodec<vfs::FileHandle> {
+  using FileHandle = vfs::FileHandle;
+
+  static std::unique_ptr<FileHandle> create(StateArchive& archive, const FileHandle* saved) {
+    const auto node = StateCodec<vfs::Handle>::transfer_node(archive, saved);
+    const auto opener = archive.transfer_argument("opener", saved, &FileHandle::opener_);
+    const auto open_flags = archive.transfer_argument("open_flags", saved, &FileHandle::open_flags_);
+    const auto mode = archive.transfer_argument("mode", saved, &FileHandle::mode_);
+    const auto generation = archive.transfer_argument("generation", saved, &FileHandle::generation_);
+    if (!archive.should_create()) return nullptr;
+    return std::make_unique<FileHandle>(node, nullptr, opener, open_flags, mode, generation);
+  }
+
+  static void transfer(StateArchive& archive, FileHandle& self) {
+    StateCodec<vfs::Handle>::transfer(archive, self);
+    // That of a revoked handle may no longer be the node's.
+    transfer_files_of_node(archive, self.get_node(), [&] { TRANSFER_MEMBER(file_); });
+    TRANSFER_MEMBER(has_accessed_);
+    TRANSFER_MEMBER(is_active_);
+    TRANSFER_MEMBER(has_read_pages_);
+    TRANSFER_MEMBER(is_mapped_);
+    TRANSFER_MEMBER(has_taken_range_lock_);
+    TRANSFER_MEMBER(is_revoked_);
+    TRANSFER_MEMBER(has_requested_lock_);
+    if (archive.should_create() && self.is_mapped_) self.mark_mapped();
+  }
+};
+
+// Not carried: prefetch_ is read again.
+template <>
+struct StateCodec<vfs::DirectoryHandle> {
+  using DirectoryHandle = vfs::DirectoryHandle;
+
+  static std::unique_ptr<DirectoryHandle> create(StateArchive& archive, const DirectoryHandle* saved) {
+    const auto node = StateCodec<vfs::Handle>::transfer_node(archive, saved);
+    if (!archive.should_create()) return nullptr;
+    return std::make_unique<DirectoryHandle>(archive.get_context<vfs::Environment>(),
+                                             archive.get_context<vfs::InodeTable>(),
+                                             archive.get_context<vfs::HistoryView>(), node);
+  }
+
+  static void transfer(StateArchive& archive, DirectoryHandle& self) WHILE_IDLE {
+    StateCodec<vfs::Handle>::transfer(archive, self);
+    TRANSFER_MEMBER(page_);
+    TRANSFER_MEMBER(page_index_);
+    TRANSFER_MEMBER(is_at_end_);
+    TRANSFER_MEMBER(last_name_);
+    TRANSFER_MEMBER(fetch_time_);
+    TRANSFER_MEMBER(change_count_);
+  }
+};
+
+// Not carried: flush_count_.
+template <>
+struct StateCodec<vfs::CloseState> {
+  static void transfer(StateArchive& archive, vfs::CloseState& self) {
+    if (self.is_flushing()) archive.record_failure("a flush is running");
+    TRANSFER_MEMBER(phase_);
+    TRANSFER_MEMBER(epoch_);
+    TRANSFER_MEMBER(settled_epoch_);
+    TRANSFER_MEMBER(failure_epoch_);
+  }
+};
+
+template <>
+struct StateCodec<vfs::WriterTable> {
+  static void transfer(StateArchive& archive, vfs::WriterTable& self) {
+    TRANSFER_MEMBER(handles_);
+    TRANSFER_MEMBER(writeback_epoch_);
+    TRANSFER_MEMBER(positioned_write_epoch_);
+  }
+};
+
+template <>
+struct StateCodec<vfs::HandleList> {
+  static void transfer(StateArchive& archive, vfs::HandleList& self) WHILE_IDLE { TRANSFER_MEMBER(handles_); }
+
+  static void set_controller(vfs::HandleList& self, vfs::FlushController& controller) WHILE_IDLE {
+    for (const auto& weak_handle : self.handles_) {
+      if (const auto handle = weak_handle.lock()) handle->set_flush_controller(controller.shared_from_this());
+    }
+  }
+};
+
+// Not carried: tasks_, unclassified_death_count_, running_change_count_, is_resolution_postponed_, is_stopped_.
+template <>
+struct StateCodec<vfs::FlushController> {
+  using FlushController = vfs::FlushController;
+
+  static std::unique_ptr<FlushController> create(StateArchive& archive, const FlushController* saved) {
+    const auto node = archive.transfer_argument("node", saved, &FlushController::node_);
+    if (!archive.should_create()) return nullptr;
+    return std::make_unique<FlushController>(archive.get_context<FlushController::Shared>(), node);
+  }
+
+  static void transfer(StateArchive& archive, FlushController& self) WHILE_IDLE {
+    TRANSFER_MEMBER(handles_);
+    TRANSFER_MEMBER(state_);
+    TRANSFER_MEMBER(writers_);
+    TRANSFER_MEMBER(process_by_thread_);
+    TRANSFER_MEMBER(last_kill_time_);
+    TRANSFER_MEMBER(unreported_failure_time_);
+    TRANSFER_MEMBER(is_discard_requested_);
+    TRANSFER_MEMBER(may_miss_close_);
+    // The awaited RELEASE cannot arrive during the handover.
+    SteadyClock::duration release_timeout = self.release_deadline_ - SteadyClock::now();
+    archive.transfer_field("release_timeout", release_timeout);
+    if (archive.is_loading()) self.release_deadline_ = SteadyClock::now() + release_timeout;
+    archive.transfer_field("partial_writes", self.node_->get_partial_writes());
+    if (archive.is_loading()) StateCodec<vfs::HandleList>::set_controller(self.handles_, self);
+  }
+};
+
+template <>
+struct StateCodec<vfs::DiscardTable> {
+  static void transfer(StateArchive& archive, vfs::DiscardTable& self) WHILE_IDLE {
+    TRANSFER_MEMBER(entries_);
+    TRANSFER_MEMBER(unsynced_close_count_);
+  }
+};
+
+// Not carried: submitted_files_, is_paused_.
+template <>
+struct StateCodec<vfs::PeriodicCommitter> {
+  static void transfer(StateArchive& archive, vfs::PeriodicCommitter& self) {
+    vfs::PeriodicCommitter::ControllerSet files;
+    {
+      const MutexLock lock(self.mutex_);
+      files = self.files_;
+    }
+    archive.transfer_field("files", files);
+    for (const auto& file : files) {
+      if (const auto controller = file.lock()) self.add_file(controller);
+    }
+  }
+};
+
+// Not carried: torn_writes_ has no state, and cleanup_threshold_ adapts. The process registry only limits a wait.
+template <>
+struct StateCodec<vfs::FileCommitter> {
+  static void transfer(StateArchive& archive, vfs::FileCommitter& self) WHILE_IDLE {
+    archive.set_context(self.shared_);
+    if (self.is_stopped_) archive.record_failure("the mount is shutting down");
+    TRANSFER_MEMBER(controllers_);
+    TRANSFER_MEMBER(shared_.discards);
+    TRANSFER_MEMBER(periodic_commits_);
+  }
+};
+
+template <>
+struct StateCodec<vfs::LocalLocks> {
+  static void transfer(StateArchive& archive, vfs::LocalLocks& self) { TRANSFER_MEMBER(locks_); }
+};
+
+// Not carried: each waiting request is repeated, and adds itself to blocking_owners_ again.
+template <>
+struct StateCodec<vfs::FileLocks> {
+  static void transfer(StateArchive& archive, vfs::FileLocks& self) WHILE_IDLE {
+    TRANSFER_MEMBER(files_);
+    TRANSFER_MEMBER(file_ids_);
+    TRANSFER_MEMBER(detached_owner_count_);
+  }
+};
+
+// A system call can have its LOOKUP before the handover, and its OPEN or RENAME after it.
+template <>
+struct StateCodec<vfs::LookupHistory> {
+  static void transfer(StateArchive& archive, vfs::LookupHistory& self) {
+    const MutexLock lock(self.mutex_);
+    TRANSFER_MEMBER(records_);
+    TRANSFER_MEMBER(retries_);
+  }
+};
+
+// Not carried: is_disabled_ follows the new configuration.
+template <>
+struct StateCodec<vfs::HandleModePolicy> {
+  static void transfer(StateArchive& archive, vfs::HandleModePolicy& self) WHILE_IDLE {
+    TRANSFER_MEMBER(editors_);
+    TRANSFER_MEMBER(edit_times_);
+  }
+};
+
+// Not carried: scans_ are detected again; running_stores_, is_stopped_, is_paused_.
+template <>
+struct StateCodec<vfs::PagePrefiller> {
+  static void transfer(StateArchive& archive, vfs::PagePrefiller& self) WHILE_IDLE { TRANSFER_MEMBER(writers_); }
+};
+
+template <>
+struct StateCodec<vfs::MappableFileTable> {
+  static void transfer(StateArchive& archive, vfs::MappableFileTable& self) WHILE_IDLE {
+    TRANSFER_MEMBER(handles_);
+    TRANSFER_MEMBER(cached_files_);
+    TRANSFER_MEMBER(cached_file_count_);
+    TRANSFER_MEMBER(clone_targets_);
+  }
+};
+
+// Not carried: torn_writes_ has no state.
+template <>
+struct StateCodec<vfs::DataPath> {
+  static void transfer(StateArchive& archive, vfs::DataPath& self) {
+    TRANSFER_MEMBER(handle_modes_);
+    TRANSFER_MEMBER(prefiller_);
+    TRANSFER_MEMBER(mappable_files_);
+  }
+};
+
+// Needs the OpenHandles as a context. Not carried, because they have no state while the mount is idle: name_locks_,
+// close_detector_, opener_, attributes_, resolver_, names_, lock_validator_, control_queries_.
+template <>
+struct StateCodec<vfs::Filesystem> {
+  static void transfer(StateArchive& archive, vfs::Filesystem& self) {
+    archive.set_context(self.environment_);
+    archive.set_context(self.environment_.services.overlay);
+    archive.set_context(self.inodes_);
+    archive.set_context(self.commit_router_);
+    archive.set_context(self.history_);
+    archive.transfer_field("cluster_locks", self.environment_.services.cluster_locks);
+    TRANSFER_MEMBER(inodes_);
+    archive.transfer_field("handles", archive.get_context<vfs::OpenHandles>());
+    TRANSFER_MEMBER(committer_);
+    TRANSFER_MEMBER(file_locks_);
+    TRANSFER_MEMBER(lookups_);
+    TRANSFER_MEMBER(data_path_);
+  }
+};
+
+}  // namespace sparsefs

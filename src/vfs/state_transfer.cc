@@ -1,0 +1,47 @@
+#include "vfs/state_transfer.h"
+
+#include "vfs/state_codecs.h"
+
+namespace sparsefs::vfs {
+
+void StateTransfer::pause_optional_work() { set_paused(true); }
+
+// In the order in which one kind of task starts another.
+bool StateTransfer::has_running_tasks() {
+  return !filesystem_.get_committer().is_idle() || !filesystem_.get_file_locks().is_idle() ||
+         !filesystem_.get_data_path().get_prefiller().is_idle();
+}
+
+Result<std::string> StateTransfer::save_state(OpenHandles handles) {
+  metadata::SessionState session = session_.suspend();
+  StateArchive archive;
+  archive.transfer_value(session);
+  archive.set_context(handles);
+  archive.transfer_value(filesystem_);
+  return archive.finish();
+}
+
+Result<OpenHandles> StateTransfer::load_state(std::string_view state, const CallContext& context) {
+  pause_optional_work();
+  metadata::SessionState session;
+  OpenHandles handles;
+  StateArchive archive(state);
+  archive.transfer_value(session);
+  if (archive.should_create()) TRY(session_.adopt_state(session, context));
+  archive.set_context(handles);
+  archive.transfer_value(filesystem_);
+  TRY(archive.finish());
+  return handles;
+}
+
+void StateTransfer::resume() {
+  session_.resume();
+  set_paused(false);
+}
+
+void StateTransfer::set_paused(bool is_paused) {
+  filesystem_.get_committer().get_periodic_committer().set_paused(is_paused);
+  filesystem_.get_data_path().get_prefiller().set_paused(is_paused);
+}
+
+}  // namespace sparsefs::vfs
