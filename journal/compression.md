@@ -65,7 +65,8 @@ The position of a range in each bitmap is the count of set bits before it in the
 change. 32 bits suffice, because BLAKE3 covers the stored bytes, and this checksum only has to catch a faulty decoder, a wrong
 slot or a flipped bit. Now the read takes 21.7 µs against 17.9, and from the disk tier 67 against 59. Decoding the page takes
 0.9 µs if the slot is in the processor's cache and 3.9 µs if it is not, so what remains is memory latency. The disk tier
-also reads and checks the slot's twelve pages in place of one.
+also reads and checks the slot's twelve pages in place of one. Prefetch instructions for the bitmaps and the raw planes saved
+about 1 µs of the 22, and were left out.
 
 The first benchmark timed the two kinds of data one after the other, and gave 18 to 39 µs for the same random data: wakeup
 times drift by more than the difference. The reads now take turns.
@@ -105,6 +106,13 @@ Every 4 KiB page changed in every case, so skipping equal blocks gains nothing. 
 Only the last job would repay a chunk that depends on another, in reads, collection and compaction. If it appears, the smallest
 design is a third kind of reference that names a base which is not itself a patch, and a sparse kind of plane, because a unary one
 costs at least a bit per byte.
+
+## Speed without a link limit
+
+Compressing and checking run at 6.1 and 6.4 GiB/s a core (4.6 and 5.3 with AVX2), which suggested a slower local cycle. It was 1.11
+times as fast as with random data in both runs, at nearly the same CPU time of the mount (3.3 and 3.4 s/GiB against 3.3 and 3.2),
+because a third less is hashed, coded and encrypted. With nodes that discard, the ratios were 0.99 and 1.07, and for `cp`, 0.99 and 0.81.
+Random data was no slower with compression on than off. A third run timed out on a busy host.
 
 ## Test data
 
