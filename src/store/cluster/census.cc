@@ -12,7 +12,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr int kDigestRoundCount = 3;
 constexpr std::array<Duration, 4> kRecheckDelays = {100ms, 400ms, 1000ms, 1500ms};
 constexpr Duration kProbeTimeout = 10s;
 constexpr size_t kRecheckBatchSize = 4096;
