@@ -21,6 +21,7 @@ MaintenanceOptions MaintenanceOptions::parse(ConfigReader& reader, bool uses_s3)
   reader.read_boolean("maintenance.compaction", options.compaction);
   reader.read_byte_size("maintenance.repair_rate", options.repair.bytes_per_second, 0, 1024 * kGiB);
   reader.read_duration("maintenance.dead_node_timeout", options.repair.dead_node_timeout, 0ms, 30 * 24h);
+  reader.read_duration("maintenance.rebuild_time", options.repair.rebuild_time, 0ms, 30 * 24h);
   return options;
 }
 

@@ -42,7 +42,14 @@ struct RepairOptions {
   Duration min_chunk_age = std::chrono::seconds(5);
   // After this time a pass only rebuilds. Moves could prolong it for hours, and only a new pass notices a dead node.
   Duration move_duration = std::chrono::seconds(30);
+  // Above 32 MiB/s a node, repair is no faster than a rebuild in this time needs. 0 is no such limit.
+  Duration rebuild_time = std::chrono::hours(1);
 
+  // Returns the limit for a node whose part of a rebuild is to read and write `rebuild_bytes`.
+  uint64_t compute_rate_limit(uint64_t rebuild_bytes) const {
+    if (rebuild_time == Duration::zero()) return bytes_per_second;
+    return std::min(bytes_per_second, std::max<uint64_t>(32 * kMiB, rebuild_bytes / rebuild_time.count() * 1000));
+  }
   // A node with more fragments takes longer to restart, and its needless rebuild costs more.
   Duration compute_dead_node_timeout(uint64_t fragment_count) const {
     return dead_node_timeout + std::chrono::seconds(8 * (fragment_count / 1'000'000));

@@ -23,7 +23,7 @@ uint64_t RepairPacer::compute_rate(uint64_t configured_rate) const {
 }
 
 uint64_t RepairPacer::compute_batch_size(uint64_t configured_rate) const {
-  return std::min(compute_rate(configured_rate == 0 ? UINT64_MAX : configured_rate), kMaxBatchSize);
+  return std::min(compute_rate(configured_rate == 0 ? UINT64_MAX : configured_rate) / 2, kMaxBatchSize);
 }
 
 Deadline RepairPacer::get_next_start_time() const {

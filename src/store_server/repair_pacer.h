@@ -15,7 +15,7 @@ class RepairPacer {
  public:
   // Returns bytes per second. A `configured_rate` of 0 is unlimited, and so is the result.
   uint64_t compute_rate(uint64_t configured_rate) const EXCLUDES(mutex_);
-  // Returns the bytes at which a batch is full: those of one second.
+  // Returns the bytes at which a batch is full: those of half a second.
   uint64_t compute_batch_size(uint64_t configured_rate) const EXCLUDES(mutex_);
   Deadline get_next_start_time() const EXCLUDES(mutex_);
   // `size` counts the bytes read and written.

@@ -30,6 +30,17 @@ std::vector<GroupRange> divide_into_shards(std::span<const uint16_t> groups, siz
   return shards;
 }
 
+// Returns what each of `worker_count` nodes reads and writes to rebuild `lost_count` nodes, or one, of the largest
+// size.
+uint64_t estimate_rebuild_bytes(std::span<const NodeReport> reports, ErasureScheme scheme, size_t lost_count,
+                                size_t worker_count) {
+  uint64_t used_bytes = 0;
+  for (const auto& [member, status] : reports) {
+    if (status) used_bytes = std::max(used_bytes, status->used_bytes);
+  }
+  return used_bytes / std::max<size_t>(worker_count, 1) * std::max<size_t>(lost_count, 1) * (scheme.data_fragments + 1);
+}
+
 // One thread per worker node, each sending it the shards that a RepairScheduler assigns.
 class WorkerThreads {
  public:
@@ -172,6 +183,8 @@ Result<RepairCoordinator::Survey> RepairCoordinator::survey_nodes(const RepairOp
     request.has_summaries = request.has_summaries && status->has_summaries;
     if (!status->accepts_puts) request.full_nodes.push_back(nodes[index]);
   }
+  request.options.bytes_per_second = options.compute_rate_limit(
+      estimate_rebuild_bytes(reports, scheme_, request.dead_nodes.size(), survey.workers.size()));
   survey.fingerprint += as_string_view(encode_json_message(request).span());
   if (!has_all_tokens) survey.fingerprint.clear();
   return survey;

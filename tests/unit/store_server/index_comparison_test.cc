@@ -84,6 +84,14 @@ TEST_F(IndexComparisonTest, NodesConfirmExactlyTheHealthyChunks) {
   EXPECT_EQ(suspect_chunks, references);
 }
 
+TEST(RepairOptions, RateLimitFollowsTheSizeOfARebuild) {
+  EXPECT_EQ(store::RepairOptions().compute_rate_limit(kGiB), 32 * kMiB);
+  EXPECT_NEAR(store::RepairOptions().compute_rate_limit(900 * kGiB), 256 * kMiB, kKiB);
+  EXPECT_EQ(store::RepairOptions{kMiB}.compute_rate_limit(900 * kGiB), kMiB);
+  EXPECT_EQ(store::RepairOptions{0}.compute_rate_limit(kGiB), 0);
+  EXPECT_EQ(store::RepairOptions{.rebuild_time = 0s}.compute_rate_limit(kGiB), kGiB);
+}
+
 TEST(RepairOptions, DeadNodeTimeoutGrowsWithTheIndex) {
   EXPECT_EQ(store::RepairOptions().compute_dead_node_timeout(999'999), 30s);
   EXPECT_EQ(store::RepairOptions().compute_dead_node_timeout(35'000'000), 310s);

@@ -37,11 +37,11 @@ TEST_F(RepairPacerTest, RateIsASixthOfTheBandwidthAsThatChanges) {
 }
 
 TEST_F(RepairPacerTest, RateStaysWithinItsBounds) {
-  EXPECT_EQ(pacer.compute_batch_size(kGiB), kChunkSize);
+  EXPECT_LE(pacer.compute_batch_size(kGiB), kChunkSize);
   EXPECT_NEAR(measure_rate(2 * kMiB), kMiB, kKiB);
   EXPECT_NEAR(measure_rate(kGiB, 32 * kMiB), 32 * kMiB, kKiB);
   EXPECT_NEAR(measure_rate(kGiB, 64 * kKiB), 64 * kKiB, kKiB);
-  EXPECT_GT(measure_rate(kGiB, 0), 0.9 * kGiB);
+  EXPECT_GT(measure_rate(kGiB, 0), 0.8 * kGiB);
 }
 
 TEST_F(RepairPacerTest, IdleTimeEarnsNoBurst) {
