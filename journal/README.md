@@ -66,6 +66,9 @@ the time of its decision; [the manual](../README.md#documentation) describes it 
 - [Puts in a full store](full-store.md)
 - [When may the next node be taken down?](status-census.md)
 - [Chunks that the census cannot see](vanished-chunks.md)
+- [Repair, status and start-up with 35 million fragments on a node](index-summaries.md)
+- [How fast to rebuild a node](rebuild-rate.md)
+- [fsck of a busy, large store](fsck-under-load.md)
 - [Disks that fail or hang under a running node](disk-failures.md)
 - [How a store node lays out its disk](store-disk-layout.md)
 - [A store node's put path](node-put-path.md)
