@@ -107,6 +107,10 @@ void parse_config(const Buffer& input) {
   const std::string_view text = as_string_view(input.span());
   std::ignore = parse_byte_size(text);
   std::ignore = parse_duration(text);
+  for (const char* key : {"commit", "keep_revisions", "keep_for"}) {
+    const auto policy = metadata::assign_policy_values({}, {{key, std::string(text)}});
+    CHECK(!policy || metadata::assign_policy_values({}, metadata::format_policy_values(*policy)) == *policy);
+  }
   std::ignore = net::parse_address(text);
   auto reader = ConfigReader::parse(text, "fuzz.toml");
   if (!reader) return;

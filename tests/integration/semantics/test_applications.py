@@ -12,7 +12,7 @@ import pytest
 import safetensors.numpy
 
 from harness.cluster import REPOSITORY
-from support.file_model import requires_shared_mappings
+from support.file_model import requires_shared_mappings, run_concurrently
 
 MIB = 1 << 20
 
@@ -77,6 +77,19 @@ def test_truncating_a_mapped_file_gives_sigbus_and_no_hang(shared_directories):
     )
     assert subprocess.run([sys.executable, "-c", program, writer_path], timeout=300).returncode == -7
     assert reader_path.read_bytes() == b"new"
+
+
+def test_torch_file_store_works_across_hosts_with_visibility_open(shared_cluster, shared_directories):
+    distributed = pytest.importorskip("torch.distributed", reason="runs in `make test-torch`")
+    shared_cluster.run("policy", "set", shared_directories[0], "visibility=open")
+
+    def exchange_addresses(rank):
+        store = distributed.FileStore(str(shared_directories[rank] / "rendezvous"), 2)
+        for round_index in range(5):
+            store.set(f"{round_index}/{rank}", f"address {rank}")
+            assert store.get(f"{round_index}/{1 - rank}") == b"address %d" % (1 - rank)
+
+    run_concurrently(exchange_addresses, range(2))
 
 
 def test_torch_save_and_mapped_load(shared_directories):

@@ -193,6 +193,17 @@ def test_rename_or_sync_after_close_publishes_only_a_new_file(testbed):
         assert (testbed.remote / "model").read_bytes() == contents
 
 
+def test_sync_after_close_never_publishes_over_a_later_commit(testbed):
+    set_policy(testbed, "commit=fsync")
+    (testbed.local / "model").write_bytes(b"half")
+    testbed.assert_head(b"")
+    write_synced_file(testbed.remote / "model", b"complete")
+    with expect_errno(errno.EIO):
+        sync_path(testbed.local / "model")
+    sync_path(testbed.local / "model")
+    testbed.assert_head(b"complete")
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="PID namespaces need root")
 def test_commit_fsync_needs_no_procfs(testbed, tmp_path):
     base = testbed.publish_file()
@@ -234,6 +245,7 @@ def test_killed_edit_of_a_synced_file_is_committed_with_commit_always(testbed):
 
 
 def test_open_log_and_mapping_are_committed_with_commit_always(testbed):
+    testbed.use_private_mount()
     set_policy(testbed, "commit=always")
     (testbed.remote / "status").write_bytes(b"-")
     log_job = Job(testbed, "log").run_statements("file = open(path, 'ab', 0)")
@@ -245,7 +257,8 @@ def test_open_log_and_mapping_are_committed_with_commit_always(testbed):
             lambda expected=expected: [(testbed.remote / name).read_bytes() for name in ("log", "status")] == expected,
             "the periodic commits",
         )
-    assert len(testbed.cluster.get_log(testbed.remote / "log")) == 2
+    testbed.cluster.kill(testbed.local.name)
+    testbed.assert_history(b"1", b"12", name="log")
 
 
 @pytest.mark.parametrize(("commit", "close_error"), [("close", errno.ESTALE), ("fsync", None)])
@@ -308,6 +321,10 @@ def test_write_without_o_append_replaces_with_conflict_append(testbed):
         (testbed.remote / "config").write_bytes(b"remote")
         file.write(b"local")
     assert (testbed.remote / "config").read_bytes() == b"local"
+    job = Job(testbed, "array").run_statements("file = open(path, 'w+b'); file.truncate(5)")
+    (testbed.remote / "array").write_bytes(b"remote")
+    job.run_statements("mmap.mmap(file.fileno(), 0)[:] = b'local'; file.close()")
+    assert (testbed.remote / "array").read_bytes() == b"local"
 
 
 @pytest.mark.parametrize("change", ["commit", "rename", "unlink"])

@@ -149,6 +149,21 @@ TEST_F(PolicyTest, RefusingCommitNeedsItsBaseToBeTheHead) {
   EXPECT_EQ(unwrap(names->get_inode(file_id, context)).head.sequence, first.sequence);
 }
 
+// A delayed attempt of the waiter would otherwise replace it.
+TEST_F(PolicyTest, RefusingCommitEvictsWaitersAndWritesNone) {
+  const InodeId file_id = create_entry(directory_id, "model", S_IFREG);
+  const auto pin = pin_head(file_id);
+  const std::string prefix = keys::format_prefix(keys::kCommitWaiters, file_id);
+  unwrap(store.execute({{}, {etcd::Put{prefix + "delayed"}}}, context));
+  const auto check_waiter = [&](const etcd::KeyValue& key) {
+    EXPECT_EQ(key.key, prefix + "delayed");
+    return Status();
+  };
+  run_with_hook([&] { unwrap(commit_revision(pin, ConflictPolicy::kRefuse)); },
+                [&] { unwrap(store.scan(prefix, 0, check_waiter, context)); });
+  EXPECT_FALSE(unwrap(store.get(prefix + "delayed", context)));
+}
+
 TEST_F(PolicyTest, TrimKeepsWhatTheCountOrTheAgeSelects) {
   const InodeId file_id = create_entry(directory_id, "model", S_IFREG);
   const auto pin = pin_head(file_id);
