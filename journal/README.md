@@ -8,6 +8,7 @@ the time of its decision; [the manual](../README.md#documentation) describes it 
 - [The mount's logic outside the FUSE handlers](vfs-module.md)
 - [Only a requested flush moves the head](unfinished-saves.md)
 - [Which changes of a killed writer to commit](killed-writers.md)
+- [Directory policies](directory-policies.md)
 - [Resolving every path as it is now](path-resolution.md)
 - [One kernel inode per base revision](kernel-inodes.md)
 - [Locks between hosts](file-locks.md)
