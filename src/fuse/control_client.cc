@@ -9,6 +9,11 @@ namespace sparsefs::fuse {
 
 Result<nlohmann::json> query_mount(const std::filesystem::path& path, const nlohmann::json& request, int access_mode) {
   const File file = TRY(File::open(path, access_mode | O_NONBLOCK));
+  return query_open_file(file, path, request);
+}
+
+Result<nlohmann::json> query_open_file(const File& file, const std::filesystem::path& path,
+                                       const nlohmann::json& request) {
   ControlMessage message{};
   message.length = request.dump().copy(message.text, sizeof message.text);
   if (ioctl(file.descriptor(), kQueryIoctl, &message) != 0) {

@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
-#include "base/result.h"
+#include "base/file.h"
 
 namespace sparsefs::fuse {
 
@@ -21,7 +21,12 @@ namespace sparsefs::fuse {
 //   {"command": "policy"} the policy in effect, as `sparsefs policy show --json` prints it
 //   {"command": "set_policy", "values": {KEY: VALUE, ...}}
 //                         changes the policy of a directory, and returns the same
+//   {"command": "snapshot", ...}
+//                         see vfs/snapshot_queries.h
 Result<nlohmann::json> query_mount(const std::filesystem::path& path, const nlohmann::json& request,
                                    int access_mode = O_RDONLY);
+// The same for the open file `path`.
+Result<nlohmann::json> query_open_file(const File& file, const std::filesystem::path& path,
+                                       const nlohmann::json& request);
 
 }  // namespace sparsefs::fuse

@@ -60,7 +60,7 @@ void retain_preserved_backups_without_mark(metadata::RootSnapshot& snapshot) {
 std::string_view describe_sweep_limit(const metadata::RootSnapshot& snapshot, bool skips_preserved_backups) {
   if (skips_preserved_backups) return "an unreadable preserved backup is deleted; see `sparsefs metadata backups`";
   if (snapshot.has_pending_import) return "the chunk store has reported its backups after a metadata restore";
-  if (snapshot.has_pending_image_root) return "a backup is finished, or maintenance has cancelled it";
+  if (snapshot.has_pending_image_root) return "a backup or snapshot is finished, or maintenance has cancelled it";
   return "a host that stopped just after an open is fenced";
 }
 
@@ -139,7 +139,8 @@ class Collection {
     for (const metadata::ImageRoot& image : snapshot.image_roots) {
       const Status status = append_image_revisions(store_, image, root_nodes, snapshot.roots, contexts_);
       if (status) continue;
-      const Error error{status.error().code, std::format("backup {}: {}", image.sequence, status.error().message)};
+      const Error error{status.error().code, std::format("{} {}: {}", image.origin ? "snapshot" : "backup",
+                                                         image.sequence, status.error().message)};
       return std::unexpected(MarkFailure{0, error, image.is_automatic ? Retainer::kAutomaticImage : Retainer::kImage});
     }
     return Marker(make_store_loader(store_, contexts_.io_timeout), contexts_.make_pass_context())
@@ -157,11 +158,13 @@ class Collection {
 
   std::unexpected<Error> describe_mark_failure(const MarkFailure& failure) {
     if (failure.retainer != Retainer::kFilesystem) {
-      return make_error(failure.error.code,
-                        "nothing was deleted, because a backup is unreadable: {}. If the store is down in part, bring "
-                        "it back. If the data is lost, delete the backups that reference it with `sparsefs metadata "
-                        "delete-backup`, oldest first",
-                        failure.error.message);
+      return make_error(
+          failure.error.code,
+          "nothing was deleted, because a snapshot or a backup is unreadable: {}. If the store is down in part, bring "
+          "it back. If the data is lost, delete the snapshots that `sparsefs fsck` lists, and the backups that "
+          "reference it with `sparsefs metadata "
+          "delete-backup`, oldest first",
+          failure.error.message);
     }
     const metadata::InodeId id = failure.inode_id;
     std::string file = std::format("inode {}", id);

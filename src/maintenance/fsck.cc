@@ -225,14 +225,4 @@ Result<Roots> list_retained_roots(etcd::KeyValueStore& etcd, const MaintenanceCo
   return roots;
 }
 
-Result<FsckReport> check_filesystem(etcd::KeyValueStore& etcd, store::StoreBackend& store,
-                                    const MaintenanceContexts& contexts, const FsckProgress& progress) {
-  FsckReport report = TRY(check_roots([&] { return list_retained_roots(etcd, contexts); }, store, contexts, progress));
-  std::set<metadata::InodeId> damaged_files;
-  for (const DamagedRevision& damage : report.damaged_revisions) damaged_files.insert(damage.root.inode_id);
-  if (!damaged_files.empty())
-    report.paths = TRY(metadata::find_inode_paths(etcd, damaged_files, contexts.make_request_context()));
-  return report;
-}
-
 }  // namespace sparsefs::maintenance

@@ -6,8 +6,9 @@ namespace sparsefs::maintenance {
 
 struct DamagedRevision {
   metadata::CollectionRoot root;
-  bool is_readable = false;  // If so, it only lacks redundancy.
-  std::string problem;       // The worst one.
+  bool is_readable = false;   // If so, it only lacks redundancy.
+  std::string problem;        // The worst one.
+  std::string snapshot_path;  // Set if the revision is that of a file in a snapshot, or the snapshot's image.
 };
 
 struct FsckReport {
@@ -33,9 +34,5 @@ Result<std::vector<metadata::CollectionRoot>> list_retained_roots(etcd::KeyValue
 Result<FsckReport> check_roots(const RootLister& list_roots, store::StoreBackend& store,
                                const MaintenanceContexts& contexts, const FsckProgress& progress,
                                size_t segment_size = 100'000);
-
-// Runs check_roots() on list_retained_roots(), and fills `paths`.
-Result<FsckReport> check_filesystem(etcd::KeyValueStore& etcd, store::StoreBackend& store,
-                                    const MaintenanceContexts& contexts, const FsckProgress& progress);
 
 }  // namespace sparsefs::maintenance

@@ -27,12 +27,11 @@ struct MaintenanceOptions {
 struct MaintenanceContexts {
   Duration io_timeout;
   std::stop_token stop_token;
+  Priority priority = Priority::kMaintenance;  // Higher in a mount, where a user waits for a snapshot.
 
-  CallContext make_request_context() const { return {make_deadline(io_timeout), Priority::kMaintenance, stop_token}; }
+  CallContext make_request_context() const { return {make_deadline(io_timeout), priority, stop_token}; }
   // For one call that covers the whole store or a whole tree, and bounds its own requests.
-  CallContext make_pass_context() const {
-    return {make_deadline(std::chrono::hours(6)), Priority::kMaintenance, stop_token};
-  }
+  CallContext make_pass_context() const { return {make_deadline(std::chrono::hours(6)), priority, stop_token}; }
 };
 
 }  // namespace sparsefs::maintenance

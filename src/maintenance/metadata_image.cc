@@ -95,9 +95,15 @@ Status append_image_revisions(store::ChunkStore& store, const metadata::ImageRoo
                               const MaintenanceContexts& contexts) {
   using Kind = metadata::CollectionRoot::Kind;
   const Kind kind = root.is_automatic ? Kind::kAutomaticImage : Kind::kImage;
+  if (const auto& node = root.image.value().root; node && !known_root_nodes.insert(*node).second) return {};
   // Never kAutomaticImage, which counts the space that a replacement of the image would free.
   roots.push_back({Kind::kImage, 0, {root.image.value()}});
   const auto add_revision = [&](const etcd::Put& key) -> Status {
+    if (key.key.starts_with(metadata::keys::kImageRoots)) {
+      metadata::ImageRoot snapshot = TRY(metadata::decode_image_root({key.key, key.value}));
+      snapshot.is_automatic = root.is_automatic;
+      return snapshot.image ? append_image_revisions(store, snapshot, known_root_nodes, roots, contexts) : Status();
+    }
     if (!metadata::keys::is_head_or_history_entry(key.key)) return {};
     const metadata::CommitRecord commit = TRY(metadata::decode_commit({key.key, key.value}));
     const std::optional<format::ChunkRef>& node = commit.entry.head.revision.root;

@@ -46,7 +46,7 @@ Status read_image(store::ChunkStore& store, const format::Revision& image, const
                   const MaintenanceContexts& contexts);
 
 // Appends to `roots` the image of `root`, and each revision that its keys reference, unless its root node is among
-// `known_root_nodes`. Adds those nodes to the set.
+// `known_root_nodes`. Adds those nodes to the set. Does the same for each snapshot that a backup contains.
 Status append_image_revisions(store::ChunkStore& store, const metadata::ImageRoot& root,
                               format::ChunkSet& known_root_nodes, std::vector<metadata::CollectionRoot>& roots,
                               const MaintenanceContexts& contexts);

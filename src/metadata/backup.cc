@@ -36,11 +36,6 @@ bool is_excluded_key(std::string_view key) {
   return std::ranges::any_of(kPrefixes, [&](std::string_view prefix) { return key.starts_with(prefix); });
 }
 
-// A restored key has a new revision, so a sequence that is implied by the old one has to be written out.
-Result<std::string> get_portable_value(const etcd::KeyValue& key) {
-  return keys::is_head_or_history_entry(key.key) ? encode_commit(TRY(decode_commit(key))) : key.value;
-}
-
 // Returns an offset above every sequence issued so far, by a lost cluster too. No cluster makes an update per
 // microsecond, so the time in microseconds exceeds the sequences of any generation that began earlier, such as that of
 // an earlier restore of the same backup. The margin covers the generation of the backup whatever the clock says.
@@ -159,6 +154,10 @@ Status finish_restore(etcd::KeyValueStore& etcd, etcd::RestoreGeneration generat
 }
 
 }  // namespace
+
+Result<std::string> get_portable_value(const etcd::KeyValue& key) {
+  return keys::is_head_or_history_entry(key.key) ? encode_commit(TRY(decode_commit(key))) : key.value;
+}
 
 Status scan_backup_keys(etcd::KeyValueStore& etcd, etcd::Sequence sequence, const BackupKeyVisitor& visitor,
                         const CallContext& context) {

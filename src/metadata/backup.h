@@ -23,6 +23,9 @@ struct BackupContents {
 
 using BackupKeyVisitor = std::function<Status(const etcd::Put&)>;
 
+// Returns the value for a copy of `key`, in which a sequence that its mod_revision implies is written out.
+Result<std::string> get_portable_value(const etcd::KeyValue& key);
+
 // Visits, in key order, the names, attributes, heads, histories and store membership as of `sequence`. It leaves out
 // the keys of running processes and the list of backups.
 Status scan_backup_keys(etcd::KeyValueStore& etcd, etcd::Sequence sequence, const BackupKeyVisitor& visitor,

@@ -10,6 +10,7 @@
 #include "etcd/compaction_retry.h"
 #include "metadata/commit.h"
 #include "metadata/history.h"
+#include "metadata/image_roots.h"
 #include "metadata/keys.h"
 #include "metadata/pin_registry.h"
 #include "metadata/synced_mark.h"
@@ -151,6 +152,11 @@ class EtcdSession final : public TransferableSession {
     Inode inode = TRY(read_inode(etcd_, id, state.create_revision, context)).inode;
     inode.head = state.head;
     return PinnedInode{track_pin(std::move(state)), std::move(inode)};
+  }
+
+  Result<std::shared_ptr<BasePin>> pin_image_revision(const std::string& root_key, InodeId id, const Head& head,
+                                                      const CallContext& context) override {
+    return track_pin(TRY(pin_image_entry(root_key, id, head, context)));
   }
 
   Result<std::shared_ptr<BasePin>> copy_pin(BasePin& source, const format::Revision& revision,
@@ -373,6 +379,17 @@ class EtcdSession final : public TransferableSession {
     return make_error(ErrorCode::kNotFound, "the commit is not in the history of inode {}", id);
   }
 
+  Result<BasePinState> pin_image_entry(const std::string& root_key, InodeId id, const Head& head,
+                                       const CallContext& context) {
+    const auto stored = TRY(etcd_.get(root_key, context));
+    if (stored && TRY(decode_image_root(*stored)).sequence == head.sequence) {
+      const auto pin = TRY(
+          create_pin({BasePinRecord{id, head}, {etcd::require_mod_revision(root_key, stored->mod_revision)}}, context));
+      if (pin) return make_base_state(*pin, id, head, root_key);
+    }
+    return make_error(ErrorCode::kNotFound, "snapshot {} has been deleted", head.sequence);
+  }
+
   Status renew_locked_pin(BasePin& pin, const CallContext& context) {
     BasePinState state = pin.get_state();
     if (state.create_revision != 0 &&
@@ -380,7 +397,9 @@ class EtcdSession final : public TransferableSession {
       return {};
     }
     Result<BasePinState> renewed = make_error(ErrorCode::kNotFound, "the history was trimmed");
-    if (state.head.revision.root) {
+    if (state.history_key.starts_with(keys::kImageRoots)) {
+      renewed = pin_image_entry(state.history_key, state.inode_id, state.head, context);
+    } else if (state.head.revision.root) {
       renewed = pin_history_entry(state.inode_id, state.history_key, context);
     } else {  // Such as the head of a new file, which is not in the history. It has no chunk to lose.
       PinRequest request{BasePinRecord{state.inode_id, state.head}};

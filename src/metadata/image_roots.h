@@ -12,6 +12,24 @@ namespace sparsefs::metadata {
 
 inline constexpr std::string_view kBackupRootPrefix = "backup/";
 
+struct PathComponent {
+  InodeId id = 0;
+  std::string name;
+
+  bool operator==(const PathComponent&) const = default;
+};
+
+// What a directory snapshot was taken of; see metadata/snapshots.h.
+struct SnapshotOrigin {
+  uint32_t owner_uid = 0;  // Of the user who took it.
+  uint32_t directory_uid = 0;
+  std::vector<PathComponent> path;  // From below the filesystem's root down to the directory.
+  uint64_t entry_count = 0;
+  uint64_t byte_count = 0;  // The sum of the files' sizes.
+
+  bool operator==(const SnapshotOrigin&) const = default;
+};
+
 struct ImageRoot {
   std::string name;                // The key is keys::kImageRoots + name.
   format::UploadId upload_id = 0;  // Of the image's chunks.
@@ -22,10 +40,12 @@ struct ImageRoot {
   bool was_automatic = false;  // A restore of an older state has made it manual.
   uint64_t key_count = 0;
   std::optional<format::Revision> image;  // Absent while the root is pending.
+  std::optional<SnapshotOrigin> origin;   // Absent in a backup.
 
   bool operator==(const ImageRoot&) const = default;
 };
 
+std::string format_image_root_key(std::string_view name);
 etcd::Put make_image_root_put(const ImageRoot& root);
 Result<ImageRoot> decode_image_root(const etcd::KeyValue& key);
 

@@ -3,13 +3,14 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "vfs/file_committer.h"
+#include "vfs/snapshot_queries.h"
 
 namespace sparsefs::vfs {
 
 // Answers the queries of the command-line tools, which fuse/control_client.h lists. Thread-safe.
 class ControlQueries {
  public:
-  ControlQueries(const Environment& environment, InodeTable& inodes, FileCommitter& committer);
+  ControlQueries(const Environment& environment, InodeTable& inodes, FileCommitter& committer, SnapshotView& snapshots);
 
   // Runs the JSON query `text` on the file or directory of `handle`. Returns {"result": ...} or {"error": "..."}.
   std::string answer_query(Handle& handle, std::string_view text, const Caller& caller);
@@ -31,6 +32,7 @@ class ControlQueries {
   format::ExtentTrees& trees_;
   InodeTable& inodes_;
   FileCommitter& committer_;
+  SnapshotQueries snapshot_queries_;
 };
 
 }  // namespace sparsefs::vfs

@@ -55,8 +55,14 @@ Status DirectoryHandle::fetch_next_page(const Caller& caller) {
     const Inode parent{.id = std::max(inodes_.get_inode(*get_node()).parent, metadata::kRootInodeId), .mode = S_IFDIR};
     page_ = {{".", {.id = inode_.id, .mode = S_IFDIR}}, {"..", parent}};
   } else if (kind == KernelInodeKind::kControlDirectory) {
-    page_ = {{std::string(kRevisionsDirectoryName), inode_}};
+    page_ = {{std::string(kRevisionsDirectoryName), inode_},
+             {std::string(kSnapshotsDirectoryName), inode_},
+             {std::string(kDetachedSnapshotsDirectoryName), inode_}};
     is_at_end_ = true;
+  } else if (is_snapshot_kind(kind)) {
+    page_ = TRY(history_.get_snapshots().list_directory(kind, inode_, last_name_, caller));
+    is_at_end_ = page_.size() < metadata::kDirectoryPageSize;
+    if (!is_at_end_) last_name_ = page_.back().name;
   } else if (kind == KernelInodeKind::kHistoryDirectory) {
     page_ = TRY(history_.list_revisions(inode_, caller));
     is_at_end_ = true;

@@ -17,7 +17,7 @@ NameUse get_name_use(int open_flags) { return is_open_for_writing(open_flags) ? 
 }  // namespace
 
 FileOpener::FileOpener(const Environment& environment, InodeTable& inodes, LookupHistory& lookups,
-                       CommitRouter& commits)
+                       CommitRouter& commits, SnapshotView& snapshots)
     : options_(environment.options),
       contexts_(environment.contexts),
       clock_(environment.services.clock),
@@ -28,6 +28,7 @@ FileOpener::FileOpener(const Environment& environment, InodeTable& inodes, Looku
       processes_(environment.services.processes),
       inodes_(inodes),
       lookups_(lookups),
+      snapshots_(snapshots),
       create_file_([&overlay = environment.services.overlay, &commits](const KernelInodePointer& node,
                                                                        metadata::PinnedInode base) {
         return overlay.open_file(std::move(base), commits.make_commit_function(node));
@@ -36,7 +37,7 @@ FileOpener::FileOpener(const Environment& environment, InodeTable& inodes, Looku
 Result<OpenedNode> FileOpener::open_node(const KernelInodePointer& node, CacheGeneration generation, int open_flags,
                                          const Caller& caller) {
   const ScopedTimer timer(get_open_histogram());
-  if (node->get_kind() == KernelInodeKind::kRevisionFile) {
+  if (has_fixed_sequence(node->get_kind())) {
     OpenedNode opened{node};
     TRY(open_revision(node, make_context(caller)));
     return opened;
@@ -149,7 +150,9 @@ Status FileOpener::open_head(const KernelInodePointer& node, const CallContext& 
 Status FileOpener::open_revision(const KernelInodePointer& node, const CallContext& context) {
   if (inodes_.try_add_reference(*node)) return {};
   const Inode inode = inodes_.get_inode(*node);
-  metadata::PinnedInode base = TRY(session_.pin_history(inode.id, inode.head.sequence, context));
+  metadata::PinnedInode base =
+      TRY(is_snapshot_kind(node->get_kind()) ? snapshots_.pin_file(inode, context)
+                                             : session_.pin_history(inode.id, inode.head.sequence, context));
   base.inode = inode;
   inodes_.open_node(node, std::move(base), {}, create_file_);
   return {};

@@ -2,8 +2,11 @@
 
 namespace sparsefs::vfs {
 
-HistoryView::HistoryView(const Environment& environment, InodeTable& inodes)
-    : contexts_(environment.contexts), directory_tree_(environment.services.directory_tree), inodes_(inodes) {}
+HistoryView::HistoryView(const Environment& environment, InodeTable& inodes, SnapshotView& snapshots)
+    : contexts_(environment.contexts),
+      directory_tree_(environment.services.directory_tree),
+      inodes_(inodes),
+      snapshots_(snapshots) {}
 
 Result<InodeDescription> HistoryView::lookup_entry(KernelInode& parent, std::string_view name, const Caller& caller) {
   const KernelInodeKind kind = parent.get_kind();
@@ -11,6 +14,16 @@ Result<InodeDescription> HistoryView::lookup_entry(KernelInode& parent, std::str
   if (kind == KernelInodeKind::kInode) return inodes_.lookup_virtual_node(KernelInodeKind::kControlDirectory, inode);
   if (kind == KernelInodeKind::kControlDirectory && name == kRevisionsDirectoryName) {
     return inodes_.lookup_virtual_node(KernelInodeKind::kRevisionsDirectory, inode);
+  }
+  if (kind == KernelInodeKind::kControlDirectory && name == kSnapshotsDirectoryName) {
+    return inodes_.lookup_virtual_node(KernelInodeKind::kSnapshotsDirectory, inode);
+  }
+  if (kind == KernelInodeKind::kControlDirectory && name == kDetachedSnapshotsDirectoryName) {
+    return inodes_.lookup_virtual_node(KernelInodeKind::kDetachedSnapshotsDirectory, inode);
+  }
+  if (is_snapshot_kind(kind)) {
+    return inodes_.lookup_virtual_node(KernelInodeKind::kSnapshotEntry,
+                                       TRY(snapshots_.lookup_entry(kind, inode, std::string(name), caller)));
   }
   if (kind == KernelInodeKind::kRevisionsDirectory) {
     const Inode file =

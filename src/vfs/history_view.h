@@ -3,13 +3,16 @@
 #include "vfs/control_names.h"
 #include "vfs/environment.h"
 #include "vfs/inode_table.h"
+#include "vfs/snapshot_view.h"
 
 namespace sparsefs::vfs {
 
 // The read-only tree under each directory's kControlDirectoryName. Thread-safe.
 class HistoryView {
  public:
-  HistoryView(const Environment& environment, InodeTable& inodes);
+  HistoryView(const Environment& environment, InodeTable& inodes, SnapshotView& snapshots);
+
+  SnapshotView& get_snapshots() { return snapshots_; }
 
   // `parent` is virtual, or `name` is kControlDirectoryName.
   Result<InodeDescription> lookup_entry(KernelInode& parent, std::string_view name, const Caller& caller);
@@ -20,6 +23,7 @@ class HistoryView {
   const ContextFactory& contexts_;
   metadata::Namespace& directory_tree_;
   InodeTable& inodes_;
+  SnapshotView& snapshots_;
 };
 
 }  // namespace sparsefs::vfs

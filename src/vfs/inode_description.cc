@@ -17,6 +17,7 @@ uint32_t get_visible_mode(KernelInodeKind kind, uint32_t mode) {
   const uint32_t read_bits = mode & 0444;
   switch (kind) {
     case KernelInodeKind::kInode:
+    case KernelInodeKind::kSnapshotEntry:
       return mode;
     case KernelInodeKind::kRevisionFile:
       return S_IFREG | read_bits;
@@ -29,6 +30,12 @@ uint32_t get_visible_mode(KernelInodeKind kind, uint32_t mode) {
 
 }  // namespace
 
+uint64_t make_snapshot_inode_number(InodeId id, etcd::Sequence snapshot_id) {
+  constexpr uint64_t kSnapshotInodeBit = kVirtualInodeBit >> 1;
+  constexpr uint64_t kOddMultiplier = 0x9e3779b97f4a7c15;
+  return kVirtualInodeBit | kSnapshotInodeBit | ((id ^ snapshot_id * kOddMultiplier) & (kSnapshotInodeBit - 1));
+}
+
 struct stat make_attributes(const KernelInode& node, const InodeState& state, bool has_open_name) {
   const Inode& inode = state.inode;
   overlay::FileState file{.size = inode.head.revision.size, .data_bytes = inode.head.revision.data_bytes};
@@ -38,6 +45,10 @@ struct stat make_attributes(const KernelInode& node, const InodeState& state, bo
   attributes.st_ino = node.is_virtual() ? kVirtualInodeBit | node.get_id() : inode.id;
   attributes.st_mode = get_visible_mode(node.get_kind(), inode.mode);
   attributes.st_nlink = node.is_virtual() ? 1 : inode.link_count;
+  if (node.get_kind() == KernelInodeKind::kSnapshotEntry) {
+    attributes.st_ino = make_snapshot_inode_number(inode.id, inode.head.sequence);
+    attributes.st_nlink = inode.link_count;
+  }
   // A file that another host removed keeps its name here; the kernel would refuse to link or rename it otherwise.
   if (has_open_name) attributes.st_nlink = std::max<nlink_t>(attributes.st_nlink, 1);
   if (state.open.is_locked_after_removal) attributes.st_nlink = 0;

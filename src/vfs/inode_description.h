@@ -13,6 +13,9 @@ struct InodeDescription {
   SteadyClock::duration cache_timeout{};  // How long the kernel may keep the attributes. It keeps no name.
 };
 
+// The st_ino of an inode in a snapshot, which is the same on every host.
+uint64_t make_snapshot_inode_number(InodeId id, etcd::Sequence snapshot_id);
+
 struct stat make_attributes(const KernelInode& node, const InodeState& state, bool has_open_name);
 
 }  // namespace sparsefs::vfs

@@ -18,7 +18,7 @@ KernelInodePointer NodeIndex::get_or_create_node(KernelInodeKind kind, const Ino
 }
 
 NodeIndex::NodeKey NodeIndex::make_key(KernelInodeKind kind, const Inode& inode) {
-  return {kind, inode.id, kind == KernelInodeKind::kRevisionFile ? inode.head.sequence : 0};
+  return {kind, inode.id, has_fixed_sequence(kind) ? inode.head.sequence : 0};
 }
 
 // An empty file that is being locked has no bytes to keep, and its users must all agree on which file has the name.

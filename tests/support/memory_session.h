@@ -36,6 +36,10 @@ class MemorySession : public metadata::Session {
   Result<std::optional<metadata::CommitResult>> cancel_commit(const metadata::CommitRequest& request,
                                                               const CallContext& context) override;
   std::optional<metadata::PreparedPin> prepare_pin(metadata::InodeId) override { return std::nullopt; }
+  Result<std::shared_ptr<metadata::BasePin>> pin_image_revision(const std::string&, metadata::InodeId,
+                                                                const metadata::Head&, const CallContext&) override {
+    return make_error(ErrorCode::kNotFound, "there are no image roots");
+  }
   Status mark_synced(metadata::BasePin&, etcd::Sequence, const CallContext&) override { return {}; }
   bool is_compaction_pending(metadata::InodeId) override { return false; }
   uint64_t get_format_version() override { return format_version; }

@@ -5,24 +5,11 @@
 #include "base/file.h"
 #include "base/hash.h"
 #include "cli/command.h"
+#include "cli/tree_copy.h"
 #include "fuse/control_client.h"
 
 namespace sparsefs::cli {
 namespace {
-
-// Skips holes, so the time follows the data and not the size.
-Status copy_contents(const File& source, const File& target, off_t size, const std::stop_token& stop_token) {
-  for (off_t offset = 0; (offset = lseek(source.descriptor(), offset, SEEK_DATA)) >= 0;) {
-    if (stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "interrupted");
-    off_t target_offset = offset;
-    if (copy_file_range(source.descriptor(), &offset, target.descriptor(), &target_offset, kGiB, 0) < 0) {
-      return make_system_error("copy_file_range");
-    }
-  }
-  if (errno != ENXIO) return make_system_error("lseek");
-  if (ftruncate(target.descriptor(), size) != 0) return make_system_error("ftruncate");
-  return target.sync();  // Unlike a close, it makes the revision a synced one.
-}
 
 // Between two mounts, copy_file_range would succeed by moving all the data.
 Status check_target(const std::filesystem::path& path, dev_t source_device) {
@@ -37,20 +24,22 @@ Status check_target(const std::filesystem::path& path, dev_t source_device) {
 class CloneCommand : public Command {
  public:
   void define_arguments(Arguments& arguments) override {
-    arguments.add_required("SOURCE", &source_path_, "A file on a mount");
+    arguments.add_required("SOURCE", &source_path_, "A file, directory or snapshot on a mount");
     arguments.add_required("TARGET", &target_path_, "A new name on the same mount");
   }
 
   Status run(const std::stop_token& stop_token) override {
-    TRY(fuse::query_mount(source_path_, {{"command", "log"}}));
+    TRY(fuse::query_mount(source_path_, {{"command", "stats"}}));
     const File source = TRY(File::open(source_path_, O_RDONLY));
     struct stat attributes{};
     if (fstat(source.descriptor(), &attributes) != 0) return make_system_error("fstat");
+    if (S_ISDIR(attributes.st_mode) && !target_path_.has_filename()) target_path_ = target_path_.parent_path();
     TRY(check_target(target_path_, attributes.st_dev));
+    if (S_ISDIR(attributes.st_mode)) return clone_tree(source_path_, target_path_, stop_token);
     // TARGET appears whole or not at all.
     const std::filesystem::path temporary_path = target_path_.parent_path() / (".clone-" + generate_random_id());
     const File target = TRY(File::open(temporary_path, O_WRONLY | O_CREAT | O_EXCL, attributes.st_mode & 0777));
-    Status status = copy_contents(source, target, attributes.st_size, stop_token);
+    Status status = clone_contents(source, target, stop_token);
     if (status && renameat2(AT_FDCWD, temporary_path.c_str(), AT_FDCWD, target_path_.c_str(), RENAME_NOREPLACE) != 0) {
       status = make_system_error("cannot create " + target_path_.string());
     }
@@ -63,7 +52,8 @@ class CloneCommand : public Command {
   std::filesystem::path target_path_;
 };
 
-const CommandRegistration<CloneCommand> registration("clone", "Copy a file within a mount without moving its data");
+const CommandRegistration<CloneCommand> registration("clone",
+                                                     "Copy a file or tree within a mount without moving its data");
 
 }  // namespace
 }  // namespace sparsefs::cli

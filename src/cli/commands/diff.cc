@@ -1,8 +1,10 @@
 #include <print>
 
 #include "base/config_reader.h"
-#include "cli/command.h"
+#include "cli/output.h"
 #include "cli/revision_argument.h"
+#include "cli/snapshot_argument.h"
+#include "cli/tree_diff.h"
 #include "fuse/control_client.h"
 
 namespace sparsefs::cli {
@@ -11,15 +13,20 @@ namespace {
 class DiffCommand : public Command {
  public:
   void define_arguments(Arguments& arguments) override {
-    arguments.add_required("PATH", &path_, "A file on a mount");
-    arguments.add_optional("FROM", &from_, std::format("The first revision: {}", kRevisionArgumentHelp));
-    arguments.add_optional("TO", &to_, "The second revision");
-    arguments.add_optional("--json", &is_json_, "Print an array of {offset, length}");
+    arguments.add_required("PATH", &path_, "A file or directory on a mount");
+    arguments.add_optional(
+        "FROM", &from_,
+        std::format("Of a file: {} (default: head~1). Of a directory: a snapshot's name, or a path with a slash",
+                    kRevisionArgumentHelp));
+    arguments.add_optional("TO", &to_, "As FROM (default: head, or the directory itself)");
+    arguments.add_optional("--json", &is_json_,
+                           "Print an array of {offset, length}, or for a directory of {path, change}");
   }
 
-  Status run(const std::stop_token&) override {
-    const etcd::Sequence from = TRY(resolve_revision_argument(path_, from_));
-    const etcd::Sequence to = TRY(resolve_revision_argument(path_, to_));
+  Status run(const std::stop_token& stop_token) override {
+    if (is_directory_argument(path_)) return print_tree_changes(stop_token);
+    const etcd::Sequence from = TRY(resolve_revision_argument(path_, from_.empty() ? "head~1" : from_));
+    const etcd::Sequence to = TRY(resolve_revision_argument(path_, to_.empty() ? "head" : to_));
     const nlohmann::json ranges = TRY(fuse::query_mount(path_, {{"command", "diff"}, {"from", from}, {"to", to}}));
     if (is_json_) {
       std::println("{}", ranges.dump());
@@ -37,13 +44,29 @@ class DiffCommand : public Command {
   }
 
  private:
+  Status print_tree_changes(const std::stop_token& stop_token) const {
+    if (from_.empty()) return make_error(ErrorCode::kInvalidArgument, "for a directory, give a snapshot as FROM");
+    const SnapshotDirectory directory(path_);
+    const std::filesystem::path from = TRY(directory.resolve_snapshot_argument(from_));
+    std::filesystem::path to = path_;
+    if (!to_.empty()) to = TRY(directory.resolve_snapshot_argument(to_));
+    nlohmann::json changes = nlohmann::json::array();
+    TableRows rows;
+    for (const TreeChange& change : TRY(compare_trees(from, to, stop_token))) {
+      changes.push_back({{"path", change.path.string()}, {"change", change.kind}});
+      rows.push_back({std::string(change.kind), change.path.string()});
+    }
+    OutputFormat{is_json_}.print(changes, format_table(rows));
+    return {};
+  }
+
   std::filesystem::path path_;
-  std::string from_ = "head~1";
-  std::string to_ = "head";
+  std::string from_;
+  std::string to_;
   bool is_json_ = false;
 };
 
-const CommandRegistration<DiffCommand> registration("diff", "List the ranges that changed between two revisions");
+const CommandRegistration<DiffCommand> registration("diff", "List what changed between two revisions or snapshots");
 
 }  // namespace
 }  // namespace sparsefs::cli

@@ -1,11 +1,11 @@
-#include "maintenance/fsck.h"
-
 #include <iostream>
 #include <nlohmann/json.hpp>
 
 #include "base/progress_line.h"
 #include "cli/connection.h"
 #include "cli/output.h"
+#include "fuse/control_client.h"
+#include "maintenance/fsck_scope.h"
 #include "metadata/filesystem_binding.h"
 
 namespace sparsefs::cli {
@@ -13,7 +13,9 @@ namespace {
 
 constexpr Duration kProgressLogInterval = std::chrono::seconds(10);
 
-std::string get_path(const maintenance::FsckReport& report, metadata::InodeId id) {
+std::string get_path(const maintenance::FsckReport& report, const maintenance::DamagedRevision& damage) {
+  if (!damage.snapshot_path.empty()) return damage.snapshot_path;
+  const metadata::InodeId id = damage.root.inode_id;
   const auto path = report.paths.find(id);
   return path != report.paths.end() ? path->second : std::format("(inode {})", id);
 }
@@ -25,7 +27,7 @@ std::string get_state(const maintenance::DamagedRevision& damage) {
 nlohmann::json encode_report(const maintenance::FsckReport& report) {
   nlohmann::json damaged = nlohmann::json::array();
   for (const maintenance::DamagedRevision& damage : report.damaged_revisions) {
-    damaged.push_back({{"path", get_path(report, damage.root.inode_id)},
+    damaged.push_back({{"path", get_path(report, damage)},
                        {"inode", damage.root.inode_id},
                        {"sequence", damage.root.head.sequence},
                        {"is_head", damage.root.kind == metadata::CollectionRoot::Kind::kHead},
@@ -46,16 +48,15 @@ std::string describe_report(const maintenance::FsckReport& report) {
   TableRows rows{{"PATH", "SEQUENCE", "STATE", "PROBLEM"}};
   for (const maintenance::DamagedRevision& damage : report.damaged_revisions) {
     const bool is_head = damage.root.kind == metadata::CollectionRoot::Kind::kHead;
-    rows.push_back({get_path(report, damage.root.inode_id),
-                    std::format("{}{}", damage.root.head.sequence, is_head ? " (head)" : ""), get_state(damage),
-                    damage.problem});
+    rows.push_back({get_path(report, damage), std::format("{}{}", damage.root.head.sequence, is_head ? " (head)" : ""),
+                    get_state(damage), damage.problem});
   }
   return format_table(rows) + summary;
 }
 
 // Without a terminal, progress is a line every 10 s if `logs_progress`.
-Result<maintenance::FsckReport> run_check(const config::Config& config, bool logs_progress,
-                                          const std::stop_token& stop_token) {
+Result<maintenance::FsckReport> run_check(const config::Config& config, const maintenance::FsckScope& scope,
+                                          bool logs_progress, const std::stop_token& stop_token) {
   const Connection connection = TRY(connect_to_cluster(config, stop_token));
   const maintenance::MaintenanceContexts contexts{config.maintenance.io_timeout, stop_token};
   TRY(metadata::check_filesystem_not_replaced(*connection.etcd, contexts.make_request_context()));
@@ -70,19 +71,25 @@ Result<maintenance::FsckReport> run_check(const config::Config& config, bool log
     next_log_time = make_deadline(kProgressLogInterval);
     std::cerr << text << '\n';
   };
-  return maintenance::check_filesystem(*connection.etcd, *connection.store, contexts, show_progress);
+  return maintenance::check_filesystem(*connection.etcd, *connection.store, scope, contexts, show_progress);
 }
 
 class FsckCommand : public Command {
  public:
   void define_arguments(Arguments& arguments) override {
+    arguments.add_optional("PATH", &path_, "A file, directory or snapshot on a mount (default: everything)");
     config_arguments_.define(arguments);
     output_.define(arguments);
   }
 
   Status run(const std::stop_token& stop_token) override {
+    maintenance::FsckScope scope;
+    if (!path_.empty()) {
+      const nlohmann::json identity = TRY(fuse::query_mount(path_, {{"command", "snapshot"}, {"action", "identify"}}));
+      scope = {identity["inode"], identity["snapshot"]};
+    }
     const maintenance::FsckReport report =
-        TRY(run_check(TRY(load_config(config_arguments_)), !output_.is_json, stop_token));
+        TRY(run_check(TRY(load_config(config_arguments_)), scope, !output_.is_json, stop_token));
     output_.print(encode_report(report), describe_report(report));
     if (report.damaged_revisions.empty()) return {};
     const size_t degraded_count =
@@ -94,6 +101,7 @@ class FsckCommand : public Command {
   }
 
  private:
+  std::filesystem::path path_;
   ConfigArguments config_arguments_;
   OutputFormat output_;
 };

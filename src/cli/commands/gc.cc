@@ -71,8 +71,9 @@ std::string describe_result(const GcResult& result) {
       report.marked_chunk_count, format_byte_size(report.marked_bytes), report.mark_seconds,
       report.sweep.deleted_object_count, format_byte_size(report.sweep.deleted_bytes), report.sweep_seconds);
   if (report.backup_bytes >= kMiB) {
-    text += std::format("Backups alone retain {}; `sparsefs metadata backups` lists them.\n",
-                        format_byte_size(report.backup_bytes));
+    text += std::format(
+        "Backups and snapshots alone retain {}; `sparsefs metadata backups` and `sparsefs snapshot list` list them.\n",
+        format_byte_size(report.backup_bytes));
   }
   for (const std::string& node : report.sweep.skipped_nodes) {
     text += std::format("Store node {} was unreachable or failed; its garbage stays until a later collection.\n", node);

@@ -58,6 +58,21 @@ Result<uint64_t> read_whole_file(const std::filesystem::path& path, const std::s
   return total_bytes;
 }
 
+// Reads a file, or every regular file below a directory. Follows no symlink inside it.
+Result<uint64_t> read_path(const std::filesystem::path& path, const std::stop_token& stop_token) {
+  std::error_code error;
+  if (is_regular_file(path, error)) return read_whole_file(path, stop_token);
+  uint64_t total_bytes = 0;
+  for (std::filesystem::recursive_directory_iterator entry(path, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "interrupted");
+    if (is_regular_file(entry->symlink_status(error))) total_bytes += TRY(read_whole_file(*entry, stop_token));
+    if (error) break;
+  }
+  if (error) return make_error(ErrorCode::kIo, "cannot list {}: {}", path.string(), error.message());
+  return total_bytes;
+}
+
 Result<uint64_t> get_received_bytes(const std::filesystem::path& path) {
   const nlohmann::json stats = TRY(fuse::query_mount(path, {{"command", "stats"}}));
   return static_cast<uint64_t>(stats.value("store_received_bytes", 0.0) + stats.value("peer_received_bytes", 0.0));
@@ -66,7 +81,8 @@ Result<uint64_t> get_received_bytes(const std::filesystem::path& path) {
 class WarmupCommand : public Command {
  public:
   void define_arguments(Arguments& arguments) override {
-    arguments.add_required("PATH", &paths_, "Files in a mount; only cache.size bytes stay cached");
+    arguments.add_required("PATH", &paths_,
+                           "Files, directories or snapshots in a mount; only cache.size bytes stay cached");
     output_.define(arguments);
   }
 
@@ -74,11 +90,8 @@ class WarmupCommand : public Command {
     nlohmann::json results = nlohmann::json::array();
     for (const std::string& path : paths_) {
       const uint64_t received_before = TRY(get_received_bytes(path));
-      if (std::error_code error; !std::filesystem::is_regular_file(path, error)) {
-        return make_error(ErrorCode::kInvalidArgument, "{} is not a regular file", path);
-      }
       const SteadyClock::time_point start_time = SteadyClock::now();
-      const uint64_t read_bytes = TRY(read_whole_file(path, stop_token));
+      const uint64_t read_bytes = TRY(read_path(path, stop_token));
       const double seconds = std::chrono::duration<double>(SteadyClock::now() - start_time).count();
       const uint64_t fetched_bytes = TRY(get_received_bytes(path)) - received_before;
       results.push_back(

@@ -1,0 +1,240 @@
+#include "cli/tree_copy.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <optional>
+
+#include "base/hash.h"
+#include "cli/tree_entry.h"
+
+namespace sparsefs::cli {
+namespace {
+
+// What a restore does with one entry of the source.
+struct PlannedEntry {
+  std::string name;
+  struct stat attributes{};
+  bool removes_old_entry = false;  // One of the two is a directory, and the other is not.
+  std::string staged_name;         // Empty for a directory.
+  // The rest is for a directory.
+  bool is_new = false;
+  std::vector<PlannedEntry> children;
+  std::vector<std::string> extra_names;
+};
+
+// Lets the owner change the entries of a read-only directory. If this fails, so does that change.
+void make_writable(const OpenDirectory& directory) {
+  const auto attributes = directory.read_attributes();
+  if (attributes && (attributes->st_mode & S_IRWXU) != S_IRWXU) {
+    ::fchmod(directory.file.descriptor(), (attributes->st_mode & ALLPERMS) | S_IRWXU);
+  }
+}
+
+Status remove_tree(const OpenDirectory& parent, const std::string& name) {
+  const int return_value = ::unlinkat(parent.file.descriptor(), name.c_str(), 0);
+  if (return_value == 0 || errno != EISDIR) return parent.check_call(return_value, "remove", name);
+  const OpenDirectory directory = TRY(parent.open_subdirectory(name));
+  make_writable(directory);
+  for (const auto& [child_name, attributes] : TRY(directory.list_entries())) TRY(remove_tree(directory, child_name));
+  return parent.check_call(::unlinkat(parent.file.descriptor(), name.c_str(), AT_REMOVEDIR), "remove", name);
+}
+
+// `name` is "." or in a private directory. As with `cp -p`, what the caller may not set is left as it is.
+Status copy_attributes(const OpenDirectory& directory, const std::string& name, const struct stat& attributes) {
+  const int descriptor = directory.file.descriptor();
+  const auto check_unless_denied = [&](int return_value) {
+    return return_value < 0 && errno == EPERM ? Status() : directory.check_call(return_value, "change", name);
+  };
+  mode_t permissions = attributes.st_mode & ALLPERMS;
+  if (::fchownat(descriptor, name.c_str(), attributes.st_uid, attributes.st_gid, AT_SYMLINK_NOFOLLOW) != 0) {
+    if (errno != EINVAL) TRY(check_unless_denied(-1));  // EINVAL: the user namespace has no such ID.
+    std::ignore = ::fchownat(descriptor, name.c_str(), -1, attributes.st_gid, AT_SYMLINK_NOFOLLOW);
+    if (!S_ISDIR(attributes.st_mode)) permissions &= ~(S_ISUID | S_ISGID);
+  }
+  const std::array times{attributes.st_atim, attributes.st_mtim};
+  TRY(check_unless_denied(::utimensat(descriptor, name.c_str(), times.data(), AT_SYMLINK_NOFOLLOW)));
+  if (S_ISLNK(attributes.st_mode)) return {};
+  return check_unless_denied(::fchmodat(descriptor, name.c_str(), permissions, 0));
+}
+
+Result<OpenDirectory> create_private_subdirectory(const OpenDirectory& parent, const std::string& name) {
+  TRY(parent.check_call(::mkdirat(parent.file.descriptor(), name.c_str(), S_IRWXU), "create", name));
+  OpenDirectory directory = TRY(parent.open_subdirectory(name));
+  if (TRY(directory.read_attributes()).st_uid == ::geteuid()) return directory;
+  return make_error(ErrorCode::kConflict, "another user has replaced {}", directory.path.string());
+}
+
+// The first phase of a restore: clones entries into a staging directory, and changes nothing else.
+class RestorePlanner {
+ public:
+  RestorePlanner(const OpenDirectory& staging, const struct stat& target_attributes, bool deletes_extra_entries,
+                 const std::stop_token& stop_token)
+      : staging_(staging),
+        target_attributes_(target_attributes),
+        deletes_extra_entries_(deletes_extra_entries),
+        stop_token_(stop_token) {}
+
+  // Fills the rest of `plan`, which has the attributes of `source`. `target` is null if it does not exist yet.
+  Status plan_directory(const OpenDirectory& source, const OpenDirectory* target, PlannedEntry& plan) {
+    if (plan.attributes.st_dev != target_attributes_.st_dev) {
+      return make_error(ErrorCode::kInvalidArgument, "{} is not on the mount of the target", source.path.string());
+    }
+    if (plan.attributes.st_ino == target_attributes_.st_ino) {
+      return make_error(ErrorCode::kInvalidArgument, "cannot copy a directory into itself");
+    }
+    plan.is_new = target == nullptr;
+    std::map<std::string, struct stat> old_entries;
+    if (target != nullptr) old_entries = TRY(target->list_entries());
+    for (const auto& [name, attributes] : TRY(source.list_entries())) {
+      if (stop_token_.stop_requested()) return make_error(ErrorCode::kCancelled, "interrupted");
+      const auto old_entry = old_entries.extract(name);
+      PlannedEntry entry{name, attributes};
+      entry.removes_old_entry = old_entry && S_ISDIR(old_entry.mapped().st_mode) != S_ISDIR(attributes.st_mode);
+      if (entry.removes_old_entry && !deletes_extra_entries_) {
+        return make_error(ErrorCode::kExists, "{} has another file type in the snapshot; --delete replaces it",
+                          (target->path / name).string());
+      }
+      const bool has_counterpart = old_entry && !entry.removes_old_entry;
+      if (S_ISDIR(attributes.st_mode)) {
+        std::optional<OpenDirectory> subdirectory;
+        if (has_counterpart) subdirectory = TRY(target->open_subdirectory(name));
+        const OpenDirectory source_subdirectory = TRY(source.open_subdirectory(name));
+        TRY(plan_directory(source_subdirectory, subdirectory ? &*subdirectory : nullptr, entry));
+      } else {
+        // An entry that cannot be compared is replaced, and so is each name of a file with hard links.
+        if (has_counterpart && attributes.st_nlink == 1 && old_entry.mapped().st_nlink == 1 &&
+            compare_entries(name, source, attributes, *target, old_entry.mapped()) == EntryDifference::kNone) {
+          continue;
+        }
+        entry.staged_name = std::to_string(staged_count_++);
+        TRY(stage_entry(source, entry));
+      }
+      plan.children.push_back(std::move(entry));
+    }
+    for (const auto& [name, attributes] : old_entries) {
+      if (name != staging_.path.filename()) plan.extra_names.push_back(name);
+    }
+    return {};
+  }
+
+ private:
+  Status stage_entry(const OpenDirectory& source, const PlannedEntry& entry) {
+    const int descriptor = staging_.file.descriptor();
+    const std::string& name = entry.staged_name;
+    const struct stat& attributes = entry.attributes;
+    const auto check_creation = [&](int return_value) { return source.check_call(return_value, "copy", entry.name); };
+    if (attributes.st_nlink > 1) {
+      const auto [link, is_first] = staged_links_.emplace(attributes.st_ino, name);
+      if (!is_first) return check_creation(::linkat(descriptor, link->second.c_str(), descriptor, name.c_str(), 0));
+    }
+    if (S_ISREG(attributes.st_mode)) {
+      const File file = TRY(source.open_file(entry.name, O_RDONLY));
+      const File clone = TRY(staging_.open_file(name, O_WRONLY | O_CREAT | O_EXCL));
+      TRY(clone_contents(file, clone, stop_token_));
+    } else if (S_ISLNK(attributes.st_mode)) {
+      const std::string symlink_target = TRY(source.read_symlink(entry.name));
+      TRY(check_creation(::symlinkat(symlink_target.c_str(), descriptor, name.c_str())));
+    } else {
+      TRY(check_creation(::mknodat(descriptor, name.c_str(), attributes.st_mode, attributes.st_rdev)));
+    }
+    return copy_attributes(staging_, name, attributes);
+  }
+
+  const OpenDirectory& staging_;
+  const struct stat target_attributes_;
+  const bool deletes_extra_entries_;
+  const std::stop_token& stop_token_;
+  uint64_t staged_count_ = 0;
+  std::map<ino_t, std::string> staged_links_;
+};
+
+// The second phase. A stop request does not interrupt it, since that would leave a mixture of two trees.
+Status apply_plan(const PlannedEntry& plan, const OpenDirectory& staging, const OpenDirectory& target,
+                  bool deletes_extra_entries, RestoreReport& report) {
+  make_writable(target);
+  for (const PlannedEntry& entry : plan.children) {
+    if (entry.removes_old_entry) TRY(remove_tree(target, entry.name));
+    if (!entry.staged_name.empty()) {
+      TRY(target.check_call(::renameat(staging.file.descriptor(), entry.staged_name.c_str(), target.file.descriptor(),
+                                       entry.name.c_str()),
+                            "replace", entry.name));
+      ++report.replaced_count;
+      continue;
+    }
+    const OpenDirectory subdirectory =
+        TRY(entry.is_new ? create_private_subdirectory(target, entry.name) : target.open_subdirectory(entry.name));
+    TRY(apply_plan(entry, staging, subdirectory, deletes_extra_entries, report));
+    TRY(copy_attributes(subdirectory, ".", entry.attributes));
+  }
+  for (const std::string& name : plan.extra_names) {
+    if (deletes_extra_entries) TRY(remove_tree(target, name));
+    report.extra_paths.push_back(target.path / name);
+  }
+  return {};
+}
+
+Result<RestoreReport> restore_directory(const OpenDirectory& source, const OpenDirectory& target,
+                                        bool deletes_extra_entries, const std::stop_token& stop_token) {
+  PlannedEntry plan{.attributes = TRY(source.read_attributes())};
+  const struct stat old_attributes = TRY(target.read_attributes());
+  const std::string staging_name = ".restore-" + generate_random_id();
+  make_writable(target);
+  const OpenDirectory staging = TRY(create_private_subdirectory(target, staging_name));
+  RestoreReport report;
+  Status status =
+      RestorePlanner(staging, old_attributes, deletes_extra_entries, stop_token).plan_directory(source, &target, plan);
+  if (status) {
+    status = apply_plan(plan, staging, target, deletes_extra_entries, report);
+    if (!status) status.error().message += "; the copy is incomplete, so run the command again";
+  }
+  const Status removal = remove_tree(target, staging_name);
+  if (!status) ::fchmod(target.file.descriptor(), old_attributes.st_mode & ALLPERMS);
+  TRY(status);
+  TRY(removal);
+  TRY(copy_attributes(target, ".", plan.attributes));
+  return report;
+}
+
+}  // namespace
+
+// Skips holes, so the time follows the data and not the size.
+Status clone_contents(const File& source, const File& target, const std::stop_token& stop_token) {
+  struct stat attributes{};
+  if (fstat(source.descriptor(), &attributes) != 0) return make_system_error("fstat");
+  for (off_t offset = 0; (offset = lseek(source.descriptor(), offset, SEEK_DATA)) >= 0;) {
+    if (stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "interrupted");
+    off_t target_offset = offset;
+    if (copy_file_range(source.descriptor(), &offset, target.descriptor(), &target_offset, kGiB, 0) < 0) {
+      return make_system_error("copy_file_range");
+    }
+  }
+  if (errno != ENXIO) return make_system_error("lseek");
+  if (ftruncate(target.descriptor(), attributes.st_size) != 0) return make_system_error("ftruncate");
+  return target.sync();  // Unlike a close, it makes the revision a synced one.
+}
+
+Status clone_tree(const std::filesystem::path& source, const std::filesystem::path& target,
+                  const std::stop_token& stop_token) {
+  const OpenDirectory source_directory = TRY(OpenDirectory::open(source));
+  const OpenDirectory parent = TRY(OpenDirectory::open(target.has_parent_path() ? target.parent_path() : "."));
+  const std::string temporary_name = ".clone-" + generate_random_id();
+  const OpenDirectory temporary = TRY(create_private_subdirectory(parent, temporary_name));
+  Status status = restore_directory(source_directory, temporary, false, stop_token).and_then([&](const auto&) {
+    const int descriptor = parent.file.descriptor();
+    const std::string name = target.filename();
+    return parent.check_call(
+        ::renameat2(descriptor, temporary_name.c_str(), descriptor, name.c_str(), RENAME_NOREPLACE), "create", name);
+  });
+  if (!status) std::ignore = remove_tree(parent, temporary_name);
+  return status;
+}
+
+Result<RestoreReport> restore_tree(const std::filesystem::path& source, const std::filesystem::path& target,
+                                   bool deletes_extra_entries, const std::stop_token& stop_token) {
+  const OpenDirectory source_directory = TRY(OpenDirectory::open(source));
+  const OpenDirectory target_directory = TRY(OpenDirectory::open(target));
+  return restore_directory(source_directory, target_directory, deletes_extra_entries, stop_token);
+}
+
+}  // namespace sparsefs::cli

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <stop_token>
+#include <vector>
+
+#include "base/file.h"
+
+// Copies files and trees within a mount, without moving their data.
+namespace sparsefs::cli {
+
+// Makes the empty file `target` a synced clone of `source`.
+Status clone_contents(const File& source, const File& target, const std::stop_token& stop_token);
+
+// Copies a tree with its modes, times, hard links and, as far as the caller may, owners. `target` must not exist, and
+// appears whole or not at all.
+Status clone_tree(const std::filesystem::path& source, const std::filesystem::path& target,
+                  const std::stop_token& stop_token);
+
+struct RestoreReport {
+  uint64_t replaced_count = 0;                     // Entries other than directories, new ones included.
+  std::vector<std::filesystem::path> extra_paths;  // In the target and not in the source.
+};
+
+// Makes the existing directory `target` a copy of `source`. It first clones every entry that differs, and only then
+// renames them over the old ones. Without `deletes_extra_entries`, it keeps what only `target` has, and refuses to
+// replace a directory by a file or the reverse.
+Result<RestoreReport> restore_tree(const std::filesystem::path& source, const std::filesystem::path& target,
+                                   bool deletes_extra_entries, const std::stop_token& stop_token);
+
+}  // namespace sparsefs::cli

@@ -1,0 +1,50 @@
+#include "cli/tree_diff.h"
+
+#include <algorithm>
+
+#include "cli/tree_entry.h"
+
+namespace sparsefs::cli {
+namespace {
+
+Status append_changes(const OpenDirectory& from, const OpenDirectory& to, const std::filesystem::path& prefix,
+                      std::vector<TreeChange>& changes, const std::stop_token& stop_token) {
+  auto old_entries = TRY(from.list_entries());
+  for (const auto& [name, attributes] : TRY(to.list_entries())) {
+    if (stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "interrupted");
+    const auto old_entry = old_entries.extract(name);
+    if (!old_entry) {
+      changes.push_back({prefix / name, "added"});
+      continue;
+    }
+    const EntryDifference difference = TRY(compare_entries(name, from, old_entry.mapped(), to, attributes));
+    if (difference == EntryDifference::kAttributes) changes.push_back({prefix / name, "attributes"});
+    if (difference == EntryDifference::kContents) {
+      changes.push_back({prefix / name, "modified"});
+    } else if (S_ISDIR(attributes.st_mode)) {
+      const OpenDirectory old_directory = TRY(from.open_subdirectory(name));
+      const OpenDirectory new_directory = TRY(to.open_subdirectory(name));
+      TRY(append_changes(old_directory, new_directory, prefix / name, changes, stop_token));
+    }
+  }
+  for (const auto& [name, attributes] : old_entries) changes.push_back({prefix / name, "removed"});
+  return {};
+}
+
+}  // namespace
+
+Result<std::vector<TreeChange>> compare_trees(const std::filesystem::path& from, const std::filesystem::path& to,
+                                              const std::stop_token& stop_token) {
+  const OpenDirectory old_directory = TRY(OpenDirectory::open(from));
+  const OpenDirectory new_directory = TRY(OpenDirectory::open(to));
+  const struct stat old_attributes = TRY(old_directory.read_attributes());
+  std::vector<TreeChange> changes;
+  if (compare_attributes(old_attributes, TRY(new_directory.read_attributes())) != EntryDifference::kNone) {
+    changes.push_back({".", "attributes"});
+  }
+  TRY(append_changes(old_directory, new_directory, "", changes, stop_token));
+  std::ranges::sort(changes, {}, &TreeChange::path);
+  return changes;
+}
+
+}  // namespace sparsefs::cli

@@ -1,0 +1,99 @@
+#include "cli/tree_entry.h"
+
+#include <dirent.h>
+#include <unistd.h>
+
+#include "fuse/control_client.h"
+
+namespace sparsefs::cli {
+namespace {
+
+// Compaction changes the extents of a commit, and a clone has the same extents under another sequence.
+Result<bool> have_equal_contents(const std::string& name, const OpenDirectory& left, const OpenDirectory& right) {
+  const File left_file = TRY(left.open_file(name, O_RDONLY));
+  const File right_file = TRY(right.open_file(name, O_RDONLY));
+  for (const std::string_view action : {"identify", "hash_extents"}) {
+    const nlohmann::json query = {{"command", "snapshot"}, {"action", action}};
+    const nlohmann::json left_reply = TRY(fuse::query_open_file(left_file, left.path / name, query));
+    const nlohmann::json right_reply = TRY(fuse::query_open_file(right_file, right.path / name, query));
+    if (action == "identify" ? left_reply["sequence"] == right_reply["sequence"] : left_reply == right_reply) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+Result<OpenDirectory> OpenDirectory::open(const std::filesystem::path& path) {
+  return OpenDirectory{TRY(File::open(path, O_RDONLY | O_DIRECTORY)), path};
+}
+
+Status OpenDirectory::check_call(int64_t return_value, std::string_view verb, const std::string& name) const {
+  if (return_value >= 0) return {};
+  return make_system_error(std::format("cannot {} {}", verb, (path / name).string()));
+}
+
+Result<File> OpenDirectory::open_file(const std::string& name, int flags) const {
+  const int descriptor = ::openat(file.descriptor(), name.c_str(), flags | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, 0600);
+  TRY(check_call(descriptor, "open", name));
+  return File(descriptor);
+}
+
+Result<OpenDirectory> OpenDirectory::open_subdirectory(const std::string& name) const {
+  return OpenDirectory{TRY(open_file(name, O_RDONLY | O_DIRECTORY)), path / name};
+}
+
+Result<struct stat> OpenDirectory::read_attributes() const {
+  struct stat attributes{};
+  TRY(check_call(::fstat(file.descriptor(), &attributes), "stat", ""));
+  return attributes;
+}
+
+Result<std::string> OpenDirectory::read_symlink(const std::string& name) const {
+  std::string target(PATH_MAX, '\0');
+  const ssize_t length = ::readlinkat(file.descriptor(), name.c_str(), target.data(), target.size());
+  TRY(check_call(length, "read", name));
+  target.resize(length);
+  return target;
+}
+
+Result<std::map<std::string, struct stat>> OpenDirectory::list_entries() const {
+  const auto is_listed = [](const dirent* entry) -> int {
+    return std::string_view(entry->d_name) != "." && std::string_view(entry->d_name) != "..";
+  };
+  dirent** names = nullptr;
+  const int name_count = ::scandirat(file.descriptor(), ".", &names, is_listed, nullptr);
+  TRY(check_call(name_count, "list", ""));
+  std::map<std::string, struct stat> entries;
+  for (dirent* entry : std::span(names, name_count)) {
+    entries[entry->d_name] = {};
+    std::free(entry);
+  }
+  std::free(static_cast<void*>(names));
+  for (auto& [name, attributes] : entries) {
+    TRY(check_call(::fstatat(file.descriptor(), name.c_str(), &attributes, AT_SYMLINK_NOFOLLOW), "stat", name));
+  }
+  return entries;
+}
+
+EntryDifference compare_attributes(const struct stat& left, const struct stat& right) {
+  const bool is_equal = left.st_mode == right.st_mode && left.st_uid == right.st_uid && left.st_gid == right.st_gid;
+  return is_equal ? EntryDifference::kNone : EntryDifference::kAttributes;
+}
+
+Result<EntryDifference> compare_entries(const std::string& name, const OpenDirectory& left,
+                                        const struct stat& left_attributes, const OpenDirectory& right,
+                                        const struct stat& right_attributes) {
+  const mode_t type = left_attributes.st_mode & S_IFMT;
+  bool is_equal = type == (right_attributes.st_mode & S_IFMT) && left_attributes.st_rdev == right_attributes.st_rdev &&
+                  left_attributes.st_size == right_attributes.st_size;
+  if (is_equal && type == S_IFREG) is_equal = TRY(have_equal_contents(name, left, right));
+  if (is_equal && type == S_IFLNK) {
+    const std::string left_target = TRY(left.read_symlink(name));
+    is_equal = left_target == TRY(right.read_symlink(name));
+  }
+  return is_equal ? compare_attributes(left_attributes, right_attributes) : EntryDifference::kContents;
+}
+
+}  // namespace sparsefs::cli

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include <map>
+
+#include "base/file.h"
+
+// Access to directory trees through descriptors. No symlink inside a tree is followed, even if another user swaps one
+// in while root works on the tree.
+namespace sparsefs::cli {
+
+struct OpenDirectory {
+  File file;
+  std::filesystem::path path;  // For messages.
+
+  static Result<OpenDirectory> open(const std::filesystem::path& path);
+  Result<OpenDirectory> open_subdirectory(const std::string& name) const;
+  Result<File> open_file(const std::string& name, int flags) const;
+  Result<struct stat> read_attributes() const;
+  Result<std::string> read_symlink(const std::string& name) const;
+  Result<std::map<std::string, struct stat>> list_entries() const;
+  // Returns the error in errno if `return_value`, that of a system call on the entry `name`, is negative.
+  Status check_call(int64_t return_value, std::string_view verb, const std::string& name) const;
+};
+
+enum class EntryDifference { kNone, kAttributes, kContents };
+
+// Compares the mode and the owner.
+EntryDifference compare_attributes(const struct stat& left, const struct stat& right);
+// Compares the entries `name` of two directories on sparsefs, but not what is inside a subdirectory. It reads no file
+// data, so files with equal bytes in different chunks differ.
+Result<EntryDifference> compare_entries(const std::string& name, const OpenDirectory& left,
+                                        const struct stat& left_attributes, const OpenDirectory& right,
+                                        const struct stat& right_attributes);
+
+}  // namespace sparsefs::cli
