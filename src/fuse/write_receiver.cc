@@ -10,6 +10,7 @@
 #include <atomic>
 #include <cerrno>
 
+#include "fuse/write_poller.h"
 #include "overlay/staging_segment.h"
 
 namespace sparsefs::fuse {
@@ -17,6 +18,7 @@ namespace {
 
 constexpr size_t kHeaderSize = sizeof(fuse_in_header) + sizeof(fuse_write_in);
 constexpr size_t kMaxPayloadSize = overlay::StagingSegment::kCapacity;
+constexpr size_t kMinPolledWriteSize = 256 * kKiB;  // After a shorter write, a poll in vain costs more than the write.
 constexpr int kRequestsAfterLargeWrite = 1024;
 
 // Only this many further requests are read with a pooled buffer, so a mount without large writes does not pay for one.
@@ -37,6 +39,7 @@ void release_pages(MutableByteSpan bytes) {
 }
 
 ssize_t read_unpooled_request(int descriptor, void* buffer, size_t capacity) {
+  poll_after_large_write(descriptor);
   const ssize_t length = read(descriptor, buffer, capacity);
   if (!is_large_write(buffer, length)) return length;
   remaining_pooled_reads = kRequestsAfterLargeWrite;
@@ -63,10 +66,12 @@ ssize_t receive_request(int descriptor, void* buffer, size_t capacity) {
   const std::array<iovec, 3> parts{{{buffer, kHeaderSize},
                                     {payload.data(), kMaxPayloadSize},
                                     {body + kMaxPayloadSize, capacity - kHeaderSize - kMaxPayloadSize}}};
+  poll_after_large_write(descriptor);
   const ssize_t length = readv(descriptor, parts.data(), parts.size());
   if (is_large_write(buffer, length)) {
     remaining_pooled_reads = kRequestsAfterLargeWrite;
     payload = payload.slice(0, length - kHeaderSize);
+    if (payload.size() >= kMinPolledWriteSize) begin_large_write();
     return length;
   }
   const int error_number = errno;
