@@ -28,6 +28,10 @@ the time of its decision; [the manual](../README.md#documentation) describes it 
 - [One memory budget for all open files](write-memory.md)
 - [Reusing a chunk that is rewritten unchanged](chunk-reuse.md)
 - [Compressing weights](compression.md)
+- [What limits the parallel cycle](cycle-cpu.md)
+- [Writes that the kernel serializes](serialized-writes.md)
+- [The first cycle of a mount](first-cycle.md)
+- [The memory of blocked writes](blocked-writes.md)
 - [Tiny writes are bound by wakeups](tiny-writes.md)
 - [Tuning the delta cycle](delta-cycle-tuning.md)
 - [Buffers in huge pages](huge-page-buffers.md)
