@@ -77,9 +77,20 @@ std::vector<PutPlanner::Action> PutPlanner::plan_requests() {
   return actions;
 }
 
+// Returns the nodes of all fragments but `index`. A hedged one counts in each rack where an attempt may yet succeed.
+std::vector<NodeIndex> PutPlanner::list_occupied_nodes(size_t index) const {
+  std::vector<NodeIndex> nodes = target_nodes_;
+  nodes[index] = kNoNode;
+  for (const Attempt& attempt : attempts_) {
+    if (attempt.index == index || is_stored(attempt.index) || !attempt.progress.is_pending()) continue;
+    const NodeIndex target = target_nodes_[attempt.index];
+    if (map_->get_failure_domain(attempt.node) != map_->get_failure_domain(target)) nodes.push_back(attempt.node);
+  }
+  return nodes;
+}
+
 NodeIndex PutPlanner::select_node(size_t index, const std::function<bool(NodeIndex)>& is_eligible) const {
-  std::vector<NodeIndex> occupied = target_nodes_;
-  occupied[index] = kNoNode;
+  const std::vector<NodeIndex> occupied = list_occupied_nodes(index);
   const auto is_available = [&](NodeIndex node) {
     // A node whose fragment a hedge has stored elsewhere is free for another.
     const auto excludes_node = [&](const Attempt& attempt) {

@@ -56,6 +56,7 @@ class PutPlanner {
 
   size_t count_code_nodes(size_t max_count) const;
   ErasureScheme select_scheme() const;
+  std::vector<NodeIndex> list_occupied_nodes(size_t index) const;
   NodeIndex select_node(size_t index, const std::function<bool(NodeIndex)>& is_eligible) const;
   bool is_stored(size_t index) const { return fragments_[index].stored_node != kNoNode; }
   bool has_stored_on(NodeIndex node) const { return std::ranges::contains(fragments_, node, &Fragment::stored_node); }
