@@ -99,6 +99,7 @@ the time of its decision; [the manual](../README.md#documentation) describes it 
 
 - [The history checker](history-checker.md)
 - [A model test of the mount's logic](model-test.md)
+- [A fleet simulator that runs the product's policies](fleet-simulator.md)
 - [Testing the semantics on live mounts](live-mount-tests.md)
 - [How the benchmark knows every byte](benchmark-oracle.md)
 - [The baseline](baseline.md)
