@@ -262,11 +262,13 @@ def test_open_log_and_mapping_are_committed_with_commit_always(testbed):
 
 
 @pytest.mark.parametrize(("commit", "close_error"), [("close", errno.ESTALE), ("fsync", None)])
-def test_stale_flush_is_a_draft_with_conflict_refuse(testbed, commit, close_error):
+@pytest.mark.parametrize("successor_name", ["model", "temporary"])
+def test_stale_flush_is_a_draft_with_conflict_refuse(testbed, commit, close_error, successor_name):
     base = testbed.publish_file()
     set_policy(testbed, "conflict=refuse", f"commit={commit}")
     job = Job(testbed).run_statements(WRITE_DELTA)
-    write_synced_file(testbed.remote / "model", b"successor")
+    write_synced_file(testbed.remote / successor_name, b"successor")
+    (testbed.remote / successor_name).replace(testbed.remote / "model")
     job.run_statements("os.fsync(fd)", errno.ESTALE).run_statements("os.close(fd)", close_error)
     assert_unpublished(testbed, b"successor", apply_delta(base))
     job.run_statements(f"{WRITE_DELTA}; os.fsync(fd); os.pwrite(fd, b'y', 0); os.fsync(fd)")
