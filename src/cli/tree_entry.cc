@@ -41,6 +41,11 @@ Result<File> OpenDirectory::open_file(const std::string& name, int flags) const 
 }
 
 Result<OpenDirectory> OpenDirectory::open_subdirectory(const std::string& name) const {
+  // This also bounds the depth of each recursion.
+  if (path.native().size() + name.size() >= PATH_MAX) {
+    return make_error(ErrorCode::kNameTooLong, "a path below {} exceeds the limit of {} bytes", path.string(),
+                      PATH_MAX);
+  }
   return OpenDirectory{TRY(open_file(name, O_RDONLY | O_DIRECTORY)), path / name};
 }
 

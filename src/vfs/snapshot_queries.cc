@@ -45,9 +45,12 @@ Result<Hash> hash_extents(format::ExtentTrees& trees, const format::Revision& re
   format::Extent merged{};
   const auto add_merged_extent = [&] {
     format::ByteEncoder numbers;
-    numbers.write_varint(merged.range.offset);
-    numbers.write_varint(merged.range.length);
-    numbers.write_varint(merged.chunk_offset);
+    const auto& [plain_length, small_slot_units, large_slot_units, large_slot_bitmap] = merged.chunk.encoding;
+    for (const uint64_t number : std::to_array<uint64_t>({merged.range.offset, merged.range.length, merged.chunk_offset,
+                                                          merged.chunk.key.upload_id, plain_length, small_slot_units,
+                                                          large_slot_units, large_slot_bitmap})) {
+      numbers.write_varint(number);
+    }
     hash = compute_hash({hash.bytes, merged.chunk.key.id.bytes, numbers.get_bytes()});
   };
   while (merged.range.end() < revision.size) {
@@ -55,8 +58,7 @@ Result<Hash> hash_extents(format::ExtentTrees& trees, const format::Revision& re
     const auto extents = TRY(trees.find_extents(revision, remainder, context, kExtentPageSize));
     if (extents.empty()) break;
     for (const format::Extent& extent : extents) {
-      if (extent.chunk.key.id == merged.chunk.key.id && extent.range.offset == merged.range.end() &&
-          extent.chunk_offset == merged.chunk_offset + merged.range.length) {
+      if (format::is_continuation(merged, extent)) {
         merged.range.length += extent.range.length;
       } else {
         add_merged_extent();
@@ -71,13 +73,23 @@ Result<Hash> hash_extents(format::ExtentTrees& trees, const format::Revision& re
 }  // namespace
 
 Result<json> SnapshotQueries::identify_inode(KernelInodeKind kind, const Inode& inode, const Caller& caller) {
-  json identity = {{"inode", inode.id}, {"snapshot", 0}, {"sequence", inode.head.sequence}};
-  if (kind != KernelInodeKind::kSnapshotEntry) return identity;
   const auto contexts = view_.make_contexts(caller.stop_token);
-  const auto tree = TRY(view_.get_manager().load_tree_by_id(inode.head.sequence, contexts));
-  identity["snapshot"] = inode.head.sequence;
-  identity["sequence"] = TRY(tree->get_inode(inode.id)).head.sequence;
+  json identity = {{"inode", inode.id}, {"snapshot", 0}, {"sequence", inode.head.sequence}};
+  if (kind == KernelInodeKind::kInode) {
+    identity["sequence"] =
+        TRY(services_.directory_tree.get_inode(inode.id, contexts.make_request_context())).head.sequence;
+  } else if (kind == KernelInodeKind::kSnapshotEntry) {
+    const auto tree = TRY(view_.get_manager().load_tree_by_id(inode.head.sequence, contexts));
+    identity["snapshot"] = inode.head.sequence;
+    identity["sequence"] = TRY(tree->get_inode(inode.id)).head.sequence;
+  }
   return identity;
+}
+
+Result<json> SnapshotQueries::hash_file(KernelInodeKind kind, const Inode& inode, const CallContext& context) {
+  metadata::PinnedInode file{nullptr, inode};
+  if (kind == KernelInodeKind::kInode) file = TRY(services_.session.pin_head(inode.id, {}, context));
+  return json(encode_hex(TRY(hash_extents(services_.trees, file.inode.head.revision, context)).bytes));
 }
 
 Result<json> SnapshotQueries::run_query(KernelInodeKind kind, const Inode& inode, std::string_view text,
@@ -87,7 +99,7 @@ Result<json> SnapshotQueries::run_query(KernelInodeKind kind, const Inode& inode
   const maintenance::MaintenanceContexts contexts = view_.make_contexts(caller.stop_token);
   const CallContext context = contexts.make_request_context();
   if (action == "identify") return identify_inode(kind, inode, caller);
-  if (action == "hash_extents") return json(encode_hex(TRY(hash_extents(trees_, inode.head.revision, context)).bytes));
+  if (action == "hash_extents") return hash_file(kind, inode, context);
   if (kind != KernelInodeKind::kInode || !S_ISDIR(inode.mode)) {
     return make_error(ErrorCode::kInvalidArgument, "only a directory outside .sparsefs has snapshots");
   }

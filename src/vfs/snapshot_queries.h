@@ -15,12 +15,12 @@ namespace sparsefs::vfs {
 //   {"command": "snapshot", "action": "identify"}
 //       inode; snapshot, which is 0 outside of one; and the sequence of a file's commit
 //   {"command": "snapshot", "action": "hash_extents"}
-//       A hash of a file's extents. Files with the same hash have the same committed bytes.
-// Thread-safe.
+//       A hash of a file's extents. Files with the same hash have the same bytes.
+// The last two describe the head of a live file, even if an open handle keeps this host at an older base. Thread-safe.
 class SnapshotQueries {
  public:
   SnapshotQueries(const Environment& environment, SnapshotView& view)
-      : options_(environment.options), trees_(environment.services.trees), view_(view) {}
+      : options_(environment.options), services_(environment.services), view_(view) {}
 
   // `kind` and `inode` are those of the queried handle.
   Result<nlohmann::json> run_query(KernelInodeKind kind, const Inode& inode, std::string_view text,
@@ -28,9 +28,10 @@ class SnapshotQueries {
 
  private:
   Result<nlohmann::json> identify_inode(KernelInodeKind kind, const Inode& inode, const Caller& caller);
+  Result<nlohmann::json> hash_file(KernelInodeKind kind, const Inode& inode, const CallContext& context);
 
   const Options& options_;
-  format::ExtentTrees& trees_;
+  const Services& services_;
   SnapshotView& view_;
 };
 

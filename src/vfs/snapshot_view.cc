@@ -8,6 +8,7 @@ namespace {
 
 Inode make_entry_inode(Inode inode, etcd::Sequence snapshot_id) {
   inode.head = {.revision = inode.head.revision, .sequence = snapshot_id, .is_synced = true};
+  inode.policy = inode.own_policy = {};
   return inode;
 }
 

@@ -20,6 +20,7 @@ from support.maintenance_support import (
     commit_deltas,
     get_maintenance_metric,
     measure_stored_bytes,
+    replace_file,
     run_fsck,
 )
 
@@ -206,6 +207,17 @@ def test_restore_and_diff_of_an_edited_directory(shared_cluster, shared_director
     assert describe_tree(directory) == edited
     cluster.run("restore", directory, directory / ".sparsefs/snapshots/old", "--delete")
     assert describe_cold_tree(cluster, directory.name) == expected
+
+
+@pytest.mark.parametrize("change_file", [Path.write_bytes, replace_file])
+def test_restore_sees_a_change_that_an_open_reader_hides(shared_cluster, shared_directories, change_file):
+    directory, remote_directory = shared_directories
+    (directory / "shard").write_bytes(b"old")
+    shared_cluster.run("snapshot", "create", directory, "old")
+    with (directory / "shard").open("rb"):
+        change_file(remote_directory / "shard", b"new")
+        shared_cluster.run("restore", directory, "old")
+    assert (remote_directory / "shard").read_bytes() == b"old"
 
 
 def test_clone_warmup_and_fsck_take_a_directory_or_a_snapshot(shared_cluster, shared_directories):
