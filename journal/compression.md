@@ -112,6 +112,7 @@ costs at least a bit per byte.
 Compressing and checking run at 6.1 and 6.4 GiB/s a core (4.6 and 5.3 with AVX2), which suggested a slower local cycle. It was 1.11
 times as fast as with random data in both runs, at nearly the same CPU time of the mount (3.3 and 3.4 s/GiB against 3.3 and 3.2),
 because a third less is hashed, coded and encrypted. With nodes that discard, the ratios were 0.99 and 1.07, and for `cp`, 0.99 and 0.81.
+That last figure did not repeat: in eight alternating copies on a loaded Zen 5, bf16 was 0.97 to 1.26 times as fast.
 Random data was no slower with compression on than off. A third run timed out on a busy host.
 
 ## Test data
