@@ -242,11 +242,14 @@ class Cluster:
     def resume(self, name: str) -> None:
         self.send_signal(name, signal.SIGCONT, with_children=True)
 
-    def restart(self, *names: str, config: Config | None = None) -> None:
-        """Starts the nodes again, together, whether running or dead. `config` stays in effect for those nodes."""
+    def restart(self, *names: str, config: Config | None = None, is_cold: bool = False) -> None:
+        """Starts the nodes again, together, whether running or dead. `config` stays in effect for those nodes.
+
+        A running mount is handed over, with its handles, pins and page cache, unless `is_cold`.
+        """
         for name in names:
             self.skip_test_if_store_nodes_are_absent(name)
-        self.run_cluster_command("restart", *names, *format_overrides(config or {}))
+        self.run_cluster_command("restart", *names, *(["--cold"] if is_cold else []), *format_overrides(config or {}))
 
     def read_node_log(self, name: str) -> str:
         return (self.directory / "logs" / f"{name}.log").read_text(errors="replace")

@@ -16,6 +16,7 @@ the time of its decision; [the manual](../README.md#documentation) describes it 
 - [Mappings and exits that no request reports](mappings-and-exits.md)
 - [Ending a killed caller's request](killed-callers.md)
 - [Reading /proc about a thread that waits for us](reading-proc.md)
+- [Handing a live mount to a new process](handover.md)
 - [Older kernels](older-kernels.md)
 
 ## The write path

@@ -135,12 +135,16 @@ ReadinessNotifier::ReadinessNotifier() {
   ::unsetenv("NOTIFY_SOCKET");
 }
 
-void ReadinessNotifier::notify_ready() const {
+void ReadinessNotifier::notify_ready() const { send_message(kReadyMessage); }
+
+void ReadinessNotifier::notify_main_process() const { send_message(std::format("MAINPID={}", ::getpid())); }
+
+void ReadinessNotifier::send_message(std::string_view message) const {
   if (socket_name_.empty()) return;
   const File socket(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   // A failure means that the starter no longer waits.
-  call_with_socket_address(
-      socket_name_, std::bind_front(::sendto, socket.descriptor(), kReadyMessage.data(), kReadyMessage.size(), 0));
+  call_with_socket_address(socket_name_,
+                           std::bind_front(::sendto, socket.descriptor(), message.data(), message.size(), 0));
 }
 
 std::vector<std::string> read_last_lines(const std::filesystem::path& path, uint64_t start_offset) {

@@ -64,8 +64,12 @@ class ReadinessNotifier {
  public:
   ReadinessNotifier();
   void notify_ready() const;
+  // Tells systemd that this process replaces the service's main process.
+  void notify_main_process() const;
 
  private:
+  void send_message(std::string_view message) const;
+
   std::string socket_name_;
 };
 

@@ -14,6 +14,7 @@ namespace sparsefs::cli {
 Status ServerCommand::run(const std::stop_token& stop_token) {
   const ReadinessNotifier notifier;
   const config::Config config = TRY(load_config(config_arguments_));
+  TRY(prepare_start(config, notifier, stop_token));
   prometheus::Gauge& readiness =
       get_gauge("node_ready", "1 once the node serves requests", {{"role", std::string(get_role_name(role_))}});
   get_gauge("node_start_time_seconds", "Unix time at which the process started").SetToCurrentTime();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/process.h"
 #include "base/role.h"
 #include "cli/connection.h"
 
@@ -14,6 +15,10 @@ class ServerCommand : public Command {
  protected:
   explicit ServerCommand(Role role) : role_(role) {}
 
+  // Precedes the start of any server. `notifier` lives until run_server() returns.
+  virtual Status prepare_start(const config::Config&, const ReadinessNotifier& /*notifier*/, const std::stop_token&) {
+    return {};
+  }
   virtual Status run_server(const config::Config& config, const std::function<void()>& on_ready,
                             const std::stop_token& stop_token) = 0;
 

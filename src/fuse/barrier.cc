@@ -7,10 +7,13 @@
 #include <unistd.h>
 
 #include <charconv>
+#include <csignal>
 
 #include "base/metrics.h"
 #include "base/spawn.h"
 #include "fuse/barrier_protocol.h"
+#include "fuse/connection_keeper.h"
+#include "fuse/local_socket.h"
 #include "fuse/mount.h"
 #include "net/retry.h"
 
@@ -39,7 +42,9 @@ Barrier::Barrier(std::filesystem::path mountpoint)
 
 Barrier::~Barrier() { stop(); }
 
-Status Barrier::start(Deadline deadline) {
+Status Barrier::start(int fuse_descriptor, int recovery_descriptor, Deadline deadline) {
+  fuse_descriptor_ = fuse_descriptor;
+  recovery_descriptor_ = recovery_descriptor;
   supervisor_ = std::jthread([this](const std::stop_token& stop_token) { supervise_helper(stop_token); });
   MutexLock lock(mutex_);
   while (!is_helper_ready_) {
@@ -48,6 +53,18 @@ Status Barrier::start(Deadline deadline) {
     }
   }
   return {};
+}
+
+bool Barrier::is_helper_ready() {
+  MutexLock lock(mutex_);
+  return is_helper_ready_;
+}
+
+Status Barrier::run_without_helper(const std::function<Status()>& function) {
+  MutexLock lock(mutex_);
+  if (!is_helper_ready_) return make_error(ErrorCode::kUnavailable, "the barrier helper is restarting");
+  kill(helper_pid_, SIGKILL);
+  return function();
 }
 
 void Barrier::stop() {
@@ -81,10 +98,13 @@ Status Barrier::run_helper() {
     if (is_stopped_) shutdown(socket->descriptor(), SHUT_WR);
   }
   BarrierReply reply{};
+  bool has_reached_mount = false;
   while (TEMP_FAILURE_RETRY(recv(socket->descriptor(), &reply, sizeof reply, 0)) == sizeof reply) {
     MutexLock lock(mutex_);
     if (const auto request = requests_.find(reply.token); request != requests_.end()) {
       fail_request(*request->second, std::generic_category().message(reply.error_number));
+    } else if (reply.error_number == 0 && !std::exchange(has_reached_mount, true)) {
+      if (!is_stopped_) send_connection(*socket);
     } else if (reply.error_number == 0) {
       is_helper_ready_ = true;
       helper_changed_.notify_all();
@@ -99,6 +119,16 @@ Status Barrier::run_helper() {
   helper_pid_ = 0;
   TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0));
   return {};
+}
+
+// A helper that held the connection any earlier could wait for ever in its first call, if the daemon died meanwhile.
+void Barrier::send_connection(const File& socket) const {
+  const Status status = clone_fuse_device(fuse_descriptor_).and_then([&](const File& device) {
+    return send_local_message(socket, "connection", {device.descriptor(), recovery_descriptor_});
+  });
+  if (status) return;
+  spdlog::warn("bind mounts will not survive a crash of this process: {}", status.error().message);
+  std::ignore = send_local_message(socket, "no connection");
 }
 
 void Barrier::fail_request(Request& request, const std::string& reason) {

@@ -20,8 +20,12 @@ class Barrier final : public vfs::WriteBarrier {
   explicit Barrier(std::filesystem::path mountpoint);
   ~Barrier() override;
 
-  // Starts the helper and waits until it has reached the mount, which must be served by then.
-  Status start(Deadline deadline) EXCLUDES(mutex_);
+  // Starts the helper and waits until it has reached the mount, which must be served by then. The helper gets what
+  // keep_connection() needs from the two descriptors, which must stay open until stop().
+  Status start(int fuse_descriptor, int recovery_descriptor, Deadline deadline) EXCLUDES(mutex_);
+  bool is_helper_ready() EXCLUDES(mutex_);
+  // Kills the helper, so that an exit during `function` leaves the connection alone. A new one starts afterwards.
+  Status run_without_helper(const std::function<Status()>& function) EXCLUDES(mutex_);
   // Makes the helper abort the FUSE connection and exit.
   void stop() EXCLUDES(mutex_);
 
@@ -47,10 +51,13 @@ class Barrier final : public vfs::WriteBarrier {
                      const CallContext& context) EXCLUDES(mutex_);
   void supervise_helper(const std::stop_token& stop_token) EXCLUDES(mutex_);
   Status run_helper() EXCLUDES(mutex_);
+  void send_connection(const File& socket) const;
   void fail_request(Request& request, const std::string& reason) REQUIRES(mutex_);
 
   const std::filesystem::path mountpoint_;
   const std::string alias_prefix_;
+  int fuse_descriptor_ = -1;
+  int recovery_descriptor_ = -1;
   std::atomic<pid_t> helper_pid_ = 0;  // Until the helper is reaped.
   Mutex mutex_;
   ConditionVariable helper_changed_;

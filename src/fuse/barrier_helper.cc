@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <linux/mount.h>
+#include <poll.h>
 #include <sys/prctl.h>
+#include <sys/signalfd.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -16,6 +18,8 @@
 #include "base/thread_pool.h"
 #include "fuse/barrier.h"
 #include "fuse/barrier_protocol.h"
+#include "fuse/connection_keeper.h"
+#include "fuse/local_socket.h"
 #include "fuse/mount.h"
 
 namespace sparsefs::fuse {
@@ -29,7 +33,7 @@ std::atomic<int> abort_descriptor = -1;
 
 // A daemon thread that is invalidating pages waits for the daemon's other threads. After kill -9 it would wait for
 // ever, and keep the connection open. Aborting the connection releases it.
-[[noreturn]] void abort_connection_and_exit(int) {
+[[noreturn]] void abort_connection_and_exit(int = 0) {
   _exit(abort_descriptor < 0 || write(abort_descriptor, "1", 1) == 1 ? 0 : 1);
 }
 
@@ -60,6 +64,33 @@ void send_reply(const BarrierRequest& request, int error_number) {
   TEMP_FAILURE_RETRY(send(STDIN_FILENO, &reply, sizeof reply, MSG_NOSIGNAL));
 }
 
+// From now on, the result reports the death of the daemon, in place of the signal handler.
+File open_death_notifications() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGUSR1);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return File(signalfd(-1, &signals, SFD_CLOEXEC));
+}
+
+// Returns false if the daemon is dying, which a thread that is stuck in the kernel may keep from closing its socket.
+bool wait_for_request(const File& death_notifications) {
+  std::array<pollfd, 2> events{{{STDIN_FILENO, POLLIN}, {death_notifications.descriptor(), POLLIN}}};
+  TEMP_FAILURE_RETRY(poll(events.data(), events.size(), -1));
+  return events[1].revents == 0 && (events[0].revents & POLLHUP) == 0;
+}
+
+// The helper may now outlive its service, so it holds no log or directory, and SIGTERM ends it with the connection.
+[[noreturn]] void keep_connection_and_exit(std::vector<File> files, dev_t device_number) {
+  if (files.size() != 2 || chdir("/") != 0) abort_connection_and_exit();
+  const File null_device(open("/dev/null", O_WRONLY | O_CLOEXEC));
+  for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) dup2(null_device.descriptor(), descriptor);
+  std::signal(SIGTERM, abort_connection_and_exit);
+  const KeptConnection connection{std::move(files[0]), std::move(files[1])};
+  if (!keep_connection(connection, device_number, STDIN_FILENO)) abort_connection_and_exit();
+  _exit(0);
+}
+
 }  // namespace
 
 int run_barrier_helper() {
@@ -78,9 +109,14 @@ int run_barrier_helper() {
   abort_descriptor = open_abort_file(root.st_dev);
   raise_kernel_read_ahead(root.st_dev);
   send_reply(request, 0);
+  auto connection = receive_local_message(File(dup(STDIN_FILENO)), {Deadline::max()});
+  if (!connection) abort_connection_and_exit();
+  const File death_notifications = open_death_notifications();
+  send_reply(request, 0);
 
   ThreadPool pool("barrier", kThreadCount);
-  while (receive_request(request)) {
+  while (wait_for_request(death_notifications)) {
+    if (!receive_request(request)) abort_connection_and_exit();  // The daemon stops in order.
     pool.submit([request] {
       const std::string name(kBarrierAttributeName);
       // A close waits for the writeback of all the file's pages.
@@ -93,7 +129,7 @@ int run_barrier_helper() {
       }
     });
   }
-  abort_connection_and_exit(0);
+  keep_connection_and_exit(std::move(connection->files), root.st_dev);
 }
 
 }  // namespace sparsefs::fuse

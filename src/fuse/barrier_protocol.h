@@ -13,7 +13,8 @@ struct BarrierRequest {
   char path[PATH_MAX];
 };
 
-// Sent for the first request, and for each later one that failed.
+// Sent for the first request, and for each later one that failed. The daemon answers the first with a LocalMessage that
+// has the files of a KeptConnection, or none, and the helper then repeats that reply.
 struct BarrierReply {
   char token[33];
   int error_number;

@@ -43,13 +43,13 @@ Status handle_readdir(Server&, fuse_req_t request, fuse_ino_t, size_t size, off_
 }
 
 Status handle_opendir(Server& server, fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
-  server.handles.add_handle(server.filesystem.open_directory(node_id), info);
-  if (fuse_reply_open(request, info) != 0) server.handles.remove_handle(info);
+  info->fh = server.handles.add_handle(server.filesystem.open_directory(node_id));
+  if (fuse_reply_open(request, info) != 0) server.handles.remove_handle(info->fh);
   return {};
 }
 
 Status handle_releasedir(Server& server, fuse_req_t request, fuse_ino_t, fuse_file_info* info) {
-  server.handles.remove_handle(info);
+  server.handles.remove_handle(info->fh);
   return reply_success(request);
 }
 

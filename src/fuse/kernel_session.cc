@@ -8,7 +8,10 @@
 #include <sys/vfs.h>
 #include <sys/wait.h>
 
+#include "base/procfs.h"
 #include "base/spawn.h"
+#include "fuse/crash_recovery.h"
+#include "fuse/raw_request.h"
 #include "fuse/worker_limit.h"
 #include "fuse/write_receiver.h"
 
@@ -50,26 +53,53 @@ void initialize_connection(void* user_data, fuse_conn_info* connection) {
   connection->congestion_threshold = kCongestionThreshold;
 }
 
+ssize_t read_valid_request(Server& server, int descriptor, void* buffer, size_t capacity) {
+  while (true) {
+    const ssize_t length = server.gate.read_request(descriptor, buffer, capacity);
+    if (length <= 0) return length;
+    const ByteSpan request(static_cast<const uint8_t*>(buffer), length);
+    const int error_number = check_for_lost_state(server.connection, request);
+    if (error_number == 0) return length;
+    send_error_reply(descriptor, decode_header(request), error_number);
+  }
+}
+
 // libfuse reports a closed connection only after every handler has returned. And a libfuse 3.18 that was built without
 // statx never answers that request, which hangs the caller; as an unknown request it gets ENOSYS, and then GETATTR.
 ssize_t read_request(int descriptor, void* buffer, size_t capacity, void* user_data) {
   constexpr uint32_t kStatxOpcode = 52;
+  Server& server = *static_cast<Server*>(user_data);
+  server.gate.finish_request();
   begin_request_read();
-  const ssize_t length = receive_request(descriptor, buffer, capacity);
+  const ssize_t length = read_valid_request(server, descriptor, buffer, capacity);
   const bool has_request = length >= static_cast<ssize_t>(sizeof(fuse_in_header));
   uint32_t& opcode = static_cast<fuse_in_header*>(buffer)->opcode;
   end_request_read(has_request && opcode == FUSE_WRITE && std::cmp_less_equal(length, kMaxSmallWriteSize));
   if (has_request) {
     if (opcode == kStatxOpcode) opcode = 0;
   } else if (const int error_number = errno; error_number == ENODEV || error_number == ECONNABORTED) {
-    static_cast<Server*>(user_data)->disconnect_source.request_stop();
+    server.disconnect_source.request_stop();
     errno = error_number;
   }
   return length;
 }
 
+thread_local std::string* captured_reply = nullptr;
+
 ssize_t write_reply(int descriptor, iovec* parts, int part_count, void*) {
-  return writev(descriptor, parts, part_count);
+  if (captured_reply == nullptr) return writev(descriptor, parts, part_count);
+  for (const iovec& part : std::span(parts, part_count)) {
+    captured_reply->append(static_cast<const char*>(part.iov_base), part.iov_len);
+  }
+  return std::ssize(*captured_reply);
+}
+
+// The fields of the reply to INIT that the handlers rely on: flags, max_write and flags2.
+std::string describe_features(std::string_view init_reply) {
+  const auto get_field = [&](size_t offset) {
+    return decode_request_part<uint32_t>(as_byte_span(init_reply), sizeof(fuse_out_header) + offset);
+  };
+  return std::format("flags={:#x} max_write={} flags2={:#x}", get_field(12), get_field(20), get_field(32));
 }
 
 fuse_lowlevel_ops make_operations() {
@@ -93,77 +123,131 @@ Status detach_mount(const std::filesystem::path& mountpoint, int flags = 0) {
   return make_error(ErrorCode::kIo, "fusermount3 could not unmount {}", mountpoint.string());
 }
 
-// Sends no request to the filesystem.
+}  // namespace
+
 std::optional<dev_t> get_device(const std::filesystem::path& path) {
   struct statx attributes{};
   if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &attributes) != 0) return std::nullopt;
   return makedev(attributes.stx_dev_major, attributes.stx_dev_minor);
 }
 
-}  // namespace
+// statfs always reaches the daemon, where stat may be answered from the kernel's cache.
+bool has_stale_mount(const std::filesystem::path& mountpoint) {
+  struct statfs usage = {};
+  return statfs(mountpoint.c_str(), &usage) != 0 && (errno == ENOTCONN || errno == ECONNABORTED);
+}
 
 Status detach_stale_mount(const std::filesystem::path& mountpoint) {
-  // statfs always reaches the daemon, where stat may be answered from the kernel's cache.
-  struct statfs usage = {};
-  while (statfs(mountpoint.c_str(), &usage) != 0 && (errno == ENOTCONN || errno == ECONNABORTED)) {
-    TRY(detach_mount(mountpoint));
-  }
+  while (has_stale_mount(mountpoint)) TRY(detach_mount(mountpoint));
   return {};
 }
 
-Result<std::filesystem::path> prepare_mountpoint(const std::filesystem::path& mountpoint) {
-  TRY(detach_stale_mount(mountpoint));
-  const File directory(open(mountpoint.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+Result<std::filesystem::path> resolve_mountpoint(const std::filesystem::path& mountpoint) {
+  const File directory(open(mountpoint.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
   if (directory.descriptor() < 0) return make_system_error("cannot use mountpoint " + mountpoint.string());
+  if (auto path = procfs::read_link(procfs::kSelf, std::format("fd/{}", directory.descriptor()))) return path;
   std::error_code error;
   std::filesystem::path canonical = std::filesystem::canonical(mountpoint, error);
   if (error) return make_error(ErrorCode::kIo, "cannot resolve {}: {}", mountpoint.string(), error.message());
   return canonical;
 }
 
-Result<std::unique_ptr<KernelSession>> KernelSession::start(Server& server, const MountOptions& options,
-                                                            const std::filesystem::path& mountpoint) {
+Result<std::unique_ptr<KernelSession>> KernelSession::create(Server& server, const std::filesystem::path& mountpoint) {
+  const MountIdentity& identity = server.connection.identity;
   get_io_error_counter();
   std::string program = "sparsefs";
-  std::string flags = std::format("-ofsname=sparsefs,subtype=sparsefs,default_permissions,noatime{}{}",
-                                  options.allow_other ? ",allow_other" : "", options.read_only ? ",ro" : "");
+  std::string flags =
+      std::format("-ofsname=sparsefs,subtype=sparsefs,default_permissions,noatime{}{}",
+                  identity.allows_other_users ? ",allow_other" : "", identity.is_read_only ? ",ro" : "");
   std::array<char*, 3> argument_values{program.data(), flags.data(), nullptr};
   fuse_args arguments = FUSE_ARGS_INIT(2, argument_values.data());
   const fuse_lowlevel_ops operations = make_operations();
   fuse_session* kernel_session = fuse_session_new(&arguments, &operations, sizeof operations, &server);
   fuse_opt_free_args(&arguments);
   if (kernel_session == nullptr) return make_error(ErrorCode::kIo, "libfuse refused the options {}", flags);
-  if (fuse_session_mount(kernel_session, mountpoint.c_str()) != 0) {
-    fuse_session_destroy(kernel_session);
+  return std::unique_ptr<KernelSession>(new KernelSession(server, kernel_session, mountpoint));
+}
+
+Result<std::unique_ptr<KernelSession>> KernelSession::mount(Server& server, const std::filesystem::path& mountpoint) {
+  TRY(detach_stale_mount(mountpoint));
+  auto session = TRY(create(server, mountpoint));
+  if (fuse_session_mount(session->session_, mountpoint.c_str()) != 0) {
     return make_error(ErrorCode::kIo, "cannot mount {}: that needs access to /dev/fuse, and root or fusermount3",
                       mountpoint.string());
   }
-  const fuse_custom_io io{.writev = write_reply, .read = read_request};
-  CHECK(fuse_session_custom_io(kernel_session, &io, sizeof io, fuse_session_fd(kernel_session)) == 0);
-  std::unique_ptr<KernelSession> session(new KernelSession(server, kernel_session, mountpoint));
-  session->device_ = get_device(mountpoint);
-  server.notifier.set_session(kernel_session, session->device_.value_or(0));
-  session->loop_ = std::thread([kernel_session, &server] {
-    fuse_loop_config* config = fuse_loop_cfg_create();
-    fuse_loop_cfg_set_max_threads(config, kMaxThreadCount);
-    fuse_loop_cfg_set_idle_threads(config, kMaxIdleThreadCount);
-    fuse_session_loop_mt(kernel_session, config);
-    fuse_loop_cfg_destroy(config);
-    server.disconnect_source.request_stop();
-  });
+  const int descriptor = session->get_descriptor();
+  ConnectionState& connection = server.connection;
+  connection.identity.device = get_device(mountpoint).value_or(0);
+  std::string buffer(64 * kKiB, '\0');
+  const ssize_t length = TEMP_FAILURE_RETRY(read(descriptor, buffer.data(), buffer.size()));
+  if (length < 0) return make_system_error("cannot read the INIT request");
+  connection.init_request = buffer.substr(0, length);
+  const std::string reply = session->initialize(descriptor, connection.init_request);
+  if (write(descriptor, reply.data(), reply.size()) < 0) return make_system_error("cannot answer the INIT request");
+  connection.negotiated_features = describe_features(reply);
+  server.recovery_table.create_file(connection);
   return session;
 }
 
+Result<std::unique_ptr<KernelSession>> KernelSession::adopt(Server& server, ConnectionState connection,
+                                                            const File& device,
+                                                            const std::filesystem::path& mountpoint) {
+  if (++connection.process_number > HandleTable::kMaxProcessNumber) {
+    return make_error(ErrorCode::kTooLarge, "a mount needs a cold restart after {} processes",
+                      connection.process_number);
+  }
+  auto session = TRY(create(server, mountpoint));
+  const int descriptor = fcntl(device.descriptor(), F_DUPFD_CLOEXEC, 0);  // libfuse closes it.
+  if (descriptor < 0) return make_system_error("cannot duplicate the FUSE device");
+  const std::string features = describe_features(session->initialize(descriptor, connection.init_request));
+  if (features != connection.negotiated_features) {
+    return make_error(ErrorCode::kUnsupported,
+                      "the FUSE connection has {} and this release uses {}, which needs a cold restart",
+                      connection.negotiated_features, features);
+  }
+  server.connection = std::move(connection);
+  server.recovery_table.create_file(server.connection);
+  return session;
+}
+
+std::string KernelSession::initialize(int descriptor, std::string init_request) {
+  const fuse_custom_io io{.writev = write_reply, .read = read_request};
+  CHECK(fuse_session_custom_io(session_, &io, sizeof io, descriptor) == 0);
+  server_.notifier.set_session(session_, server_.connection.identity.device);
+  // NOLINTNEXTLINE(bugprone-invalid-enum-default-initialization): a memory buffer has no fuse_buf_flags.
+  const fuse_buf request{.size = init_request.size(), .mem = init_request.data()};
+  std::string reply;
+  captured_reply = &reply;
+  fuse_session_process_buf(session_, &request);
+  captured_reply = nullptr;
+  return reply;
+}
+
+void KernelSession::start_serving() {
+  loop_ = std::thread([this] {
+    fuse_loop_config* config = fuse_loop_cfg_create();
+    fuse_loop_cfg_set_max_threads(config, kMaxThreadCount);
+    fuse_loop_cfg_set_idle_threads(config, kMaxIdleThreadCount);
+    fuse_session_loop_mt(session_, config);
+    fuse_loop_cfg_destroy(config);
+    server_.disconnect_source.request_stop();
+  });
+}
+
 KernelSession::~KernelSession() {
+  if (loop_.joinable()) stop_serving();
+  fuse_session_destroy(session_);
+}
+
+void KernelSession::stop_serving() {
   // After an unmount from outside, the mountpoint may already hold another mount.
-  if (!server_.disconnect_source.stop_requested() && get_device(mountpoint_) == device_) {
+  if (!server_.disconnect_source.stop_requested() && get_device(mountpoint_) == server_.connection.identity.device) {
     if (const Status status = detach_mount(mountpoint_, UMOUNT_NOFOLLOW); !status)
       spdlog::warn("{}", status.error().message);
   }
   server_.barrier.stop();
   fuse_session_exit(session_);
   loop_.join();
-  fuse_session_destroy(session_);
 }
 
 }  // namespace sparsefs::fuse

@@ -7,25 +7,39 @@
 
 namespace sparsefs::fuse {
 
-// Returns the canonical path of a usable mountpoint, after detaching a mount whose daemon has died.
-Result<std::filesystem::path> prepare_mountpoint(const std::filesystem::path& mountpoint);
+// These two send no request to a filesystem at `mountpoint`.
+Result<std::filesystem::path> resolve_mountpoint(const std::filesystem::path& mountpoint);
+std::optional<dev_t> get_device(const std::filesystem::path& mountpoint);
+// Whether `mountpoint` has a mount whose daemon has died.
+bool has_stale_mount(const std::filesystem::path& mountpoint);
 
 // The mount and the threads that serve its requests.
 class KernelSession {
  public:
-  static Result<std::unique_ptr<KernelSession>> start(Server& server, const MountOptions& options,
+  // Both complete `server.connection`, and create its recovery table. This one first detaches any stale mount.
+  static Result<std::unique_ptr<KernelSession>> mount(Server& server, const std::filesystem::path& mountpoint);
+  // For a connection that another process has served. Sends nothing to the kernel.
+  static Result<std::unique_ptr<KernelSession>> adopt(Server& server, ConnectionState connection, const File& device,
                                                       const std::filesystem::path& mountpoint);
-  // Unmounts, also while files are open, and waits for the handlers, which must have been told to stop.
+  // If it is serving: unmounts, also while files are open, and waits for the handlers, which must have been told to
+  // stop.
   ~KernelSession();
+
+  void start_serving();
+  int get_descriptor() const { return fuse_session_fd(session_); }
 
  private:
   KernelSession(Server& server, fuse_session* session, std::filesystem::path mountpoint)
       : server_(server), session_(session), mountpoint_(std::move(mountpoint)) {}
 
+  static Result<std::unique_ptr<KernelSession>> create(Server& server, const std::filesystem::path& mountpoint);
+  // Returns libfuse's reply, which it does not send.
+  std::string initialize(int descriptor, std::string init_request);
+  void stop_serving();
+
   Server& server_;
   fuse_session* const session_;
   const std::filesystem::path mountpoint_;
-  std::optional<dev_t> device_;
   std::thread loop_;
 };
 

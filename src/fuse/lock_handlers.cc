@@ -18,19 +18,22 @@ vfs::FileLock decode_record_lock(const fuse_file_info& info, const struct flock&
 }
 
 // Only this wait reacts to FUSE's INTERRUPT: an interrupted close or write could not be repeated.
-Status wait_for_lock(vfs::FileLocks& locks, fuse_req_t request, fuse_file_info* info, const vfs::FileLock& lock) {
+Status wait_for_lock(Server& server, fuse_req_t request, fuse_file_info* info, const vfs::FileLock& lock) {
   std::stop_source interrupt_source;
   fuse_req_interrupt_func(
       request, [](fuse_req_t, void* source) { static_cast<std::stop_source*>(source)->request_stop(); },
       &interrupt_source);
-  const Status status = locks.wait_for_lock(get_handle(info), lock, get_caller(request), interrupt_source.get_token());
+  const auto wait = [&](const std::stop_token& stop_token) {
+    return server.filesystem.get_file_locks().wait_for_lock(get_handle(info), lock, get_caller(request), stop_token);
+  };
+  const Status status = server.gate.run_suspendable_wait(wait, interrupt_source.get_token());
   fuse_req_interrupt_func(request, nullptr, nullptr);
   return status;
 }
 
 Status set_lock(Server& server, fuse_req_t request, fuse_file_info* info, const vfs::FileLock& lock, bool waits) {
   vfs::FileLocks& locks = server.filesystem.get_file_locks();
-  const Status status = waits ? wait_for_lock(locks, request, info, lock)
+  const Status status = waits ? wait_for_lock(server, request, info, lock)
                               : locks.try_set_lock(get_handle(info), lock, get_caller(request));
   // After EINTR the kernel restarts the call unless a signal handler runs.
   const bool is_interrupted = has_error_code(status, ErrorCode::kCancelled) && fuse_req_interrupted(request) != 0;

@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/buffer_reserve.h"
+#include "fuse/crash_recovery.h"
+#include "fuse/handover.h"
 #include "fuse/kernel_session.h"
 #include "metadata/etcd_session.h"
 #include "net/retry.h"
@@ -37,19 +39,44 @@ Result<metadata::Inode> find_root(metadata::Namespace& directory_tree, const std
   return inode;
 }
 
-Status serve_requests(Server& server, const MountOptions& options, const std::filesystem::path& mountpoint,
-                      const std::function<void()>& on_ready, const std::stop_token& stop_token) {
+overlay::OverlayOptions make_overlay_options(const MountOptions& options) {
+  return {.io_timeout = options.io_timeout,
+          .staging_size = options.staging_size,
+          .chunk_size = options.chunk_size,
+          .upload_concurrency = options.upload_concurrency,
+          .write_memory_size = options.write_memory_size,
+          .staging_memory_size = options.staging_memory_size,
+          .compression = options.compression,
+          .slow_flush_threshold = options.slow_flush_threshold};
+}
+
+Result<std::unique_ptr<KernelSession>> resume_or_mount(Server& server, const std::filesystem::path& mountpoint) {
+  if (has_stale_mount(mountpoint)) {
+    auto session = resume_crashed_mount(server, mountpoint);
+    if (session) {
+      spdlog::info("resumed the connection of a process that crashed");
+      return session;
+    }
+    spdlog::warn("mounting anew, so bind mounts of the crashed mount stay broken: {}", session.error().message);
+  }
+  return KernelSession::mount(server, mountpoint);
+}
+
+Status serve_requests(Server& server, KernelSession& session, vfs::StateTransfer& transfer, const MountOptions& options,
+                      const File& directory_lock, const std::function<void()>& on_ready,
+                      const std::stop_token& stop_token) {
   std::stop_source wake_source;
   const auto wake = [&] { wake_source.request_stop(); };
   const std::stop_callback on_stop(stop_token, wake);
   const std::stop_callback on_disconnect(server.disconnect_source.get_token(), wake);
-  const auto session = TRY(KernelSession::start(server, options, mountpoint));
-  Status started = server.barrier.start(make_deadline(kStartTimeout));
+  session.start_serving();
+  Status started = server.barrier.start(session.get_descriptor(), server.recovery_table.get_file().descriptor(),
+                                        make_deadline(kStartTimeout));
   if (started) {
-    spdlog::info("mounted {}", mountpoint.string());
+    HandoverServer handover(server, session, transfer, options, directory_lock);
+    spdlog::info("mounted {}", options.mountpoint.string());
     on_ready();
-    while (sleep_unless_stopped(std::chrono::hours(1), wake_source.get_token())) {
-    }
+    handover.serve_clients(wake_source.get_token());
   }
   TRY(server.filesystem.shut_down(!server.disconnect_source.stop_requested()));
   return started;
@@ -57,13 +84,14 @@ Status serve_requests(Server& server, const MountOptions& options, const std::fi
 
 }  // namespace
 
-Status run_mount(const MountOptions& options, const MountServices& services, const std::function<void()>& on_ready,
-                 const std::stop_token& stop_token) {
+Status run_mount(MountOptions options, const MountServices& services, std::optional<Takeover> takeover,
+                 const std::function<void()>& on_ready, const std::stop_token& stop_token) {
   if (options.mountpoint.empty() || options.data_directory.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "mount.mountpoint and mount.data_directory must be set");
   }
-  const File directory_lock = TRY(lock_data_directory(options.data_directory));
-  const std::filesystem::path mountpoint = TRY(prepare_mountpoint(options.mountpoint));
+  const File directory_lock =
+      takeover ? std::move(takeover->directory_lock) : TRY(lock_data_directory(options.data_directory));
+  options.mountpoint = TRY(resolve_mountpoint(options.mountpoint));
 
   const CallContext context{make_deadline(kStartTimeout), Priority::kCommit, stop_token};
   const auto directory_tree = TRY(metadata::Namespace::open(services.etcd, context));
@@ -72,27 +100,19 @@ Status run_mount(const MountOptions& options, const MountServices& services, con
   cache_options.peers.timeouts.limit_to_fraction_of(options.io_timeout);
   const auto read_path = TRY(cache::ReadPath::create(cache_options, options.data_directory, services.tls,
                                                      services.store, services.http, services.etcd));
-  const auto session =
-      TRY(metadata::start_session(services.etcd, {options.host_name, read_path->get_peer_address()}, context));
+  const auto session = metadata::create_session(services.etcd, {options.host_name, read_path->get_peer_address()});
+  if (!takeover) TRY(session->start(context));
   if (!options.read_only) {
     reserve_buffer_memory(
         std::min({options.reserved_memory_size, options.staging_memory_size, options.staging_size / 2}));
   }
-  const overlay::OverlayOptions overlay_options{.io_timeout = options.io_timeout,
-                                                .staging_size = options.staging_size,
-                                                .chunk_size = options.chunk_size,
-                                                .upload_concurrency = options.upload_concurrency,
-                                                .write_memory_size = options.write_memory_size,
-                                                .staging_memory_size = options.staging_memory_size,
-                                                .compression = options.compression,
-                                                .slow_flush_threshold = options.slow_flush_threshold};
-  const auto overlay = TRY(overlay::Overlay::create(
-      overlay_options, {services.store, read_path->get_trees(), *read_path, *session}, options.data_directory));
+  const auto overlay = TRY(overlay::Overlay::create(make_overlay_options(options),
+                                                    {services.store, read_path->get_trees(), *read_path, *session},
+                                                    options.data_directory));
 
   metadata::ClusterLocks cluster_locks(services.etcd, get_system_clock(), options.host_name);
-  cluster_locks.start();
   KernelNotifier notifier;
-  Barrier barrier(mountpoint);
+  Barrier barrier(options.mountpoint);
   vfs::ProcfsInspector processes(notifier);
   if (const auto limit = vfs::describe_inspection_limit()) spdlog::warn("{}", *limit);
   const vfs::Services filesystem_services{.directory_tree = *directory_tree,
@@ -112,8 +132,14 @@ Status run_mount(const MountOptions& options, const MountServices& services, con
                               .direct_read_all_files = options.direct_read_all_files,
                               .prefill = {.thread_count = options.prefill_thread_count}},
                              filesystem_services, root);
-  Server server{filesystem, barrier, notifier, options.parallel_writes};
-  return serve_requests(server, options, mountpoint, on_ready, stop_token);
+  const MountIdentity identity{get_device(options.mountpoint).value_or(0), root.id, options.read_only,
+                               options.allow_other, read_namespaces()};
+  Server server{filesystem, barrier, notifier, options.parallel_writes, {identity}};
+  vfs::StateTransfer transfer(filesystem, *overlay, *session);
+  const auto kernel_session = TRY(takeover ? take_over_mount(server, transfer, options, takeover->on_commit, stop_token)
+                                           : resume_or_mount(server, options.mountpoint));
+  cluster_locks.start();
+  return serve_requests(server, *kernel_session, transfer, options, directory_lock, on_ready, stop_token);
 }
 
 }  // namespace sparsefs::fuse

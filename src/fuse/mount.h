@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "base/file.h"
 #include "cache/read_path.h"
 #include "store/store_factory.h"
 
@@ -18,6 +19,7 @@ struct MountOptions {
   bool parallel_writes = true;
   Duration io_timeout = std::chrono::minutes(5);
   Duration shutdown_timeout = std::chrono::seconds(30);
+  Duration handover_timeout = std::chrono::minutes(1);
   uint64_t staging_size = 2 * kGiB;
   uint64_t chunk_size = format::kMaxChunkSize;
   uint64_t upload_concurrency = 146;
@@ -42,10 +44,21 @@ struct MountServices {
   store::ChunkStore& store;
 };
 
-// Mounts, calls `on_ready`, and serves until an unmount or a stop request. It then commits what is dirty, and fails
-// if writes were lost.
-Status run_mount(const MountOptions& options, const MountServices& services, const std::function<void()>& on_ready,
-                 const std::stop_token& stop_token);
+// Whether a running mount with that data directory can be taken over.
+bool accepts_handover(const std::filesystem::path& data_directory);
+// The first step of a takeover, which must precede the start of every server: inherits the TCP listeners of the running
+// mount, and returns its lock on the data directory. Returns nothing if no mount runs there.
+Result<std::optional<File>> contact_running_mount(const MountOptions& options, const std::stop_token& stop_token);
+
+struct Takeover {
+  File directory_lock;
+  std::function<void()> on_commit;  // Called once this process owns the mount, and before the old one exits.
+};
+
+// Mounts or takes over, calls `on_ready`, and serves until an unmount or a stop request. It then commits what is dirty,
+// and fails if writes were lost.
+Status run_mount(MountOptions options, const MountServices& services, std::optional<Takeover> takeover,
+                 const std::function<void()>& on_ready, const std::stop_token& stop_token);
 
 // Detaches the mounts that killed processes left at `mountpoint`, and never one that is still served.
 Status detach_stale_mount(const std::filesystem::path& mountpoint);

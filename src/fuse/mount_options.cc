@@ -21,6 +21,7 @@ MountOptions MountOptions::parse(ConfigReader& reader) {
   reader.read_boolean("mount.parallel_writes", options.parallel_writes);
   reader.read_duration("mount.io_timeout", options.io_timeout, Duration{100}, hours(24 * 30));
   reader.read_duration("mount.shutdown_timeout", options.shutdown_timeout, Duration{100}, hours(24));
+  reader.read_duration("mount.handover_timeout", options.handover_timeout, Duration{100}, hours(24));
   reader.read_byte_size("mount.staging_size", options.staging_size, 8 * kMiB, 1024 * kGiB);
   reader.read_byte_size("mount.staging_memory_size", options.staging_memory_size, 0, 1024 * kGiB);
   reader.read_byte_size("mount.reserved_memory_size", options.reserved_memory_size, 0, 1024 * kGiB);

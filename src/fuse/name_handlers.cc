@@ -1,5 +1,6 @@
 #include <cstdio>
 
+#include "fuse/crash_recovery.h"
 #include "fuse/request.h"
 
 namespace sparsefs::fuse {
@@ -7,6 +8,7 @@ namespace {
 
 Status reply_entry(fuse_req_t request, const vfs::InodeDescription& description) {
   const fuse_entry_param entry = encode_entry(description);
+  record_directory(*static_cast<Server*>(fuse_req_userdata(request)), description);
   fuse_reply_entry(request, &entry);
   return {};
 }
@@ -22,6 +24,9 @@ Status handle_lookup(Server& server, fuse_req_t request, fuse_ino_t parent_id, c
 
 Status handle_forget(Server& server, fuse_req_t request, fuse_ino_t node_id, uint64_t lookup_count) {
   server.filesystem.get_inodes().forget_node(node_id, lookup_count);
+  if (server.recovery_table.has_directory(node_id) && !server.filesystem.get_inodes().has_node(node_id)) {
+    server.recovery_table.remove_directory(node_id);
+  }
   fuse_reply_none(request);
   return {};
 }

@@ -6,7 +6,7 @@ namespace {
 constexpr uint64_t kHelperHandle = 0;
 
 void encode_handle(Server& server, const vfs::FileHandlePointer& handle, fuse_file_info* info) {
-  server.handles.add_handle(handle, info);
+  info->fh = server.handles.add_handle(handle);
   info->direct_io = handle->get_mode() == vfs::HandleMode::kDirect;
   // An older kernel crashes if two parallel writes meet the writeback of a mapping (journal/older-kernels.md).
   info->parallel_direct_writes =
@@ -16,7 +16,7 @@ void encode_handle(Server& server, const vfs::FileHandlePointer& handle, fuse_fi
 
 void destroy_handle(Server& server, const fuse_file_info* info) {
   server.filesystem.release_handle(get_handle(info));
-  server.handles.remove_handle(info);
+  server.handles.remove_handle(info->fh);
 }
 
 Status handle_open(Server& server, fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {

@@ -6,18 +6,6 @@
 
 namespace sparsefs::fuse {
 
-void HandleTable::add_handle(std::shared_ptr<vfs::Handle> handle, fuse_file_info* info) {
-  info->fh = std::bit_cast<uint64_t>(handle.get());
-  MutexLock lock(mutex_);
-  handles_[info->fh] = std::move(handle);
-}
-
-void HandleTable::remove_handle(const fuse_file_info* info) {
-  std::shared_ptr<vfs::Handle> handle;  // Destroyed after the mutex is released.
-  MutexLock lock(mutex_);
-  handle = std::move(handles_.extract(info->fh).mapped());
-}
-
 vfs::Caller get_caller(fuse_req_t request, const fuse_file_info* info) {
   const fuse_ctx& context = *fuse_req_ctx(request);
   return {.thread_id = static_cast<vfs::ThreadId>(context.pid),

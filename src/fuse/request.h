@@ -2,23 +2,13 @@
 
 #include "base/metrics.h"
 #include "fuse/barrier.h"
+#include "fuse/handle_table.h"
 #include "fuse/kernel_notifier.h"
 #include "fuse/kill_watchdog.h"
+#include "fuse/request_gate.h"
 #include "vfs/filesystem.h"
 
 namespace sparsefs::fuse {
-
-// Owns the handles, because the kernel releases none of those that are open at an unmount. fuse_file_info::fh points
-// to one. A handler must not touch a handle once it has replied: the kernel may release it at once. Thread-safe.
-class HandleTable {
- public:
-  void add_handle(std::shared_ptr<vfs::Handle> handle, fuse_file_info* info) EXCLUDES(mutex_);
-  void remove_handle(const fuse_file_info* info) EXCLUDES(mutex_);
-
- private:
-  Mutex mutex_;
-  std::unordered_map<uint64_t, std::shared_ptr<vfs::Handle>> handles_ GUARDED_BY(mutex_);
-};
 
 // What the request handlers share. Each decodes a request, calls the filesystem, and replies. A handler may block:
 // libfuse starts a thread whenever none is free.
@@ -27,14 +17,17 @@ struct Server {
   Barrier& barrier;
   KernelNotifier& notifier;
   const bool allows_parallel_writes;
+  ConnectionState connection;  // Constant once requests are served.
+  RequestGate gate{std::bind_front(&Barrier::is_helper_thread, &barrier)};
   KillWatchdog watchdog{filesystem.get_stop_token()};
-  HandleTable handles;
+  RecoveryTable recovery_table;
+  HandleTable handles{recovery_table};
   std::stop_source disconnect_source;  // Stopped once the kernel has closed the connection.
 };
 
 template <typename T = vfs::FileHandle>
 T& get_handle(const fuse_file_info* info) {
-  return static_cast<T&>(*std::bit_cast<vfs::Handle*>(info->fh));
+  return static_cast<T&>(*HandleTable::find_handle(info->fh));
 }
 
 vfs::Caller get_caller(fuse_req_t request, const fuse_file_info* info = nullptr);

@@ -86,4 +86,6 @@ ssize_t receive_request(int descriptor, void* buffer, size_t capacity) {
 
 Buffer take_write_payload() { return std::exchange(payload, {}); }
 
+ByteSpan peek_write_payload() { return payload.span(); }
+
 }  // namespace sparsefs::fuse

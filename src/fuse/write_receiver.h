@@ -17,5 +17,7 @@ ssize_t receive_request(int descriptor, void* buffer, size_t capacity);
 // Returns the payload that the calling thread's last request lacks, or an empty buffer if it is complete. A payload
 // is the start of a block of 1 MiB.
 Buffer take_write_payload();
+// The same bytes, which stay with the thread.
+ByteSpan peek_write_payload();
 
 }  // namespace sparsefs::fuse

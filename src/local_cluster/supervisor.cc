@@ -19,8 +19,7 @@ int get_start_phase(const ClusterProcess& node) {
   return node.role == Role::kMeta ? 0 : node.role == Role::kStore ? 1 : 2;
 }
 
-// Kills what is left of a node, and removes its mount.
-Status kill_node(const std::filesystem::path& directory, const ClusterProcess& node) {
+Status kill_remaining_processes(const std::filesystem::path& directory, const ClusterProcess& node) {
   const std::vector<Process> processes = Process::list_session_members(node.process, directory);
   for (const Process& process : processes) process.send_signal(SIGKILL);
   for (const Process& process : processes) {
@@ -28,12 +27,17 @@ Status kill_node(const std::filesystem::path& directory, const ClusterProcess& n
       return make_error(ErrorCode::kUnavailable, "{} (pid {}) did not exit after SIGKILL", node.name, node.process.pid);
     }
   }
+  return {};
+}
+
+// Kills what is left of a node, and removes its mount.
+Status kill_node(const std::filesystem::path& directory, const ClusterProcess& node) {
+  TRY(kill_remaining_processes(directory, node));
   return node.role == Role::kMount ? fuse::detach_stale_mount(get_process_details(directory, node).mountpoint)
                                    : Status();
 }
 
-Result<Daemon> start_node(const std::filesystem::path& directory, ClusterProcess& node) {
-  TRY(kill_node(directory, node));
+Result<Daemon> start_daemon(const std::filesystem::path& directory, const ClusterProcess& node, bool takes_over) {
   const ProcessDetails details = get_process_details(directory, node);
   TRY(create_private_directory(details.log_file.parent_path()));
   // The node itself reports a directory that could not be created.
@@ -42,9 +46,30 @@ Result<Daemon> start_node(const std::filesystem::path& directory, ClusterProcess
   std::vector<std::string> arguments{std::string(get_role_name(node.role)),
                                      "--config=" + (directory / node.config_file).string()};
   for (const std::string& assignment : node.overrides) arguments.push_back("--set=" + assignment);
-  Daemon daemon = TRY(Daemon::start(arguments, details.log_file));
+  if (takes_over) arguments.emplace_back("--take-over");
+  return Daemon::start(arguments, details.log_file);
+}
+
+Result<Daemon> start_node(const std::filesystem::path& directory, ClusterProcess& node) {
+  TRY(kill_remaining_processes(directory, node));
+  Daemon daemon = TRY(start_daemon(directory, node, /*takes_over=*/false));
   node.process = daemon.get_identity();
   return daemon;
+}
+
+// The state must name whichever process goes on, so this waits for the outcome. The two processes have the timeouts.
+Status hand_over_mount(const std::filesystem::path& directory, const ClusterProcess& node) {
+  const std::optional<Process> old_process = Process::open(node.process);
+  if (old_process) old_process->send_signal(SIGCONT);
+  Daemon daemon = TRY(start_daemon(directory, node, /*takes_over=*/true));
+  const auto add_name = [&](const Error& error) { return Error{error.code, node.name + " " + error.message}; };
+  while (!TRY(daemon.poll_readiness().transform_error(add_name))) sleep_unless_stopped(Duration(5), {});
+  TRY(update_cluster_state(directory, [&](ClusterState& state) -> Status {
+    TRY(state.find_node(node.name))->process = daemon.get_identity();
+    return {};
+  }));
+  if (old_process) old_process->wait_for_exit(make_deadline(kExitTimeout));
+  return {};
 }
 
 Status wait_until_ready(std::map<std::string, Daemon>& daemons, const CallContext& context) {
@@ -135,6 +160,32 @@ Status stop_nodes(const std::filesystem::path& directory, const std::vector<std:
     }
   }
   return first_failure;
+}
+
+Status restart_nodes(const std::filesystem::path& directory, const std::vector<std::string>& names, RestartMode mode,
+                     Duration timeout, const std::stop_token& stop_token) {
+  ClusterState state = TRY(load_cluster_state(directory));
+  std::vector<std::string> stopped_names;
+  std::map<std::string, ClusterProcess> live_mounts;
+  for (const std::string& name : names) {
+    const ClusterProcess& node = *TRY(state.find_node(name));
+    const bool keeps_mount = mode == RestartMode::kKeepMounts && node.role == Role::kMount;
+    if (keeps_mount && !Process::open(node.process)) continue;
+    // A mount of 0.2.0 accepts none.
+    if (keeps_mount && fuse::accepts_handover(get_process_details(directory, node).data_directory)) {
+      live_mounts[name] = node;
+    } else {
+      stopped_names.push_back(name);
+    }
+  }
+  TRY(stop_nodes(directory, stopped_names, StopMode::kTerminate));
+  std::vector<std::string> started_names;
+  TRY(start_nodes(directory, names, {.deadline = make_deadline(timeout), .stop_token = stop_token}, started_names));
+  for (const auto& [name, node] : live_mounts) {
+    if (stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "interrupted");
+    TRY(hand_over_mount(directory, node));
+  }
+  return {};
 }
 
 std::vector<std::string> list_node_names(const ClusterState& state) {

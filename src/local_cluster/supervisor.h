@@ -17,6 +17,15 @@ enum class StopMode { kTerminate, kKill };
 // SIGTERM, and SIGKILL after the node's shutdown timeout.
 Status stop_nodes(const std::filesystem::path& directory, const std::vector<std::string>& names, StopMode mode);
 
+enum class RestartMode {
+  kKeepMounts,  // A running mount is handed over, after the other nodes have restarted, and a crashed one is resumed.
+  kCold,
+};
+
+// `timeout` is for the start of the nodes that were stopped.
+Status restart_nodes(const std::filesystem::path& directory, const std::vector<std::string>& names, RestartMode mode,
+                     Duration timeout, const std::stop_token& stop_token);
+
 std::vector<std::string> list_node_names(const ClusterState& state);
 
 }  // namespace sparsefs::local_cluster

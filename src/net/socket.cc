@@ -10,6 +10,8 @@
 #include <charconv>
 #include <cstring>
 
+#include "net/inherited_listeners.h"
+
 namespace sparsefs::net {
 namespace {
 
@@ -104,6 +106,7 @@ Result<File> open_listener(std::string_view address) {
   const HostPort host_port = TRY(parse_address(address));
   const auto addresses = TRY(resolve_address(host_port));
   const SocketAddress& local = addresses.front();
+  if (auto listener = take_inherited_listener(as_sockaddr(local), local.length)) return *std::move(listener);
   File socket = TRY(open_socket(local));
   const std::string operation = std::format("listen on {}", address);
   if (bind(socket.descriptor(), as_sockaddr(local), local.length) != 0 || listen(socket.descriptor(), 4096) != 0) {

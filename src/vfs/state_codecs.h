@@ -340,7 +340,7 @@ struct StateCodec<vfs::DataPath> {
 };
 
 // Needs the OpenHandles as a context. Not carried, because they have no state while the mount is idle: name_locks_,
-// close_detector_, opener_, attributes_, resolver_, names_, lock_validator_, control_queries_.
+// close_detector_, opener_, attributes_, resolver_, names_, lock_validator_, control_queries_. snapshots_ is a cache.
 template <>
 struct StateCodec<vfs::Filesystem> {
   static void transfer(StateArchive& archive, vfs::Filesystem& self) {

@@ -6,11 +6,12 @@ namespace sparsefs::vfs {
 
 void StateTransfer::pause_optional_work() { set_paused(true); }
 
-// In the order in which one kind of task starts another.
 bool StateTransfer::has_running_tasks() {
-  return !filesystem_.get_committer().is_idle() || !filesystem_.get_file_locks().is_idle() ||
-         !filesystem_.get_data_path().get_prefiller().is_idle();
+  return !filesystem_.get_committer().is_idle() || !filesystem_.get_data_path().get_prefiller().is_idle();
 }
+
+// A task releases locks after it has ended.
+bool StateTransfer::is_idle() { return !has_running_tasks() && filesystem_.get_file_locks().is_idle(); }
 
 Result<std::string> StateTransfer::save_state(OpenHandles handles) {
   metadata::SessionState session = session_.suspend();

@@ -19,8 +19,10 @@ class StateTransfer {
 
   // Until resume(), only requests and running tasks start further tasks.
   void pause_optional_work();
-  // Whether a commit, a discard, a draft, an unlock or a store to the page cache is running outside any request.
+  // Whether a commit, a discard, a draft or a store to the page cache is running outside any request.
   bool has_running_tasks();
+  // While no request runs: whether neither such a task nor the release of a lock is running.
+  bool is_idle();
   // See Overlay::drain_staging().
   bool drain_staging() { return overlay_.drain_staging(); }
   // No request may run, nor any task, and staging must be drained. Until resume(), this process deletes no pin.

@@ -17,7 +17,8 @@ class FaultLog:
     def __init__(self, faults: list[Call]):
         self._is_recorded = bool(faults)
         self.worker_kills = [fault for fault in faults if fault["name"].startswith("kill_worker")]
-        self._cluster_faults = [fault for fault in faults if fault not in self.worker_kills]
+        # A handover excuses no error.
+        self._cluster_faults = [fault for fault in faults if not fault["name"].startswith(("kill_worker", "hand_over"))]
 
     def may_affect_cluster(self, start: float, end: float) -> bool:
         return not self._is_recorded or any(

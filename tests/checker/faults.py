@@ -54,8 +54,20 @@ def kill_nodes(injection: Injection) -> bool:
 def restart_nodes(injection: Injection) -> bool:
     cluster = injection.testbed.cluster
     old_pid = cluster.get_node(injection.targets[0])["pid"]
-    cluster.restart(*injection.targets)
+    cluster.restart(*injection.targets, is_cold=True)
     return cluster.get_node(injection.targets[0])["pid"] != old_pid
+
+
+def hand_over_mount(injection: Injection) -> bool:
+    """Hands the mount over repeatedly. During another fault it may refuse, and must then go on."""
+    handover_count = 0
+    end_time = time.monotonic() + injection.seconds
+    while time.monotonic() < end_time + (0 if handover_count else EVIDENCE_TIMEOUT_SECONDS):
+        with contextlib.suppress(RuntimeError):
+            injection.testbed.cluster.restart(*injection.targets)
+            handover_count += 1
+        assert injection.targets[0] in injection.testbed.cluster.get_running_pids(), "a handover ended the mount"
+    return handover_count > 0
 
 
 def pause_nodes(injection: Injection) -> bool:
@@ -380,6 +392,7 @@ SHORT_RUN_FAULTS = [
     Fault(drop_commit_replies, ("mount",)),
     Fault(kill_nodes, ("store",)),
     Fault(kill_nodes, ("mount",)),
+    Fault(hand_over_mount, ("mount",)),
     Fault(kill_nodes, ("meta",)),
     Fault(corrupt_payloads, ("store",), None),
     Fault(partition_nodes, ("mount",)),
@@ -414,6 +427,7 @@ ALL_FAULTS = [
     *(Fault(inject, ("mount",)) for inject in (drop_commit_replies, delay_commit_requests, kill_worker) * 2),
     *(Fault(inject, ("mount",), needs_etcd_proxies=True) for inject in (fence_host, hold_commit_request)),
     Fault(pause_lock_holder, ("mount",)),
+    *[Fault(hand_over_mount, ("mount",))] * 3,
     *(Fault(outlast_timeout, (role,), None) for role in ("store", "meta")),
     *(Fault(inject, ("store",), 2, is_destructive=True) for inject in (erase_disk, erase_disks_after_outage)),
     *(

@@ -123,7 +123,7 @@ def run_final_audit(testbed: Testbed) -> None:
     testbed.stop_clients(range(auditor_index))
     testbed.stop_clients(range(auditor_index, auditor_index + 1))
     # Restarts discard every cache, so the final audit reads from the store.
-    testbed.cluster.restart(*testbed.list_names("mount"))
+    testbed.cluster.restart(*testbed.list_names("mount"), is_cold=True)
     testbed.start_client(auditor_index, "--final")
     testbed.wait_for_client(auditor_index)
     wait_for_success(testbed, "fsck")

@@ -145,6 +145,7 @@ class RestartCommand : public ClusterCommand {
   void define_arguments(Arguments& arguments) override {
     define_start_arguments(arguments, "these nodes");
     arguments.add_required("NAME", &names_, "Nodes to restart together");
+    arguments.add_optional("--cold", &is_cold_, "Unmount each mount, instead of handing it over to the new process");
   }
 
  private:
@@ -154,14 +155,14 @@ class RestartCommand : public ClusterCommand {
         TRY(local_cluster::add_node_overrides(directory_, *TRY(state.find_node(name)), overrides_));
       return {};
     }));
-    TRY(local_cluster::stop_nodes(directory_, names_, local_cluster::StopMode::kTerminate));
     // A node that is not ready in time keeps running: an etcd member may be waiting for the others.
-    std::vector<std::string> started_names;
-    return local_cluster::start_nodes(directory_, names_,
-                                      {make_deadline(timeout_), context.priority, context.stop_token}, started_names);
+    return local_cluster::restart_nodes(
+        directory_, names_, is_cold_ ? local_cluster::RestartMode::kCold : local_cluster::RestartMode::kKeepMounts,
+        timeout_, context.stop_token);
   }
 
   std::vector<std::string> names_;
+  bool is_cold_ = false;
 };
 
 class AddCommand : public ClusterCommand {

@@ -1,9 +1,13 @@
 #include <fcntl.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <csignal>
+#include <iostream>
 #include <thread>
 
 #include "base/process.h"
+#include "base/spawn.h"
 #include "cli/server_command.h"
 #include "metadata/filesystem_binding.h"
 #include "store/reclaiming_store.h"
@@ -21,6 +25,10 @@ class MountCommand : public ServerCommand {
     arguments.add_optional("--io-timeout", &io_timeout_, "Time without progress before a call fails (default: 5m)");
     arguments.add_optional("--read-only", &is_read_only_, "Refuse every change");
     arguments.add_optional("--subdirectory", &subdirectory_, "Mount this directory instead of the root");
+    arguments.add_optional("--take-over", &takes_over_,
+                           "Replace the process of the running mount, if any, without unmounting");
+    arguments.add_optional("--reload", &reloads_,
+                           "Start a process with --take-over, and return once it serves the mount");
     arguments.add_optional("--background-log", &background_log_,
                            "Return once mounted, and keep running in the background with this log file");
   }
@@ -33,10 +41,21 @@ class MountCommand : public ServerCommand {
     if (!io_timeout_.empty()) overrides.push_back("mount.io_timeout=" + io_timeout_);
     if (is_read_only_) overrides.emplace_back("mount.read_only=true");
     if (!subdirectory_.empty()) overrides.push_back("mount.subdirectory=" + subdirectory_);
+    takes_over_ |= reloads_;
+    if (reloads_ && background_log_.empty()) return start_successor();
     return background_log_.empty() ? ServerCommand::run(stop_token) : start_in_background(stop_token);
   }
 
  private:
+  Status prepare_start(const config::Config& config, const ReadinessNotifier& notifier,
+                       const std::stop_token& stop_token) override {
+    if (!takes_over_) return {};
+    if (auto directory_lock = TRY(fuse::contact_running_mount(config.mount, stop_token))) {
+      takeover_.emplace(*std::move(directory_lock), [&notifier] { notifier.notify_main_process(); });
+    }
+    return {};
+  }
+
   Status run_server(const config::Config& config, const std::function<void()>& on_ready,
                     const std::stop_token& stop_token) override {
     if (config.mount.mountpoint.empty()) {
@@ -61,19 +80,46 @@ class MountCommand : public ServerCommand {
     });
     store::ReclaimingStore store(*connection.store, *connection.etcd);
     const fuse::MountServices services{config.tls, config.cache, *connection.http, *connection.etcd, store};
-    return fuse::run_mount(config.mount, services, on_ready, stop_token);
+    const auto report_readiness = [&] {
+      on_ready();
+      if (takes_over_) std::cout << "ready\n" << std::flush;
+    };
+    return fuse::run_mount(config.mount, services, std::move(takeover_), report_readiness, stop_token);
+  }
+
+  std::vector<std::string> make_daemon_arguments() const {
+    std::vector<std::string> arguments{"mount", "--config=" + config_arguments_.path.string()};
+    for (const std::string& assignment : config_arguments_.overrides) arguments.push_back("--set=" + assignment);
+    if (takes_over_) arguments.emplace_back("--take-over");
+    return arguments;
+  }
+
+  // The child keeps this process's standard error and NOTIFY_SOCKET, and reports readiness on its standard output.
+  Status start_successor() const {
+    std::vector<std::string> command = make_daemon_arguments();
+    command.insert(command.begin(), TRY(get_executable_path()));
+    std::array<int, 2> descriptors{};
+    if (pipe2(descriptors.data(), O_CLOEXEC) != 0) return make_system_error("pipe2");
+    const File output(descriptors[0]);
+    const pid_t pid =
+        TRY(spawn_process(command, {.redirections = {{File(descriptors[1]).descriptor(), STDOUT_FILENO}}}));
+    std::array<char, 16> line{};
+    if (TEMP_FAILURE_RETRY(read(output.descriptor(), line.data(), line.size())) > 0) return {};
+    int status = 0;
+    TEMP_FAILURE_RETRY(waitpid(pid, &status, 0));
+    return make_error(ErrorCode::kIo, "the new process {}", describe_wait_status(status));
   }
 
   Status start_in_background(const std::stop_token& stop_token) const {
-    std::vector<std::string> arguments{"mount", "--config=" + config_arguments_.path.string()};
-    for (const std::string& assignment : config_arguments_.overrides) arguments.push_back("--set=" + assignment);
-    Daemon daemon = TRY(Daemon::start(arguments, background_log_));
+    Daemon daemon = TRY(Daemon::start(make_daemon_arguments(), background_log_));
     while (sleep_unless_stopped(Duration(10), stop_token)) {
       const auto is_ready = daemon.poll_readiness();
       if (!is_ready) return make_error(is_ready.error().code, "the mount {}", is_ready.error().message);
       if (*is_ready) return {};
     }
-    if (const auto process = Process::open(daemon.get_identity())) process->send_signal(SIGTERM);
+    // A process that has just taken over would unmount.
+    if (const auto process = Process::open(daemon.get_identity()); process && !takes_over_)
+      process->send_signal(SIGTERM);
     return make_error(ErrorCode::kCancelled, "interrupted");
   }
 
@@ -82,6 +128,9 @@ class MountCommand : public ServerCommand {
   bool is_read_only_ = false;
   std::string subdirectory_;
   std::filesystem::path background_log_;
+  bool takes_over_ = false;
+  bool reloads_ = false;
+  std::optional<fuse::Takeover> takeover_;
 };
 
 const CommandRegistration<MountCommand> registration("mount", "Mount the filesystem");

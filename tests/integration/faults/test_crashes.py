@@ -51,10 +51,12 @@ def list_live_threads(pid):
 
 
 def stop_mount(testbed, signal_number, *, with_helper=False):
-    """Signals the local daemon, and waits until every thread of it and of its helper process has exited."""
+    """Signals the local daemon, and waits until all its threads have exited, and those of its helper after SIGTERM."""
     pid = testbed.local.get_pid()
     pids = [pid, *list_child_pids(pid)]
     assert len(pids) == 2
+    if signal_number == signal.SIGKILL:
+        pids.pop()  # The helper keeps the connection for the next daemon.
     (os.killpg if with_helper else os.kill)(pid, signal_number)
     try:
         wait_until(lambda: not any(map(list_live_threads, pids)), "the daemon and its helper to exit", timeout=60)

@@ -182,10 +182,10 @@ def test_mount_that_starts_before_the_store_nodes_creates_no_filesystem(start_cl
     # A node with an empty disk cannot tell this from a new cluster, but the next node can.
     store_directory = cluster.list_nodes("store")[0]["data_dir"]
     shutil.move(store_directory, tmp_path / "store")
-    cluster.restart("store-0", "mount-0")
+    cluster.restart("store-0", "mount-0", is_cold=True)
     for name in ("store-1", "mount-0"):
         with pytest.raises(RuntimeError, match="another filesystem"):
-            cluster.restart(name)
+            cluster.restart(name, is_cold=True)
     assert "another filesystem" in cluster.run_with_config("fsck", check=False).stderr
     assert "another filesystem" in cluster.run_with_config("status", check=False).stdout
 

@@ -17,7 +17,7 @@ def test_node_catches_up_on_a_missed_sweep_without_another_collection(start_clus
     cluster = start_cluster(meta=1, mounts=1, maintenance=0)
     publish_file(cluster.mounts[0] / "model", 12 * MIB)
     (cluster.mounts[0] / "model").unlink()
-    cluster.restart("mount-0")  # Releases its pins.
+    cluster.restart("mount-0", is_cold=True)  # Releases its pins.
     cluster.kill("store-0")
     cluster.add_node("maintenance", {"maintenance.collection_interval": "1h", "maintenance.backup_interval": "0s"})
     wait_until(lambda: get_maintenance_metric(cluster, "collection_skipped_nodes") == 1, "the first collection")

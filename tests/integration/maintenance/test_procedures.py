@@ -44,7 +44,7 @@ def commit_and_lose_revision(cluster, path, copy_directory, action_before_loss=l
         cluster.kill(name)
         shutil.rmtree(directory)
         shutil.copytree(copy_directory / name, directory)
-    cluster.restart(*stores, "mount-0")
+    cluster.restart(*stores, "mount-0", is_cold=True)
 
 
 def test_file_with_a_lost_tree_is_replaced_while_backups_reference_it(start_cluster, tmp_path):

@@ -169,7 +169,7 @@ def test_backup_as_the_first_step_of_an_upgrade_binds_mounts_to_the_filesystem(s
     Etcd(cluster).call_until_success("meta-0", "kv/deleterange", key=encode(b"sparsefs-epoch"))
     cluster.restart(*(node["name"] for node in cluster.list_nodes("store")))
     cluster.run_with_config("metadata", "backup")
-    cluster.restart("mount-0")
+    cluster.restart("mount-0", is_cold=True)
     cluster.kill("meta-0", signal.SIGTERM)
     shutil.rmtree(cluster.directory / "data/meta-0")
     cluster.restart("meta-0")

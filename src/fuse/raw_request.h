@@ -1,0 +1,44 @@
+#pragma once
+
+// For the few places that handle a request without libfuse.
+
+#include <linux/fuse.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/buffer.h"
+
+namespace sparsefs::fuse {
+
+// The kernel headers that the build targets predate this.
+inline constexpr uint32_t kCopyFileRangeOpcode = 47;
+inline constexpr uint32_t kCopyFileRange64Opcode = 53;
+
+// Bytes past the end of `request` are zeros.
+template <typename T>
+T decode_request_part(ByteSpan request, size_t offset) {
+  T part{};
+  if (offset < request.size()) std::memcpy(&part, &request[offset], std::min(sizeof part, request.size() - offset));
+  return part;
+}
+
+inline fuse_in_header decode_header(ByteSpan request) { return decode_request_part<fuse_in_header>(request, 0); }
+
+template <typename T>
+T decode_argument(ByteSpan request, size_t offset = 0) {
+  return decode_request_part<T>(request, sizeof(fuse_in_header) + offset);
+}
+
+inline bool expects_reply(uint32_t opcode) {
+  return opcode != FUSE_FORGET && opcode != FUSE_BATCH_FORGET && opcode != FUSE_INTERRUPT;
+}
+
+// A failure means that the request or the connection is gone.
+inline void send_error_reply(int descriptor, const fuse_in_header& request, int error_number) {
+  const fuse_out_header reply{.len = sizeof reply, .error = -error_number, .unique = request.unique};
+  std::ignore = write(descriptor, &reply, sizeof reply);
+}
+
+}  // namespace sparsefs::fuse

@@ -1,0 +1,111 @@
+#include "fuse/recovery_table.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include "base/state_archive.h"
+#include "fuse/local_socket.h"
+
+namespace sparsefs::fuse {
+namespace {
+
+// The slots follow it.
+struct Header {
+  std::array<char, 56> version{};
+  uint64_t connection_size = 0;
+  std::array<char, 4032> connection{};
+};
+
+template <typename T>
+ByteSpan view_bytes(const T& value) {
+  return {reinterpret_cast<const uint8_t*>(&value), sizeof value};
+}
+
+Status write_header(const File& file, ConnectionState connection) {
+  connection.restored_node_ids.clear();  // They have slots.
+  const std::string encoded = TRY(save_state(std::move(connection)));
+  Header header{.connection_size = encoded.size()};
+  kStateVersion.copy(header.version.data(), header.version.size() - 1);
+  encoded.copy(header.connection.data(), header.connection.size());
+  return file.write_at(0, view_bytes(header));
+}
+
+}  // namespace
+
+void RecoveryTable::create_file(ConnectionState connection) {
+  MutexLock lock(mutex_);
+  check_write(create_memory_file("sparsefs-recovery").and_then([&](File file) {
+    file_ = std::move(file);
+    return write_header(file_, std::move(connection));
+  }));
+}
+
+void RecoveryTable::add_directory(uint64_t node_id, uint64_t inode_id) {
+  MutexLock lock(mutex_);
+  add_slot(directory_indexes_, node_id, {node_id, inode_id});
+}
+
+bool RecoveryTable::has_directory(uint64_t node_id) {
+  MutexLock lock(mutex_);
+  return directory_indexes_.contains(node_id);
+}
+
+void RecoveryTable::remove_directory(uint64_t node_id) {
+  MutexLock lock(mutex_);
+  remove_slot(directory_indexes_, node_id);
+}
+
+void RecoveryTable::add_writable_handle(uint64_t handle_id, uint64_t node_id) {
+  MutexLock lock(mutex_);
+  add_slot(handle_indexes_, handle_id, {node_id});
+}
+
+void RecoveryTable::remove_handle(uint64_t handle_id) {
+  MutexLock lock(mutex_);
+  remove_slot(handle_indexes_, handle_id);
+}
+
+Result<RecoveryTable::Contents> RecoveryTable::read_contents(const File& file) {
+  const std::string bytes = TRY(read_memory_file(file));
+  Header header;
+  bytes.copy(reinterpret_cast<char*>(&header), sizeof header);
+  header.version.back() = '\0';
+  if (header.version.data() != kStateVersion || header.connection_size > header.connection.size()) {
+    return make_error(ErrorCode::kUnsupported, "the recovery table is not of version '{}'", kStateVersion);
+  }
+  Contents contents{TRY(load_state<ConnectionState>({header.connection.data(), header.connection_size}))};
+  for (size_t offset = sizeof header; offset + sizeof(Slot) <= bytes.size(); offset += sizeof(Slot)) {
+    Slot slot;
+    bytes.copy(reinterpret_cast<char*>(&slot), sizeof slot, offset);
+    if (slot.inode_id != 0) {
+      contents.directories[slot.node_id] = slot.inode_id;
+    } else if (slot.node_id != 0) {
+      contents.written_node_ids.insert(slot.node_id);
+    }
+  }
+  return contents;
+}
+
+void RecoveryTable::add_slot(SlotIndexes& indexes, uint64_t key, Slot slot) {
+  if (indexes.contains(key)) return;
+  if (free_indexes_.empty()) free_indexes_.push_back(directory_indexes_.size() + handle_indexes_.size());
+  write_slot(indexes[key] = free_indexes_.back(), slot);
+  free_indexes_.pop_back();
+}
+
+void RecoveryTable::remove_slot(SlotIndexes& indexes, uint64_t key) {
+  if (const auto entry = indexes.extract(key)) write_slot(free_indexes_.emplace_back(entry.mapped()), {});
+}
+
+void RecoveryTable::write_slot(size_t index, Slot slot) {
+  if (!has_failed_) check_write(file_.write_at(sizeof(Header) + index * sizeof slot, view_bytes(slot)));
+}
+
+void RecoveryTable::check_write(const Status& status) {
+  if (status) return;
+  spdlog::warn("bind mounts will not survive a crash of this process: {}", status.error().message);
+  has_failed_ = true;
+  std::ignore = ftruncate(file_.descriptor(), 0);
+}
+
+}  // namespace sparsefs::fuse

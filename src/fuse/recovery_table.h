@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <unordered_map>
+#include <vector>
+
+#include "base/file.h"
+#include "base/mutex.h"
+#include "fuse/connection_state.h"
+
+namespace sparsefs::fuse {
+
+// What the next process needs to serve the connection after this one crashes. It is a file in memory that the helper
+// process also holds, and each change is one write. Thread-safe.
+class RecoveryTable {
+ public:
+  struct Contents {
+    ConnectionState connection;
+    // Inode IDs by node ID. Any of them may be the root of a bind mount, or a working directory.
+    std::map<uint64_t, uint64_t> directories;
+    std::set<uint64_t> written_node_ids;  // Their cached pages may hold writes that the crash has lost.
+  };
+
+  // Must precede every other call. After a failure here or later, the table is unreadable, and a restart mounts anew.
+  void create_file(ConnectionState connection) EXCLUDES(mutex_);
+  const File& get_file() const { return file_; }
+
+  void add_directory(uint64_t node_id, uint64_t inode_id) EXCLUDES(mutex_);
+  bool has_directory(uint64_t node_id) EXCLUDES(mutex_);
+  void remove_directory(uint64_t node_id) EXCLUDES(mutex_);
+  // `node_id` includes the cache generation.
+  void add_writable_handle(uint64_t handle_id, uint64_t node_id) EXCLUDES(mutex_);
+  void remove_handle(uint64_t handle_id) EXCLUDES(mutex_);
+
+  static Result<Contents> read_contents(const File& file);
+
+ private:
+  struct Slot {
+    uint64_t node_id = 0;   // 0 if the slot is free.
+    uint64_t inode_id = 0;  // 0 for a handle.
+  };
+  using SlotIndexes = std::unordered_map<uint64_t, size_t>;
+
+  void add_slot(SlotIndexes& indexes, uint64_t key, Slot slot) REQUIRES(mutex_);
+  void remove_slot(SlotIndexes& indexes, uint64_t key) REQUIRES(mutex_);
+  void write_slot(size_t index, Slot slot) REQUIRES(mutex_);
+  void check_write(const Status& status) REQUIRES(mutex_);
+
+  File file_;
+  Mutex mutex_;
+  bool has_failed_ GUARDED_BY(mutex_) = false;
+  SlotIndexes directory_indexes_ GUARDED_BY(mutex_);
+  SlotIndexes handle_indexes_ GUARDED_BY(mutex_);
+  std::vector<size_t> free_indexes_ GUARDED_BY(mutex_);
+};
+
+}  // namespace sparsefs::fuse

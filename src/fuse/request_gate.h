@@ -1,0 +1,93 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <stop_token>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/mutex.h"
+#include "base/result.h"
+
+namespace sparsefs::fuse {
+
+// Brings a busy mount to an instant at which no handler runs, so that its state can move (journal/handover.md).
+//
+// It cannot just stop reading, because a running handler may need later requests: a close waits for a barrier, which
+// waits for the rest of a write(), which waits for a page read. So while it drains, a request is served only if one of
+// a higher rank is running. The others are held, unanswered, and whichever process goes on serves them. Thread-safe; a
+// process has one.
+class RequestGate {
+ public:
+  explicit RequestGate(std::function<bool(pid_t)> is_helper_thread);
+
+  // For the FUSE threads. The first must follow each handler, and the second is as receive_request().
+  void finish_request() EXCLUDES(mutex_);
+  ssize_t read_request(int descriptor, void* buffer, size_t capacity) EXCLUDES(mutex_);
+  // For a handler that may wait for ever. `wait` must fail with kCancelled, and leave no effect, once its token is
+  // stopped. Unless `interrupt_token` caused that, the request is held, and `wait` is called again when it is admitted.
+  Status run_suspendable_wait(const std::function<Status(const std::stop_token&)>& wait,
+                              const std::stop_token& interrupt_token) EXCLUDES(mutex_);
+
+  // For the thread that hands the mount over.
+  // Starts or continues draining. Returns true if no handler runs; none then starts before the next call of this group.
+  bool try_drain(bool has_running_tasks) EXCLUDES(mutex_);
+  // Serves every request that is held now. This bounds their delay, and resolves a dependency that the ranks miss.
+  void admit_held_requests() EXCLUDES(mutex_);
+  // After try_drain() has returned true: stops reading, and returns each request that was read and is not answered.
+  std::vector<std::string> freeze() EXCLUDES(mutex_);
+  void resume() EXCLUDES(mutex_);
+
+  // The result of another process's freeze(). Must precede the first read.
+  void add_inherited_requests(std::vector<std::string> requests) EXCLUDES(mutex_);
+
+ private:
+  enum class Rank : uint8_t {
+    kNone,
+    kPage,     // Waits for no other request.
+    kData,     // May wait for page reads, writeback and RELEASE.
+    kLocked,   // The kernel may hold an inode lock for it.
+    kBarrier,  // May wait for a barrier, as a background task may.
+  };
+  enum class Phase : uint8_t { kIdle, kReading, kHeld, kRunning, kExited };
+
+  // One FUSE thread. It writes its plain fields before it sets `phase`, or under the mutex.
+  struct Worker {
+    pid_t thread_id = 0;
+    std::atomic<Phase> phase = Phase::kIdle;
+    std::atomic<Rank> rank = Rank::kNone;
+    ByteSpan request;  // Without `payload`.
+    ByteSpan payload;
+    Rank admission_rank = Rank::kNone;
+    std::optional<std::stop_source> suspension_source;
+    Deadline suspension_time;
+    ConditionVariable admitted;
+  };
+
+  static Rank get_rank(ByteSpan request);
+  Worker& get_worker() EXCLUDES(mutex_);
+  // Returns the length of the inherited request that it has put in `buffer`, or 0 once the worker may read.
+  size_t wait_for_turn(Worker& worker, void* buffer, size_t capacity) EXCLUDES(mutex_);
+  void hold_new_request(Worker& worker) EXCLUDES(mutex_);
+  void wait_for_admission(Worker& worker) REQUIRES(mutex_);
+  void admit_if(const std::function<bool(const Worker&)>& predicate) REQUIRES(mutex_);
+
+  const std::function<bool(pid_t)> is_helper_thread_;
+  std::atomic<bool> is_restricted_ = false;  // It drains, or has inherited requests. Otherwise no request locks.
+
+  Mutex mutex_;
+  ConditionVariable resumed_;
+  std::vector<std::shared_ptr<Worker>> workers_ GUARDED_BY(mutex_);
+  bool is_draining_ GUARDED_BY(mutex_) = false;
+  bool is_frozen_ GUARDED_BY(mutex_) = false;
+  Rank running_rank_ GUARDED_BY(mutex_) = Rank::kNone;
+  std::deque<std::string> inherited_requests_ GUARDED_BY(mutex_);
+  // The INTERRUPT requests of this drain, by the ID of their target. The kernel sends each only once.
+  std::map<uint64_t, std::string> interrupts_ GUARDED_BY(mutex_);
+};
+
+}  // namespace sparsefs::fuse

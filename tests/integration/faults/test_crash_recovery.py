@@ -1,0 +1,90 @@
+"""After a crash and a restart, a mount works wherever it was reachable, and what was open gives errors."""
+
+import errno
+import json
+import os
+import subprocess
+
+import pytest
+
+from harness.processes import STATE_FIELD, list_child_pids, read_process_fields, wait_until
+from support.file_model import assert_same_bytes, expect_errno
+from support.jobs import WRITE_DELTA, Job, apply_delta
+from support.live_mounts import call_in_process
+
+requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount and unmount")
+
+
+@pytest.fixture(autouse=True)
+def use_private_mount(testbed):
+    testbed.use_private_mount()
+
+
+@requires_root
+def test_bind_mounts_work_again_after_a_crash(testbed, tmp_path):
+    (testbed.remote / "inner").mkdir()
+    container = Job(testbed, prefix=["unshare", "--mount"])
+    container.run_statements(f"subprocess.check_call(['mount', '--bind', os.path.dirname(path), {str(tmp_path)!r}])")
+    container.run_statements(f"path = {str(tmp_path / 'model')!r}; os.chdir({str(tmp_path / 'inner')!r})")
+    for index in range(2):
+        testbed.cluster.restart(testbed.local.name)  # A handover.
+        testbed.cluster.kill(testbed.local.name)
+        container.run_statements("open(path)", errno.ENOTCONN)
+        testbed.cluster.restart(testbed.local.name)
+        container.run_statements(f"with open(path, 'a') as file: file.write('{index}')")
+        container.run_statements(f"os.mkdir('{index}'); result = len(os.listdir())", index + 1)
+    testbed.assert_head(b"01")
+    assert (testbed.local / "model").read_bytes() == b"01"
+
+
+def test_handles_from_before_a_crash_give_errors(testbed):
+    base = testbed.publish_file()
+    job = Job(testbed).run_statements(f"{WRITE_DELTA}; directory = os.open(os.path.dirname(path), os.O_RDONLY)")
+    job.run_statements("mapping = mmap.mmap(fd, 0); mapping[0] = 1; reader = os.open(path, 0); os.read(reader, 9)")
+    testbed.cluster.kill(testbed.local.name)
+    testbed.cluster.restart(testbed.local.name)
+    job.run_statements("new_fd = os.open(path, os.O_RDWR); os.pwrite(new_fd, b'new', 0)")
+    for call in (
+        "os.pread(fd, 1, 0)",
+        "os.pread(reader, 1, 0)",
+        "os.pwrite(fd, b'old', 0)",
+        "os.ftruncate(fd, 0)",
+        "ctypes.CDLL(None, use_errno=True).copy_file_range(new_fd, None, fd, None, 9, 0); result = ctypes.get_errno()",
+        "fcntl.flock(fd, fcntl.LOCK_EX)",
+        "mapping.flush()",
+        "os.listdir(directory)",
+        "os.close(fd)",
+    ):
+        job.send_statements(call)
+        # The kernel reports the failed writeback of the mapping as EIO.
+        assert json.loads(job.process.stdout.readline()) in (errno.ENOTCONN, errno.EIO), call
+    job.run_statements("os.close(new_fd)").exit_process()
+    assert_same_bytes((testbed.local / "model").read_bytes(), apply_delta(base, b"new"), "a new open")
+    testbed.assert_history(base, apply_delta(base, b"new"))
+
+
+def test_killed_caller_ends_while_the_mount_is_down(testbed):
+    base = testbed.publish_file()
+    job = Job(testbed).run_statements(f"{WRITE_DELTA}; mapping = mmap.mmap(fd, 0); mapping[0] = 1")
+    testbed.cluster.kill(testbed.local.name)
+    with expect_errno(errno.ENOTCONN):
+        os.statvfs(testbed.local.mountpoint)
+    job.kill_process()
+    testbed.assert_history(base)
+
+
+@requires_root
+def test_unmount_ends_the_helper_of_a_crashed_mount(testbed):
+    (helper_pid,) = list_child_pids(testbed.local.get_pid())
+    testbed.cluster.kill(testbed.local.name)
+    call_in_process(subprocess.run, ["umount", testbed.local.mountpoint], check=True)
+    wait_until(lambda: read_process_fields(helper_pid).get(STATE_FIELD, "Z") == "Z", "the helper to exit")
+
+
+def test_crashed_mount_is_replaced_if_its_options_have_changed(testbed):
+    base = testbed.publish_file()
+    testbed.cluster.kill(testbed.local.name)
+    testbed.cluster.restart(testbed.local.name, config={"mount.read_only": True})
+    assert_same_bytes((testbed.local / "model").read_bytes(), base, "a new open")
+    with expect_errno(errno.EROFS):
+        (testbed.local / "model").unlink()
