@@ -43,6 +43,9 @@ the time of its decision; [the manual](../README.md#documentation) describes it 
 
 - [Block cache](block-cache.md)
 - [Read-ahead](read-ahead.md)
+- [Filling the page cache ahead of a scan](page-cache-prefill.md)
+- [Loading a model from a distant store](model-loading.md)
+- [Readers beside writers](readers-beside-writers.md)
 - [The value of st_blksize](block-size.md)
 - [Choosing a peer](peer-selection.md)
 - [The peer cache on separate machines](fleet-reads.md)

@@ -30,7 +30,7 @@ struct MountOptions {
   // See vfs::Options.
   uint64_t direct_read_min_size = kGiB;
   bool direct_read_all_files = false;
-  uint64_t prefill_thread_count = 4;
+  uint64_t prefill_thread_count = 12;
   bool compression = true;
 
   static MountOptions parse(ConfigReader& reader);
