@@ -51,6 +51,11 @@ groups:
         expr: increase(sparsefs_lock_revocations_total[10m]) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} could not reach etcd in time, and lost its file locks."}
+      - alert: SparsefsCompressionFailure
+        # Faulty memory stays faulty, so this fires until the mount restarts.
+        expr: sparsefs_compression_failures_total > 0
+        labels: {severity: critical}
+        annotations: {summary: "A chunk that {{ $labels.instance }} encoded failed its check; test that host's memory."}
       - alert: SparsefsSlowFlushes
         expr: histogram_quantile(0.99, sum by (le) (rate(sparsefs_flush_total_seconds_bucket[10m]))) > 20
         for: 15m

@@ -48,3 +48,82 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, task: collection}
             exp_annotations: {summary: "No maintenance pass collection has succeeded for an hour."}
+
+  - name: a draft that could not be saved
+    interval: 1m
+    input_series:
+      - {series: 'sparsefs_lost_drafts_total{instance="host"}', values: "0x20 1x30"}
+    alert_rule_test:
+      - eval_time: 22m
+        alertname: SparsefsLostDraft
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: host}
+            exp_annotations: {summary: "Unsynced writes on host could not be saved as a draft."}
+      - {eval_time: 40m, alertname: SparsefsLostDraft, exp_alerts: []}
+
+  - name: a diverged member, until its old data is deleted
+    interval: 1m
+    input_series:
+      - {series: 'sparsefs_meta_diverged{instance="meta-0"}', values: "0x50"}
+      - {series: 'sparsefs_meta_diverged{instance="meta-1"}', values: "0x10 1x29 0x10"}
+    alert_rule_test:
+      - eval_time: 40m
+        alertname: SparsefsMetadataDiverged
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: meta-1}
+            exp_annotations: {summary: "The etcd data of meta-1 differed from that of the other members."}
+      - {eval_time: 42m, alertname: SparsefsMetadataDiverged, exp_alerts: []}
+
+  - name: a corrupt metadata record
+    interval: 1m
+    input_series:
+      - {series: 'sparsefs_etcd_corrupt_records_total{instance="host"}', values: "0x20 1x30"}
+    alert_rule_test:
+      - eval_time: 22m
+        alertname: SparsefsMetadataCorrupt
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: host}
+            exp_annotations: {summary: "host read a corrupt record; its log names the etcd member."}
+      - {eval_time: 40m, alertname: SparsefsMetadataCorrupt, exp_alerts: []}
+
+  - name: a failed disk, but not one that hangs for one scrape
+    interval: 1m
+    input_series:
+      - {series: 'sparsefs_node_disk_unusable{instance="store-0"}', values: "0x10 1x10"}
+      - {series: 'sparsefs_node_disk_unusable{instance="store-1"}', values: "0x11 1 0x10"}
+    alert_rule_test:
+      - eval_time: 12m
+        alertname: SparsefsStoreDiskUnusable
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: store-0}
+            exp_annotations: {summary: "The disk of store node store-0 has failed or is hung."}
+
+  - name: slow deletions, but not on a node that deletes nothing
+    interval: 1m
+    input_series:
+      - {series: 'sparsefs_node_deletion_load{instance="slow"}', values: "0.6x60"}
+      - {series: 'sparsefs_node_swept_bytes_total{instance="slow"}', values: "0+1000x60"}
+      - {series: 'sparsefs_node_deletion_load{instance="idle"}', values: "0.6x60"}
+      - {series: 'sparsefs_node_swept_bytes_total{instance="idle"}', values: "1000x60"}
+      - {series: 'sparsefs_node_deletion_load{instance="fast"}', values: "0.4x60"}
+      - {series: 'sparsefs_node_swept_bytes_total{instance="fast"}', values: "0+1000x60"}
+    alert_rule_test:
+      - {eval_time: 25m, alertname: SparsefsSlowDeletions, exp_alerts: []}
+      - eval_time: 35m
+        alertname: SparsefsSlowDeletions
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: slow}
+            exp_annotations: {summary: "The disk of store node slow may not delete garbage as fast as it arrives."}
+
+  - name: a compression failure before the mount's first scrape, until the mount restarts
+    interval: 1m
+    input_series:
+      - {series: 'sparsefs_compression_failures_total{instance="healthy"}', values: "0x70"}
+      - {series: 'sparsefs_compression_failures_total{instance="faulty"}', values: "1x60 0x10"}
+    alert_rule_test:
+      - eval_time: 60m
+        alertname: SparsefsCompressionFailure
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: faulty}
+            exp_annotations: {summary: "A chunk that faulty encoded failed its check; test that host's memory."}
+      - {eval_time: 62m, alertname: SparsefsCompressionFailure, exp_alerts: []}
