@@ -4,6 +4,7 @@
 #include <ranges>
 #include <set>
 
+#include "base/thread_pool.h"
 #include "etcd/compaction_retry.h"
 #include "etcd/request_timeout.h"
 #include "metadata/keys.h"
@@ -14,6 +15,8 @@ namespace {
 
 constexpr std::string_view kSnapshotRootPrefix = "snapshot/";
 constexpr size_t kInodesPerTransaction = 32;
+constexpr size_t kInodesPerGroup = 2048;  // Their keys are in memory together.
+constexpr size_t kScanConcurrency = 8;
 
 // Finds the paths of directories as of one sequence, that of its first read, and reads no key twice.
 class PathReader {
@@ -110,11 +113,18 @@ Result<std::optional<LocatedSnapshot>> locate_snapshot(PathReader& reader, const
 
 Status visit_inodes(etcd::KeyValueStore& etcd, const std::set<InodeId>& ids, etcd::Sequence sequence,
                     const BackupKeyVisitor& visitor, const etcd::RequestTimeout& timeout) {
-  for (const auto batch : ids | std::views::chunk(kInodesPerTransaction)) {
-    etcd::Transaction read;
-    for (const InodeId id : batch) read.add_get(make_inode_get(id, sequence));
-    const auto result = TRY(etcd.execute(read, timeout.make_context()));
-    for (const etcd::KeyValue& key : result.results | std::views::join) {
+  const std::vector<InodeId> sorted_ids(ids.begin(), ids.end());
+  ThreadPool pool("tree-scan", kScanConcurrency);
+  for (const auto group : sorted_ids | std::views::chunk(kInodesPerGroup)) {
+    const auto batches = group | std::views::chunk(kInodesPerTransaction);
+    std::vector<std::vector<std::vector<etcd::KeyValue>>> replies(batches.size());
+    TRY(pool.run_parallel(batches.size(), kScanConcurrency, [&](size_t index) -> Status {
+      etcd::Transaction read;
+      for (const InodeId id : batches[index]) read.add_get(make_inode_get(id, sequence));
+      replies[index] = TRY(etcd.execute(read, timeout.make_context())).results;
+      return {};
+    }));
+    for (const etcd::KeyValue& key : replies | std::views::join | std::views::join) {
       const std::string value = TRY(get_portable_value(key));
       TRY(visitor({key.key, value}));
     }

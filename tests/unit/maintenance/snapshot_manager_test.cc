@@ -174,6 +174,22 @@ TEST_F(Snapshots, ResentTransactionsApplyOnceAndEvictedTreesAreLoadedAgain) {
   EXPECT_ERROR(snapshots.load_tree_by_id(roots[1].sequence, contexts), kNotFound);
 }
 
+TEST_F(Snapshots, LargeDirectoryIsCompleteAcrossPages) {
+  std::map<std::string, metadata::InodeId> expected{{"shard", file_id}};
+  for (int index = 0; index < 2100; ++index) {
+    expected[std::to_string(index)] = create_entry(directory.id, std::to_string(index), S_IFREG).id;
+  }
+  SnapshotManager manager(etcd, *session, store);
+  const auto tree =
+      unwrap(manager.load_tree(unwrap(manager.create_snapshot(directory.id, "all", 0, contexts)), contexts));
+  std::map<std::string, metadata::InodeId> listed;
+  for (auto page = tree->list_directory(directory.id, ""); !page.empty();
+       page = tree->list_directory(directory.id, page.back().name)) {
+    for (const metadata::DirectoryEntry& entry : page) listed[entry.name] = entry.inode.id;
+  }
+  EXPECT_EQ(listed, expected);
+}
+
 TEST_F(Snapshots, DeletionCancelsAPendingSnapshot) {
   std::atomic<bool> has_run = false;
   store.before_request = [&] {
