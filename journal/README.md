@@ -97,6 +97,7 @@ the time of its decision; [the manual](../README.md#documentation) describes it 
 - [Compaction of histories](history-compaction.md)
 - [How often the compactor examines a file](compaction-pacing.md)
 - [Backups](backups.md)
+- [Snapshots of a directory](snapshots.md)
 - [Recovery must not destroy what it could recover](recovery-safety.md)
 
 ## Tests, benchmarks and the build
