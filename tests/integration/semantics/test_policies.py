@@ -122,7 +122,7 @@ def test_retention_keys_apply_and_a_backup_restores_them(start_cluster):
     cluster.run_with_config("metadata", "backup", backup_path)
     cluster.run("policy", "set", paths[0].parent, "keep_revisions=5")
     cluster.run_with_config("metadata", "restore", backup_path, "--overwrite")
-    cluster.restart("mount-0")
+    cluster.restart("mount-0", is_cold=True)
     assert get_policy(cluster, paths[0])["keep_revisions"] == 2
 
 
@@ -414,3 +414,24 @@ def test_sqlite_connections_stay_open_with_visibility_open(testbed):
         for connection in [second, first] * 3:
             connection.execute("INSERT INTO trials SELECT count(*) FROM trials")
         assert second.execute("SELECT value FROM trials").fetchall() == [(index,) for index in range(6)]
+
+
+def test_policies_of_open_files_survive_a_handover(testbed):
+    testbed.use_private_mount()
+    (testbed.remote / "logs").mkdir()
+    base = testbed.publish_file()
+    set_policy(testbed, "commit=fsync")
+    set_policy(testbed, "commit=always", "conflict=append", "visibility=open", name="logs")
+    save_job = Job(testbed).run_statements(WRITE_DELTA)
+    log_job = Job(testbed, "logs/log").run_statements("file = open(path, 'a+b', 0)")
+    write_synced_file(testbed.remote / "logs/log", b"0", "ab")
+    log_job.run_statements("file.write(b'1'); os.fsync(file)")
+    assert (testbed.local / "logs/log").read_bytes() == b"01"
+    log_job.run_statements("file.write(b'2')")
+    testbed.cluster.restart(testbed.local.name)
+    collect_garbage(testbed.cluster)
+    log_job.run_statements("file.write(b'3')")
+    wait_until(lambda: (testbed.remote / "logs/log").read_bytes() == b"0123", "the periodic commit")
+    log_job.run_statements("result = os.pread(file.fileno(), 9, 0).decode()", "123")
+    save_job.exit_process()
+    assert_unpublished(testbed, base, apply_delta(base))
