@@ -80,8 +80,8 @@ class StateArchive {
       transfer_container(value);
     } else {
       static_assert(std::is_aggregate_v<T>, "this type is part of the handover state, and needs a StateCodec");
-      boost::pfr::for_each_field_with_name(value,
-                                           [this](std::string_view name, auto& field) { transfer_field(name, field); });
+      boost::pfr::for_each_field_with_name(
+          value, [this](std::string_view name, auto& field) { this->transfer_field(name, field); });
       end_object();
     }
   }
@@ -139,7 +139,7 @@ class StateArchive {
   template <typename T>
     requires requires { std::tuple_size<T>::value; }
   void transfer_library_type(T& tuple) {
-    std::apply([this](auto&... elements) { (transfer_mutable(elements), ...); }, tuple);
+    std::apply([this](auto&... elements) { (this->transfer_mutable(elements), ...); }, tuple);
   }
 
   template <typename... Alternatives>
@@ -147,7 +147,7 @@ class StateArchive {
     const uint64_t selected_index = transfer_integer(variant.index());
     if (selected_index >= sizeof...(Alternatives)) return record_failure("a variant has an unknown alternative");
     if (uint64_t index = 0; is_loading_) ((index++ == selected_index ? void(variant = Alternatives{}) : void()), ...);
-    std::visit([this](auto& alternative) { transfer_value(alternative); }, variant);
+    std::visit([this](auto& alternative) { this->transfer_value(alternative); }, variant);
   }
 
   template <typename Value>
