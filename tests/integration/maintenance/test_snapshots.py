@@ -1,5 +1,6 @@
 """Directory snapshots, and the commands that take a directory or a snapshot."""
 
+import contextlib
 import errno
 import json
 import os
@@ -126,6 +127,30 @@ def test_open_file_of_a_deleted_snapshot_stays_readable(manual_cluster):
     wait_until(lambda: collect_garbage(cluster) and measure_stored_bytes(cluster) < 12 * MIB, "the data's deletion")
 
 
+def test_handles_in_a_snapshot_survive_a_handover(manual_cluster):
+    cluster = manual_cluster
+    writer, reader = cluster.mounts
+    contents = {name: publish_file(writer / name, 5 * MIB) for name in ("opened", "unopened")}
+    cluster.run("snapshot", "create", writer, "best")
+    for name in contents:
+        (writer / name).unlink()
+    with contextlib.ExitStack() as stack:
+
+        def open_path(path, **options):
+            stack.callback(os.close, descriptor := os.open(path, os.O_RDONLY, **options))
+            return descriptor
+
+        directory = open_path(reader / ".sparsefs/snapshots/best")
+        descriptors = {"opened": open_path("opened", dir_fd=directory)}
+        cluster.restart("mount-1")
+        assert sorted(os.listdir(directory)) == sorted(contents)
+        descriptors["unopened"] = open_path("unopened", dir_fd=directory)
+        cluster.run("snapshot", "delete", reader, "best")
+        collect_garbage(cluster, "--keep", 1)
+        for name, descriptor in descriptors.items():
+            check_range(descriptor, contents[name], 0, 5 * MIB)
+
+
 def test_metadata_restore_brings_a_deleted_snapshot_back(manual_cluster):
     cluster = manual_cluster
     directory = cluster.mounts[0] / "checkpoint"
@@ -187,9 +212,11 @@ def test_snapshots_hold_one_instant_beside_a_writer_compaction_and_collection(ma
 def test_restore_and_diff_of_an_edited_directory(shared_cluster, shared_directories):
     cluster, (directory, remote_directory) = shared_cluster, shared_directories
     expected = create_tree(directory)
+    cluster.run("policy", "set", directory, "commit=fsync", "conflict=refuse", "visibility=open")
     cluster.run("snapshot", "create", directory, "old")
-    with (directory / "shard-0").open("r+b") as file:
+    with (directory / "shard-0").open("r+b", buffering=0) as file:
         file.write(b"delta")
+        os.fsync(file.fileno())
     (directory / "done").chmod(0o600)
     (directory / "latest").unlink()
     (directory / "extra/nested").mkdir(parents=True)
@@ -265,6 +292,8 @@ def test_odd_snapshot_names_and_refusals(shared_cluster, shared_directories):
 def test_permissions_are_kept(shared_cluster, shared_directories):
     cluster, directory = shared_cluster, shared_directories[0] / "home/checkpoint"
     owner, other = ({"user": uid, "group": uid, "extra_groups": []} for uid in (OWNER_ID, OTHER_ID))
+    if run_command("env", cluster.binary, "--version", check=False, **owner).returncode != 0:
+        pytest.skip("other users have no access to the build directory")
     (directory / "read-only").mkdir(parents=True)
     for name, mode in (("read-only/public", 0o444), ("private", 0o600)):
         (directory / name).write_text(name)
