@@ -162,6 +162,7 @@ Status HandoverServer::serve_client(const File& client, const std::stop_token& s
     return send_local_message(client, TRY(save_state(server_.filesystem.get_inodes().count_nodes())));
   }
   if (request->text != kTransferRequest) return make_error(ErrorCode::kUnsupported, "the request is unknown");
+  transfer_.prepare_save(context.with_timeout(kRegistrationCheckTimeout));
   Status status = hand_over(client, stop_token);
   transfer_.resume();
   server_.gate.resume();
@@ -190,7 +191,6 @@ Status HandoverServer::hand_over(const File& client, const std::stop_token& stop
 
 Status HandoverServer::drain_mount(const File& client, const std::stop_token& stop_token) {
   const auto start_time = SteadyClock::now();
-  transfer_.pause_optional_work();
   Deadline round_end = start_time + kMinRoundTime;
   while (const auto activity = find_activity()) {
     if (!sleep_unless_stopped(kDrainPollInterval, stop_token)) {

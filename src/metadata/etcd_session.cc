@@ -78,6 +78,8 @@ class EtcdSession final : public TransferableSession {
     return {};
   }
 
+  Status refresh_registration(const CallContext& context) override { return send_heartbeat(false, context); }
+
   SessionState suspend() override {
     background_thread_ = {};
     return {get_registration(), registry_, list_base_pins(), observed_revision_};

@@ -12,9 +12,13 @@ struct SessionState {
   etcd::Sequence observed_revision = 0;
 };
 
-// A session whose registration and pins can move to another process. No other call may run beside these.
+// A session whose registration and pins can move to another process.
 class TransferableSession : public Session {
  public:
+  // Sends a heartbeat now, which registers again after fencing or a metadata restore.
+  virtual Status refresh_registration(const CallContext& context) = 0;
+
+  // No other call may run beside the following.
   // Registers a new session, and resumes it.
   virtual Status start(const CallContext& context) = 0;
   // Until resume(), it sends no heartbeat and deletes no pin, not even at its destruction.

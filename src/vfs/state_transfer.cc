@@ -4,7 +4,11 @@
 
 namespace sparsefs::vfs {
 
-void StateTransfer::pause_optional_work() { set_paused(true); }
+void StateTransfer::prepare_save(const CallContext& context) {
+  // The new process checks the registration, and may have a configuration that reaches etcd where this one does not.
+  std::ignore = session_.refresh_registration(context);
+  set_paused(true);
+}
 
 bool StateTransfer::has_running_tasks() {
   return !filesystem_.get_committer().is_idle() || !filesystem_.get_data_path().get_prefiller().is_idle();
@@ -23,7 +27,7 @@ Result<std::string> StateTransfer::save_state(OpenHandles handles) {
 }
 
 Result<OpenHandles> StateTransfer::load_state(std::string_view state, const CallContext& context) {
-  pause_optional_work();
+  set_paused(true);
   metadata::SessionState session;
   OpenHandles handles;
   StateArchive archive(state);

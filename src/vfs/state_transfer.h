@@ -17,8 +17,8 @@ class StateTransfer {
   StateTransfer(Filesystem& filesystem, overlay::Overlay& overlay, metadata::TransferableSession& session)
       : filesystem_(filesystem), overlay_(overlay), session_(session) {}
 
-  // Until resume(), only requests and running tasks start further tasks.
-  void pause_optional_work();
+  // Precedes the drain. Until resume(), only requests and running tasks start further tasks.
+  void prepare_save(const CallContext& context);
   // Whether a commit, a discard, a draft or a store to the page cache is running outside any request.
   bool has_running_tasks();
   // While no request runs: whether neither such a task nor the release of a lock is running.

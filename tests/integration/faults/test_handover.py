@@ -159,6 +159,17 @@ def test_commit_of_unknown_outcome_applies_once_after_a_handover(testbed, is_app
     testbed.assert_history(base, file.expected)
 
 
+def test_handover_follows_a_metadata_restore_at_once(testbed):
+    testbed.is_cluster_reusable = False
+    file, base = testbed.open_base_file(os.O_RDONLY)
+    testbed.cluster.run_with_config("metadata", "backup")
+    testbed.cluster.run_with_config("metadata", "restore", "--from-store", "--overwrite")
+    hand_over(testbed)
+    file.assert_contents()
+    (testbed.local / "copy").write_bytes(base)
+    testbed.assert_head(base, "copy")
+
+
 def test_policies_hold_across_a_handover(testbed):
     for name in ("always", "fsync"):
         (testbed.local / name).mkdir()
