@@ -109,6 +109,9 @@ exec setpriv --reuid 65534 --regid 65534 --clear-groups sh -ec '
   sparsefs="$0/prefix/bin/sparsefs"; cluster="$0/home/cluster"
   trap "$sparsefs cluster down --dir $cluster" EXIT
   $sparsefs cluster up --dir $cluster --meta 1
+  { echo a; $sparsefs cluster restart --dir $cluster mount-0 >&2; echo b; } | cat > $cluster/mnt/0/log
+  test "$(xargs < $cluster/mnt/1/log)" = "a b"
+  grep "took over" $cluster/logs/mount-0.log
   $sparsefs bench $cluster/mnt/0 $cluster/mnt/1 --size 32MiB --deltas 8 --cycles 1
   $sparsefs stats $cluster/mnt/0 --json
   $sparsefs cluster down --dir $cluster
