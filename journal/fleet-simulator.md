@@ -85,4 +85,5 @@ Its delay threshold of 16 ms is thus not the main cause. Our untested guess is i
 as long as that queue. Real TCP paces such bursts and the model does not, so this needs a measurement before any change.
 
 **Bursts of random starts decide the size of the store.** A first run of 100 cycles at 70% load and 100 Gbit/s gave 1.28 link times; runs of
-1,800 give 1.47 to 1.65.
+1,800 give 1.47 to 1.65, and 300 full-size cycles with another seed gave 1.58. At 25 Gbit/s and 70%, random starts and a lost rack are
+each harmless, but together they give 1.84. The sizing table therefore recommends 55%, where they give 1.08.
