@@ -93,7 +93,7 @@ Status FragmentDisk::load_entries() {
   LoadedSpace space = TRY(load_index(index_file_.file(), file_sizes, commit_pool_, index_));
   for (const uint32_t slot : space.rejected_slots) TRY(clear_index_slot(slot));
   // This sync also covers entries that a killed process wrote or cleared, before their space is reused.
-  TRY(sync_file(index_file_));
+  TRY(sync_file(index_file_, /*failure_count=*/0));
   TRY(punch_pool_.run_parallel(kDataFileCount, kDataFileCount, [&](size_t index) -> Status {
     const LoadedSpace::DataFile& file = space.data_files[index];
     ExtentAllocator allocator(file.end);
@@ -174,8 +174,10 @@ void FragmentDisk::start_write(const store::FragmentId& id, const Buffer& record
     };
   }
   request.on_completion = [this, entry = IndexedFragment(id, location), callback = std::move(callback),
-                           operation = health_.begin_operation()](Status status) mutable {
-    batch_.emplace_back(entry, std::move(callback), std::move(status), std::move(operation));
+                           operation = health_.begin_operation(),
+                           failure_count =
+                               data_files_[location.file_index].get_failure_count()](Status status) mutable {
+    batch_.emplace_back(entry, std::move(callback), std::move(status), std::move(operation), failure_count);
   };
   writer_->submit_write(std::move(request));
 }
@@ -183,6 +185,7 @@ void FragmentDisk::start_write(const store::FragmentId& id, const Buffer& record
 void FragmentDisk::commit_batch() {
   std::vector<PendingWrite> writes = std::exchange(batch_, {});
   sync_records(writes);
+  const uint64_t failure_count = index_file_.get_failure_count();
   std::vector<PendingWrite> indexed_writes;
   for (PendingWrite& write : writes) {
     if (write.status) write.status = write_index_entry(write.entry);
@@ -197,7 +200,7 @@ void FragmentDisk::commit_batch() {
     });
   }
   if (indexed_writes.empty()) return;
-  const Status status = sync_file(index_file_).and_then([this] { return check_files(); });
+  const Status status = sync_file(index_file_, failure_count).and_then([this] { return check_files(); });
   for (PendingWrite& write : indexed_writes) {
     write.status = status;  // After a failure the entry may be durable, so the space stays reserved.
     status ? publish_write(std::move(write)) : finish_write(std::move(write));
@@ -206,12 +209,17 @@ void FragmentDisk::commit_batch() {
 
 void FragmentDisk::sync_records(std::span<PendingWrite> writes) {
   std::vector<size_t> file_indexes;
+  std::array<uint64_t, kDataFileCount> failure_counts{};
+  failure_counts.fill(UINT64_MAX);
   for (const PendingWrite& write : writes) {
+    if (!write.status) continue;
     const size_t file_index = write.entry.location.file_index;
-    if (write.status && !std::ranges::contains(file_indexes, file_index)) file_indexes.push_back(file_index);
+    if (!std::ranges::contains(file_indexes, file_index)) file_indexes.push_back(file_index);
+    failure_counts[file_index] = std::min(failure_counts[file_index], write.failure_count);
   }
-  const Status status = commit_pool_.run_parallel(
-      file_indexes.size(), kDataFileCount, [&](size_t index) { return sync_file(data_files_[file_indexes[index]]); });
+  const Status status = commit_pool_.run_parallel(file_indexes.size(), kDataFileCount, [&](size_t index) {
+    return sync_file(data_files_[file_indexes[index]], failure_counts[file_indexes[index]]);
+  });
   for (PendingWrite& write : writes) {
     if (write.status) write.status = status;
   }
@@ -227,13 +235,14 @@ Status FragmentDisk::write_index_entry(const IndexedFragment& entry) const {
 void FragmentDisk::store_damage_mark(const store::FragmentId& id) {
   if (!has_durable_marks_) return;
   const DiskHealth::Operation operation = health_.begin_operation();
+  const uint64_t failure_count = index_file_.get_failure_count();
   {
     MutexLock index_lock(index_mutex_);
     const Location location = index_.find(id).value_or(Location());
     if (!location.is_damaged) return;
     if (const Status status = write_index_entry({id, location}); !status) return health_.record_error(status.error());
   }
-  std::ignore = sync_file(index_file_);  // `health_` has the error.
+  std::ignore = sync_file(index_file_, failure_count);  // `health_` has the error.
 }
 
 void FragmentDisk::enable_durable_marks() {
@@ -336,10 +345,10 @@ Status FragmentDisk::probe_disk() {
   return probe_file_.probe_disk();
 }
 
-Status FragmentDisk::sync_file(SyncedFile& file) {
+Status FragmentDisk::sync_file(SyncedFile& file, uint64_t failure_count) {
   const DiskHealth::Operation operation = health_.begin_operation();
-  const Status status = file.sync();
-  if (status) return {};
+  Status status = file.sync(failure_count);
+  if (status || status.error().code == ErrorCode::kNoSpace) return status;  // What was synced before is intact.
   health_.record_failure("the disk has failed: " + status.error().message);
   return health_.check_not_failed();
 }
@@ -353,8 +362,9 @@ Status FragmentDisk::clear_index_slot(uint32_t slot) {
 }
 
 Status FragmentDisk::clear_index_entries(std::span<const IndexedFragment> entries) {
+  const uint64_t failure_count = index_file_.get_failure_count();
   for (const IndexedFragment& entry : entries) TRY(clear_index_slot(entry.location.slot));
-  return sync_file(index_file_);
+  return sync_file(index_file_, failure_count);
 }
 
 void FragmentDisk::release_space(std::span<const IndexedFragment> entries) {

@@ -94,6 +94,7 @@ class FragmentDisk {
     WriteCallback callback;
     Status status;
     DiskHealth::Operation operation;
+    uint64_t failure_count = 0;  // Of the data file, before the write.
   };
 
   FragmentDisk(std::filesystem::path directory, File index_file, uint64_t capacity, Duration timeout);
@@ -110,7 +111,7 @@ class FragmentDisk {
   void finish_write(PendingWrite write) EXCLUDES(mutex_);
   Result<store::FragmentRecord> read_record(const store::FragmentId& id, const Location& location,
                                             ByteRange range) const;
-  Status sync_file(SyncedFile& file);
+  Status sync_file(SyncedFile& file, uint64_t failure_count);
   Status clear_index_slot(uint32_t slot) EXCLUDES(index_mutex_);
   Status clear_index_entries(std::span<const IndexedFragment> entries) EXCLUDES(index_mutex_);
   void release_space(std::span<const IndexedFragment> entries) EXCLUDES(mutex_);

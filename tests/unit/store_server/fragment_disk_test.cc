@@ -29,12 +29,12 @@ struct TestFragment {
 
 // Applies to the calling thread and the threads that it starts, as a container's seccomp profile would. A call whose
 // first argument is `exempt_descriptor` still works.
-void forbid_system_call(uint32_t number, uint32_t exempt_descriptor = UINT32_MAX) {
+void forbid_system_call(uint32_t number, uint32_t exempt_descriptor = UINT32_MAX, uint32_t error_number = EPERM) {
   std::array<sock_filter, 6> filter = {{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
                                         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, number, 0, 3),
                                         BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args)),
                                         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, exempt_descriptor, 1, 0),
-                                        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
+                                        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | error_number),
                                         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
   const sock_fprog program{filter.size(), filter.data()};
   ASSERT_EQ(::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
@@ -154,6 +154,30 @@ TEST_F(FragmentDiskTest, RecordThatIsNotSyncedGetsNoIndexEntry) {
     EXPECT_EQ(disk->get_usage().used_bytes, 0);
   }).join();
   EXPECT_EQ(std::filesystem::file_size(directory / "index"), 0);
+}
+
+TEST_F(FragmentDiskTest, SyncWithoutSpaceFailsOnlyItsOperation) {
+  const TestFragment kept(kMiB, 1);
+  const TestFragment removed(kMiB, 2);
+  unwrap(write_fragment(kept));
+  unwrap(write_fragment(removed));
+  std::jthread([&] {
+    forbid_system_call(SYS_fdatasync, UINT32_MAX, ENOSPC);
+    EXPECT_ERROR(disk->remove({&removed.id, 1}), kNoSpace);
+  }).join();
+  EXPECT_FALSE(disk->locate(kept.id.layout.chunk.key).at(0).is_damaged);
+  EXPECT_TRUE(write_fragment({kMiB, 3}));
+}
+
+TEST_F(FragmentDiskTest, WriteThatPrecedesTheFailedSyncOfAnotherThreadIsNotDurable) {
+  SyncedFile file(unwrap(File::open(directory / "other", O_RDWR | O_CREAT)));
+  const uint64_t failure_count = file.get_failure_count();
+  std::jthread([&] {
+    forbid_system_call(SYS_fdatasync, UINT32_MAX, ENOSPC);
+    EXPECT_ERROR(file.sync(failure_count), kNoSpace);
+  }).join();
+  EXPECT_TRUE(file.sync(file.get_failure_count()));
+  EXPECT_ERROR(file.sync(failure_count), kNoSpace);
 }
 
 TEST_F(FragmentDiskTest, OpenWaitsUntilTheDataFilesOfThePreviousProcessAreClosed) {
