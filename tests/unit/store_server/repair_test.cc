@@ -1,3 +1,4 @@
+#include "store/cluster/index_comparison.h"
 #include "store/cluster/node_lifecycle.h"
 #include "store/cluster/request_group.h"
 #include "store/cluster/sweep_filter.h"
@@ -110,8 +111,24 @@ TEST_F(RepairTest, AddingAndDrainingANodeMoveOnlyItsShare) {
   put_settled_chunks(36);
   const uint64_t fragment_count = count_fragments();
   EXPECT_ERROR(store::drain_store_node(etcd, "store-0", 6, context), kInvalidArgument);
+  // Only a fragment that is on neither of its candidates may move.
+  const auto count_misplaced_fragments = [&] {
+    store::PlacementCache placement(etcd, unwrap(store::read_placement_map(etcd, context)), 1h);
+    store::NodeClient client(*server.http, placement);
+    const auto map = placement.get_map();
+    const std::array<store::GroupCells, 2> all_groups{{{0}, {store::kGroupCount - 1}}};
+    const auto holders =
+        store::IndexComparison(client, map, map->list_serving_nodes(), {}).list_cells(all_groups, context);
+    return std::ranges::count_if(holders, [&](const store::FragmentHolder& holder) {
+      const auto& [layout, index] = holder.fragment.id;
+      return !std::ranges::contains(
+          map->place_chunk(layout.chunk.key.id, layout.count_fragments()).get_candidates(index), holder.node);
+    });
+  };
   add_node();
+  const uint64_t count_after_join = count_misplaced_fragments();
   const uint64_t moved_count = repair_until_settled();
+  EXPECT_EQ(moved_count, count_after_join);
   EXPECT_GT(moved_count, 0);
   EXPECT_EQ(moved_count, get_node_status(6).fragment_count);
 
@@ -120,8 +137,9 @@ TEST_F(RepairTest, AddingAndDrainingANodeMoveOnlyItsShare) {
   unwrap(store::drain_store_node(etcd, "store-0", 6, context));
   EXPECT_ERROR(store::remove_store_node(*server.http, etcd, "store-0", false, context), kNotEmpty);
   // An alternate that takes the place of the drained node hands over the fragment that it had.
+  const uint64_t count_after_drain = count_misplaced_fragments();
   const uint64_t written_count = repair_until_settled();
-  EXPECT_GE(written_count, drained_count);
+  EXPECT_EQ(written_count, count_after_drain);
   EXPECT_LE(written_count, drained_count * 3 / 2);
   unwrap(store::remove_store_node(*server.http, etcd, "store-0", false, context));
   stop_node(0);
