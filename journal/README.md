@@ -14,6 +14,7 @@ the time of its decision; [the manual](../README.md#documentation) describes it 
 - [Locks between hosts](file-locks.md)
 - [Mappings beside direct writes](page-cache-coherence.md)
 - [Mappings and exits that no request reports](mappings-and-exits.md)
+- [Calls that change nothing](calls-without-changes.md)
 - [Ending a killed caller's request](killed-callers.md)
 - [Reading /proc about a thread that waits for us](reading-proc.md)
 - [Handing a live mount to a new process](handover.md)

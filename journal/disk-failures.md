@@ -15,6 +15,7 @@ target of each rebuild. Even after a failed sync it listed its fragments as inta
 | Evidence | Decision |
 |---|---|
 | One failed sync | A failure, as before: the kernel may have dropped the dirty pages |
+| A sync that fails with `ENOSPC`, as on a full thin volume or copy-on-write filesystem | At first a failure too, which would start the rebuild of a whole disk just when space is short. What was synced before is intact, so now only the writes that began before it fail, those of other threads too. The space of a failed index update returns at the next start |
 | One failed write | Not enough. `ENOMEM` would start the rebuild of a whole disk |
 | **Three failed writes in ten minutes**, not counting `ENOSPC` | A failure. Counting only consecutive ones would miss a disk that fails half of them |
 | Failed reads | Each marks its own fragment. Bad sectors are no reason to give up the disk |

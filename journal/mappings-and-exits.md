@@ -46,9 +46,8 @@ published part of a 16 MiB `pwrite`.
 | Read `/proc` at the FLUSH | The thread is gone |
 | Read the call's length from `/proc/TID/syscall` at its first request | **Chosen** |
 
-Only a request above 256 KiB is inspected, and the later requests of its call cost a map lookup. A shorter one can be
-followed by another only in a `writev` of many small buffers, which stays undetected: covering it would add a read of
-`/proc` to every tiny write. A vector's length is in the caller's memory, behind its mmap lock, whose holder can wait
+The first version inspected only a request above 256 KiB, to spare tiny writes the read of `/proc`; see the end of this
+section. The later requests of a call cost a map lookup. A vector's length is in the caller's memory, behind its mmap lock, whose holder can wait
 for this very write (below). So another thread reads it, with a timeout.
 
 Leaving the prefix out of the commit would mean holding back each call, of up to 2 GiB, until its last request, outside
@@ -69,6 +68,18 @@ of `pwrite` calls, in GiB/s; commas separate repetitions.
 The first pair looked like a loss of 8%, but did not repeat; two mounts of one binary differed by 3%. Timed directly, the
 read of `/proc` took 18 µs at the median and 38 µs on average, beside 1.2 ms of the mount's CPU time for each MiB.
 
+A request is full at 256 pages, however few bytes each holds. So a `writev` of 1,024 buffers of 10 bytes is four requests, and
+an exit committed one of them. Every request of 256 bytes or more is now inspected, and a short one ends there unless its call
+has 96 buffers. Sampling each thread's first call would be free, but would miss a thread that mixes `write` and `writev`. The cost,
+for writes of 1 byte to 4 KiB, alternately, at a load average near 95:
+
+| Threads, writes | Seconds without | With | The mount's CPU seconds without | With |
+|---|---|---|---|---|
+| 32, 200,000 | 3.16, 2.94, 2.61, 3.30 | 3.99, 3.20, 3.57, 3.90 | 4.37, 4.68, 5.11, 4.28 | 5.67, 5.95, 5.86, 5.04 |
+| 1, 20,000 | 0.55, 0.46, 0.48, 0.51 | 0.71, 0.46, 0.70, 0.61 | 0.37, 0.34, 0.37, 0.32 | 0.42, 0.37, 0.47, 0.43 |
+
+That is about 5 µs of CPU time for each write, or a fifth. A torn head outranks it.
+
 ## A child that only stores
 
 A child that mapped an inherited descriptor was an inheritor, so its `close` returned 0 and committed nothing. Counting
@@ -83,6 +94,11 @@ Because of the second error, the first version ignored the attribution at a deat
 which would abandon its parent's stores. That was the wrong choice. In a stress test, ranks that forked from one mapping
 then always published a killed rank's half, with no error. A false death keeps a whole head, gives `EIO`, a draft and an
 alert, and costs nothing if the parent calls `msync`.
+
+Attribution by page was still not enough: with three ranks on adjacent shards of 1.5 MiB, 48 of 379 jobs published a killed
+rank's half. In each of them the victim had no major fault, because a sibling's read-ahead had filled its pages. So once any
+inheritor has unsynced stores, every killed holder of the handle counts as a writer. Then none of 627 jobs did. What stays
+hidden is a worker whose pages the opener had read, which looks the same as an idle child of a parent that stores.
 
 ## What stays
 

@@ -103,8 +103,8 @@ It found these faults in the new code, which had passed its directed tests:
 Three others needed real processes or reading, because the model has no page cache and suspends no write:
 
 - Ranks that were forked from a parent with a mapping published a killed rank's half, in about 70 of 315 random jobs. The page
-  attribution now applies at a death too, and 2 of 477 jobs still did. That may be the stated limit for pages that another
-  process read, but the cause of those two was not traced.
+  attribution now applies at a death too, and 2 of 477 jobs still did. A sibling's read-ahead reproduces that,
+  and is [now covered](mappings-and-exits.md#a-child-that-only-stores).
 - A close that waited at the barrier for a `write()` took its cut just after a kill had torn that write. Checking at the
   cut whether the thread had exited still left 6 torn heads in 30; adding its pending signals left 1 in 90, presumably a
   thread between dequeuing the signal and dropping its address space. With the pending signals of the process's other

@@ -118,8 +118,16 @@ void DataPath::finish_cached_writes(KernelInode& node, bool holds_inode_lock) {
 }
 
 Status DataPath::truncate_file(FileHandle& handle, uint64_t size, const Caller& caller) {
+  TRY(handle.check_usable());
   // The result of a truncation to 0 does not depend on the contents, so it must only not race with their replacement.
-  if (size > 0) handle.mark_accessed();
+  if (size > 0) {
+    handle.mark_accessed();
+    // A revision for this would be unsynced, and so end the protection of a checkpoint.
+    const overlay::FileState state = handle.get_file()->get_state();
+    if (size == state.size && size == state.committed_size) {
+      return attributes_.change_attributes(*handle.get_node(), {.mtime = get_wall_time()}, caller);
+    }
+  }
   const HandleSet::PendingOpen pending_open(handle.get_node()->get_handles());
   const RunningChange change = TRY(committer_.begin_truncation(handle, caller));
   handle_modes_.record_file_size(handle, size);
@@ -136,8 +144,13 @@ Status DataPath::allocate_range(FileHandle& handle, ByteRange range, int mode, c
     return make_error(ErrorCode::kUnsupported, "fallocate mode {:#x}", mode);
   }
   handle.mark_accessed();
+  const overlay::FileState state = handle.get_file()->get_state();
+  // No space is reserved, so such a call changes nothing, and must not make its process a writer.
+  if (mode == FALLOC_FL_KEEP_SIZE || (mode == 0 && range.end() <= std::min(state.size, state.committed_size))) {
+    return handle.check_usable();
+  }
   TRY(committer_.begin_change(handle, caller));
-  if (mode == 0) handle_modes_.record_file_size(handle, std::max(range.end(), handle.get_file()->get_state().size));
+  if (mode == 0) handle_modes_.record_file_size(handle, std::max(range.end(), state.size));
   const bool clear = (mode & kClearModes) != 0;
   const auto apply = [&](ByteRange) {
     return handle.get_file()->allocate_range(range, clear, (mode & FALLOC_FL_KEEP_SIZE) == 0);
@@ -284,10 +297,19 @@ Status DataPath::record_own_stores(FileHandle& handle, const Caller& closer) {
   PageFaultTable& faults = handle.get_node()->get_page_faults();
   if (!handle.is_mappable() || !faults.has_processes()) return {};
   const ProcessStatus process = processes_.get_process_status(closer.thread_id);
-  const bool has_stored = faults.take_stores(process.id);
+  const bool has_stored =
+      faults.take_stores(process.id) || (process.phase == ProcessPhase::kKilled && has_storing_inheritor(handle));
   if (process.phase != ProcessPhase::kRunning) faults.remove_process(process.id);
   if (!has_stored || !handle.get_file()->get_state().is_dirty) return {};
   return committer_.begin_change(handle, closer);
+}
+
+// One worker's read-ahead can fill every page of its sibling, whose stores then send no request. So once a worker has
+// stored to an inherited mapping, any killed holder may have.
+bool DataPath::has_storing_inheritor(FileHandle& handle) {
+  if (!handle.has_read_pages() || !committer_.has_pending_writeback(handle)) return false;
+  const ProcessId opener_id = processes_.get_process_status(handle.get_opener().thread_id).id;
+  return handle.get_node()->get_page_faults().has_other_stores(opener_id);
 }
 
 Status DataPath::stage_and_apply_write(FileHandle& handle, WriteRequest& request, const Caller& caller) {

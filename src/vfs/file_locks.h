@@ -41,7 +41,12 @@ class FileLocks {
 
   using LockKeyPointer = std::unique_ptr<metadata::LockKey>;
 
-  enum class CloseOutcome { kSucceeded, kFailed, kKilled };
+  enum class CloseOutcome {
+    kSucceeded,
+    kFailed,
+    kKilled,
+    kIdle,  // See FileCommitter::has_only_foreign_edit(). The release needs no flush.
+  };
 
   struct ClosedHandle {
     CloseOutcome outcome = CloseOutcome::kFailed;  // Of its last close.

@@ -32,6 +32,11 @@ bool PageFaultTable::take_stores(uint32_t process_id) {
   return storing_processes_.erase(process_id) > 0;
 }
 
+bool PageFaultTable::has_other_stores(uint32_t process_id) {
+  MutexLock lock(mutex_);
+  return storing_processes_.size() > storing_processes_.count(process_id);
+}
+
 void PageFaultTable::remove_process(uint32_t process_id) {
   MutexLock lock(mutex_);
   storing_processes_.erase(process_id);

@@ -24,6 +24,8 @@ class PageFaultTable {
   bool has_processes() EXCLUDES(mutex_);
   // Returns whether a store was attributed to `process_id` since the last call.
   bool take_stores(uint32_t process_id) EXCLUDES(mutex_);
+  // Whether take_stores() would return true for a process other than `process_id`.
+  bool has_other_stores(uint32_t process_id) EXCLUDES(mutex_);
   // For a process that ends, so that a later one with its ID inherits nothing.
   void remove_process(uint32_t process_id) EXCLUDES(mutex_);
 

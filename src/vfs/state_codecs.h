@@ -200,6 +200,7 @@ struct StateCodec<vfs::WriterTable> {
     TRANSFER_MEMBER(handles_);
     TRANSFER_MEMBER(writeback_epoch_);
     TRANSFER_MEMBER(positioned_write_epoch_);
+    TRANSFER_MEMBER(unlocked_change_epoch_);
   }
 };
 

@@ -1,6 +1,14 @@
 #include "vfs/torn_write_detector.h"
 
 namespace sparsefs::vfs {
+namespace {
+
+// A short request has at most 64 whole pages, and each buffer adds at most two partial ones. So only a writev(2) of
+// this many buffers can fill its 256 pages.
+constexpr uint64_t kMaxShortRequestLength = 256 * kKiB;
+constexpr size_t kMinShortRequestBufferCount = 96;
+
+}  // namespace
 
 void TornWriteDetector::record_request(FileHandle& handle, ByteRange range, const Caller& caller,
                                        const Status& result) {
@@ -18,7 +26,8 @@ void TornWriteDetector::record_request(FileHandle& handle, ByteRange range, cons
   if (continues_call) {
     call = previous->remainder;
   } else if (range.length >= kMinInspectedLength || handle.get_mode() == HandleMode::kPageCache) {
-    call = processes_.find_write_call_range(caller.thread_id);
+    const bool is_short = range.length <= kMaxShortRequestLength && handle.get_mode() == HandleMode::kDirect;
+    call = processes_.find_write_call_range(caller.thread_id, is_short ? kMinShortRequestBufferCount : 1);
   }
   if (call && call->offset <= range.offset && range.end() < call->end()) {
     writes.add_write(caller.thread_id, {&handle, {range.end(), call->end() - range.end()}});

@@ -10,9 +10,8 @@ namespace sparsefs::vfs {
 // that /proc gives for it (journal/mappings-and-exits.md). Thread-safe.
 class TornWriteDetector {
  public:
-  // A direct request has up to 256 pages, so a shorter one ends its call, unless that is a writev(2) of many small
-  // buffers. Reading /proc for every request would slow small writes down.
-  static constexpr uint64_t kMinInspectedLength = 256 * kKiB + 1;
+  // A direct request ends its call unless it has 256 pages, and each page holds a byte at least.
+  static constexpr uint64_t kMinInspectedLength = 256;
 
   explicit TornWriteDetector(ProcessInspector& processes) : processes_(processes) {}
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import itertools
 import mmap
 import os
 import signal
@@ -224,3 +225,34 @@ def test_exit_after_a_write_of_another_thread_commits(testbed, call, ending):
     job.connection.send("end")
     assert job.wait_for_exit() == 0
     testbed.assert_head(base[:1] + b"x" * LARGE_WRITE_SIZE)
+
+
+VECTOR_BUFFER_COUNT = 1024
+VECTOR_BUFFER_SIZE = 10
+
+
+def run_job_that_exits_in_small_vectors(_connection, path):
+    """The kernel splits each writev() into four requests or more."""
+    descriptor = os.open(path, os.O_RDWR)
+    has_written = threading.Event()
+
+    def write_vectors():
+        for vector in itertools.cycle([[byte * VECTOR_BUFFER_SIZE] * VECTOR_BUFFER_COUNT for byte in (b"x", b"y")]):
+            os.pwritev(descriptor, vector, 0)
+            has_written.set()
+
+    threading.Thread(target=write_vectors, daemon=True).start()
+    has_written.wait()
+    time.sleep(0.005)
+    os._exit(0)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="the mount may need CAP_SYS_PTRACE to read the length of a write")
+def test_exit_during_a_writev_of_small_buffers_commits_no_part_of_it(testbed):
+    size = VECTOR_BUFFER_COUNT * VECTOR_BUFFER_SIZE
+    for index in range(20):
+        name = f"model-{index}"
+        (testbed.local / name).write_bytes(b"b" * size)
+        assert testbed.start_process(run_job_that_exits_in_small_vectors, testbed.local / name).wait_for_exit() == 0
+        head = (testbed.remote / name).read_bytes()
+        assert_same_bytes(head, head[:1] * size)

@@ -111,6 +111,25 @@ TEST_F(InheritedMappingTest, OnlyASyncCommitsAfterTheDeathOfTheChildThatStored) 
   EXPECT_EQ(read_head(), "BAse");
 }
 
+TEST_F(InheritedMappingTest, KilledChildWhosePagesASiblingReadAheadIsAWriter) {
+  const ProcessId sibling = host.fork_process(parent);
+  read_page(sibling);
+  ASSERT_TRUE(host.store_text(handle, 0, "BA"));
+  host.end_process(child, ProcessPhase::kKilled);
+  host.end_process(sibling, ProcessPhase::kExiting);
+  host.end_process(parent, ProcessPhase::kExiting);
+  host.deliver_releases();
+  expect_draft();
+}
+
+TEST_F(InheritedMappingTest, KilledIdleChildDoesNotFailTheStoresOfItsParent) {
+  read_page(parent);
+  ASSERT_TRUE(host.store_text(handle, 0, "BA"));
+  host.end_process(child, ProcessPhase::kKilled);
+  ASSERT_TRUE(host.close_descriptor(parent, handle));
+  EXPECT_EQ(read_head(), "BAse");
+}
+
 // A thread of `job` is in a write() of two requests, and the first one has been applied.
 class TornWriteTest : public FileCommitterTest {
  protected:
