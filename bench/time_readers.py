@@ -1,7 +1,8 @@
 """Times the delta cycle beside readers of its file, and what the readers pay for it.
 
-Each `--variant` is a config value for the mount. The cycles go to store nodes that discard, so that the mount is the
-limit. The warm reads use a stored file, on a mount that has only read it and again after that mount has edited it.
+Each `--variant` has config values for the mount, separated by commas. The cycles go to store nodes that discard, so
+that the mount is the limit. The warm reads use a stored file, on a mount that has only read it and again after that
+mount has edited it.
 """
 
 import argparse
@@ -25,7 +26,11 @@ PAGE_SIZE = 4096
 # The deltas stay below SPAN, and the scanning reader above it, because discarded chunks cannot be read.
 SPAN = 700 * GIB
 SCAN_BYTES_PER_SECOND = 256 * MIB
-VARIANTS = ["mount.direct_read_min_size=0", "mount.direct_read_all_files=false", "mount.direct_read_all_files=true"]
+VARIANTS = [
+    "mount.direct_read_min_size=0",
+    "mount.direct_read_min_size=1GiB",
+    "mount.direct_read_min_size=1GiB,mount.direct_read_all_files=true",
+]
 
 
 @contextlib.contextmanager
@@ -131,7 +136,7 @@ def main(argument_list: list[str]) -> None:
         system, session = start_session(arguments, arguments.binary, cleanups)
         session.run_cold("publish", BASE_FILE, f"--size={arguments.size_mib * MIB}")
         for variant in list(samples) * arguments.rounds:
-            with system.open_mount([variant]) as mount:
+            with system.open_mount(variant.split(",")) as mount:
                 measure_warm_reads(mount.path / BASE_FILE, "unedited", samples[variant])
                 record = session.run_workload("cycle", BASE_FILE, "--count=6", mount=mount)
                 measure_warm_reads(mount.path / BASE_FILE, "edited", samples[variant])

@@ -18,7 +18,7 @@ at 4.13 and 4.55, and beside an idle reader at 1.59 and 1.58.
 | A new [cache generation](mappings-and-exits.md) for the writer | Not built | The first guess, since it needs no foresight. It has the same two page caches. Passing each page between them would drop pinned pages, and a process that maps the file twice would fault on every access |
 | Passthrough of every handle to a second, hidden FUSE mount | Not built | One page cache and parallel writes, even beside mappings. But the kernel would no longer write back pages at a close or a direct read, on which every commit rule relies, and it needs root |
 | Direct readers of every large file | 4.14, 4.36 | Every host pays for every large file. Kept as `mount.direct_read_all_files` |
-| Direct readers of a large file that this host edits in place | Below | **Chosen.** Cycles repeat every few minutes, so the last one predicts the next |
+| Direct readers of a large file that this host edits in place | Below | **Kept as `mount.direct_read_min_size`, off by default.** Cycles repeat every few minutes, so the last one predicts the next |
 
 `python -m bench readers --count 400 --size-mib 1024` on 32 idle Zen 3 cores and Linux 6.18; medians (ranges) of three
 alternating rounds:
@@ -48,6 +48,9 @@ A plain read from a read-only descriptor was safe with any buffer. A direct one 
 | `MAP_SHARED` of a direct handle can [deadlock](mappings-and-exits.md#what-stays) with a write of its own process | A process that is writing the file gets the page cache. One that opens first and maps during its writes is now exposed, as with `O_RDWR` |
 | The reader's `mmap` drops pages that an unseen read has pinned | A file with a writable mapping keeps the page cache. A reader that precedes that mapping is now exposed likewise |
 | Before Linux 6.9 | Writes are serialized anyway, so nothing changes |
+
+It was the default at first. But the third to fifth rows give a hang, an error or lost bytes to programs that were safe, and none can be
+closed: the mount is not told of an `mmap`, and a handle cannot change its mode. So it is off unless the operator asks for it.
 
 Each such read lists the caller's shared writable mappings. From Linux 6.11 on, `PROCMAP_QUERY` does that without formatting
 all of `/proc/PID/maps`.

@@ -28,7 +28,7 @@ struct MountOptions {
   uint64_t reserved_memory_size = 512 * kMiB;
   Duration slow_flush_threshold = std::chrono::seconds(5);
   // See vfs::Options.
-  uint64_t direct_read_min_size = kGiB;
+  uint64_t direct_read_min_size = 0;
   bool direct_read_all_files = false;
   uint64_t prefill_thread_count = 12;
   bool compression = true;

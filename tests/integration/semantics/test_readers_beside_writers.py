@@ -1,4 +1,4 @@
-"""The readers of a large file that this host edits in place bypass the page cache, and lose no safety by it."""
+"""With mount.direct_read_min_size, the readers of a large file that this host edits in place bypass the page cache."""
 
 import errno
 import mmap
