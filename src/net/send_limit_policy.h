@@ -13,13 +13,17 @@ class SendLimitPolicy {
   static constexpr uint64_t kMinGrantSize = 64 * kKiB;
   // The limit is spread over this many connections, so that no server gets a burst.
   static constexpr size_t kConnectionCount = 12;
-  static constexpr uint64_t kMinLimit = 2 * kMinGrantSize;
+  // One grant, with a margin before growth allows a second: hundreds of hosts may share an overloaded store.
+  static constexpr uint64_t kMinLimit = kMinGrantSize / 4 * 3;
   static constexpr uint64_t kInitialLimit = kConnectionCount * kMinGrantSize;
   static constexpr uint64_t kMaxLimit = kGiB;
 
   uint64_t get_limit() const { return limit_; }
   // The bytes that one of `sender_count` uploads may write before it waits for their acknowledgement.
   uint64_t get_grant_size(size_t sender_count) const;
+  // A grant stops counting at this age, so that a lost packet or a frozen server does not hold up other uploads. It is
+  // longer under overload, where replacing each stalled grant would add to the loss.
+  Duration get_max_grant_age() const { return Duration(limit_ <= 4 * kMinGrantSize ? 300 : 100); }
 
   // `delay` is the time from a grant until its last byte was acknowledged.
   void record_delay(SteadyClock::duration delay);

@@ -57,6 +57,7 @@ std::optional<Duration> SendWindow::poll_sockets() {
   const MutexLock lock(mutex_);
   const SteadyClock::time_point now = clock_.now();
   const bool was_limiting = waiter_count_ > 0 && 2 * bytes_in_flight_ >= policy_.get_limit();
+  const Duration max_age = policy_.get_max_grant_age();
   size_t read_count = 0;
   for (auto& [order, sender] : senders_) {
     uint64_t network_bytes = sender.counted_bytes;
@@ -68,8 +69,8 @@ std::optional<Duration> SendWindow::poll_sockets() {
       network_bytes = queue.is_receiver_full ? 0 : std::min(network_bytes, queue.queued_bytes);
     }
     if (sender.counted_bytes == 0) continue;
-    const auto age = std::min<SteadyClock::duration>(now - sender.grant_time, kMaxGrantAge);
-    if (age == kMaxGrantAge) network_bytes = 0;
+    const auto age = std::min<SteadyClock::duration>(now - sender.grant_time, max_age);
+    if (age == max_age) network_bytes = 0;
     if (network_bytes == 0) policy_.record_delay(age);
     release_bytes(sender, sender.counted_bytes - network_bytes, was_limiting);
   }

@@ -33,9 +33,6 @@ class SendWindow {
   using SenderId = Senders::iterator;
   using SocketReader = std::function<SendQueueState(int descriptor)>;
 
-  // A grant stops counting at this age, so that a lost packet or a frozen server does not hold up other uploads.
-  static constexpr Duration kMaxGrantAge{100};
-
   // After a call of `request_poll`, the owner calls poll_sockets() until it returns nothing. `request_poll` and each
   // `on_grant` run under this object's lock, so they may only post a task.
   SendWindow(const Clock& clock, SocketReader read_socket, std::function<void()> request_poll)

@@ -111,7 +111,7 @@ TEST_F(SendWindowTest, GrantsAcknowledgedBytesToTheEarliestUpload) {
 TEST_F(SendWindowTest, StalledUploadDelaysOthersOnlyForTheAgeLimitAndGetsNoGrant) {
   Upload& stalled = add_upload(4 * kMiB);
   const Upload& next = add_upload(kGrantSize);
-  clock_.advance(SendWindow::kMaxGrantAge - 1ms);
+  clock_.advance(SendLimitPolicy().get_max_grant_age() - 1ms);
   window_.poll_sockets();
   EXPECT_EQ(next.granted_bytes, 0);
   clock_.advance(1ms);
