@@ -16,12 +16,12 @@ from checker.workloads import WORKLOAD_NAMES
 
 
 def set_up_files(arguments: argparse.Namespace) -> None:
-    create_files(arguments.mountpoint, arguments.workers)
+    create_files(arguments.mountpoint, arguments.workers, arguments.program)
     print(f"maintenance.keep_revisions must be at least {layout.get_required_retention(arguments.workers)}")
 
 
 def start_worker(arguments: argparse.Namespace) -> None:
-    supervisor = Supervisor(arguments.mountpoint, arguments.output, arguments.index)
+    supervisor = Supervisor(arguments.mountpoint, arguments.output, arguments.index, arguments.program)
     supervisor.run_processes(lambda host, name: run_workload(host, name, arguments.seed), arguments.workloads)
 
 
@@ -55,6 +55,7 @@ def run_locally(arguments: argparse.Namespace) -> None:
         options.seed, options.worker_count = arguments.seed, arguments.workers
         options.backend, options.workloads = arguments.backend, arguments.workloads
         options.data_fragments, options.parity_fragments = map(int, arguments.redundancy.split("+"))
+        options.store_count = arguments.stores
         options.has_private_disks = any(fault in PRIVATE_DISK_FAULTS for fault in faults)
         exit_with_report(run_check(options, faults, LONG_FAULT_SECONDS, arguments.duration))
 
@@ -73,15 +74,16 @@ OPTIONS = {
     "--faults": {"default": "", "help": "regular expression that selects faults by name"},
     "--backend": {"default": "nodes", "choices": ["nodes", "s3"], "help": "s3 starts a MinIO server"},
     "--redundancy": {"default": "1+2", "help": "data+parity fragments"},
+    "--stores": {"type": int, "help": "number of store nodes; by default one more than the fragments"},
 }
 SUBCOMMANDS = {
     "run": (
         run_locally,
         "run a whole check on a local cluster",
-        "output program seed workers duration faults redundancy backend workloads",
+        "output program seed workers duration faults redundancy stores backend workloads",
     ),
-    "setup": (set_up_files, "create the files, once for a cluster", "mountpoint workers"),
-    "work": (start_worker, "run one host's workloads until SIGTERM", "mountpoint output index seed workloads"),
+    "setup": (set_up_files, "create the files, once for a cluster", "mountpoint program workers"),
+    "work": (start_worker, "run one host's workloads until SIGTERM", "mountpoint output program index seed workloads"),
     "audit": (start_auditor, "record every revision until SIGTERM", "mountpoint output program final workloads"),
     "analyze": (analyze_records, "check all record files below a directory", "output clock-skew"),
 }

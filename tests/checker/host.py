@@ -27,7 +27,7 @@ class Host:
     index: int
     recorder: Recorder
     stop_event: threading.Event
-    program: Path | None = None  # Only the auditor runs the command line.
+    program: Path
 
     def run_loops(self, loops: list[Callable[[], None]]) -> None:
         """Runs `loops` concurrently. An exception in one stops all, so that the process exits with it."""
@@ -50,10 +50,18 @@ class Host:
         finally:
             os.close(directory)
 
+    def get_path(self, name: str) -> Path:
+        return self.mountpoint / layout.WORK_DIRECTORY / name
+
+    def run_program(self, *arguments: object, failure_errno: int = errno.EIO) -> str:
+        process = subprocess.run([self.program, *map(str, arguments)], capture_output=True, text=True, check=False)
+        if process.returncode != 0:
+            raise OSError(failure_errno, process.stderr)
+        return process.stdout
+
+    def query_program(self, *arguments: object) -> list[Call]:
+        return json.loads(self.run_program(*arguments, "--json", failure_errno=errno.EAGAIN))
+
     def list_history(self, name: str) -> list[Call]:
         """Returns the entries of `sparsefs log`, newest first. `name` is relative to the work directory."""
-        command = [self.program, "log", self.mountpoint / layout.WORK_DIRECTORY / name, "--json"]
-        process = subprocess.run(command, capture_output=True, text=True, check=False)
-        if process.returncode != 0:
-            raise OSError(errno.EAGAIN, process.stderr)
-        return json.loads(process.stdout)
+        return self.query_program("log", self.get_path(name))

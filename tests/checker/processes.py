@@ -6,6 +6,7 @@ import multiprocessing
 import os
 import random
 import signal
+import subprocess
 import sys
 import threading
 import time
@@ -19,7 +20,7 @@ from checker.host import Host
 from checker.records import AUDITOR_INDEX, Recorder
 from checker.system_calls import exit_with_parent
 from checker.worker import run_worker
-from checker.workloads import SESSION_WORKLOAD, WORKLOADS
+from checker.workloads import SESSION_WORKLOAD, WORKLOADS, policies
 
 AUDIT_INTERVAL_SECONDS = 0.5
 
@@ -28,11 +29,13 @@ def get_record_path(output_directory: Path, workload: str, index: int) -> Path:
     return output_directory / f"{workload}-{'auditor' if index == AUDITOR_INDEX else index}.jsonl"
 
 
-def create_files(mountpoint: Path, worker_count: int) -> None:
+def create_files(mountpoint: Path, worker_count: int, program: Path) -> None:
     directory = mountpoint / layout.WORK_DIRECTORY
     for name, workload in WORKLOADS.items():
         (directory / name).mkdir(parents=True)
         workload.create_files(directory / name, worker_count)
+    for name, settings in policies.POLICIES.items():
+        subprocess.run([program, "policy", "set", directory / "policies" / name, *settings], check=True)
     layout.create_hot_files(directory)
 
 
@@ -74,7 +77,7 @@ class Supervisor:
     mountpoint: Path
     output_directory: Path
     index: int
-    program: Path | None = None
+    program: Path
 
     def __post_init__(self) -> None:
         self._pid = os.getpid()

@@ -37,6 +37,7 @@ class TestbedOptions:
     worker_count: int = 3
     data_fragments: int = 1
     parity_fragments: int = 2
+    store_count: int | None = None  # None: one more than the fragments.
     has_private_disks: bool = False
     backend: str = "nodes"
     workloads: list[str] = field(default_factory=WORKLOAD_NAMES.copy)
@@ -66,7 +67,7 @@ class Testbed(contextlib.ExitStack):
         self.options = options
         self.cluster = Cluster(
             options.cluster_directory / "cluster",
-            stores=options.data_fragments + options.parity_fragments + 1,
+            stores=options.store_count or options.data_fragments + options.parity_fragments + 1,
             mounts=options.worker_count + 1,
             config=options.create_config(),
             binary=options.program,
@@ -101,7 +102,7 @@ class Testbed(contextlib.ExitStack):
             proxies += [HoldingEtcdProxy(loop, address, tls_files, proxies) for address in config["meta"]["endpoints"]]
             overrides = {"meta.endpoints": [proxy.address for proxy in proxies], **MOUNT_OVERRIDES.get(name, {})}
             self.cluster.restart(name, config=overrides)
-        create_files(self.cluster.mounts[0], self.options.worker_count)
+        create_files(self.cluster.mounts[0], self.options.worker_count, self.options.program)
 
     def _tear_down(self) -> None:
         for process in self._clients.values():
@@ -119,7 +120,8 @@ class Testbed(contextlib.ExitStack):
         if index < self.options.worker_count:
             arguments = ["work", f"--index={index}", f"--seed={self.options.seed}-{self._start_count}"]
         else:
-            arguments = ["audit", f"--program={self.options.program}"]
+            arguments = ["audit"]
+        arguments += [f"--program={self.options.program}"]
         arguments += [f"--mountpoint={self.cluster.mounts[index]}", f"--output={self.options.output_directory}"]
         self._clients[index] = subprocess.Popen(
             [sys.executable, "-m", "checker", *arguments, *extra_arguments, "--workloads", *self.options.workloads],

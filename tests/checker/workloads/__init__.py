@@ -11,8 +11,15 @@ Each is a module that works in a subdirectory of its name, and defines:
 A call that compares its own result records a difference as `mismatch`, which violates the rule `exact-read`.
 """
 
-from checker.workloads import edits, locks, removals, rotation
+from checker.workloads import edits, locks, policies, removals, rotation, snapshots
 
 SESSION_WORKLOAD = "sessions"
-WORKLOADS = {"edits": edits, "locks": locks, "removals": removals, "rotation": rotation}
+WORKLOADS = {
+    "edits": edits,
+    "locks": locks,
+    "policies": policies,
+    "removals": removals,
+    "rotation": rotation,
+    "snapshots": snapshots,
+}
 WORKLOAD_NAMES = [SESSION_WORKLOAD, *WORKLOADS]

@@ -63,15 +63,19 @@ def audit(host: Host, directory: int, audited: set[object], is_final: bool) -> N
             result["ids"] = list(array("Q", layout.read_file(LIST_NAME, directory)))
 
 
-def check_calls(calls: list[Call], faults: FaultLog, clock_skew: float, report: Report) -> None:
+def check_list(rule: str, calls: list[Call], read: Call, clock_skew: float, report: Report) -> None:
     updates = {call["id"]: call for call in calls if call["kind"] == "update"}
+    ids = read["ids"]
+    if len(set(ids)) != len(ids) or not updates.keys() >= set(ids):
+        report.add_violation(rule, "the list has an ID twice, or one that no update wrote")
+    for update in updates.values():
+        is_acknowledged = not update["error"] and update["end"] + clock_skew < read["start"]
+        if is_acknowledged and ids[update["index"] : update["index"] + 1] != [update["id"]]:
+            report.add_violation(rule, f"update {update['id']} is not at index {update['index']} of the list")
+
+
+def check_calls(calls: list[Call], faults: FaultLog, clock_skew: float, report: Report) -> None:
     for read in (call for call in calls if call["kind"] == "read_list" and not call["error"]):
-        ids = read["ids"]
-        if len(set(ids)) != len(ids) or not updates.keys() >= set(ids):
-            report.add_violation("locks", "the list has an ID twice, or one that no update wrote")
-        for update in updates.values():
-            is_acknowledged = not update["error"] and update["end"] + clock_skew < read["start"]
-            if is_acknowledged and ids[update["index"] : update["index"] + 1] != [update["id"]]:
-                report.add_violation("locks", f"update {update['id']} is not at index {update['index']} of the list")
-        hosts = [get_process_index(update_id) for update_id in ids]
+        check_list("locks", calls, read, clock_skew, report)
+        hosts = [get_process_index(update_id) for update_id in read["ids"]]
         report.counts["locks: handovers between hosts"] = sum(map(int.__ne__, hosts, hosts[1:]))

@@ -63,6 +63,24 @@ VALID_HISTORIES = {
         create_call(4, "open_remote", name="b"),
         create_call(5, "list", names=["b"]),
     ],
+    "policies": [
+        create_call(1, "append_row", session=1),
+        create_call(2, "flush_rows", session=1),
+        create_call(3, "append_row", session=1),
+        create_call(4, "update", index=0),
+        create_call(5, "read_head", id_count=1),
+        create_call(20, "read_log", ids=[1]),
+        create_call(21, "read_list", ids=[4]),
+        create_call(22, "read_unsynced", ids=[]),
+    ],
+    "snapshots": [
+        create_call(1, "create_snapshot", session=100),
+        create_call(2, "read_restored", mismatch=None),
+        create_call(3, "create_snapshot", session=200),
+        create_call(4, "delete_snapshot", session=200),
+        create_call(20, "read_snapshot", tree_id=100),
+        create_call(21, "read_snapshot", tree_id=300),
+    ],
 }
 
 
@@ -101,6 +119,14 @@ def test_oracle_accepts_a_valid_history_only_with_a_final_audit(workload):
         ("rotation", "rotation", {5: {"error": "ENOENT", "expected_errors": ["ENOENT"]}}),
         ("rotation", "rotation", {20: {"files": [[2, 100, 1], [5, 100, 1]]}}),  # A commit reaches another file.
         ("rotation", "flush-commits", {20: {"files": [[2, 100, 0], [5, 200, 4]]}}),
+        ("policies", "policy", {20: {"ids": []}}),
+        ("policies", "policy", {20: {"ids": [1, 1]}}),
+        ("policies", "policy", {20: {"ids": [3, 1]}}),
+        ("policies", "policy", {21: {"ids": []}}),
+        ("policies", "policy", {22: {"ids": [6]}}),
+        ("policies", "policy", {5: {"id_count": 0}}),
+        ("snapshots", "snapshot", {20: {"tree_id": 400}}),
+        ("snapshots", "snapshot", {21: {"tree_id": 200}}),
         ("removals", "removal", {4: {"name": "a"}}),
         ("removals", "removal", {5: {"names": ["a"]}}),
         ("removals", "exact-read", {3: {"mismatch": "1 wrong byte"}}),
