@@ -1,5 +1,7 @@
 #include "maintenance/chunk_audit.h"
 
+#include "maintenance/metadata_image.h"
+
 namespace sparsefs::maintenance {
 namespace {
 
@@ -20,6 +22,8 @@ struct Losses {
 };
 
 using Roots = std::vector<metadata::CollectionRoot>;
+
+bool is_loss(const Error& error) { return error.code == ErrorCode::kNotFound || error.code == ErrorCode::kCorrupt; }
 
 // Checks revisions, and skips those that an earlier call has found whole.
 class RevisionAuditor {
@@ -53,7 +57,7 @@ class RevisionAuditor {
       batch_.inode_ids.resize(batch_.chunks.size(), id);
     } else {
       const Error& error = mark.error().error;
-      if (error.code != ErrorCode::kNotFound && error.code != ErrorCode::kCorrupt) return std::unexpected(error);
+      if (!is_loss(error)) return std::unexpected(error);
       losses_.add_loss(id, error.message);
     }
     return check_batch(batch_size_);
@@ -91,6 +95,20 @@ Roots extract_base_pins(Roots& roots) {
   return base_pins;
 }
 
+// Adds the revisions that only snapshots retain to `roots`. An image is one of them, so the audit finds its loss.
+Status append_snapshot_revisions(store::ChunkStore& store, std::span<const metadata::ImageRoot> images, Roots& roots,
+                                 const MaintenanceContexts& contexts) {
+  format::ChunkSet root_nodes;
+  for (const metadata::CollectionRoot& root : roots) {
+    if (root.head.revision.root) root_nodes.insert(*root.head.revision.root);
+  }
+  for (const metadata::ImageRoot& image : images) {
+    const Status status = image.origin ? append_image_revisions(store, image, root_nodes, roots, contexts) : Status();
+    if (!status && !is_loss(status.error())) return std::unexpected(status.error());
+  }
+  return {};
+}
+
 // Returns a loss that collection cannot have caused, because its file still has every revision that was checked, or an
 // empty string.
 std::string find_confirmed_loss(std::map<metadata::InodeId, std::string> losses, const Roots& checked_roots,
@@ -121,6 +139,7 @@ Result<AuditReport> audit_retained_chunks(etcd::KeyValueStore& etcd, store::Chun
       return AuditReport{std::move(loss)};
     }
     checked_roots = std::move(snapshot.roots);
+    TRY(append_snapshot_revisions(store, snapshot.image_roots, checked_roots, contexts));
     const Losses previous_losses = std::exchange(losses, TRY(auditor.find_losses(checked_roots)));
     if (losses.empty()) {
       const std::set<format::UploadId>& upload_ids = snapshot.pinned_upload_ids;

@@ -1,6 +1,7 @@
 #include "maintenance/redundancy_check.h"
 
 #include "maintenance/memory_cluster.h"
+#include "maintenance/snapshot_manager.h"
 
 namespace sparsefs::maintenance {
 namespace {
@@ -48,6 +49,20 @@ TEST_F(RedundancyCheckTest, VanishedDataChunkIsALossAtAnyStoreSize) {
     census.fragment_count = fragment_count;
     EXPECT_TRUE(find_problem().starts_with("Data is lost"));
   }
+}
+
+TEST_F(RedundancyCheckTest, ChunkThatOnlyASnapshotRetainsIsALossUntilItsDeletion) {
+  census.fragment_count = 3;
+  SnapshotManager snapshots(etcd, *session, store);
+  const metadata::ImageRoot root = unwrap(snapshots.create_snapshot(metadata::kRootInodeId, "best", 0, contexts));
+  unwrap(names->unlink({metadata::kRootInodeId, "model"}, context));
+  EXPECT_EQ(find_problem(), "");
+  delete_data_chunk(contents);
+  EXPECT_TRUE(find_problem().starts_with("Data is lost: chunk"));
+  store.delete_chunks([&](const format::ChunkKey& key) { return key == root.image.value().root.value().key; });
+  EXPECT_TRUE(find_problem().starts_with("Data is lost"));
+  ASSERT_TRUE(metadata::delete_image_root(etcd, root, context));
+  EXPECT_EQ(find_problem(), "");
 }
 
 TEST_F(RedundancyCheckTest, AuditIsRepeatedOnlyIfAChunkCanHaveVanished) {
