@@ -37,6 +37,13 @@ a draft, and `os.replace` then puts an empty file over the checkpoint.
 | Always publishes the draft | `mv model model.old` after Ctrl-C publishes the half |
 | Publishes it if the base was empty, and otherwise gives `EIO` once | **Chosen.** An empty base has nothing to lose |
 
+An independent review found two more saves that succeeded and lost data.
+
+| Save | What happened | Now |
+|---|---|---|
+| Write `tmp-step/`, then rename the directory | Every file was empty, with no error or alert | The rename does for each file below it what a rename of that file does. An error alone would be worse: `shutil.move` answers it by copying the empty files and removing their drafts |
+| `cat a > tmp; cat b >> tmp; mv tmp model` | Any later write counted as a repeated save, so `b` alone replaced the checkpoint | On an empty base only a truncation to 0 counts. The price is one `EIO` for a restarted job that does not truncate |
+
 Without `/proc`, only RELEASE says that a close was the last, and it is asynchronous. An open right after the close could
 join the interrupted changes, and its `fsync` would publish them. So while every writable handle is closed but not released,
 an open waits, until a second after that close. A close that releases a lock is not an unlock: an exception leaves a `with`
@@ -84,6 +91,6 @@ without ever locking still causes `ESTALE`. `torch.distributed.FileStore` then r
 
 ## What remains
 
-- The rename of a directory publishes no draft inside it, and neither does a rename on another host.
+- A rename on another host publishes no draft, and neither does a hard link. Only the alert shows that.
 - `tail -f` on another host does not follow a log.
 - Appends to one file are optimistic and unfair. Hundreds of hosts would need a queue.

@@ -39,6 +39,11 @@ groups:
         expr: increase(sparsefs_unfinished_saves_total[10m]) > 0
         labels: {severity: warning}
         annotations: {summary: "A killed writer on {{ $labels.instance }} left a draft; the mount's log names the file."}
+      - alert: SparsefsUnsyncedSave
+        expr: increase(sparsefs_unsynced_closes_total[10m]) > increase(sparsefs_published_drafts_total[10m])
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A save on {{ $labels.instance }} lacks its fsync; the mount's log names the file."}
       - alert: SparsefsLostDraft
         expr: increase(sparsefs_lost_drafts_total[10m]) > 0
         labels: {severity: critical}

@@ -26,7 +26,8 @@ bool is_checkpoint_edit(const EditFacts& facts, const std::function<bool()>& cha
 }
 
 bool must_report_discard(const DiscardFacts& facts) {
-  return !facts.was_written_since || (!facts.caller_started_after_death && !facts.is_unsynced_close);
+  return !facts.was_written_since ||
+         (facts.is_unsynced_close ? facts.has_empty_base : !facts.caller_started_after_death);
 }
 
 bool is_draft_publishable(const DiscardFacts& facts) {

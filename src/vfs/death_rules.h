@@ -46,11 +46,12 @@ struct DiscardFacts {
   bool caller_started_after_death = false;
   bool was_written_since = false;
   bool is_unsynced_close = false;  // No writer was killed: the file has `commit=fsync`, and was closed without one.
-  bool has_empty_base = false;
+  bool has_empty_base = false;     // At the close, and at each write since.
   bool has_saved_draft = false;
 };
 
-// False only for a restarted job or a repeated save, which has made its own changes.
+// False only for a restarted job or a repeated save, which has made its own changes. A write to a file that an unsynced
+// close has left empty may continue that save, so only a truncation to 0 shows that it is repeated.
 bool must_report_discard(const DiscardFacts& facts);
 // Whether a rename or an fsync commits the draft, as for a temporary file. With a base that has bytes, a rename may
 // instead be the rotation of a checkpoint whose last save was interrupted.

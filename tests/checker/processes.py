@@ -35,7 +35,7 @@ def create_files(mountpoint: Path, worker_count: int, program: Path) -> None:
         (directory / name).mkdir(parents=True)
         workload.create_files(directory / name, worker_count)
     for name, settings in policies.POLICIES.items():
-        subprocess.run([program, "policy", "set", directory / "policies" / name, *settings], check=True)
+        subprocess.check_output([program, "policy", "set", directory / "policies" / name, *settings])
     layout.create_hot_files(directory)
 
 

@@ -37,6 +37,19 @@ tests:
             exp_annotations: {summary: "A killed writer on host left a draft; the mount's log names the file."}
       - {eval_time: 40m, alertname: SparsefsUnfinishedSave, exp_alerts: []}
 
+  - name: an unsynced close that no rename publishes
+    interval: 1m
+    input_series:
+      - {series: 'sparsefs_unsynced_closes_total{instance="host"}', values: "0x20 1x19 2x20"}
+      - {series: 'sparsefs_published_drafts_total{instance="host"}', values: "0x21 1x40"}
+    alert_rule_test:
+      - {eval_time: 28m, alertname: SparsefsUnsyncedSave, exp_alerts: []}
+      - eval_time: 48m
+        alertname: SparsefsUnsyncedSave
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: host}
+            exp_annotations: {summary: "A save on host lacks its fsync; the mount's log names the file."}
+
   - name: no success after a restart
     interval: 1m
     input_series:

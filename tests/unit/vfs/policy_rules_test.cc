@@ -56,10 +56,11 @@ TEST(PolicyRulesTest, UnsyncedCloseIsPublishedOrReportedUnlessTheSaveWasRepeated
       {"lost draft", {.is_unsynced_close = true, .has_empty_base = true}, false, true},
       {"overwritten checkpoint", {.is_unsynced_close = true, .has_saved_draft = true}, false, true},
       {"killed writer", {.has_empty_base = true, .has_saved_draft = true}, false, true},
-      {"repeated save",
+      {"repeated edit", {.was_written_since = true, .is_unsynced_close = true, .has_saved_draft = true}, false, false},
+      {"second part of a new file",
        {.was_written_since = true, .is_unsynced_close = true, .has_empty_base = true, .has_saved_draft = true},
        false,
-       false},
+       true},
   };
   for (const auto& [name, facts, is_publishable, is_reported] : cases) {
     EXPECT_EQ(is_draft_publishable(facts), is_publishable) << name;

@@ -1,0 +1,58 @@
+"""With `commit=fsync`, no rename or fsync succeeds on a new file that lacks acknowledged writes."""
+
+import errno
+import subprocess
+
+import pytest
+
+from support.file_model import MIB, expect_errno, generate_bytes
+from support.jobs import sync_path
+
+
+@pytest.fixture(autouse=True)
+def set_commit_policy(testbed):
+    testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")
+
+
+def test_rename_of_a_directory_publishes_the_new_files_below_it(testbed):
+    (testbed.local / "unrelated").write_bytes(b"half")
+    for step in range(3):
+        files = {"model": generate_bytes(MIB + step), "ranks/0": b"optimizer"}
+        (testbed.local / "temporary/ranks").mkdir(parents=True)
+        (testbed.local / "temporary/removed").write_bytes(b"scratch")
+        (testbed.local / "temporary/removed").unlink()
+        for name, contents in files.items():
+            (testbed.local / "temporary" / name).write_bytes(contents)
+        (testbed.local / "temporary").rename(testbed.local / f"step-{step}")
+        for host in (testbed.remote, testbed.local):
+            assert {name: (host / f"step-{step}" / name).read_bytes() for name in files} == files
+    assert (testbed.remote / "unrelated").read_bytes() == b""
+
+
+def test_rename_of_a_directory_reports_its_overwritten_files_once(testbed):
+    (testbed.local / "run").mkdir()
+    for name in ("run/0", "run/1"):
+        (testbed.local / name).write_bytes(b"complete")
+        sync_path(testbed.local / name)
+        (testbed.local / name).write_bytes(b"half")
+    with expect_errno(errno.EIO):
+        (testbed.local / "run").rename(testbed.local / "previous")
+    (testbed.local / "run").rename(testbed.local / "previous")
+    assert [(testbed.remote / f"previous/{index}").read_bytes() for index in range(2)] == [b"complete"] * 2
+
+
+@pytest.mark.parametrize(
+    ("second_step", "expected"),
+    [
+        ("printf body >> temporary", b"old"),
+        ("printf body | dd of=temporary bs=1 seek=6 conv=notrunc,fsync", b"old"),
+        (": > temporary && printf whole >> temporary", b"whole"),
+        ("printf whole > temporary", b"whole"),
+        ("printf whole | dd of=temporary conv=fsync", b"whole"),
+    ],
+)
+def test_new_file_is_never_published_without_its_first_part(testbed, second_step, expected):
+    script = f"printf old > model && sync model && printf header > temporary && {second_step} && mv temporary model"
+    result = subprocess.run(["sh", "-c", script], cwd=testbed.local / "", check=False)
+    assert (testbed.remote / "model").read_bytes() == expected
+    assert (result.returncode == 0) == (expected == b"whole")
