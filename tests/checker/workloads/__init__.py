@@ -11,13 +11,14 @@ Each is a module that works in a subdirectory of its name, and defines:
 A call that compares its own result records a difference as `mismatch`, which violates the rule `exact-read`.
 """
 
-from checker.workloads import edits, locks, policies, removals, rotation, snapshots
+from checker.workloads import edits, locks, policies, readers, removals, rotation, snapshots
 
 SESSION_WORKLOAD = "sessions"
 WORKLOADS = {
     "edits": edits,
     "locks": locks,
     "policies": policies,
+    "readers": readers,
     "removals": removals,
     "rotation": rotation,
     "snapshots": snapshots,

@@ -73,6 +73,11 @@ VALID_HISTORIES = {
         create_call(21, "read_list", ids=[4]),
         create_call(22, "read_unsynced", ids=[]),
     ],
+    "readers": [
+        create_call(1, "publish_id"),
+        create_call(2, "publish_id"),
+        create_call(3, "read_id", host_index=0, published_id=2),
+    ],
     "snapshots": [
         create_call(1, "create_snapshot", session=100),
         create_call(2, "read_restored", mismatch=None),
@@ -127,6 +132,8 @@ def test_oracle_accepts_a_valid_history_only_with_a_final_audit(workload):
         ("policies", "policy", {5: {"id_count": 0}}),
         ("snapshots", "snapshot", {20: {"tree_id": 400}}),
         ("snapshots", "snapshot", {21: {"tree_id": 200}}),
+        ("readers", "close-to-open", {3: {"published_id": 1}}),
+        ("readers", "exact-read", {3: {"published_id": 0}}),
         ("removals", "removal", {4: {"name": "a"}}),
         ("removals", "removal", {5: {"names": ["a"]}}),
         ("removals", "exact-read", {3: {"mismatch": "1 wrong byte"}}),
