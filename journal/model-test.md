@@ -99,6 +99,7 @@ It found these faults in the new code, which had passed its directed tests:
 | A killed inheritor still counted as the last closer after a living writer's failed close | 1 of 4,200 | RELEASE abandoned that writer's changes |
 | An exit that closed an idle handle first was an inheritor for the others | 1 of 3,600 | It committed nothing |
 | A failed or running close of a second handle hid a duplicate of the first, or a discard overtook the check for one | About 1 in 2,000 | The duplicate's writes became a draft |
+| A failed `truncate` by path asked for no discard while an inheritor held the file | 1 in 12,500 | The inheritor's close would have committed a truncation that had failed |
 
 Three others needed real processes or reading, because the model has no page cache and suspends no write:
 
@@ -110,6 +111,9 @@ Three others needed real processes or reading, because the model has no page cac
   thread between dequeuing the signal and dropping its address space. With the pending signals of the process's other
   threads, 0 in 240. Treating every partial write at a barrier as torn was simpler, and failed the close after a short count.
 - FORGET did not strip the cache generation from its node ID, so those nodes were never removed.
+
+Seed 9804 still fails. After a commit has failed, the mount combines that commit's size with the base's synced mark, so a killed writer
+that overwrote only the appended bytes is abandoned. The head stays whole, and `fsync` commits the changes.
 
 The oracle leaves three readings open: a truncation that removes nothing, a rewrite of equal bytes on a base with no hole,
 and the death of a process whose own changes are all committed. It also permits a base to count as unsynced if another host

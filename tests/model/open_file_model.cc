@@ -374,8 +374,14 @@ void OpenFileModel::check_discard(const Observation& observation) {
     require_rule(is_stopped_ || !handles_.has_writer_with_descriptor(get_progress()), "durable",
                  "the changes of a living writer were discarded");
   }
+  bool has_equal_revisions = false;
   for (const auto& cut : cuts_) {
-    if (cut->revision && cut->contents == observation.contents.value_or(cut->contents)) committed_ = *cut;
+    if (!cut->revision || cut->contents != observation.contents.value_or(cut->contents)) continue;
+    if (cut->contents == committed_.contents) {
+      has_equal_revisions = true;
+      committed_.permit_sync();
+    }
+    committed_ = *cut;
   }
   require_rule(observation.contents.value_or(committed_.contents) == committed_.contents, "exact-read",
                "after a discard the file is not at a commit of this host or at its base");
@@ -386,8 +392,8 @@ void OpenFileModel::check_discard(const Observation& observation) {
                  "revoked", "a handle is still usable after its changes were discarded");
   }
   contents_ = committed_.contents;
-  // An unreadable file does not show which revision it is at.
-  if (!observation.contents && !cuts_.empty()) {
+  // A file does not show which revision it is at if it is unreadable, or if a commit rewrote equal bytes.
+  if (has_equal_revisions || (!observation.contents && !cuts_.empty())) {
     committed_.permit_sync();
     committed_.revision = std::make_shared<Revision>(contents_, kUnknown);
   }
