@@ -17,6 +17,8 @@ the time of its decision; [the manual](../README.md#documentation) describes it 
 - [Calls that change nothing](calls-without-changes.md)
 - [Ending a killed caller's request](killed-callers.md)
 - [Reading /proc about a thread that waits for us](reading-proc.md)
+- [Recording who made a commit](commit-authors.md)
+- [Extended attributes](extended-attributes.md)
 - [Handing a live mount to a new process](handover.md)
 - [Older kernels](older-kernels.md)
 

@@ -40,7 +40,7 @@ add_test(NAME simulator COMMAND simulator_test)
 # Every build compiles the fuzz targets; only `make fuzz`, which uses Clang, links them.
 add_library(parser_fuzzer_object OBJECT tests/fuzz/parser_fuzzer.cc)
 target_link_libraries(parser_fuzzer_object PUBLIC sparsefs_cache sparsefs_maintenance sparsefs_store_server
-  sparsefs_metadata_server)
+  sparsefs_metadata_server sparsefs_vfs)
 add_library(codec_fuzzer_object OBJECT tests/fuzz/codec_fuzzer.cc)
 target_link_libraries(codec_fuzzer_object PUBLIC sparsefs_format)
 if(SPARSEFS_SANITIZE MATCHES fuzzer)

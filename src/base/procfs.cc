@@ -130,6 +130,12 @@ bool is_in_initial_pid_namespace() {
 
 Result<TaskStatus> read_status(TaskId id) { return read_and_parse(make_path(id, "status"), parse_status); }
 
+std::string read_task_name(TaskId id) {
+  std::string name = read_file(make_path(id, "comm")).value_or("");
+  if (name.ends_with('\n')) name.pop_back();
+  return name;
+}
+
 Result<DescriptorState> read_descriptor_state(TaskId id, int descriptor) {
   return read_and_parse(make_path(id, std::format("fdinfo/{}", descriptor)), parse_descriptor_state);
 }
@@ -197,6 +203,14 @@ Result<std::vector<Mapping>> list_shared_writable_mappings(TaskId id) {
 Result<bool> has_io_ring(TaskId id) {
   const std::string text = TRY(read_file(make_path(id, "maps")));
   return text.contains("anon_inode:[io_uring]") || text.contains(" /[aio]");
+}
+
+Invocation read_invocation(TaskId id) {
+  const auto program = read_link(id, "exe");
+  return {.program = program ? program->string() : read_task_name(id),
+          .arguments = read_file(make_path(id, "cmdline")).value_or(""),
+          .environment = read_file(make_path(id, "environ")).value_or(""),
+          .control_groups = read_file(make_path(id, "cgroup")).value_or("")};
 }
 
 bool has_ptrace_capability() {

@@ -91,6 +91,14 @@ struct SystemCall {
   uint64_t stack_pointer = 0;
 };
 
+// How a process was started. A part that cannot be read is empty.
+struct Invocation {
+  std::string program;         // The target of /proc/ID/exe, or else the task's name.
+  std::string arguments;       // /proc/ID/cmdline.
+  std::string environment;     // /proc/ID/environ.
+  std::string control_groups;  // /proc/ID/cgroup.
+};
+
 // Each parser accepts any bytes, and leaves out what is malformed.
 std::optional<TaskStatus> parse_status(std::string_view text);
 std::optional<TaskStatistics> parse_statistics(std::string_view text);
@@ -109,6 +117,8 @@ bool is_of_own_pid_namespace();
 bool is_in_initial_pid_namespace();
 
 Result<TaskStatus> read_status(TaskId id);
+// /proc/ID/comm. Empty if the file cannot be read.
+std::string read_task_name(TaskId id);
 Result<DescriptorState> read_descriptor_state(TaskId id, int descriptor);
 // Empty if the file cannot be read.
 std::vector<Mount> list_mounts(TaskId id);
@@ -125,6 +135,8 @@ Result<std::vector<Mapping>> list_mappings(TaskId id, uint64_t end_address = UIN
 Result<std::vector<Mapping>> list_shared_writable_mappings(TaskId id);
 // Whether the task has mapped a ring of io_uring or of io_setup(2).
 Result<bool> has_io_ring(TaskId id);
+// Waits for an exec, for the mmap lock and for the kernel's cgroup mutex. Yama restricts none of these files.
+Invocation read_invocation(TaskId id);
 
 bool has_ptrace_capability();
 // Whether kernel.yama.ptrace_scope now keeps this process from reading the system calls and the memory of others. Yama

@@ -7,6 +7,7 @@
 
 #include "base/hash.h"
 #include "cli/tree_entry.h"
+#include "cli/user_attributes.h"
 
 namespace sparsefs::cli {
 namespace {
@@ -21,6 +22,7 @@ struct PlannedEntry {
   bool is_new = false;
   std::vector<PlannedEntry> children;
   std::vector<std::string> extra_names;
+  metadata::ExtendedAttributes user_attributes;
 };
 
 // Lets the owner change the entries of a read-only directory. If this fails, so does that change.
@@ -84,6 +86,7 @@ class RestorePlanner {
       return make_error(ErrorCode::kInvalidArgument, "cannot copy a directory into itself");
     }
     plan.is_new = target == nullptr;
+    plan.user_attributes = TRY(read_user_attributes(source.file, source.path));
     std::map<std::string, struct stat> old_entries;
     if (target != nullptr) old_entries = TRY(target->list_entries());
     for (const auto& [name, attributes] : TRY(source.list_entries())) {
@@ -132,6 +135,8 @@ class RestorePlanner {
       const File file = TRY(source.open_file(entry.name, O_RDONLY));
       const File clone = TRY(staging_.open_file(name, O_WRONLY | O_CREAT | O_EXCL));
       TRY(clone_contents(file, clone, stop_token_));
+      const auto user_attributes = TRY(read_user_attributes(file, source.path / entry.name));
+      TRY(replace_user_attributes(clone, staging_.path / name, user_attributes));
     } else if (S_ISLNK(attributes.st_mode)) {
       const std::string symlink_target = TRY(source.read_symlink(entry.name));
       TRY(check_creation(::symlinkat(symlink_target.c_str(), descriptor, name.c_str())));
@@ -171,7 +176,7 @@ Status apply_plan(const PlannedEntry& plan, const OpenDirectory& staging, const 
     if (deletes_extra_entries) TRY(remove_tree(target, name));
     report.extra_paths.push_back(target.path / name);
   }
-  return {};
+  return replace_user_attributes(target.file, target.path, plan.user_attributes);
 }
 
 Result<RestoreReport> restore_directory(const OpenDirectory& source, const OpenDirectory& target,

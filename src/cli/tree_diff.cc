@@ -3,12 +3,21 @@
 #include <algorithm>
 
 #include "cli/tree_entry.h"
+#include "cli/user_attributes.h"
 
 namespace sparsefs::cli {
 namespace {
 
 Status append_changes(const OpenDirectory& from, const OpenDirectory& to, const std::filesystem::path& prefix,
                       std::vector<TreeChange>& changes, const std::stop_token& stop_token) {
+  const struct stat old_attributes = TRY(from.read_attributes());
+  const struct stat new_attributes = TRY(to.read_attributes());
+  const auto old_user_attributes = TRY(read_user_attributes(from.file, from.path));
+  const auto new_user_attributes = TRY(read_user_attributes(to.file, to.path));
+  if (compare_attributes(old_attributes, new_attributes) != EntryDifference::kNone ||
+      old_user_attributes != new_user_attributes) {
+    changes.push_back({prefix.empty() ? "." : prefix, "attributes"});
+  }
   auto old_entries = TRY(from.list_entries());
   for (const auto& [name, attributes] : TRY(to.list_entries())) {
     if (stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "interrupted");
@@ -18,13 +27,14 @@ Status append_changes(const OpenDirectory& from, const OpenDirectory& to, const 
       continue;
     }
     const EntryDifference difference = TRY(compare_entries(name, from, old_entry.mapped(), to, attributes));
-    if (difference == EntryDifference::kAttributes) changes.push_back({prefix / name, "attributes"});
     if (difference == EntryDifference::kContents) {
       changes.push_back({prefix / name, "modified"});
     } else if (S_ISDIR(attributes.st_mode)) {
       const OpenDirectory old_directory = TRY(from.open_subdirectory(name));
       const OpenDirectory new_directory = TRY(to.open_subdirectory(name));
       TRY(append_changes(old_directory, new_directory, prefix / name, changes, stop_token));
+    } else if (difference == EntryDifference::kAttributes) {
+      changes.push_back({prefix / name, "attributes"});
     }
   }
   for (const auto& [name, attributes] : old_entries) changes.push_back({prefix / name, "removed"});
@@ -37,11 +47,7 @@ Result<std::vector<TreeChange>> compare_trees(const std::filesystem::path& from,
                                               const std::stop_token& stop_token) {
   const OpenDirectory old_directory = TRY(OpenDirectory::open(from));
   const OpenDirectory new_directory = TRY(OpenDirectory::open(to));
-  const struct stat old_attributes = TRY(old_directory.read_attributes());
   std::vector<TreeChange> changes;
-  if (compare_attributes(old_attributes, TRY(new_directory.read_attributes())) != EntryDifference::kNone) {
-    changes.push_back({".", "attributes"});
-  }
   TRY(append_changes(old_directory, new_directory, "", changes, stop_token));
   std::ranges::sort(changes, {}, &TreeChange::path);
   return changes;

@@ -3,13 +3,15 @@
 #include <dirent.h>
 #include <unistd.h>
 
+#include "cli/user_attributes.h"
 #include "fuse/control_client.h"
 
 namespace sparsefs::cli {
 namespace {
 
-// Compaction changes the extents of a commit, and a clone has the same extents under another sequence.
-Result<bool> have_equal_contents(const std::string& name, const OpenDirectory& left, const OpenDirectory& right) {
+// Compares the contents and the extended attributes. Compaction changes the extents of a commit, and a clone has the
+// same extents under another sequence.
+Result<EntryDifference> compare_files(const std::string& name, const OpenDirectory& left, const OpenDirectory& right) {
   const File left_file = TRY(left.open_file(name, O_RDONLY));
   const File right_file = TRY(right.open_file(name, O_RDONLY));
   for (const std::string_view action : {"identify", "hash_extents"}) {
@@ -17,10 +19,12 @@ Result<bool> have_equal_contents(const std::string& name, const OpenDirectory& l
     const nlohmann::json left_reply = TRY(fuse::query_open_file(left_file, left.path / name, query));
     const nlohmann::json right_reply = TRY(fuse::query_open_file(right_file, right.path / name, query));
     if (action == "identify" ? left_reply["sequence"] == right_reply["sequence"] : left_reply == right_reply) {
-      return true;
+      const auto left_attributes = TRY(read_user_attributes(left_file, left.path / name));
+      const auto right_attributes = TRY(read_user_attributes(right_file, right.path / name));
+      return left_attributes == right_attributes ? EntryDifference::kNone : EntryDifference::kAttributes;
     }
   }
-  return false;
+  return EntryDifference::kContents;
 }
 
 }  // namespace
@@ -55,6 +59,12 @@ Result<struct stat> OpenDirectory::read_attributes() const {
   return attributes;
 }
 
+Result<struct stat> OpenDirectory::read_entry_attributes(const std::string& name) const {
+  struct stat attributes{};
+  TRY(check_call(::fstatat(file.descriptor(), name.c_str(), &attributes, AT_SYMLINK_NOFOLLOW), "stat", name));
+  return attributes;
+}
+
 Result<std::string> OpenDirectory::read_symlink(const std::string& name) const {
   std::string target(PATH_MAX, '\0');
   const ssize_t length = ::readlinkat(file.descriptor(), name.c_str(), target.data(), target.size());
@@ -63,22 +73,25 @@ Result<std::string> OpenDirectory::read_symlink(const std::string& name) const {
   return target;
 }
 
-Result<std::map<std::string, struct stat>> OpenDirectory::list_entries() const {
+Result<std::set<std::string>> OpenDirectory::list_names() const {
   const auto is_listed = [](const dirent* entry) -> int {
     return std::string_view(entry->d_name) != "." && std::string_view(entry->d_name) != "..";
   };
-  dirent** names = nullptr;
-  const int name_count = ::scandirat(file.descriptor(), ".", &names, is_listed, nullptr);
-  TRY(check_call(name_count, "list", ""));
-  std::map<std::string, struct stat> entries;
-  for (dirent* entry : std::span(names, name_count)) {
-    entries[entry->d_name] = {};
+  dirent** entries = nullptr;
+  const int entry_count = ::scandirat(file.descriptor(), ".", &entries, is_listed, nullptr);
+  TRY(check_call(entry_count, "list", ""));
+  std::set<std::string> names;
+  for (dirent* entry : std::span(entries, entry_count)) {
+    names.insert(entry->d_name);
     std::free(entry);
   }
-  std::free(static_cast<void*>(names));
-  for (auto& [name, attributes] : entries) {
-    TRY(check_call(::fstatat(file.descriptor(), name.c_str(), &attributes, AT_SYMLINK_NOFOLLOW), "stat", name));
-  }
+  std::free(static_cast<void*>(entries));
+  return names;
+}
+
+Result<std::map<std::string, struct stat>> OpenDirectory::list_entries() const {
+  std::map<std::string, struct stat> entries;
+  for (const std::string& name : TRY(list_names())) entries[name] = TRY(read_entry_attributes(name));
   return entries;
 }
 
@@ -93,7 +106,10 @@ Result<EntryDifference> compare_entries(const std::string& name, const OpenDirec
   const mode_t type = left_attributes.st_mode & S_IFMT;
   bool is_equal = type == (right_attributes.st_mode & S_IFMT) && left_attributes.st_rdev == right_attributes.st_rdev &&
                   left_attributes.st_size == right_attributes.st_size;
-  if (is_equal && type == S_IFREG) is_equal = TRY(have_equal_contents(name, left, right));
+  if (is_equal && type == S_IFREG) {
+    const EntryDifference difference = TRY(compare_files(name, left, right));
+    if (difference != EntryDifference::kNone) return difference;
+  }
   if (is_equal && type == S_IFLNK) {
     const std::string left_target = TRY(left.read_symlink(name));
     is_equal = left_target == TRY(right.read_symlink(name));

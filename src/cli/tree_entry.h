@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <map>
+#include <set>
 
 #include "base/file.h"
 
@@ -18,7 +19,9 @@ struct OpenDirectory {
   Result<OpenDirectory> open_subdirectory(const std::string& name) const;
   Result<File> open_file(const std::string& name, int flags) const;
   Result<struct stat> read_attributes() const;
+  Result<struct stat> read_entry_attributes(const std::string& name) const;
   Result<std::string> read_symlink(const std::string& name) const;
+  Result<std::set<std::string>> list_names() const;
   Result<std::map<std::string, struct stat>> list_entries() const;
   // Returns the error in errno if `return_value`, that of a system call on the entry `name`, is negative.
   Status check_call(int64_t return_value, std::string_view verb, const std::string& name) const;

@@ -59,21 +59,6 @@ Status handle_setattr(Server& server, fuse_req_t request, fuse_ino_t node_id, st
   return reply_attributes(request, filesystem.get_inodes().describe_node(*node));
 }
 
-// Extended attributes are not stored. ENOSYS would stop the kernel from sending barriers too.
-Status handle_setxattr(Server& server, fuse_req_t request, fuse_ino_t node_id, const char* name, const char* value,
-                       size_t size, int) {
-  if (name != kBarrierAttributeName) return make_error(ErrorCode::kUnsupported, "extended attributes");
-  TRY(server.barrier.handle_attribute(node_id, {value, size}));
-  return reply_success(request);
-}
-
-// After ENOSYS the kernel would report "no ACL" by itself, and `ls -l` would ask about each file, which resolves its
-// path a second time. This costs a request in each write through the page cache (journal/small-operations.md).
-Status handle_getxattr(Server&, fuse_req_t request, fuse_ino_t, const char*, size_t) {
-  fuse_reply_err(request, EOPNOTSUPP);
-  return {};
-}
-
 Status handle_readlink(Server& server, fuse_req_t request, fuse_ino_t node_id) {
   vfs::InodeTable& inodes = server.filesystem.get_inodes();
   fuse_reply_readlink(request, inodes.get_inode(*inodes.get_node(node_id)).symlink_target.c_str());
@@ -96,8 +81,6 @@ Status handle_statfs(Server& server, fuse_req_t request, fuse_ino_t) {
 void register_attribute_handlers(fuse_lowlevel_ops& operations) {
   operations.getattr = dispatch<handle_getattr>;
   operations.setattr = dispatch<handle_setattr>;
-  operations.getxattr = dispatch<handle_getxattr>;
-  operations.setxattr = dispatch<handle_setxattr>;
   operations.readlink = dispatch<handle_readlink>;
   operations.statfs = dispatch<handle_statfs>;
 }

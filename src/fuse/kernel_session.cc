@@ -106,6 +106,7 @@ fuse_lowlevel_ops make_operations() {
   fuse_lowlevel_ops operations{.init = initialize_connection};
   register_name_handlers(operations);
   register_attribute_handlers(operations);
+  register_extended_attribute_handlers(operations);
   register_open_handlers(operations);
   register_data_handlers(operations);
   register_directory_handlers(operations);

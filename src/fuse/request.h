@@ -53,6 +53,7 @@ inline Status reply_success(fuse_req_t request) {
 
 void register_name_handlers(fuse_lowlevel_ops& operations);
 void register_attribute_handlers(fuse_lowlevel_ops& operations);
+void register_extended_attribute_handlers(fuse_lowlevel_ops& operations);
 void register_open_handlers(fuse_lowlevel_ops& operations);
 void register_data_handlers(fuse_lowlevel_ops& operations);
 void register_directory_handlers(fuse_lowlevel_ops& operations);

@@ -17,6 +17,9 @@ nlohmann::json encode_revision(const format::Revision& revision);
 // Throws on a malformed value, so call it within etcd::decode_json().
 format::Revision decode_revision(const nlohmann::json& json);
 
+// Leaves out what is unknown.
+nlohmann::json encode_author(const Author& author);
+
 struct EntryRecord {
   InodeId id = 0;
   bool is_directory = false;

@@ -49,7 +49,8 @@ struct WriteState {
   SteadyClock::time_point last_progress_time;
   std::optional<Error> last_background_error;
   std::optional<Error> permanent_error;
-  std::optional<Error> commit_refusal;  // Fails flushes only.
+  std::optional<Error> commit_refusal;     // Fails flushes only.
+  std::optional<metadata::Author> author;  // Of the last change.
 };
 
 // A WriteState with the file's mutex. The functions passed in run under that mutex, so they must not wait, submit a

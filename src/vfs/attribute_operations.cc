@@ -8,6 +8,7 @@ AttributeOperations::AttributeOperations(const Environment& environment, InodeTa
       clock_(environment.services.clock),
       directory_tree_(environment.services.directory_tree),
       kernel_cache_(environment.services.kernel_cache),
+      processes_(environment.services.processes),
       inodes_(inodes),
       name_locks_(name_locks) {}
 
@@ -31,6 +32,18 @@ Status AttributeOperations::change_attributes(KernelInode& node, const metadata:
   if (inodes_.get_file(node)) name_lock = TRY(name_locks_.lock_name(inodes_.get_commit_name(node), context));
   return inodes_.record_attribute_change(node, change,
                                          directory_tree_.set_attributes(inodes_.get_inode(node).id, change, context));
+}
+
+Result<metadata::ExtendedAttributes> AttributeOperations::get_extended_attributes(KernelInode& node,
+                                                                                  const Caller& caller) {
+  // The other virtual nodes copy the inode of a file or directory, but not all of its permissions.
+  if (node.is_virtual() && node.get_kind() != KernelInodeKind::kSnapshotEntry) return metadata::ExtendedAttributes();
+  if (!inodes_.has_cached_attributes(node, options_.cache_timeout / 2)) TRY(get_attributes(node, caller));
+  return inodes_.get_inode(node).extended_attributes;
+}
+
+bool AttributeOperations::is_acl_probe(const Caller& caller) {
+  return processes_.get_thread_name(caller.thread_id) == "ls";
 }
 
 void AttributeOperations::refresh_open_node(KernelInode& node) {

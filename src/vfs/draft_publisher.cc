@@ -16,6 +16,7 @@ Status publish_newest_draft(metadata::Namespace& directory_tree, metadata::Sessi
   request.base_pin = base.pin;
   request.revision = draft.inode.head.revision;
   request.source_pins = {draft.pin};
+  request.author = history.front().author;
   request.conflict = metadata::ConflictPolicy::kRefuse;
   TRY(session.commit(request, context));
   return {};

@@ -154,6 +154,7 @@ struct StateCodec<vfs::FileHandle> {
     TRANSFER_MEMBER(has_taken_range_lock_);
     TRANSFER_MEMBER(is_revoked_);
     TRANSFER_MEMBER(has_requested_lock_);
+    TRANSFER_MEMBER(author_);
     if (archive.should_create() && self.is_mapped_) self.mark_mapped();
   }
 };
@@ -216,6 +217,7 @@ struct StateCodec<vfs::HandleList> {
 };
 
 // Not carried: tasks_, unclassified_death_count_, running_change_count_, is_resolution_postponed_, is_stopped_.
+// last_author_ is a cache.
 template <>
 struct StateCodec<vfs::FlushController> {
   using FlushController = vfs::FlushController;
@@ -341,7 +343,8 @@ struct StateCodec<vfs::DataPath> {
 };
 
 // Needs the OpenHandles as a context. Not carried, because they have no state while the mount is idle: name_locks_,
-// close_detector_, opener_, attributes_, resolver_, names_, lock_validator_, control_queries_. snapshots_ is a cache.
+// close_detector_, opener_, attributes_, resolver_, names_, lock_validator_, control_queries_, authors_.
+// snapshots_ is a cache.
 template <>
 struct StateCodec<vfs::Filesystem> {
   static void transfer(StateArchive& archive, vfs::Filesystem& self) {

@@ -23,6 +23,7 @@
 #include "store/cluster/sweep_filter.h"
 #include "store/policy/down_list.h"
 #include "store_server/index_entry.h"
+#include "vfs/author_rules.h"
 
 namespace sparsefs {
 namespace {
@@ -148,6 +149,8 @@ void parse_procfs_files(const Buffer& input) {
   std::ignore = procfs::parse_descriptor_state(text);
   std::ignore = procfs::parse_mounts(text);
   std::ignore = procfs::parse_system_call(text);
+  const std::string bytes(text);
+  CHECK(vfs::extract_author({"python", bytes, bytes, bytes}).command.size() <= vfs::kMaxAuthorFieldLength);
   if (const auto mapping = procfs::parse_mapping(text)) CHECK(mapping->addresses.offset <= mapping->addresses.end());
 }
 

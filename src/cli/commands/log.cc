@@ -1,4 +1,5 @@
 #include "base/config_reader.h"
+#include "cli/author_columns.h"
 #include "cli/command.h"
 #include "cli/output.h"
 #include "cli/revision_argument.h"
@@ -24,13 +25,14 @@ class LogCommand : public Command {
 
   Status run(const std::stop_token&) override {
     const nlohmann::json history = TRY(fuse::query_mount(path_, {{"command", "log"}}));
-    TableRows rows{{"SEQUENCE", "REVISION", "SIZE", "HOST", "TIME", "SYNCED", "NOTE"}};
+    TableRows rows{{"SEQUENCE", "REVISION", "SIZE", "HOST", "TIME", "SYNCED", "USER", "JOB", "COMMAND", "NOTE"}};
     for (const nlohmann::json& entry : history) {
       const bool is_synced = entry.value("is_synced", entry.at("was_head").get<bool>());  // A 0.2.0 mount omits it.
-      rows.push_back({entry.at("sequence").dump(),
-                      entry.at("revision").get<std::string>().substr(0, kShortRevisionLength),
-                      format_byte_size(entry.at("size").get<uint64_t>()), entry.at("host").get<std::string>(),
-                      entry.at("time").get<std::string>(), is_synced ? "yes" : "no", make_note(entry)});
+      const auto [user, job, command] = format_author_columns(entry);
+      rows.push_back(
+          {entry.at("sequence").dump(), entry.at("revision").get<std::string>().substr(0, kShortRevisionLength),
+           format_byte_size(entry.at("size").get<uint64_t>()), entry.at("host").get<std::string>(),
+           entry.at("time").get<std::string>(), is_synced ? "yes" : "no", user, job, command, make_note(entry)});
     }
     output_.print(history, format_table(rows));
     return {};

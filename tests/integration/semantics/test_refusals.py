@@ -37,9 +37,9 @@ def test_name_length_is_limited(testbed):
 def test_unsupported_calls_are_refused(testbed):
     file, base = testbed.open_base_file()
     with expect_errno(errno.EOPNOTSUPP):
-        os.setxattr(file.path, "user.name", b"value")
+        os.setxattr(file.path, "system.name", b"value")
     with expect_errno(errno.EOPNOTSUPP):
-        os.getxattr(file.path, "user.name")
+        os.getxattr(file.path, "system.name")
     for mode in (FALLOC_FL_COLLAPSE_RANGE, FALLOC_FL_INSERT_RANGE):
         with expect_errno(errno.EOPNOTSUPP):
             check_libc_result(libc.fallocate(file.descriptor, mode, 0, 4096))

@@ -1,0 +1,90 @@
+#include <sys/xattr.h>
+
+#include "fuse/request.h"
+
+// The kernel checks the permissions of the user namespace, and allows it only on regular files and directories.
+namespace sparsefs::fuse {
+namespace {
+
+Status reply_errno(fuse_req_t request, int error_number) {
+  fuse_reply_err(request, error_number);
+  return {};
+}
+
+// A `buffer_size` of 0 asks for the length alone.
+Status reply_bytes(fuse_req_t request, std::string_view bytes, size_t buffer_size) {
+  if (buffer_size == 0) {
+    fuse_reply_xattr(request, bytes.size());
+  } else if (buffer_size < bytes.size()) {
+    fuse_reply_err(request, ERANGE);
+  } else {
+    fuse_reply_buf(request, bytes.data(), bytes.size());
+  }
+  return {};
+}
+
+Result<metadata::ExtendedAttributes> get_extended_attributes(Server& server, fuse_req_t request, fuse_ino_t node_id) {
+  const vfs::KernelInodePointer node = server.filesystem.get_inodes().get_node(node_id);
+  return server.filesystem.get_attribute_operations().get_extended_attributes(*node, get_caller(request));
+}
+
+Status change_extended_attribute(Server& server, fuse_req_t request, fuse_ino_t node_id,
+                                 const metadata::ExtendedAttributeChange& change) {
+  // ENOSYS would stop the kernel from sending barriers too.
+  if (!change.name.starts_with(metadata::kUserAttributePrefix)) return reply_errno(request, EOPNOTSUPP);
+  if (change.name == metadata::kUserAttributePrefix) return reply_errno(request, EINVAL);
+  const vfs::KernelInodePointer node = server.filesystem.get_inodes().get_node(node_id);
+  const Status status = server.filesystem.get_attribute_operations().change_attributes(
+      *node, {.extended_attribute = change}, get_caller(request));
+  if (change.requires_present && has_error_code(status, ErrorCode::kInvalidArgument)) {
+    return reply_errno(request, ENODATA);
+  }
+  TRY(status);
+  return reply_success(request);
+}
+
+Status handle_setxattr(Server& server, fuse_req_t request, fuse_ino_t node_id, const char* name, const char* value,
+                       size_t size, int flags) {
+  if (name == kBarrierAttributeName) {
+    TRY(server.barrier.handle_attribute(node_id, {value, size}));
+    return reply_success(request);
+  }
+  return change_extended_attribute(server, request, node_id,
+                                   {.name = name,
+                                    .value = std::string(value, size),
+                                    .requires_absent = (flags & XATTR_CREATE) != 0,
+                                    .requires_present = (flags & XATTR_REPLACE) != 0});
+}
+
+Status handle_removexattr(Server& server, fuse_req_t request, fuse_ino_t node_id, const char* name) {
+  return change_extended_attribute(server, request, node_id, {.name = name, .requires_present = true});
+}
+
+// Each write through the page cache asks for security.capability, so other namespaces are refused before any lock or
+// request. EOPNOTSUPP also stops `ls -l` from asking for the ACL of each file (journal/small-operations.md).
+Status handle_getxattr(Server& server, fuse_req_t request, fuse_ino_t node_id, const char* name, size_t size) {
+  if (!std::string_view(name).starts_with(metadata::kUserAttributePrefix)) return reply_errno(request, EOPNOTSUPP);
+  const metadata::ExtendedAttributes attributes = TRY(get_extended_attributes(server, request, node_id));
+  const auto attribute = attributes.find(name);
+  return attribute == attributes.end() ? reply_errno(request, ENODATA) : reply_bytes(request, attribute->second, size);
+}
+
+Status handle_listxattr(Server& server, fuse_req_t request, fuse_ino_t node_id, size_t size) {
+  std::string names;
+  for (const auto& [name, value] : TRY(get_extended_attributes(server, request, node_id))) names += name + '\0';
+  if (names.empty() && server.filesystem.get_attribute_operations().is_acl_probe(get_caller(request))) {
+    return reply_errno(request, EOPNOTSUPP);
+  }
+  return reply_bytes(request, names, size);
+}
+
+}  // namespace
+
+void register_extended_attribute_handlers(fuse_lowlevel_ops& operations) {
+  operations.getxattr = dispatch<handle_getxattr>;
+  operations.setxattr = dispatch<handle_setxattr>;
+  operations.listxattr = dispatch<handle_listxattr>;
+  operations.removexattr = dispatch<handle_removexattr>;
+}
+
+}  // namespace sparsefs::fuse
