@@ -34,7 +34,7 @@ def test_bytes_that_are_replaced_behind_a_backlog_are_not_uploaded(testbed):
         file.write_random(0, size)
         file.write_random(0, size)
     file.fsync()
-    assert testbed.local.get_counter("overwritten_bytes") >= size / 4
+    assert testbed.local.get_counter("uploaded_bytes") <= 2 * size - size / 4
     testbed.assert_history(base, file.expected)
 
 
