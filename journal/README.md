@@ -20,6 +20,7 @@ the time of its decision; [the manual](../README.md#documentation) describes it 
 - [Recording who made a commit](commit-authors.md)
 - [Extended attributes](extended-attributes.md)
 - [Handing a live mount to a new process](handover.md)
+- [A mount in a container](containers.md)
 - [Older kernels](older-kernels.md)
 
 ## The write path
