@@ -37,7 +37,7 @@ a draft, and `os.replace` then puts an empty file over the checkpoint.
 | Always publishes the draft | `mv model model.old` after Ctrl-C publishes the half |
 | Publishes it if the base was empty, and otherwise gives `EIO` once | **Chosen.** An empty base has nothing to lose |
 
-An independent review found two more saves that succeeded and lost data.
+A later check found two more saves that succeeded and lost data.
 
 | Save | What happened | Now |
 |---|---|---|

@@ -43,7 +43,7 @@ though, and so was their cause, which decided what the model contains.
 | 0.2.0, all start at once | 57.5, 70.4 | 56.8, 64.0 | −9% |
 | Send window and 12+3; 64 hosts and 32 nodes | 7.3, 9.7 | 7.7, 9.6 | −1% |
 
-"0.2.0" is today's code with 4+2, four puts, and no send window, alternates or down list. The simulator reproduces what the prototype got
+"0.2.0" is the code of 0.3.0 with 4+2, four puts, and no send window, alternates or down list. The simulator reproduces what the prototype got
 wrong: more puts do not shorten the tail, and a wider code worsens its ratio to the link time. With 4+2 it is too optimistic. Much of
 the p99 is the size of the largest cycles, and over each cycle's link time the first row is 1.26 where 1.49 was measured. So it
 explains about half of that excess. It has no CPU contention, no new connections, and no retransmission of a packet that was merely late.
