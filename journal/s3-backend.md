@@ -79,6 +79,23 @@ header stayed, because it needs no special body encoding from the server, and HT
 A cycle makes 350 to 540 requests for each GiB, not the 256 of full chunks, since the ends of deltas make smaller
 chunks. A cold read of the edited file makes 450 to 500, against 106 for s3fs.
 
+### The run for release 0.1.0
+
+`make bench-s3` runs sparsefs, s3fs 1.97 and rclone 1.73 alternately on one MinIO server over plain HTTP on loopback.
+These figures are for `BENCH_ARGS="--size 2048 --deltas 60 --data-directory /dev/shm"`: a 2 GiB file, about 0.5 GiB of
+deltas a cycle, and all data on tmpfs. **Other jobs loaded the machine (load average about 45 on 32 cores)**, so the
+times are noisy. Each is the median and range of three rounds, and ends when the data is in the bucket.
+
+| Step | sparsefs | s3fs | rclone | Speed against s3fs | Requests per GiB: sparsefs, s3fs, rclone |
+|---|---|---|---|---|---|
+| First cycle of a mount | 0.42 s (0.32-0.45) | 3.1 s (3.0-3.1) | 9.4 s (8.7-9.7) | 7.3x (6.9-9.5) | 558, 553, 941 |
+| Second cycle | 0.34 s (0.34-0.40) | 3.4 s (2.7-3.6) | 7.4 s (7.4-7.4) | 9.1x (8.0-10.0) | 372, 546, 861 |
+| Publish | 1.7 s (1.6-1.8) | 4.5 s (4.4-9.3) | 11.7 s (11.3-13.0) | 2.7x (2.5-5.9) | 256, 105, 207 |
+| Cold read, 8 threads | 0.9 s (0.8-0.9) | 2.7 s (2.5-2.8) | 3.5 s (3.3-3.8) | 3.0x (2.9-3.1) | 448, 106, 9 |
+
+For each byte written in the first cycle, sparsefs sent 0.99 bytes and fetched none; s3fs sent 0.89 and fetched 3.3;
+rclone sent 4.1 and fetched 3.7. The target of 8x s3fs is met from the second cycle on.
+
 ## The cost of linking the SDK
 
 The binary loads 47 shared libraries in place of 17. `sparsefs --version` went from 8 to 17 ms (minimum of 30 runs;
