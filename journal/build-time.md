@@ -29,3 +29,15 @@ would then not run the shipped code, so there is none.
 
 The product needs 2.1 GiB and the tests 0.9 more, where one environment took 3.5. The second LLVM came from an unpinned
 `libclang13`. Both files install into one prefix, so that `.env/bin` has every tool.
+
+## Overlapping the stages of CI
+
+CI took 18.5 minutes on 32 cores for release 0.2.0, and 0.3.0 has about 560 translation units. Its stages ran one after the
+other, although the integration tests mostly wait and lint (45 minutes of user CPU time) and the instrumented builds only
+compute. The latter now run beside `make test`.
+
+- They run under `SCHED_IDLE`, not `nice`: the scheduler treats a core with only such tasks as free when a test wakes up.
+  They stay in the session of the tests, because with autogroups a new session would get half of the CPU time whatever its
+  priority.
+- Only the builds do. A test at idle priority could starve past its timeouts, so the instrumented tests run last.
+- Each unit test program runs as six shards. Fourteen programs cannot use 32 cores, and the longest set the time of the stage.

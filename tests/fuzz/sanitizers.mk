@@ -1,4 +1,4 @@
-.PHONY: fuzz test-asan test-tsan
+.PHONY: fuzz build-asan build-tsan test-asan test-tsan
 
 FUZZ_SECONDS ?= 300
 # parser or codec
@@ -10,16 +10,20 @@ fuzz:
 	mkdir -p build-fuzz/$(FUZZER)-corpus
 	cd build-fuzz && bin/$(FUZZER)_fuzzer -fork=$(JOBS) -max_total_time=$(FUZZ_SECONDS) -max_len=8192 $(FUZZER)-corpus
 
-# The nodes of a cluster run in the background, so their reports go to files, and any file is a failure.
-test-asan: SANITIZE = address,undefined
-test-tsan: SANITIZE = thread
+build-asan test-asan: SANITIZE = address,undefined
+build-tsan test-tsan: SANITIZE = thread
+build-asan build-tsan:
+	$(MAKE) build-all BUILD=$@ SANITIZE=$(SANITIZE)
+
 # The model of etcd restarts has one thread and no product I/O, and takes minutes when it is instrumented.
 test-asan test-tsan: export GTEST_FILTER = -*StartupModel*
+# The nodes of a cluster run in the background, so their reports go to files, and any file is a failure.
 test-asan test-tsan: REPORTS = $(CURDIR)/build-$(@:test-%=%)/reports
 test-asan test-tsan:
 	rm -rf $(REPORTS) && mkdir -p $(REPORTS)
 	ASAN_OPTIONS=log_path=$(REPORTS)/asan UBSAN_OPTIONS=log_path=$(REPORTS)/ubsan:print_stacktrace=1 \
 	  LSAN_OPTIONS=suppressions=$(CURDIR)/tests/fuzz/lsan-suppressions.txt:print_suppressions=0 \
 	  TSAN_OPTIONS=log_path=$(REPORTS)/tsan:suppressions=$(CURDIR)/tests/fuzz/tsan-suppressions.txt \
-	  SPARSEFS_TEST_SANITIZER=$(SANITIZE) $(MAKE) $(SANITIZED_TESTS) BUILD=build-$(@:test-%=%) SANITIZE=$(SANITIZE)
+	  SPARSEFS_TEST_SANITIZER=$(SANITIZE) $(MAKE) $(SANITIZED_TESTS) BUILD=build-$(@:test-%=%) SANITIZE=$(SANITIZE); \
+	  status=$$?; find $(REPORTS) -type f -exec head --verbose --lines 200 {} +; exit $$status
 	@! ls $(REPORTS) | grep .
