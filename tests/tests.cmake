@@ -7,6 +7,16 @@ add_library(test_support STATIC ${test_support_sources})
 target_include_directories(test_support PUBLIC tests tests/unit)
 target_link_libraries(test_support PUBLIC sparsefs_metadata_server GTest::gtest)
 
+# Runs the tests of NAME_test in several processes, so that ctest can use many cores.
+function(add_sharded_test name)
+  set(shard_count 6)
+  math(EXPR last_index "${shard_count} - 1")
+  foreach(index RANGE ${last_index})
+    add_test(NAME ${name}/${index} COMMAND ${name}_test)
+    set_property(TEST ${name}/${index} PROPERTY ENVIRONMENT GTEST_TOTAL_SHARDS=${shard_count} GTEST_SHARD_INDEX=${index})
+  endforeach()
+endfunction()
+
 # One program for each directory of tests/unit, which has the name of its module.
 file(GLOB test_directories CONFIGURE_DEPENDS LIST_DIRECTORIES true tests/unit/*)
 foreach(directory ${test_directories})
@@ -15,7 +25,7 @@ foreach(directory ${test_directories})
   if(sources)
     add_executable(${name}_test ${sources})
     target_link_libraries(${name}_test PRIVATE sparsefs_${name} test_support GTest::gtest_main rapidcheck)
-    add_test(NAME ${name} COMMAND ${name}_test)
+    add_sharded_test(${name})
   endif()
 endforeach()
 
@@ -35,7 +45,7 @@ add_executable(fleet_simulator tests/simulator/main.cc)
 target_link_libraries(fleet_simulator PRIVATE simulator)
 add_executable(simulator_test tests/simulator/simulator_test.cc)
 target_link_libraries(simulator_test PRIVATE simulator GTest::gtest_main)
-add_test(NAME simulator COMMAND simulator_test)
+add_sharded_test(simulator)
 
 # Every build compiles the fuzz targets; only `make fuzz`, which uses Clang, links them.
 add_library(parser_fuzzer_object OBJECT tests/fuzz/parser_fuzzer.cc)
