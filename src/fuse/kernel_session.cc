@@ -7,6 +7,9 @@
 #include <sys/sysmacros.h>
 #include <sys/vfs.h>
 #include <sys/wait.h>
+#ifdef __SANITIZE_THREAD__
+#include <sanitizer/tsan_interface.h>
+#endif
 
 #include "base/procfs.h"
 #include "base/spawn.h"
@@ -76,6 +79,9 @@ ssize_t read_request(int descriptor, void* buffer, size_t capacity, void* user_d
   uint32_t& opcode = static_cast<fuse_in_header*>(buffer)->opcode;
   end_request_read(has_request && opcode == FUSE_WRITE && std::cmp_less_equal(length, kMaxSmallWriteSize));
   if (has_request) {
+#ifdef __SANITIZE_THREAD__  // See write_reply.
+    __tsan_acquire(user_data);
+#endif
     if (opcode == kStatxOpcode) opcode = 0;
   } else if (const int error_number = errno; error_number == ENODEV || error_number == ECONNABORTED) {
     server.disconnect_source.request_stop();
@@ -86,7 +92,12 @@ ssize_t read_request(int descriptor, void* buffer, size_t capacity, void* user_d
 
 thread_local std::string* captured_reply = nullptr;
 
-ssize_t write_reply(int descriptor, iovec* parts, int part_count, void*) {
+ssize_t write_reply(int descriptor, iovec* parts, int part_count, [[maybe_unused]] void* user_data) {
+#ifdef __SANITIZE_THREAD__
+  // The kernel orders a reply before the requests that follow from it. ThreadSanitizer infers that from I/O on a
+  // descriptor whose creation it saw, but an adopted one comes from fcntl, which it does not intercept.
+  __tsan_release(user_data);
+#endif
   if (captured_reply == nullptr) return writev(descriptor, parts, part_count);
   for (const iovec& part : std::span(parts, part_count)) {
     captured_reply->append(static_cast<const char*>(part.iov_base), part.iov_len);
