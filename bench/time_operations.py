@@ -42,6 +42,11 @@ def write_random_file(path: Path, size: int) -> None:
             file.write(os.urandom(MIB))
 
 
+def write_small_files(directory: Path) -> None:
+    for index in range(CALL_COUNT):
+        (directory / str(index)).write_bytes(os.urandom(16 * PAGE_SIZE))
+
+
 def time_small_transfers(system: System, directory: Path, _: argparse.Namespace) -> None:
     size = 256 * MIB
     write_random_file(directory / "data", size)
@@ -94,8 +99,7 @@ def time_copies(system: System, directory: Path, arguments: argparse.Namespace) 
         local = Path(local_directory)
         write_random_file(local / "large", 2 * GIB)
         (local / "small").mkdir()
-        for index in range(CALL_COUNT):
-            (local / "small" / str(index)).write_bytes(os.urandom(16 * PAGE_SIZE))
+        write_small_files(local / "small")
         for name, label in (("large", "2 GiB"), ("small", f"{CALL_COUNT} files of 64 KiB")):
             time_command(f"cp in, {label}", "cp", "-r", local / name, directory / name)
             time_command(f"cp within, {label}", "cp", "-r", directory / name, directory / f"{name}.copy")
@@ -103,6 +107,20 @@ def time_copies(system: System, directory: Path, arguments: argparse.Namespace) 
                 for state in ("cold", "warm"):
                     time_command(f"cp out, {label}, {state}", "cp", "-r", mount.path / name, local / f"{name}.{state}")
             time_command(f"rm, {label}", "rm", "-r", directory / f"{name}.copy")
+
+
+def time_deep_paths(system: System, directory: Path, arguments: argparse.Namespace) -> None:
+    dataset = Path("datasets/images/train/class-0")
+    (directory / dataset.parent).mkdir(parents=True)
+    with tempfile.TemporaryDirectory(dir=arguments.tmpfs_directory) as local_directory:
+        write_small_files(Path(local_directory))
+        for target in (Path("shallow"), dataset):
+            label = f"cp in, {CALL_COUNT} files of 64 KiB, depth {len(target.parts) + 1}"
+            time_command(label, "cp", "-r", local_directory, directory / target)
+    with system.open_mount() as mount:
+        paths = [mount.path / dataset / str(index) for index in range(CALL_COUNT)]
+        for state in ("cold", "warm"):
+            time_calls(f"open, read 64 KiB, close, depth 5, {state}", Path.read_bytes, paths)
 
 
 def time_subcommands(system: System, directory: Path, _: argparse.Namespace) -> None:
@@ -130,6 +148,7 @@ GROUPS = {
     "transfers": time_small_transfers,
     "namespace": time_namespace_calls,
     "copies": time_copies,
+    "deep-paths": time_deep_paths,
     "listings": time_listings,
     "subcommands": time_subcommands,
 }

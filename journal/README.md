@@ -10,6 +10,7 @@ the time of its decision; [the manual](../README.md#documentation) describes it 
 - [Which changes of a killed writer to commit](killed-writers.md)
 - [Directory policies](directory-policies.md)
 - [Resolving every path as it is now](path-resolution.md)
+- [One etcd request for a whole path](path-prefetch.md)
 - [One kernel inode per base revision](kernel-inodes.md)
 - [Locks between hosts](file-locks.md)
 - [Mappings beside direct writes](page-cache-coherence.md)

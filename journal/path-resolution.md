@@ -42,7 +42,7 @@ etcd on tmpfs. Medians of each run in ms, then etcd requests per call. "Depth" c
 
 So a call pays one read per component. That is nothing in a delta cycle, and a real loss for small files deep in a
 tree; calls relative to a directory descriptor avoid it. Reading the thread's whole previous path in its first lookup
-would make it one read, but nothing proves that the later lookups belong to the same call.
+would make it one read, but nothing proves that the later lookups belong to the same call. A [counter](path-prefetch.md) now does.
 
 ## The rename that sends no request
 

@@ -117,6 +117,10 @@ bool is_absent(TaskId id) {
   return access(make_path(id, "").c_str(), F_OK) != 0 && (errno == ENOENT || errno == ESRCH);
 }
 
+Result<File> open_task(TaskId id) { return File::open(make_path(id, ""), O_PATH); }
+
+bool is_task_present(const File& task) { return faccessat(task.descriptor(), "stat", F_OK, 0) == 0; }
+
 bool is_of_own_pid_namespace() {
   const Result<TaskStatus> status = read_status(kSelf);
   return status && status->namespace_process_ids == std::vector{static_cast<TaskId>(getpid())};
@@ -240,7 +244,6 @@ Status write_memory(TaskId id, uint64_t address, ByteSpan bytes) {
   return make_error(ErrorCode::kIo, "cannot write {} bytes at {:#x} of thread {}", bytes.size(), address, id);
 }
 
-// This runs for each component of each path.
 Result<SystemCall> read_system_call(TaskId id, SteadyClock::duration timeout) {
   if (is_attach_restricted()) return make_attach_error();
   return poll_system_call(TRY(File::open(make_path(id, "syscall"), O_RDONLY)), id, timeout);

@@ -89,6 +89,8 @@ struct SystemCall {
   long number = kNone;
   std::array<uint64_t, 6> arguments{};
   uint64_t stack_pointer = 0;
+
+  bool operator==(const SystemCall&) const = default;
 };
 
 // How a process was started. A part that cannot be read is empty.
@@ -112,6 +114,9 @@ Result<std::vector<TaskId>> list_threads(TaskId id);
 Result<std::vector<int>> list_descriptors(TaskId id);
 // False for a zombie, and for a task that this process may not inspect.
 bool is_absent(TaskId id);
+// The result refers to this use of `id`. It is not present after the task has been reaped, even if the ID is reused.
+Result<File> open_task(TaskId id);
+bool is_task_present(const File& task);
 // Whether /proc numbers processes as getpid() does, and as the requests to this process's mounts do.
 bool is_of_own_pid_namespace();
 bool is_in_initial_pid_namespace();

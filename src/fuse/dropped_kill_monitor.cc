@@ -1,6 +1,5 @@
 #include "fuse/dropped_kill_monitor.h"
 
-#include <fcntl.h>
 #include <linux/perf_event.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
@@ -11,7 +10,7 @@
 #include <csignal>
 #include <cstring>
 
-#include "base/word_reader.h"
+#include "base/tracepoint.h"
 
 namespace sparsefs::fuse {
 namespace {
@@ -19,42 +18,7 @@ namespace {
 constexpr size_t kDataPageCount = 4;
 constexpr int kIgnoredResult = 1;  // TRACE_SIGNAL_IGNORED.
 
-// The glibc headers that the build targets predate these (Linux 5.2).
-constexpr long kFsopen = 430;
-constexpr long kFsconfig = 431;
-constexpr long kFsmount = 432;
-constexpr unsigned kCloseOnExecFlag = 1;  // FSOPEN_CLOEXEC and FSMOUNT_CLOEXEC.
-constexpr unsigned kCreateCommand = 6;    // FSCONFIG_CMD_CREATE.
-
 size_t get_ring_size() { return (1 + kDataPageCount) * getpagesize(); }
-
-// If the host has not mounted tracefs, this makes a mount that is attached nowhere and ends with the descriptor.
-Result<File> open_tracefs() {
-  if (access("/sys/kernel/tracing/events", F_OK) == 0) return File::open("/sys/kernel/tracing", O_PATH);
-  const File context(static_cast<int>(syscall(kFsopen, "tracefs", kCloseOnExecFlag)));
-  if (context.descriptor() >= 0 && syscall(kFsconfig, context.descriptor(), kCreateCommand, nullptr, nullptr, 0) == 0) {
-    File root(static_cast<int>(syscall(kFsmount, context.descriptor(), kCloseOnExecFlag, 0)));
-    if (root.descriptor() >= 0) return root;
-  }
-  return make_system_error("cannot open tracefs");
-}
-
-Result<std::string> read_tracepoint_format() {
-  const File root = TRY(open_tracefs());
-  const File file(openat(root.descriptor(), "events/signal/signal_generate/format", O_RDONLY | O_CLOEXEC));
-  std::string text(4 * kKiB, '\0');
-  const ssize_t length = file.descriptor() < 0 ? -1 : read(file.descriptor(), text.data(), text.size());
-  if (length < 0) return make_system_error("cannot read the format of the signal_generate tracepoint");
-  text.resize(length);
-  return text;
-}
-
-Result<uint64_t> find_number_after(std::string_view text, std::string_view prefix) {
-  const size_t position = text.find(prefix);
-  text.remove_prefix(position == std::string_view::npos ? text.size() : position + prefix.size());
-  if (const auto number = parse_integer(text.substr(0, text.find_first_of(";\n")))) return *number;
-  return make_error(ErrorCode::kUnsupported, "the signal_generate tracepoint has an unknown format");
-}
 
 // Each field is aligned to its size, so none wraps around the end of the ring.
 template <typename T>
@@ -73,11 +37,11 @@ Result<DroppedKillMonitor> DroppedKillMonitor::open() {
   if (!procfs::is_in_initial_pid_namespace()) {
     return make_error(ErrorCode::kUnsupported, "the mount is not in the host's PID namespace");
   }
-  const std::string format = TRY(read_tracepoint_format());
+  const TracepointFormat format = TRY(TracepointFormat::load("signal/signal_generate"));
   DroppedKillMonitor monitor;
-  monitor.target_id_offset_ = TRY(find_number_after(format, " pid;\toffset:"));
+  monitor.target_id_offset_ = TRY(format.get_field_offset("pid"));
   perf_event_attr attributes{.type = PERF_TYPE_TRACEPOINT, .size = sizeof attributes};
-  attributes.config = TRY(find_number_after(format, "\nID: "));
+  attributes.config = TRY(format.get_id());
   attributes.sample_period = 1;
   attributes.sample_type = PERF_SAMPLE_RAW;
   attributes.disabled = 1;

@@ -10,21 +10,47 @@
 
 namespace sparsefs::metadata {
 
+struct EntryHint : EntryRecord {
+  bool may_be_regular = false;
+};
+
 // What each name last referred to. Reading that inode along with the entry saves a round trip if the hint is still
 // right, which the reader must check. Likewise for the attributes of a directory, which save a create its read.
 // Thread-safe.
 class EntryHints {
  public:
-  std::optional<EntryRecord> find_hint(const EntryName& name) EXCLUDES(mutex_) {
+  std::optional<EntryHint> find_hint(const EntryName& name) EXCLUDES(mutex_) {
     const MutexLock lock(mutex_);
     const auto hint = hints_.find(name);
     return hint == hints_.end() ? std::nullopt : std::optional(hint->second);
   }
 
   void set_hint(const EntryName& name, const Inode& inode) EXCLUDES(mutex_) {
+    set_hint(name, EntryHint{{inode.id, S_ISDIR(inode.mode)}, S_ISREG(inode.mode)});
+  }
+
+  void set_hint(const EntryName& name, const EntryHint& hint) EXCLUDES(mutex_) {
     const MutexLock lock(mutex_);
     if (hints_.size() == kMaxHintCount) hints_.clear();
-    hints_[name] = {inode.id, S_ISDIR(inode.mode)};
+    hints_[name] = hint;
+  }
+
+  void remove_hint(const EntryName& name) EXCLUDES(mutex_) {
+    const MutexLock lock(mutex_);
+    hints_.erase(name);
+  }
+
+  // The count of directory `id` while its mtime key has `mtime_revision`.
+  std::optional<uint64_t> find_subdirectory_count(InodeId id, etcd::Sequence mtime_revision) EXCLUDES(mutex_) {
+    const MutexLock lock(mutex_);
+    const auto count = subdirectory_counts_.find({id, mtime_revision});
+    return count == subdirectory_counts_.end() ? std::nullopt : std::optional(count->second);
+  }
+
+  void set_subdirectory_count(InodeId id, etcd::Sequence mtime_revision, uint64_t count) EXCLUDES(mutex_) {
+    const MutexLock lock(mutex_);
+    if (subdirectory_counts_.size() == kMaxHintCount) subdirectory_counts_.clear();
+    subdirectory_counts_[{id, mtime_revision}] = count;
   }
 
   std::optional<StoredInode> find_directory(InodeId id) EXCLUDES(mutex_) {
@@ -44,7 +70,8 @@ class EntryHints {
   static constexpr size_t kMaxHintCount = 16384;
 
   Mutex mutex_;
-  std::map<EntryName, EntryRecord> hints_ GUARDED_BY(mutex_);
+  std::map<EntryName, EntryHint> hints_ GUARDED_BY(mutex_);
+  std::map<std::pair<InodeId, etcd::Sequence>, uint64_t> subdirectory_counts_ GUARDED_BY(mutex_);
   std::map<InodeId, StoredInode> directories_ GUARDED_BY(mutex_);
 };
 

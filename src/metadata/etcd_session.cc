@@ -34,6 +34,7 @@ struct PinRequest {
   std::vector<etcd::Compare> conditions;
   bool reads_inode = false;
   bool adds_spare_upload_pin = false;
+  AttachedRead* attached_read = nullptr;
 };
 
 struct CreatedPin {
@@ -105,13 +106,20 @@ class EtcdSession final : public TransferableSession {
   // The pin is unresolved: it needs no condition on the head, so commits of other hosts cannot make it fail.
   Result<PinnedInode> pin_head(InodeId id, std::span<const EntryName> expected_names,
                                const CallContext& context) override {
-    return etcd::retry_while_compacted(context, [&] { return try_pin_head(id, expected_names, context); });
+    return etcd::retry_while_compacted(context, [&] { return try_pin_head(id, expected_names, nullptr, context); });
+  }
+
+  Result<PinnedInode> pin_head_and_read(InodeId id, std::span<const EntryName> expected_names, AttachedRead& read,
+                                        const CallContext& context) override {
+    return etcd::retry_while_compacted(context, [&] { return try_pin_head(id, expected_names, &read, context); });
   }
 
   // After a lost reply, it reads the inode at the revision of the pin. If that is compacted, it releases the pin.
-  Result<PinnedInode> try_pin_head(InodeId id, std::span<const EntryName> expected_names, const CallContext& context) {
+  Result<PinnedInode> try_pin_head(InodeId id, std::span<const EntryName> expected_names, AttachedRead* attached_read,
+                                   const CallContext& context) {
     PinRequest request{BasePinRecord{id}, {etcd::require_present(keys::format_head(id))}};
     request.reads_inode = true;
+    request.attached_read = attached_read;
     for (const EntryName& name : expected_names.first(std::min(expected_names.size(), kMaxExpectedNameCount))) {
       request.conditions.push_back({.key = keys::format_entry(name),
                                     .target = etcd::Compare::Target::kValue,
@@ -331,6 +339,7 @@ class EtcdSession final : public TransferableSession {
       const std::string& pin_id = handle->get_pin_id();
       const std::string key = request.base ? keys::format_base_pin(pin_id) : keys::format_upload_pin(pin_id);
       etcd::Transaction transaction{request.conditions};
+      if (request.attached_read != nullptr) transaction.on_success = request.attached_read->transaction.on_success;
       const auto stored_pin = transaction.add_get({key}, etcd::Branch::kFailure);
       const auto stored_host =
           transaction.add_get({keys::format_host(registration.session_id)}, etcd::Branch::kFailure);
@@ -349,6 +358,7 @@ class EtcdSession final : public TransferableSession {
       const auto result = TRY(etcd_.execute(transaction, context));
       observed_revision_ = result.revision;
       if (result.succeeded) keep_spare_upload_pin(spare, result.revision);
+      if (result.succeeded && request.attached_read != nullptr) request.attached_read->result = result;
       if (result.succeeded && inode_keys) return CreatedPin{handle, result.revision, result.get_keys(*inode_keys)};
       if (result.succeeded) return CreatedPin{handle, result.revision};
       if (const etcd::KeyValue* pin = result.find_key(stored_pin)) return CreatedPin{handle, pin->create_revision};

@@ -17,7 +17,7 @@ NameUse get_name_use(int open_flags) { return is_open_for_writing(open_flags) ? 
 }  // namespace
 
 FileOpener::FileOpener(const Environment& environment, InodeTable& inodes, LookupHistory& lookups,
-                       CommitRouter& commits, SnapshotView& snapshots)
+                       PathPrefetcher& prefetcher, CommitRouter& commits, SnapshotView& snapshots)
     : options_(environment.options),
       contexts_(environment.contexts),
       clock_(environment.services.clock),
@@ -28,6 +28,7 @@ FileOpener::FileOpener(const Environment& environment, InodeTable& inodes, Looku
       processes_(environment.services.processes),
       inodes_(inodes),
       lookups_(lookups),
+      prefetcher_(prefetcher),
       snapshots_(snapshots),
       create_file_([&overlay = environment.services.overlay, &commits](const KernelInodePointer& node,
                                                                        metadata::PinnedInode base) {
@@ -91,6 +92,7 @@ Result<OpenedNode> FileOpener::open_by_path(const KernelInodePointer& node, Cach
   };
   std::optional<LookupHistory::Record> lookup =
       lookups_.take_record(caller.thread_id, node->get_id(), inodes_.get_inode(*node).id);
+  const auto prefetched = prefetcher_.take_head(caller.thread_id, inodes_.get_inode(*node).id);
   const bool is_retry = lookups_.finish_retry(caller.thread_id, node->get_id());
   const bool has_no_name = is_retry && !lookup;
   const bool is_retired = generation != node->get_handles().get_generation();
@@ -112,7 +114,8 @@ Result<OpenedNode> FileOpener::open_by_path(const KernelInodePointer& node, Cach
     return is_retry ? make_error(ErrorCode::kStale, "{}", kReason) : request_retry(kReason);
   }
   if (is_retired && is_open_for_writing(open_flags)) node->has_stale_kernel_cache_ = true;
-  Status status = open_head(node, context);
+  const bool is_open = prefetched && inodes_.open_node(node, prefetched->head, prefetched->fetch_time, create_file_);
+  Status status = is_open ? Status() : open_head(node, context);
   if (has_error_code(status, ErrorCode::kStale)) {
     if (lookup && lookup->pinned_head && inodes_.open_node(node, *lookup->pinned_head, {}, create_file_)) {
       status = {};

@@ -2,6 +2,7 @@
 
 #include "vfs/commit_router.h"
 #include "vfs/lookup_history.h"
+#include "vfs/path_prefetcher.h"
 #include "vfs/snapshot_view.h"
 
 namespace sparsefs::vfs {
@@ -16,8 +17,8 @@ struct OpenedNode {
 // Thread-safe.
 class FileOpener {
  public:
-  FileOpener(const Environment& environment, InodeTable& inodes, LookupHistory& lookups, CommitRouter& commits,
-             SnapshotView& snapshots);
+  FileOpener(const Environment& environment, InodeTable& inodes, LookupHistory& lookups, PathPrefetcher& prefetcher,
+             CommitRouter& commits, SnapshotView& snapshots);
 
   // OPEN. Fails with kStale to make the kernel resolve the path again, which it does once. `generation` is that of
   // the request's node ID.
@@ -63,6 +64,7 @@ class FileOpener {
   ProcessInspector& processes_;
   InodeTable& inodes_;
   LookupHistory& lookups_;
+  PathPrefetcher& prefetcher_;
   SnapshotView& snapshots_;
   const InodeTable::FileFactory create_file_;
 };

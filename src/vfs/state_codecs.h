@@ -111,6 +111,7 @@ struct StateCodec<vfs::NodeIndex> {
   }
 };
 
+// Not carried: base_versions_, which only validates the cache of PathPrefetcher.
 template <>
 struct StateCodec<vfs::InodeTable> {
   static void transfer(StateArchive& archive, vfs::InodeTable& self) WHILE_IDLE {
@@ -344,7 +345,8 @@ struct StateCodec<vfs::DataPath> {
 
 // Needs the OpenHandles as a context. Not carried, because they have no state while the mount is idle: name_locks_,
 // close_detector_, opener_, attributes_, resolver_, names_, lock_validator_, control_queries_, authors_.
-// snapshots_ is a cache.
+//
+// snapshots_ and prefetcher_ are caches.
 template <>
 struct StateCodec<vfs::Filesystem> {
   static void transfer(StateArchive& archive, vfs::Filesystem& self) {

@@ -1,10 +1,12 @@
 #include "vfs/system_call.h"
 
+#include <fcntl.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <climits>
 
 namespace sparsefs::vfs {
 namespace {
@@ -114,6 +116,45 @@ PathCall classify_path_call(const SystemCall& call) {
     default:
       return PathCall::kOther;
   }
+}
+
+std::optional<uint64_t> find_path_address(const SystemCall& call) {
+  switch (get_number(call)) {
+#ifdef SYS_open
+    case SYS_open:
+    case SYS_mkdir:
+    case SYS_rmdir:
+    case SYS_unlink:
+    case SYS_chmod:
+      return call.arguments[0];
+#endif
+    case SYS_openat:
+    case SYS_mkdirat:
+    case SYS_unlinkat:
+    case SYS_fchmodat:
+    case SYS_fchownat:
+    case SYS_utimensat:
+      return call.arguments[1];
+    default:
+      return std::nullopt;
+  }
+}
+
+std::optional<PathArgument> read_path_argument(procfs::TaskId thread_id, const SystemCall& call) {
+  constexpr size_t kReadAlignment = 1024;  // No read crosses into the next page, which may be unmapped.
+  const std::optional<uint64_t> address = find_path_address(call);
+  if (!address) return std::nullopt;
+  std::string path;
+  while (!path.contains('\0')) {
+    std::array<uint8_t, kReadAlignment> buffer{};
+    const uint64_t read_address = *address + path.size();
+    const MutableByteSpan bytes = std::span(buffer).subspan(read_address % kReadAlignment);
+    if (path.size() >= PATH_MAX || !procfs::read_memory(thread_id, read_address, bytes)) return std::nullopt;
+    path += as_string_view(bytes);
+  }
+  path.resize(path.find('\0'));
+  const std::optional<int> flags = find_open_flags(call);
+  return PathArgument{std::move(path), flags && (*flags & (O_ACCMODE | O_CREAT | O_TRUNC | O_PATH | O_DIRECTORY)) == 0};
 }
 
 bool is_truncation_by_path(const SystemCall& call) {

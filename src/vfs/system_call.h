@@ -31,6 +31,10 @@ struct TransferCall {
 
 // For LOOKUP.
 PathCall classify_path_call(const SystemCall& call);
+// For LOOKUP and OPEN. The address of the path of a common call that resolves only one. Nothing for other calls.
+std::optional<uint64_t> find_path_address(const SystemCall& call);
+// Waits for the process's mmap lock.
+std::optional<PathArgument> read_path_argument(procfs::TaskId thread_id, const SystemCall& call);
 // For SETATTR.
 bool is_truncation_by_path(const SystemCall& call);
 // For OPEN. Nothing if the flags are not in a register.

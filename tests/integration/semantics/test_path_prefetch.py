@@ -1,0 +1,83 @@
+"""A thread that resolves many paths reads each in one etcd request, and still never gets a stale name or revision."""
+
+import contextlib
+import errno
+import os
+import subprocess
+
+import pytest
+
+from support.cold_files import CounterDelta
+from support.file_model import expect_errno
+
+DATASET_DIRECTORY = "a/b/c/d"
+FILE_COUNT = 30
+
+
+@pytest.fixture
+def directories(cluster, request):
+    """The same directory on two mounts, after this thread has read a dataset in it through the first."""
+    local, remote = (mountpoint / request.node.name for mountpoint in cluster.mounts[:2])
+    (remote / DATASET_DIRECTORY).mkdir(parents=True)
+    for index in range(FILE_COUNT):
+        (remote / DATASET_DIRECTORY / str(index)).write_bytes(b"old")
+    read_dataset(local)
+    if not cluster.get_stats(cluster.mounts[0]).get("prefetched_lookups"):
+        pytest.skip("the mount may not use the kernel's sys_exit tracepoint")
+    return local, remote
+
+
+def read_dataset(directory):
+    for index in range(FILE_COUNT):
+        assert (directory / DATASET_DIRECTORY / str(index)).read_bytes() == b"old"
+
+
+@contextlib.contextmanager
+def open_descriptor(path, flags, dir_fd=None):
+    descriptor = os.open(path, flags, dir_fd=dir_fd)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+@contextlib.contextmanager
+def use_bind_mount(source, target):
+    subprocess.run(["mount", "--bind", source, target], check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["umount", target], check=True)
+
+
+def replace_directory(directory, name):
+    (directory / name).rename(directory / "previous")
+    (directory / DATASET_DIRECTORY).mkdir(parents=True)
+    (directory / DATASET_DIRECTORY / "0").write_bytes(b"new")
+
+
+def test_reading_an_unchanged_file_at_depth_5_needs_at_most_two_etcd_requests(cluster, directories):
+    counters = CounterDelta(cluster, cluster.mounts[0])
+    read_dataset(directories[0])
+    assert counters["etcd_transaction_seconds_count"] <= 2 * FILE_COUNT
+
+
+@pytest.mark.parametrize("name", ["a/b", DATASET_DIRECTORY], ids=["middle", "last"])
+def test_prefetching_open_follows_a_remote_commit_and_a_replaced_directory(directories, name):
+    local, remote = directories
+    (remote / DATASET_DIRECTORY / "0").write_bytes(b"committed")
+    assert (local / DATASET_DIRECTORY / "0").read_bytes() == b"committed"
+    replace_directory(remote, name)
+    assert (local / DATASET_DIRECTORY / "0").read_bytes() == b"new"
+    with expect_errno(errno.ENOENT):
+        (local / DATASET_DIRECTORY / "1").read_bytes()
+
+
+def test_names_read_for_a_walk_that_left_the_mount_do_not_answer_the_next_call(directories, tmp_path):
+    local, remote = directories
+    with open_descriptor(local / "a", os.O_PATH) as covered, use_bind_mount(tmp_path, local / "a"):
+        with expect_errno(errno.ENOENT):
+            (local / DATASET_DIRECTORY / "0").read_bytes()
+        replace_directory(remote, "a/b")
+        with open_descriptor("b/c/d/0", os.O_RDONLY, dir_fd=covered) as descriptor:
+            assert os.read(descriptor, 10) == b"new"
