@@ -31,6 +31,8 @@ EDIT_OFFSETS = range(10, len(FIRST_REVISION), 300)
 MIXED_OFFSET = 350_001
 FAR_OFFSET = 1 << 40
 BINARY_NAME = os.fsdecode(b"\xff\n name")
+POLICY = {"commit": "fsync", "conflict": "refuse", "visibility": "open", "keep_revisions": 5, "keep_for": "2d"}
+EXTENDED_ATTRIBUTES = {"user.empty": b"", f"user.{BINARY_NAME}": b"\0\xff value"}
 
 
 def compute_second_revision():
@@ -127,6 +129,42 @@ def check_version_3_structures(cluster, root):
     assert [entry["is_synced"] for entry in cluster.get_log(root / "directory/mixed")] == [False, True, True]
 
 
+def write_version_3_metadata(cluster, root):
+    directory = root / "directory/run"
+    directory.mkdir()
+    cluster.run("policy", "set", directory, *(f"{key}={value}" for key, value in POLICY.items()))
+    # The writer stores its user ID and process ID in the file, as the expected values of the author.
+    variables = {"SLURM_JOB_ID": "4711", "KUBERNETES_SERVICE_HOST": "api", "POD_NAME": "worker-3"}
+    script = "echo $UID $$ > shard && sync shard"
+    subprocess.run(["bash", "-c", script], cwd=directory, env=os.environ | variables, check=True)
+    for name, value in EXTENDED_ATTRIBUTES.items():
+        os.setxattr(directory / "shard", name, value)
+    replace_file(directory / "removed", b"only in the snapshot")
+    cluster.run("snapshot", "create", directory, "best")
+    (directory / "removed").unlink()
+
+
+def check_version_3_metadata(cluster, root):
+    directory = root / "directory/run"
+    for path, expected_own_keys in ((directory, set(POLICY)), (directory / "shard", set())):
+        policy = json.loads(cluster.run("policy", "show", path, "--json").stdout)
+        assert set(policy.pop("own_keys")) == expected_own_keys
+        assert policy == POLICY
+
+    contents = (directory / "shard").read_bytes()
+    uid, pid = map(int, contents.split())
+    author = cluster.get_log(directory / "shard")[0]["author"]
+    assert author == {"uid": uid, "pid": pid, "command": "bash", "slurm_job_id": "4711", "pod": "worker-3"}
+
+    snapshot = directory / ".sparsefs/snapshots/best"
+    assert os.listdir(snapshot.parent) == ["best"]
+    snapshot_files = {path.name: path.read_bytes() for path in snapshot.iterdir()}
+    assert snapshot_files == {"shard": contents, "removed": b"only in the snapshot"}
+
+    for path in (directory / "shard", snapshot / "shard"):
+        assert {name: os.getxattr(path, name) for name in os.listxattr(path)} == EXTENDED_ATTRIBUTES
+
+
 def get_format_version(cluster):
     return json.loads(cluster.run_with_config("status", "--json", check=False).stdout)["format"]["version"]
 
@@ -140,6 +178,7 @@ def write_archive(path):
         cluster.binary = BINARY
         cluster.up()
         write_version_3_structures(cluster, cluster.mounts[0])
+        write_version_3_metadata(cluster, cluster.mounts[0])
         cluster.run_with_config("metadata", "backup", cluster.directory / "data/backup")
         cluster.down()
         with tarfile.open(path, "w:xz") as archive:
@@ -186,7 +225,8 @@ def test_stored_cluster_opens_and_accepts_commits(start_cluster, archive_name, m
     check_files(cluster, cluster.mounts[0])
     if archive_name != "format-1.tar.xz":
         check_version_2_structures(cluster, cluster.mounts[0])
-    if archive_name not in ("format-1.tar.xz", "format-2.tar.xz"):
+    has_version_3_structures = archive_name not in ("format-1.tar.xz", "format-2.tar.xz")
+    if has_version_3_structures:
         check_version_3_structures(cluster, cluster.mounts[0])
     cluster.run_with_config("fsck")
 
@@ -195,6 +235,8 @@ def test_stored_cluster_opens_and_accepts_commits(start_cluster, archive_name, m
     cluster.run_with_config("gc", "--keep", "1")
     with cluster.open_cold_mount() as mountpoint:
         assert (mountpoint / "hard").read_bytes() == compute_second_revision() + b"appended"
+        if has_version_3_structures:
+            check_version_3_metadata(cluster, mountpoint)
 
 
 if __name__ == "__main__":
