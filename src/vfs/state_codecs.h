@@ -200,6 +200,7 @@ template <>
 struct StateCodec<vfs::WriterTable> {
   static void transfer(StateArchive& archive, vfs::WriterTable& self) {
     TRANSFER_MEMBER(handles_);
+    TRANSFER_MEMBER(last_change_epoch_);
     TRANSFER_MEMBER(writeback_epoch_);
     TRANSFER_MEMBER(positioned_write_epoch_);
     TRANSFER_MEMBER(unlocked_change_epoch_);

@@ -103,6 +103,18 @@ def test_abandoned_changes_never_overwrite_the_next_lock_holder(testbed):
     testbed.assert_head(holder.expected)
 
 
+@pytest.mark.parametrize("lock_function", ["flock", "lockf"])
+def test_writes_after_the_death_of_a_lock_holder_do_not_depend_on_its_lock(testbed, lock_function):
+    (testbed.remote / "model").write_bytes(SMALL_BASE)
+    with testbed.stall_store("puts"):
+        Job(testbed).run_statements(EDITS["flock"][0].replace("flock", lock_function)).kill_process()
+        successor = Job(testbed).run_statements(f"{OPEN_FILE}; os.pwrite(fd, b'S', 1)")
+    with (testbed.remote / "model").open("rb") as file:
+        fcntl.flock(file, fcntl.LOCK_SH)  # Returns after the killed holder's commit.
+    successor.run_statements("os.fsync(fd)")
+    testbed.assert_head(b"KSse")
+
+
 @pytest.mark.parametrize("call", ["os.fsync(fd)", "os.close(fd)"])
 def test_parent_of_a_killed_writer_gets_one_eio(testbed, call):
     base = testbed.publish_file()
