@@ -149,6 +149,20 @@ A minute with 52 killed workers and no other fault had no violation: 775 heads i
 commit, and 70 errors that each reported a discard. `sessions` had no commit by a killed writer in that run, so only its
 synthetic histories test that branch of its oracle.
 
+## Policies, snapshots and a slow cluster
+
+The checker used no policy and no snapshot, and none of its threads was sure to be busy enough for the
+[path prefetch](path-prefetch.md). Each got a workload. With its policies left unset, `policies` gave 117 violations in 15 s.
+
+Every fault on 12 store nodes with 4+2 gave no violation. On 30 nodes with 12+3, on the same overloaded machine, two jobs
+got `ESTALE` from each of their 8 flushes, though they had taken no lock. The store was not at fault, only slow. A killed
+process waits a second for its commit, and here that was too short, so the next job wrote before the dead holder's lock
+was released. The release found the file dirty, took those writes for the holder's, and left them its deleted key. It now
+asks whether the changes from before the holder's end are still pending. A stalled store reproduces it every time.
+
+Reading found that `status` did not audit what only a snapshot retains, and
+[two losses under `commit=fsync`](directory-policies.md#commitfsync).
+
 ## Sanitizers and fuzzing
 
 The sanitizer runs gave no report, but their slowness exposed a test that took an idle node's release of preallocated
