@@ -50,6 +50,7 @@ Keeping each group's digest up to date is the easy part. In the fleet it would r
 
 - **Puts in progress** touch 4 to 20% of the groups (calculated). A group has to pass only one of several rounds, 100 ms apart.
 - **One surplus fragment** would cost the listing of 60,000. A suspect group is compared again in 64 cells, computed on demand.
+- **A whole surplus set** cancels out too. With 1+0 that is any second copy, and a test that waits for its deletion hung in some runs. An only fragment on its alternate is now flagged. A larger set needs every fragment twice, and then only takes space until its chunk is collected.
 - **A sweep** runs about half of the time, on each node at its own pace. A half-swept chunk looks degraded, so repair even rebuilt garbage.
 
 | For sweeps | Problem |

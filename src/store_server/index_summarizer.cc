@@ -27,7 +27,9 @@ class IndexSummarizer::Classifier {
     const Hash chunk_id{{static_cast<uint8_t>(group >> 8), static_cast<uint8_t>(group)}};
     const store::ChunkLayout layout{{{0, chunk_id}, shape.block_count * format::kBlockSize}, shape.scheme};
     const std::array<store::NodeIndex, 2> candidates = find_candidates({layout, shape.index}, cache);
-    const uint8_t flags = is_convertible(layout) ? store::kMovableFlag : 0;
+    // An only fragment is a whole set, so no digest shows that the primary node has it too.
+    const bool may_be_surplus = layout.count_fragments() == 1 && self_ == candidates[1];
+    const uint8_t flags = may_be_surplus || is_convertible(layout) ? store::kMovableFlag : 0;
     if (std::ranges::contains(candidates, self_)) return flags;
     const auto is_writable = [&](store::NodeIndex node) { return node != store::kNoNode && is_writable_[node]; };
     // The placement keeps the candidates within the limit of a rack, so a fragment in the rack of one is within it too.
