@@ -17,7 +17,7 @@ using CandidatesTest = StoreClusterTest;
 TEST_F(CandidatesTest, FragmentOnItsAlternateIsInPlace) {
   start_cluster(6, {2, 1});
   stop_node(2);
-  put_chunks(24);
+  put_settled_chunks(24);  // A hedge may put a fragment on a node that is no candidate.
   start_node(2);
   repair_until_settled();
   EXPECT_EQ(get_node_status(2).fragment_count, 0);
