@@ -160,6 +160,11 @@ process waits a second for its commit, and here that was too short, so the next 
 was released. The release found the file dirty, took those writes for the holder's, and left them its deleted key. It now
 asks whether the changes from before the holder's end are still pending. A stalled store reproduces it every time.
 
+A run of nothing but store outages then gave one more `ESTALE`. There the holder's commit had timed out, so its bytes must
+keep the key, and the job that had joined them cannot commit. That is the specified rule, which the oracle lacked. It now
+permits the error only near a fault, in a job whose open saw a killed holder's bytes that never became a head. It still rejects
+all 8 errors of the earlier run.
+
 Reading found that `status` did not audit what only a snapshot retains, and
 [two losses under `commit=fsync`](directory-policies.md#commitfsync).
 

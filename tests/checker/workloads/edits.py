@@ -171,7 +171,19 @@ class VersionAnalysis:
                 self._add_violation("flush-commits", f"a flush before head {sequence} succeeded without a revision")
 
 
+def _permit_lost_lock_errors(calls: list[Call]) -> None:
+    """If a fault fails the commit of a killed lock holder, a job that has joined its changes cannot commit them."""
+    locking_sessions = {call["session"] for call in calls if call["kind"] == "lock" and not call["error"]}
+    checksums = {c["checksum"] for c in calls if c["kind"] == "abandon" and c["session"] in locking_sessions}
+    checksums -= {c.get("checksum") for c in calls if c["kind"] == "read_revision" and c["entry"]["was_head"]}
+    sessions = {c.get("session") for c in calls if c["kind"] == "open" and c.get("checksum") in checksums}
+    for call in calls:
+        if call["kind"] in ("save", "sync_base") and call["session"] in sessions:
+            call["fault_errors"] = ["ESTALE"]
+
+
 def check_calls(calls: list[Call], faults: FaultLog, clock_skew: float, report: Report) -> None:
+    _permit_lost_lock_errors(calls)
     for name in sorted({call["name"] for call in calls if "name" in call}):
         analysis = VersionAnalysis(name, [call for call in calls if call.get("name") == name], faults, report)
         analysis.check_opens(clock_skew)

@@ -178,6 +178,13 @@ def test_killed_job_has_exactly_one_outcome_away_from_faults(changes_by_id, expe
     assert find_violated_rules("edits", changes_by_id, faults) == expected_rules
 
 
+@pytest.mark.parametrize(("head_checksum", "is_violation"), [("abandoned", True), ("second", False)])
+def test_successor_of_a_killed_lock_holder_may_get_estale_only_if_that_commit_failed(head_checksum, is_violation):
+    changes_by_id = {5: {"kind": "lock"}, 6: RESIZED, 7: COMMITTED, 9: {"error": "ESTALE"}}
+    rules = find_violated_rules("edits", changes_by_id | {22: {"checksum": head_checksum}})
+    assert ("errors" in rules) == is_violation
+
+
 def test_comparison_reports_wrong_bytes_and_a_wrong_length():
     assert describe_mismatch(b"abcd", b"abcd") is None
     assert describe_mismatch(b"abcd", b"aXcX", 10) == "2 wrong bytes from offset 11 to 13"
