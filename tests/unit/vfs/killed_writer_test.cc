@@ -203,6 +203,27 @@ TEST_F(KilledWriterTest, CommitBecomesADraftIfTheHeadHasMoved) {
   EXPECT_EQ(count_revisions(/*was_head=*/false), 1);
 }
 
+TEST_F(KilledWriterTest, BytesOfARefusedCommitAreNotPartOfTheSyncedBase) {
+  for (const bool overwrites_base : {false, true}) {
+    create_file();
+    sync_base();
+    const ProcessId survivor = host.start_process();
+    const FileHandlePointer handle = unwrap(host.open_file(survivor, name, O_RDWR));
+    const auto kill_writing_child = [&](uint64_t offset, std::string_view text) {
+      const ProcessId child = host.fork_process(survivor);
+      ASSERT_TRUE(host.write_text(child, handle, offset, text));
+      kill_process(child);
+    };
+    publish_text("newer");
+    kill_writing_child(4, "tail");
+    kill_writing_child(overwrites_base ? 3 : 4, "K");
+    EXPECT_EQ(read_head(), "newer");
+    ASSERT_TRUE(host.write_text(survivor, handle, 8, "S"));
+    EXPECT_EQ(host.close_descriptor(survivor, handle).has_value(), !overwrites_base);
+    EXPECT_EQ(read_head(), overwrites_base ? "newer" : "baseKailS");
+  }
+}
+
 TEST_F(KilledWriterTest, CommitThatOutlivesItsCloseCoversNoLaterWrite) {
   const ProcessId closer = host.start_process();
   const ProcessId writer = host.start_process();
