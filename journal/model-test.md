@@ -112,8 +112,13 @@ Three others needed real processes or reading, because the model has no page cac
   threads, 0 in 240. Treating every partial write at a barrier as torn was simpler, and failed the close after a short count.
 - FORGET did not strip the cache generation from its node ID, so those nodes were never removed.
 
-Seed 9804 still fails. After a commit has failed, the mount combines that commit's size with the base's synced mark, so a killed writer
-that overwrote only the appended bytes is abandoned. The head stays whole, and `fsync` commits the changes.
+Seed 9804 found a false abandonment. A background commit that etcd had refused, because the head had moved, stayed pending. The mount
+combined its size with the base's synced mark, so a killed writer that overwrote only the appended bytes seemed to edit a checkpoint.
+Such a commit is now cancelled at once. Testing the mark against the base's size alone was rejected: a commit whose outcome is unknown
+may have applied and been synced since, by another host or by an `fsync` that sent it again.
+
+Seed 8505 was a fault of the oracle. After a failed close has committed equal bytes, a discard does not show which revision the file is
+at. The oracle keeps both as candidates, only under injected faults, and permits a mark on either only after an `fsync`.
 
 The oracle leaves three readings open: a truncation that removes nothing, a rewrite of equal bytes on a base with no hole,
 and the death of a process whose own changes are all committed. It also permits a base to count as unsynced if another host

@@ -165,7 +165,10 @@ void CallGenerator::truncate_file() {
   const auto descriptor = draw_descriptor(Access::kChange);
   if (!descriptor) return;
   const uint64_t size = random_.draw_percent(25) ? 0 : random_.draw_below(kMaxOffsetUnits * settings_.unit_size);
-  if (size > 0 && size == get_size(*descriptor->handle)) return;  // The model has no call that changes nothing.
+  // With an unknown committed size, the model cannot tell whether such a call is a change.
+  const CheckedOpenFile& file = descriptor->handle->open_file;
+  const bool is_base_unknown = file.model.has_unconfirmed_commit() || file.has_unknown_contents;
+  if (size > 0 && size == get_size(*descriptor->handle) && is_base_unknown) return;
   if (size > 0 && descriptor->handle->model.is_usable() && random_.draw_percent(25)) {
     return host_.truncate_by_path(*draw_process(), *descriptor->handle, size);
   }

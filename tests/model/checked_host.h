@@ -117,6 +117,8 @@ class CheckedHost {
   bool end_flush(CheckedHandle& handle, const Flush& flush, const Status& status);
   // Ends a step. `check_result` runs once the commits of the step are known.
   void check_step(const std::function<void()>& check_result = {});
+  // Ends the step of a call that must neither make the file dirty nor commit it.
+  void check_ignored_call(const Status& status);
   void observe_file(CheckedOpenFile& open_file);
   // Injects no fault. Returns nothing if the file has lost chunks that it could not keep pinned.
   std::optional<Bytes> read_contents(CheckedOpenFile& open_file);

@@ -17,9 +17,19 @@ std::string describe_difference(const Bytes& actual, const Bytes& expected) {
                      std::ranges::mismatch(actual, expected).in1 - actual.begin());
 }
 
+void Revision::permit_sync() {
+  is_synced = is_synced | kUnknown;
+  for (const auto& candidate : candidates) candidate->permit_sync();
+}
+
+bool Revision::may_be_revision(const Revision& other) const {
+  return this == &other ||
+         std::ranges::any_of(candidates, [&](const auto& candidate) { return candidate->may_be_revision(other); });
+}
+
 void Cut::permit_sync() {
   may_be_synced = true;
-  if (revision) revision->is_synced = revision->is_synced | kUnknown;
+  if (revision) revision->permit_sync();
 }
 
 void HeadModel::record_sync(const std::shared_ptr<Revision>& revision) {
@@ -33,7 +43,7 @@ void HeadModel::permit_trimming() {
 
 bool HeadModel::builds_on_head(const Cut& cut) const {
   const auto previous = cut.previous.lock();
-  return cut.base == head_ || (previous && (previous->revision == head_ || builds_on_head(*previous)));
+  return cut.base->may_be_revision(*head_) || (previous && (previous->revision == head_ || builds_on_head(*previous)));
 }
 
 void HeadModel::check_commit(size_t host_index, const Bytes& contents, bool is_synced) {

@@ -26,9 +26,14 @@ void require_rule(bool condition, std::string_view rule, std::string_view descri
 std::string describe_difference(const Bytes& actual, const Bytes& expected);
 
 struct Revision {
+  void permit_sync();
+  bool may_be_revision(const Revision& other) const;
+
   Bytes contents;
   Certainty is_synced;
   bool may_be_trimmed = false;
+  // If not empty, this is a placeholder for an unknown one of these revisions, which have equal contents.
+  std::vector<std::shared_ptr<Revision>> candidates = {};
 };
 
 // Contents that one host may commit, once.

@@ -374,13 +374,11 @@ void OpenFileModel::check_discard(const Observation& observation) {
     require_rule(is_stopped_ || !handles_.has_writer_with_descriptor(get_progress()), "durable",
                  "the changes of a living writer were discarded");
   }
-  bool has_equal_revisions = false;
+  std::vector equal_revisions{committed_.revision};
   for (const auto& cut : cuts_) {
     if (!cut->revision || cut->contents != observation.contents.value_or(cut->contents)) continue;
-    if (cut->contents == committed_.contents) {
-      has_equal_revisions = true;
-      committed_.permit_sync();
-    }
+    if (cut->contents != committed_.contents) equal_revisions.clear();
+    if (!std::ranges::contains(equal_revisions, cut->revision)) equal_revisions.push_back(cut->revision);
     committed_ = *cut;
   }
   require_rule(observation.contents.value_or(committed_.contents) == committed_.contents, "exact-read",
@@ -392,10 +390,15 @@ void OpenFileModel::check_discard(const Observation& observation) {
                  "revoked", "a handle is still usable after its changes were discarded");
   }
   contents_ = committed_.contents;
-  // A file does not show which revision it is at if it is unreadable, or if a commit rewrote equal bytes.
-  if (has_equal_revisions || (!observation.contents && !cuts_.empty())) {
+  // An unreadable file does not show which revision it is at.
+  if (!observation.contents && !cuts_.empty()) {
     committed_.permit_sync();
     committed_.revision = std::make_shared<Revision>(contents_, kUnknown);
+  }
+  // Nor does one whose commit of equal bytes may have lost its reply.
+  if (host_.has_faults && equal_revisions.size() > 1) {
+    committed_.revision = std::make_shared<Revision>(contents_, kUnknown);
+    committed_.revision->candidates = std::move(equal_revisions);
   }
   may_be_behind_own_commit_ |= !cuts_.empty() && host_.has_faults;
   has_lost_stores_ = false;

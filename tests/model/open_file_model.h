@@ -45,6 +45,9 @@ class OpenFileModel {
 
   HandleSetModel& get_handles() { return handles_; }
   const Bytes& get_contents() const { return contents_; }
+  bool ignores_truncation(uint64_t size) const {
+    return size > 0 && size == contents_.size() && size == committed_.contents.size();
+  }
   bool is_dirty() const { return changes_.size() > committed_.change_count; }
   bool has_unconfirmed_commit() const { return !cuts_.empty(); }
   bool may_be_abandoned() const { return is_abandoned_.is_possible; }

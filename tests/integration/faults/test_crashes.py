@@ -51,12 +51,13 @@ def list_live_threads(pid):
 
 
 def stop_mount(testbed, signal_number, *, with_helper=False):
-    """Signals the local daemon, and waits until all its threads have exited, and those of its helper after SIGTERM."""
+    """Signals the local daemon, and waits until all its threads have exited, and those of its helper after SIGTERM.
+
+    Returns the helper's process ID. After SIGKILL, the helper keeps the connection until the next daemon starts.
+    """
     pid = testbed.local.get_pid()
-    pids = [pid, *list_child_pids(pid)]
-    assert len(pids) == 2
-    if signal_number == signal.SIGKILL:
-        pids.pop()  # The helper keeps the connection for the next daemon.
+    (helper_pid,) = list_child_pids(pid)
+    pids = [pid] if signal_number == signal.SIGKILL else [pid, helper_pid]
     (os.killpg if with_helper else os.kill)(pid, signal_number)
     try:
         wait_until(lambda: not any(map(list_live_threads, pids)), "the daemon and its helper to exit", timeout=60)
@@ -64,10 +65,13 @@ def stop_mount(testbed, signal_number, *, with_helper=False):
         # Aborts the connection, so that a failed test leaves no unkillable thread behind.
         call_in_process(subprocess.run, ["umount", "--force", testbed.local.mountpoint])
         raise
+    return helper_pid
 
 
-def assert_remount_works(testbed):
+def assert_remount_works(testbed, old_helper_pid=None):
     testbed.cluster.restart(testbed.local.name)
+    if old_helper_pid:
+        wait_until(lambda: not list_live_threads(old_helper_pid), "the previous helper to exit", timeout=60)
     contents = (testbed.cold / "model").read_bytes()
     file = testbed.open_file(testbed.local / "model", expected=contents)
     file.assert_contents()
@@ -94,7 +98,7 @@ def test_crash_at_each_step_of_a_flush_leaves_a_whole_revision(testbed, killed_r
         call = BackgroundCall(file.fsync)
         wait_for_step()
         if killed_role == "mount":
-            stop_mount(testbed, signal.SIGKILL, with_helper=True)
+            helper_pid = stop_mount(testbed, signal.SIGKILL, with_helper=True)
         else:
             if is_storing:
                 stack.pop_all()  # The restart clears the stall.
@@ -105,7 +109,7 @@ def test_crash_at_each_step_of_a_flush_leaves_a_whole_revision(testbed, killed_r
     if killed_role == "mount":
         with expect_errno(*DISCONNECTED_ERRNOS):
             call.result()
-        assert_remount_works(testbed)
+        assert_remount_works(testbed, helper_pid)
     else:
         call.result()
         testbed.assert_history(base, synced, file.expected)
@@ -253,12 +257,12 @@ def test_signal_during_writeback_and_invalidation_leaves_nothing_blocked(testbed
         children += [testbed.start_process(write_directly_forever, path) for _ in range(4)]
         for child in children:
             child.receive_message()
-        stop_mount(testbed, signal_number, with_helper=with_helper)
+        helper_pid = stop_mount(testbed, signal_number, with_helper=with_helper)
         for child in children:
             child.process.kill()
             child.wait_for_exit()
         assert_same_bytes((testbed.cold / "model").read_bytes()[MIB:], base[MIB:])
-        assert_remount_works(testbed)
+        assert_remount_works(testbed, helper_pid)
 
 
 def fault_in_page(connection, path):
@@ -279,11 +283,11 @@ def test_signal_while_an_invalidation_waits_for_a_page_fault(testbed, signal_num
         wait_for_stall()
         mode = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
         call = BackgroundCall(libc.fallocate, file.descriptor, mode, 0, FILE_SIZE).wait_until_blocked()
-        stop_mount(testbed, signal_number, with_helper=with_helper)
+        helper_pid = stop_mount(testbed, signal_number, with_helper=with_helper)
         wait_until(call.done, "the punch to return")
         child.wait_for_exit()
     testbed.assert_history(base)
-    assert_remount_works(testbed)
+    assert_remount_works(testbed, helper_pid)
 
 
 def test_close_survives_the_death_of_the_helper_process(testbed):

@@ -122,6 +122,8 @@ def test_retention_keys_apply_and_a_backup_restores_them(start_cluster):
     cluster.run_with_config("metadata", "backup", backup_path)
     cluster.run("policy", "set", paths[0].parent, "keep_revisions=5")
     cluster.run_with_config("metadata", "restore", backup_path, "--overwrite")
+    cluster.restart("mount-0")
+    assert get_policy(cluster, paths[0])["keep_revisions"] == 2
     cluster.restart("mount-0", is_cold=True)
     assert get_policy(cluster, paths[0])["keep_revisions"] == 2
 
