@@ -8,7 +8,7 @@
 #include "metadata/backup.h"
 #include "metadata/collection_roots.h"
 
-// Stores metadata keys as a file in the chunk store. docs/formats.md has the layout.
+// Stores metadata keys as a file in the chunk store. docs/backup.md has the layout.
 namespace sparsefs::maintenance {
 
 // Streams keys into chunks, so its memory does not depend on their number. Not thread-safe.

@@ -7,14 +7,9 @@ namespace {
 
 constexpr Duration kMinQueueDelay{16};
 constexpr int kDelaySampleCount = 16;
+// Growth and reduction balance when one byte in this many is retransmitted.
+constexpr uint64_t kSlowGrowthDivisor = 64;
 constexpr uint64_t kSlowGrowthWindowCount = 128;
-
-// Growth and reduction balance when one byte in this many is retransmitted: 1.6% from a limit of 1 MiB, and up to 8%
-// below it. With one fixed rate, slightly more loss than that would take the limit to its minimum.
-uint64_t compute_slow_growth_divisor(uint64_t limit) {
-  constexpr uint64_t kUnit = 128 * kKiB;
-  return std::clamp<uint64_t>(limit * limit / (kUnit * kUnit), 12, 64);
-}
 
 }  // namespace
 
@@ -31,8 +26,7 @@ void SendLimitPolicy::record_delay(SteadyClock::duration delay) {
 void SendLimitPolicy::record_delivery(uint64_t size, bool was_limiting) {
   slow_growth_bytes_ -= std::min(slow_growth_bytes_, size);
   if (!was_limiting) return;
-  const uint64_t divisor = has_queue() && slow_growth_bytes_ > 0 ? compute_slow_growth_divisor(limit_) : 4;
-  limit_ = std::min(kMaxLimit, limit_ + size / divisor);
+  limit_ = std::min(kMaxLimit, limit_ + (has_queue() && slow_growth_bytes_ > 0 ? size / kSlowGrowthDivisor : size / 4));
 }
 
 void SendLimitPolicy::record_retransmission(uint64_t size, uint64_t bytes_in_flight) {

@@ -23,7 +23,7 @@ void SendWindow::attach_socket(SenderId id, int descriptor) {
   const SendQueueState queue = read_socket_(descriptor);
   const MutexLock lock(mutex_);
   id->second.descriptor = descriptor;
-  id->second.retransmission_count = queue.retransmission_count;
+  id->second.socket_retransmitted_bytes = queue.retransmitted_bytes;
 }
 
 uint64_t SendWindow::request_grant(SenderId id) {
@@ -109,11 +109,10 @@ void SendWindow::grant_to_waiters() {
 }
 
 void SendWindow::record_retransmissions(Sender& sender, const SendQueueState& queue) {
-  static auto& counter =
-      get_counter("retransmitted_bytes", "Segments of uploads that TCP sent again, times their size");
-  if (queue.retransmission_count <= sender.retransmission_count) return;
-  const uint64_t size = uint64_t{queue.retransmission_count - sender.retransmission_count} * queue.segment_size;
-  sender.retransmission_count = queue.retransmission_count;
+  static auto& counter = get_counter("retransmitted_bytes", "Bytes of uploads that TCP sent again");
+  if (queue.retransmitted_bytes <= sender.socket_retransmitted_bytes) return;
+  const uint64_t size = queue.retransmitted_bytes - sender.socket_retransmitted_bytes;
+  sender.socket_retransmitted_bytes += size;
   sender.retransmitted_bytes += size;
   counter.Increment(size);
   policy_.record_retransmission(size, bytes_in_flight_);

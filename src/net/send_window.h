@@ -21,7 +21,7 @@ class SendWindow {
     std::function<void(uint64_t)> on_grant;
     bool is_waiting = false;
     int descriptor = -1;
-    uint32_t retransmission_count = 0;  // Of the socket, when it was last read.
+    uint64_t socket_retransmitted_bytes = 0;  // When the socket was last read.
     uint64_t retransmitted_bytes = 0;
     SteadyClock::time_point grant_time;
     uint64_t counted_bytes = 0;     // Its part of `bytes_in_flight_`.

@@ -7,6 +7,7 @@
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <cstring>
 
@@ -138,14 +139,18 @@ bool has_unread_input(const File& socket) {
 }
 
 SendQueueState read_send_queue(int descriptor) {
-  tcp_info info{};
+  // The C library's structure ends before the fields that Linux 4.19 has.
+  struct ExtendedInfo : tcp_info {
+    std::array<uint64_t, 13> unused_fields;
+    uint64_t tcpi_bytes_retrans;
+  } info{};
+  static_assert(sizeof info == 216);
   socklen_t length = sizeof info;
   int queued_bytes = 0;
   if (getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &length) == 0 && info.tcpi_state == TCP_ESTABLISHED) {
     ioctl(descriptor, SIOCOUTQ, &queued_bytes);
   }
-  return {static_cast<uint64_t>(queued_bytes), queued_bytes > 0 && info.tcpi_unacked == 0, info.tcpi_total_retrans,
-          info.tcpi_snd_mss};
+  return {static_cast<uint64_t>(queued_bytes), queued_bytes > 0 && info.tcpi_unacked == 0, info.tcpi_bytes_retrans};
 }
 
 void discard_output_on_close(const File& socket) {

@@ -6,7 +6,7 @@
 
 #include "metadata/policy.h"
 
-// What becomes of the unsynced changes of a killed writer (docs/semantics.md, "Killed writers"). No I/O and no state.
+// What becomes of the unsynced changes of a killed writer (docs/semantics.md, "Unfinished saves"). No I/O and no state.
 
 namespace sparsefs::vfs {
 

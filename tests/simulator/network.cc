@@ -14,7 +14,7 @@ constexpr uint32_t kReceiveBufferSize = 128 * kKiB;
 
 net::SendQueueState TcpConnection::read_send_queue() const {
   return {unsent_bytes_ + sent_bytes_ - acknowledged_bytes_, unsent_bytes_ > 0 && unacknowledged_segment_count_ == 0,
-          retransmission_count_, simulation_.scenario().segment_size};
+          retransmitted_bytes_};
 }
 
 void TcpConnection::write_bytes(uint32_t size) {
@@ -79,7 +79,7 @@ void TcpConnection::requeue_lost_segments(uint32_t end_sequence) {
     unsent_bytes_ += segment.size;
     sent_bytes_ -= segment.size;
     --unacknowledged_segment_count_;
-    ++retransmission_count_;
+    retransmitted_bytes_ += segment.size;
     return true;
   });
 }

@@ -85,7 +85,7 @@ class TcpConnection : public std::enable_shared_from_this<TcpConnection> {
   uint32_t congestion_window_ = simulation_.scenario().max_congestion_window;
   uint32_t unacknowledged_segment_count_ = 0;
   uint32_t next_sequence_ = 0;
-  uint32_t retransmission_count_ = 0;
+  uint64_t retransmitted_bytes_ = 0;
   int timeout_count_ = 0;               // Since the last acknowledgement.
   std::vector<Segment> lost_segments_;  // The sender has not detected these losses yet.
   bool has_timer_ = false;

@@ -119,7 +119,7 @@ TEST_F(SendWindowTest, StalledUploadDelaysOthersOnlyForTheAgeLimitAndGetsNoGrant
   EXPECT_EQ(next.granted_bytes, kGrantSize);
   EXPECT_EQ(stalled.granted_bytes, kInitialLimit);
 
-  stalled.socket = {.retransmission_count = 2, .segment_size = 1000};
+  stalled.socket = {.retransmitted_bytes = 2000};
   window_.poll_sockets();
   EXPECT_GT(stalled.granted_bytes, kInitialLimit);
   EXPECT_EQ(window_.remove_sender(stalled.id), 2000);
