@@ -4,6 +4,7 @@ find_package(rapidcheck REQUIRED)
 # Fakes and fixtures. A test links only the objects that it uses.
 file(GLOB test_support_sources CONFIGURE_DEPENDS tests/support/*.cc)
 add_library(test_support STATIC ${test_support_sources})
+target_sources(test_support INTERFACE ${CMAKE_SOURCE_DIR}/tests/initialize_logger.cc)
 target_include_directories(test_support PUBLIC tests tests/unit)
 target_link_libraries(test_support PUBLIC sparsefs_metadata_server GTest::gtest)
 
