@@ -21,9 +21,8 @@ def test_fsync_with_nothing_new_marks_the_head_except_on_a_read_only_mount(testb
     run_program("sync", testbed.local / "model")
     assert list_marks(testbed) == [True]
     testbed.publish_file()
-    header, *rows = (line.split() for line in testbed.cluster.run("log", testbed.local / "model").stdout.splitlines())
-    assert header[-2:] == ["SYNCED", "NOTE"]
-    assert [row[-1] for row in rows] == ["no", "yes"]
+    header, *rows = testbed.cluster.run("log", testbed.local / "model").stdout.splitlines()
+    assert [row[header.index("SYNCED") :].split()[0] for row in rows] == ["no", "yes"]
 
 
 def test_clone_and_restore_are_synced_and_cp_is_not(testbed):
