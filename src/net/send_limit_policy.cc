@@ -29,11 +29,12 @@ void SendLimitPolicy::record_delivery(uint64_t size, bool was_limiting) {
   limit_ = std::min(kMaxLimit, limit_ + (has_queue() && slow_growth_bytes_ > 0 ? size / kSlowGrowthDivisor : size / 4));
 }
 
-void SendLimitPolicy::record_retransmission(uint64_t size, uint64_t bytes_in_flight) {
-  if (!has_queue()) return;
+void SendLimitPolicy::record_retransmission(uint64_t size, uint64_t bytes_in_flight, bool is_loss) {
+  const uint64_t min_limit = is_loss ? kMinLimit : kInitialLimit;
+  if (!has_queue() || limit_ < min_limit) return;
   // The part of the limit that is not in use would otherwise absorb the reduction.
   limit_ = std::min(limit_, kInitialLimit + 2 * bytes_in_flight);
-  limit_ -= std::min(size, limit_ - kMinLimit);
+  limit_ -= std::min(size, limit_ - min_limit);
   slow_growth_bytes_ = kSlowGrowthWindowCount * limit_;
 }
 

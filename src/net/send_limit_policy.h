@@ -29,7 +29,8 @@ class SendLimitPolicy {
   void record_delay(SteadyClock::duration delay);
   // The limit grows only if `was_limiting`.
   void record_delivery(uint64_t size, bool was_limiting);
-  void record_retransmission(uint64_t size, uint64_t bytes_in_flight);
+  // Without `is_loss`, the limit does not fall below kInitialLimit, since a late acknowledgement also causes a probe.
+  void record_retransmission(uint64_t size, uint64_t bytes_in_flight, bool is_loss);
 
  private:
   bool has_queue() const;

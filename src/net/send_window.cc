@@ -115,7 +115,7 @@ void SendWindow::record_retransmissions(Sender& sender, const SendQueueState& qu
   sender.socket_retransmitted_bytes += size;
   sender.retransmitted_bytes += size;
   counter.Increment(size);
-  policy_.record_retransmission(size, bytes_in_flight_);
+  policy_.record_retransmission(size, bytes_in_flight_, queue.is_recovering);
 }
 
 void SendWindow::release_bytes(Sender& sender, uint64_t size, bool was_limiting) {

@@ -150,7 +150,8 @@ SendQueueState read_send_queue(int descriptor) {
   if (getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &length) == 0 && info.tcpi_state == TCP_ESTABLISHED) {
     ioctl(descriptor, SIOCOUTQ, &queued_bytes);
   }
-  return {static_cast<uint64_t>(queued_bytes), queued_bytes > 0 && info.tcpi_unacked == 0, info.tcpi_bytes_retrans};
+  return {static_cast<uint64_t>(queued_bytes), queued_bytes > 0 && info.tcpi_unacked == 0, info.tcpi_bytes_retrans,
+          info.tcpi_ca_state >= TCP_CA_Recovery};
 }
 
 void discard_output_on_close(const File& socket) {

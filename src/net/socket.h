@@ -24,10 +24,10 @@ struct SocketAddress {
 };
 
 struct SendQueueState {
-  uint64_t queued_bytes = 0;      // Written and not acknowledged.
-  bool is_receiver_full = false;  // The queued bytes wait for the peer to read.
-  // Since the connection was made. A count of segments would mistake the short probe of a late reply for a lost grant.
-  uint64_t retransmitted_bytes = 0;
+  uint64_t queued_bytes = 0;         // Written and not acknowledged.
+  bool is_receiver_full = false;     // The queued bytes wait for the peer to read.
+  uint64_t retransmitted_bytes = 0;  // Since the connection was made.
+  bool is_recovering = false;        // TCP has detected a loss. Otherwise a retransmission is only a tail loss probe.
 };
 
 // Accepts "name:port", "1.2.3.4:port" and "[::1]:port".

@@ -14,7 +14,7 @@ constexpr uint32_t kReceiveBufferSize = 128 * kKiB;
 
 net::SendQueueState TcpConnection::read_send_queue() const {
   return {unsent_bytes_ + sent_bytes_ - acknowledged_bytes_, unsent_bytes_ > 0 && unacknowledged_segment_count_ == 0,
-          retransmitted_bytes_};
+          retransmitted_bytes_, true};
 }
 
 void TcpConnection::write_bytes(uint32_t size) {

@@ -39,7 +39,7 @@ PathOutcome simulate_path(SendLimitPolicy& policy, const Path& path) {
     for (size_t index = 0; index < SendLimitPolicy::kConnectionCount; ++index) {
       policy.record_delay(std::chrono::duration_cast<SteadyClock::duration>(std::chrono::duration<double>(delay)));
     }
-    if (lost > 0) policy.record_retransmission(static_cast<uint64_t>(lost), limit);
+    if (lost > 0) policy.record_retransmission(static_cast<uint64_t>(lost), limit, true);
     policy.record_delivery(limit, true);
     if (round < 0) continue;
     outcome.utilization += accepted / delay / path.bytes_per_second / kRoundCount;
@@ -61,6 +61,16 @@ TEST(SendLimitPolicyTest, FillsEveryPathWithLittleLossAlsoAfterAnotherPath) {
       EXPECT_LT(outcome.loss_rate, 0.02);
     }
   }
+}
+
+TEST(SendLimitPolicyTest, OnlyALossTakesTheLimitBelowItsInitialValue) {
+  SendLimitPolicy policy;
+  policy.record_delivery(kInitialLimit, true);
+  policy.record_delay(1s);
+  policy.record_retransmission(kGiB, kInitialLimit, false);
+  EXPECT_EQ(policy.get_limit(), kInitialLimit);
+  policy.record_retransmission(kGiB, kInitialLimit, true);
+  EXPECT_EQ(policy.get_limit(), SendLimitPolicy::kMinLimit);
 }
 
 class SendWindowTest : public testing::Test {
