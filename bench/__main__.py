@@ -20,7 +20,6 @@ MODULES = {
     "read-modify-write": "time_read_modify_write",
     "model-loading": "time_model_loading",
     "merge-fleet": "merge_fleet",
-    "plot-scaling": "plot_scaling",
 }
 
 parser = argparse.ArgumentParser(prog="python -m bench", description=__doc__)
