@@ -57,6 +57,7 @@ class FileLocks {
     LockKeyPointer shared_key;
     LockKeyPointer exclusive_key;
     std::set<KernelInodeId> validated_nodes;
+    bool had_failed_flush = false;  // At the end of any lock under `exclusive_key`, which other locks may outlast.
   };
 
   struct LockedFile {

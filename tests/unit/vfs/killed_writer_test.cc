@@ -224,6 +224,35 @@ TEST_F(KilledWriterTest, BytesOfARefusedCommitAreNotPartOfTheSyncedBase) {
   }
 }
 
+TEST_F(KilledWriterTest, WritesOfAFailedUnlockKeepTheKeyWhenAKilledHolderReleasesItLast) {
+  const auto lock_byte = [&](ProcessId process, FileHandle& handle, uint64_t offset, std::optional<LockMode> mode) {
+    const Caller caller = host.make_caller(process);
+    FileLock lock{LockFamily::kRecord, caller.lock_owner, mode};
+    lock.first = lock.last = offset;
+    return host.get_filesystem().get_file_locks().try_set_lock(handle, lock, caller);
+  };
+  const ProcessId closer = host.start_process();
+  store.stalls_puts = true;
+  cancel_close(closer, open_and_write(closer, 0, "B"));  // The commit of this other file delays the victim's release.
+  name = "locked";
+  create(metadata::kRootInodeId, name);
+  const ProcessId victim = host.start_process();
+  const ProcessId writer = host.start_process();
+  const FileHandlePointer handle = unwrap(host.open_file(writer, name, O_RDWR));
+  EXPECT_TRUE(lock_byte(victim, *unwrap(host.open_file(victim, name, O_RDWR)), 0, LockMode::kExclusive));
+  EXPECT_TRUE(lock_byte(writer, *handle, 1, LockMode::kExclusive));
+  host.end_process(victim, ProcessPhase::kKilled);
+  EXPECT_TRUE(host.write_text(writer, handle, 1, "W"));
+  host.get_kernel().fails_barriers = true;
+  EXPECT_FALSE(lock_byte(writer, *handle, 1, std::nullopt));
+  host.get_kernel().fails_barriers = false;
+  store.stalls_puts = false;
+  wait_until([&] { return host.get_filesystem().get_file_locks().is_idle(); });
+  publish_text("newer");
+  EXPECT_FALSE(host.sync_file(writer, handle));
+  EXPECT_EQ(read_head(), "newer");
+}
+
 TEST_F(KilledWriterTest, CommitThatOutlivesItsCloseCoversNoLaterWrite) {
   const ProcessId closer = host.start_process();
   const ProcessId writer = host.start_process();
