@@ -99,6 +99,8 @@ Attribution by page was still not enough: with three ranks on adjacent shards of
 rank's half. In each of them the victim had no major fault, because a sibling's read-ahead had filled its pages. So once any
 inheritor has unsynced stores, every killed holder of the handle counts as a writer. Then none of 627 jobs did. What stays
 hidden is a worker whose pages the opener had read, which looks the same as an idle child of a parent that stores.
+That rule first made a draft of a daemonized job that stored and then killed an idle worker. So once the opener has exited, the
+killed process's parent takes its role, with the same limit.
 
 ## What stays
 

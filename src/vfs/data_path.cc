@@ -298,19 +298,21 @@ Status DataPath::record_own_stores(FileHandle& handle, const Caller& closer) {
   PageFaultTable& faults = handle.get_node()->get_page_faults();
   if (!handle.is_mappable() || !faults.has_processes()) return {};
   const ProcessStatus process = processes_.get_process_status(closer.thread_id);
-  const bool has_stored =
-      faults.take_stores(process.id) || (process.phase == ProcessPhase::kKilled && has_storing_inheritor(handle));
+  const bool has_stored = faults.take_stores(process.id) ||
+                          (process.phase == ProcessPhase::kKilled && has_storing_inheritor(handle, process));
   if (process.phase != ProcessPhase::kRunning) faults.remove_process(process.id);
   if (!has_stored || !handle.get_file()->get_state().is_dirty) return {};
   return committer_.begin_change(handle, closer);
 }
 
 // One worker's read-ahead can fill every page of its sibling, whose stores then send no request. So once a worker has
-// stored to an inherited mapping, any killed holder may have.
-bool DataPath::has_storing_inheritor(FileHandle& handle) {
+// stored to an inherited mapping, any killed holder may have. The opener is no worker, nor, once the opener has exited,
+// is the parent of `killed_process`.
+bool DataPath::has_storing_inheritor(FileHandle& handle, const ProcessStatus& killed_process) {
   if (!handle.has_read_pages() || !committer_.has_pending_writeback(handle)) return false;
   const ProcessId opener_id = processes_.get_process_status(handle.get_opener().thread_id).id;
-  return handle.get_node()->get_page_faults().has_other_stores(opener_id);
+  const ProcessId main_process_id = opener_id == kUnknownProcess ? killed_process.parent_id : opener_id;
+  return handle.get_node()->get_page_faults().has_other_stores(main_process_id);
 }
 
 Status DataPath::stage_and_apply_write(FileHandle& handle, WriteRequest& request, const Caller& caller) {

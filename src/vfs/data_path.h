@@ -78,7 +78,7 @@ class DataPath {
   Status write_mapped_buffer(FileHandle& target, uint64_t offset, ByteSpan bytes, const Caller& caller);
   // Whether the writeback through `handle` can only hold stores to the mappings of revoked handles.
   static bool is_revoked_writeback(FileHandle& handle);
-  bool has_storing_inheritor(FileHandle& handle);
+  bool has_storing_inheritor(FileHandle& handle, const ProcessStatus& killed_process);
   // Takes `request.buffer`.
   Status stage_and_apply_write(FileHandle& handle, WriteRequest& request, const Caller& caller);
   // Applies a change that bypasses the page cache.

@@ -256,3 +256,22 @@ def test_exit_during_a_writev_of_small_buffers_commits_no_part_of_it(testbed):
         assert testbed.start_process(run_job_that_exits_in_small_vectors, testbed.local / name).wait_for_exit() == 0
         head = (testbed.remote / name).read_bytes()
         assert_same_bytes(head, head[:1] * size)
+
+
+def run_daemonized_job_that_kills_its_worker(connection, path):
+    mapping = mmap.mmap(os.open(path, os.O_RDWR), 0)
+    if os.fork() == 0:
+        connection.recv()
+        mapping[:3] = b"new"
+        if (worker_id := os.fork()) == 0:
+            os.kill(os.getpid(), signal.SIGKILL)
+        os.waitpid(worker_id, 0)
+    os._exit(0)
+
+
+def test_killed_idle_worker_does_not_abandon_the_stores_of_a_daemonized_job(testbed):
+    base = testbed.publish_file()
+    job = testbed.start_process(run_daemonized_job_that_kills_its_worker, testbed.local / "model")
+    wait_until(lambda: job.process.exitcode == 0, "the opener to exit")
+    job.connection.send("store")
+    wait_until(lambda: (testbed.remote / "model").read_bytes() == b"new" + base[3:], "the job's commit")
