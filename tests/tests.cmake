@@ -4,7 +4,9 @@ find_package(rapidcheck REQUIRED)
 # Fakes and fixtures. A test links only the objects that it uses.
 file(GLOB test_support_sources CONFIGURE_DEPENDS tests/support/*.cc)
 add_library(test_support STATIC ${test_support_sources})
-target_sources(test_support INTERFACE ${CMAKE_SOURCE_DIR}/tests/initialize_logger.cc)
+add_library(logger_initializer OBJECT tests/initialize_logger.cc)
+target_link_libraries(logger_initializer PRIVATE spdlog::spdlog)
+target_sources(test_support INTERFACE $<TARGET_OBJECTS:logger_initializer>)
 target_include_directories(test_support PUBLIC tests tests/unit)
 target_link_libraries(test_support PUBLIC sparsefs_metadata_server GTest::gtest)
 
