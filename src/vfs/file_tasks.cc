@@ -45,11 +45,12 @@ void FileTasks::wait_until_idle(Deadline deadline) {
   }
 }
 
-void FileTasks::wait_for_resolutions(const CallContext& context) {
+bool FileTasks::wait_for_resolutions(const CallContext& context) {
   MutexLock lock(mutex_);
   while (resolution_count_ > 0 && !context.is_expired()) {
     task_ended_.wait_until(mutex_, context.with_timeout(kStopPollInterval).deadline);
   }
+  return resolution_count_ == 0;
 }
 
 }  // namespace sparsefs::vfs

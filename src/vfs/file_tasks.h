@@ -21,7 +21,8 @@ class FileTasks {
   void run_when_idle(std::function<void()> callback) EXCLUDES(mutex_);
   bool is_idle() EXCLUDES(mutex_);
   void wait_until_idle(Deadline deadline) EXCLUDES(mutex_);
-  void wait_for_resolutions(const CallContext& context) EXCLUDES(mutex_);
+  // Returns false if `context` expires first.
+  bool wait_for_resolutions(const CallContext& context) EXCLUDES(mutex_);
 
  private:
   ThreadPool& pool_;

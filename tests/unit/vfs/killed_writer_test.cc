@@ -64,6 +64,34 @@ TEST_F(KilledWriterTest, RewriteIsProtectedOnlyOnASyncedBase) {
   }
 }
 
+TEST_F(KilledWriterTest, OpenThatExpiresDuringADiscardDoesNotGetTheOldBase) {
+  sync_base();
+  const ProcessId writer = host.start_process();
+  open_and_write(writer, 0, "K");
+  publish_text("newer");
+  std::atomic<bool> is_invalidating = false;
+  std::atomic<bool> has_open_ended = false;
+  host.get_kernel().on_invalidation = [&, test_thread_id = std::this_thread::get_id()] {
+    if (std::this_thread::get_id() == test_thread_id) return;
+    is_invalidating = true;
+    wait_until([&] { return has_open_ended.load(); });
+  };
+  host.end_process(writer, ProcessPhase::kKilled);
+  host.deliver_releases();
+  wait_until([&] { return is_invalidating.load(); });
+  std::stop_source stop_source;
+  stop_source.request_stop();
+  host.set_stop_token(stop_source.get_token());
+  const Result<FileHandlePointer> handle = host.open_file(host.start_process(), name, O_RDONLY);
+  has_open_ended = true;
+  host.set_stop_token({});
+  host.wait_until_settled();
+  host.get_kernel().on_invalidation = nullptr;
+  ASSERT_FALSE(handle);
+  EXPECT_TRUE(handle.error().message.contains("a writer that was killed")) << handle.error().message;
+  EXPECT_EQ(read_new_open(host), "newer");
+}
+
 TEST_F(KilledWriterTest, SyncedBaseIsProtectedAfterTheHeadHasMoved) {
   const ProcessId survivor = host.start_process();
   const FileHandlePointer handle = open_and_write(survivor, 4, "tail");
