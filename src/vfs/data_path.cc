@@ -26,6 +26,13 @@ Status apply_part(overlay::OpenFile& file, const overlay::StagedRange& write, By
   return file.apply_write(piece, writer, work);
 }
 
+// A discard during the call that gave `result` may have removed the handle's own writes from it.
+template <typename T>
+Result<T> validate_read_result(const FileHandle& handle, Result<T> result) {
+  TRY(handle.check_usable());
+  return convert_io_result(std::move(result));
+}
+
 }  // namespace
 
 DataPath::DataPath(const Environment& environment, InodeTable& inodes, AttributeOperations& attributes,
@@ -69,7 +76,7 @@ Result<Buffer> DataPath::read_range(FileHandle& handle, ByteRange range, IoPath 
     const std::optional<Buffer> marker = prefiller_.record_page_read(handle, range);
     Result<Buffer> bytes = marker ? *marker : handle.get_file()->read(range, caller.stop_token);
     handle.get_node()->end_page_read();
-    return convert_io_result(std::move(bytes));
+    return validate_read_result(handle, std::move(bytes));
   }
   handle.mark_active();
   KernelInode& node = *handle.get_node();
@@ -79,7 +86,7 @@ Result<Buffer> DataPath::read_range(FileHandle& handle, ByteRange range, IoPath 
     const CallContext context{Deadline::max(), Priority::kCommit, caller.stop_token};
     if (!barrier_.write_back_pages(node.get_id(), context)) kernel_cache_.invalidate_pages(node, range);
   }
-  Buffer bytes = TRY(convert_io_result(handle.get_file()->read(range, caller.stop_token)));
+  Buffer bytes = TRY(validate_read_result(handle, handle.get_file()->read(range, caller.stop_token)));
   if (is_implicitly_direct(handle)) TRY(protect_read_buffer(node, range.offset, {bytes.data(), bytes.size()}, caller));
   if (mappable_files_.may_have_dirty_pages()) {
     TRY(convert_io_result(write_mapped_buffers(node, range.offset, {bytes.data(), bytes.size()}, caller)));
@@ -170,8 +177,9 @@ Result<std::optional<uint64_t>> DataPath::find_offset(FileHandle& handle, uint64
   const uint64_t size = handle.get_file()->get_state().size;
   if (start >= size) return std::nullopt;
   const uint64_t block = round_down_to_block(start);
-  const uint64_t offset = TRY(convert_io_result(target == SeekTarget::kData ? find_data_block(handle, block, caller)
-                                                                            : find_hole_block(handle, block, caller)));
+  const uint64_t offset =
+      TRY(validate_read_result(handle, target == SeekTarget::kData ? find_data_block(handle, block, caller)
+                                                                   : find_hole_block(handle, block, caller)));
   if (target == SeekTarget::kData && offset >= size) return std::nullopt;
   return std::clamp(offset, start, size);
 }
@@ -192,6 +200,7 @@ Result<uint64_t> DataPath::clone_range(FileHandle& source, ByteRange source_rang
     return make_error(ErrorCode::kUnsupported, "{}", clone.error().message);
   }
   if (!clone) return convert_to_io_error(clone.error());
+  TRY(source.check_usable());  // As in validate_read_result().
   const ByteRange range{target_offset, clone->range.length + clone->remaining_length};
   if (range.length == 0) return 0;
   // After the reply the kernel drops every page that the clone touches, without writing it back.

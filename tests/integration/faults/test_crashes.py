@@ -20,9 +20,11 @@ from support.file_model import (
     FILE_SIZE,
     KIB,
     MIB,
+    TIMEOUT_SECONDS,
     BackgroundCall,
     Mapping,
     assert_same_bytes,
+    copy_range,
     expect_errno,
     libc,
     repeat_in_background,
@@ -312,3 +314,16 @@ def test_close_survives_the_death_of_the_helper_process(testbed):
     for revision in testbed.read_history():
         counts = writers.check_revision(revision)
     assert counts == writers.get_acknowledged_counts()
+
+
+def test_read_that_overlaps_a_discard_never_returns_the_base_for_its_own_write(testbed):
+    testbed.use_private_mount({"cache.use_peers": False})
+    file, _ = testbed.open_base_file()
+    file.assert_contents()  # The base is now cached, and the cloned bytes are not.
+    source, _ = testbed.open_base_file(name="source")
+    copy_range(source.descriptor, file.descriptor, 64 * KIB, 0, 0)
+    with testbed.stall_store("gets") as wait_for_stall:
+        read = BackgroundCall(os.pread, file.descriptor, 16, 0)
+        wait_for_stall()
+        stop_mount(testbed, signal.SIGTERM)
+        assert isinstance(read.exception(TIMEOUT_SECONDS), OSError)
