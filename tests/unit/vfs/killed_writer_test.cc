@@ -67,7 +67,7 @@ TEST_F(KilledWriterTest, RewriteIsProtectedOnlyOnASyncedBase) {
 TEST_F(KilledWriterTest, OpenThatExpiresDuringADiscardDoesNotGetTheOldBase) {
   sync_base();
   const ProcessId writer = host.start_process();
-  open_and_write(writer, 0, "K");
+  const KernelInodeId node_id = open_and_write(writer, 0, "K")->get_node()->get_id();
   publish_text("newer");
   std::atomic<bool> is_invalidating = false;
   std::atomic<bool> has_open_ended = false;
@@ -82,7 +82,8 @@ TEST_F(KilledWriterTest, OpenThatExpiresDuringADiscardDoesNotGetTheOldBase) {
   std::stop_source stop_source;
   stop_source.request_stop();
   host.set_stop_token(stop_source.get_token());
-  const Result<FileHandlePointer> handle = host.open_file(host.start_process(), name, O_RDONLY);
+  const Result<FileHandlePointer> handle =
+      host.get_filesystem().open_file(node_id, O_RDONLY, host.make_caller(host.start_process()));
   has_open_ended = true;
   host.set_stop_token({});
   host.wait_until_settled();
