@@ -165,6 +165,13 @@ keep the key, and the job that had joined them cannot commit. That is the specif
 permits the error only near a fault, in a job whose open saw a killed holder's bytes that never became a head. It still rejects
 all 8 errors of the earlier run.
 
+The next three runs of every fault gave two violations, each seen only once.
+
+| Rule | Cause | Change |
+|---|---|---|
+| `exact-read` | A mount's shutdown discarded a file's changes during a read. The handle had been checked only before the read, which then returned the base in place of the reader's own write | Handles are revoked before the discard, and checked again after a read, a seek and the source side of a clone |
+| `last-commit-wins` | A `close` repeated the commit of its session's failed `fsync`, over another host's newer one. The rule permits that, but the oracle ended the commit's interval with the failed call | It now ends with the session's next successful flush, or else its last |
+
 Reading found that `status` did not audit what only a snapshot retains, and
 [two losses under `commit=fsync`](directory-policies.md#commitfsync).
 

@@ -121,7 +121,7 @@ class FileAnalysis:
                 self._report.counts["changes of killed writers committed without a flush"] += not flushes
             elif flushes:
                 head.earliest_commit_time = max(head.cut_time, flushes[0]["start"])
-                head.latest_request_time = max(flush["end"] for flush in flushes)
+                head.latest_request_time = session.find_last_request_time(flushes)
             else:
                 self._add_violation("commit-point", f"no flush can have taken the cut of revision {head.sequence}")
 

@@ -110,6 +110,14 @@ class SessionModel:
         first_excluded_end = self._find_first_excluded_end(head)
         return [call for call in self.flushes if call["start"] < first_excluded_end and head.cut_time < call["end"]]
 
+    def find_last_request_time(self, flushes: list[Call]) -> float:
+        """Bounds when the commit of one of `flushes` was sent. Later flushes repeat a failed one until one succeeds."""
+        end_time = max(flush["end"] for flush in flushes)
+        if not any(flush["error"] for flush in flushes):
+            return end_time
+        end_times = [flush["end"] for flush in self.flushes if flush["end"] >= end_time and not flush["error"]]
+        return min(end_times, default=max(flush["end"] for flush in self.flushes))
+
     def mark_synced_heads(self) -> None:
         for flush in self.flushes:
             if flush["kind"] == "close" or flush["error"] or (flush["kind"] == "write" and self.has_failed_mutation):

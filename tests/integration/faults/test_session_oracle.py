@@ -95,6 +95,15 @@ def test_oracle_rejects_commits_out_of_real_time_order():
     assert "last-commit-wins" in find_violated_rules(calls, [revisions[0], revisions[2], revisions[1]])
 
 
+@pytest.mark.parametrize(("close_time", "expected_rules"), [(22, set()), (15, {"last-commit-wins"})])
+def test_failed_commit_may_replace_a_newer_one_only_if_a_later_flush_repeats_it(close_time, expected_rules):
+    calls, revisions = create_valid_history()
+    calls[5].update(FAILED)
+    calls[7].update(FAILED, start=close_time, end=close_time + 1)
+    other_revision = [(0, 1, SECOND_HOST + 1)]
+    assert find_violated_rules(calls, [other_revision, revisions[0]], base_sequences={2: 0}) == expected_rules
+
+
 @pytest.mark.parametrize(("draft_sequences", "expected_rules"), [([2], set()), ([], {"commit-point"})])
 def test_overwrite_by_a_killed_writer_may_only_be_a_draft(draft_sequences, expected_rules):
     calls, revisions = create_valid_history()
