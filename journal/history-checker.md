@@ -172,6 +172,11 @@ The next three runs of every fault gave two violations, each seen only once.
 | `exact-read` | A mount's shutdown discarded a file's changes during a read. The handle had been checked only before the read, which then returned the base in place of the reader's own write | Handles are revoked before the discard, and checked again after a read, a seek and the source side of a clone |
 | `last-commit-wins` | A `close` repeated the commit of its session's failed `fsync`, over another host's newer one. The rule permits that, but the oracle ended the commit's interval with the failed call | It now ends with the session's next successful flush, or else its last |
 
+Of the three runs after those changes, the slowest found a [case that is still open](../docs/verification.md#results): a
+death is classified against the last finished commit, so a predecessor's pending resize ends the protection of an edit.
+The cause is read from the records and has no directed test. The likely fix is to classify after earlier background commits
+have ended. That makes opens wait during an outage, so it needs the model test first.
+
 Reading found that `status` did not audit what only a snapshot retains, and
 [two losses under `commit=fsync`](directory-policies.md#commitfsync).
 
