@@ -59,3 +59,17 @@ transfer that it has already sent there is not hedged, so a slow node can still 
 
 Every pass listed every fragment, every 10 s. Each node now reports a token that changes with its index. If the tokens, the map and the missing nodes are those of a pass that
 found no work, the pass ends there. The scrubber also started again a minute after it had finished, whatever its interval; it now waits.
+
+## A long run with 12+3
+
+63 hosts cycled on 32 nodes for 24 minutes, and one node was killed after 12 ([figures](../docs/scaling.md#collection-and-a-rebuild)).
+The p99 rose by 22%, where the [pacing](rebuild-rate.md) was meant to allow 10%. The run cannot separate the rebuild
+from the loss of capacity, and a second node failed unplanned 8 minutes later.
+
+Two things in the log were unexpected:
+
+- **The rebuild had not ended 14 minutes after the kill.** 16,372 chunks were degraded, which is about 2 GiB to read for each node. At
+  the pacer's floor of 1 MiB/s that takes over half an hour, but the rate was not recorded. A pass logs only at its end.
+- **14 compactions failed with "cannot read chunk",** all after the kill and all on chunks as small as tree nodes. A compaction may
+  read a revision that is being collected, and ignores "not found". While a node is down, a read cannot prove absence and reports that
+  node instead, so this is the likely cause. It was not confirmed; the 65 files were intact afterwards.

@@ -50,6 +50,8 @@ explains about half of that excess. It has no CPU contention, no new connections
 
 **A prediction,** written down before the current code ran on 600 hosts with a cycle every 76 s: a p50 of 7.7 to 7.8 s and a p99 of
 9.9 to 10.1 s (three seeds). With a node frozen and one at a tenth, 7.7 and 10.1 s; with bf16, 5.3 and 6.8 s.
+The first measurement was 9.0 and 15.0 s, because the model of TCP has no [tail loss probes](send-window.md#600-hosts). Once those no longer
+shrank the window, the three cases gave 7.5 and 9.7 s, 7.7 and 10.1 s, and 5.2 and 6.7 s.
 
 ## What it showed
 

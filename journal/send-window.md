@@ -52,7 +52,7 @@ Its limit must also suit 100 Gbit/s. Two simpler controllers were rejected on pa
 - **By loss alone** it would collapse on a fast path with random loss.
 
 It therefore falls only with both, by the retransmitted bytes, and grows by 1/64 of the delivered ones after a loss. A grant stops
-counting after 100 ms, or when its node does not read, so a frozen node holds nothing up.
+counting after 100 ms (300 under overload), or when its node does not read, so a frozen node holds nothing up.
 
 ## What each change gained
 
@@ -76,3 +76,31 @@ programs that do not call `fsync`. So a mount reserves 512 MiB at its start. A c
 
 **Pings.** The test network delays the first packet to a peer after 30 idle seconds, as neighbor caches do. One ping per node every
 20 s costs a node 30 requests a second with 600 hosts. Its gain was not measured by itself.
+
+**The code.** With all of the above, 4+2 gives 8.6 and 11.1 s, and 12+3 gives 7.3 and 9.7 s. **Compression** takes bf16 on to 5.3 and 6.7 s.
+
+## Overload
+
+When all hosts start together, the queues that overflow are the nodes'. With 225 hosts on 36 nodes, the last cycle ended at 1.30 times the
+store's minimum while the smallest window was two grants, and at 1.27 with one. A grant that had stalled for 100 ms was still replaced, which
+added load exactly where packets were lost. A small window now waits 300 ms, which gave 1.20, and 1.15 with 600 hosts.
+
+## 600 hosts
+
+The window that was right for 64 and 225 hosts was **worse than 0.2.0** at 600. Each row is one or two runs.
+
+| Version | Random: p50, p99 in s | p99 over the link time | bf16: p50, p99 in s | p99 over the link time |
+|---|---|---|---|---|
+| 0.2.0 | 10.6, 14.2 | 1.58 | | |
+| Each retransmitted segment counts as a full one | 9.0, 15.0 | 2.12 | 5.6, 10.4 | 2.26 |
+| A smaller window tolerates more loss (02c72e2) | 8.1, 11.0 | 1.54 | 5.2, 6.7 | 1.15 |
+| Retransmitted bytes are counted (9ad250c) | 8.0, 11.6 | 1.64 | 5.1, 6.7 | 1.15 |
+| **Probes leave at least the initial 768 KiB (ed12f55)** | 7.5, 9.7 | 1.15 | 5.2, 6.7 | 1.17 |
+
+The slow hosts had shrunk their window on a healthy network. We first took the retransmissions for real loss and tuned the response, then for an
+error in their size. Both guesses were wrong: 97% were **tail loss probes**. Each grant is the tail of its connection, so TCP
+resends its last segment whenever a busy node acknowledges late. In a run with 64 hosts, 6,166 of 7,985 probes were reported as
+duplicates. The probes came with delay, so they passed for congestion, and the low minimum for overload let them empty the link.
+
+A probe can now take the limit down only to its initial size. The last version still had 114,687 probes in 596 cycles, and 346 timeouts.
+The counters that showed this were in the first run's records; reading them before tuning would have saved two runs.
