@@ -93,6 +93,27 @@ TEST_F(KilledWriterTest, OpenThatExpiresDuringADiscardDoesNotGetTheOldBase) {
   EXPECT_EQ(read_new_open(host), "newer");
 }
 
+TEST_F(KilledWriterTest, ResizeInAnEarlierWritersRunningCommitIsNoPartOfAnEdit) {
+  Options options = kOptions;
+  options.resolution_timeout = Duration{200};  // A death does not wait for the blocked store.
+  SimulatedHost writer_host{*names, *session, locks, store, options, kOverlayOptions};
+  const auto is_store_blocked = std::make_shared<std::atomic<bool>>(true);
+  store.before_request = [is_store_blocked] {
+    wait_until([&] { return !*is_store_blocked; });
+    return Status{};
+  };
+  for (const auto& [offset, text] : {std::pair{4, "tail"}, std::pair{0, "K"}}) {
+    const ProcessId writer = writer_host.start_process();
+    ASSERT_TRUE(writer_host.write_text(writer, unwrap(writer_host.open_file(writer, name, O_RDWR)), offset, text));
+    writer_host.end_process(writer, ProcessPhase::kKilled);
+  }
+  *is_store_blocked = false;
+  writer_host.deliver_releases();
+  writer_host.wait_until_settled();
+  EXPECT_EQ(read_head(), "basetail");
+  wait_until([&] { return count_revisions(false) == 1; });
+}
+
 TEST_F(KilledWriterTest, SyncedBaseIsProtectedAfterTheHeadHasMoved) {
   const ProcessId survivor = host.start_process();
   const FileHandlePointer handle = open_and_write(survivor, 4, "tail");
