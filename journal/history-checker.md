@@ -172,10 +172,15 @@ The next three runs of every fault gave two violations, each seen only once.
 | `exact-read` | A mount's shutdown discarded a file's changes during a read. The handle had been checked only before the read, which then returned the base in place of the reader's own write | Handles are revoked before the discard, and checked again after a read, a seek and the source side of a clone |
 | `last-commit-wins` | A `close` repeated the commit of its session's failed `fsync`, over another host's newer one. The rule permits that, but the oracle ended the commit's interval with the failed call | It now ends with the session's next successful flush, or else its last |
 
-Of the three runs after those changes, the slowest found a [case that is still open](../docs/verification.md#results): a
-death is classified against the last finished commit, so a predecessor's pending resize ends the protection of an edit.
-The cause is read from the records and has no directed test. The likely fix is to classify after earlier background commits
-have ended. That makes opens wait during an outage, so it needs the model test first.
+Of the three runs after those changes, the slowest found [another fault](../docs/verification.md#results): a
+death was classified against the last finished commit, so a predecessor's pending resize ended the protection of an edit.
+The classification now waits for that commit, at the price that opens wait too. Its first version had no timeout, and a review showed that
+it could deadlock a full thread pool.
+
+The same review left three cases, which have not been reproduced. The second classification also sees writes made after the death. A
+predecessor's pending overwrite of a synced base still counts against the second writer. And the commit of a killed holder of a byte-range
+lock can be skipped while another death is unclassified. Classifying only the changes between the last cut and the death would fix the
+first two, and need no wait.
 
 Reading found that `status` did not audit what only a snapshot retains, and
 [two losses under `commit=fsync`](directory-policies.md#commitfsync).
