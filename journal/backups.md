@@ -20,7 +20,7 @@ The third option is used while the image is being written: the root is first sto
 sees it deletes nothing from before its sequence. That is the existing lower bound on upload IDs. It lapses with the
 image's upload pin, so a killed backup needs no timeout of its own.
 
-Nothing in `metadata/image_roots.h` or `maintenance/metadata_image.h` knows what a backup is. A
+Nothing in `metadata/backup/image_roots.h` or `maintenance/backup/metadata_image.h` knows what a backup is. A
 [directory snapshot](snapshots.md) is a root with another name prefix and fewer keys.
 
 The model has 30,959 states with backups and the loss of etcd. Each safeguard is needed:

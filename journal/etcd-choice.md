@@ -8,7 +8,7 @@ been seen to cost.
 
 | Need | etcd's feature | Where |
 |---|---|---|
-| A commit moves the head, adds to the history and checks its pins at once | Transactions over several keys, with conditions | `metadata/commit.cc` |
+| A commit moves the head, adds to the history and checks its pins at once | Transactions over several keys, with conditions | `metadata/history/commit.cc` |
 | Pins and upload IDs that trust no clock | One revision counter that orders all updates | `Sequence` |
 | The collector reads all roots as of one instant, in pages | Reads at a past revision | `KeyValueStore::scan` |
 | No commit is lost with one machine | Raft | `sparsefs meta` |

@@ -13,7 +13,7 @@
 #include "base/range_map.h"
 #include "format/compaction.h"
 #include "format/memory_chunks.h"
-#include "maintenance/mark.h"
+#include "maintenance/collection/mark.h"
 
 namespace sparsefs::maintenance {
 namespace {

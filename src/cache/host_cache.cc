@@ -43,7 +43,7 @@ std::unique_ptr<FileChunkReader> HostCache::open_file(metadata::InodeId /*id*/) 
 
 // ExtentTrees caches the decoded nodes, so they pass through the block cache only to be shared with other hosts.
 Result<Buffer> HostCache::load_node(const format::ChunkRef& chunk, const CallContext& context) {
-  const auto source = peers_ && context.priority != Priority::kCommit ? peers_->find_crowded_source() : nullptr;
+  const auto source = peers_ && context.priority != Priority::kCommit ? peers_->find_popular_source() : nullptr;
   if (!source) return TRY(store_.get(chunk, {0, chunk.length}, context)).data();
   return cache_.read_range(chunk, {0, chunk.length}, source, context);
 }

@@ -1,7 +1,7 @@
 #include "cache/read_path.h"
 
 #include "cache/host_cache.h"
-#include "metadata/live_peers.h"
+#include "metadata/session/live_peers.h"
 #include "net/socket.h"
 
 namespace sparsefs::cache {

@@ -2,7 +2,7 @@
 
 #include "etcd/etcd_gateway.h"
 #include "fuse/control_client.h"
-#include "vfs/control_names.h"
+#include "vfs/control/control_names.h"
 
 namespace sparsefs::cli {
 namespace {

@@ -14,7 +14,7 @@ class SnapshotDirectory {
   explicit SnapshotDirectory(const std::filesystem::path& path);
 
   bool is_removed() const { return !removed_path_.empty(); }
-  // vfs/snapshot_queries.h lists the actions.
+  // vfs/control/snapshot_queries.h lists the actions.
   Result<nlohmann::json> run_query(std::string_view action, const std::string& name = "") const;
   // `snapshot` is from a reply. These return the path of its directory, and that at which it is readable.
   std::filesystem::path get_directory_path(const nlohmann::json& snapshot) const;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/file.h"
-#include "metadata/extended_attributes.h"
+#include "metadata/namespace/extended_attributes.h"
 
 // The extended attributes of an open file or directory on sparsefs. `path` is for messages.
 namespace sparsefs::cli {

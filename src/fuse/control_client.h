@@ -25,7 +25,7 @@ namespace sparsefs::fuse {
 //   {"command": "set_policy", "values": {KEY: VALUE, ...}}
 //                         changes the policy of a directory, and returns the same
 //   {"command": "snapshot", ...}
-//                         see vfs/snapshot_queries.h
+//                         see vfs/control/snapshot_queries.h
 Result<nlohmann::json> query_mount(const std::filesystem::path& path, const nlohmann::json& request,
                                    int access_mode = O_RDONLY);
 // The same for the open file `path`.

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "vfs/fatal_signals.h"
+#include "vfs/process/fatal_signals.h"
 
 namespace sparsefs::fuse {
 namespace {

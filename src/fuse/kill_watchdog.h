@@ -7,7 +7,7 @@
 
 #include "base/mutex.h"
 #include "fuse/dropped_kill_monitor.h"
-#include "vfs/caller.h"
+#include "vfs/process/caller.h"
 
 namespace sparsefs::fuse {
 

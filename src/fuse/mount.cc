@@ -7,9 +7,9 @@
 #include "fuse/crash_recovery.h"
 #include "fuse/handover.h"
 #include "fuse/kernel_session.h"
-#include "metadata/etcd_session.h"
+#include "metadata/session/etcd_session.h"
 #include "net/retry.h"
-#include "vfs/procfs_inspector.h"
+#include "vfs/process/procfs_inspector.h"
 
 namespace sparsefs::fuse {
 namespace {

@@ -7,14 +7,14 @@
 #include <thread>
 
 #include "base/metrics.h"
-#include "maintenance/collector.h"
-#include "maintenance/fencing.h"
+#include "maintenance/collection/collector.h"
+#include "maintenance/collection/fencing.h"
 #include "maintenance/repair_task.h"
 #include "maintenance/task_health.h"
-#include "metadata/etcd_session.h"
 #include "metadata/format_version.h"
-#include "metadata/lock_reaper.h"
-#include "metadata/policy_inheritance.h"
+#include "metadata/locks/lock_reaper.h"
+#include "metadata/namespace/policy_inheritance.h"
+#include "metadata/session/etcd_session.h"
 
 namespace sparsefs::maintenance {
 namespace {

@@ -1,7 +1,7 @@
 #include "maintenance/maintenance_options.h"
 
-#include "metadata/etcd_session.h"
-#include "metadata/retention.h"
+#include "metadata/history/retention.h"
+#include "metadata/session/etcd_session.h"
 
 namespace sparsefs::maintenance {
 

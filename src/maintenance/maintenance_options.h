@@ -7,7 +7,7 @@ namespace sparsefs::maintenance {
 
 // The [maintenance] section.
 struct MaintenanceOptions {
-  std::optional<uint64_t> keep_revisions;  // The cluster has the value in effect; see metadata/retention.h.
+  std::optional<uint64_t> keep_revisions;  // The cluster has the value in effect; see metadata/history/retention.h.
   // The least pause between two passes of repair, and of the search for changed files.
   Duration interval = std::chrono::seconds(10);
   Duration collection_interval = interval;

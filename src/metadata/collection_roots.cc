@@ -4,7 +4,7 @@
 #include "etcd/request_timeout.h"
 #include "metadata/format_version.h"
 #include "metadata/keys.h"
-#include "metadata/pin_registry.h"
+#include "metadata/session/pin_registry.h"
 
 namespace sparsefs::metadata {
 namespace {

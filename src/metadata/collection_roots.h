@@ -4,8 +4,8 @@
 #include <set>
 
 #include "base/role.h"
-#include "metadata/history.h"
-#include "metadata/image_roots.h"
+#include "metadata/backup/image_roots.h"
+#include "metadata/history/history.h"
 
 // The metadata side of collection, compaction and fsck. Every function is safe to run concurrently with itself.
 // In those that read every file, each request has the whole timeout of `context`.

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include "metadata/etcd_session.h"
+#include "metadata/session/etcd_session.h"
 
 // The values stored under the keys of metadata/keys.h.
 namespace sparsefs::metadata {

@@ -3,9 +3,9 @@
 // The handover of a mount's pins and locks. Their keys stay in etcd, and the new process takes the old one's identity.
 
 #include "base/state_archive.h"
-#include "metadata/cluster_locks.h"
-#include "metadata/pin_registry.h"
-#include "metadata/pins.h"
+#include "metadata/locks/cluster_locks.h"
+#include "metadata/session/pin_registry.h"
+#include "metadata/session/pins.h"
 
 namespace sparsefs {
 

@@ -8,7 +8,7 @@
 
 #include "etcd/space_manager.h"
 #include "etcd/space_policy.h"
-#include "metadata/backup.h"
+#include "metadata/backup/backup.h"
 #include "metadata_server/consistency_monitor.h"
 #include "metadata_server/defragmentation_schedule.h"
 #include "metadata_server/etcd_arguments.h"

@@ -5,7 +5,7 @@
 #include "base/clock.h"
 #include "cache/chunk_reader.h"
 #include "format/extent_tree.h"
-#include "metadata/session.h"
+#include "metadata/session/session.h"
 #include "store/chunk_store.h"
 
 namespace sparsefs::overlay {

@@ -7,7 +7,7 @@
 
 #include "base/state_codec.h"
 #include "base/timed_mutex.h"
-#include "metadata/session.h"
+#include "metadata/session/session.h"
 
 namespace sparsefs::overlay {
 

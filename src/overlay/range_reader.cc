@@ -5,7 +5,7 @@
 namespace sparsefs::overlay {
 namespace {
 
-RangeSet collect_data_ranges(const Resolution& resolution) {
+RangeSet collect_data_ranges(const ResolvedRange& resolution) {
   RangeSet ranges;
   for (const StagedRange& piece : resolution.staged) ranges.assign(piece.range, {});
   for (const format::Extent& extent : resolution.extents) ranges.assign(extent.range, {});
@@ -14,7 +14,7 @@ RangeSet collect_data_ranges(const Resolution& resolution) {
 
 }  // namespace
 
-Status RangeReader::resolve_trees(Resolution& resolution, const CallContext& context) const {
+Status RangeReader::resolve_trees(ResolvedRange& resolution, const CallContext& context) const {
   std::vector<ByteRange>& gaps = resolution.tree_ranges;
   for (const PinnedTree& tree : *resolution.trees | std::views::reverse) {
     for (const ByteRange gap : std::exchange(gaps, {})) {
@@ -33,7 +33,7 @@ Status RangeReader::resolve_trees(Resolution& resolution, const CallContext& con
   return {};
 }
 
-Result<Buffer> RangeReader::read(Resolution& resolution, ByteRange range, const CallContext& context) const {
+Result<Buffer> RangeReader::read(ResolvedRange& resolution, ByteRange range, const CallContext& context) const {
   TRY(resolve_trees(resolution, context));
   const format::Revision& read_ahead_tree = resolution.trees->front().revision;
   if (resolution.extents.size() == 1 && resolution.extents.front().range == range) {
@@ -51,7 +51,7 @@ Result<Buffer> RangeReader::read(Resolution& resolution, ByteRange range, const 
   return output;
 }
 
-Result<RangeSet> RangeReader::find_data_ranges(Resolution& resolution, ByteRange& window, size_t max_extent_count,
+Result<RangeSet> RangeReader::find_data_ranges(ResolvedRange& resolution, ByteRange& window, size_t max_extent_count,
                                                const CallContext& context) const {
   for (const PinnedTree& tree : *resolution.trees) {
     if (tree.revision.extent_count <= max_extent_count) continue;

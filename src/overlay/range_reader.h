@@ -4,17 +4,17 @@
 
 namespace sparsefs::overlay {
 
-// Reads what a Resolution describes: staged bytes, stored chunks and trees. Thread-safe.
+// Reads what a ResolvedRange describes: staged bytes, stored chunks and trees. Thread-safe.
 class RangeReader {
  public:
   RangeReader(const OverlayServices& services, metadata::InodeId inode_id)
       : trees_(services.trees), chunk_reader_(services.reader.open_file(inode_id)) {}
 
   // `resolution` is that of `range`, which lies inside the file. The result may share the memory of the cache.
-  Result<Buffer> read(Resolution& resolution, ByteRange range, const CallContext& context) const;
+  Result<Buffer> read(ResolvedRange& resolution, ByteRange range, const CallContext& context) const;
   // Returns the ranges that have data within `window`, which `resolution` is that of. Shortens `window` so that it
   // loads at most `max_extent_count` extents of each tree.
-  Result<RangeSet> find_data_ranges(Resolution& resolution, ByteRange& window, size_t max_extent_count,
+  Result<RangeSet> find_data_ranges(ResolvedRange& resolution, ByteRange& window, size_t max_extent_count,
                                     const CallContext& context) const;
   void mark_mapped() const { chunk_reader_->mark_mapped(); }
   void announce_read(ByteRange range) const { chunk_reader_->announce_read(range); }
@@ -22,7 +22,7 @@ class RangeReader {
 
  private:
   // Moves the tree ranges into the extents.
-  Status resolve_trees(Resolution& resolution, const CallContext& context) const;
+  Status resolve_trees(ResolvedRange& resolution, const CallContext& context) const;
 
   format::ExtentTrees& trees_;
   const std::unique_ptr<cache::FileChunkReader> chunk_reader_;

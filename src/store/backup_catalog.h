@@ -1,6 +1,6 @@
 #pragma once
 
-#include "metadata/image_roots.h"
+#include "metadata/backup/image_roots.h"
 #include "store/store_factory.h"
 
 namespace sparsefs::store {
@@ -21,7 +21,7 @@ class BackupCatalog {
   virtual Status publish_backups(const metadata::ImageRootList& backups, const CallContext& context) = 0;
 
   // Returns the finished backups that the copy lists, oldest first. Requires a pending import; see
-  // metadata/backup_import.h. Fails with kUnavailable if too few store nodes report their lists.
+  // metadata/backup/backup_import.h. Fails with kUnavailable if too few store nodes report their lists.
   virtual Result<std::vector<metadata::ImageRoot>> read_backups(const CallContext& context) = 0;
 
   // Waits up to `node_timeout` for store nodes that have not reported yet. Fails with kNotFound if none has.

@@ -233,7 +233,7 @@ Result<std::vector<store::FragmentRecord>> GroupRepair::rebuild_records(const Pa
     return get.run();
   };
   return store::encode_chunk(layout,
-                             TRY(store::read_around_damage(layout.chunk, {0, layout.chunk.length}, read_range)));
+                             TRY(store::read_with_block_fallback(layout.chunk, {0, layout.chunk.length}, read_range)));
 }
 
 // The check makes the target refuse deletions under older placement versions, under which its copy may be surplus.

@@ -1,12 +1,12 @@
 #pragma once
 
 #include "base/clock.h"
-#include "metadata/cluster_locks.h"
-#include "metadata/namespace.h"
+#include "metadata/locks/cluster_locks.h"
+#include "metadata/namespace/namespace.h"
 #include "overlay/overlay.h"
 #include "vfs/kernel.h"
 #include "vfs/options.h"
-#include "vfs/process_inspector.h"
+#include "vfs/process/process_inspector.h"
 
 namespace sparsefs::vfs {
 

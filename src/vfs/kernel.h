@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "base/call_context.h"
-#include "vfs/kernel_inode.h"
+#include "vfs/inode/kernel_inode.h"
 
 namespace sparsefs::vfs {
 

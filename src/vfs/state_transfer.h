@@ -1,6 +1,6 @@
 #pragma once
 
-#include "metadata/transferable_session.h"
+#include "metadata/session/transferable_session.h"
 #include "vfs/filesystem.h"
 
 namespace sparsefs::vfs {

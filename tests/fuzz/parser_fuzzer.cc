@@ -12,7 +12,7 @@
 #include "cache/peer/peer_protocol.h"
 #include "etcd/record_checksum.h"
 #include "format/tree_node.h"
-#include "maintenance/audit_record.h"
+#include "maintenance/audit/audit_record.h"
 #include "metadata/records.h"
 #include "metadata_server/raft_log.h"
 #include "net/http_codec.h"
@@ -23,7 +23,7 @@
 #include "store/cluster/sweep_filter.h"
 #include "store/policy/down_list.h"
 #include "store_server/index_entry.h"
-#include "vfs/author_rules.h"
+#include "vfs/process/author_rules.h"
 
 namespace sparsefs {
 namespace {

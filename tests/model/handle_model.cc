@@ -15,7 +15,7 @@ void HandleModel::record_end_of_process(ProcessId process_id) {
   if (opener_id == process_id) opener_id = 0;
 }
 
-Certainty HandleSetModel::is_living_writer(ProcessId process_id, CommitProgress progress) const {
+Certainty HandleSetModel::is_active_writer(ProcessId process_id, CommitProgress progress) const {
   Certainty result;
   for (const HandleModel& handle : handles_) {
     if (!handle.is_usable() || !handle.is_writable) continue;
@@ -32,9 +32,9 @@ Certainty HandleSetModel::is_living_writer(ProcessId process_id, CommitProgress 
   return result & Certainty{!host_.has_visible_processes || may_appear_held, is_running};
 }
 
-Certainty HandleSetModel::has_living_writer(CommitProgress progress) const {
+Certainty HandleSetModel::has_active_writer(CommitProgress progress) const {
   Certainty result;
-  for (const auto& [id, process] : host_.processes) result = result | is_living_writer(id, progress);
+  for (const auto& [id, process] : host_.processes) result = result | is_active_writer(id, progress);
   return result;
 }
 

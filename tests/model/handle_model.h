@@ -53,7 +53,7 @@ struct HandleModel {
   bool is_referenced() const { return !descriptors.empty() || !mappings.empty(); }
   Use get_use(ProcessId process_id) const { return uses.contains(process_id) ? uses.at(process_id) : Use(); }
   bool is_participant(ProcessId process_id) const { return process_id == opener_id || uses.contains(process_id); }
-  bool recovers_by_itself() const { return is_appending || has_range_lock; }
+  bool is_committed_at_death() const { return is_appending || has_range_lock; }
   bool has_pending_truncation(CommitProgress progress) const;
   // One close has settled the changes of the process, so the mount may treat its other closes as an inheritor's.
   void record_end_of_process(ProcessId process_id);
@@ -94,8 +94,8 @@ class HandleSetModel {
   }
 
   // A running process with unsynced changes.
-  Certainty is_living_writer(ProcessId process_id, CommitProgress progress) const;
-  Certainty has_living_writer(CommitProgress progress) const;
+  Certainty is_active_writer(ProcessId process_id, CommitProgress progress) const;
+  Certainty has_active_writer(CommitProgress progress) const;
   // A running process that has unsynced writes, and a descriptor whose close must commit them.
   bool has_writer_with_descriptor(CommitProgress progress) const;
   Certainty is_writer(ProcessId process_id, CommitProgress progress) const;

@@ -137,7 +137,7 @@ void OpenFileModel::record_release(HandleModel& handle) {
   const bool is_last = !handles_.has_usable_handle(&HandleModel::is_writable);
   const Certainty is_death = (handle.has_killed_last_closer & (kUnknown | progress.is_pending(handle.last_change))) |
                              (kUnknown & (handle.has_killed_closer && handle.has_pending_truncation(progress)));
-  record_death(is_death, handle.recovers_by_itself());
+  record_death(is_death, handle.is_committed_at_death());
   // What no close has flushed: stores to a mapping that outlived its descriptor, or a deferred truncation.
   const bool has_other_changes =
       handles_.has_usable_handle([&](const HandleModel& other) { return other.last_change > progress.applied_count; });
@@ -145,7 +145,7 @@ void OpenFileModel::record_release(HandleModel& handle) {
 }
 
 void OpenFileModel::record_open(ProcessId process_id, bool has_succeeded) {
-  const Certainty is_writer = handles_.is_living_writer(process_id, get_progress());
+  const Certainty is_writer = handles_.is_active_writer(process_id, get_progress());
   effects_.discards_abandoned_changes =
       effects_.discards_abandoned_changes |
       ((kUnknown | has_succeeded) & !(is_writer & (kUnknown | host_.has_visible_processes)));
@@ -161,9 +161,9 @@ void OpenFileModel::record_stop() {
   is_stopped_ = true;
   effects_.discards_abandoned_changes = true;
   for (HandleModel& handle : handles_.list_handles()) handle.last_event_step = step_;
-  const auto has_handle = [&](bool recovers_by_itself) {
+  const auto has_handle = [&](bool is_committed_at_death) {
     return handles_.has_usable_handle([&](const HandleModel& handle) {
-      return handle.is_writable && handle.recovers_by_itself() == recovers_by_itself;
+      return handle.is_writable && handle.is_committed_at_death() == is_committed_at_death;
     });
   };
   record_death(true, {has_handle(true), !has_handle(false)});
@@ -268,10 +268,10 @@ void OpenFileModel::record_killed_close(HandleModel& handle, ProcessId process_i
   // The death of a process whose own changes are all committed may be ignored.
   const Certainty is_death =
       handles_.owns_changes(process_id, handle, progress) & (kUnknown | handles_.has_usable_handle(has_own_changes));
-  const auto has_handle = [&](bool recovers_by_itself) {
+  const auto has_handle = [&](bool is_committed_at_death) {
     return handles_.has_usable_handle([&](const HandleModel& other) {
       return (&other == &handle || other.is_participant(process_id)) &&
-             other.recovers_by_itself() == recovers_by_itself;
+             other.is_committed_at_death() == is_committed_at_death;
     });
   };
   handle.has_killed_closer = true;
@@ -281,15 +281,15 @@ void OpenFileModel::record_killed_close(HandleModel& handle, ProcessId process_i
   for (HandleModel& other : handles_.list_handles()) other.record_end_of_process(process_id);
 }
 
-void OpenFileModel::record_death(Certainty is_death, Certainty recovers_by_itself) {
+void OpenFileModel::record_death(Certainty is_death, Certainty is_committed_at_death) {
   if (!is_death.is_possible || !is_dirty()) return;
-  const Certainty abandons = is_death & classify_changes() & !recovers_by_itself;
+  const Certainty abandons = is_death & classify_changes() & !is_committed_at_death;
   if (!is_abandoned_.is_possible && !has_failed_in_background_.is_possible) first_death_step_ = step_;
   last_death_step_ = step_;
   is_abandoned_ = is_abandoned_ | abandons;
   // The unfinished changes of a living writer wait for its own flush.
   const Certainty is_left_to_writer =
-      handles_.has_living_writer(get_progress()) & !is_stopped_ & (kUnknown | !recovers_by_itself);
+      handles_.has_active_writer(get_progress()) & !is_stopped_ & (kUnknown | !is_committed_at_death);
   effects_.commits_in_background = is_death & !is_left_to_writer;
 }
 
@@ -340,7 +340,7 @@ void OpenFileModel::check_resolution() const {
   require_rule(!effects_.commits_in_background.is_certain || may_have_failed_close(), "durable",
                "the changes of a killed writer are no checkpoint edit, but were not committed");
   require_rule(!effects_.resolves_failed_close || failed_close_change_ <= progress.applied_count ||
-                   is_abandoned_.is_possible || handles_.has_living_writer(progress).is_possible,
+                   is_abandoned_.is_possible || handles_.has_active_writer(progress).is_possible,
                "resolution", "the changes of a failed close remain, although no living writer holds the file");
 }
 

@@ -90,7 +90,7 @@ class OpenFileModel {
   // `is_awaited`: a process waits for the commit, which may therefore replace any head.
   void add_cut(bool is_awaited);
   void record_killed_close(HandleModel& handle, ProcessId process_id);
-  void record_death(Certainty is_death, Certainty recovers_by_itself);
+  void record_death(Certainty is_death, Certainty is_committed_at_death);
   Certainty classify_changes() const;
   void record_failed_close(const Flush& flush);
   void check_resolution() const;

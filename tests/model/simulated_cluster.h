@@ -1,9 +1,9 @@
 #pragma once
 
 #include "format/extent_tree.h"
-#include "metadata/etcd_session.h"
+#include "metadata/history/retention.h"
 #include "metadata/records.h"
-#include "metadata/retention.h"
+#include "metadata/session/etcd_session.h"
 #include "model/head_model.h"
 #include "support/memory_chunk_store.h"
 #include "support/memory_key_value_store.h"

@@ -8,8 +8,8 @@
 #include "base/mutex.h"
 #include "base/thread_pool.h"
 #include "etcd/etcd_client.h"
-#include "metadata/etcd_session.h"
-#include "metadata/namespace.h"
+#include "metadata/namespace/namespace.h"
+#include "metadata/session/etcd_session.h"
 #include "metadata_server/supervisor.h"
 #include "net/http_server.h"
 

@@ -7,7 +7,7 @@
 
 #include "base/mutex.h"
 #include "etcd/restore_generation.h"
-#include "metadata/session.h"
+#include "metadata/session/session.h"
 
 namespace sparsefs {
 

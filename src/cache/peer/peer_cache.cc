@@ -13,7 +13,7 @@ namespace {
 
 constexpr int kMaxSourceCount = 6;   // Tried for one part before the store.
 constexpr size_t kMaxPartCount = 4;  // Of one fetch. They are sequential.
-constexpr Ticket kCrowdedTicket = 8;
+constexpr Ticket kPopularTicket = 8;
 // A fetch of this size that skips its lookup is still reported, for the hosts that start later.
 constexpr uint64_t kMinAnnouncedLength = 1 * kMiB;
 
@@ -104,9 +104,9 @@ class PeerCache::FileSource : public BlockSource, public std::enable_shared_from
     sharing_.record_lookup(request.chunk.key, is_hit);
     peers_.lookup_counter_.Increment();
     if (is_hit) peers_.lookup_hit_counter_.Increment();
-    if (is_hit && response->ticket >= kCrowdedTicket) {
+    if (is_hit && response->ticket >= kPopularTicket) {
       MutexLock lock(peers_.mutex_);
-      peers_.crowded_source_ = weak_from_this();
+      peers_.popular_source_ = weak_from_this();
     }
     return response;
   }
@@ -138,9 +138,9 @@ Result<std::unique_ptr<PeerCache>> PeerCache::start(const PeerOptions& options, 
 
 std::shared_ptr<BlockSource> PeerCache::create_source() { return std::make_shared<FileSource>(*this); }
 
-std::shared_ptr<BlockSource> PeerCache::find_crowded_source() {
+std::shared_ptr<BlockSource> PeerCache::find_popular_source() {
   MutexLock lock(mutex_);
-  return crowded_source_.lock();
+  return popular_source_.lock();
 }
 
 }  // namespace sparsefs::cache

@@ -19,7 +19,7 @@ class PeerCache {
   std::shared_ptr<BlockSource> create_source();
   // Returns the source of the file that many hosts were most recently found to share, or null. It serves tree nodes,
   // whose file is unknown to the caller.
-  std::shared_ptr<BlockSource> find_crowded_source() EXCLUDES(mutex_);
+  std::shared_ptr<BlockSource> find_popular_source() EXCLUDES(mutex_);
 
  private:
   class FileSource;
@@ -36,7 +36,7 @@ class PeerCache {
   prometheus::Counter& lookup_hit_counter_;
   prometheus::Counter& source_failure_counter_;
   Mutex mutex_;
-  std::weak_ptr<BlockSource> crowded_source_ GUARDED_BY(mutex_);
+  std::weak_ptr<BlockSource> popular_source_ GUARDED_BY(mutex_);
 };
 
 }  // namespace sparsefs::cache

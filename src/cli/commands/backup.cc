@@ -1,4 +1,4 @@
-#include "metadata/backup.h"
+#include "metadata/backup/backup.h"
 
 #include <spdlog/fmt/ranges.h>
 #include <spdlog/spdlog.h>
@@ -11,10 +11,10 @@
 
 #include "cli/connection.h"
 #include "cli/output.h"
-#include "maintenance/backup_manager.h"
-#include "maintenance/recovery.h"
-#include "metadata/etcd_session.h"
+#include "maintenance/backup/backup_manager.h"
+#include "maintenance/backup/recovery.h"
 #include "metadata/format_version.h"
+#include "metadata/session/etcd_session.h"
 
 namespace sparsefs::cli {
 namespace {

@@ -5,7 +5,7 @@
 #include "cli/connection.h"
 #include "cli/output.h"
 #include "fuse/control_client.h"
-#include "maintenance/fsck_scope.h"
+#include "maintenance/audit/fsck_scope.h"
 #include "metadata/filesystem_binding.h"
 
 namespace sparsefs::cli {

@@ -4,8 +4,8 @@
 #include "base/progress_line.h"
 #include "cli/connection.h"
 #include "cli/output.h"
-#include "maintenance/backup_manager.h"
-#include "maintenance/collection.h"
+#include "maintenance/backup/backup_manager.h"
+#include "maintenance/collection/collection.h"
 #include "metadata/records.h"
 
 namespace sparsefs::cli {

@@ -1,4 +1,4 @@
-#include "metadata/retention.h"
+#include "metadata/history/retention.h"
 
 #include <nlohmann/json.hpp>
 

@@ -7,7 +7,7 @@
 #include "cli/connection.h"
 #include "cli/output.h"
 #include "etcd/space_policy.h"
-#include "maintenance/redundancy_check.h"
+#include "maintenance/audit/redundancy_check.h"
 #include "metadata/collection_roots.h"
 #include "metadata/filesystem_binding.h"
 #include "metadata/format_version.h"
@@ -17,7 +17,7 @@ namespace sparsefs::cli {
 namespace {
 
 constexpr Duration kMemberTimeout = std::chrono::seconds(5);
-constexpr Duration kCensusTimeout = std::chrono::minutes(10);
+constexpr Duration kRedundancyScanTimeout = std::chrono::minutes(10);
 constexpr Duration kMaxHeartbeatAge = std::chrono::seconds(20);  // Four heartbeats.
 
 struct HealthReport {
@@ -139,19 +139,20 @@ Result<std::string> find_redundancy_problem(const config::Config& config, const 
                                             const store::PlacementMap& map, uint64_t etcd_token,
                                             const std::stop_token& stop_token) {
   const auto make_context = [&] {
-    return CallContext{make_deadline(kCensusTimeout), Priority::kDemandRead, stop_token};
+    return CallContext{make_deadline(kRedundancyScanTimeout), Priority::kDemandRead, stop_token};
   };
-  store::PlacementCache placement(*connection.etcd, map, kCensusTimeout);
+  store::PlacementCache placement(*connection.etcd, map, kRedundancyScanTimeout);
   store::NodeClient client(*connection.http, placement);
   const store::ErasureScheme scheme{static_cast<uint8_t>(config.store.data_fragments),
                                     static_cast<uint8_t>(config.store.parity_fragments)};
-  const store::CensusReport census = TRY(store::run_census(client, *connection.etcd, scheme, make_context()));
+  const store::RedundancyScanReport scan =
+      TRY(store::run_redundancy_scan(client, *connection.etcd, scheme, make_context()));
   const auto store = TRY(store::open_chunk_store(config.store, *connection.http, *connection.etcd, make_context()));
   const auto find_absent_chunks = [&](std::vector<format::ChunkRef> chunks) {
     return store::find_absent_chunks(client, std::move(chunks), make_context());
   };
-  return maintenance::explain_census(census, etcd_token, *connection.etcd, *store, find_absent_chunks,
-                                     {config.connect_timeout, stop_token});
+  return maintenance::explain_redundancy_scan(scan, etcd_token, *connection.etcd, *store, find_absent_chunks,
+                                              {config.connect_timeout, stop_token});
 }
 
 // Too few racks are the operator's choice, which no repair can change, so they are no problem.

@@ -86,7 +86,7 @@ std::unexpected<Error> ChunkGet::describe_failure() const {
                     status ? "not every store node has been asked" : status.error().message);
 }
 
-Result<format::VerifiedBlocks> read_around_damage(
+Result<format::VerifiedBlocks> read_with_block_fallback(
     const format::ChunkRef& chunk, ByteRange range,
     const std::function<Result<format::VerifiedBlocks>(ByteRange)>& read_range) {
   Result<format::VerifiedBlocks> blocks = read_range(range);

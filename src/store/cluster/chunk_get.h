@@ -39,7 +39,7 @@ class ChunkGet {
 
 // Returns read_range(range). If that finds too few intact fragments, it reads each block on its own, since the
 // fragments may be damaged in different blocks. `range` is whole blocks of the chunk.
-Result<format::VerifiedBlocks> read_around_damage(
+Result<format::VerifiedBlocks> read_with_block_fallback(
     const format::ChunkRef& chunk, ByteRange range,
     const std::function<Result<format::VerifiedBlocks>(ByteRange)>& read_range);
 

@@ -126,8 +126,9 @@ Result<format::VerifiedBlocks> ClusterStore::read_chunk(ChunkLayout& layout, Byt
     return make_error(ErrorCode::kInvalidArgument, "invalid range {}+{} of a {}-byte chunk", range.offset, range.length,
                       length);
   }
-  return read_around_damage(layout.chunk, format::align_to_blocks(range, length),
-                            [&](ByteRange blocks) { return read_blocks(layout, blocks, max_round_count, context); });
+  return read_with_block_fallback(layout.chunk, format::align_to_blocks(range, length), [&](ByteRange blocks) {
+    return read_blocks(layout, blocks, max_round_count, context);
+  });
 }
 
 Result<format::VerifiedBlocks> ClusterStore::read_blocks(ChunkLayout& layout, ByteRange range, int max_round_count,

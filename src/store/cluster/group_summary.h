@@ -1,7 +1,7 @@
 #pragma once
 
-// What a node reports about its index, so that repair and the census list only the parts in which something is wrong
-// (journal/index-summaries.md).
+// What a node reports about its index, so that repair and the redundancy scan list only the parts in which something is
+// wrong (journal/index-summaries.md).
 
 #include "store/cluster/protocol.h"
 

@@ -12,7 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t kMinShardsPerNode = 2;
-constexpr Duration kSurveyInterval = 2s;
+constexpr Duration kSnapshotInterval = 2s;
 constexpr Duration kTakeoverPollInterval = 250ms;
 constexpr Duration kComparisonTimeout = 2min;
 // More suspect groups than this may be a replaced or failed disk, whose rebuild is long enough for its order to matter.
@@ -150,14 +150,15 @@ class WorkerThreads {
 
 }  // namespace
 
-Result<RepairCoordinator::Survey> RepairCoordinator::survey_nodes(const RepairOptions& options,
-                                                                  const CallContext& context) {
+Result<RepairCoordinator::ClusterSnapshot> RepairCoordinator::take_snapshot(const RepairOptions& options,
+                                                                            const CallContext& context) {
   TRY(client_.placement().refresh(0ms, context));
-  Survey survey{client_.placement().get_map()};
-  RepairRequest& request = survey.request;
-  request = {.placement_version = survey.map->version(), .options = options, .scheme = scheme_, .has_summaries = true};
-  const std::vector<NodeIndex> nodes = survey.map->list_serving_nodes();
-  const std::vector<NodeReport> reports = query_node_statuses(client_, survey.map, context);
+  ClusterSnapshot snapshot{client_.placement().get_map()};
+  RepairRequest& request = snapshot.request;
+  request = {
+      .placement_version = snapshot.map->version(), .options = options, .scheme = scheme_, .has_summaries = true};
+  const std::vector<NodeIndex> nodes = snapshot.map->list_serving_nodes();
+  const std::vector<NodeReport> reports = query_node_statuses(client_, snapshot.map, context);
   const SteadyClock::time_point now = client_.clock().now();
   request.sweep_cutoffs = TRY(select_sweep_cutoffs(reports, etcd_, context));
   if (std::ranges::all_of(reports, [](const NodeReport& report) { return report.status.has_value(); }))
@@ -176,34 +177,35 @@ Result<RepairCoordinator::Survey> RepairCoordinator::survey_nodes(const RepairOp
       continue;
     }
     absence_starts_.erase(nodes[index]);
-    survey.workers.push_back(nodes[index]);
-    survey.fragment_count += status->fragment_count;
-    survey.fingerprint += std::format("{} ", status->change_token);
+    snapshot.workers.push_back(nodes[index]);
+    snapshot.fragment_count += status->fragment_count;
+    snapshot.fingerprint += std::format("{} ", status->change_token);
     has_all_tokens = has_all_tokens && status->change_token != 0;
     request.has_summaries = request.has_summaries && status->has_summaries;
     if (!status->accepts_puts) request.full_nodes.push_back(nodes[index]);
   }
   request.options.bytes_per_second = options.compute_rate_limit(
-      estimate_rebuild_bytes(reports, scheme_, request.dead_nodes.size(), survey.workers.size()));
-  survey.fingerprint += as_string_view(encode_json_message(request).span());
-  if (!has_all_tokens) survey.fingerprint.clear();
-  return survey;
+      estimate_rebuild_bytes(reports, scheme_, request.dead_nodes.size(), snapshot.workers.size()));
+  snapshot.fingerprint += as_string_view(encode_json_message(request).span());
+  if (!has_all_tokens) snapshot.fingerprint.clear();
+  return snapshot;
 }
 
-Result<RepairCoordinator::ScanOutcome> RepairCoordinator::scan_groups(const Survey& survey,
+Result<RepairCoordinator::ScanOutcome> RepairCoordinator::scan_groups(const ClusterSnapshot& snapshot,
                                                                       std::span<const uint16_t> groups,
                                                                       Deadline move_deadline, RepairResult& total,
                                                                       const CallContext& context) {
-  std::vector<GroupRange> shards = divide_into_shards(groups, survey.workers.size(), survey.fragment_count);
+  std::vector<GroupRange> shards = divide_into_shards(groups, snapshot.workers.size(), snapshot.fragment_count);
   // Each pass spends its time for moves on different shards.
   std::ranges::shuffle(shards, net::get_jitter_generator());
-  WorkerThreads threads(client_, survey.map, survey.request, groups, shards, move_deadline);
-  for (const NodeIndex worker : survey.workers) threads.start_worker(worker, context);
+  WorkerThreads threads(client_, snapshot.map, snapshot.request, groups, shards, move_deadline);
+  for (const NodeIndex worker : snapshot.workers) threads.start_worker(worker, context);
   bool is_interrupted = false;
-  while (!is_interrupted && !threads.wait_for_workers(context.with_timeout(kSurveyInterval)) && !context.is_expired()) {
-    const Result<Survey> current = survey_nodes(survey.request.options, context);
-    is_interrupted = current && (current->request.dead_nodes != survey.request.dead_nodes ||
-                                 !std::ranges::includes(current->request.absent_nodes, survey.request.absent_nodes));
+  while (!is_interrupted && !threads.wait_for_workers(context.with_timeout(kSnapshotInterval)) &&
+         !context.is_expired()) {
+    const Result<ClusterSnapshot> current = take_snapshot(snapshot.request.options, context);
+    is_interrupted = current && (current->request.dead_nodes != snapshot.request.dead_nodes ||
+                                 !std::ranges::includes(current->request.absent_nodes, snapshot.request.absent_nodes));
   }
   const WorkerThreads::Totals totals = threads.stop_workers();
   // Only the counts of work add up over the scans of a pass; the others describe the state after the last one.
@@ -220,27 +222,28 @@ Result<RepairResult> RepairCoordinator::run_pass(const RepairOptions& options, c
   MutexLock lock(mutex_);
   RepairResult total;
   for (int max_spare_count = 0;;) {
-    Survey survey = TRY(survey_nodes(options, context));
-    if (survey.workers.empty()) return make_error(ErrorCode::kUnavailable, "no store node can run the repair pass");
-    if (!survey.fingerprint.empty() && survey.fingerprint == idle_fingerprint_) return idle_result_;
+    ClusterSnapshot snapshot = TRY(take_snapshot(options, context));
+    if (snapshot.workers.empty()) return make_error(ErrorCode::kUnavailable, "no store node can run the repair pass");
+    if (!snapshot.fingerprint.empty() && snapshot.fingerprint == idle_fingerprint_) return idle_result_;
     idle_fingerprint_.clear();
-    IndexComparison comparison(client_, survey.map, survey.workers, make_repair_comparison_options(survey.request));
+    IndexComparison comparison(client_, snapshot.map, snapshot.workers,
+                               make_repair_comparison_options(snapshot.request));
     const std::vector<uint16_t> groups =
-        comparison.find_suspect_groups(survey.fragment_count, context.with_timeout(kComparisonTimeout));
-    if (comparison.failed_nodes().size() == survey.workers.size())
+        comparison.find_suspect_groups(snapshot.fragment_count, context.with_timeout(kComparisonTimeout));
+    if (comparison.failed_nodes().size() == snapshot.workers.size())
       return make_error(ErrorCode::kUnavailable, "no store node sent the summary of its index");
-    const bool has_new_loss = !std::ranges::includes(rebuilt_nodes_, survey.request.dead_nodes) ||
-                              (survey.request.has_summaries && groups.size() > kMaxUnorderedGroupCount);
+    const bool has_new_loss = !std::ranges::includes(rebuilt_nodes_, snapshot.request.dead_nodes) ||
+                              (snapshot.request.has_summaries && groups.size() > kMaxUnorderedGroupCount);
     if (!has_new_loss || groups.empty()) max_spare_count = kAnySpareCount;
     const bool is_last_scan = max_spare_count == kAnySpareCount;
-    survey.request.max_spare_count = max_spare_count;
+    snapshot.request.max_spare_count = max_spare_count;
     const Deadline move_deadline = is_last_scan ? client_.clock().now() + options.move_duration : Deadline();
-    const ScanOutcome outcome = TRY(scan_groups(survey, groups, move_deadline, total, context));
+    const ScanOutcome outcome = TRY(scan_groups(snapshot, groups, move_deadline, total, context));
     max_spare_count = outcome.is_interrupted ? 0 : outcome.next_spare_count;
     if (outcome.is_interrupted || !is_last_scan) continue;
-    rebuilt_nodes_ = survey.request.dead_nodes;
+    rebuilt_nodes_ = snapshot.request.dead_nodes;
     if (!outcome.found_work && total.written_bytes == 0 && comparison.failed_nodes().empty()) {
-      idle_fingerprint_ = survey.fingerprint;
+      idle_fingerprint_ = snapshot.fingerprint;
       idle_result_ = total;
     }
     return total;

@@ -15,7 +15,7 @@ class RepairCoordinator {
   Result<RepairResult> run_pass(const RepairOptions& options, const CallContext& context) EXCLUDES(mutex_);
 
  private:
-  struct Survey {
+  struct ClusterSnapshot {
     std::shared_ptr<const PlacementMap> map;
     RepairRequest request;
     std::vector<NodeIndex> workers;
@@ -29,10 +29,11 @@ class RepairCoordinator {
     int next_spare_count = kAnySpareCount;
   };
 
-  Result<Survey> survey_nodes(const RepairOptions& options, const CallContext& context) REQUIRES(mutex_);
+  Result<ClusterSnapshot> take_snapshot(const RepairOptions& options, const CallContext& context) REQUIRES(mutex_);
   // Covers `groups` once, unless it is interrupted. After `move_deadline` it only rebuilds.
-  Result<ScanOutcome> scan_groups(const Survey& survey, std::span<const uint16_t> groups, Deadline move_deadline,
-                                  RepairResult& total, const CallContext& context) REQUIRES(mutex_);
+  Result<ScanOutcome> scan_groups(const ClusterSnapshot& snapshot, std::span<const uint16_t> groups,
+                                  Deadline move_deadline, RepairResult& total, const CallContext& context)
+      REQUIRES(mutex_);
 
   NodeClient& client_;
   etcd::KeyValueStore& etcd_;

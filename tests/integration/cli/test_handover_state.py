@@ -11,7 +11,7 @@ STATELESS_PATTERN = re.compile(r"^const |&|Mutex|_mutex|ConditionVariable|Thread
 def test_each_codec_names_every_member_of_its_class():
     codecs = "".join(path.read_text() for path in REPOSITORY.glob("src/*/state_codecs.h"))
     codec_blocks = re.split(r"^};?$", codecs, flags=re.MULTILINE)
-    headers = "".join(path.read_text() for path in REPOSITORY.glob("src/*/*.h"))
+    headers = "".join(path.read_text() for path in REPOSITORY.glob("src/**/*.h"))
     classes = re.findall(r"friend StateCodec<(\w+)>;(.*?)^};", headers, re.MULTILINE | re.DOTALL)
     assert classes
     missing_members = []

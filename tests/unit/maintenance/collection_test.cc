@@ -1,10 +1,10 @@
-#include "maintenance/collection.h"
+#include "maintenance/collection/collection.h"
 
 #include <gtest/gtest.h>
 
 #include "format/file_model.h"
-#include "maintenance/fsck.h"
-#include "metadata/backup.h"
+#include "maintenance/audit/fsck.h"
+#include "metadata/backup/backup.h"
 #include "support/etcd_fixture.h"
 #include "support/faulty_chunk_store.h"
 

@@ -1,4 +1,4 @@
-#include "maintenance/collector.h"
+#include "maintenance/collection/collector.h"
 
 #include "maintenance/memory_cluster.h"
 #include "metadata/keys.h"

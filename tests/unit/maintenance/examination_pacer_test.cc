@@ -1,7 +1,7 @@
-#include "maintenance/examination_pacer.h"
+#include "maintenance/compaction/examination_pacer.h"
 
 #include "base/metrics.h"
-#include "maintenance/compactor.h"
+#include "maintenance/compaction/compactor.h"
 #include "maintenance/memory_cluster.h"
 
 namespace sparsefs::maintenance {

@@ -1,4 +1,4 @@
-#include "maintenance/fencing.h"
+#include "maintenance/collection/fencing.h"
 
 #include <gtest/gtest.h>
 

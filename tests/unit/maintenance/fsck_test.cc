@@ -1,4 +1,4 @@
-#include "maintenance/fsck.h"
+#include "maintenance/audit/fsck.h"
 
 #include "maintenance/memory_cluster.h"
 

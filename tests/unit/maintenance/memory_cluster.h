@@ -4,9 +4,9 @@
 
 #include <random>
 
-#include "maintenance/backup_manager.h"
-#include "maintenance/collection.h"
-#include "maintenance/compaction_services.h"
+#include "maintenance/backup/backup_manager.h"
+#include "maintenance/collection/collection.h"
+#include "maintenance/compaction/compaction_services.h"
 #include "support/etcd_fixture.h"
 #include "support/faulty_chunk_store.h"
 #include "support/memory_key_value_store.h"

@@ -1,14 +1,14 @@
-#include "maintenance/redundancy_check.h"
+#include "maintenance/audit/redundancy_check.h"
 
+#include "maintenance/backup/snapshot_manager.h"
 #include "maintenance/memory_cluster.h"
-#include "maintenance/snapshot_manager.h"
 
 namespace sparsefs::maintenance {
 namespace {
 
 using Chunks = std::vector<format::ChunkRef>;
 
-// A store that its census reports as large and fully redundant.
+// A store that its redundancy scan reports as large and fully redundant.
 class RedundancyCheckTest : public testing::Test, public MemoryCluster {
  protected:
   RedundancyCheckTest() { wait_for_unpinning(); }
@@ -21,7 +21,9 @@ class RedundancyCheckTest : public testing::Test, public MemoryCluster {
     return chunks;
   }
 
-  std::string find_problem() { return unwrap(explain_census(census, etcd_token, etcd, store, finder, contexts)); }
+  std::string find_problem() {
+    return unwrap(explain_redundancy_scan(scan, etcd_token, etcd, store, finder, contexts));
+  }
 
   bool needs_audit() {
     lookup_count = 0;
@@ -36,7 +38,7 @@ class RedundancyCheckTest : public testing::Test, public MemoryCluster {
 
   const metadata::InodeId file_id = create_file("model");
   const std::string contents = overwrite_file(file_id, 100);
-  store::CensusReport census{.fragment_count = kSmallStoreFragmentCount + 1, .continuity_tokens = {10, 20, 30}};
+  store::RedundancyScanReport scan{.fragment_count = kSmallStoreFragmentCount + 1, .continuity_tokens = {10, 20, 30}};
   uint64_t etcd_token = 1;
   std::atomic<int> lookup_count = 0;
   std::function<void()> before_lookup;
@@ -46,13 +48,13 @@ class RedundancyCheckTest : public testing::Test, public MemoryCluster {
 TEST_F(RedundancyCheckTest, VanishedDataChunkIsALossAtAnyStoreSize) {
   delete_data_chunk(contents);
   for (const uint64_t fragment_count : {uint64_t{3}, kSmallStoreFragmentCount + 1, kSmallStoreFragmentCount + 2}) {
-    census.fragment_count = fragment_count;
+    scan.fragment_count = fragment_count;
     EXPECT_TRUE(find_problem().starts_with("Data is lost"));
   }
 }
 
 TEST_F(RedundancyCheckTest, ChunkThatOnlyASnapshotRetainsIsALossUntilItsDeletion) {
-  census.fragment_count = 3;
+  scan.fragment_count = 3;
   SnapshotManager snapshots(etcd, *session, store);
   const metadata::ImageRoot root = unwrap(snapshots.create_snapshot(metadata::kRootInodeId, "best", 0, contexts));
   unwrap(names->unlink({metadata::kRootInodeId, "model"}, context));
@@ -68,12 +70,12 @@ TEST_F(RedundancyCheckTest, ChunkThatOnlyASnapshotRetainsIsALossUntilItsDeletion
 TEST_F(RedundancyCheckTest, AuditIsRepeatedOnlyIfAChunkCanHaveVanished) {
   EXPECT_TRUE(needs_audit());
   EXPECT_FALSE(needs_audit());
-  for (uint64_t& token : census.continuity_tokens) {
+  for (uint64_t& token : scan.continuity_tokens) {
     ++token;
     EXPECT_FALSE(needs_audit()) << "a rolling restart";
   }
-  ++census.continuity_tokens[0];
-  for (uint64_t* changed : {&census.continuity_tokens[1], &census.placement_version, &etcd_token}) {
+  ++scan.continuity_tokens[0];
+  for (uint64_t* changed : {&scan.continuity_tokens[1], &scan.placement_version, &etcd_token}) {
     ++*changed;
     EXPECT_TRUE(needs_audit());
     EXPECT_FALSE(needs_audit());
@@ -82,20 +84,20 @@ TEST_F(RedundancyCheckTest, AuditIsRepeatedOnlyIfAChunkCanHaveVanished) {
 
 TEST_F(RedundancyCheckTest, RemnantsNeedAnAuditOnlyIfTwoNodesCanHaveLostFragments) {
   EXPECT_TRUE(needs_audit());
-  census.incomplete_chunks = {store.add_random_chunk(10)};
+  scan.incomplete_chunks = {store.add_random_chunk(10)};
   EXPECT_FALSE(needs_audit());
-  ++census.continuity_tokens[0];
+  ++scan.continuity_tokens[0];
   EXPECT_FALSE(needs_audit());
-  census.incomplete_chunks = {unwrap(session->pin_head(file_id, {}, context)).inode.head.revision.root.value()};
-  ++census.continuity_tokens[0];
-  ++census.continuity_tokens[1];
+  scan.incomplete_chunks = {unwrap(session->pin_head(file_id, {}, context)).inode.head.revision.root.value()};
+  ++scan.continuity_tokens[0];
+  ++scan.continuity_tokens[1];
   EXPECT_TRUE(find_problem().starts_with("Data is lost"));
 }
 
 TEST_F(RedundancyCheckTest, OneRestartNeedsAnAuditIfAChunkMayBeOnOneNode) {
   EXPECT_TRUE(needs_audit());
-  census.has_chunks_without_parity = true;
-  ++census.continuity_tokens[0];
+  scan.has_chunks_without_parity = true;
+  ++scan.continuity_tokens[0];
   EXPECT_TRUE(needs_audit());
   EXPECT_FALSE(needs_audit());
 }
@@ -105,7 +107,7 @@ TEST_F(RedundancyCheckTest, NoAuditIsSkippedDuringAnUpgrade) {
   EXPECT_TRUE(needs_audit());
   etcd.set_format_version(3);
   EXPECT_TRUE(needs_audit());
-  census.continuity_tokens[0] = 0;
+  scan.continuity_tokens[0] = 0;
   EXPECT_TRUE(needs_audit());
   EXPECT_TRUE(needs_audit());
 }

@@ -1,6 +1,6 @@
-#include "maintenance/snapshot_manager.h"
+#include "maintenance/backup/snapshot_manager.h"
 
-#include "maintenance/fsck_scope.h"
+#include "maintenance/audit/fsck_scope.h"
 #include "maintenance/memory_cluster.h"
 
 namespace sparsefs::maintenance {

@@ -1,5 +1,5 @@
-#include "maintenance/head_compactor.h"
-#include "maintenance/history_compactor.h"
+#include "maintenance/compaction/head_compactor.h"
+#include "maintenance/compaction/history_compactor.h"
 #include "maintenance/memory_cluster.h"
 
 namespace sparsefs::maintenance {

@@ -1,4 +1,4 @@
-#include "metadata/backup.h"
+#include "metadata/backup/backup.h"
 
 #include "base/file.h"
 #include "etcd/etcd_gateway.h"

@@ -1,6 +1,6 @@
-#include "metadata/cluster_locks.h"
+#include "metadata/locks/cluster_locks.h"
 
-#include "metadata/lock_keys.h"
+#include "metadata/locks/lock_keys.h"
 #include "support/etcd_fixture.h"
 #include "support/manual_clock.h"
 

@@ -2,7 +2,7 @@
 #include <random>
 
 #include "metadata/keys.h"
-#include "metadata/pin_registry.h"
+#include "metadata/session/pin_registry.h"
 #include "support/etcd_fixture.h"
 #include "support/memory_key_value_store.h"
 

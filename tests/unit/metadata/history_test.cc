@@ -1,10 +1,10 @@
-#include "metadata/history.h"
+#include "metadata/history/history.h"
 
 #include <random>
 #include <ranges>
 
-#include "metadata/backup.h"
-#include "metadata/history_trimmer.h"
+#include "metadata/backup/backup.h"
+#include "metadata/history/history_trimmer.h"
 #include "metadata/keys.h"
 #include "support/etcd_fixture.h"
 #include "support/memory_key_value_store.h"

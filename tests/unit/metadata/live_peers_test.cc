@@ -1,4 +1,4 @@
-#include "metadata/live_peers.h"
+#include "metadata/session/live_peers.h"
 
 #include "etcd/etcd_gateway.h"
 #include "metadata/keys.h"

@@ -1,4 +1,4 @@
-#include "metadata/backup.h"
+#include "metadata/backup/backup.h"
 #include "support/etcd_fixture.h"
 #include "support/memory_key_value_store.h"
 

@@ -1,8 +1,8 @@
 #include <random>
 
-#include "metadata/history_trimmer.h"
+#include "metadata/history/history_trimmer.h"
 #include "metadata/keys.h"
-#include "metadata/policy_inheritance.h"
+#include "metadata/namespace/policy_inheritance.h"
 #include "support/etcd_fixture.h"
 #include "support/memory_key_value_store.h"
 

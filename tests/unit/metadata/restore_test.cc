@@ -1,8 +1,8 @@
 // What a restore must leave alone: the work of a later restore, and newer backups.
 
 #include "etcd/etcd_gateway.h"
-#include "metadata/backup.h"
-#include "metadata/image_roots.h"
+#include "metadata/backup/backup.h"
+#include "metadata/backup/image_roots.h"
 #include "metadata/keys.h"
 #include "support/etcd_fixture.h"
 

@@ -1,7 +1,7 @@
 #include "base/metrics.h"
 #include "etcd/etcd_gateway.h"
 #include "metadata/collection_roots.h"
-#include "metadata/history_trimmer.h"
+#include "metadata/history/history_trimmer.h"
 #include "metadata/keys.h"
 #include "support/etcd_fixture.h"
 

@@ -51,7 +51,7 @@ TEST_F(LayerStackTest, EachByteComesFromTheNewestLayer) {
   drop_uploaded_cut();
   write({10, 30});
   stack.clear_range({20, 5}, now);
-  const Resolution resolution = stack.resolve_range({0, 50});
+  const ResolvedRange resolution = stack.resolve_range({0, 50});
   ASSERT_EQ(resolution.staged.size(), 2);
   EXPECT_EQ(resolution.staged[0].range, (ByteRange{10, 10}));
   EXPECT_EQ(resolution.staged[1].range, (ByteRange{25, 15}));

@@ -50,7 +50,7 @@ std::vector<FragmentHolder> draw_holders(std::mt19937& random, NodeIndex node_co
   return holders;
 }
 
-TEST(Census, DigestsCancelOutOnlyUnderFullRedundancy) {
+TEST(RedundancyScan, DigestsCancelOutOnlyUnderFullRedundancy) {
   std::mt19937 random(1);
   int balanced_count = 0;
   for (int round = 0; round < 20'000; ++round) {

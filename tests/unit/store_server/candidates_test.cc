@@ -24,7 +24,7 @@ TEST_F(CandidatesTest, FragmentOnItsAlternateIsInPlace) {
   store = open_store({2, 1});
   for (const auto& [ref, chunk] : chunks) EXPECT_TRUE(store->is_stored(ref, context));
   EXPECT_EQ(count_fully_redundant_chunks(), chunks.size());
-  EXPECT_EQ(unwrap(try_census({2, 1})).degraded_chunk_count, 0);
+  EXPECT_EQ(unwrap(try_redundancy_scan({2, 1})).degraded_chunk_count, 0);
   expect_readable(*store);
 }
 

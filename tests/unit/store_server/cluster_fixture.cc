@@ -113,10 +113,10 @@ size_t StoreClusterTest::count_fully_redundant_chunks() {
       chunks, [&](const auto& entry) { return unwrap(store->verify(entry.first, context)).is_fully_redundant; });
 }
 
-Result<store::CensusReport> StoreClusterTest::try_census(store::ErasureScheme scheme) {
+Result<store::RedundancyScanReport> StoreClusterTest::try_redundancy_scan(store::ErasureScheme scheme) {
   store::PlacementCache placement(etcd, TRY(store::read_placement_map(etcd, context)), std::chrono::hours(1));
   store::NodeClient client(*server.http, placement);
-  return store::run_census(client, etcd, scheme, context);
+  return store::run_redundancy_scan(client, etcd, scheme, context);
 }
 
 store::RepairResult StoreClusterTest::run_repair() {

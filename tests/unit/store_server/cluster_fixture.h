@@ -1,8 +1,8 @@
 #pragma once
 
-#include "store/cluster/census.h"
 #include "store/cluster/node_faults.h"
 #include "store/cluster/node_status.h"
+#include "store/cluster/redundancy_scan.h"
 #include "store/store_factory.h"
 #include "store_server/store_node.h"
 #include "support/etcd_fixture.h"
@@ -37,7 +37,7 @@ class StoreClusterTest : public MetadataTest {
   // Reads all of `chunks`, whole and in ranges.
   void expect_readable(store::StoreBackend& reader);
   size_t count_fully_redundant_chunks();
-  Result<store::CensusReport> try_census(store::ErasureScheme scheme);
+  Result<store::RedundancyScanReport> try_redundancy_scan(store::ErasureScheme scheme);
   store::RepairResult run_repair();
   // Returns the number of fragments written.
   uint64_t repair_until_settled();

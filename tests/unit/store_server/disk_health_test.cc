@@ -1,4 +1,4 @@
-// Failed and hung disks, and what the node, the census and repair make of them.
+// Failed and hung disks, and what the node, the redundancy scan and repair make of them.
 
 #include "store_server/cluster_fixture.h"
 #include "store_server/probe_file.h"
@@ -55,23 +55,23 @@ TEST_F(HungDiskTest, NodeRefusesPutsAndIsRebuiltElsewhereUntilItsDiskResponds) {
   set_faults(0, {.stall_puts = true});
   wait_until([&] { return get_node_status(0).is_disk_hung; });
   EXPECT_FALSE(get_node_status(0).accepts_puts);
-  EXPECT_FALSE(try_census({1, 2}));
+  EXPECT_FALSE(try_redundancy_scan({1, 2}));
   put_chunks(12);
   EXPECT_GT(repair_until_settled(), 0);
   EXPECT_EQ(count_injected_faults("stall"), 0);
   EXPECT_EQ(unwrap(store->sweep({1, {1}}, context)).skipped_nodes, std::vector<std::string>{"store-0"});
   EXPECT_EQ(count_fully_redundant_chunks(), chunks.size());
   set_faults(0, {});
-  wait_until([&] { return get_node_status(0).accepts_puts && try_census({1, 2}); });
+  wait_until([&] { return get_node_status(0).accepts_puts && try_redundancy_scan({1, 2}); });
 }
 
-TEST_F(HungDiskTest, CensusFailsBeforeTheNodeReachesItsTimeout) {
+TEST_F(HungDiskTest, RedundancyScanFailsBeforeTheNodeReachesItsTimeout) {
   start_cluster(3, {1, 2});
   set_faults(1, {.stall_puts = true});
   store::PlacementCache placement(etcd, unwrap(store::read_placement_map(etcd, context)), 1h);
   store::NodeClient client(*server.http, placement);
   wait_until([&] {
-    EXPECT_ERROR(store::run_census(client, etcd, {1, 2}, make_context(1s)), kUnavailable);
+    EXPECT_ERROR(store::run_redundancy_scan(client, etcd, {1, 2}, make_context(1s)), kUnavailable);
     return count_injected_faults("stall") > 0;
   });
 }

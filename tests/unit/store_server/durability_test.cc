@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "store/cluster/census.h"
+#include "store/cluster/redundancy_scan.h"
 #include "store/store_metrics.h"
 #include "store_server/cluster_fixture.h"
 #include "store_server/data_directory.h"
@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 
 class DurabilityTest : public StoreClusterTest {
  protected:
-  store::CensusReport run_census() { return unwrap(try_census({4, 2})); }
+  store::RedundancyScanReport run_redundancy_scan() { return unwrap(try_redundancy_scan({4, 2})); }
 
   uint64_t count_configured_fragments(store::ErasureScheme scheme) {
     uint64_t count = 0;
@@ -127,20 +127,20 @@ TEST_F(DurabilityTest, UnnoticedDamagePreventsReuseAndAnotherPutHealsIt) {
   EXPECT_FALSE(store->is_stored(chunk, context));
 }
 
-TEST_F(DurabilityTest, CensusReportsAnEmptyDiskUntilItIsRefilled) {
+TEST_F(DurabilityTest, RedundancyScanReportsAnEmptyDiskUntilItIsRefilled) {
   start_cluster(6, {4, 2});
   put_settled_chunks(12);
-  EXPECT_EQ(run_census().degraded_chunk_count, 0);
+  EXPECT_EQ(run_redundancy_scan().degraded_chunk_count, 0);
   const uint64_t lost_count = get_node_status(0).fragment_count;
   replace_disk(0);
-  EXPECT_EQ(run_census().degraded_chunk_count, lost_count);
+  EXPECT_EQ(run_redundancy_scan().degraded_chunk_count, lost_count);
   repair_until_settled();
-  EXPECT_EQ(run_census().degraded_chunk_count, 0);
+  EXPECT_EQ(run_redundancy_scan().degraded_chunk_count, 0);
   for (size_t node = 0; node < 3; ++node) replace_disk(node);
-  EXPECT_FALSE(run_census().incomplete_chunks.empty());
+  EXPECT_FALSE(run_redundancy_scan().incomplete_chunks.empty());
 }
 
-TEST_F(DurabilityTest, CensusIsCleanWhilePutsRun) {
+TEST_F(DurabilityTest, RedundancyScanIsCleanWhilePutsRun) {
   start_cluster(6, {4, 2});
   set_faults(0, {.latency_ms = 30});
   const std::jthread writer([&](const std::stop_token& stop_token) {
@@ -148,7 +148,7 @@ TEST_F(DurabilityTest, CensusIsCleanWhilePutsRun) {
   });
   wait_until([&] { return count_fragments() > 0; });
   for (int round = 0; round < 3; ++round) {
-    const store::CensusReport report = run_census();
+    const store::RedundancyScanReport report = run_redundancy_scan();
     EXPECT_EQ(report.degraded_chunk_count + report.incomplete_chunks.size(), 0);
   }
 }

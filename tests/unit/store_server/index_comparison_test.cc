@@ -1,4 +1,4 @@
-// What repair and the census conclude from the nodes' summaries, and what fsck leaves to the nodes.
+// What repair and the redundancy scan conclude from the nodes' summaries, and what fsck leaves to the nodes.
 
 #include "store/cluster/index_comparison.h"
 
@@ -34,10 +34,10 @@ TEST_F(IndexComparisonTest, PartlySweptGarbageIsNeitherReportedNorRebuiltAndHide
   start_node(0);
   start_node(1);
   store = open_store({1, 2});
-  EXPECT_EQ(unwrap(try_census({1, 2})).degraded_chunk_count, 0);
+  EXPECT_EQ(unwrap(try_redundancy_scan({1, 2})).degraded_chunk_count, 0);
   EXPECT_EQ(run_repair().scanned_chunk_count, 0);
   replace_disk(1);
-  EXPECT_EQ(unwrap(try_census({1, 2})).degraded_chunk_count, 12);
+  EXPECT_EQ(unwrap(try_redundancy_scan({1, 2})).degraded_chunk_count, 12);
   EXPECT_EQ(repair_until_settled(), 12);
 }
 

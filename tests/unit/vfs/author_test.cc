@@ -2,8 +2,8 @@
 
 #include <latch>
 
-#include "vfs/author_resolver.h"
-#include "vfs/author_rules.h"
+#include "vfs/process/author_resolver.h"
+#include "vfs/process/author_rules.h"
 
 namespace sparsefs::vfs {
 namespace {

@@ -1,4 +1,4 @@
-#include "vfs/call_tracker.h"
+#include "vfs/process/call_tracker.h"
 
 #include <gtest/gtest.h>
 #include <sys/syscall.h>

@@ -1,4 +1,4 @@
-#include "vfs/close_rules.h"
+#include "vfs/flush/close_rules.h"
 
 #include <gtest/gtest.h>
 

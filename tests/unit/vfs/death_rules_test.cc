@@ -1,4 +1,4 @@
-#include "vfs/death_rules.h"
+#include "vfs/flush/death_rules.h"
 
 #include <gtest/gtest.h>
 

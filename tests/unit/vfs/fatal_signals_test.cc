@@ -1,4 +1,4 @@
-#include "vfs/fatal_signals.h"
+#include "vfs/process/fatal_signals.h"
 
 #include <gtest/gtest.h>
 

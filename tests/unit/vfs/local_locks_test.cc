@@ -1,4 +1,4 @@
-#include "vfs/local_locks.h"
+#include "vfs/locks/local_locks.h"
 
 #include <gtest/gtest.h>
 

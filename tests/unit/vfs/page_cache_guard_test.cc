@@ -1,4 +1,4 @@
-#include "vfs/page_cache_guard.h"
+#include "vfs/data/page_cache_guard.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "vfs/page_fault_table.h"
+#include "vfs/data/page_fault_table.h"
 
 #include <gtest/gtest.h>
 

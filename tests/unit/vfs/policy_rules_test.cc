@@ -1,9 +1,9 @@
-#include "vfs/policy_rules.h"
+#include "vfs/flush/policy_rules.h"
 
 #include <gtest/gtest.h>
 
-#include "vfs/close_rules.h"
-#include "vfs/death_rules.h"
+#include "vfs/flush/close_rules.h"
+#include "vfs/flush/death_rules.h"
 
 namespace sparsefs::vfs {
 namespace {

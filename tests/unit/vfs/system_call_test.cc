@@ -1,4 +1,4 @@
-#include "vfs/system_call.h"
+#include "vfs/process/system_call.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>

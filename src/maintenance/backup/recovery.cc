@@ -1,0 +1,44 @@
+#include "maintenance/backup/recovery.h"
+
+#include "maintenance/backup/metadata_image.h"
+
+namespace sparsefs::maintenance {
+
+Result<metadata::BackupContents> read_stored_backup(const store::RecoverySource& source,
+                                                    std::optional<etcd::Sequence> id,
+                                                    const MaintenanceContexts& contexts) {
+  if (source.backups.empty()) return make_error(ErrorCode::kNotFound, "the chunk store lists no backup");
+  const auto root =
+      std::ranges::find(source.backups, id.value_or(source.backups.back().sequence), &metadata::ImageRoot::sequence);
+  if (root == source.backups.end()) {
+    return make_error(ErrorCode::kNotFound,
+                      "the chunk store lists no backup {}; `sparsefs metadata backups --from-store` shows the list",
+                      id.value_or(0));
+  }
+  metadata::BackupContents backup{root->sequence};
+  const auto add_key = [&](const etcd::Put& key) {
+    backup.keys.push_back(key);
+    return Status();
+  };
+  if (const Status status = read_image(*source.store, root->image.value(), add_key, contexts); !status) {
+    return make_error(status.error().code, "nothing was restored, because backup {} is unreadable: {}", root->sequence,
+                      status.error().message);
+  }
+  return backup;
+}
+
+Status add_store_state(const store::RecoverySource& source, metadata::BackupContents& backup) {
+  if (!source.store_keys.empty() &&
+      TRY(metadata::get_store_identity(source.store_keys)) != TRY(metadata::get_store_identity(backup.keys))) {
+    return {};
+  }
+  for (const etcd::Put& key : source.store_keys) {
+    std::erase_if(backup.keys, [&](const etcd::Put& older) { return older.key == key.key; });
+    backup.keys.push_back(key);
+  }
+  for (const metadata::ImageRoot& root : source.backups) backup.keys.push_back(metadata::make_image_root_put(root));
+  backup.has_backup_list = true;
+  return {};
+}
+
+}  // namespace sparsefs::maintenance

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "base/thread_pool.h"
+#include "format/compaction.h"
+#include "maintenance/collection/mark.h"
+#include "store/data_chunk.h"
+
+namespace sparsefs::maintenance {
+
+// What the compaction of heads and of histories share. Thread-safe.
+struct CompactionServices {
+  static constexpr uint64_t kTreeCacheSize = 256 * kMiB;
+  static constexpr size_t kWindowConcurrency = 16;
+
+  format::BlockReader make_reader() {
+    return [this](const format::ChunkRef& chunk, ByteRange range) {
+      return store.get(chunk, range, contexts.make_request_context());
+    };
+  }
+  format::TreeNodeWriter make_writer(format::UploadId upload_id) {
+    return make_store_writer(store, upload_id, contexts);
+  }
+  format::DataChunkWriter make_data_writer(format::UploadId upload_id) {
+    return [this, upload_id](Buffer plain, bool should_compress) {
+      store::DataChunk chunk(store, BufferList(std::move(plain)), should_compress, etcd.get_format_version());
+      return chunk.put(upload_id, contexts.make_request_context());
+    };
+  }
+
+  etcd::KeyValueStore& etcd;
+  metadata::Session& session;
+  store::ChunkStore& store;
+  const MaintenanceContexts contexts;
+  const uint64_t window_size = format::kMaxChunkSize;
+  format::ExtentTrees trees{make_store_loader(store, contexts.io_timeout), kTreeCacheSize};
+  ThreadPool window_pool{"compact-window", kWindowConcurrency};
+};
+
+// In order of precedence.
+enum class CompactionOutcome {
+  kCompact,
+  kRewritten,  // The file should be examined once more.
+  kDeferred,   // Work is left that has to wait, for free space or for the close of a file.
+  kPartial,    // The next batch can start at once.
+};
+
+}  // namespace sparsefs::maintenance

@@ -1,0 +1,379 @@
+#include "metadata/history/commit.h"
+
+#include <sys/stat.h>
+
+#include <ranges>
+
+#include "base/metrics.h"
+#include "metadata/history/synced_mark.h"
+#include "metadata/keys.h"
+#include "metadata/session/commit_waiter.h"
+#include "net/retry.h"
+
+namespace sparsefs::metadata {
+namespace {
+
+// How long a commit lets an older attempt of another host finish.
+constexpr Duration kWaiterTimeout{2000};
+// When etcd is overloaded, the other hosts are as slow as this one, and the timeout alone is no evidence that they have
+// stopped.
+constexpr size_t kMinRoundsBeforeEviction = 3;
+// An older release drops the author when it rewrites a record.
+constexpr uint64_t kMinAuthorFormatVersion = 3;
+
+// Learns the outcome of the commits that were sent on one pin, and keeps the pin's state in step with etcd. Each
+// commit is conditional on the pin's commit key and writes its record there. An empty value is a cancellation.
+class PinUpdater {
+ public:
+  // For use within BasePin::run_update.
+  PinUpdater(const CommitEnvironment& environment, BasePin& pin, const CallContext& context)
+      : environment_(environment), pin_(pin), context_(context), state_(pin.get_state()) {}
+
+  const BasePinState& get_state() const { return state_; }
+
+  std::optional<AppliedCommit> find_last_commit(const std::string& commit_id) const {
+    if (state_.last_commit_id != commit_id) return std::nullopt;
+    return AppliedCommit{{state_.inode_id, state_.head.sequence, state_.head.is_synced}};
+  }
+
+  void set_pending_commit(const CommitRequest& request, InodeId inode_id) {
+    state_.pending_commit = {request.commit_id, inode_id, request.revision};
+    pin_.set_state(state_);
+  }
+
+  // Returns the pending commit if it has applied by now.
+  Result<std::optional<AppliedCommit>> read_outcome() { return run_outcome_transaction({}); }
+
+  // Returns the pending commit if it has applied. Otherwise none of the copies sent so far can.
+  Result<std::optional<AppliedCommit>> cancel_pending_commit() {
+    // If a condition is false, the same one of every copy is.
+    auto applied = TRY(run_outcome_transaction({state_.make_conditions(), {etcd::Put{get_commit_key()}}}));
+    state_.pending_commit.reset();
+    pin_.set_state(state_);
+    return applied;
+  }
+
+  // Unless `is_pin_moved`, the stored pin does not cover the new revision until it is renewed.
+  AppliedCommit advance_pin(const CommitRecord& record, bool is_pin_moved) {
+    const AppliedCommit applied{{record.inode_id, record.entry.head.sequence, record.entry.head.is_synced},
+                                state_.head};
+    state_.inode_id = record.inode_id;
+    state_.head = record.entry.head;
+    state_.history_key = keys::format_history_entry(record.inode_id, record.commit_id);
+    state_.last_commit_id = record.commit_id;
+    state_.commit_key_revision = record.entry.head.sequence;
+    state_.pending_commit.reset();
+    state_.record = encode_commit(record);
+    state_.record_revision = record.entry.head.sequence;
+    if (is_pin_moved) {
+      environment_.registry.set_inode(state_.handle->get_pin_id(), record.inode_id);
+    } else {
+      state_.create_revision = 0;
+      state_.is_lost = false;
+    }
+    pin_.set_state(state_);
+    return applied;
+  }
+
+ private:
+  std::string get_commit_key() const { return keys::format_last_commit(state_.handle->get_pin_id()); }
+
+  Result<std::optional<AppliedCommit>> run_outcome_transaction(etcd::Transaction transaction) {
+    const auto pending = state_.pending_commit.value_or(BasePinState::PendingCommit());
+    const auto commit_key = transaction.add_get({get_commit_key()}, etcd::Branch::kBoth);
+    // Fencing deletes the commit key, but not the history entry.
+    const auto history_entry =
+        transaction.add_get({keys::format_history_entry(pending.inode_id, pending.commit_id)}, etcd::Branch::kBoth);
+    const auto result = TRY(environment_.etcd.execute(transaction, context_));
+
+    const etcd::KeyValue* stored = result.find_key(commit_key);
+    if (stored != nullptr && stored->value.empty()) {
+      state_.commit_key_revision = stored->mod_revision;
+      pin_.set_state(state_);
+    } else if (stored != nullptr) {
+      const CommitRecord record = TRY(decode_commit(*stored));
+      if (record.commit_id == pending.commit_id) return recover_commit(record, true);
+    }
+    stored = result.find_key(history_entry);
+    if (stored == nullptr) return std::nullopt;
+    CommitRecord record = TRY(decode_commit(*stored));
+    // The entry may have been compacted. The caller builds on what it sent, so only that may be pinned again.
+    record.entry.head.revision = pending.revision;
+    return recover_commit(record, false);
+  }
+
+  // For a commit whose reply was lost.
+  AppliedCommit recover_commit(const CommitRecord& record, bool is_pin_moved) {
+    AppliedCommit applied = advance_pin(record, is_pin_moved);
+    etcd::Transaction read;
+    const auto head =
+        read.add_get({.key = keys::format_head(record.inode_id), .revision = applied.result.sequence - 1});
+    const auto result = environment_.etcd.execute(read, context_.with_timeout(kWaiterTimeout));
+    if (result && result->find_key(head) != nullptr) {
+      if (auto replaced = decode_commit(*result->find_key(head))) applied.replaced = *std::move(replaced);
+    }
+    return applied;
+  }
+
+  const CommitEnvironment& environment_;
+  BasePin& pin_;
+  const CallContext& context_;
+  BasePinState state_;
+};
+
+// Where an attempt sends the commit. Once one of its conditions is false it stays false.
+struct CommitTarget {
+  InodeId inode_id = 0;
+  std::vector<etcd::Compare> conditions;
+};
+
+// Makes the attempts of one call of Session::commit.
+class Committer {
+ public:
+  Committer(const CommitEnvironment& environment, const CommitRequest& request, const CallContext& context)
+      : environment_(environment),
+        etcd_(environment.etcd),
+        request_(request),
+        context_(context),
+        pin_(environment, *request.base_pin, context),
+        base_(pin_.get_state()),
+        target_{base_.inode_id} {}
+
+  Result<AppliedCommit> commit() {
+    if (auto applied = pin_.find_last_commit(request_.commit_id)) return *std::move(applied);
+    if (base_.pending_commit && base_.pending_commit->commit_id != request_.commit_id &&
+        TRY(pin_.cancel_pending_commit())) {
+      return make_error(ErrorCode::kConflict, "an earlier commit to inode {} has applied and replaced the base",
+                        base_.inode_id);
+    }
+    const bool needs_check = base_.pending_commit || !has_one_registration() || requires_base();
+    // A copy that arrives after its pins were released must fail. If they are too many to compare, the waiter does
+    // that.
+    const bool needs_waiter =
+        request_.is_draft || request_.upload_pins.size() + request_.source_pins.size() > kMaxComparedPinCount;
+    if (!needs_waiter && request_.conflict != ConflictPolicy::kReplace) return commit_on_base();
+    if (!needs_check && !needs_waiter) {
+      const etcd::Sequence observed_revision =
+          std::max({environment_.observed_revision, base_.create_revision, base_.commit_key_revision});
+      auto applied = TRY(send_attempt(make_uncontended_conditions(target_.inode_id, observed_revision)));
+      if (applied) return *std::move(applied);
+    }
+    return commit_as_waiter(needs_check);
+  }
+
+ private:
+  bool has_one_registration() const { return have_one_registration(base_, request_.upload_pins, request_.source_pins); }
+  bool requires_lock() const { return !request_.is_draft && !request_.lock_key.empty(); }
+  bool requires_base() const {
+    return !request_.is_draft &&
+           (request_.kind == CommitKind::kBackground || request_.conflict != ConflictPolicy::kReplace);
+  }
+  // Equal contents are no conflict for a policy, as when two hosts truncate one lock file.
+  bool is_base(const Head& head) const {
+    return head.sequence == base_.head.sequence ||
+           (request_.conflict != ConflictPolicy::kReplace && head.revision == base_.head.revision);
+  }
+  std::string get_history_key() const { return keys::format_history_entry(target_.inode_id, request_.commit_id); }
+
+  // The conditions that do not concern the order of commits.
+  std::vector<etcd::Compare> make_conditions() const {
+    std::vector<etcd::Compare> conditions = make_pin_conditions(base_, request_.upload_pins, request_.source_pins);
+    std::ranges::copy(target_.conditions, std::back_inserter(conditions));
+    conditions.push_back(etcd::require_present(keys::format_head(target_.inode_id)));
+    conditions.push_back(etcd::require_absent(get_history_key()));
+    if (requires_lock()) conditions.push_back(etcd::require_present(request_.lock_key));
+    return conditions;
+  }
+
+  // Each attempt is conditional on the head that it has read, so it needs no waiter, and evicts those of others. Most
+  // such commits to a contended file fail, and their waiters would obstruct the one that can succeed.
+  Result<AppliedCommit> commit_on_base() {
+    net::Backoff backoff;
+    for (size_t round = 0;; ++round) {
+      if (auto applied = TRY(update_target())) return *std::move(applied);
+      if (!target_.conditions.empty()) {
+        if (auto applied = TRY(send_attempt({}, /*evicts_waiters=*/true))) return *std::move(applied);
+      }
+      if (round > 0 && !backoff.wait(context_)) TRY(check_context(context_, "committing to a contended file"));
+    }
+  }
+
+  Result<AppliedCommit> commit_as_waiter(bool needs_check) {
+    // A short deadline must also leave time for an attempt after the eviction.
+    const auto remaining_time = std::chrono::duration_cast<Duration>(context_.deadline - SteadyClock::now());
+    const Deadline eviction_time = make_deadline(std::min(kWaiterTimeout, remaining_time / 4));
+    net::Backoff backoff;
+    for (size_t round = 0;; ++round) {
+      if (needs_check) {
+        if (auto applied = TRY(update_target())) return *std::move(applied);
+      }
+      const auto conditions = TRY(write_waiter());
+      needs_check = !conditions;
+      if (conditions) {
+        if (auto applied = TRY(send_attempt(*conditions))) return *std::move(applied);
+        const bool may_evict =
+            !request_.is_draft && round >= kMinRoundsBeforeEviction && SteadyClock::now() >= eviction_time;
+        if (may_evict && TRY(waiter_->evict_older_waiters(etcd_, start_revision_, context_))) continue;
+      }
+      if (round > 0 && !backoff.wait(context_)) TRY(check_context(context_, "committing to a contended file"));
+    }
+  }
+
+  // Returns the conditions that order the next attempt, or nothing if one of make_conditions() is false.
+  Result<std::optional<std::vector<etcd::Compare>>> write_waiter() {
+    static auto& waits = get_counter("commit_waits", "Commit attempts that took a waiter key, as on a contended file");
+    waits.Increment();
+    const InodeId id = target_.inode_id;
+    if (!waiter_ || waiter_->get_inode_id() != id) waiter_.emplace(environment_.registry, id);
+    const auto result = TRY(etcd_.execute({make_conditions(), {etcd::Put{waiter_->get_key()}}}, context_));
+    if (!result.succeeded) return std::nullopt;
+    if (start_revision_ == 0) start_revision_ = result.revision - 1;
+
+    std::vector conditions{etcd::require_mod_revision(waiter_->get_key(), result.revision)};
+    if (!request_.is_draft) conditions.push_back(waiter_->require_no_older_waiter(start_revision_));
+    return conditions;
+  }
+
+  // Finds out which of make_conditions() is false. Returns the commit if that is because it has applied, and fails if
+  // it never can.
+  Result<std::optional<AppliedCommit>> update_target() {
+    const Result<CommitTarget> target = choose_target();
+    etcd::Transaction check{make_pin_conditions(base_, request_.upload_pins, request_.source_pins)};
+    const auto draft = check.add_get({get_history_key()}, etcd::Branch::kBoth);
+    const auto result = TRY(etcd_.execute(check, context_));
+    if (request_.is_draft && result.find_key(draft) != nullptr) {
+      return AppliedCommit{{target_.inode_id, TRY(decode_commit(*result.find_key(draft))).entry.head.sequence}};
+    }
+    // Read last: once there is no target or a pin is invalid, a copy that has not applied never will.
+    const etcd::Sequence commit_key_revision = base_.commit_key_revision;
+    if (auto applied = TRY(pin_.read_outcome())) return applied;
+    const bool was_cancelled = base_.commit_key_revision != commit_key_revision;
+    if (!has_one_registration() || (!result.succeeded && !was_cancelled)) {
+      return make_error(ErrorCode::kFenced, "a pin of the commit to inode {} is no longer valid", base_.inode_id);
+    }
+    if (target) target_ = *target;
+    if (!target && target.error().code != ErrorCode::kConflict) return std::unexpected(target.error());
+    return std::nullopt;
+  }
+
+  Result<CommitTarget> choose_target() {
+    const std::string entry_key = keys::format_entry(request_.fallback_name);
+    etcd::Transaction read;
+    if (requires_lock()) read.conditions = {etcd::require_present(request_.lock_key)};
+    const auto head = read.add_get({keys::format_head(base_.inode_id)});
+    const auto fallback_entry = read.add_get({entry_key});
+    const auto result = TRY(etcd_.execute(read, context_));
+    if (!result.succeeded) return make_error(ErrorCode::kStale, "the lock on inode {} was lost", base_.inode_id);
+    if (requires_base()) {
+      const etcd::KeyValue* stored = result.find_key(head);
+      if (stored == nullptr || !is_base(TRY(decode_commit(*stored)).entry.head)) {
+        return make_error(ErrorCode::kStale, "commit {} is no longer the head of inode {}", base_.head.sequence,
+                          base_.inode_id);
+      }
+      return CommitTarget{base_.inode_id, {etcd::require_mod_revision(stored->key, stored->mod_revision)}};
+    }
+    if (result.find_key(head) != nullptr) return CommitTarget{base_.inode_id};
+    if (request_.is_draft && request_.conflict != ConflictPolicy::kRefuse) {
+      return make_error(ErrorCode::kStale, "inode {} was removed", base_.inode_id);
+    }
+    if (const etcd::KeyValue* entry = result.find_key(fallback_entry)) {
+      const InodeId id = TRY(decode_entry(*entry)).id;
+      if (S_ISREG(TRY(read_inode(etcd_, id, result.revision, context_)).inode.mode)) {
+        return CommitTarget{id, {etcd::require_mod_revision(entry_key, entry->mod_revision)}};
+      }
+    }
+    return make_error(ErrorCode::kStale, "inode {} was removed, and no regular file has the name {}", base_.inode_id,
+                      quote_name(request_.fallback_name.name));
+  }
+
+  auto list_dropped_pins() const { return request_.upload_pins | std::views::take(kMaxComparedPinCount); }
+
+  void add_head_writes(const CommitRecord& record, std::vector<etcd::Operation>& writes) const {
+    const std::string& pin_id = base_.handle->get_pin_id();
+    const InodeId id = record.inode_id;
+    writes.emplace_back(etcd::Put{keys::format_head(id), encode_commit(record)});
+    writes.emplace_back(make_mtime_put(id, request_.mtime, record.entry.time));
+    writes.emplace_back(etcd::Put{keys::format_last_commit(pin_id), encode_commit(record)});
+    writes.emplace_back(etcd::Put{keys::format_base_pin(pin_id), encode_base_pin({id, record.entry.head})});
+    if (id != base_.inode_id) {
+      writes.emplace_back(etcd::Delete{keys::format_reader(base_.inode_id, pin_id)});
+      writes.emplace_back(etcd::Put{keys::format_reader(id, pin_id), encode_host(environment_.host)});
+    }
+    for (const auto& pin : list_dropped_pins()) {
+      writes.emplace_back(etcd::Delete{keys::format_upload_pin(pin->get_handle().get_pin_id())});
+    }
+  }
+
+  // Returns nothing if a condition is false.
+  Result<std::optional<AppliedCommit>> send_attempt(const std::vector<etcd::Compare>& order_conditions,
+                                                    bool evicts_waiters = false) {
+    // Checked after `order_conditions` were read, so those predate the failure of a caller that has stopped the call.
+    TRY(check_context(context_, "committing"));
+    const InodeId id = target_.inode_id;
+    const bool is_synced = request_.kind == CommitKind::kSync || !can_store_unsynced_commit(etcd_);
+    CommitRecord record{id,
+                        request_.commit_id,
+                        {.head = {.revision = request_.revision, .is_synced = is_synced},
+                         .base_sequence = base_.head.sequence,
+                         .was_head = !request_.is_draft,
+                         .host = environment_.host.name,
+                         .time = get_wall_time(),
+                         .written_bytes = request_.is_draft ? request_.written_bytes : std::nullopt}};
+    if (etcd_.get_format_version() >= kMinAuthorFormatVersion) record.entry.author = request_.author;
+    etcd::Transaction transaction{make_conditions(), {etcd::Put{get_history_key(), encode_commit(record)}}};
+    std::ranges::copy(order_conditions, std::back_inserter(transaction.conditions));
+    transaction.on_success.emplace_back(etcd::Put{keys::format_change(id)});
+    if (waiter_) transaction.on_success.emplace_back(etcd::Delete{waiter_->get_key()});
+    if (evicts_waiters) {
+      transaction.on_success.emplace_back(etcd::make_prefix_delete(keys::format_prefix(keys::kCommitWaiters, id)));
+    }
+    const auto replaced_head = transaction.add_get({keys::format_head(id)});
+    if (!request_.is_draft) {
+      add_head_writes(record, transaction.on_success);
+      pin_.set_pending_commit(request_, id);
+    }
+
+    const auto result = TRY(etcd_.execute(transaction, context_));
+    // The transaction went through etcd's log, so its revision is not below that at the start of the commit.
+    if (start_revision_ == 0) start_revision_ = result.revision;
+    if (!result.succeeded) return std::nullopt;
+    if (waiter_) waiter_->mark_deleted();
+    if (request_.is_draft) return AppliedCommit{{id, result.revision}};
+    for (const auto& pin : list_dropped_pins()) environment_.registry.untrack_pin(pin->get_handle().get_pin_id());
+    record.entry.head.sequence = result.revision;
+    AppliedCommit applied = pin_.advance_pin(record, true);
+    if (auto replaced = decode_commit(*result.find_key(replaced_head))) applied.replaced = *std::move(replaced);
+    return applied;
+  }
+
+  const CommitEnvironment& environment_;
+  etcd::KeyValueStore& etcd_;
+  const CommitRequest& request_;
+  const CallContext& context_;
+  PinUpdater pin_;
+  const BasePinState& base_;  // Follows the changes of `pin_`.
+  CommitTarget target_;
+  std::optional<CommitWaiter> waiter_;
+  etcd::Sequence start_revision_ = 0;  // Not below the revision of any write that preceded this call. 0 until known.
+};
+
+}  // namespace
+
+Result<AppliedCommit> apply_commit(const CommitEnvironment& environment, const CommitRequest& request,
+                                   const CallContext& context) {
+  CHECK(!request.commit_id.empty() && request.base_pin != nullptr);
+  return request.base_pin->run_update(context, [&] { return Committer(environment, request, context).commit(); });
+}
+
+Result<std::optional<AppliedCommit>> cancel_pending_commit(const CommitEnvironment& environment,
+                                                           const CommitRequest& request, const CallContext& context) {
+  CHECK(!request.commit_id.empty() && request.base_pin != nullptr);
+  return request.base_pin->run_update(context, [&]() -> Result<std::optional<AppliedCommit>> {
+    PinUpdater pin(environment, *request.base_pin, context);
+    const auto& pending = pin.get_state().pending_commit;
+    if (!pending || pending->commit_id != request.commit_id) return pin.find_last_commit(request.commit_id);
+    return pin.cancel_pending_commit();
+  });
+}
+
+}  // namespace sparsefs::metadata

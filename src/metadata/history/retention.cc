@@ -1,0 +1,144 @@
+#include "metadata/history/retention.h"
+
+#include <set>
+
+#include "etcd/etcd_gateway.h"
+#include "metadata/format_version.h"
+#include "metadata/keys.h"
+#include "net/retry.h"
+
+namespace sparsefs::metadata {
+namespace {
+
+using Source = RetentionSetting::Source;
+
+constexpr std::array<std::string_view, 3> kSourceNames = {"default", "config file", "command"};
+
+Result<std::optional<RetentionSetting>> decode_retention(const std::optional<etcd::KeyValue>& key) {
+  if (!key) return std::nullopt;
+  const auto [keep_revisions, source_name] = TRY(etcd::decode_json(key->value, key->key, [](const etcd::Json& json) {
+    return std::pair<uint64_t, std::string>(json.at("keep_revisions"), json.at("source"));
+  }));
+  const auto* source = std::ranges::find(kSourceNames, source_name);
+  if (keep_revisions == 0 || source == kSourceNames.end()) {
+    return make_error(ErrorCode::kCorrupt, "{} has the invalid value {}", key->key, key->value);
+  }
+  return RetentionSetting{keep_revisions, static_cast<Source>(source - kSourceNames.begin())};
+}
+
+RetentionPolicy make_policy(uint64_t keep_revisions, etcd::Sequence setting_revision) {
+  return {.keep_revisions = keep_revisions, .setting_revision = setting_revision};
+}
+
+// Stores update(the stored setting) unless that is equal to it, and returns its policy.
+Result<RetentionPolicy> update_retention(
+    etcd::KeyValueStore& etcd, const std::function<RetentionSetting(const std::optional<RetentionSetting>&)>& update,
+    const CallContext& context) {
+  TRY(read_format_version(etcd, context));
+  for (net::Backoff backoff;;) {
+    const auto key = TRY(etcd.get(keys::kRetention, context));
+    const std::optional<RetentionSetting> stored = TRY(decode_retention(key));
+    const RetentionSetting updated = update(stored);
+    const etcd::Sequence revision = key ? key->mod_revision : 0;
+    if (updated == stored) return make_policy(updated.keep_revisions, revision);
+    const auto result = TRY(etcd.execute(
+        {{etcd::require_mod_revision(keys::kRetention, revision)}, {make_retention_put(updated)}}, context));
+    if (result.succeeded) return make_policy(updated.keep_revisions, result.revision);
+    if (!backoff.wait(context)) return make_error(ErrorCode::kUnavailable, "timeout in updating {}", keys::kRetention);
+  }
+}
+
+}  // namespace
+
+Status validate_keep_revisions(uint64_t keep_revisions, std::string_view name) {
+  if (keep_revisions >= 1 && keep_revisions <= kMaxKeepRevisions) return {};
+  return make_error(ErrorCode::kInvalidArgument, "{} must be between 1 and {}, got {}", name, kMaxKeepRevisions,
+                    keep_revisions);
+}
+
+RetentionPolicy apply_file_policy(RetentionPolicy cluster_retention, const Policy& policy, Timestamp now) {
+  if (policy.keep_revisions) cluster_retention.keep_revisions = *policy.keep_revisions;
+  if (policy.keep_for) cluster_retention.keep_after = now - *policy.keep_for;
+  return cluster_retention;
+}
+
+std::vector<bool> select_retained_entries(std::span<const HistoryEntry> history, const RetentionPolicy& policy) {
+  std::vector<bool> is_retained(history.size());
+  std::set<etcd::Sequence> head_sequences;
+  std::vector<size_t> draft_indexes;
+  uint64_t draft_budget = policy.min_draft_budget;
+  const auto synced = std::ranges::find_if(history, [](const HistoryEntry& entry) { return entry.head.is_synced; });
+  for (size_t index = 0; index < history.size() && head_sequences.size() < policy.keep_revisions; ++index) {
+    // The newest synced revision replaces the oldest retained one, unless that is the head.
+    const bool is_oldest =
+        history[index].was_head && !head_sequences.empty() && head_sequences.size() + 1 == policy.keep_revisions;
+    if (is_oldest && synced != history.end()) index = std::max<size_t>(index, synced - history.begin());
+    const HistoryEntry& entry = history[index];
+    if (entry.was_head) {
+      is_retained[index] = head_sequences.insert(entry.head.sequence).second;
+      draft_budget = std::max(draft_budget, entry.head.revision.data_bytes);
+    } else if (draft_indexes.size() < std::min(policy.keep_drafts, policy.keep_revisions)) {
+      draft_indexes.push_back(index);
+    }
+  }
+  uint64_t draft_bytes = 0;
+  for (const size_t index : draft_indexes) {
+    const HistoryEntry& draft = history[index];
+    const uint64_t data_bytes = draft.head.revision.data_bytes;
+    // A draft shares what it did not write only with its base.
+    const bool is_base_retained = head_sequences.contains(draft.base_sequence);
+    draft_bytes += is_base_retained ? std::min(draft.written_bytes.value_or(data_bytes), data_bytes) : data_bytes;
+    is_retained[index] = index == draft_indexes.front() || draft_bytes <= draft_budget;
+  }
+  for (size_t index = 0; index < history.size() && head_sequences.size() < kMaxPolicyRevisionCount; ++index) {
+    const HistoryEntry& entry = history[index];
+    if (entry.was_head && entry.time > policy.keep_after && head_sequences.insert(entry.head.sequence).second) {
+      is_retained[index] = true;
+    }
+  }
+  return is_retained;
+}
+
+std::string_view get_source_name(Source source) { return kSourceNames.at(std::to_underlying(source)); }
+
+etcd::Put make_retention_put(const RetentionSetting& setting) {
+  return {keys::kRetention,
+          etcd::Json{{"keep_revisions", setting.keep_revisions}, {"source", get_source_name(setting.source)}}.dump()};
+}
+
+Result<std::optional<RetentionSetting>> read_retention(etcd::KeyValueStore& etcd, const CallContext& context) {
+  TRY(read_format_version(etcd, context));
+  return decode_retention(TRY(etcd.get(keys::kRetention, context)));
+}
+
+Status set_retention(etcd::KeyValueStore& etcd, uint64_t keep_revisions, const CallContext& context) {
+  TRY(validate_keep_revisions(keep_revisions, "keep_revisions"));
+  TRY(update_retention(etcd, [&](const auto&) { return RetentionSetting{keep_revisions, Source::kCommand}; }, context));
+  return {};
+}
+
+Result<RetentionPolicy> adopt_configured_retention(etcd::KeyValueStore& etcd, std::optional<uint64_t> configured,
+                                                   const CallContext& context) {
+  const auto adopt = [&](const std::optional<RetentionSetting>& stored) {
+    const RetentionSetting current = stored.value_or(RetentionSetting());
+    const bool is_adopted =
+        configured && (current.source == Source::kDefault ||
+                       (current.source == Source::kConfigFile && *configured > current.keep_revisions));
+    return is_adopted ? RetentionSetting{*configured, Source::kConfigFile} : current;
+  };
+  return update_retention(etcd, adopt, context);
+}
+
+Result<std::optional<RetentionPolicy>> resolve_retention(etcd::KeyValueStore& etcd, std::optional<uint64_t> configured,
+                                                         const CallContext& context) {
+  TRY(read_format_version(etcd, context));
+  const auto key = TRY(etcd.get(keys::kRetention, context));
+  std::optional<uint64_t> keep_revisions = configured;
+  if (const std::optional<RetentionSetting> stored = TRY(decode_retention(key))) {
+    keep_revisions = std::max(stored->keep_revisions, stored->source == Source::kCommand ? 0 : configured.value_or(0));
+  }
+  if (!keep_revisions) return std::nullopt;
+  return make_policy(*keep_revisions, key ? key->mod_revision : 0);
+}
+
+}  // namespace sparsefs::metadata

@@ -1,0 +1,43 @@
+#include "metadata/history/synced_mark.h"
+
+#include "metadata/keys.h"
+#include "metadata/records.h"
+
+namespace sparsefs::metadata {
+
+// Both puts are conditional on the value that they replace, so they undo no compaction, commit or trim.
+Result<etcd::Sequence> mark_commit_synced(etcd::KeyValueStore& etcd, InodeId id, etcd::KeyValue entry,
+                                          const CallContext& context) {
+  const std::string head_key = keys::format_head(id);
+  std::optional<etcd::Sequence> head_revision = entry.mod_revision;  // Absent if the head is another commit.
+  while (true) {
+    etcd::Transaction transaction;
+    const auto entry_get = transaction.add_get({entry.key}, etcd::Branch::kFailure);
+    const auto head_get = transaction.add_get({head_key}, etcd::Branch::kFailure);
+    if (entry.value.empty()) {
+      transaction.conditions = {etcd::require_absent(entry.key)};
+    } else {
+      CommitRecord commit = TRY(decode_commit(entry));
+      commit.entry.head.is_synced = true;
+      const std::string value = encode_commit(commit);
+      transaction.conditions = {etcd::require_mod_revision(entry.key, entry.mod_revision)};
+      transaction.on_success = {etcd::Put{entry.key, value}, etcd::Put{keys::format_change(id)}};
+      if (head_revision) {
+        transaction.conditions.push_back(etcd::require_mod_revision(head_key, *head_revision));
+        transaction.on_success.emplace_back(etcd::Put{head_key, value});
+      }
+    }
+    const auto result = TRY(etcd.execute(transaction, context));
+    if (result.succeeded || result.find_key(entry_get) == nullptr) return result.revision;
+
+    entry = *result.find_key(entry_get);
+    const CommitRecord commit = TRY(decode_commit(entry));
+    if (commit.entry.head.is_synced) return result.revision;
+    const etcd::KeyValue* head = result.find_key(head_get);
+    head_revision.reset();
+    if (head != nullptr && TRY(decode_commit(*head)).commit_id == commit.commit_id) head_revision = head->mod_revision;
+    TRY(check_context(context, "marking a revision as synced"));
+  }
+}
+
+}  // namespace sparsefs::metadata

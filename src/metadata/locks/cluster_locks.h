@@ -1,0 +1,138 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "base/mutex.h"
+#include "base/state_codec.h"
+#include "metadata/inode.h"
+#include "metadata/locks/lock_reaper.h"
+
+namespace sparsefs::metadata {
+
+enum class LockMode { kShared, kExclusive };
+
+class ClusterLocks;
+
+// One registration of a host as a holder of locks. Its revocation takes all its keys.
+struct LockHolder {
+  std::string id;
+  etcd::Sequence create_revision = 0;
+  // The newest mod_revision of its key that this host knows.
+  std::atomic<etcd::Sequence> heartbeat = 0;
+  std::atomic<bool> is_revoked = false;
+  std::atomic<bool> is_lost_in_restore = false;  // Why it is revoked.
+};
+
+// A lock on a whole file, or an entry in the queue for one. Destruction deletes the key in the background, and must
+// precede that of the ClusterLocks.
+class LockKey {
+ public:
+  LockKey(ClusterLocks& locks, std::shared_ptr<LockHolder> holder, std::string key)
+      : locks_(locks), holder_(std::move(holder)), key_(std::move(key)) {}
+  ~LockKey();
+  LockKey(const LockKey&) = delete;
+  LockKey& operator=(const LockKey&) = delete;
+
+  // Exists in etcd while the lock is held, and is never used again. See CommitRequest::lock_key.
+  const std::string& get_key() const { return key_; }
+  // False is only a hint: the host learns of a revocation with its next heartbeat.
+  bool is_revoked() const { return holder_->is_revoked; }
+
+ private:
+  friend StateCodec<LockKey>;
+  friend class ClusterLocks;
+
+  ClusterLocks& locks_;
+  const std::shared_ptr<LockHolder> holder_;
+  const std::string key_;
+  bool may_have_delayed_put_ = true;  // A copy of the transaction that creates the key may still be in flight.
+  bool is_deleted_ = false;
+};
+
+// The state of one blocking request, between its attempts.
+struct LockWait {
+  // The requester holds a shared lock, and keeps it while it waits.
+  bool is_upgrade = false;
+  std::unique_ptr<LockKey> queue_entry;
+  size_t queue_position = 0;  // How many requests were ahead at the last attempt.
+};
+
+// Whole-file locks between hosts. Keys of one host never conflict with one another, so a host upgrades by adding an
+// exclusive key to its shared one. Blocking exclusive requests are granted in order. Thread-safe.
+class ClusterLocks {
+ public:
+  static constexpr Duration kHeartbeatInterval = std::chrono::seconds(2);
+
+  // `host_name` appears in keys and logs. The host sends heartbeats only while it uses locks.
+  ClusterLocks(etcd::KeyValueStore& etcd, Clock& clock, std::string host_name);
+  ~ClusterLocks();
+
+  // Starts the thread that calls run_background_pass().
+  void start();
+  // Returns null if another host has a conflicting lock, or with `wait`, if an earlier request comes first. Fails with
+  // kDeadlock if `wait` is an upgrade and an earlier upgrade waits for this host. During the grace period after a
+  // metadata restore, a call without `wait` blocks until it finds a conflict or the period ends.
+  Result<std::unique_ptr<LockKey>> try_acquire(InodeId id, LockMode mode, LockWait* wait, const CallContext& context)
+      EXCLUDES(mutex_);
+  // Returns the strongest lock of another host that conflicts with `mode`.
+  Result<std::optional<LockMode>> find_conflict(InodeId id, LockMode mode, const CallContext& context) EXCLUDES(mutex_);
+  // Deletes the keys that are not null. If etcd does not answer, that goes on in the background.
+  void release(std::vector<std::unique_ptr<LockKey>> lock_keys, const CallContext& context);
+
+  // Sends a heartbeat when one is due, deletes dropped keys, and reclaims locks after a metadata restore. After a
+  // conflict it also runs a LockReaper, so that the locks of a dead host are released without a maintenance node. For
+  // one thread at a time.
+  Status run_background_pass(const CallContext& context) EXCLUDES(mutex_);
+
+ private:
+  friend StateCodec<ClusterLocks>;
+  friend class LockKey;
+
+  struct HeldLock {
+    InodeId inode_id = 0;
+    std::string kind;
+    std::shared_ptr<LockHolder> holder;  // Of `reclaimed_key`, if there is one.
+    // Excludes other hosts in place of a key that a metadata restore has invalidated. No commit is conditional on it,
+    // because the restore may have changed the file, or hidden that the lock had been revoked.
+    std::unique_ptr<LockKey> reclaimed_key;
+  };
+
+  void start_reaping() EXCLUDES(mutex_);
+  Result<std::shared_ptr<LockHolder>> get_or_register_holder(const CallContext& context) EXCLUDES(mutex_);
+  Result<std::vector<etcd::KeyValue>> read_file_locks(InodeId id, const CallContext& context);
+  std::optional<LockMode> find_conflict_among(const std::vector<etcd::KeyValue>& lock_keys, InodeId id, LockMode mode)
+      EXCLUDES(mutex_);
+  // Joins the queue if the request must wait.
+  Result<bool> is_next_in_queue(InodeId id, LockMode mode, LockWait& wait, const CallContext& context);
+  // Creates a key unless other hosts have keys of `conflicting_kinds`; it then returns null. If there are such kinds,
+  // it fails with kWouldBlock during the grace period.
+  Result<std::unique_ptr<LockKey>> create_key(InodeId id, std::string_view kind,
+                                              std::span<const std::string_view> conflicting_kinds,
+                                              const CallContext& context) EXCLUDES(mutex_);
+  Status send_heartbeat(LockHolder& holder, const CallContext& context);
+  Status record_revocation(LockHolder& holder, const CallContext& context);
+  Status reclaim_locks(const CallContext& context) EXCLUDES(mutex_);
+  Status maintain_own_keys(const CallContext& context) EXCLUDES(mutex_);
+  Status unregister_if_idle(const CallContext& context) EXCLUDES(mutex_);
+
+  etcd::KeyValueStore& etcd_;
+  Clock& clock_;
+  const std::string host_name_;
+  std::atomic<uint64_t> key_count_ = 0;
+  LockReaper reaper_;                  // Used by run_background_pass() alone.
+  Deadline next_heartbeat_time_ = {};  // Likewise.
+
+  Mutex mutex_;
+  std::shared_ptr<LockHolder> holder_ GUARDED_BY(mutex_);
+  std::map<std::string, HeldLock> held_locks_ GUARDED_BY(mutex_);  // By the key that try_acquire() returned.
+  std::vector<std::string> dropped_keys_ GUARDED_BY(mutex_);
+  Deadline unregistration_time_ GUARDED_BY(mutex_);  // If the holder has no key by then.
+  Deadline reaping_end_time_ GUARDED_BY(mutex_);
+  std::jthread background_thread_;
+};
+
+}  // namespace sparsefs::metadata

@@ -1,0 +1,65 @@
+#include "metadata/locks/lock_reaper.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/metrics.h"
+#include "metadata/locks/lock_keys.h"
+
+namespace sparsefs::metadata {
+
+Status LockReaper::run_pass(const CallContext& context) {
+  std::vector<etcd::KeyValue> holders;
+  const auto add_holder = [&](const etcd::KeyValue& holder) {
+    holders.push_back(holder);
+    return Status();
+  };
+  TRY(etcd_.scan(std::string(keys::kLockHolders), 0, add_holder, context));
+  const auto now = clock_.now();
+  const auto elapsed = std::min<SteadyClock::duration>(now - std::exchange(last_pass_time_, now), kMaxPassGap);
+
+  // A failed removal leaves no observations: while etcd refuses writes, it refuses heartbeats too.
+  const std::map<std::string, Observation> previous_observations = std::exchange(observations_, {});
+  std::map<std::string, Observation> observations;
+  for (const etcd::KeyValue& holder : holders) {
+    Observation& observation = observations[holder.key] = {holder.mod_revision};
+    const auto previous = previous_observations.find(holder.key);
+    if (previous != previous_observations.end() && previous->second.heartbeat == holder.mod_revision) {
+      observation.unchanged_time = previous->second.unchanged_time + elapsed;
+    }
+    if (observation.unchanged_time >= kHolderTimeout || holder.value == keys::kRevokedHolderValue) {
+      TRY(remove_holder(holder, context));
+    }
+  }
+  observations_ = std::move(observations);
+  return {};
+}
+
+// A revoked holder can add no key, so the scan finds them all. Its own key goes last, so that another reaper finishes
+// the removal if this one stops.
+Status LockReaper::remove_holder(const etcd::KeyValue& holder, const CallContext& context) {
+  static auto& revoked_count = get_counter("revoked_lock_holders", "Hosts that lost their file locks to a timeout");
+  if (holder.key == keys::kLockGracePeriod) {
+    TRY(etcd_.execute({{etcd::require_mod_revision(holder.key, holder.mod_revision)}, {etcd::Delete{holder.key}}},
+                      context));
+    return {};
+  }
+  const std::string holder_id = holder.key.substr(keys::kLockHolders.size());
+  if (holder.value != keys::kRevokedHolderValue) {
+    const etcd::Transaction revocation{{etcd::require_mod_revision(holder.key, holder.mod_revision)},
+                                       {etcd::Put{holder.key, keys::kRevokedHolderValue}}};
+    if (!TRY(etcd_.execute(revocation, context)).succeeded) return {};
+    revoked_count.Increment();
+    spdlog::warn("releasing the file locks of {}: no heartbeat for {} ms", holder_id, kHolderTimeout.count());
+  }
+  std::vector<etcd::Operation> deletions;
+  const auto add_deletion = [&](const etcd::KeyValue& lock) {
+    if (lock.value == holder_id) deletions.emplace_back(etcd::Delete{lock.key});
+    return Status();
+  };
+  TRY(etcd_.scan(std::string(keys::kFileLocks), 0, add_deletion, context));
+  deletions.emplace_back(etcd::Delete{holder.key});
+  TRY(etcd_.execute_in_batches(deletions, context));
+  return {};
+}
+
+}  // namespace sparsefs::metadata

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "metadata/history/history.h"
+#include "metadata/namespace/entry_hints.h"
+#include "metadata/session/update_applier.h"
+
+namespace sparsefs::metadata {
+
+Status validate_name(const std::string& name);
+
+// Plans one namespace update optimistically: all reads see one revision, and the update is conditional on the entries
+// and attributes that were read. Heads and mtimes are not among the conditions, so commits never conflict with it.
+class NamespaceTransaction {
+ public:
+  NamespaceTransaction(etcd::KeyValueStore& etcd, EntryHints& hints, const CallContext& context)
+      : etcd_(etcd), hints_(hints), context_(context) {}
+
+  // Reads the entries and the inodes, those not read yet, in one round trip. It also reads the inode of each entry
+  // whose hint is right.
+  Status prefetch(const std::vector<EntryName>& names, const std::vector<InodeId>& ids = {});
+  // Instead of reading them, assumes that `name` does not exist and that its parent is as this host last read it, if it
+  // has. The update is conditional on both. Call it before any read.
+  Status assume_free_name(const EntryName& name);
+  Result<std::optional<EntryRecord>> find_entry(const EntryName& name);
+  Result<Inode> get_inode(InodeId id);
+  Result<Inode> get_named_inode(const EntryName& name);
+  // Checks that `name` does not exist and that its parent is a directory, which it returns.
+  Result<Inode> require_free_name(const EntryName& name);
+  // Checks that `directory` is not `destination` or one of its ancestors.
+  Status require_outside(InodeId directory, InodeId destination);
+
+  Timestamp get_time() const { return time_; }
+  // Creates or replaces the entry.
+  void put_entry(const EntryName& name, const Inode& inode);
+  void delete_entry(const EntryName& name);
+  // Stores the attributes, and sets ctime.
+  void put_attributes(Inode& inode);
+  // Removes one link, and the inode with its last link. A directory must be empty. If `successor_id` is not 0, that
+  // regular file takes the name, and with it the history.
+  Status drop_link(Inode& inode, InodeId successor_id = 0);
+  void add_condition(etcd::Compare condition) { conditions_.push_back(std::move(condition)); }
+  void add_write(etcd::Operation write) { writes_.push_back(std::move(write)); }
+
+  // Also updates the mtime of each directory whose entries changed.
+  Update take_update();
+
+ private:
+  Result<etcd::TransactionResult> read_snapshot(etcd::Transaction read);
+  Status add_inode(InodeId id, std::span<const etcd::KeyValue> inode_keys);
+  void add_stored_inode(StoredInode stored);
+  Status require_empty_directory(InodeId id);
+  // Returns the file's first kMaxMovedLinkCount + 1 links.
+  Result<std::vector<etcd::KeyValue>> get_history_links(InodeId id);
+  Status delete_history(InodeId id);
+  Status link_history(InodeId id, InodeId successor_id);
+  Status copy_history(InodeId id, InodeId successor_id);
+
+  etcd::KeyValueStore& etcd_;
+  EntryHints& hints_;
+  const CallContext& context_;
+  const Timestamp time_ = get_wall_time();
+  etcd::Sequence revision_ = 0;
+  std::map<EntryName, std::optional<EntryRecord>> entries_;
+  std::map<InodeId, Inode> inodes_;
+  std::map<InodeId, std::vector<etcd::KeyValue>> history_links_;
+  std::set<InodeId> changed_directories_;
+  std::vector<etcd::Compare> conditions_;
+  std::vector<etcd::Operation> writes_;
+};
+
+}  // namespace sparsefs::metadata

@@ -1,0 +1,127 @@
+#include "metadata/namespace/policy_inheritance.h"
+
+#include <sys/stat.h>
+
+#include "etcd/request_timeout.h"
+#include "metadata/keys.h"
+#include "metadata/namespace/namespace_transaction.h"
+#include "net/retry.h"
+
+namespace sparsefs::metadata {
+namespace {
+
+// The directory needs one condition, and each entry two.
+constexpr uint64_t kPageSize = (etcd::kMaxOperationCount - 1) / 2;
+
+class PolicyPropagator {
+ public:
+  PolicyPropagator(etcd::KeyValueStore& etcd, const CallContext& context, Deadline deadline)
+      : etcd_(etcd), timeout_(context), deadline_(deadline) {}
+
+  Status update_directories() {
+    while (true) {
+      const std::vector<etcd::KeyValue> markers = TRY(read_page(std::string(keys::kPolicyUpdates), ""));
+      if (markers.empty()) return {};
+      for (const etcd::KeyValue& marker : markers) {
+        TRY(update_directory(TRY(keys::parse_number(marker.key, keys::kPolicyUpdates))));
+        // A later change has put the marker again, and needs another pass.
+        TRY(etcd_.execute({{etcd::require_mod_revision(marker.key, marker.mod_revision)}, {etcd::Delete{marker.key}}},
+                          make_context()));
+      }
+    }
+  }
+
+ private:
+  CallContext make_context() const {
+    CallContext context = timeout_.make_context();
+    context.deadline = std::min(context.deadline, deadline_);
+    return context;
+  }
+
+  // Returns the first keys under `prefix` that follow `prefix + after`.
+  Result<std::vector<etcd::KeyValue>> read_page(const std::string& prefix, const std::string& after) {
+    const CallContext context = make_context();
+    TRY(check_context(context, "passing a policy down"));
+    etcd::Get page = etcd::make_prefix_get(prefix);
+    page.key += after + '\0';
+    page.limit = kPageSize;
+    etcd::Transaction read;
+    const auto page_keys = read.add_get(page);
+    const auto result = TRY(etcd_.execute(read, context));
+    return result.get_keys(page_keys);
+  }
+
+  // An entry that is created or renamed meanwhile inherits the policy in its own transaction.
+  Status update_directory(InodeId id) {
+    const std::string prefix = keys::format_prefix(keys::kEntries, id);
+    for (std::string after;;) {
+      const std::vector<etcd::KeyValue> entries = TRY(read_page(prefix, after));
+      if (entries.empty()) return {};
+      std::vector<EntryName> names;
+      names.reserve(entries.size());
+      for (const etcd::KeyValue& entry : entries) names.push_back({id, entry.key.substr(prefix.size())});
+      TRY(update_entries(names));
+      if (names.size() < kPageSize) return {};
+      after = names.back().name;
+    }
+  }
+
+  Status update_entries(const std::vector<EntryName>& names) {
+    const CallContext context = make_context();
+    for (net::Backoff backoff;;) {
+      Status status = try_update_entries(names, context);
+      if (!has_error_code(status, ErrorCode::kConflict)) return status;
+      if (!backoff.wait(context)) return make_error(ErrorCode::kUnavailable, "timeout: {}", status.error().message);
+    }
+  }
+
+  Status try_update_entries(const std::vector<EntryName>& names, const CallContext& context) {
+    const InodeId parent_id = names.front().parent;
+    EntryHints hints;
+    NamespaceTransaction transaction(etcd_, hints, context);
+    TRY(transaction.prefetch(names));
+    std::set<InodeId> ids;  // Hard links share one.
+    for (const EntryName& name : names) {
+      if (const auto entry = TRY(transaction.find_entry(name))) ids.insert(entry->id);
+    }
+    if (ids.empty()) return {};  // The directory may be gone too.
+    std::vector<InodeId> read_ids(ids.begin(), ids.end());
+    read_ids.push_back(parent_id);
+    TRY(transaction.prefetch({}, read_ids));
+    const Policy parent_policy = TRY(transaction.get_inode(parent_id)).policy;
+    for (const InodeId id : ids) {
+      Inode inode = TRY(transaction.get_inode(id));
+      if (inherit_policy(transaction, inode, parent_policy)) transaction.add_write(make_attributes_put(inode));
+    }
+    Update update = transaction.take_update();
+    if (update.writes.empty()) return {};
+    const etcd::Transaction write{std::move(update.conditions), std::move(update.writes)};
+    if (TRY(etcd_.execute(write, context)).succeeded) return {};
+    return make_error(ErrorCode::kConflict, "the entries of directory {} changed during a policy update", parent_id);
+  }
+
+  etcd::KeyValueStore& etcd_;
+  const etcd::RequestTimeout timeout_;
+  const Deadline deadline_;
+};
+
+}  // namespace
+
+Policy compute_inherited_policy(const Inode& inode, const Policy& parent_policy) {
+  if (S_ISDIR(inode.mode)) return merge_policies(inode.own_policy, parent_policy);
+  if (!S_ISREG(inode.mode)) return {};
+  return inode.link_count > 1 ? merge_policies(parent_policy, inode.policy) : parent_policy;
+}
+
+bool inherit_policy(NamespaceTransaction& transaction, Inode& inode, const Policy& parent_policy) {
+  const Policy policy = compute_inherited_policy(inode, parent_policy);
+  if (std::exchange(inode.policy, policy) == policy) return false;
+  if (S_ISDIR(inode.mode)) transaction.add_write(etcd::Put{keys::format_policy_update(inode.id)});
+  return true;
+}
+
+Status propagate_policies(etcd::KeyValueStore& etcd, const CallContext& context, Deadline deadline) {
+  return PolicyPropagator(etcd, context, deadline).update_directories();
+}
+
+}  // namespace sparsefs::metadata

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "metadata/session/etcd_session.h"
+#include "metadata/session/pin_registry.h"
+
+namespace sparsefs::metadata {
+
+struct SessionState {
+  Registration registration;
+  std::shared_ptr<PinRegistry> registry;
+  std::vector<std::shared_ptr<BasePin>> base_pins;
+  etcd::Sequence observed_revision = 0;
+};
+
+// A session whose registration and pins can move to another process.
+class TransferableSession : public Session {
+ public:
+  // Sends a heartbeat now, which registers again after fencing or a metadata restore.
+  virtual Status refresh_registration(const CallContext& context) = 0;
+
+  // No other call may run beside the following.
+  // Registers a new session, and resumes it.
+  virtual Status start(const CallContext& context) = 0;
+  // Until resume(), it sends no heartbeat and deletes no pin, not even at its destruction.
+  virtual SessionState suspend() = 0;
+  // For a new session, in place of start(). Fails if this cluster does not have the registration.
+  virtual Status adopt_state(const SessionState& state, const CallContext& context) = 0;
+  // Does nothing unless the session is suspended.
+  virtual void resume() = 0;
+};
+
+// The result is suspended, and has no registration.
+std::unique_ptr<TransferableSession> create_session(etcd::KeyValueStore& etcd, HostInfo host);
+
+}  // namespace sparsefs::metadata

@@ -1,0 +1,163 @@
+#include "vfs/control/control_queries.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/metrics.h"
+#include "metadata/records.h"
+#include "metadata/session/file_holders.h"
+#include "vfs/flush/retained_chunks.h"
+
+namespace sparsefs::vfs {
+namespace {
+
+using nlohmann::json;
+
+json describe_metrics() {
+  json metrics = json::object();
+  for (const auto& [name, value] : collect_metric_totals()) {
+    metrics[name] = value == std::trunc(value) ? json(static_cast<int64_t>(value)) : json(value);
+  }
+  return metrics;
+}
+
+json describe_policy(const Inode& inode) {
+  const metadata::Policy defaults{metadata::CommitPolicy::kClose, metadata::ConflictPolicy::kReplace,
+                                  metadata::VisibilityPolicy::kHost};
+  json policy = {{"keep_revisions", nullptr}, {"keep_for", nullptr}, {"own_keys", json::array()}};
+  policy.update(json(metadata::format_policy_values(metadata::merge_policies(inode.policy, defaults))));
+  if (inode.policy.keep_revisions) policy["keep_revisions"] = *inode.policy.keep_revisions;
+  for (const auto& [key, value] : metadata::format_policy_values(inode.own_policy)) policy["own_keys"].push_back(key);
+  return policy;
+}
+
+json describe_chunks(const ChunkLengths& chunks) {
+  json fingerprints = json::array();
+  json lengths = json::array();
+  for (const auto& [fingerprint, length] : chunks) {
+    fingerprints.push_back(fingerprint);
+    lengths.push_back(length);
+  }
+  return {{"fingerprints", std::move(fingerprints)}, {"lengths", std::move(lengths)}};
+}
+
+}  // namespace
+
+ControlQueries::ControlQueries(const Environment& environment, InodeTable& inodes, FileCommitter& committer,
+                               SnapshotView& snapshots)
+    : environment_(environment),
+      options_(environment.options),
+      contexts_(environment.contexts),
+      directory_tree_(environment.services.directory_tree),
+      session_(environment.services.session),
+      trees_(environment.services.trees),
+      inodes_(inodes),
+      committer_(committer),
+      snapshot_queries_(environment, snapshots) {}
+
+std::string ControlQueries::answer_query(Handle& handle, std::string_view text, const Caller& caller) {
+  const auto result = run_query(handle, text, caller);
+  const json reply = result ? json{{"result", *result}} : json{{"error", result.error().message}};
+  return reply.dump(-1, ' ', false, json::error_handler_t::replace);
+}
+
+Result<json> ControlQueries::describe_history(InodeId inode_id, const CallContext& context) {
+  json history = json::array();
+  for (const metadata::HistoryEntry& entry : TRY(directory_tree_.list_history(inode_id, context))) {
+    history.push_back({{"revision", encode_hex(format::compute_revision_id(entry.head.revision).bytes)},
+                       {"sequence", entry.head.sequence},
+                       {"size", entry.head.revision.size},
+                       {"extent_count", entry.head.revision.extent_count},
+                       {"host", entry.host},
+                       {"author", entry.author ? metadata::encode_author(*entry.author) : json()},
+                       {"time", std::format("{:%FT%TZ}", std::chrono::floor<Duration>(entry.time))},
+                       {"base_sequence", entry.base_sequence},
+                       {"replaced_sequence", entry.replaced_sequence},
+                       {"was_head", entry.was_head},
+                       {"is_synced", entry.head.is_synced}});
+  }
+  return history;
+}
+
+// An inode ID has 61 random bits, so a caller knows it only from a directory that it may list or search.
+Result<json> ControlQueries::describe_holders(const json& inode_id, const CallContext& context) {
+  if (!inode_id.is_number_unsigned()) return make_error(ErrorCode::kInvalidArgument, "'inode' must be an inode number");
+  const InodeId id = TRY(directory_tree_.get_inode(inode_id.get<InodeId>(), context)).id;
+  json holders = json::array();
+  for (const auto& [host, holder] : TRY(metadata::list_file_holders(directory_tree_.get_etcd(), id, context))) {
+    holders.push_back({{"host", host}, {"is_open", holder.is_open}, {"locks", holder.lock_kinds}});
+  }
+  return holders;
+}
+
+Result<json> ControlQueries::describe_differences(InodeId inode_id, const json& from, const json& to,
+                                                  const CallContext& context) {
+  if (!from.is_number_unsigned() || !to.is_number_unsigned()) {
+    return make_error(ErrorCode::kInvalidArgument, "'from' and 'to' must be sequence numbers");
+  }
+  const metadata::PinnedInode left = TRY(session_.pin_history(inode_id, from, context));
+  const metadata::PinnedInode right = TRY(session_.pin_history(inode_id, to, context));
+  const format::Revision& left_revision = left.inode.head.revision;
+  const format::Revision& right_revision = right.inode.head.revision;
+  RangeSet changed;
+  for (const ByteRange range : TRY(trees_.find_differences(left_revision, right_revision, context))) {
+    changed.assign(range, {});
+  }
+  const auto [smaller_size, larger_size] = std::minmax(left_revision.size, right_revision.size);
+  changed.assign({smaller_size, larger_size - smaller_size}, {});
+  json ranges = json::array();
+  changed.visit({0, larger_size}, [&](ByteRange range, Covered) {
+    ranges.push_back({{"offset", range.offset}, {"length", range.length}});
+  });
+  return ranges;
+}
+
+Result<json> ControlQueries::restore_revision(Handle& handle, InodeId inode_id, const json& sequence,
+                                              const CallContext& context) {
+  auto* file_handle = dynamic_cast<FileHandle*>(&handle);
+  if (file_handle == nullptr || !is_open_for_writing(file_handle->get_open_flags()) || !sequence.is_number_unsigned()) {
+    return make_error(ErrorCode::kInvalidArgument, "restore needs a writable handle and a sequence number");
+  }
+  committer_.exempt_from_flush(*file_handle);
+  const metadata::PinnedInode source = TRY(session_.pin_history(inode_id, sequence, context));
+  metadata::CommitRequest request{.commit_id = generate_random_id(),
+                                  .base_pin = TRY(session_.pin_head(inode_id, {}, context)).pin,
+                                  .revision = source.inode.head.revision,
+                                  .mtime = get_wall_time(),
+                                  .source_pins = {source.pin},
+                                  .kind = metadata::CommitKind::kSync};
+  if (file_handle->get_author()) request.author = *file_handle->get_author();
+  return TRY(session_.commit(request, context)).sequence;
+}
+
+Result<json> ControlQueries::set_policy(KernelInode& node, const json& values, uint32_t caller_uid,
+                                        const CallContext& context) {
+  if (options_.is_read_only || node.is_virtual()) return make_error(ErrorCode::kReadOnly, "the directory is read-only");
+  if (!values.is_object() || !std::ranges::all_of(values, &json::is_string)) {
+    return make_error(ErrorCode::kInvalidArgument, "'values' must be an object of strings");
+  }
+  return describe_policy(TRY(directory_tree_.set_policy(inodes_.get_inode(node).id,
+                                                        values.get<metadata::PolicyValues>(), caller_uid, context)));
+}
+
+Result<json> ControlQueries::run_query(Handle& handle, std::string_view text, const Caller& caller) {
+  const CallContext context = contexts_.make_caller_context(caller.stop_token);
+  json query = json::parse(text, nullptr, false);
+  if (!query.is_object()) return make_error(ErrorCode::kInvalidArgument, "the query is not a JSON object");
+  if (query["command"] == "stats") return describe_metrics();
+  const Inode inode = inodes_.get_inode(*handle.get_node());
+  const KernelInodeKind kind = handle.get_node()->get_kind();
+  if (query["command"] == "snapshot") return snapshot_queries_.run_query(kind, inode, text, caller);
+  if (is_snapshot_kind(kind))
+    return make_error(ErrorCode::kInvalidArgument, "the command does not apply to a snapshot");
+  if (query["command"] == "policy") return describe_policy(TRY(directory_tree_.get_inode(inode.id, context)));
+  if (query["command"] == "set_policy") return set_policy(*handle.get_node(), query["values"], caller.uid, context);
+  if (query["command"] == "holders") return describe_holders(query["inode"], context);
+  if (!S_ISREG(inode.mode)) return make_error(ErrorCode::kInvalidArgument, "only a regular file has revisions");
+  if (query["command"] == "log") return describe_history(inode.id, context);
+  if (query["command"] == "chunks") return describe_chunks(TRY(list_retained_chunks(environment_, inode.id, caller)));
+  if (query["command"] == "diff") return describe_differences(inode.id, query["from"], query["to"], context);
+  if (query["command"] == "restore") return restore_revision(handle, inode.id, query["sequence"], context);
+  return make_error(ErrorCode::kInvalidArgument, "unknown command");
+}
+
+}  // namespace sparsefs::vfs

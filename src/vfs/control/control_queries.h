@@ -1,0 +1,40 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "vfs/control/snapshot_queries.h"
+#include "vfs/flush/file_committer.h"
+
+namespace sparsefs::vfs {
+
+// Answers the queries of the command-line tools, which fuse/control_client.h lists. Thread-safe.
+class ControlQueries {
+ public:
+  ControlQueries(const Environment& environment, InodeTable& inodes, FileCommitter& committer, SnapshotView& snapshots);
+
+  // Runs the JSON query `text` on the file or directory of `handle`. Returns {"result": ...} or {"error": "..."}.
+  std::string answer_query(Handle& handle, std::string_view text, const Caller& caller);
+
+ private:
+  Result<nlohmann::json> run_query(Handle& handle, std::string_view text, const Caller& caller);
+  Result<nlohmann::json> set_policy(KernelInode& node, const nlohmann::json& values, uint32_t caller_uid,
+                                    const CallContext& context);
+  Result<nlohmann::json> describe_history(InodeId inode_id, const CallContext& context);
+  Result<nlohmann::json> describe_holders(const nlohmann::json& inode_id, const CallContext& context);
+  Result<nlohmann::json> describe_differences(InodeId inode_id, const nlohmann::json& from, const nlohmann::json& to,
+                                              const CallContext& context);
+  Result<nlohmann::json> restore_revision(Handle& handle, InodeId inode_id, const nlohmann::json& sequence,
+                                          const CallContext& context);
+
+  const Environment& environment_;
+  const Options& options_;
+  const ContextFactory& contexts_;
+  metadata::Namespace& directory_tree_;
+  metadata::Session& session_;
+  format::ExtentTrees& trees_;
+  InodeTable& inodes_;
+  FileCommitter& committer_;
+  SnapshotQueries snapshot_queries_;
+};
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,87 @@
+#include "vfs/control/snapshot_view.h"
+
+#include "maintenance/backup/snapshot_manager.h"
+#include "vfs/inode/inode_description.h"
+
+namespace sparsefs::vfs {
+namespace {
+
+Inode make_entry_inode(Inode inode, etcd::Sequence snapshot_id) {
+  inode.head = {.revision = inode.head.revision, .sequence = snapshot_id, .is_synced = true};
+  inode.policy = inode.own_policy = {};
+  return inode;
+}
+
+}  // namespace
+
+SnapshotView::SnapshotView(const Environment& environment)
+    : options_(environment.options),
+      contexts_(environment.contexts),
+      session_(environment.services.session),
+      manager_(std::make_unique<maintenance::SnapshotManager>(environment.services.directory_tree.get_etcd(), session_,
+                                                              environment.services.store)) {}
+
+SnapshotView::~SnapshotView() = default;
+
+maintenance::MaintenanceContexts SnapshotView::make_contexts(const std::stop_token& caller_token) const {
+  return {options_.io_timeout, contexts_.make_caller_context(caller_token).stop_token, Priority::kCommit};
+}
+
+Result<Inode> SnapshotView::lookup_entry(KernelInodeKind kind, const Inode& directory, const std::string& name,
+                                         const Caller& caller) {
+  const maintenance::MaintenanceContexts contexts = make_contexts(caller.stop_token);
+  if (kind == KernelInodeKind::kSnapshotEntry) {
+    const auto tree = TRY(manager_->load_tree_by_id(directory.head.sequence, contexts));
+    return make_entry_inode(TRY(tree->lookup_entry({directory.id, name})), directory.head.sequence);
+  }
+  const auto get_top_directory = [&](const metadata::ImageRoot& root) -> Result<Inode> {
+    const auto tree = TRY(manager_->load_tree(root, contexts));
+    return make_entry_inode(TRY(tree->get_inode(metadata::get_snapshot_directory_id(root))), root.sequence);
+  };
+  const CallContext context = contexts.make_request_context();
+  if (kind == KernelInodeKind::kSnapshotsDirectory) {
+    return get_top_directory(TRY(manager_->find_snapshot(directory, "", name, caller.uid, context)).root);
+  }
+  for (const metadata::LocatedSnapshot& snapshot :
+       TRY(manager_->list_snapshots(directory, maintenance::get_name_filter(name), caller.uid, context))) {
+    if (snapshot.removed_directory_count > 0 && maintenance::format_qualified_name(snapshot.root) == name) {
+      return get_top_directory(snapshot.root);
+    }
+  }
+  return make_error(ErrorCode::kNotFound, "no such detached snapshot");
+}
+
+Result<std::vector<metadata::DirectoryEntry>> SnapshotView::list_directory(KernelInodeKind kind, const Inode& directory,
+                                                                           const std::string& after,
+                                                                           const Caller& caller) {
+  const maintenance::MaintenanceContexts contexts = make_contexts(caller.stop_token);
+  std::vector<metadata::DirectoryEntry> page;
+  if (kind == KernelInodeKind::kSnapshotEntry) {
+    const etcd::Sequence snapshot_id = directory.head.sequence;
+    page = TRY(manager_->load_tree_by_id(snapshot_id, contexts))->list_directory(directory.id, after);
+    for (auto& entry : page) entry.inode.id = make_snapshot_inode_number(entry.inode.id, snapshot_id);
+    return page;
+  }
+  const bool lists_detached = kind == KernelInodeKind::kDetachedSnapshotsDirectory;
+  auto snapshots = TRY(manager_->list_snapshots(directory, "", caller.uid, contexts.make_request_context()));
+  // The last one of a name is the one that a lookup finds.
+  std::ranges::stable_partition(snapshots, [](const auto& snapshot) { return snapshot.removed_directory_count > 0; });
+  std::map<std::string, InodeId> inode_numbers;
+  for (const auto& [root, path, removed_directory_count] : snapshots) {
+    if (!root.image || (lists_detached ? removed_directory_count == 0 : !path.empty())) continue;
+    inode_numbers[lists_detached ? maintenance::format_qualified_name(root) : metadata::get_snapshot_name(root)] =
+        make_snapshot_inode_number(metadata::get_snapshot_directory_id(root), root.sequence);
+  }
+  for (const auto& [name, inode_number] : inode_numbers) {
+    if (name > after) page.push_back({name, {.id = inode_number, .mode = S_IFDIR}});
+  }
+  return page;
+}
+
+Result<metadata::PinnedInode> SnapshotView::pin_file(const Inode& inode, const CallContext& context) {
+  const auto tree = TRY(manager_->load_tree_by_id(inode.head.sequence, make_contexts(context.stop_token)));
+  const std::string root_key = metadata::format_image_root_key(tree->get_root().name);
+  return metadata::PinnedInode{TRY(session_.pin_image_revision(root_key, inode.id, inode.head, context)), inode};
+}
+
+}  // namespace sparsefs::vfs

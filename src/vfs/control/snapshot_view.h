@@ -1,0 +1,40 @@
+#pragma once
+
+#include "vfs/environment.h"
+#include "vfs/inode/kernel_inode.h"
+#include "vfs/process/caller.h"
+
+namespace sparsefs::maintenance {
+class SnapshotManager;
+struct MaintenanceContexts;
+}  // namespace sparsefs::maintenance
+
+namespace sparsefs::vfs {
+
+// Presents snapshots as read-only trees. The inode of a kSnapshotEntry has its snapshot's ID as `head.sequence`, so a
+// kernel inode needs no other state. Thread-safe.
+class SnapshotView {
+ public:
+  explicit SnapshotView(const Environment& environment);
+  ~SnapshotView();
+
+  // For both, is_snapshot_kind(kind) holds, and `directory` is the inode of that node.
+  Result<Inode> lookup_entry(KernelInodeKind kind, const Inode& directory, const std::string& name,
+                             const Caller& caller);
+  // As Namespace::list_directory(), but each inode has only its type, and its st_ino as `id`.
+  Result<std::vector<metadata::DirectoryEntry>> list_directory(KernelInodeKind kind, const Inode& directory,
+                                                               const std::string& after, const Caller& caller);
+  // Fails with kNotFound if the snapshot of the regular file `inode` has been deleted.
+  Result<metadata::PinnedInode> pin_file(const Inode& inode, const CallContext& context);
+
+  maintenance::SnapshotManager& get_manager() { return *manager_; }
+  maintenance::MaintenanceContexts make_contexts(const std::stop_token& caller_token) const;
+
+ private:
+  const Options& options_;
+  const ContextFactory& contexts_;
+  metadata::Session& session_;
+  const std::unique_ptr<maintenance::SnapshotManager> manager_;
+};
+
+}  // namespace sparsefs::vfs

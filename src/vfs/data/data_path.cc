@@ -1,0 +1,399 @@
+#include "vfs/data/data_path.h"
+
+#include <unistd.h>
+
+#include "vfs/io_error.h"
+
+namespace sparsefs::vfs {
+namespace {
+
+constexpr uint64_t kSeekBlockSize = 4 * kKiB;
+
+uint64_t round_down_to_block(uint64_t offset) { return offset / kSeekBlockSize * kSeekBlockSize; }
+uint64_t round_up_to_block(uint64_t offset) { return round_down_to_block(offset + kSeekBlockSize - 1); }
+
+// Whether the pages that `range` touches hold no other bytes of a file of `size` bytes.
+bool covers_whole_pages(ByteRange range, uint64_t size) {
+  const auto page_size = static_cast<uint64_t>(getpagesize());
+  return range.offset % page_size == 0 && (range.end() % page_size == 0 || range.end() >= size);
+}
+
+// `writer` is absent for stores to a mapping.
+Status apply_part(overlay::OpenFile& file, const overlay::StagedRange& write, ByteRange part,
+                  std::optional<ThreadId> writer, overlay::DeferredWork& work) {
+  overlay::StagedRange piece{part, write.bytes};
+  piece.bytes.offset += part.offset - write.range.offset;
+  return file.apply_write(piece, writer, work);
+}
+
+// A discard during the call that gave `result` may have removed the handle's own writes from it.
+template <typename T>
+Result<T> validate_read_result(const FileHandle& handle, Result<T> result) {
+  TRY(handle.check_usable());
+  return convert_io_result(std::move(result));
+}
+
+}  // namespace
+
+DataPath::DataPath(const Environment& environment, InodeTable& inodes, AttributeOperations& attributes,
+                   FileCommitter& committer)
+    : kernel_cache_(environment.services.kernel_cache),
+      barrier_(environment.services.barrier),
+      processes_(environment.services.processes),
+      inodes_(inodes),
+      attributes_(attributes),
+      committer_(committer),
+      handle_modes_(environment, inodes),
+      prefiller_(environment.options.prefill, kernel_cache_) {}
+
+Status DataPath::add_handle(const FileHandlePointer& handle, bool holds_directory_lock, const Caller& caller) {
+  if (is_open_for_writing(handle->get_open_flags()))
+    TRY(convert_io_result(prefiller_.add_writer(*handle, caller.stop_token)));
+  // Its generation may have had no handle, and then no invalidation, during some changes.
+  if (handle->has_retired_generation()) kernel_cache_.invalidate_retired_pages(*handle->get_node(), kWholeFile);
+  handle_modes_.record_file_size(*handle, handle->get_file()->get_state().size);
+  if (!mappable_files_.add_handle(handle)) return {};
+  // The handle must not be mapped before the kernel has dropped the clone's pages, which it does under the inode lock.
+  if (holds_directory_lock) return make_error(ErrorCode::kStale, "a clone into the file may be running");
+  const CallContext context{Deadline::max(), Priority::kCommit, caller.stop_token};
+  return convert_io_result(barrier_.run_between_writes(handle->get_node()->get_id(), [] {}, context));
+}
+
+void DataPath::remove_handle(const FileHandle& handle) {
+  prefiller_.remove_handle(handle);
+  handle_modes_.remove_handle(handle);
+  mappable_files_.remove_handle(handle);
+  handle.get_node()->get_partial_writes().remove_handle(handle);
+}
+
+Result<Buffer> DataPath::read_range(FileHandle& handle, ByteRange range, IoPath path, const Caller& caller) {
+  TRY(handle.check_usable());
+  handle.mark_accessed();
+  announce_read_call(handle, range, path, caller);
+  if (path != IoPath::kDirect) {
+    handle.get_node()->begin_page_read();
+    record_page_read(handle, range, caller);
+    const std::optional<Buffer> marker = prefiller_.record_page_read(handle, range);
+    Result<Buffer> bytes = marker ? *marker : handle.get_file()->read(range, caller.stop_token);
+    handle.get_node()->end_page_read();
+    return validate_read_result(handle, std::move(bytes));
+  }
+  handle.mark_active();
+  KernelInode& node = *handle.get_node();
+  // Such a kernel does not write back dirty pages before a direct read.
+  if (!kernel_cache_.supports_direct_mappings() && mappable_files_.has_page_cache_handle(node) &&
+      node.get_page_cache().may_have_cached_pages(range)) {
+    const CallContext context{Deadline::max(), Priority::kCommit, caller.stop_token};
+    if (!barrier_.write_back_pages(node.get_id(), context)) kernel_cache_.invalidate_pages(node, range);
+  }
+  Buffer bytes = TRY(validate_read_result(handle, handle.get_file()->read(range, caller.stop_token)));
+  if (is_implicitly_direct(handle)) TRY(protect_read_buffer(node, range.offset, {bytes.data(), bytes.size()}, caller));
+  if (mappable_files_.may_have_dirty_pages()) {
+    TRY(convert_io_result(write_mapped_buffers(node, range.offset, {bytes.data(), bytes.size()}, caller)));
+  }
+  return bytes;
+}
+
+Status DataPath::write_range(FileHandle& handle, WriteRequest request, const Caller& caller) {
+  handle.mark_accessed();
+  const ByteRange range{request.offset, request.bytes.size()};
+  // The kernel would give an error to the next close of any handle. The msync of a revoked handle fails by itself.
+  if (request.path == IoPath::kWriteback && is_revoked_writeback(handle)) {
+    handle.get_node()->get_page_cache().record_dropped_writeback(range);
+    return {};
+  }
+  const Status status = stage_and_apply_write(handle, request, caller);
+  if (request.path == IoPath::kWriteback) {
+    handle.get_node()->get_page_faults().record_writeback(range);
+  } else {
+    torn_writes_.record_request(handle, range, caller, status);
+  }
+  // The kernel marks a page clean when its writeback fails, and reads it again after a write() to it has failed.
+  if (!status && request.path != IoPath::kDirect &&
+      (request.path == IoPath::kWriteback || may_have_dirty_pages(*handle.get_node(), range))) {
+    committer_.record_failed_writeback(handle);
+  }
+  return status;
+}
+
+void DataPath::finish_cached_writes(KernelInode& node, bool holds_inode_lock) {
+  PageCacheGuard& page_cache = node.get_page_cache();
+  for (const ByteRange range : page_cache.list_deferred_invalidations()) {
+    kernel_cache_.invalidate_pages(node, range);
+  }
+  if (holds_inode_lock) page_cache.clear_deferred_invalidations();
+}
+
+Status DataPath::truncate_file(FileHandle& handle, uint64_t size, const Caller& caller) {
+  TRY(handle.check_usable());
+  // The result of a truncation to 0 does not depend on the contents, so it must only not race with their replacement.
+  if (size > 0) {
+    handle.mark_accessed();
+    // A revision for this would be unsynced, and so end the protection of a checkpoint.
+    const overlay::FileState state = handle.get_file()->get_state();
+    if (size == state.size && size == state.committed_size) {
+      return attributes_.change_attributes(*handle.get_node(), {.mtime = get_wall_time()}, caller);
+    }
+  }
+  const HandleSet::PendingOpen pending_open(handle.get_node()->get_handles());
+  const RunningChange change = TRY(committer_.begin_truncation(handle, caller));
+  handle_modes_.record_file_size(handle, size);
+  // The kernel drops the pages itself. The guard's lock only excludes write_mapped_buffer(), which has no inode lock.
+  const auto apply = [&](ByteRange) { return handle.get_file()->truncate(size); };
+  TRY(convert_io_result(apply_direct_change(*handle.get_node(), {size, 0}, apply)));
+  if (size == 0) committer_.record_truncation_to_zero(*handle.get_node());
+  kernel_cache_.invalidate_retired_pages(*handle.get_node(), kWholeFile);
+  return {};
+}
+
+Status DataPath::allocate_range(FileHandle& handle, ByteRange range, int mode, const Caller& caller) {
+  constexpr int kClearModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
+  if ((mode & ~(kClearModes | FALLOC_FL_KEEP_SIZE)) != 0) {
+    return make_error(ErrorCode::kUnsupported, "fallocate mode {:#x}", mode);
+  }
+  handle.mark_accessed();
+  const overlay::FileState state = handle.get_file()->get_state();
+  // No space is reserved, so such a call changes nothing, and must not make its process a writer.
+  if (mode == FALLOC_FL_KEEP_SIZE || (mode == 0 && range.end() <= std::min(state.size, state.committed_size))) {
+    return handle.check_usable();
+  }
+  TRY(committer_.begin_change(handle, caller));
+  if (mode == 0) handle_modes_.record_file_size(handle, std::max(range.end(), state.size));
+  const bool clear = (mode & kClearModes) != 0;
+  const auto apply = [&](ByteRange) {
+    return handle.get_file()->allocate_range(range, clear, (mode & FALLOC_FL_KEEP_SIZE) == 0);
+  };
+  TRY(convert_io_result(handle.get_file()->wait_for_backlog(caller.stop_token)));
+  if (clear) return convert_io_result(apply_direct_change(*handle.get_node(), range, apply));
+  TRY(convert_io_result(apply(range)));
+  kernel_cache_.invalidate_retired_pages(*handle.get_node(), range);
+  return {};
+}
+
+Result<std::optional<uint64_t>> DataPath::find_offset(FileHandle& handle, uint64_t start, SeekTarget target,
+                                                      const Caller& caller) {
+  TRY(handle.check_usable());
+  handle.mark_accessed();
+  const uint64_t size = handle.get_file()->get_state().size;
+  if (start >= size) return std::nullopt;
+  const uint64_t block = round_down_to_block(start);
+  const uint64_t offset =
+      TRY(validate_read_result(handle, target == SeekTarget::kData ? find_data_block(handle, block, caller)
+                                                                   : find_hole_block(handle, block, caller)));
+  if (target == SeekTarget::kData && offset >= size) return std::nullopt;
+  return std::clamp(offset, start, size);
+}
+
+Result<uint64_t> DataPath::clone_range(FileHandle& source, ByteRange source_range, FileHandle& target,
+                                       uint64_t target_offset, const Caller& caller) {
+  if (target.get_mode() != HandleMode::kDirect) {
+    return make_error(ErrorCode::kUnsupported, "no FSYNC would follow a clone");
+  }
+  TRY(source.check_usable());
+  source.mark_accessed();
+  target.mark_accessed();
+  TRY(committer_.begin_change(target, caller));
+  const auto file = target.get_file();
+  auto clone = file->prepare_clone(*source.get_file(), source_range, caller.stop_token);
+  if (!clone && std::ranges::contains(std::array{ErrorCode::kUnsupported, ErrorCode::kConflict, ErrorCode::kFenced},
+                                      clone.error().code)) {
+    return make_error(ErrorCode::kUnsupported, "{}", clone.error().message);
+  }
+  if (!clone) return convert_to_io_error(clone.error());
+  TRY(source.check_usable());  // As in validate_read_result().
+  const ByteRange range{target_offset, clone->range.length + clone->remaining_length};
+  if (range.length == 0) return 0;
+  // After the reply the kernel drops every page that the clone touches, without writing it back.
+  if (!covers_whole_pages(range, file->get_state().size) && !mappable_files_.try_begin_unaligned_clone(target)) {
+    return make_error(ErrorCode::kUnsupported, "a clone would discard stores to the rest of its pages");
+  }
+  for (uint64_t offset = range.offset;;) {
+    const auto apply = [&](ByteRange) { return file->apply_clone(*clone, offset); };
+    TRY(convert_io_result(apply_direct_change(*target.get_node(), {offset, clone->range.length}, apply)));
+    offset += clone->range.length;
+    if (offset == range.end()) return range.length;
+    clone = file->prepare_clone_remainder(*clone, caller.stop_token);
+    if (clone) continue;
+    // The result is short, and ends at a page boundary for the reason above.
+    const uint64_t end = offset - offset % kPageSize;
+    if (end > range.offset) return end - range.offset;
+    return convert_to_io_error(clone.error());
+  }
+}
+
+void DataPath::announce_read_call(FileHandle& handle, ByteRange request, IoPath path, const Caller& caller) {
+  constexpr uint64_t kMinSplitRequestLength = 128 * kKiB;  // The kernel's default read-ahead.
+  if (request.length < kMinSplitRequestLength) return;
+  const auto file = handle.get_file();
+  if (file->is_read_ahead(request)) return;
+  const auto call = processes_.find_read_call_range(caller.thread_id);
+  if (!call && path == IoPath::kPageCache) handle.mark_mapped();
+  if (call && call->offset < request.end() && call->end() > request.end()) {
+    file->announce_read({request.offset, call->end() - request.offset});
+  }
+}
+
+void DataPath::record_page_read(FileHandle& handle, ByteRange range, const Caller& caller) {
+  if (handle.try_mark_first_page_read() && !processes_.find_read_call_range(caller.thread_id)) {
+    handle.mark_mapped();
+  }
+  // The pages of a retired generation are never written back.
+  if (handle.has_retired_generation()) return;
+  KernelInode& node = *handle.get_node();
+  node.get_page_cache().record_page_read(range);
+  mappable_files_.record_cached_pages(node);
+  // The close of an opener commits the stores anyway.
+  const bool may_be_inheritor = handle.is_mappable() && caller.thread_id != handle.get_opener().thread_id;
+  const ProcessId process_id = may_be_inheritor ? processes_.get_process_status(caller.thread_id).id : kUnknownProcess;
+  if (process_id == kUnknownProcess) return node.get_page_faults().clear_range(range);
+  node.get_page_faults().record_fault(range, process_id);
+}
+
+Status DataPath::protect_read_buffer(KernelInode& source, uint64_t source_offset, ByteSpan bytes,
+                                     const Caller& caller) {
+  if (bytes.empty()) return {};
+  const Status status =
+      processes_.protect_read_buffer(caller.thread_id, inodes_.get_inode(source).id, source_offset, bytes);
+  if (status || (has_error_code(status, ErrorCode::kPermissionDenied) && !mappable_files_.may_have_dirty_pages())) {
+    return {};
+  }
+  handle_modes_.disable_implicit_direct_reads();
+  return make_error(ErrorCode::kIo,
+                    "a read that bypasses the page cache could lose its bytes: {}. Reopen the file: this mount now "
+                    "acts as with mount.direct_read_min_size = 0",
+                    status.error().message);
+}
+
+Status DataPath::write_mapped_buffers(KernelInode& source, uint64_t source_offset, ByteSpan bytes,
+                                      const Caller& caller) {
+  const ino_t source_inode_number = inodes_.describe_node(source).attributes.st_ino;
+  for (const MappedBuffer& buffer :
+       processes_.list_mapped_buffers(caller.thread_id, source_inode_number, {source_offset, bytes.size()})) {
+    if (buffer.device != kernel_cache_.get_device()) continue;
+    std::vector<FileHandlePointer> targets = mappable_files_.list_cached_files();
+    std::erase_if(targets, [&](const FileHandlePointer& target) {
+      return inodes_.get_inode(*target->get_node()).id != buffer.inode_number;
+    });
+    if (targets.size() != 1) {
+      return make_error(ErrorCode::kIo, "the buffer of a read is a mapping of inode {}, which names {} open files",
+                        buffer.inode_number, targets.size());
+    }
+    const ByteSpan part = bytes.subspan(buffer.source_offset - source_offset, buffer.target_range.length);
+    TRY(write_mapped_buffer(*targets.front(), buffer.target_range.offset, part, caller));
+  }
+  return {};
+}
+
+Status DataPath::write_mapped_buffer(FileHandle& target, uint64_t offset, ByteSpan bytes, const Caller& caller) {
+  const RunningChange change = TRY(committer_.begin_writeback(target));
+  const auto file = target.get_file();
+  const overlay::StagedRange write{{offset, bytes.size()}, TRY(file->stage_bytes(bytes, caller.stop_token))};
+  overlay::DeferredWork work;
+  return apply_direct_change(*target.get_node(), write.range, [&](ByteRange range) -> Status {
+    // A mapping cannot extend its file.
+    const uint64_t end = std::min(range.end(), file->get_state().size);
+    return end > offset ? apply_part(*file, write, {offset, end - offset}, std::nullopt, work) : Status{};
+  });
+}
+
+// Writeback names the handle that was mapped last, whichever mapping of the generation has dirtied the page.
+bool DataPath::is_revoked_writeback(FileHandle& handle) {
+  return !handle.check_usable() && !handle.get_node()->get_handles().has_handle([&](const FileHandle& other) {
+    return other.is_mappable() && other.get_generation() == handle.get_generation();
+  });
+}
+
+Status DataPath::record_own_stores(FileHandle& handle, const Caller& closer) {
+  PageFaultTable& faults = handle.get_node()->get_page_faults();
+  if (!handle.is_mappable() || !faults.has_processes()) return {};
+  const ProcessStatus process = processes_.get_process_status(closer.thread_id);
+  const bool has_stored = faults.take_stores(process.id) ||
+                          (process.phase == ProcessPhase::kKilled && has_storing_inheritor(handle, process));
+  if (process.phase != ProcessPhase::kRunning) faults.remove_process(process.id);
+  if (!has_stored || !handle.get_file()->get_state().is_dirty) return {};
+  return committer_.begin_change(handle, closer);
+}
+
+// One worker's read-ahead can fill every page of its sibling, whose stores then send no request. So once a worker has
+// stored to an inherited mapping, any killed holder may have. The opener is no worker, nor, once the opener has exited,
+// is the parent of `killed_process`.
+bool DataPath::has_storing_inheritor(FileHandle& handle, const ProcessStatus& killed_process) {
+  if (!handle.has_read_pages() || !committer_.has_pending_writeback(handle)) return false;
+  const ProcessId opener_id = processes_.get_process_status(handle.get_opener().thread_id).id;
+  const ProcessId main_process_id = opener_id == kUnknownProcess ? killed_process.parent_id : opener_id;
+  return handle.get_node()->get_page_faults().has_other_stores(main_process_id);
+}
+
+Status DataPath::stage_and_apply_write(FileHandle& handle, WriteRequest& request, const Caller& caller) {
+  KernelInode& node = *handle.get_node();
+  ByteRange range{request.offset, request.bytes.size()};
+  std::optional<ThreadId> writer;
+  std::optional<RunningChange> writeback;
+  if (request.path == IoPath::kWriteback) {
+    writeback.emplace(TRY(committer_.begin_writeback(handle)));
+  } else {
+    // No FSYNC follows RWF_DSYNC on a direct handle, and committing each request would publish torn writes.
+    if (handle.get_mode() == HandleMode::kDirect && (request.flags & O_DSYNC) != 0) {
+      return make_error(ErrorCode::kUnsupported, "RWF_DSYNC and RWF_SYNC need a handle opened with O_DSYNC");
+    }
+    TRY(committer_.begin_change(handle, caller));
+    TRY(attributes_.clear_set_id_bits(node, caller));
+    if (node.has_unknown_kernel_size() && (request.flags & O_APPEND) != 0) {
+      range.offset = handle.get_file()->get_state().size;
+    }
+    writer = caller.thread_id;
+  }
+  if (range.length == 0) return {};
+  const auto file = handle.get_file();
+  auto data = request.buffer.empty() ? overlay::WriteData(request.bytes)
+                                     : overlay::WriteData(std::exchange(request.buffer, {}));
+  const overlay::StagedRange write{range,
+                                   TRY(convert_io_result(file->stage_bytes(std::move(data), caller.stop_token)))};
+  overlay::DeferredWork own_work;  // Every write needs the lock of the page cache guard.
+  overlay::DeferredWork& work = request.work_after_reply != nullptr ? *request.work_after_reply : own_work;
+  const auto apply = [&](ByteRange part) { return convert_io_result(apply_part(*file, write, part, writer, work)); };
+  if (request.path == IoPath::kDirect) return apply_direct_change(node, range, std::ref(apply));
+  const Status status = writeback ? node.get_page_cache().apply_writeback(range, std::ref(apply))
+                                  : node.get_page_cache().apply_cached_write(range, std::ref(apply));
+  if (!writeback) mappable_files_.record_cached_pages(node);
+  kernel_cache_.invalidate_retired_pages(node, range);
+  return status;
+}
+
+Status DataPath::apply_direct_change(KernelInode& node, ByteRange range, const PageCacheGuard::Apply& apply) {
+  // Before Linux 6.19 nothing else drops these pages.
+  if (TRY(node.get_page_cache().apply_direct_write(range, apply))) {
+    kernel_cache_.invalidate_pages(node, range);
+  } else {
+    kernel_cache_.invalidate_retired_pages(node, range);
+  }
+  return {};
+}
+
+bool DataPath::may_have_dirty_pages(KernelInode& node, ByteRange range) {
+  return mappable_files_.is_mappable(node) && node.get_page_cache().may_have_cached_pages(range);
+}
+
+// Stores to a mapping are unknown until their pages are written back, and forcing that would drop pinned pages. So the
+// cached pages of a mappable file count as data.
+Result<uint64_t> DataPath::find_data_block(FileHandle& handle, uint64_t offset, const Caller& caller) {
+  KernelInode& node = *handle.get_node();
+  const uint64_t cached_offset =
+      mappable_files_.is_mappable(node) ? node.get_page_cache().find_cached_offset(offset) : INT64_MAX;
+  const auto file = handle.get_file();
+  const uint64_t size = file->get_state().size;
+  const uint64_t data_offset = std::min(cached_offset, TRY(file->find_data(offset, caller.stop_token)));
+  return data_offset < size ? round_down_to_block(data_offset) : INT64_MAX;
+}
+
+Result<uint64_t> DataPath::find_hole_block(FileHandle& handle, uint64_t offset, const Caller& caller) {
+  KernelInode& node = *handle.get_node();
+  const auto file = handle.get_file();
+  for (;; offset += kSeekBlockSize) {
+    if (mappable_files_.is_mappable(node)) offset = node.get_page_cache().find_uncached_offset(offset);
+    offset = round_up_to_block(std::max(offset, TRY(file->find_hole(offset, caller.stop_token))));
+    if (TRY(find_data_block(handle, offset, caller)) > offset) return offset;
+  }
+}
+
+}  // namespace sparsefs::vfs

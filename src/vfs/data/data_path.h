@@ -1,0 +1,103 @@
+#pragma once
+
+#include "base/state_codec.h"
+#include "vfs/data/mappable_file_table.h"
+#include "vfs/data/page_prefiller.h"
+#include "vfs/data/torn_write_detector.h"
+#include "vfs/flush/file_committer.h"
+#include "vfs/inode/handle_mode_policy.h"
+#include "vfs/names/attribute_operations.h"
+
+namespace sparsefs::vfs {
+
+// How a read or a write reached the mount.
+enum class IoPath {
+  kDirect,     // From a call that bypasses the page cache.
+  kPageCache,  // A read that fills pages, or a write() that has also changed them.
+  kWriteback,  // Pages that a mapping has dirtied. The caller is not the process that stored to them.
+};
+
+struct WriteRequest {
+  uint64_t offset = 0;
+  ByteSpan bytes;
+  IoPath path = IoPath::kDirect;
+  int flags = 0;  // The status flags of the descriptor, plus those of this call.
+  Buffer buffer;  // If not empty it is `bytes`, and the file may keep it or free it.
+  // If set, the uploads that fall due start at its destruction, which can then follow the reply. Where the kernel
+  // serializes a file's writes, every writer waits for that reply.
+  overlay::DeferredWork* work_after_reply = nullptr;
+};
+
+enum class SeekTarget { kData, kHole };
+
+// The calls that read or change the contents of an open file, and their coherence with the page cache
+// (journal/page-cache-coherence.md). Thread-safe.
+class DataPath {
+ public:
+  DataPath(const Environment& environment, InodeTable& inodes, AttributeOperations& attributes,
+           FileCommitter& committer);
+
+  HandleModePolicy& get_handle_modes() { return handle_modes_; }
+  PagePrefiller& get_prefiller() { return prefiller_; }
+  // Must precede the reply to the open. With `holds_directory_lock`, as in CREATE, it fails with kStale where it would
+  // wait for a barrier. remove_handle() must follow, also if it fails.
+  Status add_handle(const FileHandlePointer& handle, bool holds_directory_lock, const Caller& caller);
+  void remove_handle(const FileHandle& handle);
+
+  // The result is short only at the end of the file.
+  Result<Buffer> read_range(FileHandle& handle, ByteRange range, IoPath path, const Caller& caller);
+  Status write_range(FileHandle& handle, WriteRequest request, const Caller& caller);
+  // Drops the pages that write() calls through the page cache may have left stale. Each FSYNC must call it, which
+  // follows every such call and holds the inode lock; and each FLUSH, because a killed caller sends no FSYNC.
+  void finish_cached_writes(KernelInode& node, bool holds_inode_lock);
+  // Must precede each FLUSH. Makes `closer` a writer if it has stored to a mapping, or fails as a write would.
+  Status record_own_stores(FileHandle& handle, const Caller& closer);
+  Status truncate_file(FileHandle& handle, uint64_t size, const Caller& caller);
+  // `mode` is that of fallocate(2). Reserves no space: the store allocates it at upload.
+  Status allocate_range(FileHandle& handle, ByteRange range, int mode, const Caller& caller);
+  // The result is `start`, the size, or a multiple of 4 KiB. Returns nothing if there is no such offset from `start`
+  // on.
+  Result<std::optional<uint64_t>> find_offset(FileHandle& handle, uint64_t start, SeekTarget target,
+                                              const Caller& caller);
+  // Returns the number of bytes cloned. On kUnsupported the kernel copies the bytes itself.
+  Result<uint64_t> clone_range(FileHandle& source, ByteRange source_range, FileHandle& target, uint64_t target_offset,
+                               const Caller& caller);
+
+ private:
+  friend StateCodec<DataPath>;
+
+  // The kernel splits a large read into requests, and sends each after the reply to the last. This tells read-ahead
+  // where the call ends, or that the request comes from a page fault.
+  void announce_read_call(FileHandle& handle, ByteRange request, IoPath path, const Caller& caller);
+  void record_page_read(FileHandle& handle, ByteRange range, const Caller& caller);
+  // `bytes` are the result of a direct read at `source_offset`. The kernel has pinned the pages of the caller's buffer,
+  // and still drops them on many calls. So the parts that lie in a mapping of this mount are also written to its file.
+  Status write_mapped_buffers(KernelInode& source, uint64_t source_offset, ByteSpan bytes, const Caller& caller);
+  // For an implicitly direct handle: covers the mappings that write_mapped_buffers() misses, or fails the read.
+  Status protect_read_buffer(KernelInode& source, uint64_t source_offset, ByteSpan bytes, const Caller& caller);
+  Status write_mapped_buffer(FileHandle& target, uint64_t offset, ByteSpan bytes, const Caller& caller);
+  // Whether the writeback through `handle` can only hold stores to the mappings of revoked handles.
+  static bool is_revoked_writeback(FileHandle& handle);
+  bool has_storing_inheritor(FileHandle& handle, const ProcessStatus& killed_process);
+  // Takes `request.buffer`.
+  Status stage_and_apply_write(FileHandle& handle, WriteRequest& request, const Caller& caller);
+  // Applies a change that bypasses the page cache.
+  Status apply_direct_change(KernelInode& node, ByteRange range, const PageCacheGuard::Apply& apply);
+  bool may_have_dirty_pages(KernelInode& node, ByteRange range);
+  // These return the start of a 4 KiB block from `offset`, itself such a start, on; or at least the size.
+  Result<uint64_t> find_data_block(FileHandle& handle, uint64_t offset, const Caller& caller);
+  Result<uint64_t> find_hole_block(FileHandle& handle, uint64_t offset, const Caller& caller);
+
+  KernelCache& kernel_cache_;
+  WriteBarrier& barrier_;
+  ProcessInspector& processes_;
+  InodeTable& inodes_;
+  AttributeOperations& attributes_;
+  FileCommitter& committer_;
+  HandleModePolicy handle_modes_;
+  PagePrefiller prefiller_;
+  MappableFileTable mappable_files_;
+  TornWriteDetector torn_writes_{processes_};
+};
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,95 @@
+#include "vfs/data/page_cache_guard.h"
+
+namespace sparsefs::vfs {
+namespace {
+
+constexpr size_t kMaxRangeCount = 65536;
+constexpr ByteRange kAllOffsets{0, INT64_MAX};
+
+void add_bounded(RangeSet& ranges, ByteRange range) {
+  ranges.assign(ranges.range_count() < kMaxRangeCount ? range : kAllOffsets, {});
+}
+
+}  // namespace
+
+void PageCacheGuard::record_page_read(ByteRange range) {
+  MutexLock lock(mutex_);
+  stale_.erase(range);
+  older_stale_.erase(range);
+  mark_cached(range);
+}
+
+void PageCacheGuard::record_dropped_writeback(ByteRange range) {
+  MutexLock lock(mutex_);
+  add_bounded(deferred_, range);
+}
+
+Result<bool> PageCacheGuard::apply_direct_write(ByteRange range, const Apply& apply) {
+  MutexLock lock(mutex_);
+  TRY(apply(range));
+  return mark_stale(range);
+}
+
+Status PageCacheGuard::apply_cached_write(ByteRange range, const Apply& apply) {
+  MutexLock lock(mutex_);
+  const Status status = apply(range);
+  if (status && mark_stale(range)) add_bounded(deferred_, range);
+  mark_cached(range);
+  return status;
+}
+
+Status PageCacheGuard::apply_writeback(ByteRange range, const Apply& apply) {
+  MutexLock lock(mutex_);
+  for (const ByteRange candidate : stale_.find_gaps(range)) {
+    for (const ByteRange current : older_stale_.find_gaps(candidate)) TRY(apply(current));
+  }
+  return {};
+}
+
+std::vector<ByteRange> PageCacheGuard::list_deferred_invalidations() {
+  std::vector<ByteRange> ranges;
+  MutexLock lock(mutex_);
+  deferred_.visit(kAllOffsets, [&](ByteRange range, Covered) { ranges.push_back(range); });
+  return ranges;
+}
+
+void PageCacheGuard::clear_deferred_invalidations() {
+  MutexLock lock(mutex_);
+  deferred_ = {};
+}
+
+bool PageCacheGuard::may_have_cached_pages(ByteRange range) {
+  MutexLock lock(mutex_);
+  return cached_.overlaps(range);
+}
+
+uint64_t PageCacheGuard::find_cached_offset(uint64_t offset) {
+  MutexLock lock(mutex_);
+  const auto range = cached_.find_next_range(offset);
+  return range ? range->offset : kAllOffsets.end();
+}
+
+uint64_t PageCacheGuard::find_uncached_offset(uint64_t offset) {
+  MutexLock lock(mutex_);
+  const auto range = cached_.find_next_range(offset);
+  return range && range->offset == offset ? range->end() : offset;
+}
+
+void PageCacheGuard::reset() {
+  MutexLock lock(mutex_);
+  cached_ = stale_ = older_stale_ = deferred_ = {};
+}
+
+void PageCacheGuard::mark_cached(ByteRange range) {
+  const uint64_t begin = range.offset / kMiB * kMiB;
+  add_bounded(cached_, {begin, (range.end() + kMiB - 1) / kMiB * kMiB - begin});
+}
+
+bool PageCacheGuard::mark_stale(ByteRange range) {
+  if (!cached_.overlaps(range)) return false;
+  if (stale_.range_count() >= kMaxRangeCount) older_stale_ = std::exchange(stale_, {});
+  stale_.assign(range, {});
+  return true;
+}
+
+}  // namespace sparsefs::vfs

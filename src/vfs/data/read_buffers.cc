@@ -1,0 +1,140 @@
+#include "vfs/data/read_buffers.h"
+
+#include <set>
+
+#include "vfs/process/system_call.h"
+
+namespace sparsefs::vfs {
+namespace {
+
+struct MemoryBuffer {
+  uint64_t source_offset = 0;
+  ByteRange addresses;
+};
+
+ByteRange intersect_ranges(ByteRange first, ByteRange second) {
+  const uint64_t begin = std::max(first.offset, second.offset);
+  return {begin, std::max(std::min(first.end(), second.end()), begin) - begin};
+}
+
+std::vector<MemoryBuffer> list_memory_buffers(ThreadId thread_id, const TransferCall& call, ByteRange source_range) {
+  std::optional<uint64_t> offset = find_start_offset(thread_id, call);
+  if (!offset) return {};
+  std::vector<MemoryBuffer> buffers;
+  for (const ByteRange addresses : list_call_buffers(thread_id, call)) {
+    if (const ByteRange part = intersect_ranges({*offset, addresses.length}, source_range); part.length > 0) {
+      buffers.push_back({part.offset, {addresses.offset + part.offset - *offset, part.length}});
+    }
+    *offset += addresses.length;
+  }
+  return buffers;
+}
+
+// Empty if the thread is not in a call that reads `source_range` of the file whose st_ino is `source_inode_number`.
+std::vector<MemoryBuffer> find_read_buffers(ThreadId thread_id, ino_t source_inode_number, ByteRange source_range) {
+  const Result<SystemCall> call = procfs::read_system_call(thread_id, kBlockedCallerTimeout);
+  const std::optional<TransferCall> transfer = call ? decode_read_call(*call) : std::nullopt;
+  if (!transfer) return {};
+  // A thread runs the deferred reads of its io_uring when it returns from any call, such as a read of another file.
+  const auto state = procfs::read_descriptor_state(thread_id, transfer->descriptor);
+  if (state && state->inode_number.value_or(source_inode_number) != source_inode_number) return {};
+  return list_memory_buffers(thread_id, *transfer, source_range);
+}
+
+std::vector<MappedBuffer> intersect_buffers(const std::vector<MemoryBuffer>& buffers,
+                                            const std::vector<procfs::Mapping>& mappings) {
+  std::vector<MappedBuffer> mapped_buffers;
+  for (const procfs::Mapping& mapping : mappings) {
+    for (const MemoryBuffer& buffer : buffers) {
+      const ByteRange part = intersect_ranges(buffer.addresses, mapping.addresses);
+      if (part.length == 0) continue;
+      mapped_buffers.push_back(
+          {.source_offset = buffer.source_offset + part.offset - buffer.addresses.offset,
+           .device = mapping.file.device,
+           .inode_number = mapping.file.inode_number,
+           .target_range = {mapping.file_offset + part.offset - mapping.addresses.offset, part.length},
+           .address = part.offset});
+    }
+  }
+  return mapped_buffers;
+}
+
+std::set<dev_t> list_sparsefs_devices(ThreadId thread_id) {
+  std::set<dev_t> devices;
+  for (const procfs::Mount& mount : procfs::list_mounts(thread_id)) {
+    if (mount.type == "fuse.sparsefs") devices.insert(mount.device);
+  }
+  return devices;
+}
+
+bool has_sparsefs_mapping(ThreadId thread_id, const std::vector<procfs::Mapping>& mappings, dev_t own_device) {
+  if (mappings.empty()) return false;
+  std::set<dev_t> devices = list_sparsefs_devices(thread_id);
+  devices.insert(own_device);
+  return std::ranges::any_of(mappings, [&](const auto& mapping) { return devices.contains(mapping.file.device); });
+}
+
+// This write pins its pages too, so it is complete only once the mapping shows the bytes.
+Status store_to_mapping(ThreadId thread_id, uint64_t address, ByteSpan bytes) {
+  constexpr int kMaxAttemptCount = 100;
+  std::vector<uint8_t> stored_bytes;
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    TRY(procfs::write_memory(thread_id, address, bytes));
+    stored_bytes.resize(bytes.size());
+    TRY(procfs::read_memory(thread_id, address, stored_bytes));
+    const size_t equal_length = std::ranges::mismatch(bytes, stored_bytes).in1 - bytes.begin();
+    address += equal_length;
+    bytes = bytes.subspan(equal_length);
+    if (bytes.empty()) return {};
+  }
+  return make_error(ErrorCode::kIo, "the page at {:#x} of thread {} was dropped in each of {} attempts", address,
+                    thread_id, kMaxAttemptCount);
+}
+
+}  // namespace
+
+std::optional<ByteRange> find_read_call_range(ThreadId thread_id) {
+  // The kernel also reads ahead for a thread that does not wait.
+  constexpr std::chrono::microseconds kSleepTimeout{200};
+  const Result<SystemCall> call = procfs::read_system_call(thread_id, kSleepTimeout);
+  if (has_error_code(call, ErrorCode::kUnavailable)) return ByteRange{};
+  // A write faults if its buffer is a mapping.
+  if (!call || call->number == SystemCall::kNone || decode_write_call(*call)) return std::nullopt;
+  const std::optional<TransferCall> transfer = decode_read_call(*call);
+  const auto offset = transfer ? find_start_offset(thread_id, *transfer) : std::nullopt;
+  if (!offset) return ByteRange{};
+  // Reading the vector needs the process's mmap lock, whose holder may wait for the page that the request fills.
+  return ByteRange{*offset, transfer->is_vector() ? 0 : transfer->count};
+}
+
+std::vector<MappedBuffer> list_mapped_buffers(ThreadId thread_id, ino_t source_inode_number, ByteRange source_range) {
+  const auto mappings = procfs::list_shared_writable_mappings(thread_id);
+  if (!mappings || mappings->empty()) return {};
+  return intersect_buffers(find_read_buffers(thread_id, source_inode_number, source_range), *mappings);
+}
+
+bool can_protect_read_buffers(ThreadId thread_id, dev_t own_device) {
+  const auto mappings = procfs::list_shared_writable_mappings(thread_id);
+  return mappings && !has_sparsefs_mapping(thread_id, *mappings, own_device) &&
+         procfs::read_system_call(thread_id, kBlockedCallerTimeout) && !procfs::has_io_ring(thread_id).value_or(true);
+}
+
+Status protect_read_buffer(ThreadId thread_id, procfs::FileIdentity source, uint64_t source_offset, ByteSpan bytes) {
+  const auto mappings = procfs::list_shared_writable_mappings(thread_id);
+  if (!mappings) return make_error(ErrorCode::kPermissionDenied, "{}", mappings.error().message);
+  if (mappings->empty()) return {};
+  const auto buffers = find_read_buffers(thread_id, source.inode_number, {source_offset, bytes.size()});
+  if (buffers.empty() && has_sparsefs_mapping(thread_id, *mappings, source.device)) {
+    return make_error(ErrorCode::kUnsupported,
+                      "thread {} has a shared writable mapping on a sparsefs mount, and its buffer is unknown",
+                      thread_id);
+  }
+  for (const MappedBuffer& buffer : intersect_buffers(buffers, *mappings)) {
+    if (buffer.device == source.device || !list_sparsefs_devices(thread_id).contains(buffer.device)) continue;
+    TRY(store_to_mapping(thread_id, buffer.address,
+                         bytes.subspan(buffer.source_offset - source_offset, buffer.target_range.length)));
+  }
+  return {};
+}
+
+}  // namespace sparsefs::vfs

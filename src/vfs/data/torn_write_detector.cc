@@ -1,0 +1,58 @@
+#include "vfs/data/torn_write_detector.h"
+
+namespace sparsefs::vfs {
+namespace {
+
+// A short request has at most 64 whole pages, and each buffer adds at most two partial ones. So only a writev(2) of
+// this many buffers can fill its 256 pages.
+constexpr uint64_t kMaxShortRequestLength = 256 * kKiB;
+constexpr size_t kMinShortRequestBufferCount = 96;
+
+}  // namespace
+
+void TornWriteDetector::record_request(FileHandle& handle, ByteRange range, const Caller& caller,
+                                       const Status& result) {
+  // A killed writer's appends are committed anyway.
+  if (caller.thread_id == kUnknownThread || (handle.get_open_flags() & O_APPEND) != 0) return;
+  PartialWriteTable& writes = handle.get_node()->get_partial_writes();
+  std::optional<ByteRange> call;
+  const std::optional<PartialWrite> previous = writes.take_write(caller.thread_id);
+  const bool continues_call = previous && previous->handle == &handle && previous->remainder.offset == range.offset;
+  if (!result) {
+    // A caller that lives gets a short count, which acknowledges the earlier requests.
+    if (continues_call && caller.stop_token.stop_requested()) writes.add_write(caller.thread_id, *previous);
+    return;
+  }
+  if (continues_call) {
+    call = previous->remainder;
+  } else if (range.length >= kMinInspectedLength || handle.get_mode() == HandleMode::kPageCache) {
+    const bool is_short = range.length <= kMaxShortRequestLength && handle.get_mode() == HandleMode::kDirect;
+    call = processes_.find_write_call_range(caller.thread_id, is_short ? kMinShortRequestBufferCount : 1);
+  }
+  if (call && call->offset <= range.offset && range.end() < call->end()) {
+    writes.add_write(caller.thread_id, {&handle, {range.end(), call->end() - range.end()}});
+  }
+}
+
+bool TornWriteDetector::take_torn_write(KernelInode& node, const Caller& closer) {
+  PartialWriteTable& writes = node.get_partial_writes();
+  bool is_torn = false;
+  for (const ThreadId thread_id : writes.list_threads()) {
+    const bool is_closer = thread_id == closer.thread_id;
+    const ProcessStatus status = processes_.get_process_status(thread_id);
+    // The thread that calls exec takes over the ID of the main thread.
+    const bool has_ended = status.id == kUnknownProcess || status.phase != ProcessPhase::kRunning ||
+                           (is_closer && processes_.is_in_exec(thread_id));
+    if (has_ended || is_closer) is_torn |= writes.take_write(thread_id) && has_ended;
+  }
+  return is_torn;
+}
+
+bool TornWriteDetector::take_torn_synchronous_write(FileHandle& handle, const Caller& caller) {
+  PartialWriteTable& writes = handle.get_node()->get_partial_writes();
+  const std::optional<PartialWrite> own_write = writes.take_write(caller.thread_id);
+  for (const ThreadId thread_id : writes.list_threads()) writes.take_write(thread_id);
+  return own_write && own_write->handle == &handle && handle.get_mode() == HandleMode::kPageCache;
+}
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,139 @@
+#include "vfs/flush/close_detector.h"
+
+#include <unistd.h>
+
+#include <future>
+
+#include "base/metrics.h"
+#include "vfs/inode/handle.h"
+
+namespace sparsefs::vfs {
+namespace {
+
+// RELEASE usually arrives within this time, which is less than a scan takes.
+constexpr Duration kPromptReleaseTimeout{5};
+// How many times reopen_timeout an open waits while lock calls keep failing.
+constexpr int kMaxReopenTimeoutFactor = 10;
+constexpr Duration kStopPollInterval{100};
+constexpr size_t kScanThreadCount = 2;
+constexpr size_t kHolderThreadCount = 32;
+
+// Whether a descriptor of the file could be in a process that the scan did not inspect.
+bool may_have_hidden_descriptor(KernelInode& node, const FileReferences& references) {
+  return node.get_handles().has_handle([&, own_uid = geteuid()](const FileHandle& handle) {
+    const Caller& opener = handle.get_opener();
+    return opener.thread_id == kUnknownThread || (!references.is_complete && opener.uid != own_uid);
+  });
+}
+
+// mprotect() can make a shared mapping writable if its handle is.
+bool may_have_writable_mapping(KernelInode& node, const FileReferences& references) {
+  return references.has_shared_mapping && node.get_handles().has_handle([](const FileHandle& handle) {
+    return (handle.get_open_flags() & O_ACCMODE) == O_RDWR;
+  });
+}
+
+}  // namespace
+
+CloseDetector::CloseDetector(const Environment& environment, InodeTable& inodes)
+    : options_(environment.options),
+      kernel_cache_(environment.services.kernel_cache),
+      processes_(environment.services.processes),
+      inodes_(inodes),
+      holder_pool_("proc-holder", kHolderThreadCount),
+      scan_pool_("proc-scan", kScanThreadCount) {}
+
+Status CloseDetector::check_node(const KernelInodePointer& node, Duration release_timeout,
+                                 const std::stop_token& stop_token) {
+  if (release_timeout > Duration()) wait_for_reopen(*node, stop_token);
+  const uint64_t open_count = node->get_handles().get_open_count();
+  if (inodes_.wait_for_release(*node, make_deadline(std::min(release_timeout, kPromptReleaseTimeout)))) return {};
+  settle_node(*node, TRY(find_references(node, stop_token)), open_count, release_timeout);
+  return {};
+}
+
+// Programs that reopen after ESTALE would otherwise keep the file open for one another, and never reach the head.
+void CloseDetector::wait_for_reopen(KernelInode& node, const std::stop_token& stop_token) {
+  const CallContext context{.deadline = make_deadline(kMaxReopenTimeoutFactor * options_.reopen_timeout),
+                            .stop_token = stop_token};
+  while (!context.is_expired()) {
+    const Deadline poll_time = context.with_timeout(kStopPollInterval).deadline;
+    inodes_.wait_for_reopen(node, poll_time);
+    if (SteadyClock::now() < poll_time) return;
+  }
+}
+
+void CloseDetector::settle_node(KernelInode& node, const FileReferences& references, uint64_t open_count,
+                                Duration release_timeout) {
+  if (references.has_descriptor || may_have_writable_mapping(node, references)) return;
+  const bool is_certain = !may_have_hidden_descriptor(node, references);
+  if (is_certain && (references.has_private_mapping || references.has_shared_mapping)) {
+    inodes_.supersede_closed_node(node, open_count);
+    if (inodes_.is_superseded(node)) return;
+  }
+  const bool had_page_reads = node.has_running_page_reads();
+  if (inodes_.wait_for_release(node, make_deadline(release_timeout))) return;
+  const bool is_release_delayed = node.has_running_page_reads() || kernel_cache_.is_background_queue_congested();
+  // The last read may have ended just before the timeout.
+  if (had_page_reads && !is_release_delayed) inodes_.wait_for_release(node, make_deadline(release_timeout));
+  // Otherwise something that /proc does not show holds the handle, such as a loop device or a message in a socket.
+  if (is_certain && is_release_delayed) inodes_.supersede_closed_node(node, open_count);
+}
+
+// The scan can block on a process that waits for this mount, which may in turn wait for the caller's directory lock.
+Result<FileReferences> CloseDetector::find_references(const KernelInodePointer& node,
+                                                      const std::stop_token& stop_token) {
+  const InodeId inode_id = inodes_.get_inode(*node).id;
+  const Duration timeout = options_.reference_scan_timeout;
+  const CallContext context{.deadline = make_deadline(timeout), .stop_token = stop_token};
+  const auto wait_for_result = [&](const auto& future) -> Status {
+    while (future.wait_until(context.with_timeout(kStopPollInterval).deadline) != std::future_status::ready) {
+      if (!context.is_expired()) continue;
+      return make_error(ErrorCode::kIo, "/proc did not show within {} whether inode {} is open", timeout, inode_id);
+    }
+    return {};
+  };
+  std::packaged_task<bool()> check([this, node, inode_id] { return has_known_holder(*node, inode_id); });
+  std::future<bool> is_held = check.get_future();
+  holder_pool_.submit(std::move(check));
+  TRY(wait_for_result(is_held));
+  if (is_held.get()) return FileReferences{.has_descriptor = true};
+
+  std::shared_future<ReferencesByInode> result;
+  {
+    MutexLock lock(mutex_);
+    if (!next_scan_) {
+      next_scan_ = Scan{};
+      scan_pool_.submit([this] { run_next_scan(); });
+    }
+    next_scan_->inode_numbers.insert(inode_id);
+    result = next_scan_->result;
+  }
+  TRY(wait_for_result(result));
+  const FileReferences references = result.get().at(inode_id);
+  node->set_last_holder(references.holder_id);
+  return references;
+}
+
+bool CloseDetector::has_known_holder(KernelInode& node, InodeId inode_id) {
+  std::set<ThreadId> thread_ids{node.get_last_holder()};
+  node.get_handles().has_handle([&](const FileHandle& handle) {
+    thread_ids.insert(handle.get_opener().thread_id);
+    return false;
+  });
+  return std::ranges::any_of(
+      thread_ids, [&](ThreadId id) { return processes_.has_descriptor(id, kernel_cache_.get_device(), inode_id); });
+}
+
+void CloseDetector::run_next_scan() {
+  static auto& scan_time = get_latency_histogram("reference_scan_seconds", "Time to find the users of a file in /proc");
+  Scan scan;
+  {
+    MutexLock lock(mutex_);
+    scan = *std::exchange(next_scan_, std::nullopt);
+  }
+  const ScopedTimer timer(scan_time);
+  scan.promise.set_value(processes_.find_file_references(kernel_cache_.get_device(), scan.inode_numbers));
+}
+
+}  // namespace sparsefs::vfs

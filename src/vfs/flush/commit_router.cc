@@ -1,0 +1,57 @@
+#include "vfs/flush/commit_router.h"
+
+#include "vfs/flush/policy_rules.h"
+#include "vfs/inode/handle.h"
+
+namespace sparsefs::vfs {
+
+CommitRouter::CommitRouter(const Environment& environment, InodeTable& inodes, NameLocks& name_locks)
+    : options_(environment.options),
+      directory_tree_(environment.services.directory_tree),
+      session_(environment.services.session),
+      inodes_(inodes),
+      name_locks_(name_locks) {}
+
+overlay::CommitFunction CommitRouter::make_commit_function(const KernelInodePointer& node) {
+  return [this, weak_node = std::weak_ptr(node)](metadata::CommitRequest& request, const CallContext& context) {
+    const KernelInodePointer open_node = weak_node.lock();
+    return open_node ? send_commit(open_node, request, context) : make_error(ErrorCode::kCancelled, "file closed");
+  };
+}
+
+// Holds the name's mutex, because a local rename over the file would otherwise look like a remote one, and the commit
+// would replace the file that was just moved into place.
+Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointer& node,
+                                                         metadata::CommitRequest& request, const CallContext& context) {
+  while (!context.is_expired()) {
+    request.fallback_name = inodes_.get_commit_name(*node);
+    const auto name_lock = TRY(name_locks_.lock_name(request.fallback_name, context));
+    if (inodes_.get_commit_name(*node) != request.fallback_name) continue;
+    const InodeState state = inodes_.get_state(*node);
+    const InodeState::Open& open = state.open;
+    request.conflict = choose_conflict_action(
+        {.policy = state.inode.policy,
+         .is_append = request.is_append && !node->has_positioned_writes(),
+         .is_moved_append = request.is_moved_append,
+         .is_under_range_lock =
+             !open.lock_key.empty() && node->get_handles().has_handle(&FileHandle::has_taken_range_lock)});
+    request.lock_key = open.lock_key;
+    if (open.file) request.mtime = open.file->get_state().mtime;
+    // The truncation of a lock file must not reach the next holder's file.
+    const bool is_empty = request.revision.size == 0;
+    if (is_empty && open.has_lock_requests) request.fallback_name = {};
+    auto result = session_.commit(request, context);
+    inodes_.record_commit(node, request, result);
+    if (!is_empty || !has_error_code(result, ErrorCode::kStale)) return result;
+    // It succeeds if another host has removed the file, because it has no byte to lose.
+    const Inode base = inodes_.get_inode(*node);
+    if ((open.has_lock_requests || base.head.revision.size == 0) &&
+        has_error_code(directory_tree_.get_inode(base.id, context), ErrorCode::kNotFound)) {
+      return metadata::CommitResult{base.id, base.head.sequence};
+    }
+    return result;
+  }
+  return make_error(ErrorCode::kUnavailable, "no commit within io_timeout = {}", options_.io_timeout);
+}
+
+}  // namespace sparsefs::vfs

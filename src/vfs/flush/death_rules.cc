@@ -1,0 +1,37 @@
+#include "vfs/flush/death_rules.h"
+
+#include <algorithm>
+
+namespace sparsefs::vfs {
+
+DeathPolicy choose_death_policy(metadata::CommitPolicy commit_policy, std::string_view file_name,
+                                std::span<const HandleFacts> handles) {
+  if (commit_policy == metadata::CommitPolicy::kFsync) return DeathPolicy::kAbandon;
+  if (commit_policy == metadata::CommitPolicy::kAlways) return DeathPolicy::kCommitAtOnce;
+  // SQLite locks single bytes of a database, through any one of a process's descriptors, and no byte of its journal.
+  if (file_name.ends_with("-wal") || file_name.ends_with("-journal") ||
+      std::ranges::any_of(handles, &HandleFacts::has_taken_range_lock)) {
+    return DeathPolicy::kCommitAtOnce;
+  }
+  const auto may_have_edited = [](const HandleFacts& handle) { return handle.has_changes && !handle.appends; };
+  const bool is_log =
+      std::ranges::any_of(handles, &HandleFacts::appends) && std::ranges::none_of(handles, may_have_edited);
+  return is_log ? DeathPolicy::kCommit : DeathPolicy::kProtectCheckpoint;
+}
+
+bool is_checkpoint_edit(const EditFacts& facts, const std::function<bool()>& changes_committed_data) {
+  if (!facts.overwrites_base) return false;
+  if (facts.is_base_synced) return true;
+  return !facts.changes_size && !facts.truncates && !facts.is_file_locked && changes_committed_data();
+}
+
+bool must_report_discard(const DiscardFacts& facts) {
+  return !facts.was_written_since ||
+         (facts.is_unsynced_close ? facts.has_empty_base : !facts.caller_started_after_death);
+}
+
+bool is_draft_publishable(const DiscardFacts& facts) {
+  return facts.is_unsynced_close && facts.has_empty_base && facts.has_saved_draft && !facts.was_written_since;
+}
+
+}  // namespace sparsefs::vfs

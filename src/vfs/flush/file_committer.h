@@ -1,0 +1,129 @@
+#pragma once
+
+#include <map>
+
+#include "base/state_codec.h"
+#include "vfs/data/torn_write_detector.h"
+#include "vfs/flush/flush_controller.h"
+#include "vfs/flush/periodic_committer.h"
+
+namespace sparsefs::vfs {
+
+// Handles the requests that can move the head of a file. It keeps one FlushController for each open kernel inode, and
+// asks /proc about the process behind each close. Thread-safe.
+class FileCommitter {
+ public:
+  FileCommitter(const Environment& environment, InodeTable& inodes);
+
+  // Discards the changes that a killed writer or a failed close left, so that an open does not join them. Fails if that
+  // outlasts `context`. Does nothing if the process of the thread `opener_id` has unsynced changes among them.
+  // Without an opener, the caller may hold the inode lock, so a page invalidation that outlasts `context` is no error.
+  Status settle_failed_changes(KernelInode& node, std::optional<ThreadId> opener_id, const CallContext& context)
+      EXCLUDES(mutex_);
+  // Waits, for draft_wait_timeout at most, until the discarded changes of `node` are in its history.
+  void wait_for_drafts(KernelInode& node) { shared_.drafts.wait_for_file(shared_.inodes.get_inode(node).id); }
+  // Fails if `node` has abandoned changes that a process which certainly holds the file could still sync.
+  Status check_abandoned_changes(KernelInode& node, const Caller& caller) EXCLUDES(mutex_);
+  // Fails once after a discard that no process has been told of.
+  Status take_discard_error(InodeId inode_id, const Caller& caller) {
+    return shared_.discards.take_error(inode_id, caller.thread_id);
+  }
+  // Commits the draft of a file that was closed without fsync, if is_draft_publishable().
+  Status publish_closed_file(InodeId inode_id, metadata::CommitKind kind, const Caller& caller);
+  // For the rename of directory `id`: does that for each such file below it, and fails once if any is not published.
+  Status publish_closed_files(InodeId id, const Caller& caller) EXCLUDES(mutex_);
+  void record_truncation_to_zero(KernelInode& node) {
+    shared_.discards.record_truncation_to_zero(shared_.inodes.get_inode(node).id);
+  }
+  // Whether the file has changes that a killed writer or a failed close left.
+  bool has_failed_changes(FileHandle& handle) { return handle.get_flush_controller().has_failed_changes(); }
+  bool has_written(FileHandle& handle) {
+    return handle.get_flush_controller().query_writers(
+        [&](const WriterTable& writers) { return writers.has_written(handle); });
+  }
+  bool has_pending_writeback(FileHandle& handle) {
+    return handle.get_flush_controller().query_writers(std::mem_fn(&WriterTable::has_pending_writeback));
+  }
+  // Must precede the first lock on the file, so that earlier stores to mappings do not count as made under that lock.
+  static void write_back_unlocked_stores(FileHandle& handle, const Caller& caller);
+  // Whether the caller has no part in the file's changes, which another process began outside any lock and may finish.
+  bool has_only_foreign_edit(FileHandle& handle, const Caller& caller);
+  // Takes over the caller's reference to the handle's node, also if it fails.
+  Status add_handle(const FileHandlePointer& handle) EXCLUDES(mutex_);
+  // RELEASE. Never waits: what the handle leaves dirty is committed or discarded in the background.
+  void release_handle(FileHandle& handle);
+  // The newest usable handle of `node` that `thread_id` opened, or null.
+  FileHandlePointer find_opened_handle(KernelInode& node, ThreadId thread_id) EXCLUDES(mutex_);
+  // The handle serves a control command, so its close must not commit the changes of other handles.
+  void exempt_from_flush(FileHandle& handle);
+
+  // Must precede each write, fallocate and clone by a process.
+  Status begin_change(FileHandle& handle, const Caller& caller);
+  // The result must live until the change has been applied or has failed.
+  Result<RunningChange> begin_truncation(FileHandle& handle, const Caller& caller);
+  Result<RunningChange> begin_writeback(FileHandle& handle);
+  // The kernel has marked the pages clean, so every flush of the file fails until its changes are discarded.
+  void record_failed_writeback(FileHandle& handle);
+
+  // FSYNC. The kernel holds the inode lock exclusively, so no write() is running, unless the handle's cache
+  // generation is retired.
+  Status sync_file(FileHandle& handle, const Caller& caller);
+  // Like sync_file(), for a handle that is released next, so that a failure is that of a last close.
+  Status sync_and_close(FileHandle& handle, const Caller& caller);
+  // A flush that the caller asked for in a request that does not hold the inode lock. It includes the stores to
+  // mappings. The caller must hold no lock.
+  Status flush_file(FileHandle& handle, const Caller& caller);
+  // RENAME of `node` over another file, which includes the stores to mappings. The kernel holds the inode lock
+  // exclusively, and those of both directories. The caller must hold no lock.
+  Status flush_for_rename(KernelInode& node, const Caller& caller) EXCLUDES(mutex_);
+  // FLUSH: every close of a descriptor, also by exec, exit and a fatal signal.
+  Status close_descriptor(FileHandle& handle, const Caller& caller);
+  // For a FLUSH of a process that is exiting or killed: does now what the closes of its remaining files would do.
+  void close_remaining_files(ProcessId process_id, const Caller& caller) EXCLUDES(mutex_);
+  // Returns a function that tells whether any change to `node` before this call is neither committed nor discarded.
+  std::function<bool()> watch_changes(KernelInode& node) EXCLUDES(mutex_);
+  // Calls `callback` once the commits and discards that earlier closes and releases of `node` left to the background
+  // have ended: at once if there are none, and otherwise on another thread, with no lock held.
+  void run_after_pending_tasks(KernelInode& node, std::function<void()> callback) EXCLUDES(mutex_);
+  // The same for every open file.
+  void run_after_all_tasks(std::function<void()> callback) EXCLUDES(mutex_);
+
+  // Refuses changes from now on, and treats every open file as if its writers had been killed. Does not wait.
+  void stop_files(bool is_connected) EXCLUDES(mutex_);
+  // Whether no commit, discard or draft is running in the background.
+  bool is_idle() EXCLUDES(mutex_) {
+    return periodic_commits_.is_idle() &&
+           std::ranges::none_of(list_controllers(), &FlushController::has_running_tasks) && shared_.drafts.is_idle();
+  }
+  PeriodicCommitter& get_periodic_committer() { return periodic_commits_; }
+  // Waits until no flush, discard or draft is running.
+  void wait_until_idle(Deadline deadline) EXCLUDES(mutex_);
+  // How often unsynced changes were neither committed nor saved as a draft.
+  size_t get_lost_draft_count() { return shared_.drafts.get_lost_draft_count(); }
+
+ private:
+  friend StateCodec<FileCommitter>;
+
+  using Closer = FlushController::Closer;
+  using CutMode = FlushController::CutMode;
+
+  Status run_close(FileHandle& handle, const Caller& caller);
+  bool has_own_duplicate(FileHandle& handle, const Closer& closer);
+  // Also looks at the closer's descendants.
+  bool has_duplicate(FileHandle& handle, const Closer& closer);
+  std::vector<std::shared_ptr<FlushController>> list_controllers() EXCLUDES(mutex_);
+  std::shared_ptr<FlushController> find_controller(KernelInode& node) EXCLUDES(mutex_);
+
+  ProcessInspector& processes_;
+  TornWriteDetector torn_writes_{processes_};
+  prometheus::Counter& published_counter_ =
+      get_counter("published_drafts", "Unsynced closes whose changes a later rename or fsync has committed");
+  Mutex mutex_;
+  std::map<KernelInodeId, std::weak_ptr<FlushController>> controllers_ GUARDED_BY(mutex_);
+  size_t cleanup_threshold_ GUARDED_BY(mutex_) = 0;
+  bool is_stopped_ GUARDED_BY(mutex_) = false;
+  FlushController::Shared shared_;
+  PeriodicCommitter periodic_commits_{shared_.environment.options};
+};
+
+}  // namespace sparsefs::vfs

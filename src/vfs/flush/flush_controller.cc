@@ -1,0 +1,611 @@
+#include "vfs/flush/flush_controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include "vfs/io_error.h"
+
+namespace sparsefs::vfs {
+namespace {
+
+using metadata::CommitPolicy;
+
+std::unexpected<Error> make_stopped_error() { return make_error(ErrorCode::kIo, "the mount is shutting down"); }
+
+std::unexpected<Error> make_writeback_error() {
+  return make_error(ErrorCode::kIo, "stores to a mapping of the file were lost in a failed page writeback");
+}
+
+std::unexpected<Error> make_failed_writer_error() {
+  return make_error(ErrorCode::kIo, "the file has unsynced changes of a writer that was killed or whose close failed");
+}
+
+}  // namespace
+
+FlushController::FlushController(Shared& shared, KernelInodePointer node)
+    : shared_(shared),
+      options_(shared.environment.options),
+      services_(shared.environment.services),
+      inodes_(shared.inodes),
+      node_(std::move(node)),
+      io_(shared.environment, inodes_, *node_),
+      tasks_(shared.pool, inodes_, *node_),
+      writers_(state_, options_.max_tracked_process_count) {}
+
+void FlushController::add_handle(const FileHandlePointer& handle) {
+  const bool is_writable = is_open_for_writing(handle->get_open_flags());
+  const ProcessIdentity opener = is_writable ? identify_writer(handle->get_opener()) : ProcessIdentity{};
+  handles_.add_handle(handle);
+  MutexLock lock(mutex_);
+  if (is_writable && writers_.get_handle_count() == 0) {
+    node_->set_commit_policy(inodes_.get_inode(*node_).policy.commit.value_or(CommitPolicy::kClose));
+  }
+  if (is_writable) writers_.add_handle(*handle, opener);
+  handle->mark_active();
+}
+
+void FlushController::release_handle(FileHandle& handle) {
+  handle.mark_inactive();
+  handles_.remove_handle(handle);
+  {
+    MutexLock lock(mutex_);
+    if (!handle.check_usable()) return;
+    if (writers_.has_handle(handle)) release_writable_handle(handle);
+  }
+  inodes_.remove_reference(*node_);
+}
+
+void FlushController::release_writable_handle(FileHandle& handle) {
+  const auto file = handle.get_file();
+  const ReleaseAction action =
+      choose_release_action(writers_.get_release_facts(handle, has_failure(), may_miss_close_));
+  if (action == ReleaseAction::kRecordDeath) record_death(get_death_policy(handle));
+  if (action == ReleaseAction::kRecordFailedClose) state_.record_failure(ClosePhase::kCloseFailed);
+  if (action == ReleaseAction::kRecordUnsyncedClose) state_.record_failure(ClosePhase::kUnsynced);
+  writers_.remove_handle(handle);
+  state_changed_.notify_all();
+  if (action == ReleaseAction::kCommit) start_commit(file->take_cut());
+  if (action == ReleaseAction::kCommitIfNoWriteRuns) {
+    if (auto cut = file->try_take_cut(kUnknownThread)) start_commit(std::move(cut));
+  }
+  start_resolution();
+}
+
+void FlushController::exempt_from_flush(FileHandle& handle) {
+  MutexLock lock(mutex_);
+  if (!writers_.has_handle(handle) || writers_.has_pending_change(handle)) return;
+  release_writable_handle(handle);
+}
+
+Status FlushController::begin_change(FileHandle& handle, const Caller& caller, ChangeKind kind) {
+  for (std::optional<ProcessId> process_id;; process_id = identify_writer(caller).id) {
+    MutexLock lock(mutex_);
+    TRY(handle.check_usable());
+    if (is_stopped_) return make_stopped_error();
+    if (process_id && process_by_thread_.size() >= options_.max_tracked_process_count) process_by_thread_.clear();
+    if (process_id) process_by_thread_[{caller.thread_id, caller.lock_owner}] = *process_id;
+    const auto found = process_by_thread_.find({caller.thread_id, caller.lock_owner});
+    if (found == process_by_thread_.end()) continue;
+    const ProcessIdentity process{found->second, caller.lock_owner};
+    // A read-only handle gets here through O_TRUNC.
+    if (!writers_.has_handle(handle)) writers_.add_handle(handle, process);
+    // A job that was restarted with an inherited descriptor sends no open.
+    if (state_.get_phase() == ClosePhase::kAbandoned && writers_.get_role(process) == ProcessRole::kInheritor) {
+      return make_failed_writer_error();
+    }
+    if (process_id) record_first_write(handle);  // Each discard clears `process_by_thread_`.
+    writers_.record_change(handle, process, kind);
+    record_author(handle);
+    node_->set_positioned_writes(writers_.has_positioned_write());
+    handle.mark_active();
+    return {};
+  }
+}
+
+Result<RunningChange> FlushController::begin_truncation(FileHandle& handle, const Caller& caller) {
+  {
+    MutexLock lock(mutex_);
+    TRY(handle.check_usable());
+    ++running_change_count_;
+  }
+  RunningChange change([this] {
+    MutexLock lock(mutex_);
+    end_running_change();
+  });
+  TRY(begin_change(handle, caller, ChangeKind::kTruncation));
+  return change;
+}
+
+Result<RunningChange> FlushController::begin_writeback(FileHandle& handle) {
+  MutexLock lock(mutex_);
+  TRY(handle.check_usable());
+  if (is_stopped_) return make_stopped_error();
+  if (!writers_.has_pending_writeback()) record_first_write(handle);
+  writers_.record_writeback(handle);
+  record_author(handle);
+  ++running_change_count_;
+  return RunningChange([this, &handle] {
+    MutexLock end_lock(mutex_);
+    writers_.record_writeback(handle);  // A flush that began meanwhile may have taken its cut before the stores.
+    end_running_change();
+  });
+}
+
+void FlushController::record_first_write(FileHandle& handle) {
+  shared_.discards.record_write(get_inode_id(), handle.get_file()->get_state().committed_size == 0);
+}
+
+void FlushController::record_author(const FileHandle& handle) {
+  if (!handle.get_author() || handle.get_author() == last_author_) return;
+  last_author_ = handle.get_author();
+  handle.get_file()->set_author(*last_author_);
+}
+
+void FlushController::end_running_change() {
+  if (--running_change_count_ == 0 && std::exchange(is_resolution_postponed_, false)) start_resolution();
+}
+
+void FlushController::record_failed_writeback() {
+  node_->mark_kernel_size_unknown();
+  MutexLock lock(mutex_);
+  may_miss_close_ = true;
+  // Stores that follow the stop are not part of what it saves.
+  if (!is_stopped_ && writers_.record_failed_writeback()) state_.record_failure(ClosePhase::kWritebackFailed);
+}
+
+void FlushController::record_killed_thread(FileHandle& handle, ProcessIdentity process, ProcessTime time) {
+  MutexLock lock(mutex_);
+  if (!writers_.has_handle(handle)) return;
+  last_kill_time_ = time;
+  const DeathPolicy policy = get_death_policy(handle, process);
+  if (policy <= DeathPolicy::kProtectCheckpoint) record_death(policy);
+}
+
+Status FlushController::flush_file(const FileHandle* handle, const Caller& caller, CutMode mode, CommitKind kind) {
+  const Result<FlushGeneration> epoch = begin_flush(handle, kind, caller);
+  // No discard can come between this check and the cut, because a flush is running.
+  Status status = kind == CommitKind::kSync && !node_->is_virtual()
+                      ? shared_.discards.take_error(get_inode_id(), caller.thread_id)
+                      : Status();
+  TRY(epoch);
+  if (status) {
+    const auto file = inodes_.get_file(*node_);
+    std::optional<overlay::Cut> cut = try_take_cut(*file, caller, mode);
+    status = commit_cut(*file, cut, kind, caller.stop_token);
+  }
+  MutexLock lock(mutex_);
+  end_flush(*epoch, status);
+  return status;
+}
+
+void FlushController::run_periodic_commit() {
+  bool may_have_stores = false;
+  {
+    MutexLock lock(mutex_);
+    if (node_->get_commit_policy() != CommitPolicy::kAlways || writers_.get_handle_count() == 0 || is_stopped_) return;
+    may_have_stores = std::ranges::any_of(writers_.list_handles(), &FileHandle::is_mappable);
+    inodes_.copy_reference(*node_);
+  }
+  if (may_have_stores) io_.write_back_pages();
+  if (inodes_.get_file(*node_)->get_state().is_dirty && !has_failed_changes()) {
+    std::ignore = flush_file(nullptr, {}, CutMode::kUseBarrier, CommitKind::kClose);
+  }
+  inodes_.remove_reference(*node_);
+}
+
+Status FlushController::sync_and_close(FileHandle& handle, const Caller& caller) {
+  Status status = commit_close(handle, {.process = identify_writer(caller), .caller = caller}, CutMode::kInodeIsLocked);
+  // As settle_failed_close(), but the discard may need the caller's inode lock, so this does not wait for it.
+  MutexLock lock(mutex_);
+  if (!status && state_.get_phase() != ClosePhase::kAbandoned) request_discard();
+  return status;
+}
+
+// RELEASE may be late, because an idle child can hold the handle, and another handle must not adopt the changes.
+void FlushController::settle_failed_close(FileHandle& handle, const Closer& closer, bool is_still_held) {
+  {
+    MutexLock lock(mutex_);
+    if (is_still_held && writers_.has_handle(handle)) return writers_.record_duplicate(handle, closer.process);
+    if (state_.get_phase() == ClosePhase::kAbandoned) return;
+    request_discard();
+  }
+  tasks_.wait_for_resolutions({make_deadline(options_.resolution_timeout)});
+}
+
+FileHandlePointer FlushController::reference_held_handle(ProcessId process_id) {
+  MutexLock lock(mutex_);
+  FileHandlePointer handle = handles_.find_handle(writers_.find_held_handle(process_id));
+  if (handle) inodes_.copy_reference(*node_);
+  return handle;
+}
+
+CloseFacts FlushController::get_close_facts(FileHandle& handle, const Closer& closer) {
+  MutexLock lock(mutex_);
+  if (closer.phase != ProcessPhase::kKilled) std::ignore = wait_for_classification(closer.caller.stop_token);
+  if (!writers_.has_handle(handle)) return {.role = ProcessRole::kInheritor};
+  writers_.begin_close(handle, closer.process);
+  return writers_.get_close_facts(handle, closer.process, closer.phase);
+}
+
+Status FlushController::close_without_flush(FileHandle& handle, const Closer& closer, CloseAction action) {
+  const bool is_killed = closer.phase == ProcessPhase::kKilled;
+  {
+    MutexLock lock(mutex_);
+    TRY(handle.check_usable());
+    if (!writers_.has_handle(handle)) return {};
+    if (is_killed) last_kill_time_ = closer.end_time;
+    if (node_->get_commit_policy() == CommitPolicy::kFsync)
+      release_deadline_ = make_deadline(options_.resolution_timeout);
+    if (action == CloseAction::kRecordDeath) {
+      writers_.record_failed_writer(handle, closer.process, /*is_ending=*/true);
+      record_death(get_death_policy(handle, closer.process));
+    } else if (action == CloseAction::kDefer) {
+      writers_.record_deferred_close(handle);
+    } else if (action != CloseAction::kRefuse) {
+      writers_.record_ignored_close(handle, is_killed);
+    }
+    record_close(handle, closer, state_.get_epoch(),
+                 /*covers_all_handles=*/action != CloseAction::kIgnore && action != CloseAction::kDefer);
+  }
+  if (action == CloseAction::kConfirm) return shared_.discards.take_writer_error(get_inode_id(), closer.process.id);
+  if (action == CloseAction::kIgnore || action == CloseAction::kDefer) return {};
+  // Whoever waits for this process should find the outcome, but an outage must not keep a killed process alive.
+  tasks_.wait_until_idle(shared_.process_registry.get_exit_deadline(closer.process.id));
+  MutexLock lock(mutex_);
+  if (action == CloseAction::kRefuse || (!is_killed && has_failure())) return make_failed_writer_error();
+  return {};
+}
+
+Status FlushController::commit_close(FileHandle& handle, const Closer& closer, CutMode mode) {
+  const Result<FlushGeneration> epoch = begin_flush(&handle, CommitKind::kClose, closer.caller);
+  Status status = epoch.and_then([&](FlushGeneration) {
+    return shared_.discards.take_writer_error(get_inode_id(), closer.process.id, closer.phase);
+  });
+  const bool has_discard_error = epoch && !status;
+  std::optional<overlay::Cut> cut = status ? try_take_cut(*handle.get_file(), closer.caller, mode) : std::nullopt;
+  if (status) status = commit_cut(*handle.get_file(), cut, CommitKind::kClose, closer.caller.stop_token);
+  MutexLock lock(mutex_);
+  if (!writers_.has_handle(handle) || (!epoch && is_stopped_)) {
+    if (epoch) end_flush(*epoch, status);
+    return status;
+  }
+  // The process ended during a close that it had asked for.
+  const bool is_cancelled = !status && !has_discard_error && closer.caller.stop_token.stop_requested();
+  const bool continues_flush = is_cancelled && cut;
+  if (continues_flush) {
+    continue_flush(*epoch, std::move(cut));
+  } else if (is_cancelled) {
+    record_death(DeathPolicy::kCommitAtOnce);
+  } else if (!status) {
+    const bool is_exiting = closer.phase != ProcessPhase::kRunning;
+    writers_.record_failed_writer(handle, closer.process, is_exiting);
+    state_.record_failure(ClosePhase::kCloseFailed);
+    is_discard_requested_ = false;  // Until settle_failed_close() knows whether the closer holds a duplicate.
+    if (has_discard_error && is_exiting) record_unreported_failure(closer.end_time);  // An exit sees no error.
+  }
+  cut.reset();
+  if (epoch && !continues_flush) end_flush(*epoch, status);
+  record_close(handle, closer, epoch.value_or(state_.get_epoch()), /*covers_all_handles=*/true);
+  return status;
+}
+
+void FlushController::record_close(FileHandle& handle, const Closer& closer, FlushGeneration epoch,
+                                   bool covers_all_handles) {
+  const bool is_exiting = closer.phase != ProcessPhase::kRunning;
+  for (FileHandle* closed_handle : is_exiting&& covers_all_handles ? writers_.list_handles() : std::vector{&handle}) {
+    writers_.record_close(*closed_handle, closer.process, is_exiting, epoch);
+  }
+  process_by_thread_.clear();
+  start_resolution();
+}
+
+DeathPolicy FlushController::get_death_policy(FileHandle& handle, ProcessIdentity process) {
+  return choose_death_policy(node_->get_commit_policy(), inodes_.get_state(*node_).last_name.name,
+                             writers_.describe_handles(handle, process));
+}
+
+void FlushController::record_death(DeathPolicy policy) {
+  ++unclassified_death_count_;
+  start_task([this, death = Death{policy, state_.get_epoch(), last_kill_time_, node_->is_locked(),
+                                  background_cut_count_ > 0}] {
+    const bool is_protected = death.policy == DeathPolicy::kAbandon ||
+                              (death.policy == DeathPolicy::kProtectCheckpoint && has_checkpoint_edit(death));
+    {
+      MutexLock lock(mutex_);
+      --unclassified_death_count_;
+      state_changed_.notify_all();
+      if (is_protected && state_.is_pending(death.epoch)) {
+        state_.record_failure(ClosePhase::kAbandoned, death.epoch);
+        is_discard_requested_ = false;  // That of an earlier failed close. A waiting open repeats its own.
+        record_unreported_failure(death.time);
+      }
+      start_resolution();
+      if (try_commit_after_death(death, CutMode::kUseBarrier)) return;
+    }
+    const Status status = io_.run_at_barrier([&] {
+      record_torn_writes();
+      MutexLock lock(mutex_);
+      try_commit_after_death(death, CutMode::kInodeIsLocked);
+    });
+    MutexLock lock(mutex_);
+    if (status || !state_.is_pending(death.epoch)) return;
+    state_.record_failure(ClosePhase::kCloseFailed, death.epoch);
+    record_unreported_failure(death.time);
+    start_resolution();
+  });
+}
+
+// The resize in an earlier writer's running commit is no part of this edit. A lock ends the wait, which would
+// hold up the commit of a killed holder. The timeout covers a commit that is queued behind this task.
+bool FlushController::has_checkpoint_edit(const Death& death) {
+  if (io_.has_checkpoint_edit(death.is_file_locked)) return true;
+  if (!death.follows_background_cut || death.is_file_locked) return false;
+  {
+    MutexLock lock(mutex_);
+    const Deadline deadline = make_deadline(options_.io_timeout);
+    while (background_cut_count_ > 0 && !node_->is_locked() && SteadyClock::now() < deadline) {
+      state_changed_.wait_until(mutex_, make_deadline(kStopPollInterval));
+    }
+  }
+  return io_.has_checkpoint_edit(death.is_file_locked);
+}
+
+// Decides at the instant of the cut, so that the commit has no part of a save that began after the death.
+bool FlushController::try_commit_after_death(const Death& death, CutMode mode) {
+  if (death.policy == DeathPolicy::kAbandon) return true;
+  const bool may_have_writer = writers_.get_handle_count() > 0 && !is_stopped_;
+  const bool is_left_to_writer = death.policy != DeathPolicy::kCommitAtOnce && writers_.has_active_writer();
+  if (has_failure() || (may_have_writer && (is_left_to_writer || !state_.is_pending(death.epoch)))) return true;
+  auto cut = try_take_cut(*inodes_.get_file(*node_), {}, may_have_writer ? mode : CutMode::kInodeIsLocked);
+  if (!cut) return false;
+  start_commit(std::move(cut));
+  return true;
+}
+
+Status FlushController::wait_for_classification(const std::stop_token& stop_token) {
+  while (unclassified_death_count_ > 0) {
+    if (stop_token.stop_requested()) return make_failed_writer_error();
+    state_changed_.wait_until(mutex_, make_deadline(kStopPollInterval));
+  }
+  return {};
+}
+
+void FlushController::wait_for_last_release() {
+  MutexLock lock(mutex_);
+  while (SteadyClock::now() < release_deadline_) {
+    const std::vector<FileHandle*> handles = writers_.list_handles();
+    if (handles.empty() || std::ranges::any_of(handles, &FileHandle::is_active) ||
+        !handles.front()->get_file()->get_state().is_dirty)
+      return;
+    state_changed_.wait_until(mutex_, release_deadline_);
+  }
+}
+
+Result<FlushGeneration> FlushController::begin_flush(const FileHandle* handle, CommitKind kind, const Caller& caller) {
+  MutexLock lock(mutex_);
+  if (kind != CommitKind::kSync) TRY(wait_for_classification(caller.stop_token));
+  if (handle != nullptr) TRY(handle->check_usable());
+  if (state_.get_phase() == ClosePhase::kAbandoned && kind != CommitKind::kSync) return make_failed_writer_error();
+  // The caller may have seen a write fail because of the stop, so its changes are not known to be whole.
+  if (is_stopped_ && inodes_.get_file(*node_)->get_state().is_dirty) return make_stopped_error();
+  const std::optional<FlushGeneration> epoch = state_.begin_flush();
+  if (!epoch) return make_writeback_error();
+  return *epoch;
+}
+
+void FlushController::end_flush(FlushGeneration epoch, const Status& status) {
+  state_.end_flush(epoch, status.has_value());
+  if (state_.get_phase() == ClosePhase::kNormal) {
+    unreported_failure_time_.reset();
+    is_discard_requested_ = false;
+  }
+  start_resolution();
+  state_changed_.notify_all();
+}
+
+std::optional<overlay::Cut> FlushController::try_take_cut(overlay::OpenFile& file, const Caller& caller, CutMode mode) {
+  return mode == CutMode::kInodeIsLocked ? file.take_cut() : file.try_take_cut(caller.thread_id);
+}
+
+// A writer can be killed while the barrier waits for its write().
+Result<overlay::Cut> FlushController::take_cut_at_barrier(overlay::OpenFile& file, CommitKind kind,
+                                                          const std::stop_token& stop_token) {
+  std::optional<overlay::Cut> cut;
+  bool follows_failure = false;
+  const auto take_cut = [&] {
+    record_torn_writes();
+    MutexLock lock(mutex_);
+    follows_failure = has_failure();
+    cut.emplace(file.take_cut());
+  };
+  TRY(io_.run_at_barrier(take_cut, stop_token));
+  if (follows_failure && kind != CommitKind::kSync) {
+    MutexLock lock(mutex_);
+    TRY(wait_for_classification(stop_token));
+    if (state_.get_phase() == ClosePhase::kAbandoned) return make_failed_writer_error();
+  }
+  return *std::move(cut);
+}
+
+void FlushController::record_torn_writes() {
+  PartialWriteTable& writes = node_->get_partial_writes();
+  for (const ThreadId thread_id : writes.list_threads()) {
+    if (!services_.processes.is_thread_ending(thread_id)) continue;  // It got a short count.
+    const FileHandlePointer handle = handles_.find_handle(writes.take_write(thread_id).value_or(PartialWrite{}).handle);
+    if (handle) record_killed_thread(*handle, {}, services_.processes.get_current_time());
+  }
+}
+
+Status FlushController::commit_cut(overlay::OpenFile& file, std::optional<overlay::Cut>& cut, CommitKind kind,
+                                   const std::stop_token& stop_token) {
+  Status status;
+  if (!cut)
+    status = take_cut_at_barrier(file, kind, stop_token).transform([&](auto taken) { cut.emplace(std::move(taken)); });
+  if (status) {
+    MutexLock lock(mutex_);
+    // The writeback may have failed between begin_flush() and the cut.
+    if (state_.get_phase() == ClosePhase::kWritebackFailed) status = make_writeback_error();
+  }
+  if (status) status = file.commit_cut(*cut, kind, stop_token);
+  if (!status) spdlog::warn("flush of {} failed: {}", io_.describe_file(), status.error().message);
+  return convert_io_result(status);
+}
+
+void FlushController::start_commit(std::optional<overlay::Cut> cut) {
+  if (const std::optional<FlushGeneration> epoch = state_.begin_flush()) continue_flush(*epoch, std::move(cut));
+}
+
+void FlushController::continue_flush(FlushGeneration epoch, std::optional<overlay::Cut> cut) {
+  const bool has_cut = cut.has_value();
+  if (has_cut) ++background_cut_count_;
+  start_task([this, epoch, has_cut, cut = std::move(cut)]() mutable {
+    const ProcessTime start_time = services_.processes.get_current_time();
+    const Status status = commit_cut(*inodes_.get_file(*node_), cut, CommitKind::kBackground, {});
+    cut.reset();
+    MutexLock lock(mutex_);
+    if (!status) {
+      state_.record_failure(ClosePhase::kCloseFailed);
+      record_unreported_failure(start_time);
+    }
+    if (has_cut) --background_cut_count_;
+    end_flush(epoch, status);
+  });
+}
+
+// On another thread, because the invalidation of pages can wait for the caller's request.
+void FlushController::start_resolution() {
+  if (state_.get_phase() == ClosePhase::kNormal || state_.is_flushing()) return;
+  start_task([this] { resolve_failure(); }, FileTasks::Kind::kResolution);
+}
+
+void FlushController::resolve_failure() {
+  const bool needs_fsync = node_->get_commit_policy() == CommitPolicy::kFsync;
+  const ProcessTime close_time = needs_fsync ? services_.processes.get_current_time() : ProcessTime();
+  const auto file = inodes_.get_file(*node_);
+  {
+    MutexLock lock(mutex_);
+    is_resolution_postponed_ = running_change_count_ > 0 && !is_stopped_;
+    if (is_resolution_postponed_ || state_.is_flushing()) return;
+    const bool is_requested = std::exchange(is_discard_requested_, false);
+    state_changed_.notify_all();
+    const ClosePhase phase = state_.get_phase();
+    const bool is_abandoned = phase == ClosePhase::kAbandoned;
+    const std::vector<FileHandle*> affected_handles =
+        is_abandoned ? writers_.list_handles() : writers_.list_affected_handles();
+    // The last RELEASE of these handles settles the changes, unless an open comes first.
+    const bool may_be_flushed =
+        is_requested ? !is_abandoned && writers_.has_active_writer() : !affected_handles.empty();
+    const FailureAction resolution = state_.resolve(file->get_state(), may_be_flushed && !is_stopped_);
+    if (state_.get_phase() != ClosePhase::kNormal) return;
+    const std::optional<ProcessTime> failure_time = std::exchange(unreported_failure_time_, std::nullopt);
+    if (resolution != FailureAction::kDiscard) return;
+
+    DraftSaver::Discard discard{get_inode_id(), io_.describe_file(), phase};
+    const InodeState node_state = inodes_.get_state(*node_);
+    if (node_state.inode.policy.conflict == metadata::ConflictPolicy::kRefuse)
+      discard.fallback_name = node_state.last_name;
+    if (failure_time) {
+      shared_.discards.record_discard(discard.inode_id, *failure_time);
+    } else if (phase == ClosePhase::kUnsynced) {
+      discard.on_saved = shared_.discards.record_unsynced_close(discard.inode_id, node_state.last_name.parent,
+                                                                file->get_state(), close_time);
+    } else if (needs_fsync) {  // No close has reported the failure.
+      shared_.discards.record_discard(discard.inode_id, close_time);
+    }
+    process_by_thread_.clear();
+    // First, so that a read which finds the changes gone also finds its handle revoked.
+    for (FileHandle* handle : affected_handles) handle->mark_revoked();
+    shared_.drafts.save_draft(std::move(discard), file->discard_changes());
+    inodes_.clear_released_lock_key(*node_);
+    node_->mark_kernel_size_unknown();
+    for (FileHandle* handle : affected_handles) {
+      handle->mark_inactive();
+      writers_.remove_handle(*handle);
+      inodes_.remove_reference(*node_);
+    }
+  }
+  services_.kernel_cache.invalidate_pages(*node_, kWholeFile);
+}
+
+Status FlushController::settle_failed_changes(std::optional<ThreadId> opener_id, const CallContext& context) {
+  wait_for_last_release();
+  const ProcessId process_id =
+      opener_id && has_failed_changes() ? services_.processes.get_process_status(*opener_id).id : kUnknownProcess;
+  {
+    MutexLock lock(mutex_);
+    if (process_id != kUnknownProcess && writers_.has_active_writer(process_id)) return {};
+    request_discard();
+    while (unclassified_death_count_ > 0 || state_.get_phase() == ClosePhase::kAbandoned ||
+           (is_discard_requested_ && !state_.is_flushing())) {
+      if (context.is_expired()) return make_failed_writer_error();
+      state_changed_.wait_until(mutex_, make_deadline(kStopPollInterval));
+      if (state_.get_phase() == ClosePhase::kAbandoned) request_discard();
+    }
+  }
+  // A task's reference keeps the file at its old base, which an open must not get.
+  if (!tasks_.wait_for_resolutions(context) && opener_id) return make_failed_writer_error();
+  return {};
+}
+
+void FlushController::request_discard() {
+  if (state_.get_phase() == ClosePhase::kNormal || std::exchange(is_discard_requested_, true)) return;
+  if (writers_.get_handle_count() > 0) start_resolution();
+}
+
+Status FlushController::check_abandoned_changes(const Caller& caller) {
+  MutexLock lock(mutex_);
+  TRY(wait_for_classification(caller.stop_token));
+  if (state_.get_phase() != ClosePhase::kAbandoned) return {};
+  for (FileHandle* handle : writers_.list_handles()) {
+    if (writers_.has_unclosed_process(*handle)) return make_failed_writer_error();
+  }
+  return {};
+}
+
+bool FlushController::has_failed_changes() {
+  MutexLock lock(mutex_);
+  return has_failure();
+}
+
+void FlushController::stop_file(bool is_connected) {
+  MutexLock lock(mutex_);
+  is_stopped_ = writers_.get_handle_count() == 0;
+  if (is_stopped_) return;
+  start_task([this, is_connected] {
+    if (is_connected) io_.write_back_pages();
+    if (is_connected && io_.run_at_barrier([&] { record_stop(is_connected, /*may_have_torn_write=*/false); })) return;
+    // An abort may have cut a write() short, unless every handle had been closed.
+    record_stop(is_connected, /*may_have_torn_write=*/node_->has_active_handles());
+  });
+}
+
+void FlushController::record_stop(bool is_connected, bool may_have_torn_write) {
+  MutexLock lock(mutex_);
+  is_stopped_ = true;
+  if (may_have_torn_write) state_.record_failure(ClosePhase::kCloseFailed);
+  DeathPolicy policy =
+      node_->get_commit_policy() == CommitPolicy::kFsync ? DeathPolicy::kAbandon : DeathPolicy::kCommitAtOnce;
+  for (FileHandle* handle : writers_.list_affected_handles()) {
+    // An unmount drops the RELEASE that would commit the stores of a handle whose descriptors were closed.
+    if (!is_connected && writers_.has_pending_writeback() && !writers_.has_unclosed_process(*handle)) continue;
+    if (!may_have_torn_write) policy = std::min(policy, get_death_policy(*handle));
+  }
+  record_death(policy);
+}
+
+void FlushController::wait_until_idle(Deadline deadline) {
+  tasks_.wait_until_idle(deadline);  // A flush can begin until the stop is recorded, and its end can start a task.
+  {
+    MutexLock lock(mutex_);
+    while (state_.is_flushing() && state_changed_.wait_until(mutex_, deadline)) {
+    }
+  }
+  tasks_.wait_until_idle(deadline);
+}
+
+ProcessIdentity FlushController::identify_writer(const Caller& caller) {
+  const ProcessId process_id = services_.processes.get_process_status(caller.thread_id).id;
+  shared_.discards.record_writer(get_inode_id(), process_id);
+  return {process_id, caller.lock_owner};
+}
+
+}  // namespace sparsefs::vfs

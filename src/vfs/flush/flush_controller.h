@@ -1,0 +1,184 @@
+#pragma once
+
+#include "base/state_codec.h"
+#include "vfs/flush/close_rules.h"
+#include "vfs/flush/discard_table.h"
+#include "vfs/flush/draft_saver.h"
+#include "vfs/flush/file_tasks.h"
+#include "vfs/flush/flush_io.h"
+#include "vfs/flush/writer_table.h"
+#include "vfs/inode/handle_list.h"
+#include "vfs/inode/running_change.h"
+#include "vfs/process/process_registry.h"
+
+namespace sparsefs::vfs {
+
+// Applies the flush rules of docs/semantics.md to one kernel inode: it feeds each request to a CloseState and a
+// WriterTable, and carries out what close_rules.h and death_rules.h decide. FileCommitter documents the requests.
+//
+// Each handle that is neither released nor revoked, and each background task, holds a reference in InodeTable. The
+// mutex is never held across I/O, a read of /proc or a call to the kernel. Thread-safe.
+class FlushController : public std::enable_shared_from_this<FlushController> {
+ public:
+  // What the controllers of a mount share.
+  struct Shared {
+    const Environment& environment;
+    InodeTable& inodes;
+    ProcessRegistry process_registry{environment};
+    DiscardTable discards{environment};
+    DraftSaver drafts{environment};
+    ThreadPool pool{"close", environment.options.close_thread_count};
+  };
+
+  using CommitKind = metadata::CommitKind;
+
+  // How a flush gets a cut between whole writes.
+  enum class CutMode { kInodeIsLocked, kUseBarrier };
+
+  // The process behind a FLUSH.
+  struct Closer {
+    ProcessIdentity process;
+    ProcessPhase phase = ProcessPhase::kRunning;
+    Caller caller;
+    ProcessTime end_time;  // Unless it is running.
+  };
+
+  FlushController(Shared& shared, KernelInodePointer node);
+
+  void add_handle(const FileHandlePointer& handle) EXCLUDES(mutex_);
+  void release_handle(FileHandle& handle) EXCLUDES(mutex_);
+  FileHandlePointer find_opened_handle(ThreadId thread_id) { return handles_.find_opened_handle(thread_id); }
+  void exempt_from_flush(FileHandle& handle) EXCLUDES(mutex_);
+
+  Status begin_change(FileHandle& handle, const Caller& caller, ChangeKind kind) EXCLUDES(mutex_);
+  Result<RunningChange> begin_truncation(FileHandle& handle, const Caller& caller) EXCLUDES(mutex_);
+  Result<RunningChange> begin_writeback(FileHandle& handle) EXCLUDES(mutex_);
+  void record_failed_writeback() EXCLUDES(mutex_);
+  // A thread was ended in a write(). That is a death, but its process is still a writer.
+  void record_killed_thread(FileHandle& handle, ProcessIdentity process, ProcessTime time) EXCLUDES(mutex_);
+
+  void write_back_pages(const std::stop_token& stop_token) { io_.write_back_pages(stop_token); }
+  Status sync_and_close(FileHandle& handle, const Caller& caller) EXCLUDES(mutex_);
+  // `handle` is null for a rename, whose caller holds a reference to the file.
+  Status flush_file(const FileHandle* handle, const Caller& caller, CutMode mode, CommitKind kind) EXCLUDES(mutex_);
+
+  // Flushes a file with `commit=always`. As after a failed fsync, the changes stay dirty if that fails.
+  void run_periodic_commit() EXCLUDES(mutex_);
+
+  // The steps of a FLUSH.
+  CloseFacts get_close_facts(FileHandle& handle, const Closer& closer) EXCLUDES(mutex_);
+  Status close_without_flush(FileHandle& handle, const Closer& closer, CloseAction action) EXCLUDES(mutex_);
+  Status commit_close(FileHandle& handle, const Closer& closer, CutMode mode) EXCLUDES(mutex_);
+  void settle_failed_close(FileHandle& handle, const Closer& closer, bool is_still_held) EXCLUDES(mutex_);
+
+  // See WriterTable::find_held_handle(). Unless the result is null, the caller gets a reference to the file.
+  FileHandlePointer reference_held_handle(ProcessId process_id) EXCLUDES(mutex_);
+  // Returns query(const WriterTable&).
+  auto query_writers(const auto& query) EXCLUDES(mutex_) {
+    MutexLock lock(mutex_);
+    return query(std::as_const(writers_));
+  }
+  Status settle_failed_changes(std::optional<ThreadId> opener_id, const CallContext& context) EXCLUDES(mutex_);
+  Status check_abandoned_changes(const Caller& caller) EXCLUDES(mutex_);
+  bool has_failed_changes() EXCLUDES(mutex_);
+  void run_after_pending_tasks(std::function<void()> callback) { tasks_.run_when_idle(std::move(callback)); }
+  void stop_file(bool is_connected) EXCLUDES(mutex_);
+  bool has_running_tasks() { return !tasks_.is_idle(); }
+  void wait_until_idle(Deadline deadline) EXCLUDES(mutex_);
+
+ private:
+  friend StateCodec<FlushController>;
+
+  struct Death {
+    DeathPolicy policy = DeathPolicy::kProtectCheckpoint;
+    FlushGeneration epoch = 0;
+    ProcessTime time;
+    bool is_file_locked = false;
+    bool follows_background_cut = false;
+  };
+
+  void release_writable_handle(FileHandle& handle) REQUIRES(mutex_);
+  void record_first_write(FileHandle& handle) REQUIRES(mutex_);
+  void end_running_change() REQUIRES(mutex_);
+  void record_author(const FileHandle& handle) REQUIRES(mutex_);
+
+  // With `covers_all_handles`, the later closes of an exit are those of an inheritor.
+  void record_close(FileHandle& handle, const Closer& closer, FlushGeneration epoch, bool covers_all_handles)
+      REQUIRES(mutex_);
+
+  // Of `handle` and the other handles of `process`.
+  DeathPolicy get_death_policy(FileHandle& handle, ProcessIdentity process = {}) REQUIRES(mutex_);
+  // Classifies the changes in the background, because that may read the base, and commits or abandons them.
+  void record_death(DeathPolicy policy) REQUIRES(mutex_);
+  bool has_checkpoint_edit(const Death& death) EXCLUDES(mutex_);
+  // Returns false if a commit is due, and its cut needs a barrier.
+  bool try_commit_after_death(const Death& death, CutMode mode) REQUIRES(mutex_);
+  // With `commit=fsync`, only RELEASE shows that a close was the last, and it may arrive after the closer's next call.
+  void wait_for_last_release() EXCLUDES(mutex_);
+  Status wait_for_classification(const std::stop_token& stop_token) REQUIRES(mutex_);
+
+  Result<FlushGeneration> begin_flush(const FileHandle* handle, CommitKind kind, const Caller& caller) EXCLUDES(mutex_);
+  void end_flush(FlushGeneration epoch, const Status& status) REQUIRES(mutex_);
+  static std::optional<overlay::Cut> try_take_cut(overlay::OpenFile& file, const Caller& caller, CutMode mode);
+  // Unless `kind` is kSync, it fails if a death before the cut abandons the changes.
+  Result<overlay::Cut> take_cut_at_barrier(overlay::OpenFile& file, CommitKind kind, const std::stop_token& stop_token)
+      EXCLUDES(mutex_);
+  // For a barrier: records a death for each partial write() that has ended with its thread.
+  void record_torn_writes() EXCLUDES(mutex_);
+  // Without `cut`, it takes one at a barrier.
+  Status commit_cut(overlay::OpenFile& file, std::optional<overlay::Cut>& cut, CommitKind kind,
+                    const std::stop_token& stop_token) EXCLUDES(mutex_);
+  // These two commit `cut` in the background. A flush's epoch must not be later than its cut, so the first needs one
+  // that was taken under the present hold of the mutex.
+  void start_commit(std::optional<overlay::Cut> cut) REQUIRES(mutex_);
+  void continue_flush(FlushGeneration epoch, std::optional<overlay::Cut> cut) REQUIRES(mutex_);
+
+  // Does nothing in ClosePhase::kNormal, and during a flush, whose end calls it again.
+  void start_resolution() REQUIRES(mutex_);
+  void resolve_failure() EXCLUDES(mutex_);
+  // The next resolution does not wait for RELEASE.
+  void request_discard() REQUIRES(mutex_);
+  void record_stop(bool is_connected, bool may_have_torn_write) EXCLUDES(mutex_);
+  bool has_failure() const REQUIRES(mutex_) {
+    return state_.get_phase() != ClosePhase::kNormal || unclassified_death_count_ > 0;
+  }
+  void record_unreported_failure(ProcessTime time) REQUIRES(mutex_) {
+    unreported_failure_time_ = std::min(time, unreported_failure_time_.value_or(time));
+  }
+
+  void start_task(std::move_only_function<void()> task, FileTasks::Kind kind = FileTasks::Kind::kCommit) {
+    tasks_.start_task(shared_from_this(), kind, std::move(task));
+  }
+  ProcessIdentity identify_writer(const Caller& caller) EXCLUDES(mutex_);
+  InodeId get_inode_id() { return inodes_.get_inode(*node_).id; }
+
+  Shared& shared_;
+  const Options& options_;
+  const Services& services_;
+  InodeTable& inodes_;
+  const KernelInodePointer node_;
+  const FlushIo io_;
+  FileTasks tasks_;
+  HandleList handles_;  // Read-only ones too.
+
+  Mutex mutex_;
+  ConditionVariable state_changed_;
+  CloseState state_ GUARDED_BY(mutex_);
+  WriterTable writers_ GUARDED_BY(mutex_);
+  // By thread ID and lock owner. Saves a read of /proc for each write.
+  std::map<std::pair<ThreadId, uint64_t>, ProcessId> process_by_thread_ GUARDED_BY(mutex_);
+  std::shared_ptr<const metadata::Author> last_author_ GUARDED_BY(mutex_);  // Saves a copy for each write.
+  size_t unclassified_death_count_ GUARDED_BY(mutex_) = 0;
+  size_t background_cut_count_ GUARDED_BY(mutex_) = 0;  // Running commits that wait for no classification.
+  ProcessTime last_kill_time_ GUARDED_BY(mutex_);
+  Deadline release_deadline_ GUARDED_BY(mutex_);  // For wait_for_last_release().
+  // Of the first pending failure whose writer got no error.
+  std::optional<ProcessTime> unreported_failure_time_ GUARDED_BY(mutex_);
+  bool is_discard_requested_ GUARDED_BY(mutex_) = false;
+  size_t running_change_count_ GUARDED_BY(mutex_) = 0;
+  bool is_resolution_postponed_ GUARDED_BY(mutex_) = false;  // Until no RunningChange is left.
+  bool may_miss_close_ GUARDED_BY(mutex_) = false;
+  bool is_stopped_ GUARDED_BY(mutex_) = false;
+};
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,58 @@
+#include "vfs/flush/flush_io.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/stop_token_union.h"
+#include "vfs/flush/death_rules.h"
+
+namespace sparsefs::vfs {
+
+Status FlushIo::run_at_barrier(const std::function<void()>& action, const std::stop_token& stop_token) const {
+  const StopTokenUnion stop_tokens(environment_.contexts.get_stop_token(), stop_token);
+  // The barrier may queue behind an FSYNC, which has its own timeout, so it waits for as long as that does.
+  return services_.barrier.run_between_writes(node_.get_id(), action,
+                                              {Deadline::max(), Priority::kCommit, stop_tokens.get_token()});
+}
+
+void FlushIo::write_back_pages(const std::stop_token& stop_token) const {
+  if (!node_.get_page_cache().may_have_cached_pages()) return;
+  const StopTokenUnion stop_tokens(environment_.contexts.get_stop_token(), stop_token);
+  const CallContext context{Deadline::max(), Priority::kCommit, stop_tokens.get_token()};
+  if (!services_.barrier.write_back_pages(node_.get_id(), context) && !context.is_expired()) {
+    services_.kernel_cache.invalidate_pages(node_, kWholeFile);
+  }
+}
+
+bool FlushIo::has_checkpoint_edit(bool is_file_locked) const {
+  const auto file = inodes_.get_file(node_);
+  const overlay::FileState state = file->get_state();
+  const EditFacts facts{
+      .is_base_synced = state.overwrites_pending_sync || (state.overwrites_committed_bytes && is_base_synced()),
+      .overwrites_base = state.overwrites_committed_bytes,
+      .changes_size = state.size != state.committed_size,
+      .truncates = state.was_truncated,
+      .is_file_locked = is_file_locked};
+  return is_checkpoint_edit(
+      facts, [&] { return file->changes_committed_data(environment_.contexts.get_stop_token()).value_or(true); });
+}
+
+std::string FlushIo::describe_file() const {
+  const InodeState state = inodes_.get_state(node_);
+  return fmt::format("{:?} (inode {})", state.last_name.name, state.inode.id);
+}
+
+// Another host may have synced the base since this one opened it. If etcd cannot say, no commit would succeed either.
+bool FlushIo::is_base_synced() const {
+  const Inode base = inodes_.get_inode(node_);
+  if (base.head.is_synced) return true;
+  const CallContext context = environment_.contexts.make_context();
+  const Result<Inode> current = services_.directory_tree.get_inode(base.id, context);
+  if (!current) return current.error().code != ErrorCode::kNotFound;
+  if (current->head.sequence == base.head.sequence) return current->head.is_synced;
+  const auto history = services_.directory_tree.list_history(base.id, context);
+  return !history || std::ranges::any_of(*history, [&](const metadata::HistoryEntry& entry) {
+    return entry.head.sequence == base.head.sequence && entry.head.is_synced;
+  });
+}
+
+}  // namespace sparsefs::vfs

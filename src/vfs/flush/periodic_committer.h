@@ -1,0 +1,39 @@
+#pragma once
+
+#include <set>
+#include <thread>
+
+#include "base/state_codec.h"
+#include "vfs/flush/flush_controller.h"
+
+namespace sparsefs::vfs {
+
+// Commits the open files that have `commit=always`, every periodic_commit_interval. Its timer starts with the first
+// such file. Thread-safe.
+class PeriodicCommitter {
+ public:
+  explicit PeriodicCommitter(const Options& options)
+      : interval_(options.periodic_commit_interval), pool_("periodic-commit", options.periodic_commit_thread_count) {}
+
+  void add_file(const std::shared_ptr<FlushController>& controller) EXCLUDES(mutex_);
+  // No commit is started during a pause.
+  void set_paused(bool is_paused) EXCLUDES(mutex_);
+  bool is_idle() EXCLUDES(mutex_);
+
+ private:
+  friend StateCodec<PeriodicCommitter>;
+
+  using ControllerSet = std::set<std::weak_ptr<FlushController>, std::owner_less<>>;
+
+  void start_commits() EXCLUDES(mutex_);
+
+  const Duration interval_;
+  Mutex mutex_;  // Held with no other lock but the pool's.
+  bool is_paused_ GUARDED_BY(mutex_) = false;
+  ControllerSet files_ GUARDED_BY(mutex_);
+  ControllerSet submitted_files_ GUARDED_BY(mutex_);  // Each has one task in the pool.
+  ThreadPool pool_;
+  std::jthread timer_thread_ GUARDED_BY(mutex_);
+};
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,18 @@
+#include "vfs/flush/policy_rules.h"
+
+namespace sparsefs::vfs {
+
+metadata::ConflictPolicy choose_conflict_action(const ConflictFacts& facts) {
+  using enum metadata::ConflictPolicy;
+  if (facts.is_moved_append || (facts.policy.conflict == kAppend && facts.is_append)) return kAppend;
+  // One host may then have the file open twice, with a write lock on a different range of each.
+  if (facts.is_under_range_lock && has_open_visibility(facts.policy)) return kRefuse;
+  return facts.policy.conflict == kRefuse ? kRefuse : kReplace;
+}
+
+bool must_keep_revision(const LockedHandleFacts& facts) {
+  const bool follows_head = facts.has_open_visibility && facts.has_requested_lock && !facts.may_have_writable_mapping;
+  return facts.has_accessed && !follows_head;
+}
+
+}  // namespace sparsefs::vfs

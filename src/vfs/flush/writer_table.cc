@@ -1,0 +1,255 @@
+#include "vfs/flush/writer_table.h"
+
+namespace sparsefs::vfs {
+namespace {
+
+// Returns nothing if the two have no known member in common.
+std::optional<bool> compare_processes(ProcessIdentity left, ProcessIdentity right) {
+  if (left.id != kUnknownProcess && right.id != kUnknownProcess) return left.id == right.id;
+  if (left.lock_owner != 0 && right.lock_owner != 0) return left.lock_owner == right.lock_owner;
+  return std::nullopt;
+}
+
+bool is_same_process(ProcessIdentity left, ProcessIdentity right) {
+  return compare_processes(left, right).value_or(left.id == right.id && left.lock_owner == right.lock_owner);
+}
+
+bool can_be_mapped_for_writing(const FileHandle& handle) { return (handle.get_open_flags() & O_ACCMODE) == O_RDWR; }
+
+}  // namespace
+
+void WriterTable::add_handle(FileHandle& handle, ProcessIdentity opener) {
+  handles_.try_emplace(&handle, HandleRecord{.processes = {{.process = opener, .is_opener = true}}});
+}
+
+void WriterTable::record_change(FileHandle& handle, ProcessIdentity process, ChangeKind kind) {
+  HandleRecord& record = handles_.at(&handle);
+  last_change_epoch_ = record.change_epoch = state_.get_epoch();
+  if (kind == ChangeKind::kWrite) record.deferred_close_epoch = record.killed_command_epoch = 0;
+  if ((handle.get_open_flags() & O_APPEND) == 0) positioned_write_epoch_ = record.change_epoch;
+  if (!handle.get_node()->is_locked()) unlocked_change_epoch_ = record.change_epoch;
+  record.killed_holder_epoch = 0;
+  auto& processes = record.processes;
+  auto found =
+      std::ranges::find_if(processes, [&](const auto& other) { return is_same_process(other.process, process); });
+  if (found == processes.end()) {
+    if (processes.size() >= max_process_count_) {
+      std::erase_if(processes, [&](const ProcessRecord& other) { return can_forget(other) && !other.is_opener; });
+    }
+    found = processes.insert(processes.end(), {.process = process});
+  }
+  if (process.lock_owner != 0) found->process.lock_owner = process.lock_owner;
+  (kind == ChangeKind::kWrite ? found->has_written : found->has_truncated) = true;
+  found->has_closed = found->may_have_closed = false;
+  found->change_epoch = record.change_epoch;
+}
+
+void WriterTable::record_writeback(FileHandle& handle) {
+  last_change_epoch_ = writeback_epoch_ = state_.get_epoch();
+  if (!handle.get_node()->is_locked()) unlocked_change_epoch_ = writeback_epoch_;
+  const auto found = handles_.find(&handle);
+  if (found == handles_.end()) return;
+  found->second.change_epoch = writeback_epoch_;
+  found->second.killed_holder_epoch = 0;
+}
+
+void WriterTable::begin_close(FileHandle& handle, ProcessIdentity process) {
+  handles_.at(&handle).killed_holder_epoch = 0;
+  for (ProcessRecord& other : handles_.at(&handle).processes) {
+    other.may_have_closed |= is_same_process(other.process, process);
+  }
+}
+
+void WriterTable::record_close(FileHandle& handle, ProcessIdentity process, bool is_exiting, FlushGeneration epoch) {
+  std::vector<ProcessRecord>& processes = handles_.at(&handle).processes;
+  for (ProcessRecord& other : processes) {
+    other.has_closed |= is_same_process(other.process, process) && other.change_epoch <= epoch;
+  }
+  // A lock owner alone is forgotten early, because a later process may get the same one.
+  std::erase_if(processes, [&](const ProcessRecord& other) {
+    return (is_exiting && is_same_process(other.process, process)) ||
+           (other.process.id == kUnknownProcess && can_forget(other));
+  });
+}
+
+void WriterTable::record_duplicate(FileHandle& handle, ProcessIdentity process) {
+  for (ProcessRecord& other : handles_.at(&handle).processes) {
+    if (is_same_process(other.process, process)) other.has_closed = false;
+  }
+}
+
+void WriterTable::record_deferred_close(FileHandle& handle) {
+  handles_.at(&handle).deferred_close_epoch = state_.get_epoch();
+}
+
+void WriterTable::record_ignored_close(FileHandle& handle, bool is_killed) {
+  HandleRecord& record = handles_.at(&handle);
+  record.killed_holder_epoch = is_killed ? state_.get_epoch() : 0;
+  if (is_killed) record.killed_command_epoch = record.deferred_close_epoch;
+}
+
+void WriterTable::record_failed_writer(FileHandle& handle, ProcessIdentity process, bool is_ending) {
+  const auto is_failed_writer = [&](const ProcessRecord& other) {
+    return compare_processes(other.process, process) == true;
+  };
+  for (auto& [other_handle, record] : handles_) {
+    if (other_handle == &handle || (is_ending && std::ranges::any_of(record.processes, is_failed_writer))) {
+      record.failure_epoch = state_.get_epoch();
+    }
+  }
+}
+
+bool WriterTable::record_failed_writeback() {
+  bool has_marked_handle = false;
+  for (auto& [handle, record] : handles_) {
+    if (!can_be_mapped_for_writing(*handle)) continue;
+    record.failure_epoch = state_.get_epoch();
+    has_marked_handle = true;
+  }
+  return has_marked_handle;
+}
+
+ProcessRole WriterTable::get_role(ProcessIdentity process) const {
+  bool is_opener = false;
+  bool may_be_opener = false;
+  bool has_other_writer = false;
+  for (const auto& [handle, record] : handles_) {
+    for (const ProcessRecord& other : record.processes) {
+      if (!other.is_opener && can_forget(other)) continue;  // Another process may have its ID by now.
+      const std::optional<bool> is_same = compare_processes(other.process, process);
+      if (is_same.has_value() ? *is_same && is_writer(record, other) : other.has_written) return ProcessRole::kWriter;
+      is_opener |= is_same == true;
+      may_be_opener |= !is_same.has_value();
+      has_other_writer |= other.has_written && !other.has_closed;
+    }
+  }
+  return is_opener || (may_be_opener && !has_other_writer) ? ProcessRole::kOpener : ProcessRole::kInheritor;
+}
+
+std::vector<FileHandle*> WriterTable::list_handles() const {
+  std::vector<FileHandle*> handles;
+  handles.reserve(handles_.size());
+  for (const auto& [handle, record] : handles_) handles.push_back(handle);
+  return handles;
+}
+
+bool WriterTable::has_active_writer(std::optional<ProcessId> process_id) const {
+  return std::ranges::any_of(handles_, [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.processes, [&](const ProcessRecord& process) {
+      if (process_id && process.process.id != *process_id) return false;
+      return is_writer(entry.second, process) && !process.has_closed && state_.is_pending(process.change_epoch);
+    });
+  });
+}
+
+std::vector<HandleFacts> WriterTable::describe_handles(FileHandle& handle, ProcessIdentity process) const {
+  const auto is_process = [&](const ProcessRecord& other) { return compare_processes(other.process, process) == true; };
+  std::vector<HandleFacts> facts;
+  for (const auto& [other_handle, record] : handles_) {
+    if (other_handle != &handle && std::ranges::none_of(record.processes, is_process)) continue;
+    facts.push_back({.has_changes = has_pending_change(*other_handle) || may_have_pending_stores(*other_handle),
+                     .appends = (other_handle->get_open_flags() & O_APPEND) != 0,
+                     .has_taken_range_lock = other_handle->has_taken_range_lock()});
+  }
+  return facts;
+}
+
+bool WriterTable::may_have_pending_stores(FileHandle& handle) const {
+  return has_pending_writeback() && can_be_mapped_for_writing(handle);
+}
+
+size_t WriterTable::count_other_open_handles(FileHandle& handle, ProcessIdentity process) const {
+  const auto is_holding_opener = [&](const ProcessRecord& other) {
+    return other.is_opener && !other.has_closed && !other.may_have_closed && is_same_process(other.process, process);
+  };
+  return std::ranges::count_if(handles_, [&](const auto& entry) {
+    return entry.first != &handle && std::ranges::any_of(entry.second.processes, is_holding_opener);
+  });
+}
+
+FileHandle* WriterTable::find_held_handle(ProcessId process_id) const {
+  for (const auto& [handle, record] : handles_) {
+    const bool may_be_mapped = has_pending_writeback() && can_be_mapped_for_writing(*handle);
+    const auto is_holder = [&](const ProcessRecord& other) {
+      return other.process.id == process_id && (!other.has_closed || may_be_mapped);
+    };
+    if (std::ranges::any_of(record.processes, is_holder)) return handle;
+  }
+  return nullptr;
+}
+
+bool WriterTable::has_unclosed_process(FileHandle& handle) const {
+  return !std::ranges::all_of(handles_.at(&handle).processes, &ProcessRecord::has_closed);
+}
+
+bool WriterTable::has_pending_change(FileHandle& handle) const {
+  return state_.is_pending(handles_.at(&handle).change_epoch);
+}
+
+bool WriterTable::has_only_foreign_edit(FileHandle& handle, ProcessIdentity process) const {
+  const auto may_be_mapped = [&](const auto& entry) {
+    return may_have_pending_stores(*entry.first) && has_pending_change(*entry.first) &&
+           has_unclosed_process(*entry.first);
+  };
+  const bool has_editor = has_active_writer() || std::ranges::any_of(handles_, may_be_mapped);
+  if (!has_editor || !state_.is_pending(unlocked_change_epoch_)) return false;
+  const auto may_be_process = [&](const ProcessRecord& other) {
+    return compare_processes(other.process, process).value_or(true);
+  };
+  return std::ranges::none_of(handles_, [&](const auto& entry) {
+    FileHandle& other = *entry.first;
+    return (&other == &handle || std::ranges::any_of(entry.second.processes, may_be_process)) &&
+           (has_pending_change(other) || (other.is_mappable() && other.has_read_pages()));
+  });
+}
+
+CloseFacts WriterTable::get_close_facts(FileHandle& handle, ProcessIdentity process, ProcessPhase phase) const {
+  const overlay::FileState file = handle.get_file()->get_state();
+  return {.role = get_role(process),
+          .process_phase = phase,
+          .file_phase = state_.get_phase(),
+          .is_dirty = file.is_dirty,
+          .is_unlinked = file.is_unlinked,
+          .is_emptied = file.size == 0 && file.overwrites_committed_bytes,
+          .handle_has_changes = has_pending_change(handle),
+          .handle_may_have_stores = may_have_pending_stores(handle),
+          .handle_has_accessed = handle.has_accessed(),
+          .has_killed_command = state_.is_pending(handles_.at(&handle).killed_command_epoch),
+          .commit_policy = handle.get_node()->get_commit_policy()};
+}
+
+ReleaseFacts WriterTable::get_release_facts(FileHandle& handle, bool has_failure, bool may_miss_close) const {
+  const HandleRecord& record = handles_.at(&handle);
+  const auto is_other_changed_handle = [&](const auto& entry) {
+    return entry.first != &handle && has_pending_change(*entry.first);
+  };
+  return {.is_last_handle = handles_.size() == 1,
+          .is_dirty = handle.get_file()->get_state().is_dirty,
+          .has_failure = has_failure,
+          .handle_has_changes = has_pending_change(handle),
+          .other_handle_has_changes = std::ranges::any_of(handles_, is_other_changed_handle),
+          .has_killed_last_holder = state_.is_pending(record.killed_holder_epoch),
+          .has_killed_command = state_.is_pending(record.killed_command_epoch),
+          .may_have_missed_close = may_miss_close && has_unclosed_process(handle),
+          .commit_policy = handle.get_node()->get_commit_policy()};
+}
+
+std::vector<FileHandle*> WriterTable::list_affected_handles() const {
+  std::vector<FileHandle*> handles;
+  for (const auto& [handle, record] : handles_) {
+    if (has_pending_change(*handle) || may_have_pending_stores(*handle) || state_.is_pending(record.failure_epoch)) {
+      handles.push_back(handle);
+    }
+  }
+  return handles;
+}
+
+bool WriterTable::can_forget(const ProcessRecord& process) const {
+  return process.has_closed && !state_.is_pending(process.change_epoch);
+}
+
+bool WriterTable::is_writer(const HandleRecord& handle, const ProcessRecord& process) const {
+  return process.has_written || (process.has_truncated && !state_.is_pending(handle.failure_epoch));
+}
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,125 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "base/state_codec.h"
+#include "vfs/flush/close_rules.h"
+#include "vfs/flush/death_rules.h"
+#include "vfs/inode/handle.h"
+#include "vfs/process/process_inspector.h"
+
+namespace sparsefs::vfs {
+
+// As much as is known of the process behind a request. Either member may be 0.
+struct ProcessIdentity {
+  ProcessId id = kUnknownProcess;
+  uint64_t lock_owner = 0;
+};
+
+enum class ChangeKind {
+  kWrite,  // Also fallocate and clone.
+  // Does not make the process a writer of a handle that a failed writer shares: the shell of `sh -c 'cmd > file'` has
+  // truncated the file, but cannot finish the save.
+  kTruncation,
+};
+
+// The writable handles of one file, and the processes that opened them or changed the file through them.
+//
+// The kernel sends FLUSH for every descriptor that goes away, so a process that has closed none since its open or its
+// last change still holds the file. No I/O and no lock.
+class WriterTable {
+ public:
+  // Past `max_process_count` processes on one handle, those that have closed it and have no pending change are
+  // forgotten.
+  WriterTable(const CloseState& state, size_t max_process_count)
+      : state_(state), max_process_count_(max_process_count) {}
+
+  size_t get_handle_count() const { return handles_.size(); }
+  bool has_handle(FileHandle& handle) const { return handles_.contains(&handle); }
+  void add_handle(FileHandle& handle, ProcessIdentity opener);
+  void remove_handle(FileHandle& handle) { handles_.erase(&handle); }
+
+  void record_change(FileHandle& handle, ProcessIdentity process, ChangeKind kind);
+  void record_writeback(FileHandle& handle);
+  void begin_close(FileHandle& handle, ProcessIdentity process);
+  // `epoch` is that of the start of the close. A process that has changed the file since then holds a duplicate.
+  void record_close(FileHandle& handle, ProcessIdentity process, bool is_exiting, FlushGeneration epoch);
+  // The process still has a descriptor of `handle` after its close.
+  void record_duplicate(FileHandle& handle, ProcessIdentity process);
+  // The close of a duplicate left a truncation uncommitted.
+  void record_deferred_close(FileHandle& handle);
+  void record_ignored_close(FileHandle& handle, bool is_killed);
+  // Marks `handle` as shared with a writer that died or whose close failed; with `is_ending`, all handles of `process`.
+  void record_failed_writer(FileHandle& handle, ProcessIdentity process, bool is_ending);
+  // Marks every handle that can be mapped for writing in the same way. Returns false if there is none.
+  bool record_failed_writeback();
+
+  // An unidentified process counts as a writer unless it certainly is none.
+  ProcessRole get_role(ProcessIdentity process) const;
+  CloseFacts get_close_facts(FileHandle& handle, ProcessIdentity process, ProcessPhase phase) const;
+  // `may_miss_close`: a page writeback has failed.
+  ReleaseFacts get_release_facts(FileHandle& handle, bool has_failure, bool may_miss_close) const;
+  std::vector<FileHandle*> list_handles() const;
+  // Whether a writer with a pending change certainly still holds the file; with `process_id`, whether that one does.
+  bool has_active_writer(std::optional<ProcessId> process_id = {}) const;
+  // Describes `handle` and the other handles of `process`.
+  std::vector<HandleFacts> describe_handles(FileHandle& handle, ProcessIdentity process) const;
+  bool has_written(FileHandle& handle) const { return has_handle(handle) && handles_.at(&handle).change_epoch != 0; }
+  // The handles but `handle` that `process` opened and certainly still holds.
+  size_t count_other_open_handles(FileHandle& handle, ProcessIdentity process) const;
+  // A handle that the process certainly still holds or may have mapped, or null.
+  FileHandle* find_held_handle(ProcessId process_id) const;
+  bool has_unclosed_process(FileHandle& handle) const;
+  bool has_pending_change(FileHandle& handle) const;
+  bool has_pending_writeback() const { return state_.is_pending(writeback_epoch_); }
+  // Whether a write through a handle without O_APPEND is pending.
+  bool has_positioned_write() const { return state_.is_pending(positioned_write_epoch_); }
+  // Whether the pending changes began while the file had no lock, their writer still holds it, and none can be from
+  // `handle` or from `process`.
+  bool has_only_foreign_edit(FileHandle& handle, ProcessIdentity process) const;
+  // The handles that must not be used after a discard: their own changes would be missing from their next flush.
+  std::vector<FileHandle*> list_affected_handles() const;
+  // Of any handle, released ones included.
+  FlushGeneration get_last_change_epoch() const { return last_change_epoch_; }
+  bool is_pending(FlushGeneration epoch) const { return state_.is_pending(epoch); }
+
+ private:
+  friend StateCodec<WriterTable>;
+
+  struct ProcessRecord {
+    ProcessIdentity process;
+    bool is_opener = false;
+    bool has_written = false;
+    bool has_truncated = false;
+    bool has_closed = false;
+    bool may_have_closed = false;  // A close has begun. record_duplicate() can be mistaken, and leaves it set.
+    FlushGeneration change_epoch = 0;
+  };
+
+  // Each epoch is that of the last such event.
+  struct HandleRecord {
+    std::vector<ProcessRecord> processes;
+    FlushGeneration change_epoch = 0;
+    FlushGeneration failure_epoch = 0;
+    FlushGeneration killed_holder_epoch = 0;
+    FlushGeneration deferred_close_epoch = 0;
+    FlushGeneration killed_command_epoch = 0;
+  };
+
+  // Writeback does not say whose mapping the stores came from.
+  bool may_have_pending_stores(FileHandle& handle) const;
+  bool is_writer(const HandleRecord& handle, const ProcessRecord& process) const;
+  // A process with a pending change may still hold a duplicate, whose close must be a flush.
+  bool can_forget(const ProcessRecord& process) const;
+
+  const CloseState& state_;
+  const size_t max_process_count_;
+  std::map<FileHandle*, HandleRecord> handles_;
+  FlushGeneration last_change_epoch_ = 0;
+  FlushGeneration writeback_epoch_ = 0;
+  FlushGeneration positioned_write_epoch_ = 0;
+  FlushGeneration unlocked_change_epoch_ = 0;
+};
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,212 @@
+#include "vfs/inode/file_opener.h"
+
+#include "base/metrics.h"
+#include "vfs/flush/policy_rules.h"
+#include "vfs/inode/handle.h"
+
+namespace sparsefs::vfs {
+namespace {
+
+prometheus::Histogram& get_open_histogram() {
+  static auto& open_time = get_latency_histogram("open_seconds", "Time to open a file");
+  return open_time;
+}
+
+NameUse get_name_use(int open_flags) { return is_open_for_writing(open_flags) ? NameUse::kWriting : NameUse::kReading; }
+
+}  // namespace
+
+FileOpener::FileOpener(const Environment& environment, InodeTable& inodes, LookupHistory& lookups,
+                       PathPrefetcher& prefetcher, CommitRouter& commits, SnapshotView& snapshots)
+    : options_(environment.options),
+      contexts_(environment.contexts),
+      clock_(environment.services.clock),
+      directory_tree_(environment.services.directory_tree),
+      session_(environment.services.session),
+      kernel_cache_(environment.services.kernel_cache),
+      barrier_(environment.services.barrier),
+      processes_(environment.services.processes),
+      inodes_(inodes),
+      lookups_(lookups),
+      prefetcher_(prefetcher),
+      snapshots_(snapshots),
+      create_file_([&overlay = environment.services.overlay, &commits](const KernelInodePointer& node,
+                                                                       metadata::PinnedInode base) {
+        return overlay.open_file(std::move(base), commits.make_commit_function(node));
+      }) {}
+
+Result<OpenedNode> FileOpener::open_node(const KernelInodePointer& node, CacheGeneration generation, int open_flags,
+                                         const Caller& caller) {
+  const ScopedTimer timer(get_open_histogram());
+  if (has_fixed_sequence(node->get_kind())) {
+    OpenedNode opened{node};
+    TRY(open_revision(node, make_context(caller)));
+    return opened;
+  }
+  if (is_open_for_writing(open_flags)) node->get_handles().retire_revoked_mappings();
+  OpenedNode opened = TRY(open_by_path(node, generation, open_flags, caller));
+  const Status status = refresh_kernel_cache(*node, is_open_for_writing(open_flags), make_context(caller));
+  if (status) return opened;
+  inodes_.remove_reference(*node);
+  return std::unexpected(status.error());
+}
+
+Result<OpenedNode> FileOpener::open_for_truncation(const KernelInodePointer& node, CacheGeneration generation,
+                                                   const Caller& caller) {
+  return open_by_path(node, generation, O_WRONLY, caller);
+}
+
+Result<OpenedNode> FileOpener::open_created_node(const KernelInodePointer& node, const EntryName& name, int open_flags,
+                                                 const metadata::PinnedInode& created, const Caller& caller) {
+  OpenedNode opened{node};
+  if (is_open_for_writing(open_flags)) node->get_handles().retire_revoked_mappings();
+  opened.pending_open.try_join_generation(std::nullopt, is_open_for_writing(open_flags));
+  const bool is_pinned = created.pin && created.inode.id == inodes_.get_inode(*node).id;
+  if (!is_pinned || !inodes_.open_node(node, created, {}, create_file_)) TRY(open_head(node, make_context(caller)));
+  inodes_.record_open(*node, name, get_name_use(open_flags), /*replacement_id=*/std::nullopt);
+  return opened;
+}
+
+// The kernel holds the directory's lock, which the barrier of another open's refresh may need, so this waits for none.
+void FileOpener::drop_stale_pages(KernelInode& node) {
+  if (node.has_stale_kernel_cache_) kernel_cache_.invalidate_pages(node, kWholeFile);
+}
+
+Result<bool> FileOpener::try_move_to_head(const KernelInodePointer& node, const HandlePredicate& keeps_revision,
+                                          const Caller& caller) {
+  const CallContext context = make_context(caller);
+  const metadata::PinnedInode head = TRY(session_.pin_head(inodes_.get_inode(*node).id, {}, context));
+  const auto refresh_lock = TRY(lock_unless_expired(node->refresh_mutex_, context));
+  if (!inodes_.try_replace_base(node, head, keeps_revision, create_file_)) return false;
+  replace_pages_and_size(*node, /*is_for_writing=*/true, context);
+  return true;
+}
+
+// A bind mount of the file and /proc/PID/fd lead to the node without a lookup, in the repeated open too.
+Result<OpenedNode> FileOpener::open_by_path(const KernelInodePointer& node, CacheGeneration generation, int open_flags,
+                                            const Caller& caller) {
+  const CallContext context = make_context(caller);
+  const auto request_retry = [&](std::string_view reason) {
+    lookups_.add_retry(caller.thread_id, node->get_id());
+    return make_error(ErrorCode::kStale, "{}", reason);
+  };
+  std::optional<LookupHistory::Record> lookup =
+      lookups_.take_record(caller.thread_id, node->get_id(), inodes_.get_inode(*node).id);
+  const auto prefetched = prefetcher_.take_head(caller.thread_id, inodes_.get_inode(*node).id);
+  const bool is_retry = lookups_.finish_retry(caller.thread_id, node->get_id());
+  const bool has_no_name = is_retry && !lookup;
+  const bool is_retired = generation != node->get_handles().get_generation();
+  if (is_retired && !is_retry) return request_retry("the cache generation is retired");
+  // With `visibility=open` each commit can supersede a node, and the kernel repeats an open only once.
+  const bool may_be_superseded = has_no_name || (is_retry && has_open_visibility(inodes_.get_inode(*node).policy));
+  if (!may_be_superseded && inodes_.is_superseded(*node)) return request_retry("the kernel inode is superseded");
+  // A name keeps resolving to an open file that another host removed, except for O_CREAT, which makes a new file.
+  if (lookup && lookup->is_name_unused && is_open_for_writing(open_flags) &&
+      processes_.may_be_creating(caller.thread_id)) {
+    inodes_.unbind_node(*node);
+    return request_retry("the file was removed");
+  }
+  if (!lookup) wait_for_pending_release(*node, context);
+
+  OpenedNode opened{node};
+  if (!opened.pending_open.try_join_generation(generation, is_open_for_writing(open_flags))) {
+    constexpr std::string_view kReason = "the file has a writer in another cache generation";
+    return is_retry ? make_error(ErrorCode::kStale, "{}", kReason) : request_retry(kReason);
+  }
+  if (is_retired && is_open_for_writing(open_flags)) node->has_stale_kernel_cache_ = true;
+  const bool is_open = prefetched && inodes_.open_node(node, prefetched->head, prefetched->fetch_time, create_file_);
+  Status status = is_open ? Status() : open_head(node, context);
+  if (has_error_code(status, ErrorCode::kStale)) {
+    if (lookup && lookup->pinned_head && inodes_.open_node(node, *lookup->pinned_head, {}, create_file_)) {
+      status = {};
+    } else if (has_no_name) {
+      status = open_replaced_file(node, context);
+    } else {
+      return request_retry(status.error().message);
+    }
+  }
+  TRY(status);
+  // Another lookup may have superseded it before this open was counted. One host must not have a file open twice.
+  if (!may_be_superseded && inodes_.is_superseded(*node)) {
+    inodes_.remove_reference(*node);
+    return request_retry("the kernel inode was superseded during the open");
+  }
+  if (is_open_for_writing(open_flags) && inodes_.get_state(*node).open.is_pinned_by_successor) {
+    inodes_.remove_reference(*node);
+    return make_error(ErrorCode::kStale, "the file was replaced, and can only be read");
+  }
+  inodes_.record_open(*node, lookup ? std::optional(lookup->name) : std::nullopt, get_name_use(open_flags),
+                      lookup && lookup->is_removed ? std::optional(lookup->replacement_id) : std::nullopt);
+  return opened;
+}
+
+Status FileOpener::open_head(const KernelInodePointer& node, const CallContext& context) {
+  while (!inodes_.try_add_reference(*node)) {
+    const auto fetch_time = clock_.now();
+    auto head = session_.pin_head(inodes_.get_inode(*node).id, {}, context);
+    if (!head) return inodes_.try_add_reference(*node) ? Status() : std::unexpected(head.error());
+    if (inodes_.open_node(node, *std::move(head), fetch_time, create_file_)) break;
+  }
+  return {};
+}
+
+Status FileOpener::open_revision(const KernelInodePointer& node, const CallContext& context) {
+  if (inodes_.try_add_reference(*node)) return {};
+  const Inode inode = inodes_.get_inode(*node);
+  metadata::PinnedInode base =
+      TRY(is_snapshot_kind(node->get_kind()) ? snapshots_.pin_file(inode, context)
+                                             : session_.pin_history(inode.id, inode.head.sequence, context));
+  base.inode = inode;
+  inodes_.open_node(node, std::move(base), {}, create_file_);
+  return {};
+}
+
+// A rename over a file keeps its revisions in the history of the file that has its name.
+Status FileOpener::open_replaced_file(const KernelInodePointer& node, const CallContext& context) {
+  const InodeState state = inodes_.get_state(*node);
+  const auto pin_last_head = [&]() -> Result<metadata::PinnedInode> {
+    const InodeId successor_id = TRY(directory_tree_.lookup(state.last_name, context)).id;
+    for (const metadata::HistoryEntry& entry : TRY(directory_tree_.list_history(successor_id, context))) {
+      if (entry.inode_id != state.inode.id || !entry.was_head) continue;
+      return session_.pin_history(successor_id, entry.head.sequence, context);
+    }
+    return make_error(ErrorCode::kNotFound, "no revision of inode {} is retained", state.inode.id);
+  };
+  auto last_head = pin_last_head();
+  if (has_error_code(last_head, ErrorCode::kNotFound)) return make_error(ErrorCode::kStale, "the file was removed");
+  metadata::PinnedInode base{TRY(last_head).pin, state.inode};
+  base.inode.head = last_head->inode.head;
+  base.inode.link_count = 0;
+  inodes_.unbind_node(*node);
+  if (inodes_.open_node(node, std::move(base), clock_.now(), create_file_)) return {};
+  return make_error(ErrorCode::kStale, "the last revision of the removed file is no longer retained");
+}
+
+// close() returns before the kernel sends RELEASE, so a prompt reopen can overtake it and keep an old base for ever.
+// For an open by name, the lookup has waited already.
+void FileOpener::wait_for_pending_release(KernelInode& node, const CallContext& context) {
+  const InodeState state = inodes_.get_state(node);
+  if (!state.open.file || node.has_active_handles()) return;
+  const auto current = directory_tree_.get_inode(state.inode.id, context.with_timeout(options_.cache_timeout));
+  if (current && current->head.get_order() > state.inode.head.get_order()) {
+    inodes_.wait_for_release(node, make_deadline(options_.release_timeout));
+  }
+}
+
+// No open returns before the refresh is complete, so nothing uses the old pages or the old size.
+Status FileOpener::refresh_kernel_cache(KernelInode& node, bool is_for_writing, const CallContext& context) {
+  if (!node.has_stale_kernel_cache_) return {};
+  const auto refresh_lock = TRY(lock_unless_expired(node.refresh_mutex_, context));
+  if (node.has_stale_kernel_cache_) replace_pages_and_size(node, is_for_writing, context);
+  return {};
+}
+
+// The invalidation makes the kernel ignore the replies that are in flight with the old size. It does not correct the
+// size that O_APPEND uses, but the lookup by which the barrier reaches the node does.
+void FileOpener::replace_pages_and_size(KernelInode& node, bool is_for_writing, const CallContext& context) {
+  kernel_cache_.invalidate_pages(node, kWholeFile);
+  if (!barrier_.run_between_writes(node.get_id(), [] {}, context) && is_for_writing) node.mark_kernel_size_unknown();
+  node.has_stale_kernel_cache_ = false;
+}
+
+}  // namespace sparsefs::vfs

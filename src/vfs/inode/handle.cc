@@ -1,0 +1,55 @@
+#include "vfs/inode/handle.h"
+
+namespace sparsefs::vfs {
+
+void Handle::set_control_reply(std::string reply) {
+  MutexLock lock(control_mutex_);
+  control_reply_ = std::move(reply);
+}
+
+std::string Handle::read_control_reply(ByteRange range) {
+  MutexLock lock(control_mutex_);
+  return control_reply_.substr(std::min(range.offset, control_reply_.size()), range.length);
+}
+
+FileHandle::FileHandle(KernelInodePointer node, std::shared_ptr<overlay::OpenFile> file, const Caller& opener,
+                       int open_flags, HandleMode mode, CacheGeneration generation)
+    : Handle(std::move(node)),
+      file_(std::move(file)),
+      opener_(opener),
+      open_flags_(open_flags),
+      mode_(mode),
+      generation_(generation) {
+  HandleSet& handles = get_node()->get_handles();
+  MutexLock lock(handles.mutex_);
+  handles.handles_.insert(this);
+}
+
+FileHandle::~FileHandle() {
+  HandleSet& handles = get_node()->get_handles();
+  MutexLock lock(handles.mutex_);
+  handles.handles_.erase(this);
+}
+
+void FileHandle::mark_accessed() {
+  if (has_accessed_) return;
+  MutexLock lock(get_node()->get_handles().mutex_);
+  has_accessed_ = true;
+}
+
+void FileHandle::mark_mapped() {
+  is_mapped_ = true;
+  get_file()->mark_mapped();
+}
+
+Status FileHandle::check_usable() const {
+  if (!is_revoked_) return {};
+  return make_error(ErrorCode::kIo, "the descriptor was shared with a writer whose unsynced changes were discarded");
+}
+
+void FileHandle::set_active(bool is_active) {
+  if (is_active_ == is_active || is_active_.exchange(is_active) == is_active) return;
+  get_node()->get_handles().active_count_ += is_active ? 1 : -1;
+}
+
+}  // namespace sparsefs::vfs

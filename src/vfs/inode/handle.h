@@ -1,0 +1,113 @@
+#pragma once
+
+#include <fcntl.h>
+
+#include "base/state_codec.h"
+#include "vfs/inode/kernel_inode.h"
+#include "vfs/process/caller.h"
+
+namespace sparsefs::vfs {
+
+class FlushController;
+
+// An open file or directory: one open file description, however many descriptors and mappings share it. Thread-safe.
+class Handle {
+ public:
+  explicit Handle(KernelInodePointer node) : node_(std::move(node)) {}
+  virtual ~Handle() = default;
+
+  const KernelInodePointer& get_node() const { return node_; }
+
+  // The reply to the last control query, which the client reads in parts.
+  void set_control_reply(std::string reply) EXCLUDES(control_mutex_);
+  std::string read_control_reply(ByteRange range) EXCLUDES(control_mutex_);
+
+ private:
+  friend StateCodec<Handle>;
+
+  const KernelInodePointer node_;
+  Mutex control_mutex_;
+  std::string control_reply_ GUARDED_BY(control_mutex_);
+};
+
+// Whether the reads and writes of a handle bypass the kernel's page cache.
+enum class HandleMode { kDirect, kPageCache };
+
+class FileHandle : public Handle {
+ public:
+  FileHandle(KernelInodePointer node, std::shared_ptr<overlay::OpenFile> file, const Caller& opener, int open_flags,
+             HandleMode mode, CacheGeneration generation);
+  ~FileHandle() override;
+
+  // A lock call can replace the file until mark_accessed().
+  std::shared_ptr<overlay::OpenFile> get_file() const { return file_; }
+  // Must precede get_file() in each call that reads or changes the contents.
+  void mark_accessed();
+  bool has_accessed() const { return has_accessed_; }
+  const Caller& get_opener() const { return opener_; }
+  int get_open_flags() const { return open_flags_; }
+  HandleMode get_mode() const { return mode_; }
+  // Whether a mapping of this handle can dirty pages.
+  bool is_mappable() const { return (open_flags_ & O_ACCMODE) == O_RDWR; }
+  CacheGeneration get_generation() const { return generation_; }
+  // If so, the page cache and the inode lock of this handle are not those of the file's writers.
+  bool has_retired_generation() const { return generation_ != get_node()->get_handles().get_generation(); }
+
+  // A handle is active from its open, and from each use, until its next close.
+  bool is_active() const { return is_active_; }
+  void mark_active() { set_active(true); }
+  void mark_inactive() { set_active(false); }
+  // Returns true only once.
+  bool try_mark_first_page_read() { return !has_read_pages_.exchange(true); }
+  bool has_read_pages() const { return has_read_pages_; }
+  // Whether one of its page reads seemed to come from a page fault.
+  bool is_mapped() const { return is_mapped_; }
+  void mark_mapped();
+
+  bool has_requested_lock() const { return has_requested_lock_; }
+  void record_lock_request() { has_requested_lock_ = true; }
+  // Whether an fcntl lock on part of the file was ever granted through this handle.
+  bool has_taken_range_lock() const { return has_taken_range_lock_; }
+  void record_range_lock() { has_taken_range_lock_ = true; }
+
+  // Fails if the handle was shared with a writer whose changes were discarded. Every read must check it first.
+  Status check_usable() const;
+  void mark_revoked() { is_revoked_ = true; }
+
+  // The process that opened a writable handle; otherwise null. It is set before any other thread has the handle.
+  const std::shared_ptr<const metadata::Author>& get_author() const { return author_; }
+  void set_author(std::shared_ptr<const metadata::Author> author) { author_ = std::move(author); }
+
+  // FileCommitter::add_handle() sets it, before any other thread has the handle.
+  FlushController& get_flush_controller() const { return *flush_controller_; }
+  void set_flush_controller(std::shared_ptr<FlushController> controller) { flush_controller_ = std::move(controller); }
+
+ private:
+  friend StateCodec<FileHandle>;
+  friend class HandleSet;
+
+  void set_active(bool is_active);
+
+  std::atomic<std::shared_ptr<overlay::OpenFile>> file_;
+  std::atomic<bool> has_accessed_ = false;
+  const Caller opener_;
+  const int open_flags_;
+  const HandleMode mode_;
+  const CacheGeneration generation_;
+  std::atomic<bool> is_active_ = false;
+  std::atomic<bool> has_read_pages_ = false;
+  std::atomic<bool> is_mapped_ = false;
+  std::atomic<bool> has_requested_lock_ = false;
+  std::atomic<bool> has_taken_range_lock_ = false;
+  std::atomic<bool> is_revoked_ = false;
+  std::shared_ptr<FlushController> flush_controller_;
+  std::shared_ptr<const metadata::Author> author_;
+};
+
+using FileHandlePointer = std::shared_ptr<FileHandle>;
+
+inline bool is_open_for_writing(int open_flags) {
+  return (open_flags & O_ACCMODE) != O_RDONLY || (open_flags & O_TRUNC) != 0;
+}
+
+}  // namespace sparsefs::vfs

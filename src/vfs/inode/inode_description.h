@@ -1,0 +1,21 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include "vfs/inode/kernel_inode.h"
+
+namespace sparsefs::vfs {
+
+// A kernel inode as this host sees it.
+struct InodeDescription {
+  KernelInodeId id = 0;  // 0 in a directory entry that is only a name; the kernel looks it up when it needs more.
+  struct stat attributes{};
+  SteadyClock::duration cache_timeout{};  // How long the kernel may keep the attributes. It keeps no name.
+};
+
+// The st_ino of an inode in a snapshot, which is the same on every host.
+uint64_t make_snapshot_inode_number(InodeId id, etcd::Sequence snapshot_id);
+
+struct stat make_attributes(const KernelInode& node, const InodeState& state, bool has_open_name);
+
+}  // namespace sparsefs::vfs

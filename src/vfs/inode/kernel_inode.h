@@ -1,0 +1,141 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "base/state_codec.h"
+#include "metadata/inode.h"
+#include "overlay/open_file.h"
+#include "vfs/data/page_cache_guard.h"
+#include "vfs/data/page_fault_table.h"
+#include "vfs/data/partial_write_table.h"
+#include "vfs/inode/handle_set.h"
+
+namespace sparsefs::vfs {
+
+using metadata::EntryName;
+using metadata::Inode;
+using metadata::InodeId;
+
+inline constexpr KernelInodeId kRootKernelInodeId = 1;
+inline constexpr uint32_t kPermissionBits = 07777;
+
+enum class KernelInodeKind {
+  kInode,
+  kControlDirectory,            // DIRECTORY/.sparsefs
+  kRevisionsDirectory,          // DIRECTORY/.sparsefs/revisions
+  kHistoryDirectory,            // DIRECTORY/.sparsefs/revisions/NAME
+  kRevisionFile,                // DIRECTORY/.sparsefs/revisions/NAME/SEQUENCE
+  kSnapshotsDirectory,          // DIRECTORY/.sparsefs/snapshots
+  kDetachedSnapshotsDirectory,  // DIRECTORY/.sparsefs/detached-snapshots
+  kSnapshotEntry,               // Anything below those two.
+};
+
+inline bool is_snapshot_kind(KernelInodeKind kind) {
+  return kind >= KernelInodeKind::kSnapshotsDirectory && kind <= KernelInodeKind::kSnapshotEntry;
+}
+// Whether an inode can have several nodes of this kind, which differ in `head.sequence`.
+inline bool has_fixed_sequence(KernelInodeKind kind) {
+  return kind == KernelInodeKind::kRevisionFile || kind == KernelInodeKind::kSnapshotEntry;
+}
+
+// What InodeTable records of a kernel inode.
+struct InodeState {
+  // Reset when the last reference to the file is removed.
+  struct Open {
+    std::shared_ptr<overlay::OpenFile> file;
+    size_t reference_count = 0;  // Handles, opens that are not answered yet, and commits in the background.
+    // If not empty, commits are conditional on this key: the changes were made under that lock.
+    std::string lock_key;
+    bool is_lock_released = false;  // That of `lock_key`.
+    bool has_lock_requests = false;
+    Deadline reopen_deadline;  // See InodeTable::record_stale_lock_request().
+    // The base comes from the history of the file that replaced this one, which a commit would overwrite.
+    bool is_pinned_by_successor = false;
+    // Set by an open whose name led to this removed file only because it was already open: the file that had the name
+    // in the metadata, or 0.
+    std::optional<InodeId> replacement_id;
+    bool is_locked_after_removal = false;  // It has no name and no link from then on.
+  };
+
+  Inode inode;  // Of a virtual inode: the inode that it describes.
+  SteadyClock::time_point fetch_time;
+  SteadyClock::time_point change_time;  // When this host last changed the entries of the directory.
+  SteadyClock::time_point lock_time;    // When this host last got a lock on the file, which expires its cached names.
+  uint64_t lookup_count = 0;
+  EntryName last_name;                // The most recent name, kept after it is removed.
+  etcd::Sequence min_base_order = 0;  // The newest head that this host has opened or committed.
+  bool is_unlinked = false;           // This host removed it.
+  Open open;
+};
+
+// A file has one current kernel inode, which follows its head while it is closed. Another one is superseded: lookups
+// no longer return it, and its remaining handles and mappings keep their own revision.
+// Variables of this type are named `node`, to tell them from the `inode` of the metadata. Thread-safe.
+class KernelInode {
+ public:
+  KernelInode(KernelInodeId id, KernelInodeKind kind) : id_(id), kind_(kind) {}
+
+  KernelInodeId get_id() const { return id_; }
+  // The ID that lookups give to the kernel: get_id() with the current cache generation.
+  KernelInodeId get_current_id() const { return add_generation(id_, handles_.get_generation()); }
+  KernelInodeKind get_kind() const { return kind_; }
+  bool is_virtual() const { return kind_ != KernelInodeKind::kInode; }
+  PageCacheGuard& get_page_cache() { return page_cache_; }
+  PageFaultTable& get_page_faults() { return page_faults_; }
+  PartialWriteTable& get_partial_writes() { return partial_writes_; }
+  HandleSet& get_handles() { return handles_; }
+
+  bool has_active_handles() const { return handles_.has_active_handles(); }
+  // The kernel does not wait for read-ahead in a close, but sends the handle's RELEASE only after it.
+  bool has_running_page_reads() const { return page_read_count_ > 0; }
+  void begin_page_read() { ++page_read_count_; }
+  void end_page_read() { --page_read_count_; }
+  // The thread in which CloseDetector last found a descriptor, or 0.
+  uint32_t get_last_holder() const { return last_holder_id_; }
+  void set_last_holder(uint32_t thread_id) { last_holder_id_ = thread_id; }
+  // Whether a process of this host holds a lock of any kind on the file.
+  bool is_locked() const { return is_locked_; }
+  void set_locked(bool is_locked) { is_locked_ = is_locked; }
+  // That of the file when the first of its present writable handles was opened.
+  metadata::CommitPolicy get_commit_policy() const { return commit_policy_; }
+  void set_commit_policy(metadata::CommitPolicy policy) { commit_policy_ = policy; }
+  // Whether an unsynced write may have come from a handle without O_APPEND.
+  bool has_positioned_writes() const { return has_positioned_writes_; }
+  void set_positioned_writes(bool has_writes) {
+    if (has_positioned_writes_ != has_writes) has_positioned_writes_ = has_writes;
+  }
+  bool has_set_id_bits() const { return has_set_id_bits_; }
+  // The size changed without a successful reply that says so, and the kernel may append at the old size.
+  bool has_unknown_kernel_size() const { return has_unknown_kernel_size_ || has_stale_kernel_cache_; }
+  void mark_kernel_size_unknown() { has_unknown_kernel_size_ = true; }
+
+ private:
+  friend StateCodec<KernelInode>;
+  friend class FileOpener;
+  friend class InodeTable;
+  friend class NodeIndex;
+
+  const KernelInodeId id_;
+  const KernelInodeKind kind_;
+  PageCacheGuard page_cache_;
+  PageFaultTable page_faults_;
+  PartialWriteTable partial_writes_;
+  HandleSet handles_;
+  std::atomic<size_t> page_read_count_ = 0;
+  std::atomic<uint32_t> last_holder_id_ = 0;
+  std::atomic<bool> is_locked_ = false;
+  std::atomic<metadata::CommitPolicy> commit_policy_ = metadata::CommitPolicy::kClose;
+  std::atomic<bool> has_positioned_writes_ = false;
+  std::atomic<bool> has_set_id_bits_ = false;
+  std::atomic<bool> has_unknown_kernel_size_ = false;
+  // The kernel's pages and size may be those of another revision. FileOpener clears it under `refresh_mutex_`.
+  std::atomic<bool> has_stale_kernel_cache_ = false;
+  std::timed_mutex refresh_mutex_;
+  InodeState state_;  // Guarded by the mutex of InodeTable.
+};
+
+using KernelInodePointer = std::shared_ptr<KernelInode>;
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,156 @@
+#include "vfs/inode/node_index.h"
+
+#include <sys/stat.h>
+
+#include "vfs/flush/policy_rules.h"
+
+namespace sparsefs::vfs {
+
+KernelInodePointer NodeIndex::find_node(KernelInodeId id) const {
+  const auto found = nodes_.find(remove_generation(id));
+  return found == nodes_.end() ? nullptr : found->second;
+}
+
+KernelInodePointer NodeIndex::get_or_create_node(KernelInodeKind kind, const Inode& inode) {
+  KernelInodePointer& node = current_nodes_[make_key(kind, inode)];
+  if (!node) node = create_node(kind, inode);
+  return node;
+}
+
+NodeIndex::NodeKey NodeIndex::make_key(KernelInodeKind kind, const Inode& inode) {
+  return {kind, inode.id, has_fixed_sequence(kind) ? inode.head.sequence : 0};
+}
+
+// An empty file that is being locked has no bytes to keep, and its users must all agree on which file has the name.
+KernelInodePointer NodeIndex::find_by_open_name(const EntryName& name) {
+  const NameTable::Binding* binding = names_.find_binding(name);
+  if (binding == nullptr || binding->use == NameUse::kNone) return nullptr;
+  const InodeState::Open& open = access_state(*binding->node).open;
+  return open.has_lock_requests && open.file->get_state().size == 0 ? nullptr : binding->node;
+}
+
+KernelInodePointer NodeIndex::find_current_node(InodeId id) {
+  const auto found = current_nodes_.find({KernelInodeKind::kInode, id, 0});
+  return found == current_nodes_.end() ? nullptr : found->second;
+}
+
+KernelInodePointer NodeIndex::create_node(KernelInodeKind kind, const Inode& inode) {
+  auto node = std::make_shared<KernelInode>(next_node_id_++, kind);
+  access_state(*node).inode = inode;
+  node->has_set_id_bits_ = (inode.mode & (S_ISUID | S_ISGID)) != 0;
+  nodes_[node->get_id()] = node;
+  return node;
+}
+
+KernelInodePointer NodeIndex::bind_name(const EntryName& name, const Inode& inode, SteadyClock::time_point fetch_time) {
+  KernelInodePointer node = find_by_open_name(name);
+  const NameTable::Binding* binding = names_.find_binding(name);
+  if (binding != nullptr && binding->fetch_time > fetch_time) node = binding->node;  // A later lookup finished first.
+  if (!node) node = find_current_node(inode.id);
+  if (!node) make_current(node = create_node(KernelInodeKind::kInode, inode));
+  update_inode(*node, inode, fetch_time);
+  names_.bind_name(name, {node, fetch_time});
+  InodeState& state = access_state(*node);
+  state.last_name = name;
+  if (state.inode.id != inode.id) return node;
+  state.is_unlinked = false;
+  if (S_ISDIR(inode.mode) || inode.link_count == 1) {
+    for (const EntryName& other_name : names_.list_names(*node)) {
+      const NameTable::Binding& other = *names_.find_binding(other_name);
+      if (other.use == NameUse::kNone && other.fetch_time < fetch_time) names_.unbind_name(other_name);
+    }
+  }
+  return node;
+}
+
+void NodeIndex::apply_open_visibility(const EntryName& name, const std::optional<Inode>& inode,
+                                      SteadyClock::time_point fetch_time) {
+  const auto can_bypass = [&](KernelInode& node) {
+    const InodeState& state = access_state(node);
+    return has_open_visibility(inode ? inode->policy : state.inode.policy) && state.open.file &&
+           !state.open.file->get_state().is_dirty;
+  };
+  const NameTable::Binding* binding = names_.find_binding(name);
+  if (binding != nullptr && binding->fetch_time <= fetch_time && can_bypass(*binding->node) &&
+      (!inode || inode->id != access_state(*binding->node).inode.id)) {
+    names_.unbind_name(name);
+  }
+  const KernelInodePointer node = inode ? find_current_node(inode->id) : nullptr;
+  if (node && inode->head.get_order() > access_state(*node).inode.head.get_order() && can_bypass(*node)) {
+    supersede_node(*node);
+  }
+}
+
+void NodeIndex::update_inode(KernelInode& node, const Inode& inode, SteadyClock::time_point fetch_time) {
+  InodeState& state = access_state(node);
+  if (inode.id != state.inode.id) return;
+  const bool has_newer_head = inode.head.get_order() > state.inode.head.get_order();
+  if (fetch_time < state.fetch_time && !has_newer_head) return;
+  const Inode previous = std::exchange(state.inode, inode);
+  if (inode.head.get_order() < previous.head.get_order() || (has_newer_head && state.open.file)) {
+    state.inode.head = previous.head;
+    state.inode.mtime = previous.mtime;
+  } else if (has_newer_head) {
+    node.has_stale_kernel_cache_ = true;
+    // An open that follows this fetch must not join one that pinned an earlier head.
+    if (has_open_visibility(inode.policy))
+      state.min_base_order = std::max(state.min_base_order, inode.head.get_order());
+  } else {
+    state.inode.head.is_synced |= previous.head.is_synced;
+  }
+  state.fetch_time = std::max(state.fetch_time, fetch_time);
+  node.has_set_id_bits_ = (inode.mode & (S_ISUID | S_ISGID)) != 0;
+}
+
+void NodeIndex::update_current_node(const Inode& inode, SteadyClock::time_point fetch_time) {
+  if (const KernelInodePointer node = find_current_node(inode.id)) update_inode(*node, inode, fetch_time);
+}
+
+// The commit has made `node` the head of that file, so it comes before a node that has the file open at an older base.
+void NodeIndex::move_to_inode(const KernelInodePointer& node, InodeId inode_id) {
+  remove_from_current(*node);
+  Inode& inode = access_state(*node).inode;
+  inode.id = inode_id;
+  inode.link_count = 1;
+  make_current(node);
+}
+
+void NodeIndex::record_removal(const EntryName& name, const std::optional<Inode>& removed,
+                               SteadyClock::time_point fetch_time) {
+  if (removed) update_current_node(*removed, fetch_time);
+  const std::optional<NameTable::Binding> binding = names_.unbind_name(name);
+  if (!binding) return;
+  InodeState& state = access_state(*binding->node);
+  const bool is_own_inode = removed && removed->id == state.inode.id;
+  if (is_own_inode ? removed->link_count > 0 : !names_.list_names(*binding->node, NameUse::kReading).empty()) return;
+  state.is_unlinked = true;
+  if (state.open.file && state.inode.link_count == 0) state.open.file->mark_unlinked();
+}
+
+bool NodeIndex::is_current(KernelInode& node) {
+  const auto found = current_nodes_.find(make_key(node.get_kind(), access_state(node).inode));
+  return found != current_nodes_.end() && found->second.get() == &node;
+}
+
+void NodeIndex::make_current(const KernelInodePointer& node) {
+  KernelInodePointer& current = current_nodes_[make_key(node->get_kind(), access_state(*node).inode)];
+  if (current && current != node) names_.unbind_node(*current);
+  current = node;
+}
+
+void NodeIndex::supersede_node(KernelInode& node) {
+  names_.unbind_node(node);
+  remove_from_current(node);
+}
+
+void NodeIndex::remove_from_current(KernelInode& node) {
+  if (is_current(node)) current_nodes_.erase(make_key(node.get_kind(), access_state(node).inode));
+}
+
+void NodeIndex::remove_if_unused(KernelInode& node) {
+  if (access_state(node).lookup_count > 0 || access_state(node).open.file) return;
+  supersede_node(node);
+  nodes_.erase(node.get_id());
+}
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,125 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "base/state_codec.h"
+#include "vfs/flush/file_committer.h"
+#include "vfs/locks/local_locks.h"
+#include "vfs/locks/lock_validator.h"
+
+namespace sparsefs::vfs {
+
+// flock and fcntl locks, with the rules of docs/locks.md. While any process here locks any part of a file, the host
+// holds a lock of the strongest such mode on the whole file in ClusterLocks. Thread-safe.
+class FileLocks {
+ public:
+  // Of one file on one host. Each request takes time in proportion to their number.
+  static constexpr size_t kMaxLockCount = 4096;
+
+  FileLocks(const Environment& environment, InodeTable& inodes, FileCommitter& committer, LockValidator& validator);
+
+  // Fails with kWouldBlock on a conflict, and with kTooLarge past kMaxLockCount. An unlock whose flush fails returns
+  // that error, but releases the lock.
+  Status try_set_lock(FileHandle& handle, FileLock request, const Caller& caller) EXCLUDES(mutex_);
+  // Waits for conflicting locks. Fails with kDeadlock, or with kCancelled once `interrupt_token` is stopped.
+  Status wait_for_lock(FileHandle& handle, FileLock request, const Caller& caller,
+                       const std::stop_token& interrupt_token) EXCLUDES(mutex_);
+  // Another host's lock is reported for the whole file, with no process.
+  Result<std::optional<FileLock>> find_conflict(FileHandle& handle, const FileLock& request, const Caller& caller)
+      EXCLUDES(mutex_);
+
+  // FLUSH, after FileCommitter's `close_status`: releases the caller's record locks. Returns the result of the close.
+  Status close_descriptor(FileHandle& handle, const Caller& caller, Status close_status) EXCLUDES(mutex_);
+  // RELEASE: releases the locks that were taken through `handle`, and calls FileCommitter::release_handle().
+  void release_handle(FileHandle& handle) EXCLUDES(mutex_);
+  // Whether no call is running, and no release is left to the background.
+  bool is_idle() EXCLUDES(mutex_);
+
+ private:
+  friend StateCodec<FileLocks>;
+
+  using LockKeyPointer = std::unique_ptr<metadata::LockKey>;
+
+  enum class CloseOutcome {
+    kSucceeded,
+    kFailed,
+    kKilled,
+    kIdle,  // See FileCommitter::has_only_foreign_edit(). The release needs no flush.
+  };
+
+  struct ClosedHandle {
+    CloseOutcome outcome = CloseOutcome::kFailed;  // Of its last close.
+    bool had_killed_process = false;
+  };
+  // What the host holds in the cluster.
+  struct Grant {
+    LockKeyPointer shared_key;
+    LockKeyPointer exclusive_key;
+    std::set<KernelInodeId> validated_nodes;
+    bool had_failed_flush = false;  // At the end of any lock under `exclusive_key`, which other locks may outlast.
+  };
+
+  struct LockedFile {
+    InodeId inode_id = 0;  // 0 for a file in the history view, whose locks stay within the host.
+    // Held from the check for conflicts until the change is complete, across requests to the cluster.
+    std::timed_mutex change_mutex;
+    Grant grant;  // Guarded by `change_mutex`.
+    // The rest is guarded by FileLocks::mutex_; locks are added and removed only under both.
+    LocalLocks locks;
+    std::set<KernelInodePointer> nodes;
+    std::map<const void*, ClosedHandle> closed_handles;  // Those that hold a lock.
+  };
+  // The last pointer to a file that has no lock removes it.
+  using LockedFilePointer = std::shared_ptr<LockedFile>;
+
+  struct Attempt {
+    FileHandle& handle;
+    FileLock request;
+    const Caller& caller;
+    metadata::LockWait* wait = nullptr;
+    std::optional<FileLock> local_conflict;  // Of the last try; absent if another host was in the way.
+  };
+
+  // That of the node, or of the replacement that an empty, removed file has hidden from an open.
+  InodeId get_locked_inode_number(KernelInode& node);
+  LockedFilePointer find_file(KernelInode& node) EXCLUDES(mutex_);
+  LockedFilePointer get_or_add_file(const KernelInodePointer& node) EXCLUDES(mutex_);
+  void remove_if_unused(LockedFilePointer file) EXCLUDES(mutex_);
+  LocalLocks get_locks(LockedFile& file) EXCLUDES(mutex_);
+
+  Status retry_until_granted(LockedFile& file, Attempt& attempt, Deadline deadline) EXCLUDES(mutex_);
+  Status pause_after_conflict(LockedFile& file, const Attempt& attempt, Duration pause) EXCLUDES(mutex_);
+  void leave_queue(metadata::LockWait& wait);
+  Result<bool> try_change(LockedFile& file, Attempt& attempt) EXCLUDES(mutex_);
+  // These three need `change_mutex`.
+  Result<bool> try_extend_grant(LockedFile& file, const Attempt& attempt);
+  Status flush_changes(FileHandle& handle, const Caller& caller);
+  // Applies `requests`, and releases the keys that the remaining locks do not need. With `has_failed_flush`, the
+  // changes that are still dirty stay conditional on the released lock.
+  void apply_change(LockedFile& file, std::initializer_list<FileLock> requests, bool has_failed_flush) EXCLUDES(mutex_);
+
+  // Gives the selected locks to an owner that no caller has, because the kernel reuses owners at once. Returns the
+  // function that releases them.
+  std::function<void()> detach_locks(LockedFilePointer file, const std::function<bool(const FileLock&)>& is_selected,
+                                     CloseOutcome outcome) EXCLUDES(mutex_);
+
+  const Options& options_;
+  const ContextFactory& contexts_;
+  Clock& clock_;
+  metadata::ClusterLocks& cluster_locks_;
+  ProcessInspector& processes_;
+  InodeTable& inodes_;
+  FileCommitter& committer_;
+  LockValidator& validator_;
+
+  Mutex mutex_;
+  ConditionVariable lock_released_;
+  std::map<InodeId, LockedFilePointer> files_ GUARDED_BY(mutex_);
+  // A commit can move a node to another inode while it is locked.
+  std::map<KernelInodeId, InodeId> file_ids_ GUARDED_BY(mutex_);
+  std::multimap<uint64_t, uint64_t> blocking_owners_ GUARDED_BY(mutex_);  // Of record locks, by waiting owner.
+  uint64_t detached_owner_count_ GUARDED_BY(mutex_) = 0;
+};
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,55 @@
+#include "vfs/locks/local_locks.h"
+
+#include <algorithm>
+
+namespace sparsefs::vfs {
+
+std::optional<FileLock> LocalLocks::find_conflict(const FileLock& request) const {
+  if (!request.mode) return std::nullopt;
+  const auto conflict = std::ranges::find_if(locks_, [&](const FileLock& lock) {
+    return lock.family == request.family && lock.owner != request.owner && lock.overlaps(request) &&
+           (lock.mode == LockMode::kExclusive || request.mode == LockMode::kExclusive);
+  });
+  return conflict == locks_.end() ? std::nullopt : std::optional(*conflict);
+}
+
+bool LocalLocks::releases_exclusive_lock(const FileLock& request) const {
+  return request.mode != LockMode::kExclusive && std::ranges::any_of(locks_, [&](const FileLock& lock) {
+           return lock.has_same_owner(request) && lock.overlaps(request) && lock.mode == LockMode::kExclusive;
+         });
+}
+
+void LocalLocks::apply_request(const FileLock& request) {
+  FileLock merged = request;
+  std::vector<FileLock> locks;
+  for (const FileLock& lock : locks_) {
+    const bool is_adjacent_or_overlapping = lock.first <= request.last + 1 && request.first <= lock.last + 1;
+    if (!lock.has_same_owner(request) || !is_adjacent_or_overlapping) {
+      locks.push_back(lock);
+    } else if (lock.mode == request.mode) {
+      merged.first = std::min(merged.first, lock.first);
+      merged.last = std::max(merged.last, lock.last);
+    } else {
+      if (lock.first < request.first) locks.emplace_back(lock).last = request.first - 1;
+      if (lock.last > request.last) locks.emplace_back(lock).first = request.last + 1;
+    }
+  }
+  if (request.mode) locks.push_back(merged);
+  locks_ = std::move(locks);
+}
+
+void LocalLocks::transfer_locks(const std::function<bool(const FileLock&)>& is_selected, uint64_t owner) {
+  for (FileLock& lock : locks_) {
+    if (!is_selected(lock)) continue;
+    lock.owner = owner;
+    lock.handle = nullptr;
+  }
+}
+
+std::optional<LockMode> LocalLocks::get_strongest_mode() const {
+  if (locks_.empty()) return std::nullopt;
+  return std::ranges::contains(locks_, LockMode::kExclusive, &FileLock::mode) ? LockMode::kExclusive
+                                                                              : LockMode::kShared;
+}
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "vfs/data/data_path.h"
+#include "vfs/inode/file_opener.h"
+
+namespace sparsefs::vfs {
+
+// Makes sure that the holder of a new lock works on what the previous holder committed. Thread-safe.
+class LockValidator {
+ public:
+  LockValidator(const Environment& environment, InodeTable& inodes, NameLocks& name_locks, FileOpener& opener,
+                DataPath& data_path);
+
+  // Call once the host holds the lock on `locked_id`. If the contents have changed since `handle` was opened, it moves
+  // its node to the head, or fails with kStale if must_keep_revision() holds for a handle. Afterwards stat and fstat
+  // show whether the previous holder has removed or renamed the file.
+  Status validate_base(const FileHandle& handle, InodeId locked_id, const Caller& caller);
+  // Call before an orderly release of the node's lock. Later commits are unconditional, and one that is conditional on
+  // the lock gets until `context` expires to end.
+  void clear_lock_key(KernelInode& node, const CallContext& context);
+
+ private:
+  Status move_to_head(const FileHandle& locking_handle, const Caller& caller);
+  Status check_replacement(const InodeState& state, const CallContext& context);
+
+  const Options& options_;
+  const ContextFactory& contexts_;
+  Clock& clock_;
+  metadata::Namespace& directory_tree_;
+  KernelCache& kernel_cache_;
+  InodeTable& inodes_;
+  NameLocks& name_locks_;
+  FileOpener& opener_;
+  DataPath& data_path_;
+};
+
+}  // namespace sparsefs::vfs

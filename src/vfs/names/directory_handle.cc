@@ -1,0 +1,112 @@
+#include "vfs/names/directory_handle.h"
+
+namespace sparsefs::vfs {
+namespace {
+
+constexpr uint64_t kDotEntryCount = 2;
+
+}  // namespace
+
+DirectoryHandle::DirectoryHandle(const Environment& environment, InodeTable& inodes, HistoryView& history,
+                                 KernelInodePointer node)
+    : Handle(std::move(node)),
+      options_(environment.options),
+      contexts_(environment.contexts),
+      clock_(environment.services.clock),
+      directory_tree_(environment.services.directory_tree),
+      inodes_(inodes),
+      history_(history),
+      inode_(inodes.get_inode(*get_node())) {}
+
+Status DirectoryHandle::list_entries(uint64_t first_index, DirectoryOutput& output, const Caller& caller) {
+  MutexLock lock(mutex_);
+  // A reply stays within one page. The kernel may use only part of it, and asks for the rest again.
+  for (uint64_t index = first_index; index == first_index || index < page_index_ + page_.size(); ++index) {
+    const metadata::DirectoryEntry* entry = TRY(seek_entry(index, caller));
+    if (entry == nullptr || !output.has_capacity(entry->name)) break;
+    const bool counts_as_lookup = output.includes_attributes() && index >= kDotEntryCount;
+    output.append_entry(entry->name, describe_entry(*entry, counts_as_lookup), index + 1);
+  }
+  return {};
+}
+
+Result<const metadata::DirectoryEntry*> DirectoryHandle::seek_entry(uint64_t index, const Caller& caller) {
+  if (index == 0 || index < page_index_) {
+    page_.clear();
+    page_index_ = 0;
+    is_at_end_ = false;
+    last_name_.clear();
+    prefetch_.reset();
+  }
+  while (index >= page_index_ + page_.size()) {
+    if (is_at_end_) return nullptr;
+    TRY(fetch_next_page(caller));
+  }
+  return &page_[index - page_index_];
+}
+
+Status DirectoryHandle::fetch_next_page(const Caller& caller) {
+  const KernelInodeKind kind = get_node()->get_kind();
+  page_index_ += page_.size();
+  page_.clear();
+  fetch_time_ = clock_.now();
+  change_count_ = inodes_.get_change_count();
+  if (page_index_ == 0) {
+    const Inode parent{.id = std::max(inodes_.get_inode(*get_node()).parent, metadata::kRootInodeId), .mode = S_IFDIR};
+    page_ = {{".", {.id = inode_.id, .mode = S_IFDIR}}, {"..", parent}};
+  } else if (kind == KernelInodeKind::kControlDirectory) {
+    page_ = {{std::string(kRevisionsDirectoryName), inode_},
+             {std::string(kSnapshotsDirectoryName), inode_},
+             {std::string(kDetachedSnapshotsDirectoryName), inode_}};
+    is_at_end_ = true;
+  } else if (is_snapshot_kind(kind)) {
+    page_ = TRY(history_.get_snapshots().list_directory(kind, inode_, last_name_, caller));
+    is_at_end_ = page_.size() < metadata::kDirectoryPageSize;
+    if (!is_at_end_) last_name_ = page_.back().name;
+  } else if (kind == KernelInodeKind::kHistoryDirectory) {
+    page_ = TRY(history_.list_revisions(inode_, caller));
+    is_at_end_ = true;
+  } else {
+    page_ = TRY(read_stored_page(caller));
+    is_at_end_ = page_.empty();
+    if (!is_at_end_) last_name_ = page_.back().name;
+    if (page_.size() == metadata::kDirectoryPageSize) {
+      prefetch_ = {.fetch_time = clock_.now(), .change_count = inodes_.get_change_count()};
+      prefetch_->page = directory_tree_.start_listing(inode_.id, last_name_,
+                                                      contexts_.make_context().with_timeout(options_.cache_timeout));
+    }
+    if (kind == KernelInodeKind::kRevisionsDirectory) {
+      std::erase_if(page_, [](const metadata::DirectoryEntry& entry) { return !S_ISREG(entry.inode.mode); });
+      for (metadata::DirectoryEntry& entry : page_) entry.inode.mode = S_IFDIR;
+    }
+  }
+  return {};
+}
+
+// A prefetch is used only while its attributes may be cached. That also bounds the wait of a caller that is killed.
+Result<std::vector<metadata::DirectoryEntry>> DirectoryHandle::read_stored_page(const Caller& caller) {
+  std::optional<Prefetch> prefetch = std::exchange(prefetch_, std::nullopt);
+  if (prefetch && prefetch->change_count == change_count_ &&
+      clock_.now() - prefetch->fetch_time < options_.cache_timeout / 2 &&
+      prefetch->page.wait_for(options_.cache_timeout) == std::future_status::ready) {
+    if (auto page = prefetch->page.get()) {
+      fetch_time_ = prefetch->fetch_time;
+      return page;
+    }
+  }
+  return directory_tree_.list_directory(inode_.id, last_name_, contexts_.make_caller_context(caller.stop_token));
+}
+
+InodeDescription DirectoryHandle::describe_entry(const metadata::DirectoryEntry& entry, bool counts_as_lookup) {
+  if (counts_as_lookup && !get_node()->is_virtual()) {
+    const auto description =
+        inodes_.lookup_listed_name({inode_.id, entry.name}, entry.inode, fetch_time_, change_count_);
+    if (description) return *description;
+  }
+  InodeDescription description;
+  description.attributes.st_ino = entry.inode.id;
+  description.attributes.st_mode = entry.inode.mode;
+  return description;
+}
+
+}  // namespace sparsefs::vfs

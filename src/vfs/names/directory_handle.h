@@ -1,0 +1,62 @@
+#pragma once
+
+#include "base/state_codec.h"
+#include "vfs/control/history_view.h"
+#include "vfs/inode/handle.h"
+
+namespace sparsefs::vfs {
+
+// Receives the entries of one reply to a listing.
+class DirectoryOutput {
+ public:
+  virtual ~DirectoryOutput() = default;
+
+  // Whether the kernel counts each entry that has an ID as a lookup.
+  virtual bool includes_attributes() const = 0;
+  virtual bool has_capacity(const std::string& name) const = 0;
+  virtual void append_entry(const std::string& name, const InodeDescription& description, uint64_t next_index) = 0;
+};
+
+// A cursor over the pages of a directory.
+class DirectoryHandle : public Handle {
+ public:
+  DirectoryHandle(const Environment& environment, InodeTable& inodes, HistoryView& history, KernelInodePointer node);
+
+  // Appends entries from `first_index` on, and none at the end of the directory.
+  Status list_entries(uint64_t first_index, DirectoryOutput& output, const Caller& caller) EXCLUDES(mutex_);
+
+ private:
+  friend StateCodec<DirectoryHandle>;
+
+  // The page after `last_name_`, which is read while the caller works through the current one.
+  struct Prefetch {
+    std::future<Result<std::vector<metadata::DirectoryEntry>>> page;
+    SteadyClock::time_point fetch_time;
+    uint64_t change_count = 0;
+  };
+
+  // Returns null at the end of the directory.
+  Result<const metadata::DirectoryEntry*> seek_entry(uint64_t index, const Caller& caller) REQUIRES(mutex_);
+  Status fetch_next_page(const Caller& caller) REQUIRES(mutex_);
+  Result<std::vector<metadata::DirectoryEntry>> read_stored_page(const Caller& caller) REQUIRES(mutex_);
+  InodeDescription describe_entry(const metadata::DirectoryEntry& entry, bool counts_as_lookup) REQUIRES(mutex_);
+
+  const Options& options_;
+  const ContextFactory& contexts_;
+  Clock& clock_;
+  metadata::Namespace& directory_tree_;
+  InodeTable& inodes_;
+  HistoryView& history_;
+  const Inode inode_;
+
+  Mutex mutex_;
+  std::vector<metadata::DirectoryEntry> page_ GUARDED_BY(mutex_);
+  uint64_t page_index_ GUARDED_BY(mutex_) = 0;  // Of the page's first entry.
+  bool is_at_end_ GUARDED_BY(mutex_) = false;
+  std::string last_name_ GUARDED_BY(mutex_);
+  std::optional<Prefetch> prefetch_ GUARDED_BY(mutex_);
+  SteadyClock::time_point fetch_time_ GUARDED_BY(mutex_);
+  uint64_t change_count_ GUARDED_BY(mutex_) = 0;
+};
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,148 @@
+#include "vfs/names/name_operations.h"
+
+#include "metadata/records.h"
+#include "vfs/inode/handle.h"
+#include "vfs/names/name_resolver.h"
+
+namespace sparsefs::vfs {
+namespace {
+
+template <typename T>
+bool has_unknown_outcome(const Result<T>& result) {
+  return has_error_code(result, ErrorCode::kUnavailable) || has_error_code(result, ErrorCode::kCancelled);
+}
+
+}  // namespace
+
+NameOperations::NameOperations(const Environment& environment, InodeTable& inodes, NameLocks& name_locks,
+                               LookupHistory& lookups, FileOpener& opener)
+    : contexts_(environment.contexts),
+      clock_(environment.services.clock),
+      directory_tree_(environment.services.directory_tree),
+      session_(environment.services.session),
+      processes_(environment.services.processes),
+      inodes_(inodes),
+      name_locks_(name_locks),
+      lookups_(lookups),
+      opener_(opener) {}
+
+Result<EntryName> NameOperations::make_entry_name(KernelInodeId parent_id, std::string_view name) {
+  return vfs::make_entry_name(inodes_, parent_id, name);
+}
+
+Result<InodeDescription> NameOperations::create_entry(const EntryName& name, Inode prototype, const Caller& caller) {
+  prototype.uid = caller.uid;
+  prototype.gid = caller.gid;
+  const CallContext context = contexts_.make_caller_context(caller.stop_token);
+  const auto change = TRY(name_locks_.begin_change({name}, context));
+  const auto fetch_time = clock_.now();
+  const Inode inode = TRY(directory_tree_.create(name, prototype, context));
+  inodes_.record_name_change(name);
+  return inodes_.lookup_name(name, inode, fetch_time);
+}
+
+// Other hosts may create or remove the name between any two steps.
+Result<NameOperations::OpenedFile> NameOperations::create_or_open_file(const EntryName& name, uint32_t mode,
+                                                                       int open_flags, const Caller& caller) {
+  const CallContext context = contexts_.make_caller_context(caller.stop_token);
+  lookups_.finish_retry(caller.thread_id, 0);
+  while (!context.is_expired()) {
+    std::optional<OpenedFile> file;
+    {
+      const auto change = TRY(name_locks_.begin_change({name}, context));
+      if (auto attempt = TRY(try_create_or_open(name, mode, open_flags, caller, context))) {
+        file.emplace(*std::move(attempt));
+      }
+    }
+    if (!file) continue;
+    opener_.drop_stale_pages(*file->opened.node);
+    return *std::move(file);
+  }
+  return make_error(ErrorCode::kUnavailable, "other hosts kept removing {} during its creation",
+                    metadata::quote_name(name.name));
+}
+
+Result<InodeDescription> NameOperations::link_entry(KernelInode& node, const EntryName& name, const Caller& caller) {
+  if (node.is_virtual()) return make_error(ErrorCode::kReadOnly, "history is read-only");
+  const CallContext context = contexts_.make_caller_context(caller.stop_token);
+  const auto change = TRY(name_locks_.begin_change({name}, context));
+  const auto inode = directory_tree_.link(inodes_.get_inode(node).id, name, context);
+  // ESTALE makes the kernel look both paths up again.
+  if (has_error_code(inode, ErrorCode::kNotFound)) return make_error(ErrorCode::kStale, "the inode was removed");
+  if (inode) inodes_.record_name_change(name);
+  return inodes_.lookup_name(name, TRY(inode), clock_.now());
+}
+
+Status NameOperations::unlink_entry(const EntryName& name, const Caller& caller) {
+  const CallContext context = contexts_.make_caller_context(caller.stop_token);
+  const auto change = TRY(name_locks_.begin_change({name}, context));
+  const auto removed = directory_tree_.unlink(name, context);
+  if (has_unknown_outcome(removed)) inodes_.record_name_change(name);
+  return inodes_.record_unlink(name, removed);
+}
+
+Status NameOperations::remove_directory(const EntryName& name, const Caller& caller) {
+  const CallContext context = contexts_.make_caller_context(caller.stop_token);
+  const auto change = TRY(name_locks_.begin_change({name}, context));
+  TRY(directory_tree_.remove_directory(name, context));
+  inodes_.record_name_change(name);
+  return {};
+}
+
+Status NameOperations::rename_entry(const EntryName& source, const EntryName& target, metadata::RenameMode mode,
+                                    const Caller& caller) {
+  const CallContext context = contexts_.make_caller_context(caller.stop_token);
+  const auto change = TRY(name_locks_.begin_change({source, target}, context));
+  const auto result = directory_tree_.rename(source, target, mode, context);
+  // If it did apply, the commit of a file that is open as `target` must not replace the file that was moved there.
+  if (has_unknown_outcome(result)) {
+    inodes_.record_name_change(source);
+    inodes_.record_name_change(target);
+  }
+  inodes_.record_rename(source, target, mode, TRY(result));
+  lookups_.record_rename(result->moved.id);
+  if (result->target) lookups_.record_rename(result->target->id);
+  return {};
+}
+
+Result<std::optional<NameOperations::OpenedFile>> NameOperations::try_create_or_open(const EntryName& name,
+                                                                                     uint32_t mode, int open_flags,
+                                                                                     const Caller& caller,
+                                                                                     const CallContext& context) {
+  const auto fetch_time = clock_.now();
+  const auto created =
+      directory_tree_.create_and_pin(name, {.mode = mode, .uid = caller.uid, .gid = caller.gid}, session_, context);
+  Result<Inode> inode = created.transform([](const metadata::PinnedInode& file) { return file.inode; });
+  const bool is_new = inode.has_value();
+  if (is_new) inodes_.record_name_change(name);
+  if (has_error_code(inode, ErrorCode::kExists) && (open_flags & O_EXCL) == 0) {
+    inode = directory_tree_.lookup(name, context);
+    if (has_error_code(inode, ErrorCode::kNotFound)) return std::nullopt;
+  }
+  // ESTALE makes the kernel resolve the path again, and follow or refuse what has the name now.
+  if (!S_ISREG(TRY(inode).mode)) return make_error(ErrorCode::kStale, "the name is not that of a regular file");
+  if (!is_new && !may_open_existing(*inode, open_flags, caller)) {
+    return make_error(ErrorCode::kPermissionDenied, "the file exists, and its mode refuses the open");
+  }
+  // This lookup keeps the node in the table until it has a reference.
+  const KernelInodeId node_id = inodes_.lookup_name(name, *inode, fetch_time).id;
+  auto opened = opener_.open_created_node(inodes_.get_node(node_id), name, open_flags,
+                                          created.value_or(metadata::PinnedInode()), caller);
+  inodes_.forget_node(node_id, 1);
+  if (has_error_code(opened, ErrorCode::kStale)) return std::nullopt;
+  if (!opened) return std::unexpected(opened.error());
+  return OpenedFile{*std::move(opened), is_new};
+}
+
+// The kernel checks nothing on a file that CREATE returns, because it takes it for new.
+bool NameOperations::may_open_existing(const Inode& inode, int open_flags, const Caller& caller) {
+  if (caller.uid == 0) return true;
+  const bool is_in_group =
+      caller.gid == inode.gid || std::ranges::contains(processes_.list_groups(caller.thread_id), inode.gid);
+  const uint32_t granted = inode.mode >> (caller.uid == inode.uid ? 6 : is_in_group ? 3 : 0);
+  const uint32_t needed =
+      (is_open_for_writing(open_flags) ? S_IWOTH : 0) | ((open_flags & O_ACCMODE) != O_WRONLY ? S_IROTH : 0);
+  return (granted & needed) == needed;
+}
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,90 @@
+#include "vfs/process/file_references.h"
+
+#include <utility>
+#include <vector>
+
+#include "base/procfs.h"
+
+namespace sparsefs::vfs {
+namespace {
+
+using procfs::TaskId;
+
+class ReferenceScanner {
+ public:
+  ReferenceScanner(dev_t device, const std::set<ino_t>& inode_numbers) : device_(device) {
+    for (const ino_t inode_number : inode_numbers) references_[inode_number] = {};
+  }
+
+  bool find_descriptor(TaskId thread_id) {
+    scan_descriptors(thread_id);
+    return held_file_count_ > 0;
+  }
+
+  ReferencesByInode scan_processes() {
+    for (const TaskId process_id : take_list(procfs::kSelf, procfs::list_processes())) {
+      // A process whose main thread has exited shows its descriptors and mappings only in its other threads.
+      if (!scan_task(process_id)) {
+        for (const TaskId thread_id : take_list(process_id, procfs::list_threads(process_id))) {
+          if (thread_id != process_id && scan_task(thread_id)) break;
+        }
+      }
+      if (held_file_count_ == references_.size()) break;
+    }
+    for (auto& [inode_number, references] : references_) references.is_complete = is_complete_;
+    return references_;
+  }
+
+ private:
+  // A task that has exited has no references; any other failure leaves them unknown.
+  template <typename T>
+  std::vector<T> take_list(TaskId id, Result<std::vector<T>> list) {
+    if (list) return *std::move(list);
+    if (list.error().code != ErrorCode::kNotFound && !procfs::is_absent(id)) is_complete_ = false;
+    return {};
+  }
+
+  FileReferences* find_references(const procfs::FileIdentity& file) {
+    const auto found = file.device == device_ ? references_.find(file.inode_number) : references_.end();
+    return found == references_.end() ? nullptr : &found->second;
+  }
+
+  // Returns false if the task has no address space.
+  bool scan_task(TaskId id) {
+    scan_descriptors(id);
+    auto mappings = procfs::list_mappings(id);
+    const bool may_have_address_space = !mappings || !mappings->empty();
+    for (const procfs::Mapping& mapping : take_list(id, std::move(mappings))) {
+      if (FileReferences* references = find_references(mapping.file)) {
+        (mapping.is_shared ? references->has_shared_mapping : references->has_private_mapping) = true;
+      }
+    }
+    return may_have_address_space;
+  }
+
+  void scan_descriptors(TaskId id) {
+    for (const procfs::FileIdentity& file : take_list(id, procfs::list_open_files(id))) {
+      if (FileReferences* references = find_references(file)) {
+        if (!std::exchange(references->has_descriptor, true)) ++held_file_count_;
+        references->holder_id = id;
+      }
+    }
+  }
+
+  const dev_t device_;
+  ReferencesByInode references_;
+  size_t held_file_count_ = 0;
+  bool is_complete_ = true;
+};
+
+}  // namespace
+
+ReferencesByInode scan_file_references(dev_t device, const std::set<ino_t>& inode_numbers) {
+  return ReferenceScanner(device, inode_numbers).scan_processes();
+}
+
+bool has_file_descriptor(uint32_t thread_id, dev_t device, ino_t inode_number) {
+  return ReferenceScanner(device, {inode_number}).find_descriptor(thread_id);
+}
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,86 @@
+#include "vfs/process/process_files.h"
+
+#include <fcntl.h>
+#include <sys/wait.h>
+
+#include <map>
+
+#include "vfs/process/fatal_signals.h"
+
+namespace sparsefs::vfs {
+namespace {
+
+using procfs::TaskId;
+using procfs::TaskStatus;
+
+// The link needs the same permission as the wait status, and remains during an exit.
+bool may_read_wait_status(ThreadId thread_id) { return procfs::read_link(thread_id, "ns/pid").has_value(); }
+
+// A process whose main thread has exited shows its descriptors only in its other threads.
+TaskId find_running_thread(TaskId id) {
+  const auto is_running = [](TaskId thread_id) {
+    return procfs::read_status(thread_id).value_or(TaskStatus{}).has_address_space;
+  };
+  if (is_running(id)) return id;
+  const std::vector<TaskId> thread_ids = procfs::list_threads(id).value_or(std::vector<TaskId>{});
+  const auto found = std::ranges::find_if(thread_ids, is_running);
+  return found == thread_ids.end() ? id : *found;
+}
+
+// True for a mount that the process does not list: it may have changed its root or its mount namespace since the open.
+bool may_be_on_device(TaskId id, uint64_t mount_id, dev_t device) {
+  const std::vector<procfs::Mount> mounts = procfs::list_mounts(id);
+  const auto found = std::ranges::find(mounts, mount_id, &procfs::Mount::id);
+  return found == mounts.end() || found->device == device;
+}
+
+}  // namespace
+
+ProcessStatus read_process_status(ThreadId thread_id) {
+  const TaskStatus status = procfs::read_status(thread_id).value_or(TaskStatus{});
+  const ProcessId process_id = status.process_id;
+  // A thread with an address space may be in an exec, which read_statistics() would wait for.
+  if (process_id == kUnknownProcess || status.has_address_space) return {process_id, ProcessPhase::kRunning};
+  const auto statistics = procfs::read_statistics(thread_id);
+  if (!statistics) return {process_id, ProcessPhase::kKilled};
+  if (!statistics->is_exiting) return {process_id, ProcessPhase::kRunning};  // A kernel thread.
+  const bool is_killed = WTERMSIG(statistics->wait_status) != 0 ||
+                         (!may_read_wait_status(thread_id) &&
+                          shows_exit_by_signal(status, procfs::read_status(process_id).value_or(status)));
+  return {process_id, is_killed ? ProcessPhase::kKilled : ProcessPhase::kExiting, status.parent_id};
+}
+
+// Does not use list_open_files(), because the caller may be in an exec.
+std::optional<size_t> count_writable_descriptors(TaskId id, procfs::FileIdentity file, int excluded_flags) {
+  const TaskId thread_id = find_running_thread(id);
+  const auto descriptors = procfs::list_descriptors(thread_id);
+  if (!descriptors) return procfs::is_absent(id) ? std::optional<size_t>(0) : std::nullopt;
+  size_t descriptor_count = 0;
+  for (const int descriptor : *descriptors) {
+    const auto state = procfs::read_descriptor_state(thread_id, descriptor);
+    if (has_error_code(state, ErrorCode::kNotFound)) continue;
+    if (!state || !state->inode_number) return std::nullopt;
+    const bool is_selected = (state->open_flags & O_ACCMODE) != O_RDONLY && (state->open_flags & excluded_flags) == 0;
+    if (is_selected && state->inode_number == file.inode_number &&
+        may_be_on_device(thread_id, state->mount_id, file.device)) {
+      ++descriptor_count;
+    }
+  }
+  return descriptor_count;
+}
+
+// Many kernels are built without /proc/PID/task/TID/children.
+std::vector<ProcessId> list_descendants(ProcessId process_id) {
+  std::multimap<ProcessId, ProcessId> children_by_parent;
+  for (const TaskId id : procfs::list_processes().value_or(std::vector<TaskId>{})) {
+    if (const auto status = procfs::read_status(id)) children_by_parent.emplace(status->parent_id, id);
+  }
+  std::vector<ProcessId> descendants{process_id};
+  for (size_t index = 0; index < descendants.size(); ++index) {
+    while (const auto child = children_by_parent.extract(descendants[index])) descendants.push_back(child.mapped());
+  }
+  descendants.erase(descendants.begin());
+  return descendants;
+}
+
+}  // namespace sparsefs::vfs

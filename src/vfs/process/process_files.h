@@ -1,0 +1,15 @@
+#pragma once
+
+#include "base/procfs.h"
+#include "vfs/process/process_inspector.h"
+
+// What /proc shows about the process that closes a file. ProcessInspector has the contracts.
+
+namespace sparsefs::vfs {
+
+ProcessStatus read_process_status(ThreadId thread_id);
+// `id` is a thread or a process. Leaves out descriptors that have one of `excluded_flags`.
+std::optional<size_t> count_writable_descriptors(procfs::TaskId id, procfs::FileIdentity file, int excluded_flags);
+std::vector<ProcessId> list_descendants(ProcessId process_id);
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "vfs/data/read_buffers.h"
+#include "vfs/process/caller.h"
+#include "vfs/process/file_references.h"
+
+namespace sparsefs::vfs {
+
+// The system call that resolves a path.
+enum class PathCall {
+  kAttributeRead,  // stat, access, readlink and the like.
+  kRename,
+  kOther,
+  kUnknown,
+};
+
+// Identifies one execution of a system call. Never 0.
+using CallId = uint64_t;
+
+struct PathArgument {
+  std::string path;
+  bool is_read_only_open = false;
+};
+
+using ProcessId = uint32_t;
+inline constexpr ProcessId kUnknownProcess = 0;
+
+enum class ProcessPhase {
+  kRunning,
+  kExiting,  // Through exit().
+  kKilled,   // By a signal, or exiting in a way that cannot be told from that.
+};
+
+struct ProcessStatus {
+  ProcessId id = kUnknownProcess;
+  ProcessPhase phase = ProcessPhase::kRunning;
+  ProcessId parent_id = kUnknownProcess;  // Only of a process that is ending.
+};
+
+// Orders an instant against the starts of processes. The kernel's start times have a resolution of 10 ms, in which a
+// shell can restart a job, so the last allocated process ID breaks ties.
+struct ProcessTime {
+  uint64_t tick_count = 0;
+  ProcessId last_process_id = kUnknownProcess;
+
+  auto operator<=>(const ProcessTime&) const = default;
+};
+
+// What a request does not say about its caller. Each method names its result for a thread that cannot be inspected.
+// Thread-safe.
+class ProcessInspector {
+ public:
+  virtual ~ProcessInspector() = default;
+
+  // The range that the thread's read(2), or a variant of it, asks for; of length 0 for readv(2) and for a thread that
+  // runs or is in another call. Nothing in a page fault, and if unknown.
+  virtual std::optional<ByteRange> find_read_call_range(ThreadId thread_id) = 0;
+  // The range that the thread's write(2), or a variant, transfers, if its handle has no O_APPEND. Nothing for any other
+  // call, for one with fewer than `min_buffer_count` buffers, and if unknown.
+  virtual std::optional<ByteRange> find_write_call_range(ThreadId thread_id, size_t min_buffer_count) = 0;
+  // Waits for the mmap lock of the process, so neither a page read nor a writeback may call it.
+  // The mappings that receive `source_range` of the file that the thread is reading, whose st_ino is
+  // `source_inode_number`. Empty if unknown.
+  virtual std::vector<MappedBuffer> list_mapped_buffers(ThreadId thread_id, ino_t source_inode_number,
+                                                        ByteRange source_range) = 0;
+  // Whether protect_read_buffer() will succeed for the thread's process, unless that later gets both asynchronous I/O
+  // and a shared writable mapping on a sparsefs mount. Waits for the mmap lock. False if unknown.
+  virtual bool can_protect_read_buffers(ThreadId thread_id) = 0;
+  // `bytes` are the result of the thread's direct read at `source_offset`. Stores those that go to a mapping on another
+  // sparsefs mount. Fails with kUnsupported if the buffer is unknown and may be a mapping on any such mount, and with
+  // kPermissionDenied if the mappings are unknown. Waits for the mmap lock.
+  virtual Status protect_read_buffer(ThreadId thread_id, ino_t source_inode_number, uint64_t source_offset,
+                                     ByteSpan bytes) = 0;
+  virtual PathCall classify_path_call(ThreadId thread_id) = 0;
+  // Equal in two requests only if one system call has sent both. Ask at most once per request. Nothing if unknown, and
+  // for a call that read_path_argument() does not know.
+  virtual std::optional<CallId> identify_path_call(ThreadId thread_id) = 0;
+  // Only a hint, since another thread may have overwritten the path. Nothing if unknown.
+  virtual std::optional<PathArgument> read_path_argument(ThreadId thread_id) = 0;
+  // Can block while any process is in an exec.
+  virtual ReferencesByInode find_file_references(dev_t device, const std::set<ino_t>& inode_numbers) = 0;
+  // Can block while that process is in an exec. False if unknown.
+  virtual bool has_descriptor(ThreadId thread_id, dev_t device, ino_t inode_number) = 0;
+  // Tells truncate(2) from the truncation in an open with O_TRUNC. False if unknown.
+  virtual bool is_truncating_by_path(ThreadId thread_id) = 0;
+  // Whether the thread's open has O_CREAT. True if unknown.
+  virtual bool may_be_creating(ThreadId thread_id) = 0;
+  // Whether the thread's FLUSH is that of a close-on-exec descriptor. False if unknown.
+  virtual bool is_in_exec(ThreadId thread_id) = 0;
+  // Whether the thread is exiting or gone, or its process has a pending fatal signal. Never blocks. False if unknown.
+  virtual bool is_thread_ending(ThreadId thread_id) = 0;
+  // The supplementary groups. Empty if unknown.
+  virtual std::vector<uint32_t> list_groups(ThreadId thread_id) = 0;
+  // Never blocks. Empty if unknown.
+  virtual std::string get_thread_name(ThreadId thread_id) = 0;
+  // All but the user ID. Waits for the mmap lock, so only AuthorResolver may call it. A default Author if unknown.
+  virtual metadata::Author describe_process(ThreadId thread_id) = 0;
+
+  // The process of a thread that waits for a request. A default ProcessStatus if unknown.
+  virtual ProcessStatus get_process_status(ThreadId thread_id) = 0;
+  virtual ProcessTime get_current_time() = 0;
+  // Blocks while the process is in an exec, so a FLUSH must not call it. Nothing if unknown.
+  virtual std::optional<ProcessTime> get_start_time(ProcessId process_id) = 0;
+  // For the file `inode_id` of this mount. 0 if the process is gone, and nothing if unknown.
+  virtual std::optional<size_t> count_writable_descriptors(ProcessId process_id, metadata::InodeId inode_id) = 0;
+  // Whether a descendant has a writable descriptor of the file that survives exec. Reads the status of every process.
+  // False if unknown.
+  virtual bool has_inheriting_descendant(ProcessId process_id, metadata::InodeId inode_id) = 0;
+};
+
+}  // namespace sparsefs::vfs

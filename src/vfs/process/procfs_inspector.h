@@ -1,0 +1,69 @@
+#pragma once
+
+#include "base/thread_pool.h"
+#include "vfs/kernel.h"
+#include "vfs/process/call_tracker.h"
+#include "vfs/process/inspection_limits.h"
+#include "vfs/process/process_files.h"
+#include "vfs/process/system_call.h"
+
+namespace sparsefs::vfs {
+
+// Reads /proc. Most of its files need permission to trace the thread, which root has.
+class ProcfsInspector final : public ProcessInspector {
+ public:
+  explicit ProcfsInspector(const KernelCache& kernel_cache) : kernel_cache_(kernel_cache) {}
+
+  std::optional<ByteRange> find_read_call_range(ThreadId thread_id) override {
+    return can_inspect(thread_id) ? vfs::find_read_call_range(thread_id) : std::nullopt;
+  }
+  std::optional<ByteRange> find_write_call_range(ThreadId thread_id, size_t min_buffer_count) override;
+  std::vector<MappedBuffer> list_mapped_buffers(ThreadId thread_id, ino_t source_inode_number,
+                                                ByteRange source_range) override {
+    if (!can_inspect(thread_id)) return {};
+    return vfs::list_mapped_buffers(thread_id, source_inode_number, source_range);
+  }
+  bool can_protect_read_buffers(ThreadId thread_id) override {
+    return can_inspect(thread_id) && vfs::can_protect_read_buffers(thread_id, kernel_cache_.get_device());
+  }
+  Status protect_read_buffer(ThreadId thread_id, ino_t source_inode_number, uint64_t source_offset,
+                             ByteSpan bytes) override {
+    if (!can_inspect(thread_id)) return make_error(ErrorCode::kPermissionDenied, "the caller has no thread ID");
+    return vfs::protect_read_buffer(thread_id, {kernel_cache_.get_device(), source_inode_number}, source_offset, bytes);
+  }
+  PathCall classify_path_call(ThreadId thread_id) override;
+  std::optional<CallId> identify_path_call(ThreadId thread_id) override;
+  std::optional<PathArgument> read_path_argument(ThreadId thread_id) override;
+  ReferencesByInode find_file_references(dev_t device, const std::set<ino_t>& inode_numbers) override {
+    return scan_file_references(device, inode_numbers);
+  }
+  bool has_descriptor(ThreadId thread_id, dev_t device, ino_t inode_number) override {
+    return can_inspect(thread_id) && has_file_descriptor(thread_id, device, inode_number);
+  }
+  bool is_truncating_by_path(ThreadId thread_id) override;
+  bool may_be_creating(ThreadId thread_id) override;
+  bool is_in_exec(ThreadId thread_id) override;
+  bool is_thread_ending(ThreadId thread_id) override;
+  std::vector<uint32_t> list_groups(ThreadId thread_id) override;
+  std::string get_thread_name(ThreadId thread_id) override;
+  metadata::Author describe_process(ThreadId thread_id) override;
+  ProcessStatus get_process_status(ThreadId thread_id) override;
+  ProcessTime get_current_time() override;
+  std::optional<ProcessTime> get_start_time(ProcessId process_id) override;
+  std::optional<size_t> count_writable_descriptors(ProcessId process_id, metadata::InodeId inode_id) override;
+  bool has_inheriting_descendant(ProcessId process_id, metadata::InodeId inode_id) override;
+
+ private:
+  // In the procfs of another PID namespace, the same number is another process.
+  bool can_inspect(uint32_t id) const { return id != 0 && is_procfs_usable_; }
+  std::optional<procfs::SystemCall> find_system_call(ThreadId thread_id, Duration timeout) const;
+  std::optional<procfs::SystemCall> find_path_call(ThreadId thread_id) const;
+  std::optional<uint64_t> read_vector_length(ThreadId thread_id, const TransferCall& call);
+
+  const bool is_procfs_usable_ = procfs::is_of_own_pid_namespace();
+  const KernelCache& kernel_cache_;
+  ThreadPool memory_pool_{"proc-memory", /*max_thread_count=*/256};
+  CallTracker call_tracker_{CallTracker::Limits()};
+};
+
+}  // namespace sparsefs::vfs
