@@ -102,6 +102,18 @@ Status Stream::start_client_tls(SSL_CTX* context, const std::string& host) {
   return {};
 }
 
+void Stream::offer_http2() {
+  const ByteSpan protocols = as_byte_span("\x02h2\x08http/1.1");
+  CHECK(SSL_set_alpn_protos(session_.get(), protocols.data(), protocols.size()) == 0);
+}
+
+bool Stream::is_http2() const {
+  const uint8_t* protocol = nullptr;
+  unsigned size = 0;
+  SSL_get0_alpn_selected(session_.get(), &protocol, &size);
+  return as_string_view({protocol, size}) == "h2";
+}
+
 bool Stream::should_yield() {
   if (transferred_bytes_ - transferred_bytes_at_yield_ < kYieldInterval) return false;
   transferred_bytes_at_yield_ = transferred_bytes_;

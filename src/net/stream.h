@@ -20,7 +20,10 @@ class Stream {
   void start_server_tls(SSL_CTX* context);
   // The server's certificate must name `host`.
   Status start_client_tls(SSL_CTX* context, const std::string& host);
+  // Call it between start_client_tls() and the handshake, after which is_http2() gives the server's choice.
+  void offer_http2();
   Result<IoState> advance_handshake();
+  bool is_http2() const;
 
   // Returns 0 if the socket must become readable first. The end of the stream is an error that sets is_at_end().
   Result<size_t> read(MutableByteSpan output);
