@@ -33,6 +33,20 @@ def create_tls_contexts(tls_files: Mapping[str, Path]) -> tuple[ssl.SSLContext, 
     return contexts
 
 
+def send_request(
+    address: str, request: Request, tls: ssl.SSLContext | None, timeout_seconds: float
+) -> tuple[int, bytes]:
+    connection = (
+        http.client.HTTPSConnection(address, timeout=timeout_seconds, context=tls)
+        if tls
+        else http.client.HTTPConnection(address, timeout=timeout_seconds)
+    )
+    with contextlib.closing(connection):
+        connection.request(request.method, request.target, request.body, request.headers)
+        response = connection.getresponse()
+        return response.status, response.read()
+
+
 class RequestHandler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
@@ -84,12 +98,4 @@ class HttpProxy(ThreadingHTTPServer, ABC):
         """None closes the connection."""
 
     def forward_request(self, request: Request) -> tuple[int, bytes]:
-        connection = (
-            http.client.HTTPSConnection(self._target_address, timeout=TIMEOUT_SECONDS, context=self._client_tls)
-            if self._client_tls
-            else http.client.HTTPConnection(self._target_address, timeout=TIMEOUT_SECONDS)
-        )
-        with contextlib.closing(connection):
-            connection.request(request.method, request.target, request.body, request.headers)
-            response = connection.getresponse()
-            return response.status, response.read()
+        return send_request(self._target_address, request, self._client_tls, TIMEOUT_SECONDS)

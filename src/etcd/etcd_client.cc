@@ -6,10 +6,10 @@
 
 #include "base/metrics.h"
 #include "base/mutex.h"
-#include "etcd/etcd_gateway.h"
+#include "etcd/grpc_call.h"
 #include "etcd/member_transport.h"
 #include "etcd/record_checksum.h"
-#include "etcd/restore_generation.h"
+#include "etcd/transaction_codec.h"
 #include "net/retry.h"
 
 namespace sparsefs::etcd {
@@ -22,11 +22,6 @@ constexpr Duration kMinAttemptTimeout{1000};
 constexpr Duration kMaxAttemptTimeout{8000};
 // A database that is full of old revisions recovers within seconds.
 constexpr Duration kSpaceRecoveryTimeout = std::chrono::seconds(30);
-
-bool is_read_only(const Transaction& transaction) {
-  const auto is_get = [](const Operation& operation) { return std::holds_alternative<Get>(operation); };
-  return std::ranges::all_of(transaction.on_success, is_get) && std::ranges::all_of(transaction.on_failure, is_get);
-}
 
 // Also removes the checksums from the values of `result`.
 Result<TransactionResult> verify_checksums(TransactionResult result, const std::string& endpoint) {
@@ -68,126 +63,6 @@ struct Attempts {
   std::map<size_t, Error> errors;  // The last one of each member.
   std::optional<Error> space_error;
   Deadline space_deadline;
-};
-
-// The generation key as this client last read it.
-struct KnownGeneration {
-  RestoreGeneration generation;
-  std::string value;  // Empty if the key is absent.
-};
-
-// Translates between transactions and the gateway's JSON, within one generation.
-class TransactionCodec {
- public:
-  explicit TransactionCodec(KnownGeneration known) : known_(std::move(known)) {}
-
-  // Unless `proposes_reads`, a read is flat, because only then is it served without a Raft proposal. An update is
-  // nested, which also keeps the caller's failure branch from writing in the wrong generation. Either way, the last
-  // result of the outer failure branch is the generation key.
-  Json encode_request(const Transaction& transaction, bool proposes_reads) const {
-    Json request = {{"compare", Json::array()},
-                    {"success", encode_operations(transaction.on_success)},
-                    {"failure", encode_operations(transaction.on_failure)}};
-    for (const Compare& condition : transaction.conditions) request["compare"].push_back(encode_compare(condition));
-    if (proposes_reads || !is_read_only(transaction)) request = nest_transaction(std::move(request));
-    request["compare"].push_back(encode_compare(
-        known_.value.empty()
-            ? require_absent(kRestoreGenerationKey)
-            : Compare{.key = kRestoreGenerationKey, .target = Compare::Target::kValue, .value = known_.value}));
-    request["failure"].push_back(encode_operation(Get{kRestoreGenerationKey}));
-    return request;
-  }
-
-  // Returns the result, or the undecoded current generation if the transaction was not run because that has changed.
-  std::variant<TransactionResult, KnownGeneration> decode_reply(const Json& reply) const {
-    const Json& responses = get_array(reply, "responses");
-    const bool is_nested = !responses.empty() && responses.front().contains("response_txn");
-    TransactionResult result = decode_branch(is_nested ? responses.front().at("response_txn") : reply);
-    result.revision = decode_sequence(reply.at("header"), "revision");
-    if (reply.value("succeeded", false)) return result;
-
-    const std::vector<KeyValue>& epoch_keys = result.results.at(result.results.size() - 1);
-    const std::string value = epoch_keys.empty() ? "" : epoch_keys.front().value;
-    if (value != known_.value) return KnownGeneration{.value = value};
-    result.results.pop_back();
-    result.counts.pop_back();
-    return result;
-  }
-
- private:
-  std::string encode_value(const Put& put) const {
-    const bool has_checksums = known_.generation.min_format_version >= kChecksumFormatVersion;
-    return encode_base64(has_checksums ? add_record_checksum(put.key, put.value) : put.value);
-  }
-
-  // A sequence of an earlier generation becomes revision 1, which no key has and which is compacted or empty.
-  uint64_t encode_sequence(Sequence sequence) const {
-    if (sequence == 0) return 0;
-    return sequence > known_.generation.sequence_offset ? sequence - known_.generation.sequence_offset : 1;
-  }
-
-  Sequence decode_sequence(const Json& object, const char* field) const {
-    return get_integer(object, field) + known_.generation.sequence_offset;
-  }
-
-  static Json encode_range(const std::string& key, const std::string& range_end) {
-    return {{"key", encode_base64(key)}, {"range_end", encode_base64(range_end)}};
-  }
-
-  Json encode_compare(const Compare& compare) const {
-    static constexpr std::array kOperators = {"EQUAL", "NOT_EQUAL", "LESS", "GREATER"};
-    Json json = encode_range(compare.key, compare.range_end);
-    json["result"] = kOperators.at(std::to_underlying(compare.comparison));
-    if (compare.target == Compare::Target::kValue) {
-      // The stored form of such a record depends on the format version at which it was written.
-      CHECK(!needs_record_checksum(compare.key, compare.value));
-      json.update({{"target", "VALUE"}, {"value", encode_base64(compare.value)}});
-    } else if (compare.target == Compare::Target::kModRevision) {
-      json.update({{"target", "MOD"}, {"mod_revision", encode_sequence(compare.revision)}});
-    } else {
-      json.update({{"target", "CREATE"}, {"create_revision", encode_sequence(compare.revision)}});
-    }
-    return json;
-  }
-
-  Json encode_operation(const Operation& operation) const {
-    if (const auto* put = std::get_if<Put>(&operation)) {
-      return {{"request_put", {{"key", encode_base64(put->key)}, {"value", encode_value(*put)}}}};
-    }
-    if (const auto* deletion = std::get_if<Delete>(&operation)) {
-      return {{"request_delete_range", encode_range(deletion->key, deletion->range_end)}};
-    }
-    const auto& get = std::get<Get>(operation);
-    Json range = encode_range(get.key, get.range_end);
-    if (get.limit != 0) range["limit"] = get.limit;
-    if (get.revision != 0) range["revision"] = encode_sequence(get.revision);
-    if (get.count_only) range["count_only"] = true;
-    if (get.oldest_first) range.update({{"sort_target", "CREATE"}, {"sort_order", "ASCEND"}});
-    return {{"request_range", std::move(range)}};
-  }
-
-  Json encode_operations(const std::vector<Operation>& operations) const {
-    Json json = Json::array();
-    for (const Operation& operation : operations) json.push_back(encode_operation(operation));
-    return json;
-  }
-
-  TransactionResult decode_branch(const Json& branch) const {
-    TransactionResult result{.succeeded = branch.value("succeeded", false)};
-    for (const Json& response : get_array(branch, "responses")) {
-      std::vector<KeyValue>& keys = result.results.emplace_back();
-      const auto range = response.find("response_range");
-      result.counts.push_back(range == response.end() ? 0 : get_integer(*range, "count"));
-      if (range == response.end()) continue;
-      for (const Json& key : get_array(*range, "kvs")) {
-        keys.push_back({decode_base64(key.value("key", "")), decode_base64(key.value("value", "")),
-                        decode_sequence(key, "create_revision"), decode_sequence(key, "mod_revision")});
-      }
-    }
-    return result;
-  }
-
-  const KnownGeneration known_;
 };
 
 }  // namespace
@@ -241,15 +116,12 @@ struct EtcdClient::State {
     for (;;) {
       TRY(check_availability());
       const TransactionCodec codec(get_generation());
-      const std::string body =
+      const net::HttpResponse response =
           TRY(transport.send_transaction(attempt, codec.encode_request(transaction, attempt.proposes_reads), context));
-      auto [reply, term] = TRY(decode_json(body, "an etcd reply", [&](const Json& json) {
-        return std::pair(codec.decode_reply(json), get_integer(json.at("header"), "raft_term"));
-      }));
-      transport.get_selector().report_reply(attempt, term);
-      if (auto* result = std::get_if<TransactionResult>(&reply)) return verify_checksums(std::move(*result), endpoint);
-      auto& current = std::get<KnownGeneration>(reply);
-      current.generation = TRY(decode_restore_generation(current.value));
+      TransactionCodec::Reply reply = TRY(codec.decode_reply(TRY(decode_grpc_response(endpoint, response))));
+      transport.get_selector().report_reply(attempt, reply.term);
+      if (!reply.changed_generation) return verify_checksums(std::move(reply.result), endpoint);
+      KnownGeneration current{TRY(decode_restore_generation(*reply.changed_generation)), *reply.changed_generation};
       TRY(check_format_version(current.generation.min_format_version));
       if (current.generation.is_restoring && !options.is_restorer) {
         return make_error(ErrorCode::kUnavailable,

@@ -17,7 +17,7 @@ struct EtcdOptions {
   static EtcdOptions parse(ConfigReader& reader);
 };
 
-// A linearizable client of etcd's JSON gateway that fails over between members. Thread-safe.
+// A linearizable client of etcd's gRPC API that fails over between members. Thread-safe.
 class EtcdClient final : public KeyValueStore {
  public:
   EtcdClient(net::HttpClient& http, EtcdOptions options);

@@ -2,6 +2,8 @@
 
 #include <openssl/evp.h>
 
+#include "etcd/grpc_call.h"
+
 namespace sparsefs::etcd {
 
 std::string encode_base64(std::string_view bytes) {
@@ -24,20 +26,6 @@ namespace {
 
 constexpr size_t kMaxQuotedSize = 200;
 
-// gRPC status codes.
-constexpr int kInvalidArgument = 3;
-constexpr int kPermissionDenied = 7;
-constexpr int kUnauthenticated = 16;
-
-ErrorCode classify_gateway_error(int code, std::string_view message) {
-  if (message.contains("database space exceeded")) return ErrorCode::kNoSpace;
-  if (message.contains("larger than max") || message.contains("too large")) return ErrorCode::kTooLarge;
-  if (message.contains("has been compacted") || message.contains("future revision")) return ErrorCode::kConflict;
-  if (code == kInvalidArgument) return ErrorCode::kInvalidArgument;
-  if (code == kPermissionDenied || code == kUnauthenticated) return ErrorCode::kPermissionDenied;
-  return ErrorCode::kUnavailable;
-}
-
 }  // namespace
 
 uint64_t get_integer(const Json& object, const char* field) { return std::stoull(object.value(field, "0")); }
@@ -59,21 +47,16 @@ Json nest_transaction(Json transaction) {
 
 Result<std::string> call_gateway(net::HttpClient& http, const std::string& address, const std::string& target,
                                  const Json& request, const CallContext& context) {
-  return decode_gateway_response(address, TRY(http.send(address, make_gateway_request(target, request), context)));
-}
-
-net::HttpRequest make_gateway_request(const std::string& target, const Json& request) {
-  return {.method = "POST", .target = target, .body = {Buffer::copy_from(as_byte_span(request.dump()))}};
-}
-
-Result<std::string> decode_gateway_response(const std::string& address, const net::HttpResponse& response) {
+  const net::HttpResponse response = TRY(http.send(
+      address, {.method = "POST", .target = target, .body = {Buffer::copy_from(as_byte_span(request.dump()))}},
+      context));
   std::string body(response.body.empty() ? "" : as_string_view(response.body.front().span()));
   if (response.status == 200) return body;
   const auto [code, message] =
       decode_json(body, "an etcd error", [](const Json& error) {
         return std::pair(error.value("code", 0), error.value("message", ""));
       }).value_or(std::pair(0, std::format("HTTP status {}: {}", response.status, body.substr(0, kMaxQuotedSize))));
-  return make_error(classify_gateway_error(code, message), "etcd at {}: {}", address, message);
+  return make_error(classify_grpc_error(code, message), "etcd at {}: {}", address, message);
 }
 
 }  // namespace sparsefs::etcd

@@ -35,9 +35,6 @@ std::string get_first_address(const Json& object, const char* field);
 // cleared applies it, and so diverges. The quota still holds: etcd also checks it before it logs a request.
 Json nest_transaction(Json transaction);
 
-net::HttpRequest make_gateway_request(const std::string& target, const Json& request);
-// Returns the body of a successful reply. An error names `address`.
-Result<std::string> decode_gateway_response(const std::string& address, const net::HttpResponse& response);
 // Makes one POST to etcd's JSON gateway, and returns the body of a successful reply.
 Result<std::string> call_gateway(net::HttpClient& http, const std::string& address, const std::string& target,
                                  const Json& request, const CallContext& context);

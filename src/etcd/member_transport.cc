@@ -4,6 +4,8 @@
 #include <random>
 
 #include "base/metrics.h"
+#include "etcd/grpc_call.h"
+#include "etcd/rpc_fields.h"
 
 namespace sparsefs::etcd {
 namespace {
@@ -11,15 +13,14 @@ namespace {
 constexpr Duration kProbeTimeout{1000};
 constexpr Duration kTermCheckInterval{25};
 
-std::optional<ProbeResult> decode_status(const Result<net::HttpResponse>& response) {
-  if (!response || response->status != 200 || response->body.empty()) return std::nullopt;
-  const auto decode = [](const Json& status) -> std::optional<ProbeResult> {
-    const uint64_t leader_id = get_integer(status, "leader");
-    if (leader_id == 0 || status.value("isLearner", false)) return std::nullopt;
-    const Json& header = status.at("header");
-    return ProbeResult{get_integer(header, "raft_term"), leader_id == get_integer(header, "member_id")};
-  };
-  return decode_json(as_string_view(response->body.front().span()), "etcd's status", decode).value_or(std::nullopt);
+Result<std::optional<ProbeResult>> decode_status(const Result<net::HttpResponse>& response) {
+  if (!response) return std::nullopt;
+  const ProtobufMessage status = TRY(decode_grpc_response("", *response));
+  const ProtobufMessage header = TRY(parse_reply_message(status.get_bytes(rpc::kResponseHeader)));
+  const uint64_t leader_id = status.get_integer(rpc::status_response::kLeader);
+  if (leader_id == 0 || status.get_integer(rpc::status_response::kIsLearner) != 0) return std::nullopt;
+  return ProbeResult{header.get_integer(rpc::response_header::kRaftTerm),
+                     leader_id == header.get_integer(rpc::response_header::kMemberId)};
 }
 
 }  // namespace
@@ -30,8 +31,8 @@ MemberTransport::MemberTransport(net::HttpClient& http, std::vector<std::string>
       selector_(std::make_shared<MemberSelector>(
           endpoints_.size(), std::random_device()() % std::max<size_t>(endpoints_.size(), 1), get_system_clock())) {}
 
-Result<std::string> MemberTransport::send_transaction(const MemberSelector::Attempt& attempt, const Json& request,
-                                                      const CallContext& context) {
+Result<net::HttpResponse> MemberTransport::send_transaction(const MemberSelector::Attempt& attempt,
+                                                            std::string_view request, const CallContext& context) {
   if (attempt.probes_all_members) {
     for (size_t index = 0; index < endpoints_.size(); ++index) probe_member(index);
   }
@@ -41,7 +42,7 @@ Result<std::string> MemberTransport::send_transaction(const MemberSelector::Atte
   std::promise<Result<net::HttpResponse>> promise;
   auto future = promise.get_future();
   http_.send_async(
-      endpoint, make_gateway_request("/v3/kv/txn", request),
+      endpoint, make_grpc_request(rpc::kTransactionMethod, request),
       {context.deadline, context.priority, stop_source.get_token()},
       [promise = std::move(promise)](Result<net::HttpResponse> reply) mutable { promise.set_value(std::move(reply)); });
   for (Duration delay = kSlowAttemptTime; future.wait_for(delay) == std::future_status::timeout;
@@ -52,16 +53,16 @@ Result<std::string> MemberTransport::send_transaction(const MemberSelector::Atte
     }
     if (const auto index = selector_->start_election_probe(attempt)) probe_member(*index);
   }
-  return decode_gateway_response(endpoint, TRY(future.get()));
+  return future.get();
 }
 
 void MemberTransport::probe_member(size_t index) {
   static auto& probes = get_counter("etcd_probes", "Status requests that look for etcd's leader");
   probes.Increment();
   http_.send_async(
-      endpoints_[index], {.method = "POST", .target = "/v3/maintenance/status"}, {make_deadline(kProbeTimeout)},
+      endpoints_[index], make_grpc_request(rpc::kStatusMethod, ""), {make_deadline(kProbeTimeout)},
       [index, selector = selector_, start_time = SteadyClock::now()](const Result<net::HttpResponse>& response) {
-        selector->report_status(index, decode_status(response), SteadyClock::now() - start_time);
+        selector->report_status(index, decode_status(response).value_or(std::nullopt), SteadyClock::now() - start_time);
       });
 }
 

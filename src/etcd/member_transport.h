@@ -1,7 +1,7 @@
 #pragma once
 
-#include "etcd/etcd_gateway.h"
 #include "etcd/member_selector.h"
+#include "net/http_client.h"
 
 namespace sparsefs::etcd {
 
@@ -11,10 +11,10 @@ class MemberTransport {
   MemberTransport(net::HttpClient& http, std::vector<std::string> endpoints);
 
   MemberSelector& get_selector() { return *selector_; }
-  // Returns the body of a successful reply. Fails with kUnavailable, and an unknown outcome, as soon as `attempt` is
+  // `request` is a TxnRequest. Fails with kUnavailable, and an unknown outcome, as soon as `attempt` is
   // slow and etcd is known to have elected another leader.
-  Result<std::string> send_transaction(const MemberSelector::Attempt& attempt, const Json& request,
-                                       const CallContext& context);
+  Result<net::HttpResponse> send_transaction(const MemberSelector::Attempt& attempt, std::string_view request,
+                                             const CallContext& context);
 
  private:
   void probe_member(size_t index);

@@ -3,13 +3,13 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <array>
 #include <cstring>
 #include <optional>
 #include <set>
 
 #include "base/checksum.h"
 #include "base/file.h"
+#include "etcd/protobuf.h"
 
 namespace sparsefs::metadata_server {
 namespace {
@@ -25,44 +25,11 @@ constexpr uint64_t kSnapshotRecord = 5;
 constexpr uint64_t kMembershipEntry = 1;
 constexpr uint64_t kAddVoter = 0;
 
-// Protobuf wire types.
-constexpr uint64_t kVarint = 0;
-constexpr uint64_t kLengthDelimited = 2;
+// The `data` fields of walpb.Record and raftpb.Entry.
+constexpr uint64_t kRecordData = 3;
+constexpr uint64_t kEntryData = 4;
 
-// A protobuf message: its varint fields with small numbers, and its last length-delimited field.
-struct Message {
-  std::array<uint64_t, 4> integers{};
-  std::string_view bytes;
-};
-
-std::optional<uint64_t> consume_varint(std::string_view& input) {
-  uint64_t value = 0;
-  for (int shift = 0; shift < 64 && !input.empty(); shift += 7) {
-    const auto byte = static_cast<uint8_t>(input.front());
-    input.remove_prefix(1);
-    value |= uint64_t{byte & 0x7FU} << shift;
-    if (byte < 0x80) return value;
-  }
-  return std::nullopt;
-}
-
-std::optional<Message> parse_message(std::string_view input) {
-  Message message;
-  while (!input.empty()) {
-    const auto tag = consume_varint(input);
-    const auto value = consume_varint(input);
-    if (!tag || !value) return std::nullopt;
-    if (*tag % 8 == kLengthDelimited && *value <= input.size()) {
-      message.bytes = input.substr(0, *value);
-      input.remove_prefix(*value);
-    } else if (*tag % 8 != kVarint) {
-      return std::nullopt;
-    } else if (*tag / 8 < message.integers.size()) {
-      message.integers.at(*tag / 8) = *value;
-    }
-  }
-  return message;
-}
+using Message = etcd::ProtobufMessage;
 
 // A frame is a 64-bit length, whose top byte gives the padding, and then the record. Preallocated space is zeros.
 std::optional<Message> consume_record(std::string_view& input) {
@@ -74,31 +41,21 @@ std::optional<Message> consume_record(std::string_view& input) {
   if (length == 0 || frame_length > input.size()) return std::nullopt;
   const std::string_view record = input.substr(sizeof header, length);
   input.remove_prefix(frame_length);
-  return parse_message(record);
-}
-
-void append_varint(std::string& output, uint64_t value) {
-  for (; value >= 0x80; value >>= 7) output.push_back(static_cast<char>(value | 0x80));
-  output.push_back(static_cast<char>(value));
+  return Message::parse(record);
 }
 
 // Encodes varint fields with the numbers 1, 2, ...
 std::string encode_integers(std::initializer_list<uint64_t> values) {
-  std::string output;
-  for (uint64_t number = 1; const uint64_t value : values) {
-    append_varint(output, number++ * 8 + kVarint);
-    append_varint(output, value);
-  }
-  return output;
+  etcd::ProtobufWriter message;
+  for (uint64_t number = 1; const uint64_t value : values) message.add_integer(number++, value);
+  return message.take_message();
 }
 
 // Returns the frame of a record, and advances the running `checksum`.
 std::string encode_record(uint64_t type, const std::string& data, uint32_t& checksum) {
   checksum = compute_crc32c(as_byte_span(data), checksum);
-  std::string record = encode_integers({type, checksum});
-  append_varint(record, uint64_t{3} * 8 + kLengthDelimited);
-  append_varint(record, data.size());
-  record += data;
+  const std::string record =
+      encode_integers({type, checksum}) + etcd::ProtobufWriter().add_bytes(kRecordData, data).take_message();
   const uint64_t padding_size = -record.size() % 8;
   const uint64_t header = record.size() | (padding_size == 0 ? 0 : (0x80 | padding_size) << 56);
   return std::string(reinterpret_cast<const char*>(&header), sizeof header) + record + std::string(padding_size, 0);
@@ -119,25 +76,25 @@ struct ReplayedLog {
 };
 
 void replay_entry(const Message& entry, ReplayedLog& log) {
-  const uint64_t index = entry.integers[3];
+  const uint64_t index = entry.get_integer(3);
   // An entry also discards any earlier records with the same or a higher index.
-  log.summary.position = {.term = entry.integers[2], .index = index};
+  log.summary.position = {.term = entry.get_integer(2), .index = index};
   if (log.promotion_index >= index) log.promotion_index.reset();
-  if (entry.integers[1] != kMembershipEntry) return;
-  const auto change = parse_message(entry.bytes);
-  if (change && change->integers[2] == kAddVoter && change->integers[3] == log.summary.identity.member_id) {
+  if (entry.get_integer(1) != kMembershipEntry) return;
+  const auto change = Message::parse(entry.get_bytes(kEntryData));
+  if (change && change->get_integer(2) == kAddVoter && change->get_integer(3) == log.summary.identity.member_id) {
     log.promotion_index = index;
   }
 }
 
 void replay_record(uint64_t type, const Message& fields, ReplayedLog& log) {
-  if (type == kMetadataRecord) log.summary.identity = {fields.integers[2], fields.integers[1]};
+  if (type == kMetadataRecord) log.summary.identity = {fields.get_integer(2), fields.get_integer(1)};
   if (type == kEntryRecord) replay_entry(fields, log);
-  if (type == kSnapshotRecord) log.snapshot = {.term = fields.integers[2], .index = fields.integers[1]};
+  if (type == kSnapshotRecord) log.snapshot = {.term = fields.get_integer(2), .index = fields.get_integer(1)};
   if (type == kStateRecord) {
-    log.term = fields.integers[1];
-    log.vote = fields.integers[2];
-    log.commit_index = fields.integers[3];
+    log.term = fields.get_integer(1);
+    log.vote = fields.get_integer(2);
+    log.commit_index = fields.get_integer(3);
   }
   // etcd ignores a snapshot until the commit index has reached it.
   if (log.snapshot.index <= log.commit_index) log.summary.position = std::max(log.summary.position, log.snapshot);
@@ -148,11 +105,12 @@ void replay_record(uint64_t type, const Message& fields, ReplayedLog& log) {
 void replay_segment(std::string_view segment, ReplayedLog& log) {
   log.end_offset = 0;
   for (std::string_view input = segment; const auto record = consume_record(input);) {
-    const uint64_t type = record->integers[1];
-    const uint64_t checksum =
-        type == kChecksumRecord ? record->integers[2] : compute_crc32c(as_byte_span(record->bytes), log.checksum);
-    const auto fields = parse_message(record->bytes);
-    if (checksum != record->integers[2] || !fields) return;
+    const uint64_t type = record->get_integer(1);
+    const uint64_t checksum = type == kChecksumRecord
+                                  ? record->get_integer(2)
+                                  : compute_crc32c(as_byte_span(record->get_bytes(kRecordData)), log.checksum);
+    const auto fields = Message::parse(record->get_bytes(kRecordData));
+    if (checksum != record->get_integer(2) || !fields) return;
     log.checksum = checksum;
     log.end_offset = segment.size() - input.size();
     replay_record(type, *fields, log);

@@ -14,27 +14,28 @@ constexpr Duration kLongIdleTimeout = std::chrono::minutes(5);
 
 }  // namespace
 
-std::unique_ptr<Stream> ConnectionPool::take_stream(const std::string& address) {
+ClientConnection ConnectionPool::take_connection(const std::string& key) {
   while (true) {
     Entry entry;
     {
       const MutexLock lock(mutex_);
-      const auto found = entries_.find(address);
-      if (found == entries_.end() || found->second.empty()) return nullptr;
+      const auto found = entries_.find(key);
+      if (found == entries_.end() || found->second.empty()) return {};
       entry = std::move(found->second.back());
       found->second.pop_back();
       --entry_count_;
     }
-    if (SteadyClock::now() < entry.idle_start + kLongIdleTimeout && entry.stream->is_reusable())
-      return std::move(entry.stream);
+    const auto& [stream, http2] = entry.connection;
+    if (SteadyClock::now() >= entry.idle_start + kLongIdleTimeout) continue;
+    if ((!http2 || http2->try_prepare_reuse(*stream)) && stream->is_reusable()) return std::move(entry.connection);
   }
 }
 
-void ConnectionPool::return_stream(const std::string& address, std::unique_ptr<Stream> stream) {
+void ConnectionPool::return_connection(const std::string& key, ClientConnection connection) {
   const MutexLock lock(mutex_);
-  auto& entries = entries_[address];
+  auto& entries = entries_[key];
   if (entries.size() >= kMaxEntryCountPerAddress || entry_count_ >= kMaxEntryCount) return;
-  entries.push_back({std::move(stream), SteadyClock::now()});
+  entries.push_back({std::move(connection), SteadyClock::now()});
   ++entry_count_;
 }
 

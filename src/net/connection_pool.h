@@ -4,22 +4,28 @@
 #include <unordered_map>
 
 #include "base/mutex.h"
-#include "net/stream.h"
+#include "net/http2_session.h"
 
 namespace sparsefs::net {
 
-// Idle client connections by address, shared by all I/O threads. Thread-safe.
+struct ClientConnection {
+  std::unique_ptr<Stream> stream;
+  std::unique_ptr<Http2Session> http2;  // Null for HTTP/1.1.
+};
+
+// Idle client connections by a key that names their address and the protocols offered, shared by all I/O threads.
+// Thread-safe.
 class ConnectionPool {
  public:
-  // Returns the most recently used connection that is still open, or null.
-  std::unique_ptr<Stream> take_stream(const std::string& address) EXCLUDES(mutex_);
-  // Closes `stream` instead if the pool is full.
-  void return_stream(const std::string& address, std::unique_ptr<Stream> stream) EXCLUDES(mutex_);
+  // Returns the most recently used connection that is still open, or one with no stream.
+  ClientConnection take_connection(const std::string& key) EXCLUDES(mutex_);
+  // Closes `connection` instead if the pool is full.
+  void return_connection(const std::string& key, ClientConnection connection) EXCLUDES(mutex_);
   void close_expired_streams() EXCLUDES(mutex_);
 
  private:
   struct Entry {
-    std::unique_ptr<Stream> stream;
+    ClientConnection connection;
     SteadyClock::time_point idle_start;
   };
 

@@ -81,13 +81,15 @@ class Call : public std::enable_shared_from_this<Call> {
   void cancel_unstarted() { callback_(make_error(ErrorCode::kCancelled, "{}: the HTTP client is stopping", address_)); }
 
  private:
-  enum class Phase { kHandshake, kSendRequest, kReadHeader, kReadBody, kFinished };
+  enum class Phase { kHandshake, kSendRequest, kReadHeader, kReadBody, kFinished, kExchangeHttp2 };
 
   Status prepare_request(HttpRequest request) {
     host_port_ = TRY(parse_address(address_));
     const std::string& method = request.method;
     is_idempotent_ = method == "GET" || method == "HEAD" || method == "PUT" || method == "DELETE";
     reader_.emplace(method == "HEAD" ? MessageKind::kResponseToHead : MessageKind::kResponse);
+    const auto content_type = request.headers.find("content-type");
+    if (content_type != request.headers.end() && content_type->second == "application/grpc") http2_request_ = request;
     writer_ = TRY(MessageWriter::create_for_request(std::move(request), address_));
     return {};
   }
@@ -129,15 +131,24 @@ class Call : public std::enable_shared_from_this<Call> {
   void acquire_stream() {
     if (std::exchange(has_started_, true)) return resolve_host();
     if (upload_) upload_->send_time = SteadyClock::now();
-    stream_ = resources_.pool.take_stream(address_);
-    if (!stream_) return resolve_host();
+    ClientConnection connection = resources_.pool.take_connection(get_pool_key());
+    if (!connection.stream) return resolve_host();
+    stream_ = std::move(connection.stream);
+    http2_ = std::move(connection.http2);
     is_reused_ = true;
     begin_request();
     advance();
   }
 
+  std::string get_pool_key() const { return http2_request_ ? address_ + "/h2" : address_; }
+
   void begin_request() {
     phase_ = Phase::kSendRequest;
+    if (http2_request_ && stream_->is_http2()) {
+      if (!http2_) http2_ = std::make_unique<Http2Session>();
+      http2_->start_request(*http2_request_, address_);
+      phase_ = Phase::kExchangeHttp2;
+    }
     if (upload_ && !is_reused_) upload_->connect_duration = SteadyClock::now() - upload_->send_time.load();
     if (sender_) resources_.send_window->attach_socket(*sender_, stream_->get_socket().descriptor());
   }
@@ -146,6 +157,10 @@ class Call : public std::enable_shared_from_this<Call> {
   bool finish_phase() {
     if (phase_ == Phase::kHandshake) {
       begin_request();
+      return true;
+    }
+    if (phase_ == Phase::kExchangeHttp2) {
+      phase_ = Phase::kFinished;
       return true;
     }
     const bool uses_grants = phase_ == Phase::kSendRequest && sender_ && !has_send_failed_;
@@ -190,6 +205,7 @@ class Call : public std::enable_shared_from_this<Call> {
     if (const Status status = check_connected(stream_->get_socket()); !status) return connect_to_next(status.error());
     const Status status = stream_->start_client_tls(resources_.tls_context.get(), host_port_.host);
     if (!status) return fail(status.error());
+    if (http2_request_) stream_->offer_http2();
     phase_ = Phase::kHandshake;
     advance();
   }
@@ -204,6 +220,8 @@ class Call : public std::enable_shared_from_this<Call> {
         has_send_failed_ = !state;
         return state.value_or(IoState::kDone);
       }
+      case Phase::kExchangeHttp2:
+        return http2_->advance(*stream_);
       case Phase::kReadHeader:
         return reader_->advance_header(*stream_);
       default:
@@ -223,12 +241,18 @@ class Call : public std::enable_shared_from_this<Call> {
       if (!finish_phase()) return;
     }
     leave_send_window();
+    waiter_->detach_socket();
+    if (http2_) return finish_with_response(http2_->take_response(), /*is_keep_alive=*/true);
     MessageHeader header = std::move(reader_->get_header());
     HttpResponse response{header.status, std::move(header.fields), {reader_->finish_message()}};
-    waiter_->detach_socket();
-    if (header.is_keep_alive && header.status >= 200 && !has_send_failed_ && !reader_->has_input()) {
+    finish_with_response(std::move(response),
+                         header.is_keep_alive && header.status >= 200 && !has_send_failed_ && !reader_->has_input());
+  }
+
+  void finish_with_response(HttpResponse response, bool is_keep_alive) {
+    if (is_keep_alive) {
       stream_->release_buffers();
-      resources_.pool.return_stream(address_, std::move(stream_));
+      resources_.pool.return_connection(get_pool_key(), {std::move(stream_), std::move(http2_)});
     }
     finish(std::move(response));
   }
@@ -249,6 +273,7 @@ class Call : public std::enable_shared_from_this<Call> {
   void close_stream() {
     waiter_->detach_socket();
     stream_.reset();
+    http2_.reset();
   }
 
   bool fail_if_expired() {
@@ -292,6 +317,8 @@ class Call : public std::enable_shared_from_this<Call> {
   bool is_reused_ = false;
   bool has_send_failed_ = false;
   std::unique_ptr<Stream> stream_;
+  std::unique_ptr<Http2Session> http2_;       // Of `stream_`, if that uses HTTP/2.
+  std::optional<HttpRequest> http2_request_;  // Set if the call offers HTTP/2.
   std::optional<MessageWriter> writer_;
   std::optional<MessageReader> reader_;
   std::optional<Waiter> waiter_;

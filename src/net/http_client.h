@@ -39,6 +39,7 @@ class CallerLoop {
 // certificate is kPermissionDenied, a requested stop is kCancelled, and any HTTP status is a success.
 // A response over 256 MiB is kTooLarge. If a pooled connection fails before any response byte, a GET, HEAD, PUT or
 // DELETE is sent once more on a new connection; a POST is never sent twice.
+// A request with the content-type application/grpc uses HTTP/2 if the server offers it; see Http2Session.
 class HttpClient {
  public:
   static Result<std::unique_ptr<HttpClient>> create(const TlsOptions& options);

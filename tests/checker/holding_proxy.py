@@ -1,10 +1,9 @@
 """A proxy that delivers a commit request after its sender has given up."""
 
 import asyncio
-import contextlib
 from pathlib import Path
 
-from harness.proxy import EtcdProxy
+from harness.etcd_proxy import EtcdProxy, Transaction
 
 
 class HoldingEtcdProxy(EtcdProxy):
@@ -19,9 +18,9 @@ class HoldingEtcdProxy(EtcdProxy):
         self._host_proxies = host_proxies
         super().__init__(loop, target, tls_files)
 
-    async def _inject_commit_fault(self, request: bytes, client_writer: asyncio.StreamWriter) -> None:
+    async def _inject_commit_fault(self, transaction: Transaction, client_writer: asyncio.StreamWriter) -> None:
         if self.commit_fault != "hold_request":
-            await super()._inject_commit_fault(request, client_writer)
+            await super()._inject_commit_fault(transaction, client_writer)
             return
         self.commit_fault_count += 1
         for proxy in self._host_proxies:
@@ -29,10 +28,7 @@ class HoldingEtcdProxy(EtcdProxy):
         try:
             while self.commit_fault == "hold_request":
                 await asyncio.sleep(0.05)
-            reader, writer = await self._connect()
-            with contextlib.closing(writer), contextlib.suppress(TimeoutError):
-                writer.write(request)
-                await asyncio.wait_for(reader.read(1), 1)
+            await self._send_copy(transaction, timeout_seconds=1)
         finally:
             for proxy in self._host_proxies:
                 proxy.blocked_directions = set()

@@ -11,6 +11,7 @@
 #include "cache/member_index.h"
 #include "cache/peer/peer_protocol.h"
 #include "etcd/record_checksum.h"
+#include "etcd/transaction_codec.h"
 #include "format/tree_node.h"
 #include "maintenance/audit/audit_record.h"
 #include "metadata/records.h"
@@ -97,6 +98,12 @@ void parse_json_messages(const Buffer& input) {
   CHECK(etcd::verify_record_checksum(key, etcd::add_record_checksum(key, record.value)).value() == record.value);
 }
 
+void parse_etcd_reply(const Buffer& input) {
+  if (const auto message = etcd::ProtobufMessage::parse(as_string_view(input.span()))) {
+    std::ignore = etcd::TransactionCodec({}).decode_reply(*message);
+  }
+}
+
 void parse_peer_messages(const Buffer& input) {
   if (const auto request = cache::decode_peer_request(input.span())) {
     CHECK(request->range.end() <= request->chunk.length);
@@ -176,6 +183,8 @@ std::vector<Parser> list_parsers() {
        {store::encode_json_message(store::RepairRequest{}), store::encode_json_message(store::NodeFaults{}),
         make_buffer(metadata::encode_commit({2, "id", {{{5, 5, 1, kChunkRef}, 3}}})),
         make_buffer(metadata::encode_base_pin({2, metadata::Head{}}))}},
+      // A header, success, and a range with one key.
+      {parse_etcd_reply, {make_buffer("\x0a\x02\x18\x01\x10\x01\x1a\x07\x0a\x05\x12\x03\x0a\x01k")}},
       {parse_peer_messages,
        {cache::encode_peer_request({"host:1", kChunkRef, {0, kChunkRef.length}}),
         cache::encode_lookup_response({1, "host:1"})}},

@@ -1,5 +1,7 @@
 #include "support/etcd_fixture.h"
 
+#include "etcd/grpc_call.h"
+#include "etcd/rpc_fields.h"
 #include "metadata/keys.h"
 #include "net/certificates.h"
 #include "net/socket.h"
@@ -13,6 +15,27 @@ class SharedEtcdEnvironment : public testing::Environment {
   void TearDown() override { shared_etcd.reset(); }
 };
 const auto* const environment = testing::AddGlobalTestEnvironment(new SharedEtcdEnvironment);
+
+// Whether a TxnRequest, or one that is nested in it, has an operation of `kind` in either branch.
+bool has_operation(std::string_view request, uint64_t kind) {
+  const etcd::ProtobufMessage transaction = etcd::ProtobufMessage::parse(request).value();
+  for (const uint64_t branch : {etcd::rpc::txn_request::kSuccess, etcd::rpc::txn_request::kFailure}) {
+    for (const std::string_view bytes : transaction.list_bytes(branch)) {
+      const etcd::ProtobufMessage operation = etcd::ProtobufMessage::parse(bytes).value();
+      if (operation.has_field(kind) || has_operation(operation.get_bytes(etcd::rpc::operation::kTxn), kind))
+        return true;
+    }
+  }
+  return false;
+}
+
+bool has_put(std::string_view body) {
+  return has_operation(body.substr(etcd::kGrpcPrefixSize), etcd::rpc::operation::kPut);
+}
+
+bool has_deletion(std::string_view body) {
+  return has_operation(body.substr(etcd::kGrpcPrefixSize), etcd::rpc::operation::kDeleteRange);
+}
 
 }  // namespace
 
@@ -70,29 +93,29 @@ void FaultProxy::forward_request(const net::HttpRequest& request, net::HttpRespo
   const std::string body(as_string_view(request.body.at(0).span()));
   if (before_request) before_request(body);
   bool drops_reply = false;
-  if (body.contains("request_put") || body.contains("request_delete_range")) {
+  if (has_put(body) || has_deletion(body)) {
     const MutexLock lock(mutex_);
     const bool is_first = !std::ranges::contains(writes_, body);
     if (is_first) writes_.push_back(body);
-    if (is_first && body.contains("request_put")) ++update_count;
+    if (is_first && has_put(body)) ++update_count;
     if (delays_writes) return;
     drops_reply = drops_all_replies || (drops_first_reply && is_first);
   }
   auto response = send_body(body);
   if (drops_reply) ++dropped_reply_count;
-  if (response && !drops_reply) responder({.status = response->status, .body = response->body});
+  if (response && !drops_reply) responder(*std::move(response));
 }
 
 Result<net::HttpResponse> FaultProxy::send_body(const std::string& body) {
   return etcd_.http->send(etcd_.options.client_address,
-                          {.method = "POST", .target = "/v3/kv/txn", .body = {Buffer::copy_from(as_byte_span(body))}},
+                          etcd::make_grpc_request(etcd::rpc::kTransactionMethod, body.substr(etcd::kGrpcPrefixSize)),
                           make_context());
 }
 
 void FaultProxy::replay_writes(bool includes_deletions) {
   const MutexLock lock(mutex_);
   for (const std::string& body : writes_) {
-    if (includes_deletions || !body.contains("request_delete_range")) unwrap(send_body(body));
+    if (includes_deletions || !has_deletion(body)) unwrap(send_body(body));
   }
 }
 

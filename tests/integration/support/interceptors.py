@@ -1,11 +1,12 @@
 """Proxies in front of a test cluster's etcd or store nodes, through which a test decides the fate of each request."""
 
 import contextlib
+import json
 import threading
 from functools import partial
 
-from harness.http_proxy import HttpProxy, create_tls_contexts
-from harness.proxy import is_commit_request
+from harness.etcd_protocol import METHODS, decode_grpc_body, encode_grpc_body, is_commit_transaction
+from harness.http_proxy import HttpProxy, Request, create_tls_contexts
 from support.file_model import TIMEOUT_SECONDS
 
 STORE_GET_PATH = "/v1/get"
@@ -19,7 +20,7 @@ class Interceptor(HttpProxy):
     """Serves until the test ends, with the test cluster's own certificate.
 
     Requests under `path_prefix` go to intercept(body, forward), which returns (status, body), as forward() does, or
-    None to close the connection.
+    None to close the connection. A gRPC call to etcd takes the form of the JSON gateway for that.
     """
 
     def __init__(self, testbed, target_address, path_prefix=""):
@@ -30,6 +31,21 @@ class Interceptor(HttpProxy):
         testbed.exit_stack.enter_context(self)
 
     def compute_reply(self, request):
+        if request.target not in METHODS:
+            return self.apply_rule(request)
+        gateway_path, request_type, response_type = METHODS[request.target]
+        body = json.dumps(decode_grpc_body(request_type, request.body)).encode()
+        reply = self.apply_rule(Request("POST", gateway_path, {}, body))
+        if reply is None:
+            return None
+        status, message = reply[0], json.loads(reply[1])
+        if status == 200:
+            return 200, encode_grpc_body(response_type, message), {"grpc-status": "0"}
+        if "code" in message:
+            return 200, b"", {"grpc-status": str(message["code"]), "grpc-message": message["message"]}
+        return reply
+
+    def apply_rule(self, request):
         forward = partial(self.forward_request, request)
         return self.intercept(request.body, forward) if request.target.startswith(self.path_prefix) else forward()
 
@@ -49,7 +65,7 @@ class Interceptor(HttpProxy):
         held_event, released_event = threading.Event(), threading.Event()
 
         def hold_commit(body, forward):
-            if not is_commit_request(body):
+            if not is_commit_transaction(json.loads(body or b"{}")):
                 return forward()
             if is_applied:
                 forward()

@@ -1,3 +1,4 @@
+#include "etcd/grpc_call.h"
 #include "net/certificates.h"
 #include "net/socket.h"
 #include "support/etcd_fixture.h"
@@ -78,17 +79,17 @@ TEST_F(EtcdClientTest, FailsOverFromDeadAndSilentMembers) {
   EXPECT_TRUE(result.error().message.contains("meta.endpoints"));
 }
 
-// Answers every request with `body` and an error status.
-std::unique_ptr<net::HttpServer> start_failing_gateway(const net::TlsOptions& tls, const std::string& body) {
-  return unwrap(net::HttpServer::start({"127.0.0.1:0", tls}, [body](std::unique_ptr<net::PendingRequest> request) {
-    request->discard_body_and_respond({.status = 400, .body = {Buffer::copy_from(as_byte_span(body))}});
+// Answers every request with `response`.
+std::unique_ptr<net::HttpServer> start_fake_member(const net::TlsOptions& tls, const net::HttpResponse& response) {
+  return unwrap(net::HttpServer::start({"127.0.0.1:0", tls}, [response](std::unique_ptr<net::PendingRequest> request) {
+    request->discard_body_and_respond(response);
   }));
 }
 
 TEST_F(EtcdClientTest, FailsOverFromAMemberWithABadCertificate) {
   const auto tls =
       unwrap(net::issue_certificate(server.directory / "ca", "renamed", {"old-name"}, server.directory / "renamed"));
-  const auto renamed_member = start_failing_gateway(tls, "");
+  const auto renamed_member = start_fake_member(tls, {.status = 400});
   const std::string renamed = std::format("127.0.0.1:{}", renamed_member->get_port());
   // A client starts at a random member.
   for (bool was_resent = false; !was_resent;) {
@@ -104,14 +105,42 @@ TEST_F(EtcdClientTest, FailsOverFromAMemberWithABadCertificate) {
   EXPECT_ERROR(result, kUnavailable);
 }
 
-TEST_F(EtcdClientTest, ClassifiesTheErrorsOfAGatewayThatSendsOnlyTheMessageField) {
+TEST_F(EtcdClientTest, ClassifiesErrorsByTheirMessage) {
   for (const auto& [message, expected] : std::map<std::string, ErrorCode>{
            {"etcdserver: mvcc: database space exceeded", ErrorCode::kNoSpace},
            {"etcdserver: mvcc: required revision has been compacted", ErrorCode::kConflict},
            {"grpc: received message larger than max (5242880 vs. 4194304)", ErrorCode::kTooLarge}}) {
-    const auto gateway = start_failing_gateway(server.tls, std::format(R"({{"code":8,"message":"{}"}})", message));
-    EtcdClient client(*server.http, {{std::format("127.0.0.1:{}", gateway->get_port())}});
+    const auto member = start_fake_member(server.tls, {200, {{"grpc-status", "8"}, {"grpc-message", message}}});
+    EtcdClient client(*server.http, {{std::format("127.0.0.1:{}", member->get_port())}});
     EXPECT_TRUE(has_error_code(client.get("key", make_context(std::chrono::seconds(2))), expected)) << message;
+  }
+}
+
+TEST_F(EtcdClientTest, NeverTakesAMalformedReplyForAnAbsentKey) {
+  // Revision 1, success, and one empty range.
+  const std::string valid("\x0a\x02\x18\x01\x10\x01\x1a\x02\x0a\x00", 10);
+  const net::HttpHeaders success{{"grpc-status", "0"}};
+  const auto get_key = [&](const net::HttpResponse& response, const CallContext& call_context) {
+    const auto member = start_fake_member(server.tls, response);
+    return EtcdClient(*server.http, {{std::format("127.0.0.1:{}", member->get_port())}}).get("key", call_context);
+  };
+  EXPECT_FALSE(unwrap(get_key({200, success, make_grpc_body(valid)}, context)).has_value());
+  EXPECT_ERROR(get_key({200, success}, context), kCorrupt);
+  EXPECT_ERROR(get_key({200, success, make_grpc_body("")}, context), kCorrupt);
+  EXPECT_ERROR(get_key({200, success, make_grpc_body(valid.substr(0, 9))}, context), kCorrupt);
+  EXPECT_ERROR(get_key({200, success, {make_grpc_body(valid).front().slice(0, kGrpcPrefixSize + 6)}}, context),
+               kCorrupt);
+  EXPECT_ERROR(get_key({200, {}, make_grpc_body(valid)}, make_context(Duration(300))), kUnavailable);
+}
+
+// etcd's flow-control window is 1 MiB, and a connection outlives many windows and failed calls.
+TEST_F(EtcdClientTest, SendsRequestsLargerThanTheFlowControlWindow) {
+  for (const char byte : {'a', 'b', 'c'}) {
+    const std::string value(1400 * kKiB, byte);
+    unwrap(etcd.execute({.on_success = {Put{"sparsefs/large", value}}}, context));
+    EXPECT_ERROR(etcd.execute({.on_success = {Put{"sparsefs/large", std::string(4 * kMiB, byte)}}}, context),
+                 kTooLarge);
+    EXPECT_TRUE(unwrap(etcd.get("sparsefs/large", context)).value().value == value);
   }
 }
 

@@ -1,7 +1,9 @@
 // EtcdClient against simulated members that hold requests as etcd 3.4.16 does around an election.
 
 #include "etcd/etcd_client.h"
+#include "etcd/grpc_call.h"
 #include "etcd/member_transport.h"
+#include "etcd/rpc_fields.h"
 #include "net/http_fixture.h"
 
 namespace sparsefs::etcd {
@@ -18,15 +20,22 @@ class LeaderChangeTest : public net::HttpFixture {
   ~LeaderChangeTest() override { server_.reset(); }
 
   void handle_request(const net::HttpRequest& request, net::HttpResponder respond) {
-    if (request.target == "/v3/kv/txn") {
-      const bool is_proposal = as_string_view(request.body.front().span()).contains("request_txn");
+    if (request.target == rpc::kTransactionMethod) {
+      const auto transaction =
+          ProtobufMessage::parse(as_string_view(request.body.front().span()).substr(kGrpcPrefixSize));
+      const auto operation = ProtobufMessage::parse(transaction.value().get_bytes(rpc::txn_request::kSuccess));
+      const bool is_proposal = operation.value().has_field(rpc::operation::kTxn);
       if (holds_reads_ && !is_proposal) {
         const MutexLock lock(mutex_);
         return held_responders_.push_back(std::move(respond));
       }
     }
-    const Json reply = {{"header", {{"raft_term", std::to_string(term_)}}}, {"leader", "1"}, {"succeeded", true}};
-    respond({200, {}, {Buffer::copy_from(as_byte_span(reply.dump()))}});
+    ProtobufWriter header;
+    header.add_integer(rpc::response_header::kRevision, 1).add_integer(rpc::response_header::kRaftTerm, term_);
+    ProtobufWriter reply;
+    reply.add_bytes(rpc::kResponseHeader, header.take_message());
+    reply.add_integer(rpc::status_response::kLeader, 1).add_integer(rpc::txn_response::kSucceeded, 1);
+    respond({200, {{"grpc-status", "0"}}, make_grpc_body(reply.take_message())});
   }
 
   std::atomic<int> term_ = 2;
@@ -40,7 +49,7 @@ TEST_F(LeaderChangeTest, HeldRequestEndsWhenAProbeFindsANewTerm) {
   MemberSelector& selector = transport.get_selector();
   selector.report_reply(selector.start_attempt(), term_++);
   holds_reads_ = true;
-  const auto result = transport.send_transaction(selector.start_attempt(), Json::object(), net::make_test_context());
+  const auto result = transport.send_transaction(selector.start_attempt(), "", net::make_test_context());
   ASSERT_TRUE(has_error_code(result, ErrorCode::kUnavailable));
   EXPECT_TRUE(result.error().message.contains("leader changed")) << result.error().message;
 }

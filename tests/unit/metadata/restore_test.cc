@@ -36,7 +36,7 @@ class RestoreTest : public MetadataTest {
 };
 
 TEST_F(RestoreTest, RestoreThatResumesAfterAnotherWritesNoKey) {
-  proxy.before_request = [this, head_key = etcd::encode_base64(keys::format_head(id)),
+  proxy.before_request = [this, head_key = keys::format_head(id),
                           flag = std::make_shared<std::once_flag>()](const std::string& body) {
     if (!body.contains(head_key)) return;
     std::call_once(*flag, [&] {
