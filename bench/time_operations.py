@@ -1,12 +1,13 @@
 """Times small reads and writes, namespace calls, cp and the subcommands, on sparsefs and optionally on SeaweedFS.
 
-An operation named "cold" runs on a new mount. The data is not verified here: `sparsefs bench` and the tests do that.
+An operation named "cold" runs on a new mount. Only the group "trees" verifies its data.
 """
 
 import argparse
 import contextlib
 import os
 import random
+import shutil
 import tempfile
 import time
 from collections.abc import Callable, Iterable
@@ -123,6 +124,36 @@ def time_deep_paths(system: System, directory: Path, arguments: argparse.Namespa
             time_calls(f"open, read 64 KiB, close, depth 5, {state}", Path.read_bytes, paths)
 
 
+def write_source_tree(root: Path) -> None:
+    """Most files are small, and a few directories hold most of them."""
+    generator = random.Random(0)
+    directories = [root]
+    for index in range(CALL_COUNT // 10):
+        directories.append(generator.choice(directories) / f"directory-{index}")
+        directories[-1].mkdir(parents=True)
+    for index in range(CALL_COUNT):
+        directory = directories[int(len(directories) * generator.random() ** 3)]
+        (directory / f"file-{index}").write_bytes(os.urandom(int(generator.lognormvariate(9, 1.5))))
+
+
+def time_tree_programs(system: System, directory: Path, arguments: argparse.Namespace) -> None:
+    with tempfile.TemporaryDirectory(dir=arguments.tmpfs_directory) as local_directory:
+        source, archive = Path(local_directory) / "tree", Path(local_directory) / "tree.tar"
+        write_source_tree(source)
+        run_command("tar", "-cf", archive, "-C", local_directory, source.name)
+        commands = [["cp", "-r", source], ["tar", "-xf", archive, "-C"]]
+        if shutil.which("rsync"):
+            commands.append(["rsync", "-a", source])
+        for program, flag, *operands in commands:
+            (target := directory / "trees" / str(program)).mkdir(parents=True)
+            time_command(f"{program} {flag}, tree of {CALL_COUNT} files", program, flag, *operands, target)
+        with system.open_mount() as mount:
+            time_command("find -size, that tree, cold", "find", mount.path / "trees/cp", "-size", "+1M")
+            compare_tree = partial(run_command, "diff", "-r", source)
+            time_calls("diff -r, that tree, cold", compare_tree, mount.path.glob("trees/*/tree"))
+    time_command("rm -r, that tree", "rm", "-r", directory / "trees/cp")
+
+
 def time_subcommands(system: System, directory: Path, _: argparse.Namespace) -> None:
     if not isinstance(system, SparseFs):
         return
@@ -149,6 +180,7 @@ GROUPS = {
     "namespace": time_namespace_calls,
     "copies": time_copies,
     "deep-paths": time_deep_paths,
+    "trees": time_tree_programs,
     "listings": time_listings,
     "subcommands": time_subcommands,
 }
