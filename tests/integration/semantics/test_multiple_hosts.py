@@ -83,19 +83,21 @@ def test_open_racing_remote_commits_builds_on_one_base(testbed):
     changes = []
     with repeat_in_background(publish_at_most_500_revisions):
         for index in range(40):
-            changes.append(generate_bytes(1000) if index % 2 else None)
-            if changes[-1]:
+            # Each truncation has a new size, because one that keeps the size commits no revision.
+            changes.append(generate_bytes(1000) if index % 2 else 40 * KIB + 40 - index)
+            if isinstance(changes[-1], bytes):
                 with open(testbed.local / "model", "r+b") as file:
                     file.write(changes[-1])
             else:
-                os.truncate(testbed.local / "model", 40 * KIB)
+                os.truncate(testbed.local / "model", changes[-1])
             run_concurrently(lambda _: read_revision(), range(4))
     log = testbed.get_log()
     revisions = dict(zip((entry["sequence"] for entry in log), testbed.read_history(), strict=True))
     local_entries = [entry for entry in log if entry["host"] != log[0]["host"]]
     for entry, change in zip(local_entries, changes, strict=True):
         base = revisions[entry["base_sequence"]]
-        assert_same_bytes(revisions[entry["sequence"]], change + base[1000:] if change else base[: 40 * KIB])
+        expected = change + base[1000:] if isinstance(change, bytes) else base[:change]
+        assert_same_bytes(revisions[entry["sequence"]], expected)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can create a PID namespace")
