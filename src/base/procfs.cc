@@ -87,6 +87,13 @@ struct CachedFile {
   std::shared_ptr<const File> file GUARDED_BY(mutex);
 };
 
+void close_files_of_ended_threads(std::span<CachedFile> cached_files) {
+  for (CachedFile& cached : cached_files) {
+    const MutexLock lock(cached.mutex);
+    if (cached.file && is_absent(cached.id)) cached.file = nullptr;
+  }
+}
+
 Result<SystemCall> poll_system_call(const File& file, TaskId id, SteadyClock::duration timeout) {
   // The thread usually sleeps within microseconds, and the shortest pause takes about 60.
   constexpr int kAttemptsBeforePause = 8;
@@ -261,11 +268,14 @@ Result<SystemCall> read_recurring_system_call(TaskId id, SteadyClock::duration t
       return call;
   }
   file = std::make_shared<const File>(TRY(File::open(make_path(id, "syscall"), O_RDONLY)));
+  std::shared_ptr<const File> replaced_file;
   {
     const MutexLock lock(cached.mutex);
     cached.id = id;
-    cached.file = file;
+    replaced_file = std::exchange(cached.file, file);
   }
+  // Only when the count of open files grows, so that two threads which share an entry do not scan at every call.
+  if (!replaced_file) close_files_of_ended_threads(cached_files);
   return poll_system_call(*file, id, timeout);
 }
 

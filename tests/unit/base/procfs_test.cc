@@ -52,6 +52,7 @@ TEST(ProcfsTest, SystemCallIsCurrentAtEachReadAndAbsentAfterTheExit) {
   ASSERT_EQ(pipe(descriptors.data()), 0);
   const File read_end(descriptors[0]);
   const File write_end(descriptors[1]);
+  const size_t initial_descriptor_count = list_descriptors(get_thread_id()).value().size();
   for (int thread_index = 0; thread_index < 150; ++thread_index) {  // More threads than files stay open.
     std::atomic<TaskId> id = 0;
     std::jthread reader([&] {
@@ -71,6 +72,7 @@ TEST(ProcfsTest, SystemCallIsCurrentAtEachReadAndAbsentAfterTheExit) {
     while (!is_absent(id)) std::this_thread::yield();
     EXPECT_TRUE(has_error_code(read_recurring_system_call(id, {}), ErrorCode::kNotFound));
   }
+  EXPECT_LE(list_descriptors(get_thread_id()).value().size(), initial_descriptor_count + 1);
 }
 
 TEST(ProcfsTest, RegistersOfAKernelWorkerAreNoSystemCall) {
