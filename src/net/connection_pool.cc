@@ -23,7 +23,7 @@ ClientConnection ConnectionPool::take_connection(const std::string& key) {
       if (found == entries_.end() || found->second.empty()) return {};
       entry = std::move(found->second.back());
       found->second.pop_back();
-      --entry_count_;
+      entry_gauge_.Set(static_cast<double>(--entry_count_));
     }
     const auto& [stream, http2] = entry.connection;
     if (SteadyClock::now() >= entry.idle_start + kLongIdleTimeout) continue;
@@ -36,7 +36,7 @@ void ConnectionPool::return_connection(const std::string& key, ClientConnection 
   auto& entries = entries_[key];
   if (entries.size() >= kMaxEntryCountPerAddress || entry_count_ >= kMaxEntryCount) return;
   entries.push_back({std::move(connection), SteadyClock::now()});
-  ++entry_count_;
+  entry_gauge_.Set(static_cast<double>(++entry_count_));
 }
 
 void ConnectionPool::close_expired_streams() {
@@ -50,6 +50,7 @@ void ConnectionPool::close_expired_streams() {
     }
   }
   entry_count_ -= expired.size();
+  entry_gauge_.Set(static_cast<double>(entry_count_));
   std::erase_if(entries_, [](const auto& item) { return item.second.empty(); });
 }
 

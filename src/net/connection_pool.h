@@ -3,6 +3,7 @@
 #include <deque>
 #include <unordered_map>
 
+#include "base/metrics.h"
 #include "base/mutex.h"
 #include "net/http2_session.h"
 
@@ -29,6 +30,7 @@ class ConnectionPool {
     SteadyClock::time_point idle_start;
   };
 
+  prometheus::Gauge& entry_gauge_ = get_gauge("http_idle_connections", "Client connections that are kept for reuse.");
   Mutex mutex_;
   std::unordered_map<std::string, std::deque<Entry>> entries_ GUARDED_BY(mutex_);
   size_t entry_count_ GUARDED_BY(mutex_) = 0;

@@ -46,6 +46,7 @@ struct ClientResources {
   Mutex mutex;
   std::vector<std::unique_ptr<ClientWorker>> idle_caller_workers GUARDED_BY(mutex);
   size_t caller_worker_count GUARDED_BY(mutex) = 0;
+  prometheus::Gauge& idle_loop_gauge = get_gauge("http_idle_event_loops", "Event loops that are kept for reuse.");
 };
 
 // One request and its response. After construction it runs on the thread of its worker.
@@ -332,6 +333,7 @@ void close_idle_caller_workers(ClientResources& resources) {
   const MutexLock lock(resources.mutex);
   workers.swap(resources.idle_caller_workers);
   resources.caller_worker_count -= workers.size();
+  resources.idle_loop_gauge.Set(0);
 }
 
 void schedule_window_poll(Waiter& waiter, SendWindow& window, Duration delay) {
@@ -358,6 +360,7 @@ CallerLoop::~CallerLoop() {
   while (!worker_->calls.empty()) (*worker_->calls.begin())->cancel();
   const MutexLock lock(resources_.mutex);
   resources_.idle_caller_workers.push_back(std::move(worker_));
+  resources_.idle_loop_gauge.Set(static_cast<double>(resources_.idle_caller_workers.size()));
 }
 
 void CallerLoop::run_events(Deadline deadline) { worker_->loop->run_events(deadline); }
@@ -438,6 +441,7 @@ std::unique_ptr<CallerLoop> HttpClient::try_acquire_caller_loop() {
   }
   auto caller_loop = std::make_unique<CallerLoop>(resources, std::move(resources.idle_caller_workers.back()));
   resources.idle_caller_workers.pop_back();
+  resources.idle_loop_gauge.Set(static_cast<double>(resources.idle_caller_workers.size()));
   return caller_loop;
 }
 

@@ -30,6 +30,15 @@ def assert_memory_below(byte_count, limit):
     assert os.environ.get("SPARSEFS_TEST_SANITIZER") or byte_count < limit
 
 
+def count_unpooled_descriptors(host):
+    """Leaves out idle connections and event loops. They expire, and their count follows the recent peak concurrency."""
+    stats = host.get_stats()
+    descriptors_per_event_loop = 3
+    pooled_count = stats["http_idle_connections"] + descriptors_per_event_loop * stats["http_idle_event_loops"]
+    assert pooled_count < 320  # A connection or loop that is never reused would add one for each file or commit.
+    return len(os.listdir(f"/proc/{host.get_pid()}/fd")) - pooled_count
+
+
 def publish_striped_file(testbed, stripe_count):
     """Publishes a large file with no holes that shares the chunks of one stripe, and returns that stripe."""
     stripe = testbed.publish_file("stripe", STRIPE_SIZE)
@@ -211,7 +220,7 @@ def test_file_churn_leaks_no_memory_and_no_descriptors(testbed):
         run_concurrently(churn_files, range(8))
         wait_until(lambda: testbed.local.get_stats()["open_files"] == 0, "every file to be released")
         cache_bytes = testbed.local.get_stats().get("cache_memory_bytes", 0)
-        return get_memory_bytes(pid) - cache_bytes, len(os.listdir(f"/proc/{pid}/fd"))
+        return get_memory_bytes(pid) - cache_bytes, count_unpooled_descriptors(testbed.local)
 
     initial_memory_bytes, initial_descriptor_count = churn_and_measure()
     churn_and_measure()
@@ -235,7 +244,7 @@ def test_tree_memory_and_descriptors_level_off_over_1000_commits(testbed):
             file.close()
         wait_until(lambda: testbed.local.get_stats()["open_files"] == 0, "the file to be released")
         assert testbed.get_log()[-1]["extent_count"] < 400  # Without replacement, each write would add two.
-        return get_memory_bytes(pid), len(os.listdir(f"/proc/{pid}/fd"))
+        return get_memory_bytes(pid), count_unpooled_descriptors(testbed.local)
 
     initial_memory_bytes, initial_descriptor_count = commit_and_measure()
     memory_bytes, descriptor_count = commit_and_measure()
