@@ -2,8 +2,8 @@
 
 #include <thread>
 
+#include "base/context_factory.h"
 #include "etcd/key_value_store.h"
-#include "etcd/request_timeout.h"
 
 namespace sparsefs::etcd {
 
@@ -30,10 +30,10 @@ class CompactionHold {
 // Runs `job(context)`, which reads many keys at one revision. After kConflict, runs it once more under a hold.
 template <typename Job>
 auto retry_with_compaction_hold(KeyValueStore& etcd, const CallContext& context, const Job& job) {
-  const RequestTimeout timeout(context);
+  const ContextFactory contexts(context);
   if (auto result = job(context); !has_error_code(result, ErrorCode::kConflict)) return result;
   const CompactionHold hold(etcd);
-  return job(timeout.make_context());
+  return job(contexts.make_context());
 }
 
 }  // namespace sparsefs::etcd

@@ -1,6 +1,6 @@
 #include "etcd/key_value_store.h"
 
-#include "etcd/request_timeout.h"
+#include "base/context_factory.h"
 
 namespace sparsefs::etcd {
 namespace {
@@ -38,8 +38,8 @@ Status KeyValueStore::scan(const std::string& prefix, Sequence revision,
   // So a page covers only the keys that start with `window`: what the keys of the last full page had in common.
   std::string window = prefix;
   int widening_count = 0;
-  for (const RequestTimeout timeout(context);;) {
-    const auto result = execute({.on_success = {page}}, timeout.make_context());
+  for (const ContextFactory contexts(context);;) {
+    const auto result = execute({.on_success = {page}}, contexts.make_context());
     if (has_error_code(result, ErrorCode::kTooLarge) && page.limit > 1) {
       page.limit /= 2;
       continue;

@@ -70,13 +70,13 @@ void monitor_passes(std::map<std::string, TaskHealth>& health_by_task, const std
 }
 
 // The first mount creates the filesystem, and a new cluster usually starts maintenance before that.
-void wait_for_filesystem(etcd::KeyValueStore& etcd, Duration interval, const MaintenanceContexts& contexts) {
+void wait_for_filesystem(etcd::KeyValueStore& etcd, Duration interval, const ContextFactory& contexts) {
   const auto is_missing = [&] {
-    return has_error_code(metadata::read_format_version(etcd, contexts.make_request_context()), ErrorCode::kNotFound);
+    return has_error_code(metadata::read_format_version(etcd, contexts.make_context()), ErrorCode::kNotFound);
   };
   if (!is_missing()) return;
   spdlog::info("waiting for the first mount to create the filesystem");
-  while (sleep_unless_stopped(interval, contexts.stop_token) && is_missing()) {
+  while (sleep_unless_stopped(interval, contexts.get_stop_token()) && is_missing()) {
   }
 }
 
@@ -101,9 +101,9 @@ Pass make_backup_pass(BackupManager& backups, metadata::Session& session, Durati
 Status run_maintenance(const MaintenanceOptions& options, store::StoreBackend& store, store::BackupCatalog& catalog,
                        etcd::KeyValueStore& etcd, const std::function<void()>& on_ready,
                        const std::stop_token& stop_token) {
-  const MaintenanceContexts contexts{options.io_timeout, stop_token};
-  const auto session = TRY(metadata::start_session(etcd, {.name = "maintenance", .role = Role::kMaintenance},
-                                                   contexts.make_request_context()));
+  const ContextFactory contexts{options.io_timeout, Priority::kMaintenance, stop_token};
+  const auto session =
+      TRY(metadata::start_session(etcd, {.name = "maintenance", .role = Role::kMaintenance}, contexts.make_context()));
   on_ready();
   const Duration poll_interval = std::min(options.interval, kPollInterval);
   wait_for_filesystem(etcd, poll_interval, contexts);
@@ -120,18 +120,16 @@ Status run_maintenance(const MaintenanceOptions& options, store::StoreBackend& s
     TaskHealth& health = health_by_task.try_emplace(name, name, get_system_clock()).first->second;
     tasks.push_back(start_periodic_task(name, interval, stop_token, health, std::move(run_pass)));
   };
-  start_task("fencing", get_fencing_interval(options.fence_timeout), make_unconditional_pass([&] {
-               return fencer.run_pass(get_system_clock(), contexts.make_request_context());
-             }));
+  start_task("fencing", get_fencing_interval(options.fence_timeout),
+             make_unconditional_pass([&] { return fencer.run_pass(get_system_clock(), contexts.make_context()); }));
   start_task("lock_expiry", metadata::LockReaper::kPassInterval,
-             make_unconditional_pass([&] { return lock_reaper.run_pass(contexts.make_request_context()); }));
+             make_unconditional_pass([&] { return lock_reaper.run_pass(contexts.make_context()); }));
   start_task("format_version", options.interval,
-             make_unconditional_pass([&] { return upgrade_format(etcd, contexts.make_request_context()); }));
+             make_unconditional_pass([&] { return upgrade_format(etcd, contexts.make_context()); }));
   start_task("backup_import", poll_interval,
              make_unconditional_pass([&] { return backups.list_backups().transform([](const auto& /*list*/) {}); }));
-  start_task("policies", options.interval, make_unconditional_pass([&] {
-               return metadata::propagate_policies(etcd, contexts.make_request_context());
-             }));
+  start_task("policies", options.interval,
+             make_unconditional_pass([&] { return metadata::propagate_policies(etcd, contexts.make_context()); }));
   start_task("changes", options.interval, make_unconditional_pass([&] { return collector.process_changes(); }));
   start_task("collection", options.collection_interval, [&] { return collector.collect_if_due(); });
   start_task("space", kPollInterval, [&] { return collector.serve_space_request(); });

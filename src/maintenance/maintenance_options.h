@@ -23,15 +23,4 @@ struct MaintenanceOptions {
   static MaintenanceOptions parse(ConfigReader& reader, bool uses_s3);
 };
 
-// Contexts for maintenance traffic, which yields to the mounts' own.
-struct MaintenanceContexts {
-  Duration io_timeout;
-  std::stop_token stop_token;
-  Priority priority = Priority::kMaintenance;  // Higher in a mount, where a user waits for a snapshot.
-
-  CallContext make_request_context() const { return {make_deadline(io_timeout), priority, stop_token}; }
-  // For one call that covers the whole store or a whole tree, and bounds its own requests.
-  CallContext make_pass_context() const { return {make_deadline(std::chrono::hours(6)), priority, stop_token}; }
-};
-
 }  // namespace sparsefs::maintenance

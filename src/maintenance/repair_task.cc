@@ -7,7 +7,7 @@
 namespace sparsefs::maintenance {
 
 Status run_repair_pass(store::StoreMaintenance& store, const store::RepairOptions& options,
-                       const MaintenanceContexts& contexts) {
+                       const ContextFactory& contexts) {
   const store::RepairResult result = TRY(store.repair(options, contexts.make_pass_context()));
   get_counter("repair_rebuilt_fragments", "Missing or damaged fragments that repair rebuilt")
       .Increment(result.rebuilt_fragment_count);

@@ -1,11 +1,12 @@
 #pragma once
 
-#include "maintenance/maintenance_options.h"
+#include "base/context_factory.h"
+#include "store/store_maintenance.h"
 
 namespace sparsefs::maintenance {
 
 // Runs one repair pass, and records its metrics.
 Status run_repair_pass(store::StoreMaintenance& store, const store::RepairOptions& options,
-                       const MaintenanceContexts& contexts);
+                       const ContextFactory& contexts);
 
 }  // namespace sparsefs::maintenance

@@ -1,7 +1,7 @@
 #include "metadata/collection_roots.h"
 
+#include "base/context_factory.h"
 #include "etcd/compaction_hold.h"
-#include "etcd/request_timeout.h"
 #include "metadata/format_version.h"
 #include "metadata/keys.h"
 #include "metadata/session/pin_registry.h"
@@ -46,11 +46,11 @@ Status add_image_root(const etcd::KeyValue& key, RootSnapshot& snapshot) {
 }
 
 Result<RootSnapshot> scan_roots(etcd::KeyValueStore& etcd, const CallContext& context) {
-  const etcd::RequestTimeout timeout(context);
-  TRY(read_format_version(etcd, timeout.make_context()));
+  const ContextFactory contexts(context);
+  TRY(read_format_version(etcd, contexts.make_context()));
   etcd::Transaction start{.on_success = {etcd::Put{keys::kCollection}}};
   const auto import_key = start.add_get({keys::kBackupImport});
-  const auto result = TRY(etcd.execute(start, timeout.make_context()));
+  const auto result = TRY(etcd.execute(start, contexts.make_context()));
   RootSnapshot snapshot{result.revision};
   if (const etcd::KeyValue* key = result.find_key(import_key)) {
     snapshot.has_pending_import = true;
@@ -58,7 +58,7 @@ Result<RootSnapshot> scan_roots(etcd::KeyValueStore& etcd, const CallContext& co
   }
   std::map<InodeId, Head> heads;
   // Only groups and names the roots, so it need not be of the same sequence.
-  const std::map<InodeId, InodeId> segment_owners = TRY(read_segment_owners(etcd, timeout.make_context()));
+  const std::map<InodeId, InodeId> segment_owners = TRY(read_segment_owners(etcd, contexts.make_context()));
   const auto add_head = [&](const etcd::KeyValue& key) -> Status {
     if (!key.key.ends_with("/head")) return {};
     const CommitRecord commit = TRY(decode_commit(key));
@@ -79,21 +79,21 @@ Result<RootSnapshot> scan_roots(etcd::KeyValueStore& etcd, const CallContext& co
   };
   const auto add_pin = [&](const etcd::KeyValue& key) -> Status {
     if (key.key.ends_with("/upload")) snapshot.pinned_upload_ids.insert(key.create_revision);
-    if (key.key.ends_with("/base")) TRY(add_base_pin(etcd, key, snapshot, timeout.make_context()));
+    if (key.key.ends_with("/base")) TRY(add_base_pin(etcd, key, snapshot, contexts.make_context()));
     return {};
   };
-  TRY(etcd.scan(std::string(keys::kInodes), snapshot.sequence, add_head, timeout.make_context()));
-  TRY(etcd.scan(std::string(keys::kHistories), snapshot.sequence, add_history_entry, timeout.make_context()));
-  TRY(etcd.scan(std::string(keys::kPins), snapshot.sequence, add_pin, timeout.make_context()));
+  TRY(etcd.scan(std::string(keys::kInodes), snapshot.sequence, add_head, contexts.make_context()));
+  TRY(etcd.scan(std::string(keys::kHistories), snapshot.sequence, add_history_entry, contexts.make_context()));
+  TRY(etcd.scan(std::string(keys::kPins), snapshot.sequence, add_pin, contexts.make_context()));
   const auto add_image = [&](const etcd::KeyValue& key) { return add_image_root(key, snapshot); };
-  TRY(etcd.scan(std::string(keys::kImageRoots), snapshot.sequence, add_image, timeout.make_context()));
+  TRY(etcd.scan(std::string(keys::kImageRoots), snapshot.sequence, add_image, contexts.make_context()));
   return snapshot;
 }
 
 Status delete_abandoned_keys(etcd::KeyValueStore& etcd, const CallContext& context) {
-  const etcd::RequestTimeout timeout(context);
+  const ContextFactory contexts(context);
   const etcd::Sequence now =
-      TRY(etcd.execute({.on_success = {etcd::Get{keys::kFormat}}}, timeout.make_context())).revision;
+      TRY(etcd.execute({.on_success = {etcd::Get{keys::kFormat}}}, contexts.make_context())).revision;
   std::set<std::string, std::less<>> pin_ids;
   std::vector<etcd::Operation> deletions;
   const auto add_pin = [&](const etcd::KeyValue& key) {
@@ -108,14 +108,14 @@ Status delete_abandoned_keys(etcd::KeyValueStore& etcd, const CallContext& conte
   const auto check_slot = [&](const etcd::KeyValue& key) -> Status {
     if (key.mod_revision + kMaxRequestSlotAge < now) {
       TRY(etcd.execute({{etcd::require_mod_revision(key.key, key.mod_revision)}, {etcd::Delete{key.key}}},
-                       timeout.make_context()));
+                       contexts.make_context()));
     }
     return {};
   };
-  TRY(etcd.scan(std::string(keys::kPins), now, add_pin, timeout.make_context()));
-  TRY(etcd.scan(std::string(keys::kReaders), now, check_reader, timeout.make_context()));
-  TRY(etcd.scan(std::string(keys::kRequestSlots), now, check_slot, timeout.make_context()));
-  TRY(etcd.execute_in_batches(deletions, timeout.make_context()));
+  TRY(etcd.scan(std::string(keys::kPins), now, add_pin, contexts.make_context()));
+  TRY(etcd.scan(std::string(keys::kReaders), now, check_reader, contexts.make_context()));
+  TRY(etcd.scan(std::string(keys::kRequestSlots), now, check_slot, contexts.make_context()));
+  TRY(etcd.execute_in_batches(deletions, contexts.make_context()));
   return {};
 }
 

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "etcd/request_timeout.h"
+#include "base/context_factory.h"
 #include "metadata/keys.h"
 
 namespace sparsefs::metadata {
@@ -68,9 +68,9 @@ Status check_filesystem_not_replaced(etcd::KeyValueStore& etcd, const CallContex
 }
 
 Status wait_until_mountable(etcd::KeyValueStore& etcd, const CallContext& context) {
-  const etcd::RequestTimeout timeout(context);
+  const ContextFactory contexts(context);
   for (size_t poll_count = 0; !context.is_expired(); ++poll_count) {
-    const BindingState state = TRY(read_binding_state(etcd, timeout.make_context()));
+    const BindingState state = TRY(read_binding_state(etcd, contexts.make_context()));
     TRY(check_no_offers(state));
     if (state.has_filesystem || state.has_chunk_store) return {};
     if (poll_count == 0) spdlog::info("etcd holds no filesystem; waiting for the first store node");

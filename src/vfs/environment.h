@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/clock.h"
+#include "base/context_factory.h"
 #include "metadata/locks/cluster_locks.h"
 #include "metadata/namespace/namespace.h"
 #include "overlay/overlay.h"
@@ -28,7 +29,8 @@ struct Services {
 struct Environment {
   const Options options;
   const Services services;
-  ContextFactory contexts{options.io_timeout};
+  std::stop_source shutdown;  // Cancels every call to the cluster.
+  const ContextFactory contexts{options.io_timeout, Priority::kDemandRead, shutdown.get_token()};
 };
 
 }  // namespace sparsefs::vfs

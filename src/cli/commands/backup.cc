@@ -26,20 +26,20 @@ constexpr Duration kNodeReportTimeout = std::chrono::seconds(10);
 // The clients that every backup command needs.
 struct BackupConnection {
   static Result<BackupConnection> open(const config::Config& config, const std::stop_token& stop_token) {
-    BackupConnection result{TRY(connect_to_metadata(config, stop_token)), {config.maintenance.io_timeout, stop_token}};
+    BackupConnection result{TRY(connect_to_metadata(config, stop_token)),
+                            {config.maintenance.io_timeout, Priority::kMaintenance, stop_token}};
     result.catalog = TRY(store::open_backup_catalog(config.store, *result.cluster.http, *result.cluster.etcd,
-                                                    result.contexts.make_request_context()));
+                                                    result.contexts.make_context()));
     return result;
   }
 
   Result<maintenance::BackupManager> open_manager(const config::Config& config) {
-    cluster.store =
-        TRY(store::open_chunk_store(config.store, *cluster.http, *cluster.etcd, contexts.make_request_context()));
+    cluster.store = TRY(store::open_chunk_store(config.store, *cluster.http, *cluster.etcd, contexts.make_context()));
     return maintenance::BackupManager(*cluster.etcd, *cluster.store, *catalog, contexts);
   }
 
   Connection cluster;
-  maintenance::MaintenanceContexts contexts;
+  ContextFactory contexts;
   std::unique_ptr<store::BackupCatalog> catalog;
 };
 
@@ -67,12 +67,12 @@ class BackupCommand : public Command {
     const config::Config config = TRY(load_config(config_arguments_));
     BackupConnection connection = TRY(BackupConnection::open(config, stop_token));
     etcd::KeyValueStore& etcd = *connection.cluster.etcd;
-    TRY(metadata::read_format_version(etcd, connection.contexts.make_request_context()));
+    TRY(metadata::read_format_version(etcd, connection.contexts.make_context()));
     const Result<metadata::ImageRoot> backup = take_backup(config, connection);
     if (!backup) {
       if (path_.empty() || stop_token.stop_requested()) return std::unexpected(backup.error());
       // The metadata alone is still worth having while the chunk store is down or full.
-      TRY(metadata::write_backup(etcd, path_, connection.contexts.make_request_context()));
+      TRY(metadata::write_backup(etcd, path_, connection.contexts.make_context()));
       return make_error(backup.error().code, "wrote {}, but collection may delete the file data that it references: {}",
                         path_.string(), backup.error().message);
     }
@@ -87,9 +87,8 @@ class BackupCommand : public Command {
  private:
   Result<metadata::ImageRoot> take_backup(const config::Config& config, BackupConnection& connection) const {
     maintenance::BackupManager manager = TRY(connection.open_manager(config));
-    const auto session =
-        TRY(metadata::start_session(*connection.cluster.etcd, {.name = "backup", .role = Role::kMaintenance},
-                                    connection.contexts.make_request_context()));
+    const auto session = TRY(metadata::start_session(
+        *connection.cluster.etcd, {.name = "backup", .role = Role::kMaintenance}, connection.contexts.make_context()));
     return manager.take_manual_backup(*session, path_.empty() ? "" : format_file_label(path_), path_);
   }
 
@@ -130,7 +129,7 @@ class ListBackupsCommand : public Command {
   Result<std::vector<metadata::ImageRoot>> list_backups(const config::Config& config,
                                                         const std::stop_token& stop_token) const {
     const BackupConnection connection = TRY(BackupConnection::open(config, stop_token));
-    const CallContext context = connection.contexts.make_request_context();
+    const CallContext context = connection.contexts.make_context();
     if (is_from_store_) return TRY(connection.catalog->read_recovery_source(kNodeReportTimeout, context)).backups;
     return TRY(metadata::list_image_roots(*connection.cluster.etcd, metadata::kBackupRootPrefix, context)).roots;
   }
@@ -199,7 +198,7 @@ class RestoreBackupCommand : public Command {
  private:
   Result<metadata::BackupContents> read_contents(const BackupConnection& connection) const {
     const metadata::ImageRootList listed = TRY(metadata::list_image_roots(
-        *connection.cluster.etcd, metadata::kBackupRootPrefix, connection.contexts.make_request_context()));
+        *connection.cluster.etcd, metadata::kBackupRootPrefix, connection.contexts.make_context()));
     metadata::BackupContents backup = TRY(is_from_store_ ? read_from_store(connection) : read_from_file(connection));
     backup.start_sequence = listed.sequence;
     const auto root = std::ranges::find(listed.roots, backup.sequence, &metadata::ImageRoot::sequence);
@@ -209,7 +208,7 @@ class RestoreBackupCommand : public Command {
 
   Result<metadata::BackupContents> read_from_store(const BackupConnection& connection) const {
     const store::RecoverySource source =
-        TRY(connection.catalog->read_recovery_source(kNodeReportTimeout, connection.contexts.make_request_context()));
+        TRY(connection.catalog->read_recovery_source(kNodeReportTimeout, connection.contexts.make_context()));
     metadata::BackupContents backup = TRY(maintenance::read_stored_backup(source, id_, connection.contexts));
     TRY(maintenance::add_store_state(source, backup));
     return backup;
@@ -219,7 +218,7 @@ class RestoreBackupCommand : public Command {
   Result<metadata::BackupContents> read_from_file(const BackupConnection& connection) const {
     metadata::BackupContents backup = TRY(metadata::read_backup(path_));
     const auto source = connection.catalog->read_recovery_source(
-        kNodeReportTimeout, connection.contexts.make_request_context().with_timeout(2 * kNodeReportTimeout));
+        kNodeReportTimeout, connection.contexts.make_context().with_timeout(2 * kNodeReportTimeout));
     if (source) {
       TRY(maintenance::add_store_state(*source, backup));
     } else {

@@ -58,8 +58,8 @@ std::string describe_report(const maintenance::FsckReport& report) {
 Result<maintenance::FsckReport> run_check(const config::Config& config, const maintenance::FsckScope& scope,
                                           bool logs_progress, const std::stop_token& stop_token) {
   const Connection connection = TRY(connect_to_cluster(config, stop_token));
-  const maintenance::MaintenanceContexts contexts{config.maintenance.io_timeout, stop_token};
-  TRY(metadata::check_filesystem_not_replaced(*connection.etcd, contexts.make_request_context()));
+  const ContextFactory contexts{config.maintenance.io_timeout, Priority::kMaintenance, stop_token};
+  TRY(metadata::check_filesystem_not_replaced(*connection.etcd, contexts.make_context()));
   ProgressLine line;
   line.update("Reading the extent trees");
   Deadline next_log_time = logs_progress && !line.is_terminal() ? make_deadline(kProgressLogInterval) : Deadline::max();

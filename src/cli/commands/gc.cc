@@ -109,23 +109,21 @@ class GcCommand : public Command {
   Result<GcResult> run_collection(const config::Config& config, const Connection& connection,
                                   const std::stop_token& stop_token) const {
     const maintenance::MaintenanceOptions& options = config.maintenance;
-    const maintenance::MaintenanceContexts contexts{options.io_timeout, stop_token};
+    const ContextFactory contexts{options.io_timeout, Priority::kMaintenance, stop_token};
     etcd::KeyValueStore& etcd = *connection.etcd;
-    const auto catalog =
-        TRY(store::open_backup_catalog(config.store, *connection.http, etcd, contexts.make_request_context()));
+    const auto catalog = TRY(store::open_backup_catalog(config.store, *connection.http, etcd, contexts.make_context()));
     maintenance::BackupManager backups(etcd, *connection.store, *catalog, contexts);
     // A pending import keeps all older garbage. The newer garbage is collected before its failure is reported.
     const auto imported_backups = backups.list_backups();
     const std::optional<metadata::RetentionPolicy> retention =
         keep_count_ ? metadata::RetentionPolicy{*keep_count_}
-                    : TRY(metadata::resolve_retention(etcd, options.keep_revisions, contexts.make_request_context()));
+                    : TRY(metadata::resolve_retention(etcd, options.keep_revisions, contexts.make_context()));
     GcResult result;
     if (retention) result.keep_revisions = retention->keep_revisions;
     ProgressLine line;
     const maintenance::CollectionOptions collection{
         .retention = retention,
-        .release_automatic_backup =
-            [&] { return release_automatic_backup(backups, etcd, contexts.make_request_context()); },
+        .release_automatic_backup = [&] { return release_automatic_backup(backups, etcd, contexts.make_context()); },
         .progress =
             [&](uint64_t marked_bytes, bool is_sweeping) {
               line.update(std::format("Marked {}{}", format_byte_size(marked_bytes), is_sweeping ? "; sweeping" : ""));
@@ -133,7 +131,7 @@ class GcCommand : public Command {
     result.report = TRY(maintenance::collect_garbage(etcd, *connection.store, collection, contexts));
     TRY(imported_backups);
     if (const auto ids = result.report.trimmed.files | std::views::keys; !ids.empty()) {
-      result.paths = TRY(metadata::find_inode_paths(etcd, {ids.begin(), ids.end()}, contexts.make_request_context()));
+      result.paths = TRY(metadata::find_inode_paths(etcd, {ids.begin(), ids.end()}, contexts.make_context()));
     }
     return result;
   }

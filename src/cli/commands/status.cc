@@ -152,7 +152,7 @@ Result<std::string> find_redundancy_problem(const config::Config& config, const 
     return store::find_absent_chunks(client, std::move(chunks), make_context());
   };
   return maintenance::explain_redundancy_scan(scan, etcd_token, *connection.etcd, *store, find_absent_chunks,
-                                              {config.connect_timeout, stop_token});
+                                              {config.connect_timeout, Priority::kMaintenance, stop_token});
 }
 
 // Too few racks are the operator's choice, which no repair can change, so they are no problem.

@@ -28,9 +28,9 @@ bool is_loss(const Error& error) { return error.code == ErrorCode::kNotFound || 
 // Checks revisions, and skips those that an earlier call has found whole.
 class RevisionAuditor {
  public:
-  RevisionAuditor(store::ChunkStore& store, const LostChunkFinder& find_lost_chunks,
-                  const MaintenanceContexts& contexts, size_t batch_size)
-      : marker_(make_store_loader(store, contexts.io_timeout), contexts.make_pass_context()),
+  RevisionAuditor(store::ChunkStore& store, const LostChunkFinder& find_lost_chunks, const ContextFactory& contexts,
+                  size_t batch_size)
+      : marker_(make_store_loader(store, contexts.get_timeout()), contexts.make_pass_context()),
         find_lost_chunks_(find_lost_chunks),
         batch_size_(batch_size) {}
 
@@ -97,7 +97,7 @@ Roots extract_base_pins(Roots& roots) {
 
 // Adds the revisions that only snapshots retain to `roots`. An image is one of them, so the audit finds its loss.
 Status append_snapshot_revisions(store::ChunkStore& store, std::span<const metadata::ImageRoot> images, Roots& roots,
-                                 const MaintenanceContexts& contexts) {
+                                 const ContextFactory& contexts) {
   format::ChunkSet root_nodes;
   for (const metadata::CollectionRoot& root : roots) {
     if (root.head.revision.root) root_nodes.insert(*root.head.revision.root);
@@ -125,13 +125,13 @@ std::string find_confirmed_loss(std::map<metadata::InodeId, std::string> losses,
 }  // namespace
 
 Result<AuditReport> audit_retained_chunks(etcd::KeyValueStore& etcd, store::ChunkStore& store,
-                                          const LostChunkFinder& find_lost_chunks, const MaintenanceContexts& contexts,
+                                          const LostChunkFinder& find_lost_chunks, const ContextFactory& contexts,
                                           size_t batch_size) {
   RevisionAuditor auditor(store, find_lost_chunks, contexts, batch_size);
   Losses losses;
   Roots checked_roots;
   for (int pass = 0; pass < kMaxPassCount; ++pass) {
-    auto result = metadata::read_root_snapshot(etcd, contexts.make_request_context());
+    auto result = metadata::read_root_snapshot(etcd, contexts.make_context());
     if (has_error_code(result, ErrorCode::kNotFound)) return AuditReport();  // There is no filesystem yet.
     metadata::RootSnapshot snapshot = TRY(std::move(result));
     Roots base_pins = extract_base_pins(snapshot.roots);

@@ -18,7 +18,7 @@ struct AuditReport {
 // Reads the trees of all retained revisions, those of snapshots included, and looks up each of their chunks. A chunk
 // that collection deletes meanwhile is no loss. `batch_size` chunks are looked up together, which bounds the memory.
 Result<AuditReport> audit_retained_chunks(etcd::KeyValueStore& etcd, store::ChunkStore& store,
-                                          const LostChunkFinder& find_lost_chunks, const MaintenanceContexts& contexts,
+                                          const LostChunkFinder& find_lost_chunks, const ContextFactory& contexts,
                                           size_t batch_size = 1'000'000);
 
 }  // namespace sparsefs::maintenance

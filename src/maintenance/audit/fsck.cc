@@ -41,7 +41,7 @@ std::optional<DamagedRevision> find_worst_damage(const metadata::CollectionRoot&
 // only if a revision that is listed after its verification refers to it (journal/fsck-under-load.md).
 class Checker {
  public:
-  Checker(const RootLister& list_roots, store::StoreBackend& store, const MaintenanceContexts& contexts,
+  Checker(const RootLister& list_roots, store::StoreBackend& store, const ContextFactory& contexts,
           const FsckProgress& progress)
       : list_roots_(list_roots), store_(store), contexts_(contexts), progress_(progress) {}
 
@@ -59,7 +59,8 @@ class Checker {
           segment, [this](const format::ChunkRef& chunk) { report_progress(chunk); }, contexts_.make_pass_context());
       suspect_chunks_.insert(suspect_chunks_.end(), suspect_chunks.begin(), suspect_chunks.end());
       pending_chunks_.resize(pending_chunks_.size() - segment.size());
-      if (contexts_.stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "the check was interrupted");
+      if (contexts_.get_stop_token().stop_requested())
+        return make_error(ErrorCode::kCancelled, "the check was interrupted");
       if (suspect_chunks_.empty() || (!pending_chunks_.empty() && SteadyClock::now() < next_mark_time_)) continue;
       TRY(drop_unretained_chunks());
       TRY(verify_suspect_chunks());
@@ -159,7 +160,7 @@ class Checker {
     Mutex mutex;
     return ThreadPool("fsck", kVerifyConcurrency)
         .run_parallel(chunks.size(), kVerifyConcurrency, [&](size_t index) -> Status {
-          store::ChunkHealth health = TRY(store_.verify(chunks[index], contexts_.make_request_context()));
+          store::ChunkHealth health = TRY(store_.verify(chunks[index], contexts_.make_context()));
           report_progress(chunks[index]);
           MutexLock lock(mutex);
           if (!health.is_healthy()) damaged_chunks_.emplace(chunks[index], std::move(health));
@@ -198,11 +199,11 @@ class Checker {
 
   const RootLister& list_roots_;
   store::StoreBackend& store_;
-  const MaintenanceContexts& contexts_;
+  const ContextFactory& contexts_;
   const FsckProgress& progress_;
   // Without a deadline, since a check may take days. The loader bounds each read.
-  Marker marker_{make_store_loader(store_, contexts_.io_timeout),
-                 {Deadline::max(), Priority::kMaintenance, contexts_.stop_token}};
+  Marker marker_{make_store_loader(store_, contexts_.get_timeout()),
+                 {Deadline::max(), Priority::kMaintenance, contexts_.get_stop_token()}};
   Chunks pending_chunks_;
   Chunks suspect_chunks_;  // The store did not confirm them, and this process has yet to verify them.
   DamagedChunks damaged_chunks_;
@@ -214,13 +215,13 @@ class Checker {
 
 }  // namespace
 
-Result<FsckReport> check_roots(const RootLister& list_roots, store::StoreBackend& store,
-                               const MaintenanceContexts& contexts, const FsckProgress& progress, size_t segment_size) {
+Result<FsckReport> check_roots(const RootLister& list_roots, store::StoreBackend& store, const ContextFactory& contexts,
+                               const FsckProgress& progress, size_t segment_size) {
   return Checker(list_roots, store, contexts, progress).run(segment_size);
 }
 
-Result<Roots> list_retained_roots(etcd::KeyValueStore& etcd, const MaintenanceContexts& contexts) {
-  Roots roots = TRY(metadata::read_root_snapshot(etcd, contexts.make_request_context())).roots;
+Result<Roots> list_retained_roots(etcd::KeyValueStore& etcd, const ContextFactory& contexts) {
+  Roots roots = TRY(metadata::read_root_snapshot(etcd, contexts.make_context())).roots;
   std::erase_if(roots, [](const auto& root) { return root.kind == metadata::CollectionRoot::Kind::kBasePin; });
   return roots;
 }

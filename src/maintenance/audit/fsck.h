@@ -27,12 +27,11 @@ using RootLister = std::function<Result<std::vector<metadata::CollectionRoot>>()
 
 // Returns every head and history entry.
 Result<std::vector<metadata::CollectionRoot>> list_retained_roots(etcd::KeyValueStore& etcd,
-                                                                  const MaintenanceContexts& contexts);
+                                                                  const ContextFactory& contexts);
 
 // Verifies the trees of the listed roots, and every fragment of every chunk that they reference, unless a later list no
 // longer references that chunk. The store gets `segment_size` chunks at a time. Leaves `paths` empty.
-Result<FsckReport> check_roots(const RootLister& list_roots, store::StoreBackend& store,
-                               const MaintenanceContexts& contexts, const FsckProgress& progress,
-                               size_t segment_size = 100'000);
+Result<FsckReport> check_roots(const RootLister& list_roots, store::StoreBackend& store, const ContextFactory& contexts,
+                               const FsckProgress& progress, size_t segment_size = 100'000);
 
 }  // namespace sparsefs::maintenance

@@ -24,7 +24,7 @@ std::string format_snapshot_path(const ImageRoot& snapshot) {
 class ScopeReader {
  public:
   ScopeReader(etcd::KeyValueStore& etcd, store::ChunkStore& store, const FsckScope& scope,
-              const MaintenanceContexts& contexts)
+              const ContextFactory& contexts)
       : etcd_(etcd), store_(store), scope_(scope), contexts_(contexts) {}
 
   Result<std::vector<CollectionRoot>> list_roots() {
@@ -32,7 +32,7 @@ class ScopeReader {
     if (scope_.snapshot_id == 0) roots = TRY(list_retained_roots(etcd_, contexts_));
     if (scope_.snapshot_id == 0 && scope_.inode_id != metadata::kRootInodeId) {
       const std::set<InodeId> ids = TRY(etcd::retry_with_compaction_hold(
-          etcd_, contexts_.make_request_context(), std::bind_front(&ScopeReader::list_inodes, this)));
+          etcd_, contexts_.make_context(), std::bind_front(&ScopeReader::list_inodes, this)));
       std::erase_if(roots, [&](const CollectionRoot& root) { return !ids.contains(root.inode_id); });
     }
     snapshots_ = TRY(list_snapshots());
@@ -69,7 +69,7 @@ class ScopeReader {
       TRY(visit_files(snapshot, metadata::get_snapshot_directory_id(snapshot), set_path));
     }
     if (file_ids.empty()) return {};
-    report.paths = TRY(metadata::find_inode_paths(etcd_, file_ids, contexts_.make_request_context()));
+    report.paths = TRY(metadata::find_inode_paths(etcd_, file_ids, contexts_.make_context()));
     return {};
   }
 
@@ -88,7 +88,7 @@ class ScopeReader {
   }
 
   Result<std::vector<ImageRoot>> list_snapshots() {
-    const CallContext context = contexts_.make_request_context();
+    const CallContext context = contexts_.make_context();
     std::vector<ImageRoot> snapshots = TRY(metadata::list_snapshot_roots(etcd_, "", context));
     std::erase_if(snapshots, [&](const ImageRoot& snapshot) {
       return !snapshot.image || (scope_.snapshot_id != 0 && snapshot.sequence != scope_.snapshot_id);
@@ -116,14 +116,14 @@ class ScopeReader {
   etcd::KeyValueStore& etcd_;
   store::ChunkStore& store_;
   const FsckScope scope_;
-  const MaintenanceContexts& contexts_;
+  const ContextFactory& contexts_;
   std::vector<ImageRoot> snapshots_;  // As last listed.
 };
 
 }  // namespace
 
 Result<FsckReport> check_filesystem(etcd::KeyValueStore& etcd, store::StoreBackend& store, const FsckScope& scope,
-                                    const MaintenanceContexts& contexts, const FsckProgress& progress) {
+                                    const ContextFactory& contexts, const FsckProgress& progress) {
   ScopeReader reader(etcd, store, scope, contexts);
   FsckReport report = TRY(check_roots([&] { return reader.list_roots(); }, store, contexts, progress));
   if (scope.snapshot_id != 0) report.file_count = --report.revision_count;  // The image is no file.

@@ -14,6 +14,6 @@ struct FsckScope {
 // Runs check_roots() on what `scope` retains, and fills the paths. A root of a snapshot has the kind kImage, and the
 // snapshot's ID as its sequence.
 Result<FsckReport> check_filesystem(etcd::KeyValueStore& etcd, store::StoreBackend& store, const FsckScope& scope,
-                                    const MaintenanceContexts& contexts, const FsckProgress& progress);
+                                    const ContextFactory& contexts, const FsckProgress& progress);
 
 }  // namespace sparsefs::maintenance

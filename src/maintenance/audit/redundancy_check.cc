@@ -23,8 +23,7 @@ LostChunkFinder make_lost_chunk_finder(const store::RedundancyScanReport& scan,
 
 Result<std::string> explain_redundancy_scan(const store::RedundancyScanReport& scan, uint64_t etcd_token,
                                             etcd::KeyValueStore& etcd, store::ChunkStore& store,
-                                            const LostChunkFinder& find_absent_chunks,
-                                            const MaintenanceContexts& contexts) {
+                                            const LostChunkFinder& find_absent_chunks, const ContextFactory& contexts) {
   if (scan.degraded_chunk_count > 0) {
     return std::format("At least {} chunks lack full redundancy. Take no store node down until repair has restored it.",
                        scan.degraded_chunk_count);
@@ -37,7 +36,7 @@ Result<std::string> explain_redundancy_scan(const store::RedundancyScanReport& s
   const StoreContinuity continuity{etcd_token, scan.placement_version, scan.continuity_tokens};
   const bool uses_record = scan.fragment_count > kSmallStoreFragmentCount;
   std::optional<AuditRecord> previous;
-  if (uses_record) previous = TRY(read_audit_record(etcd, continuity, contexts.make_request_context()));
+  if (uses_record) previous = TRY(read_audit_record(etcd, continuity, contexts.make_context()));
   if (previous && scan.has_chunks_without_parity && previous->continuity != continuity) previous.reset();
 
   AuditRecord record = previous.value_or(AuditRecord());
@@ -53,7 +52,7 @@ Result<std::string> explain_redundancy_scan(const store::RedundancyScanReport& s
   record.tolerates_one_restart = !scan.has_chunks_without_parity;
   if (uses_record && record.sequence != 0 && record != previous) {
     // After a failure, the next call only audits again.
-    std::ignore = write_audit_record(etcd, record, contexts.make_request_context());
+    std::ignore = write_audit_record(etcd, record, contexts.make_context());
   }
   return "";
 }

@@ -14,7 +14,6 @@ inline constexpr uint64_t kSmallStoreFragmentCount = 10'000;
 // (audit_record.h, which also explains `etcd_token`).
 Result<std::string> explain_redundancy_scan(const store::RedundancyScanReport& scan, uint64_t etcd_token,
                                             etcd::KeyValueStore& etcd, store::ChunkStore& store,
-                                            const LostChunkFinder& find_absent_chunks,
-                                            const MaintenanceContexts& contexts);
+                                            const LostChunkFinder& find_absent_chunks, const ContextFactory& contexts);
 
 }  // namespace sparsefs::maintenance

@@ -32,7 +32,7 @@ void log_newer_backups(const std::vector<ImageRoot>& backups, etcd::Sequence res
 }  // namespace
 
 Result<metadata::ImageRootList> BackupManager::list_backups() {
-  for (const CallContext context = contexts_.make_request_context();;) {
+  for (const CallContext context = contexts_.make_context();;) {
     metadata::ImageRootList list = TRY(metadata::list_image_roots(etcd_, metadata::kBackupRootPrefix, context));
     if (!list.pending_import) return list;
     const std::vector<ImageRoot> stored_backups = TRY(catalog_.read_backups(context));
@@ -74,7 +74,7 @@ Result<bool> BackupManager::replace_automatic_backup_if_due(metadata::Session& s
   std::vector<ImageRoot> backups = TRY(list_backups()).roots;
   std::erase_if(backups, [](const ImageRoot& backup) { return !backup.is_automatic || !backup.image; });
   if (!backups.empty() && std::chrono::abs(now - backups.back().time) < interval) {
-    const Status is_current = etcd_.check_sequence(backups.back().sequence, contexts_.make_request_context());
+    const Status is_current = etcd_.check_sequence(backups.back().sequence, contexts_.make_context());
     if (!has_error_code(is_current, ErrorCode::kConflict)) return is_current.transform([] { return false; });
   }
   TRY(replace_automatic_backup(session));
@@ -94,7 +94,7 @@ Status BackupManager::release_automatic_backup(metadata::Session& session) {
 
 Result<ImageRoot> BackupManager::take_backup(metadata::Session& session, const ImageRoot& prototype,
                                              const std::filesystem::path& path, bool& is_store_full) {
-  const CallContext context = contexts_.make_request_context();
+  const CallContext context = contexts_.make_context();
   TRY(etcd::retry_with_compaction_hold(
       etcd_, context, [&](const CallContext& attempt) { return metadata::raise_format_version(etcd_, attempt); }));
   // Fails if the store is not this cluster's, or does not list the last backup yet, so that backups cannot pile up.
@@ -117,26 +117,26 @@ Result<ImageRoot> BackupManager::create_backup_root(metadata::Session& session, 
   Result<ImageRoot> backup = store_image(pending, *pin, writer, path);
   is_store_full = writer.is_store_full();
   // If this fails too, the next collection deletes the root.
-  if (!backup) std::ignore = metadata::delete_image_root(etcd_, pending, contexts_.make_request_context());
+  if (!backup) std::ignore = metadata::delete_image_root(etcd_, pending, contexts_.make_context());
   return backup;
 }
 
 Result<ImageRoot> BackupManager::store_image(ImageRoot root, const metadata::UploadPin& pin, ImageWriter& writer,
                                              const std::filesystem::path& path) {
-  if (!path.empty()) TRY(metadata::write_backup(etcd_, path, contexts_.make_request_context(), root.sequence));
+  if (!path.empty()) TRY(metadata::write_backup(etcd_, path, contexts_.make_context(), root.sequence));
   const auto add_key = [&](const etcd::Put& key) {
     ++root.key_count;
     return writer.add_key(key);
   };
-  TRY(metadata::scan_backup_keys(etcd_, root.sequence, add_key, contexts_.make_request_context()));
+  TRY(metadata::scan_backup_keys(etcd_, root.sequence, add_key, contexts_.make_context()));
   root.image = TRY(writer.finish_image());
-  TRY(metadata::finish_image_root(etcd_, root, pin, contexts_.make_request_context()));
+  TRY(metadata::finish_image_root(etcd_, root, pin, contexts_.make_context()));
   return root;
 }
 
 Status BackupManager::delete_replaced_backups() {
   const metadata::ImageRootList backups = TRY(list_backups());
-  TRY(catalog_.publish_backups(backups, contexts_.make_request_context()));
+  TRY(catalog_.publish_backups(backups, contexts_.make_context()));
   TRY(delete_backups(backups.roots, [&](const ImageRoot& older) {
     return std::ranges::any_of(backups.roots, [&](const ImageRoot& newer) { return is_replaced_by(older, newer); });
   }));
@@ -153,10 +153,10 @@ Result<size_t> BackupManager::delete_backups(const std::vector<ImageRoot>& backu
                                              const BackupPredicate& is_selected) {
   size_t count = 0;
   for (const ImageRoot& backup : backups | std::views::filter(is_selected)) {
-    TRY(metadata::delete_image_root(etcd_, backup, contexts_.make_request_context()));
+    TRY(metadata::delete_image_root(etcd_, backup, contexts_.make_context()));
     ++count;
   }
-  if (count > 0) TRY(catalog_.publish_backups(TRY(list_backups()), contexts_.make_request_context()));
+  if (count > 0) TRY(catalog_.publish_backups(TRY(list_backups()), contexts_.make_context()));
   return count;
 }
 

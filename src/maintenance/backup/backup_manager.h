@@ -2,8 +2,8 @@
 
 #include <filesystem>
 
+#include "base/context_factory.h"
 #include "maintenance/backup/metadata_image.h"
-#include "maintenance/maintenance_options.h"
 #include "store/backup_catalog.h"
 
 namespace sparsefs::maintenance {
@@ -16,7 +16,7 @@ class BackupManager {
   static constexpr size_t kMaxBackupCount = 256;
 
   BackupManager(etcd::KeyValueStore& etcd, store::ChunkStore& store, store::BackupCatalog& catalog,
-                MaintenanceContexts contexts)
+                ContextFactory contexts)
       : etcd_(etcd), store_(store), catalog_(catalog), contexts_(std::move(contexts)) {}
 
   // First completes a pending import of the chunk store's list, as every other method does.
@@ -60,7 +60,7 @@ class BackupManager {
   etcd::KeyValueStore& etcd_;
   store::ChunkStore& store_;
   store::BackupCatalog& catalog_;
-  const MaintenanceContexts contexts_;
+  const ContextFactory contexts_;
 };
 
 }  // namespace sparsefs::maintenance

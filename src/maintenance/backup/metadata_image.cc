@@ -32,7 +32,7 @@ Status ImageWriter::add_key(const etcd::Put& key) {
 }
 
 Status ImageWriter::put_chunk(const format::VerifiedBlocks& chunk) {
-  Status status = store_.put(upload_id_, chunk, contexts_.make_request_context());
+  Status status = store_.put(upload_id_, chunk, contexts_.make_context());
   if (has_error_code(status, ErrorCode::kNoSpace)) is_store_full_ = true;
   return status;
 }
@@ -49,7 +49,7 @@ Status ImageWriter::store_page() {
 
 Result<format::Revision> ImageWriter::finish_image() {
   if (!page_.empty()) TRY(store_page());
-  format::ExtentTrees trees(make_store_loader(store_, contexts_.io_timeout), kTreeCacheSize);
+  format::ExtentTrees trees(make_store_loader(store_, contexts_.get_timeout()), kTreeCacheSize);
   const auto write_node = [this](const format::VerifiedBlocks& node) { return put_chunk(node); };
   return trees.compose({}, stored_pages_, size_, upload_id_, write_node, contexts_.make_pass_context());
 }
@@ -80,8 +80,8 @@ Status decode_image_page(ByteSpan page, const metadata::BackupKeyVisitor& visito
 }
 
 Status read_image(store::ChunkStore& store, const format::Revision& image, const metadata::BackupKeyVisitor& visitor,
-                  const MaintenanceContexts& contexts) {
-  const format::TreeNodeLoader loader = make_store_loader(store, contexts.io_timeout);
+                  const ContextFactory& contexts) {
+  const format::TreeNodeLoader loader = make_store_loader(store, contexts.get_timeout());
   const CallContext context = contexts.make_pass_context();
   format::ExtentTrees trees(loader, kTreeCacheSize);
   for (const format::Extent& page : TRY(trees.find_extents(image, {0, image.size}, context))) {
@@ -92,7 +92,7 @@ Status read_image(store::ChunkStore& store, const format::Revision& image, const
 
 Status append_image_revisions(store::ChunkStore& store, const metadata::ImageRoot& root,
                               format::ChunkSet& known_root_nodes, std::vector<metadata::CollectionRoot>& roots,
-                              const MaintenanceContexts& contexts) {
+                              const ContextFactory& contexts) {
   using Kind = metadata::CollectionRoot::Kind;
   const Kind kind = root.is_automatic ? Kind::kAutomaticImage : Kind::kImage;
   if (const auto& node = root.image.value().root; node && !known_root_nodes.insert(*node).second) return {};

@@ -2,11 +2,12 @@
 
 #include <atomic>
 
+#include "base/context_factory.h"
 #include "format/chunk_set.h"
 #include "format/extent_tree.h"
-#include "maintenance/maintenance_options.h"
 #include "metadata/backup/backup.h"
 #include "metadata/collection_roots.h"
+#include "store/chunk_store.h"
 
 // Stores metadata keys as a file in the chunk store. docs/backup.md has the layout.
 namespace sparsefs::maintenance {
@@ -14,7 +15,7 @@ namespace sparsefs::maintenance {
 // Streams keys into chunks, so its memory does not depend on their number. Not thread-safe.
 class ImageWriter {
  public:
-  ImageWriter(store::ChunkStore& store, format::UploadId upload_id, const MaintenanceContexts& contexts,
+  ImageWriter(store::ChunkStore& store, format::UploadId upload_id, const ContextFactory& contexts,
               size_t max_page_size = format::kMaxChunkSize)
       : store_(store), upload_id_(upload_id), contexts_(contexts), max_page_size_(max_page_size) {}
 
@@ -30,7 +31,7 @@ class ImageWriter {
 
   store::ChunkStore& store_;
   const format::UploadId upload_id_;
-  const MaintenanceContexts& contexts_;
+  const ContextFactory& contexts_;
   const size_t max_page_size_;
   std::vector<uint8_t> page_;
   std::vector<format::RangeEdit> stored_pages_;
@@ -43,12 +44,12 @@ Status decode_image_page(ByteSpan page, const metadata::BackupKeyVisitor& visito
 
 // Visits the keys in the order in which they were added.
 Status read_image(store::ChunkStore& store, const format::Revision& image, const metadata::BackupKeyVisitor& visitor,
-                  const MaintenanceContexts& contexts);
+                  const ContextFactory& contexts);
 
 // Appends to `roots` the image of `root`, and each revision that its keys reference, unless its root node is among
 // `known_root_nodes`. Adds those nodes to the set. Does the same for each snapshot that a backup contains.
 Status append_image_revisions(store::ChunkStore& store, const metadata::ImageRoot& root,
                               format::ChunkSet& known_root_nodes, std::vector<metadata::CollectionRoot>& roots,
-                              const MaintenanceContexts& contexts);
+                              const ContextFactory& contexts);
 
 }  // namespace sparsefs::maintenance

@@ -5,8 +5,7 @@
 namespace sparsefs::maintenance {
 
 Result<metadata::BackupContents> read_stored_backup(const store::RecoverySource& source,
-                                                    std::optional<etcd::Sequence> id,
-                                                    const MaintenanceContexts& contexts) {
+                                                    std::optional<etcd::Sequence> id, const ContextFactory& contexts) {
   if (source.backups.empty()) return make_error(ErrorCode::kNotFound, "the chunk store lists no backup");
   const auto root =
       std::ranges::find(source.backups, id.value_or(source.backups.back().sequence), &metadata::ImageRoot::sequence);

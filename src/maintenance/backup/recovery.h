@@ -1,6 +1,6 @@
 #pragma once
 
-#include "maintenance/maintenance_options.h"
+#include "base/context_factory.h"
 #include "metadata/backup/backup.h"
 #include "store/backup_catalog.h"
 
@@ -9,8 +9,7 @@ namespace sparsefs::maintenance {
 
 // Reads backup `id`, or the newest one, from the chunk store.
 Result<metadata::BackupContents> read_stored_backup(const store::RecoverySource& source,
-                                                    std::optional<etcd::Sequence> id,
-                                                    const MaintenanceContexts& contexts);
+                                                    std::optional<etcd::Sequence> id, const ContextFactory& contexts);
 
 // Adds the chunk store's list of backups and its membership to `backup`, unless that is of another store.
 Status add_store_state(const store::RecoverySource& source, metadata::BackupContents& backup);

@@ -53,9 +53,9 @@ std::string_view get_name_filter(std::string_view qualified_name) {
 }
 
 Result<ImageRoot> SnapshotManager::create_snapshot(metadata::InodeId directory_id, const std::string& name,
-                                                   uint32_t uid, const MaintenanceContexts& contexts) {
+                                                   uint32_t uid, const ContextFactory& contexts) {
   TRY(metadata::validate_name(name));
-  const CallContext context = contexts.make_request_context();
+  const CallContext context = contexts.make_context();
   const metadata::Inode directory = TRY(metadata::read_inode(etcd_, directory_id, 0, context)).inode;
   if (etcd_.get_format_version() < metadata::kMinSnapshotFormatVersion) {
     return make_error(ErrorCode::kUnsupported,
@@ -83,9 +83,9 @@ Result<ImageRoot> SnapshotManager::create_snapshot(metadata::InodeId directory_i
   });
 }
 
-Result<ImageRoot> SnapshotManager::create_root(const ImageRoot& prototype, const MaintenanceContexts& contexts) {
-  const auto pin = TRY(session_.create_upload_pin(contexts.make_request_context()));
-  const ImageRoot pending = TRY(metadata::begin_image_root(etcd_, prototype, *pin, contexts.make_request_context()));
+Result<ImageRoot> SnapshotManager::create_root(const ImageRoot& prototype, const ContextFactory& contexts) {
+  const auto pin = TRY(session_.create_upload_pin(contexts.make_context()));
+  const ImageRoot pending = TRY(metadata::begin_image_root(etcd_, prototype, *pin, contexts.make_context()));
   Result<ImageRoot> root = store_image(pending, *pin, contexts);
   // Also for a caller that was killed. If this fails too, the next collection deletes the root.
   if (!root) std::ignore = metadata::delete_image_root(etcd_, pending, {make_deadline(kCleanupTimeout)});
@@ -106,8 +106,8 @@ Result<uint64_t> SnapshotManager::count_existing_entries(const ImageRoot& pendin
 }
 
 Result<ImageRoot> SnapshotManager::store_image(ImageRoot root, const metadata::UploadPin& pin,
-                                               const MaintenanceContexts& contexts) {
-  const uint64_t existing_entry_count = TRY(count_existing_entries(root, contexts.make_request_context()));
+                                               const ContextFactory& contexts) {
+  const uint64_t existing_entry_count = TRY(count_existing_entries(root, contexts.make_context()));
   metadata::SnapshotOrigin& origin = root.origin.value();
   ImageWriter writer(store_, root.upload_id, contexts);
   const auto add_key = [&](const etcd::Put& key) -> Status {
@@ -129,9 +129,9 @@ Result<ImageRoot> SnapshotManager::store_image(ImageRoot root, const metadata::U
     return writer.add_key(key);
   };
   TRY(metadata::scan_tree_keys(etcd_, metadata::get_snapshot_directory_id(root), root.sequence, add_key,
-                               contexts.make_request_context()));
+                               contexts.make_context()));
   root.image = TRY(writer.finish_image());
-  TRY(metadata::finish_image_root(etcd_, root, pin, contexts.make_request_context()));
+  TRY(metadata::finish_image_root(etcd_, root, pin, contexts.make_context()));
   return root;
 }
 
@@ -187,14 +187,13 @@ SnapshotManager::TreePointer SnapshotManager::find_cached_tree(etcd::Sequence id
   return *found;
 }
 
-Result<SnapshotManager::TreePointer> SnapshotManager::load_tree(const ImageRoot& root,
-                                                                const MaintenanceContexts& contexts) {
+Result<SnapshotManager::TreePointer> SnapshotManager::load_tree(const ImageRoot& root, const ContextFactory& contexts) {
   if (!root.image) return make_error(ErrorCode::kNotFound, "snapshot {} is unfinished", root.sequence);
   if (const MutexLock lock(mutex_); TreePointer cached = find_cached_tree(root.sequence)) return cached;
   Result<TreePointer> tree = SnapshotTree::load(store_, root, contexts);
   if (!tree) {
     // The image is not pinned, so a deletion may have let collection take it.
-    const bool is_deleted = TRY(read_root(etcd_, root.name, contexts.make_request_context())) != root;
+    const bool is_deleted = TRY(read_root(etcd_, root.name, contexts.make_context())) != root;
     return make_error(is_deleted ? ErrorCode::kNotFound : ErrorCode::kIo, "cannot read snapshot {}: {}", root.sequence,
                       tree.error().message);
   }
@@ -211,9 +210,9 @@ Result<SnapshotManager::TreePointer> SnapshotManager::load_tree(const ImageRoot&
 }
 
 Result<SnapshotManager::TreePointer> SnapshotManager::load_tree_by_id(etcd::Sequence id,
-                                                                      const MaintenanceContexts& contexts) {
+                                                                      const ContextFactory& contexts) {
   if (const MutexLock lock(mutex_); TreePointer cached = find_cached_tree(id)) return cached;
-  for (const ImageRoot& root : TRY(metadata::list_snapshot_roots(etcd_, "", contexts.make_request_context()))) {
+  for (const ImageRoot& root : TRY(metadata::list_snapshot_roots(etcd_, "", contexts.make_context()))) {
     if (root.sequence == id) return load_tree(root, contexts);
   }
   return make_error(ErrorCode::kNotFound, "snapshot {} has been deleted", id);

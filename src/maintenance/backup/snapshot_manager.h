@@ -27,7 +27,7 @@ class SnapshotManager {
       : etcd_(etcd), session_(session), store_(store), limits_(limits) {}
 
   Result<metadata::ImageRoot> create_snapshot(metadata::InodeId directory_id, const std::string& name, uint32_t uid,
-                                              const MaintenanceContexts& contexts);
+                                              const ContextFactory& contexts);
   // `path` is relative to the directory `base`, and need not exist. Also deletes a pending snapshot.
   Status delete_snapshot(const metadata::Inode& base, const std::string& path, const std::string& name, uint32_t uid,
                          const CallContext& context);
@@ -42,13 +42,13 @@ class SnapshotManager {
                                                   const std::string& name, uint32_t uid, const CallContext& context);
 
   // Both fail with kNotFound if the snapshot is pending, or is deleted and not cached.
-  Result<TreePointer> load_tree(const metadata::ImageRoot& root, const MaintenanceContexts& contexts) EXCLUDES(mutex_);
-  Result<TreePointer> load_tree_by_id(etcd::Sequence id, const MaintenanceContexts& contexts) EXCLUDES(mutex_);
+  Result<TreePointer> load_tree(const metadata::ImageRoot& root, const ContextFactory& contexts) EXCLUDES(mutex_);
+  Result<TreePointer> load_tree_by_id(etcd::Sequence id, const ContextFactory& contexts) EXCLUDES(mutex_);
 
  private:
-  Result<metadata::ImageRoot> create_root(const metadata::ImageRoot& prototype, const MaintenanceContexts& contexts);
+  Result<metadata::ImageRoot> create_root(const metadata::ImageRoot& prototype, const ContextFactory& contexts);
   Result<metadata::ImageRoot> store_image(metadata::ImageRoot root, const metadata::UploadPin& pin,
-                                          const MaintenanceContexts& contexts);
+                                          const ContextFactory& contexts);
   // Returns how many entries all snapshots have, or fails if `pending` exceeds the limit on their number.
   Result<uint64_t> count_existing_entries(const metadata::ImageRoot& pending, const CallContext& context);
   TreePointer find_cached_tree(etcd::Sequence id) REQUIRES(mutex_);

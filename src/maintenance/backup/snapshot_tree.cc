@@ -14,7 +14,7 @@ namespace keys = metadata::keys;
 
 Result<std::shared_ptr<const SnapshotTree>> SnapshotTree::load(store::ChunkStore& store,
                                                                const metadata::ImageRoot& root,
-                                                               const MaintenanceContexts& contexts) {
+                                                               const ContextFactory& contexts) {
   auto tree = std::make_shared<SnapshotTree>();
   tree->root_ = root;
   InodeId inode_id = 0;

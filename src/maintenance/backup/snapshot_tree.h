@@ -3,9 +3,10 @@
 #include <map>
 #include <unordered_map>
 
-#include "maintenance/maintenance_options.h"
+#include "base/context_factory.h"
 #include "metadata/backup/image_roots.h"
 #include "metadata/namespace/namespace.h"
+#include "store/chunk_store.h"
 
 namespace sparsefs::maintenance {
 
@@ -16,7 +17,7 @@ class SnapshotTree {
 
   // `root` is a finished snapshot.
   static Result<std::shared_ptr<const SnapshotTree>> load(store::ChunkStore& store, const metadata::ImageRoot& root,
-                                                          const MaintenanceContexts& contexts);
+                                                          const ContextFactory& contexts);
 
   const metadata::ImageRoot& get_root() const { return root_; }
   size_t get_entry_count() const { return entries_.size(); }

@@ -68,7 +68,7 @@ std::string_view describe_sweep_limit(const metadata::RootSnapshot& snapshot, bo
 class Collection {
  public:
   Collection(etcd::KeyValueStore& etcd, store::StoreBackend& store, const CollectionOptions& options,
-             const MaintenanceContexts& contexts)
+             const ContextFactory& contexts)
       : etcd_(etcd), store_(store), options_(options), contexts_(contexts) {}
 
   Result<CollectionReport> mark_and_sweep() {
@@ -78,7 +78,7 @@ class Collection {
       std::expected<MarkedKeys, MarkFailure> marked = mark_snapshot(snapshot);
       if (!marked) {
         const MarkFailure& failure = marked.error();
-        if (contexts_.stop_token.stop_requested()) return std::unexpected(failure.error);
+        if (contexts_.get_stop_token().stop_requested()) return std::unexpected(failure.error);
         // A collector with a later snapshot may have deleted, wholly or in part, a node that only this one reaches.
         const bool is_missing = failure.error.code == ErrorCode::kNotFound || failure.error.code == ErrorCode::kCorrupt;
         if (!is_missing || attempt >= kMaxAttemptCount) return describe_mark_failure(failure);
@@ -102,27 +102,27 @@ class Collection {
   // A host resolves a pin with its next heartbeat. Until then the pin needs an old revision, which a nearly full etcd
   // drops at once, so in a busy cluster every snapshot would keep all garbage.
   Result<metadata::RootSnapshot> read_snapshot_with_all_pins() {
-    const auto read_roots = [&] { return metadata::read_root_snapshot(etcd_, contexts_.make_request_context()); };
+    const auto read_roots = [&] { return metadata::read_root_snapshot(etcd_, contexts_.make_context()); };
     if (auto snapshot = read_roots(); !snapshot || !snapshot->has_unresolved_pin) return snapshot;
     const etcd::CompactionHold hold(etcd_);
-    sleep_unless_stopped(std::min(metadata::HostInfo().heartbeat_interval * 3 / 2, contexts_.io_timeout),
-                         contexts_.stop_token);
+    sleep_unless_stopped(std::min(metadata::HostInfo().heartbeat_interval * 3 / 2, contexts_.get_timeout()),
+                         contexts_.get_stop_token());
     return read_roots();
   }
 
   // A pending image root retains all older chunks, and is usually finished within moments.
   Result<metadata::RootSnapshot> read_snapshot() {
-    const CallContext wait_context = contexts_.make_request_context().with_timeout(kPendingImageTimeout);
+    const CallContext wait_context = contexts_.make_context().with_timeout(kPendingImageTimeout);
     for (;;) {
       metadata::RootSnapshot snapshot = TRY(read_snapshot_with_all_pins());
       for (const metadata::ImageRoot& root : snapshot.abandoned_image_roots) {
-        TRY(metadata::delete_image_root(etcd_, root, contexts_.make_request_context()));
+        TRY(metadata::delete_image_root(etcd_, root, contexts_.make_context()));
       }
       if (!snapshot.has_pending_image_root || wait_context.is_expired()) return snapshot;
       const auto is_pending = [](const metadata::ImageRoot& root) { return !root.image; };
-      while (!wait_context.is_expired() && sleep_unless_stopped(kPendingImagePollInterval, contexts_.stop_token) &&
-             std::ranges::any_of(TRY(metadata::list_image_roots(etcd_, "", contexts_.make_request_context())).roots,
-                                 is_pending)) {
+      while (
+          !wait_context.is_expired() && sleep_unless_stopped(kPendingImagePollInterval, contexts_.get_stop_token()) &&
+          std::ranges::any_of(TRY(metadata::list_image_roots(etcd_, "", contexts_.make_context())).roots, is_pending)) {
       }
     }
   }
@@ -143,7 +143,7 @@ class Collection {
                                                          image.sequence, status.error().message)};
       return std::unexpected(MarkFailure{0, error, image.is_automatic ? Retainer::kAutomaticImage : Retainer::kImage});
     }
-    return Marker(make_store_loader(store_, contexts_.io_timeout), contexts_.make_pass_context())
+    return Marker(make_store_loader(store_, contexts_.get_timeout()), contexts_.make_pass_context())
         .mark_keys(snapshot.roots, [&](uint64_t byte_count) {
           if (options_.progress) options_.progress(byte_count, false);
         });
@@ -168,7 +168,7 @@ class Collection {
     }
     const metadata::InodeId id = failure.inode_id;
     std::string file = std::format("inode {}", id);
-    if (const auto paths = metadata::find_inode_paths(etcd_, {id}, contexts_.make_request_context())) {
+    if (const auto paths = metadata::find_inode_paths(etcd_, {id}, contexts_.make_context())) {
       file += paths->contains(id) ? std::format(" ({})", metadata::quote_name(paths->at(id)))
                                   : " (removed, but open on a host)";
     }
@@ -200,7 +200,7 @@ class Collection {
         .min_upload_id = snapshot.min_upload_id,
         .continues_in_background = options_.continues_sweep_in_background};
     // A restore brings back roots that the snapshot lacks.
-    TRY(etcd_.check_sequence(snapshot.sequence, contexts_.make_request_context()));
+    TRY(etcd_.check_sequence(snapshot.sequence, contexts_.make_context()));
     const auto start = SteadyClock::now();
     report.sweep = TRY(store_.sweep(request, contexts_.make_pass_context()));
     report.sweep_seconds = measure_seconds_since(start);
@@ -210,7 +210,7 @@ class Collection {
   etcd::KeyValueStore& etcd_;
   store::StoreBackend& store_;
   const CollectionOptions& options_;
-  const MaintenanceContexts& contexts_;
+  const ContextFactory& contexts_;
   bool has_tried_release_ = false;
   bool skips_preserved_backups_ = false;
 };
@@ -218,11 +218,10 @@ class Collection {
 }  // namespace
 
 Result<CollectionReport> collect_garbage(etcd::KeyValueStore& etcd, store::StoreBackend& store,
-                                         const CollectionOptions& options, const MaintenanceContexts& contexts) {
+                                         const CollectionOptions& options, const ContextFactory& contexts) {
   metadata::TrimReport trimmed;
-  if (options.retention)
-    trimmed = TRY(metadata::trim_history(etcd, *options.retention, contexts.make_request_context()));
-  TRY(metadata::prune_abandoned_keys(etcd, contexts.make_request_context()));
+  if (options.retention) trimmed = TRY(metadata::trim_history(etcd, *options.retention, contexts.make_context()));
+  TRY(metadata::prune_abandoned_keys(etcd, contexts.make_context()));
   CollectionReport report = TRY(Collection(etcd, store, options, contexts).mark_and_sweep());
   report.trimmed = std::move(trimmed);
   record_metrics(report);

@@ -42,6 +42,6 @@ struct CollectionOptions {
 // One full collection: trims each history, takes a snapshot of the roots, marks and sweeps. Deletes nothing unless the
 // whole mark succeeded.
 Result<CollectionReport> collect_garbage(etcd::KeyValueStore& etcd, store::StoreBackend& store,
-                                         const CollectionOptions& options, const MaintenanceContexts& contexts);
+                                         const CollectionOptions& options, const ContextFactory& contexts);
 
 }  // namespace sparsefs::maintenance

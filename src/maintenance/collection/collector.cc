@@ -16,8 +16,7 @@ constexpr double kMinAvoidedMarkSeconds = 1;
 Result<metadata::RetentionPolicy> Collector::read_retention() {
   const std::optional<uint64_t> configured = options_.keep_revisions;
   const uint64_t keep_revisions =
-      TRY(metadata::adopt_configured_retention(services_.etcd, configured, contexts_.make_request_context()))
-          .keep_revisions;
+      TRY(metadata::adopt_configured_retention(services_.etcd, configured, contexts_.make_context())).keep_revisions;
   if (configured && *configured != keep_revisions) {
     std::call_once(retention_warning_flag_, [&] {
       spdlog::warn(
@@ -30,19 +29,19 @@ Result<metadata::RetentionPolicy> Collector::read_retention() {
 
 Status Collector::process_changes() {
   const metadata::RetentionPolicy retention = TRY(read_retention());
-  const std::vector<metadata::FileChange> changes = TRY(changes_.read_changes(contexts_.make_request_context()));
+  const std::vector<metadata::FileChange> changes = TRY(changes_.read_changes(contexts_.make_context()));
   for (const metadata::FileChange& change : changes) {
     const MutexLock lock(mutex_);
     pacer_.record_change(change);
   }
   for (const metadata::FileChange& change : changes) {
     if (change.head && change.has_older_entries) {
-      TRY(metadata::trim_file_history(services_.etcd, change.inode_id, retention, contexts_.make_request_context()));
+      TRY(metadata::trim_file_history(services_.etcd, change.inode_id, retention, contexts_.make_context()));
     }
     if (services_.compactor != nullptr) services_.compactor->record_change(change);
   }
-  TRY(metadata::delete_removed_histories(services_.etcd, contexts_.make_request_context()));
-  if (const auto usage = services_.store.get_usage(contexts_.make_request_context())) {
+  TRY(metadata::delete_removed_histories(services_.etcd, contexts_.make_context()));
+  if (const auto usage = services_.store.get_usage(contexts_.make_context())) {
     const MutexLock lock(mutex_);
     pacer_.record_usage(*usage);
   }
@@ -50,10 +49,10 @@ Status Collector::process_changes() {
 }
 
 Result<bool> Collector::serve_space_request() {
-  const auto request = TRY(metadata::accept_space_request(services_.etcd, contexts_.make_request_context()));
+  const auto request = TRY(metadata::accept_space_request(services_.etcd, contexts_.make_context()));
   if (!request) return false;
   const Status status = reclaim_space();
-  TRY(metadata::finish_space_request(services_.etcd, *request, contexts_.make_request_context()));
+  TRY(metadata::finish_space_request(services_.etcd, *request, contexts_.make_context()));
   TRY(status);
   return true;
 }
@@ -76,11 +75,11 @@ Result<bool> Collector::collect_if_due() {
 Status Collector::reclaim_space() {
   metadata::RetentionPolicy retention = TRY(read_retention());
   TRY(run_collection(retention, 0));
-  const store::StoreUsage usage = TRY(services_.store.get_usage(contexts_.make_request_context()));
+  const store::StoreUsage usage = TRY(services_.store.get_usage(contexts_.make_context()));
   if (usage.available_bytes >= kMinFreeRatio * usage.capacity_bytes) return {};
   retention.keep_drafts = 0;
   const uint64_t draft_count =
-      TRY(metadata::trim_history(services_.etcd, retention, contexts_.make_request_context())).total.draft_count;
+      TRY(metadata::trim_history(services_.etcd, retention, contexts_.make_context())).total.draft_count;
   if (draft_count == 0) return {};
   spdlog::warn("dropped {} drafts, because the store is full", draft_count);
   TRY(run_collection(retention, 0));
@@ -105,7 +104,7 @@ Result<bool> Collector::run_collection(const metadata::RetentionPolicy& retentio
   }
   if (services_.compactor != nullptr) services_.compactor->record_marked_files(report.files);
   if (report.has_pending_backup) return false;
-  const auto usage = services_.store.get_usage(contexts_.make_request_context());
+  const auto usage = services_.store.get_usage(contexts_.make_context());
   const MutexLock lock(mutex_);
   pacer_.finish_collection(report, usage ? std::optional(*usage) : std::nullopt);
   return true;

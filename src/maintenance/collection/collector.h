@@ -6,6 +6,7 @@
 #include "maintenance/backup/backup_manager.h"
 #include "maintenance/collection/collection_pacer.h"
 #include "maintenance/compaction/compactor.h"
+#include "maintenance/maintenance_options.h"
 
 namespace sparsefs::maintenance {
 
@@ -22,7 +23,7 @@ class Collector {
     Clock& clock;
   };
 
-  Collector(Services services, const MaintenanceOptions& options, MaintenanceContexts contexts)
+  Collector(Services services, const MaintenanceOptions& options, ContextFactory contexts)
       : services_(services),
         options_(options),
         contexts_(std::move(contexts)),
@@ -43,7 +44,7 @@ class Collector {
 
   const Services services_;
   const MaintenanceOptions options_;
-  const MaintenanceContexts contexts_;
+  const ContextFactory contexts_;
   metadata::ChangeReader changes_;
   std::once_flag retention_warning_flag_;
   std::atomic<double> last_mark_seconds_ = 0;

@@ -92,9 +92,9 @@ format::TreeNodeLoader make_store_loader(store::ChunkStore& store, Duration io_t
 }
 
 format::TreeNodeWriter make_store_writer(store::ChunkStore& store, format::UploadId upload_id,
-                                         const MaintenanceContexts& contexts) {
+                                         const ContextFactory& contexts) {
   return [&store, upload_id, &contexts](const format::VerifiedBlocks& chunk) {
-    return store.put(upload_id, chunk, contexts.make_request_context());
+    return store.put(upload_id, chunk, contexts.make_context());
   };
 }
 

@@ -3,10 +3,11 @@
 #include <functional>
 #include <map>
 
+#include "base/context_factory.h"
 #include "base/thread_pool.h"
 #include "format/extent_tree.h"
-#include "maintenance/maintenance_options.h"
 #include "metadata/collection_roots.h"
+#include "store/store_maintenance.h"
 
 namespace sparsefs::maintenance {
 
@@ -15,7 +16,7 @@ format::TreeNodeLoader make_store_loader(store::ChunkStore& store, Duration io_t
 
 // Stores chunks under `upload_id`. The result refers to `store` and `contexts`.
 format::TreeNodeWriter make_store_writer(store::ChunkStore& store, format::UploadId upload_id,
-                                         const MaintenanceContexts& contexts);
+                                         const ContextFactory& contexts);
 
 // What the head, the history and the pins of one file occupy, before redundancy.
 struct FileUsage {

@@ -14,7 +14,7 @@ struct CompactionServices {
 
   format::BlockReader make_reader() {
     return [this](const format::ChunkRef& chunk, ByteRange range) {
-      return store.get(chunk, range, contexts.make_request_context());
+      return store.get(chunk, range, contexts.make_context());
     };
   }
   format::TreeNodeWriter make_writer(format::UploadId upload_id) {
@@ -23,16 +23,16 @@ struct CompactionServices {
   format::DataChunkWriter make_data_writer(format::UploadId upload_id) {
     return [this, upload_id](Buffer plain, bool should_compress) {
       store::DataChunk chunk(store, BufferList(std::move(plain)), should_compress, etcd.get_format_version());
-      return chunk.put(upload_id, contexts.make_request_context());
+      return chunk.put(upload_id, contexts.make_context());
     };
   }
 
   etcd::KeyValueStore& etcd;
   metadata::Session& session;
   store::ChunkStore& store;
-  const MaintenanceContexts contexts;
+  const ContextFactory contexts;
   const uint64_t window_size = format::kMaxChunkSize;
-  format::ExtentTrees trees{make_store_loader(store, contexts.io_timeout), kTreeCacheSize};
+  format::ExtentTrees trees{make_store_loader(store, contexts.get_timeout()), kTreeCacheSize};
   ThreadPool window_pool{"compact-window", kWindowConcurrency};
 };
 

@@ -21,7 +21,7 @@ bool may_need_compaction(const MarkedFile& file) {
 }  // namespace
 
 Compactor::Compactor(etcd::KeyValueStore& etcd, metadata::Session& session, store::ChunkStore& store,
-                     MaintenanceContexts contexts, uint64_t window_size)
+                     ContextFactory contexts, uint64_t window_size)
     : services_{etcd, session, store, std::move(contexts), window_size}, file_pool_("compact-file", kFileConcurrency) {}
 
 void Compactor::record_change(const metadata::FileChange& change) {
@@ -75,7 +75,7 @@ void Compactor::update_gauges() const {
 
 void Compactor::run_file_task(metadata::InodeId id, FileHints hints) {
   static auto& failure_count = get_counter("compaction_failures", "Compaction batches that ended with an error");
-  const std::stop_token& stop_token = services_.contexts.stop_token;
+  const std::stop_token& stop_token = services_.contexts.get_stop_token();
   if (stop_token.stop_requested()) return;
   const Result<CompactionOutcome> outcome = compact_file(id, hints);
   // A file may be removed, and a replaced revision collected, at any point of a batch.
@@ -102,7 +102,7 @@ void Compactor::run_file_task(metadata::InodeId id, FileHints hints) {
 }
 
 Result<CompactionOutcome> Compactor::compact_file(metadata::InodeId id, FileHints& hints) {
-  const auto stored = metadata::read_inode(services_.etcd, id, 0, services_.contexts.make_request_context());
+  const auto stored = metadata::read_inode(services_.etcd, id, 0, services_.contexts.make_context());
   if (has_error_code(stored, ErrorCode::kNotFound)) return CompactionOutcome::kCompact;
   const metadata::Head head = TRY(stored).inode.head;
   hints.examined_head = head.revision;

@@ -15,8 +15,8 @@ namespace sparsefs::maintenance {
 // batches, which end early once the stop token of `contexts` is set. Thread-safe.
 class Compactor {
  public:
-  Compactor(etcd::KeyValueStore& etcd, metadata::Session& session, store::ChunkStore& store,
-            MaintenanceContexts contexts, uint64_t window_size);
+  Compactor(etcd::KeyValueStore& etcd, metadata::Session& session, store::ChunkStore& store, ContextFactory contexts,
+            uint64_t window_size);
 
   void record_change(const metadata::FileChange& change) EXCLUDES(mutex_);
   // Finds the files whose changes this process has missed. `files` are all those of the filesystem that have data.

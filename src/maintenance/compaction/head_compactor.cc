@@ -30,7 +30,7 @@ Result<format::CompactionPlan> HeadCompactor::plan_batch(const format::Revision&
   policy.max_batch_window_count *= format::kMaxChunkSize / policy.window_size;
   auto plan = TRY(format::plan_compaction(trees_, revision, policy, contexts_.make_pass_context()));
   if (plan.windows.empty()) return plan;
-  const store::StoreUsage usage = TRY(services_.store.get_usage(contexts_.make_request_context()));
+  const store::StoreUsage usage = TRY(services_.store.get_usage(contexts_.make_context()));
   policy.max_batch_bytes =
       kMaxBatchFreeRatio * std::max(0.0, usage.available_bytes - kReservedCapacityRatio * usage.capacity_bytes);
   if (plan.windows.size() * policy.window_size <= policy.max_batch_bytes) return plan;
@@ -45,7 +45,7 @@ Result<CompactionOutcome> HeadCompactor::compact_head(metadata::InodeId id, cons
     return plan.is_partial ? CompactionOutcome::kDeferred : CompactionOutcome::kCompact;
   }
   // Only a file that needs rewriting pays for a pin, which keeps the source chunks if the file is committed meanwhile.
-  const CallContext context = contexts_.make_request_context();
+  const CallContext context = contexts_.make_context();
   metadata::PinnedInode source =
       TRY(branch_tip ? session_.pin_history(id, *branch_tip, context) : session_.pin_head(id, {}, context));
   if (source.inode.head.revision != head.revision) plan = TRY(plan_batch(source.inode.head.revision));
@@ -62,7 +62,7 @@ Result<CompactionOutcome> HeadCompactor::compact_head(metadata::InodeId id, cons
 Result<std::optional<etcd::Sequence>> HeadCompactor::select_branch_tip(metadata::InodeId id, const metadata::Head& head,
                                                                        etcd::Sequence& last_branch_sequence) {
   std::vector<metadata::HistoryEntry> history;
-  for (auto& stored : TRY(metadata::read_history(etcd_, id, 0, contexts_.make_request_context()))) {
+  for (auto& stored : TRY(metadata::read_history(etcd_, id, 0, contexts_.make_context()))) {
     // No host commits on a draft, or on a revision of a file that a rename has replaced.
     if (stored.entry.was_head && stored.entry.inode_id == id) history.push_back(std::move(stored.entry));
   }
@@ -83,7 +83,7 @@ Result<std::optional<etcd::Sequence>> HeadCompactor::select_branch_tip(metadata:
 Result<HeadCompactor::Batch> HeadCompactor::rewrite_windows(metadata::InodeId id, const format::Revision& revision,
                                                             const format::CompactionPlan& plan) {
   static auto& rewritten_bytes = get_counter("compaction_rewritten_bytes", "Bytes of file data that compaction copied");
-  Batch batch{id, TRY(session_.create_upload_pin(contexts_.make_request_context()))};
+  Batch batch{id, TRY(session_.create_upload_pin(contexts_.make_context()))};
   batch.windows.resize(plan.windows.size());
   const format::UploadId upload_id = batch.pin->get_upload_id();
   const format::BlockReader reader = services_.make_reader();
@@ -91,7 +91,7 @@ Result<HeadCompactor::Batch> HeadCompactor::rewrite_windows(metadata::InodeId id
       plan.windows.size(), CompactionServices::kWindowConcurrency, [&](size_t index) -> Status {
         batch.windows[index] =
             TRY(format::rewrite_window(trees_, revision, plan.windows[index], reader,
-                                       services_.make_data_writer(upload_id), contexts_.make_request_context()));
+                                       services_.make_data_writer(upload_id), contexts_.make_context()));
         rewritten_bytes.Increment(batch.windows[index].chunk.get_plain_length());
         return {};
       }));
@@ -105,12 +105,12 @@ Status HeadCompactor::publish_batch(const Batch& batch) {
   int inheriting_commit_count = 0;
   while (SteadyClock::now() < std::min(idle_deadline, final_deadline) &&
          inheriting_commit_count < kInheritingCommitCount) {
-    const CallContext context = contexts_.make_request_context();
+    const CallContext context = contexts_.make_context();
     // The hosts are listed first: if there is none, every later commit builds on the head that is read next.
     const bool is_open = !TRY(metadata::list_inode_hosts(etcd_, batch.inode_id, context)).empty();
     const metadata::Head head = TRY(metadata::read_inode(etcd_, batch.inode_id, 0, context)).inode.head;
     if (head.revision == compacted) {
-      if (!is_open || !sleep_unless_stopped(kHeadPollInterval, contexts_.stop_token)) break;
+      if (!is_open || !sleep_unless_stopped(kHeadPollInterval, contexts_.get_stop_token())) break;
       continue;
     }
     const Result<AppliedBatch> applied = apply_batch(batch);
@@ -124,7 +124,7 @@ Status HeadCompactor::publish_batch(const Batch& batch) {
 }
 
 Result<HeadCompactor::AppliedBatch> HeadCompactor::apply_batch(const Batch& batch) {
-  metadata::PinnedInode source = TRY(session_.pin_head(batch.inode_id, {}, contexts_.make_request_context()));
+  metadata::PinnedInode source = TRY(session_.pin_head(batch.inode_id, {}, contexts_.make_context()));
   const format::Revision revision = source.inode.head.revision;
   const CallContext context = contexts_.make_pass_context();
   const auto edits = TRY(format::list_relocation_edits(trees_, revision, batch.windows, context));
@@ -150,12 +150,12 @@ Result<format::Revision> HeadCompactor::replace_moving_head(const Batch& batch, 
     const metadata::Head head = sources.back().inode.head;
     CHECK(replacement.size == head.revision.size && replacement.data_bytes == head.revision.data_bytes);
     const Status status = metadata::replace_head_revision(etcd_, batch.inode_id, head, replacement, {&batch.pin, 1},
-                                                          contexts_.make_request_context());
+                                                          contexts_.make_context());
     if (status) break;
     if (status.error().code != ErrorCode::kConflict) return std::unexpected(status.error());
     conflict_count.Increment();
     if (sources.size() == kMaxReplacementAttemptCount) return std::unexpected(status.error());
-    sources.push_back(TRY(session_.pin_head(batch.inode_id, {}, contexts_.make_request_context())));
+    sources.push_back(TRY(session_.pin_head(batch.inode_id, {}, contexts_.make_context())));
     const format::Revision& revision = sources.back().inode.head.revision;
     const etcd::Sequence sequence = sources.back().inode.head.sequence;
     if (sequence == head.sequence) return std::unexpected(status.error());  // Another compactor was first.

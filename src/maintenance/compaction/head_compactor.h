@@ -52,7 +52,7 @@ class HeadCompactor {
   CompactionServices& services_;
   etcd::KeyValueStore& etcd_;
   metadata::Session& session_;
-  const MaintenanceContexts& contexts_;
+  const ContextFactory& contexts_;
   format::ExtentTrees& trees_;
 };
 

@@ -53,18 +53,18 @@ Result<CompactionOutcome> compact_entries(CompactionServices& services, metadata
   static auto& rewritten_bytes = get_counter("compaction_rewritten_bytes", "Bytes of file data that compaction copied");
   static auto& replaced_count =
       get_counter("compaction_replaced_entries", "Older history entries that compaction replaced");
-  const MaintenanceContexts& contexts = services.contexts;
+  const ContextFactory& contexts = services.contexts;
   sort_entries(entries);
   const std::vector<format::RetainedRevision> history = link_revisions(entries);
-  const store::StoreUsage usage = TRY(services.store.get_usage(contexts.make_request_context()));
+  const store::StoreUsage usage = TRY(services.store.get_usage(contexts.make_context()));
   format::HistoryPolicy policy{.window_size = services.window_size};
   if (usage.available_bytes < usage.capacity_bytes / 2) policy.max_duplicate_ratio = kMaxDuplicateRatioIfHalfFull;
   format::HistoryRewriter rewriter(services.trees, services.make_reader(), services.window_pool, history, policy,
                                    contexts.make_pass_context());
   if (!TRY(rewriter.is_rewrite_needed(known_ratios))) return CompactionOutcome::kCompact;
 
-  const bool is_open = !TRY(metadata::list_inode_hosts(services.etcd, id, contexts.make_request_context())).empty();
-  const auto pin = TRY(services.session.create_upload_pin(contexts.make_request_context()));
+  const bool is_open = !TRY(metadata::list_inode_hosts(services.etcd, id, contexts.make_context())).empty();
+  const auto pin = TRY(services.session.create_upload_pin(contexts.make_context()));
   const format::UploadId upload_id = pin->get_upload_id();
   auto outcome = CompactionOutcome::kCompact;
   for (size_t index = 1; index < entries.size(); ++index) {
@@ -83,7 +83,7 @@ Result<CompactionOutcome> compact_entries(CompactionServices& services, metadata
           TRY(rewriter.apply_rewrite(index, *std::move(rewrite), reference.entry.head.revision, upload_id,
                                      services.make_writer(upload_id), services.make_data_writer(upload_id)));
       const Status status = metadata::replace_history_revision(services.etcd, entries[index], revision, reference, *pin,
-                                                               contexts.make_request_context());
+                                                               contexts.make_context());
       // The entry was trimmed, or the head was compacted meanwhile.
       if (has_error_code(status, ErrorCode::kConflict)) return CompactionOutcome::kRewritten;
       TRY(status);
@@ -98,7 +98,7 @@ Result<CompactionOutcome> compact_entries(CompactionServices& services, metadata
 Result<CompactionOutcome> compact_history(CompactionServices& services, metadata::InodeId id,
                                           format::DuplicateRatios& known_ratios) {
   const auto read_entries = [&] {
-    return metadata::read_history(services.etcd, id, 0, services.contexts.make_request_context());
+    return metadata::read_history(services.etcd, id, 0, services.contexts.make_context());
   };
   std::vector<StoredHistoryEntry> entries = TRY(read_entries());
   if (entries.size() < 2) return CompactionOutcome::kCompact;

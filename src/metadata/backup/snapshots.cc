@@ -4,9 +4,9 @@
 #include <ranges>
 #include <set>
 
+#include "base/context_factory.h"
 #include "base/thread_pool.h"
 #include "etcd/compaction_retry.h"
-#include "etcd/request_timeout.h"
 #include "metadata/keys.h"
 #include "metadata/records.h"
 
@@ -112,7 +112,7 @@ Result<std::optional<LocatedSnapshot>> locate_snapshot(PathReader& reader, const
 }
 
 Status visit_inodes(etcd::KeyValueStore& etcd, const std::set<InodeId>& ids, etcd::Sequence sequence,
-                    const BackupKeyVisitor& visitor, const etcd::RequestTimeout& timeout) {
+                    const BackupKeyVisitor& visitor, const ContextFactory& contexts) {
   const std::vector<InodeId> sorted_ids(ids.begin(), ids.end());
   ThreadPool pool("tree-scan", kScanConcurrency);
   for (const auto group : sorted_ids | std::views::chunk(kInodesPerGroup)) {
@@ -121,7 +121,7 @@ Status visit_inodes(etcd::KeyValueStore& etcd, const std::set<InodeId>& ids, etc
     TRY(pool.run_parallel(batches.size(), kScanConcurrency, [&](size_t index) -> Status {
       etcd::Transaction read;
       for (const InodeId id : batches[index]) read.add_get(make_inode_get(id, sequence));
-      replies[index] = TRY(etcd.execute(read, timeout.make_context())).results;
+      replies[index] = TRY(etcd.execute(read, contexts.make_context())).results;
       return {};
     }));
     for (const etcd::KeyValue& key : replies | std::views::join | std::views::join) {
@@ -177,7 +177,7 @@ Result<std::vector<LocatedSnapshot>> locate_snapshots(etcd::KeyValueStore& etcd,
 
 Status scan_tree_keys(etcd::KeyValueStore& etcd, InodeId id, etcd::Sequence sequence, const BackupKeyVisitor& visitor,
                       const CallContext& context) {
-  const etcd::RequestTimeout timeout(context);
+  const ContextFactory contexts(context);
   std::set<InodeId> inode_ids{id};
   std::vector<InodeId> pending_directories{id};
   const auto visit_entry = [&](const etcd::KeyValue& key) -> Status {
@@ -188,9 +188,9 @@ Status scan_tree_keys(etcd::KeyValueStore& etcd, InodeId id, etcd::Sequence sequ
   while (!pending_directories.empty()) {
     const std::string prefix = keys::format_prefix(keys::kEntries, pending_directories.back());
     pending_directories.pop_back();
-    TRY(etcd.scan(prefix, sequence, visit_entry, timeout.make_context()));
+    TRY(etcd.scan(prefix, sequence, visit_entry, contexts.make_context()));
   }
-  return visit_inodes(etcd, inode_ids, sequence, visitor, timeout);
+  return visit_inodes(etcd, inode_ids, sequence, visitor, contexts);
 }
 
 }  // namespace sparsefs::metadata

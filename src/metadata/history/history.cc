@@ -3,8 +3,8 @@
 #include <ranges>
 #include <set>
 
+#include "base/context_factory.h"
 #include "etcd/etcd_gateway.h"
-#include "etcd/request_timeout.h"
 #include "metadata/keys.h"
 
 namespace sparsefs::metadata {
@@ -25,7 +25,7 @@ std::string encode_sequence(etcd::Sequence sequence) { return etcd::Json{{"seque
 class SegmentReader {
  public:
   SegmentReader(etcd::KeyValueStore& etcd, etcd::Sequence revision, const CallContext& context)
-      : etcd_(etcd), revision_(revision), timeout_(context) {}
+      : etcd_(etcd), revision_(revision), contexts_(context) {}
 
   Result<std::vector<HistorySegment>> read_segments(InodeId id) {
     std::vector<HistorySegment> segments;
@@ -55,7 +55,7 @@ class SegmentReader {
   Status visit_keys(const etcd::TransactionResult& result, const PrefixRead& read,
                     const std::function<Status(const etcd::KeyValue&)>& visitor) {
     const std::vector<etcd::KeyValue>& stored = result.get_keys(read.handle);
-    if (stored.size() == kKeysPerGet) return etcd_.scan(read.prefix, revision_, visitor, timeout_.make_context());
+    if (stored.size() == kKeysPerGet) return etcd_.scan(read.prefix, revision_, visitor, contexts_.make_context());
     for (const etcd::KeyValue& key : stored) TRY(visitor(key));
     return {};
   }
@@ -67,7 +67,7 @@ class SegmentReader {
       PrefixRead entries = add_prefix_get(transaction, keys::kHistories, link.segment_id);
       reads.emplace_back(std::move(entries), add_prefix_get(transaction, keys::kHistoryLinks, link.segment_id));
     }
-    const auto result = TRY(etcd_.execute(transaction, timeout_.make_context()));
+    const auto result = TRY(etcd_.execute(transaction, contexts_.make_context()));
     if (revision_ == 0) revision_ = result.revision;
     const auto add_link = [&](const etcd::KeyValue& key) -> Status {
       const HistoryLink link = TRY(decode_link(key));
@@ -109,7 +109,7 @@ class SegmentReader {
 
   etcd::KeyValueStore& etcd_;
   etcd::Sequence revision_;
-  const etcd::RequestTimeout timeout_;
+  const ContextFactory contexts_;
   std::vector<HistoryLink> unread_links_;
   std::set<InodeId> linked_ids_;
 };

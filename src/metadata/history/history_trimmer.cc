@@ -3,8 +3,8 @@
 #include <ranges>
 #include <set>
 
+#include "base/context_factory.h"
 #include "etcd/compaction_hold.h"
-#include "etcd/request_timeout.h"
 #include "metadata/format_version.h"
 #include "metadata/history/history.h"
 #include "metadata/keys.h"
@@ -34,7 +34,7 @@ void add_segment_deletion(std::vector<etcd::Operation>& writes, const HistoryLin
 class FileTrimmer {
  public:
   FileTrimmer(etcd::KeyValueStore& etcd, InodeId id, const RetentionPolicy& policy, const CallContext& context)
-      : etcd_(etcd), id_(id), policy_(policy), timeout_(context) {}
+      : etcd_(etcd), id_(id), policy_(policy), contexts_(context) {}
 
   const TrimCounts& get_counts() const { return counts_; }
   bool is_policy_outdated() const { return is_policy_outdated_; }
@@ -52,10 +52,10 @@ class FileTrimmer {
   Status trim_segments() {
     batch_ = {};
     batch_counts_ = {};
-    Result<StoredInode> file = read_inode(etcd_, id_, 0, timeout_.make_context());
+    Result<StoredInode> file = read_inode(etcd_, id_, 0, contexts_.make_context());
     if (has_error_code(file, ErrorCode::kNotFound)) return {};
     file_ = TRY(std::move(file));
-    std::vector<HistorySegment> segments = TRY(read_history_segments(etcd_, id_, 0, timeout_.make_context()));
+    std::vector<HistorySegment> segments = TRY(read_history_segments(etcd_, id_, 0, contexts_.make_context()));
     const std::set<InodeId> removed_ids = remove_retained_entries(segments);
     for (const HistorySegment& segment : segments | std::views::reverse) {
       const HistoryLink& link = segment.link;
@@ -130,7 +130,7 @@ class FileTrimmer {
       batch_.conditions.push_back(etcd::require_mod_revision(keys::kRetention, *policy_.setting_revision));
     }
     const auto setting = batch_.add_get({keys::kRetention}, etcd::Branch::kFailure);
-    const auto result = TRY(etcd_.execute(std::exchange(batch_, {}), timeout_.make_context()));
+    const auto result = TRY(etcd_.execute(std::exchange(batch_, {}), contexts_.make_context()));
     if (!result.succeeded) {
       const etcd::KeyValue* key = result.find_key(setting);
       is_policy_outdated_ =
@@ -144,7 +144,7 @@ class FileTrimmer {
   etcd::KeyValueStore& etcd_;
   const InodeId id_;
   const RetentionPolicy& policy_;
-  const etcd::RequestTimeout timeout_;
+  const ContextFactory contexts_;
   StoredInode file_;
   etcd::Transaction batch_;
   TrimCounts batch_counts_;
@@ -154,13 +154,13 @@ class FileTrimmer {
 
 // Adds to `ids` the files that have more entries than the `keep_revisions` of their own policy.
 Status add_policy_candidates(etcd::KeyValueStore& etcd, std::map<InodeId, uint64_t> entry_counts,
-                             std::set<InodeId>& ids, const etcd::RequestTimeout& timeout) {
+                             std::set<InodeId>& ids, const ContextFactory& contexts) {
   std::erase_if(entry_counts, [&](const auto& file) { return file.second < 2 || ids.contains(file.first); });
   for (const auto batch : entry_counts | std::views::keys | std::views::chunk(etcd::kMaxOperationCount)) {
     etcd::Transaction read;
     std::map<InodeId, etcd::ResultHandle> inode_reads;
     for (const InodeId id : batch) inode_reads[id] = read.add_get(make_inode_get(id));
-    const auto result = TRY(etcd.execute(read, timeout.make_context()));
+    const auto result = TRY(etcd.execute(read, contexts.make_context()));
     for (const auto& [id, inode_keys] : inode_reads) {
       if (result.get_keys(inode_keys).empty()) continue;
       const Policy policy = TRY(decode_inode(id, result.get_keys(inode_keys), 0)).inode.policy;
@@ -172,8 +172,8 @@ Status add_policy_candidates(etcd::KeyValueStore& etcd, std::map<InodeId, uint64
 
 // Returns the files that may have something to trim.
 Result<std::set<InodeId>> find_candidate_files(etcd::KeyValueStore& etcd, const RetentionPolicy& policy,
-                                               const etcd::RequestTimeout& timeout) {
-  const std::map<InodeId, InodeId> owners = TRY(read_segment_owners(etcd, timeout.make_context()));
+                                               const ContextFactory& contexts) {
+  const std::map<InodeId, InodeId> owners = TRY(read_segment_owners(etcd, contexts.make_context()));
   std::map<InodeId, InodeId> empty_segments = owners;
   std::map<InodeId, uint64_t> entry_counts;
   std::set<InodeId> ids;
@@ -186,9 +186,9 @@ Result<std::set<InodeId>> find_candidate_files(etcd::KeyValueStore& etcd, const 
     if (++entry_counts[id] > policy.keep_revisions || !TRY(decode_commit(key)).entry.was_head) ids.insert(id);
     return {};
   };
-  TRY(etcd.scan(std::string(keys::kHistories), 0, add_key, timeout.make_context()));
+  TRY(etcd.scan(std::string(keys::kHistories), 0, add_key, contexts.make_context()));
   for (const InodeId id : empty_segments | std::views::values) ids.insert(id);
-  TRY(add_policy_candidates(etcd, std::move(entry_counts), ids, timeout));
+  TRY(add_policy_candidates(etcd, std::move(entry_counts), ids, contexts));
   return ids;
 }
 
@@ -202,10 +202,10 @@ Result<TrimCounts> trim_file_history(etcd::KeyValueStore& etcd, InodeId id, cons
 }
 
 Status delete_removed_histories(etcd::KeyValueStore& etcd, const CallContext& context) {
-  const etcd::RequestTimeout timeout(context);
+  const ContextFactory contexts(context);
   const auto delete_history = [&](const etcd::KeyValue& marker) -> Status {
     const InodeId id = TRY(keys::parse_number(marker.key, keys::kRemovedHistories));
-    const auto segments = TRY(read_history_segments(etcd, id, 0, timeout.make_context()));
+    const auto segments = TRY(read_history_segments(etcd, id, 0, contexts.make_context()));
     // In this order, whatever remains after a failure can still be reached from the marker.
     std::vector<etcd::Operation> deletions;
     for (const HistorySegment& segment : segments | std::views::drop(1) | std::views::reverse) {
@@ -216,7 +216,7 @@ Status delete_removed_histories(etcd::KeyValueStore& etcd, const CallContext& co
       // A metadata restore may have brought the file back.
       const etcd::Transaction deletion{{etcd::require_mod_revision(marker.key, marker.mod_revision)},
                                        {batch.begin(), batch.end()}};
-      if (!TRY(etcd.execute(deletion, timeout.make_context())).succeeded) break;
+      if (!TRY(etcd.execute(deletion, contexts.make_context())).succeeded) break;
     }
     return {};
   };
@@ -226,13 +226,13 @@ Status delete_removed_histories(etcd::KeyValueStore& etcd, const CallContext& co
 }
 
 Result<TrimReport> trim_history(etcd::KeyValueStore& etcd, const RetentionPolicy& policy, const CallContext& context) {
-  const etcd::RequestTimeout timeout(context);
+  const ContextFactory contexts(context);
   TRY(read_format_version(etcd, context));
-  TRY(delete_removed_histories(etcd, timeout.make_context()));
-  const auto find_files = [&](const CallContext& /*attempt*/) { return find_candidate_files(etcd, policy, timeout); };
+  TRY(delete_removed_histories(etcd, contexts.make_context()));
+  const auto find_files = [&](const CallContext& /*attempt*/) { return find_candidate_files(etcd, policy, contexts); };
   TrimReport report;
   for (const InodeId id : TRY(etcd::retry_with_compaction_hold(etcd, context, find_files))) {
-    FileTrimmer trimmer(etcd, id, policy, timeout.make_context());
+    FileTrimmer trimmer(etcd, id, policy, contexts.make_context());
     TRY(trimmer.trim_file());
     const TrimCounts& counts = trimmer.get_counts();
     add_counts(report.total, counts);

@@ -2,7 +2,7 @@
 
 #include <sys/stat.h>
 
-#include "etcd/request_timeout.h"
+#include "base/context_factory.h"
 #include "metadata/keys.h"
 #include "metadata/namespace/namespace_transaction.h"
 #include "net/retry.h"
@@ -16,7 +16,7 @@ constexpr uint64_t kPageSize = (etcd::kMaxOperationCount - 1) / 2;
 class PolicyPropagator {
  public:
   PolicyPropagator(etcd::KeyValueStore& etcd, const CallContext& context, Deadline deadline)
-      : etcd_(etcd), timeout_(context), deadline_(deadline) {}
+      : etcd_(etcd), contexts_(context), deadline_(deadline) {}
 
   Status update_directories() {
     while (true) {
@@ -33,7 +33,7 @@ class PolicyPropagator {
 
  private:
   CallContext make_context() const {
-    CallContext context = timeout_.make_context();
+    CallContext context = contexts_.make_context();
     context.deadline = std::min(context.deadline, deadline_);
     return context;
   }
@@ -101,7 +101,7 @@ class PolicyPropagator {
   }
 
   etcd::KeyValueStore& etcd_;
-  const etcd::RequestTimeout timeout_;
+  const ContextFactory contexts_;
   const Deadline deadline_;
 };
 

@@ -2,8 +2,8 @@
 
 #include <ranges>
 
+#include "base/context_factory.h"
 #include "etcd/compaction_hold.h"
-#include "etcd/request_timeout.h"
 #include "metadata/keys.h"
 #include "metadata/records.h"
 
@@ -38,7 +38,7 @@ Status append_changes(etcd::KeyValueStore& etcd, std::span<const InodeId> ids, s
 }  // namespace
 
 Result<std::vector<FileChange>> ChangeReader::read_changes(const CallContext& context) {
-  const etcd::RequestTimeout timeout(context);
+  const ContextFactory contexts(context);
   std::vector<InodeId> changed_ids;
   std::vector<etcd::KeyValue> returned_markers;
   etcd::Sequence newest_sequence = last_sequence_;
@@ -64,11 +64,11 @@ Result<std::vector<FileChange>> ChangeReader::read_changes(const CallContext& co
       deletion.conditions.push_back(etcd::require_unchanged_since(marker.key, marker.mod_revision));
       deletion.on_success.emplace_back(etcd::Delete{marker.key});
     }
-    TRY(etcd_.execute(deletion, timeout.make_context()));
+    TRY(etcd_.execute(deletion, contexts.make_context()));
   }
   std::vector<FileChange> changes;
   for (const auto ids : changed_ids | std::views::chunk(etcd::kMaxOperationCount / kGetsPerFile)) {
-    TRY(append_changes(etcd_, ids, changes, timeout.make_context()));
+    TRY(append_changes(etcd_, ids, changes, contexts.make_context()));
   }
   last_sequence_ = newest_sequence;
   return changes;

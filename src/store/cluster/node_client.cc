@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "base/stop_token_union.h"
 #include "store/store_metrics.h"
 
 namespace sparsefs::store {
@@ -9,21 +10,6 @@ namespace {
 
 constexpr Duration kPingTimeout = std::chrono::seconds(15);
 constexpr uint64_t kSmallestClassSize = 80 * kKiB;  // One block and a trailer.
-
-// Stops an attempt when either its caller or the client does.
-struct LinkedStopSource {
-  struct Forwarder {
-    std::stop_source target;
-    void operator()() const { std::stop_source(target).request_stop(); }
-  };
-
-  LinkedStopSource(const std::stop_token& first, const std::stop_token& second)
-      : first_link(first, Forwarder{source}), second_link(second, Forwarder{source}) {}
-
-  std::stop_source source;
-  std::stop_callback<Forwarder> first_link;
-  std::stop_callback<Forwarder> second_link;
-};
 
 void record_reply_headers(NodeHealth& health, NodeIndex node, const net::HttpHeaders& headers) {
   if (get_integer_header(headers, kQueueLengthHeader) > 0) health.record_busy(node);
@@ -74,8 +60,8 @@ void NodeClient::send_attempt(const PlacementMap& map, const NodeRequest& reques
   get_store_metrics().requests.Increment();
   get_store_metrics().sent_bytes.Increment(put_size);
 
-  auto stop = std::make_unique<LinkedStopSource>(context.stop_token, shutdown_.get_token());
-  const CallContext attempt_context{context.deadline, context.priority, stop->source.get_token()};
+  auto stop = std::make_unique<StopTokenUnion>(context.stop_token, shutdown_.get_token());
+  const CallContext attempt_context{context.deadline, context.priority, stop->get_token()};
   auto on_response = [this, stop = std::move(stop), callback = std::move(callback), node = request.node,
                       operation = request.operation, request_class = request.get_class(context.priority), start,
                       put_size, upload,

@@ -76,8 +76,7 @@ Result<json> SnapshotQueries::identify_inode(KernelInodeKind kind, const Inode& 
   const auto contexts = view_.make_contexts(caller.stop_token);
   json identity = {{"inode", inode.id}, {"snapshot", 0}, {"sequence", inode.head.sequence}};
   if (kind == KernelInodeKind::kInode) {
-    identity["sequence"] =
-        TRY(services_.directory_tree.get_inode(inode.id, contexts.make_request_context())).head.sequence;
+    identity["sequence"] = TRY(services_.directory_tree.get_inode(inode.id, contexts.make_context())).head.sequence;
   } else if (kind == KernelInodeKind::kSnapshotEntry) {
     const auto tree = TRY(view_.get_manager().load_tree_by_id(inode.head.sequence, contexts));
     identity["snapshot"] = inode.head.sequence;
@@ -96,8 +95,8 @@ Result<json> SnapshotQueries::run_query(KernelInodeKind kind, const Inode& inode
                                         const Caller& caller) {
   const auto [action, path, name] = TRY(decode_query(text));
   maintenance::SnapshotManager& manager = view_.get_manager();
-  const maintenance::MaintenanceContexts contexts = view_.make_contexts(caller.stop_token);
-  const CallContext context = contexts.make_request_context();
+  const ContextFactory contexts = view_.make_contexts(caller.stop_token);
+  const CallContext context = contexts.make_context();
   if (action == "identify") return identify_inode(kind, inode, caller);
   if (action == "hash_extents") return hash_file(kind, inode, context);
   if (kind != KernelInodeKind::kInode || !S_ISDIR(inode.mode)) {

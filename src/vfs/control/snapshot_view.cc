@@ -23,13 +23,13 @@ SnapshotView::SnapshotView(const Environment& environment)
 
 SnapshotView::~SnapshotView() = default;
 
-maintenance::MaintenanceContexts SnapshotView::make_contexts(const std::stop_token& caller_token) const {
-  return {options_.io_timeout, contexts_.make_caller_context(caller_token).stop_token, Priority::kCommit};
+ContextFactory SnapshotView::make_contexts(const std::stop_token& caller_token) const {
+  return {options_.io_timeout, Priority::kCommit, contexts_.make_caller_context(caller_token).stop_token};
 }
 
 Result<Inode> SnapshotView::lookup_entry(KernelInodeKind kind, const Inode& directory, const std::string& name,
                                          const Caller& caller) {
-  const maintenance::MaintenanceContexts contexts = make_contexts(caller.stop_token);
+  const ContextFactory contexts = make_contexts(caller.stop_token);
   if (kind == KernelInodeKind::kSnapshotEntry) {
     const auto tree = TRY(manager_->load_tree_by_id(directory.head.sequence, contexts));
     return make_entry_inode(TRY(tree->lookup_entry({directory.id, name})), directory.head.sequence);
@@ -38,7 +38,7 @@ Result<Inode> SnapshotView::lookup_entry(KernelInodeKind kind, const Inode& dire
     const auto tree = TRY(manager_->load_tree(root, contexts));
     return make_entry_inode(TRY(tree->get_inode(metadata::get_snapshot_directory_id(root))), root.sequence);
   };
-  const CallContext context = contexts.make_request_context();
+  const CallContext context = contexts.make_context();
   if (kind == KernelInodeKind::kSnapshotsDirectory) {
     return get_top_directory(TRY(manager_->find_snapshot(directory, "", name, caller.uid, context)).root);
   }
@@ -54,7 +54,7 @@ Result<Inode> SnapshotView::lookup_entry(KernelInodeKind kind, const Inode& dire
 Result<std::vector<metadata::DirectoryEntry>> SnapshotView::list_directory(KernelInodeKind kind, const Inode& directory,
                                                                            const std::string& after,
                                                                            const Caller& caller) {
-  const maintenance::MaintenanceContexts contexts = make_contexts(caller.stop_token);
+  const ContextFactory contexts = make_contexts(caller.stop_token);
   std::vector<metadata::DirectoryEntry> page;
   if (kind == KernelInodeKind::kSnapshotEntry) {
     const etcd::Sequence snapshot_id = directory.head.sequence;
@@ -63,7 +63,7 @@ Result<std::vector<metadata::DirectoryEntry>> SnapshotView::list_directory(Kerne
     return page;
   }
   const bool lists_detached = kind == KernelInodeKind::kDetachedSnapshotsDirectory;
-  auto snapshots = TRY(manager_->list_snapshots(directory, "", caller.uid, contexts.make_request_context()));
+  auto snapshots = TRY(manager_->list_snapshots(directory, "", caller.uid, contexts.make_context()));
   // The last one of a name is the one that a lookup finds.
   std::ranges::stable_partition(snapshots, [](const auto& snapshot) { return snapshot.removed_directory_count > 0; });
   std::map<std::string, InodeId> inode_numbers;

@@ -6,7 +6,6 @@
 
 namespace sparsefs::maintenance {
 class SnapshotManager;
-struct MaintenanceContexts;
 }  // namespace sparsefs::maintenance
 
 namespace sparsefs::vfs {
@@ -28,7 +27,7 @@ class SnapshotView {
   Result<metadata::PinnedInode> pin_file(const Inode& inode, const CallContext& context);
 
   maintenance::SnapshotManager& get_manager() { return *manager_; }
-  maintenance::MaintenanceContexts make_contexts(const std::stop_token& caller_token) const;
+  ContextFactory make_contexts(const std::stop_token& caller_token) const;
 
  private:
   const Options& options_;

@@ -54,7 +54,7 @@ TEST_F(Backups, PendingRootRetainsOlderChunksUntilItsProcessIsFenced) {
   overwrite_file(id, kFileSize);
   unwrap(names->unlink({metadata::kRootInodeId, "file"}, context));
   wait_for_unpinning();
-  unwrap(collect_garbage(etcd, store, {}, {100ms}));
+  unwrap(collect_garbage(etcd, store, {}, {100ms, Priority::kMaintenance}));
   EXPECT_EQ(store.count_stored_bytes() / kFileSize, 1);
 
   backup_session.reset();
@@ -69,7 +69,7 @@ TEST_F(Backups, BackupIsWholeIfItsFileIsRemovedAndCollectedWhileItIsTaken) {
   run_in_next_request([&] {
     unwrap(names->unlink({metadata::kRootInodeId, "file"}, context));
     wait_for_unpinning();
-    unwrap(collect_garbage(etcd, store, {}, {100ms}));
+    unwrap(collect_garbage(etcd, store, {}, {100ms, Priority::kMaintenance}));
   });
   const metadata::ImageRoot backup = unwrap(backups.take_manual_backup(*session, ""));
   EXPECT_GT(collect_unpinned_garbage().backup_bytes, kFileSize);

@@ -53,7 +53,8 @@ TEST_F(CollectionStall, OnlyTheBackupOfASilentProcessIsCancelledAndTheCollection
   const auto live_pin = unwrap(live_session->create_upload_pin(context));
   metadata::ImageRoot silent_root = unwrap(metadata::begin_image_root(etcd, {"backup/1"}, *silent_pin, context));
   metadata::ImageRoot live_root = unwrap(metadata::begin_image_root(etcd, {"backup/2"}, *live_pin, context));
-  Collector collector({etcd, *session, store, backups, nullptr, clock}, {.interval = 24h}, {100ms});
+  Collector collector({etcd, *session, store, backups, nullptr, clock}, {.interval = 24h},
+                      {100ms, Priority::kMaintenance});
   EXPECT_ERROR(collector.collect_if_due(), kUnavailable);
   EXPECT_GE(store.count_stored_bytes(), kFileSize);
 
@@ -82,7 +83,7 @@ TEST_F(CollectionStall, CollectionWaitsForAPinWhoseRevisionWasCompacted) {
   const auto reader = unwrap(metadata::start_session(etcd, {.name = "a", .heartbeat_interval = 300ms}, context));
   const metadata::PinnedInode file = unwrap(reader->pin_head(create_file("open"), {}, context));
   compact_continuously();
-  unwrap(collect_garbage(etcd, store, {}, {2s}));
+  unwrap(collect_garbage(etcd, store, {}, {2s, Priority::kMaintenance}));
   EXPECT_EQ(store.count_stored_bytes(), 0);
 }
 

@@ -75,7 +75,7 @@ class RetainedFiles : public MetadataTest {
 
   format::FileModel model_{7, 4, 16 * kMiB};
   FaultyChunkStore store_;
-  const MaintenanceContexts contexts_{std::chrono::minutes(5)};
+  const ContextFactory contexts_{std::chrono::minutes(5), Priority::kMaintenance};
   metadata::RootSnapshot snapshot_;
   std::vector<std::set<format::ChunkRef>> chunks_by_root_;
   std::set<format::ChunkRef> all_chunks_;

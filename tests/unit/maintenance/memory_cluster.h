@@ -99,7 +99,7 @@ class MemoryCluster {
 
   // Bypasses every cache.
   std::string read_revision(const format::Revision& revision) {
-    format::ExtentTrees trees(make_store_loader(store, contexts.io_timeout), kMiB);
+    format::ExtentTrees trees(make_store_loader(store, contexts.get_timeout()), kMiB);
     const auto extents = unwrap(trees.find_extents(revision, {0, revision.size}, context));
     const Buffer data = unwrap(format::read_extents(extents, services.make_reader()));
     std::string contents(revision.size, 0);
@@ -128,7 +128,7 @@ class MemoryCluster {
   }
 
   const CallContext context = make_context();
-  const MaintenanceContexts contexts{std::chrono::minutes(2)};
+  const ContextFactory contexts{std::chrono::minutes(2), Priority::kMaintenance};
   std::mt19937_64 random;
   MemoryKeyValueStore etcd;
   FaultyChunkStore store;

@@ -74,7 +74,7 @@ TEST_F(Snapshots, HoldOneInstantThoughAllFilesAreReplacedAndCollectedBeforeEachR
                                     metadata::CollectionRoot::Kind::kBasePin, &metadata::CollectionRoot::kind);
     });
     unwrap(metadata::trim_history(etcd, metadata::RetentionPolicy{1}, context));
-    wait_until([&] { return collect_garbage(etcd, store, {}, {100ms}).has_value(); });
+    wait_until([&] { return collect_garbage(etcd, store, {}, {100ms, Priority::kMaintenance}).has_value(); });
     is_suspended = false;
     return Fault::kNone;
   });
