@@ -98,7 +98,7 @@ Pass make_backup_pass(BackupManager& backups, metadata::Session& session, Durati
 
 }  // namespace
 
-Status run_maintenance(const MaintenanceOptions& options, store::StoreBackend& store, store::BackupCatalog& catalog,
+Status run_maintenance(const MaintenanceOptions& options, store::StoreBackend& store, BackupCatalog& catalog,
                        etcd::KeyValueStore& etcd, const std::function<void()>& on_ready,
                        const std::stop_token& stop_token) {
   const ContextFactory contexts{options.io_timeout, Priority::kMaintenance, stop_token};

@@ -34,7 +34,7 @@ RecoveryAgent::RecoveryAgent(std::string node_name, const std::filesystem::path&
       etcd_(etcd),
       unbound_etcd_(http, {.endpoints = std::move(endpoints), .is_restorer = true}) {
   auto record = read_file(path_).and_then(
-      [&](const std::string& text) { return store::decode_recovery_record(text, path_.string()); });
+      [&](const std::string& text) { return metadata::decode_recovery_record(text, path_.string()); });
   if (record) {
     record_ = *std::move(record);
   } else if (record.error().code != ErrorCode::kNotFound) {
@@ -63,7 +63,7 @@ Result<std::optional<store::PlacementMap>> RecoveryAgent::offer_record_if_etcd_i
   if (state.get_count(offer) == 0) {
     TRY(unbound_etcd_.execute(
         {{etcd::require_mod_revision(keys::kStorePlacement, stored_map == nullptr ? 0 : stored_map->mod_revision)},
-         {etcd::Put{offer_key_, store::encode_recovery_record(*record_)}}},
+         {etcd::Put{offer_key_, metadata::encode_recovery_record(*record_)}}},
         context));
     spdlog::warn(
         "etcd has lost the cluster's metadata; this node lists {} backups for `sparsefs metadata restore "
@@ -81,7 +81,7 @@ Status RecoveryAgent::report_record(etcd::Sequence import_revision, const CallCo
   const std::string key = keys::kBackupReports + node_name_;
   if (TRY(etcd_.execute({{etcd::require_present(key)}}, context)).succeeded) return {};
   TRY(etcd_.execute({{etcd::require_mod_revision(keys::kBackupImport, import_revision)},
-                     {etcd::Put{key, store::encode_recovery_record(record_.value_or(store::RecoveryRecord()))}}},
+                     {etcd::Put{key, metadata::encode_recovery_record(record_.value_or(metadata::RecoveryRecord()))}}},
                     context));
   return {};
 }
@@ -110,13 +110,13 @@ Result<bool> RecoveryAgent::copy_record(const std::string& cluster_id, const Cal
     return true;
   }
 
-  store::RecoveryRecord record{state.revision, changed_map != nullptr ? changed_map->value : record_->placement_map};
+  metadata::RecoveryRecord record{state.revision, changed_map != nullptr ? changed_map->value : record_->placement_map};
   for (const etcd::KeyValue& key : state.get_keys(roots)) {
     if (auto root = TRY(metadata::decode_image_root(key)); root.image) record.backups.push_back(std::move(root));
   }
   std::ranges::sort(record.backups, {}, &metadata::ImageRoot::sequence);
   if (changed_map != nullptr || record.backups != record_->backups) {
-    TRY(write_preallocated_json(path_, store::encode_recovery_record(record)));
+    TRY(write_preallocated_json(path_, metadata::encode_recovery_record(record)));
     record_ = record;
   }
   if (changed_map != nullptr) placement_revision_ = changed_map->mod_revision;

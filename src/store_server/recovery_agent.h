@@ -2,8 +2,9 @@
 
 #include <filesystem>
 
+#include "etcd/etcd_client.h"
+#include "metadata/backup/recovery_record.h"
 #include "store/cluster/membership.h"
-#include "store/cluster/node_backup_catalog.h"
 
 namespace sparsefs::store_server {
 
@@ -35,7 +36,7 @@ class RecoveryAgent {
   const std::filesystem::path path_;
   etcd::KeyValueStore& etcd_;
   etcd::EtcdClient unbound_etcd_;  // Also reaches an etcd cluster that `etcd_` refuses.
-  std::optional<store::RecoveryRecord> record_;
+  std::optional<metadata::RecoveryRecord> record_;
   etcd::Sequence placement_revision_ = 0;  // Of `record_`, once this process has confirmed it.
   uint64_t placement_version_ = 0;         // Of the map that the last successful poll found in etcd.
 };

@@ -28,8 +28,8 @@ struct BackupConnection {
   static Result<BackupConnection> open(const config::Config& config, const std::stop_token& stop_token) {
     BackupConnection result{TRY(connect_to_metadata(config, stop_token)),
                             {config.maintenance.io_timeout, Priority::kMaintenance, stop_token}};
-    result.catalog = TRY(store::open_backup_catalog(config.store, *result.cluster.http, *result.cluster.etcd,
-                                                    result.contexts.make_context()));
+    result.catalog = TRY(maintenance::open_backup_catalog(config.store, *result.cluster.http, *result.cluster.etcd,
+                                                          result.contexts.make_context()));
     return result;
   }
 
@@ -40,7 +40,7 @@ struct BackupConnection {
 
   Connection cluster;
   ContextFactory contexts;
-  std::unique_ptr<store::BackupCatalog> catalog;
+  std::unique_ptr<maintenance::BackupCatalog> catalog;
 };
 
 std::string format_file_label(const std::filesystem::path& path) {
@@ -207,7 +207,7 @@ class RestoreBackupCommand : public Command {
   }
 
   Result<metadata::BackupContents> read_from_store(const BackupConnection& connection) const {
-    const store::RecoverySource source =
+    const maintenance::RecoverySource source =
         TRY(connection.catalog->read_recovery_source(kNodeReportTimeout, connection.contexts.make_context()));
     metadata::BackupContents backup = TRY(maintenance::read_stored_backup(source, id_, connection.contexts));
     TRY(maintenance::add_store_state(source, backup));

@@ -111,7 +111,8 @@ class GcCommand : public Command {
     const maintenance::MaintenanceOptions& options = config.maintenance;
     const ContextFactory contexts{options.io_timeout, Priority::kMaintenance, stop_token};
     etcd::KeyValueStore& etcd = *connection.etcd;
-    const auto catalog = TRY(store::open_backup_catalog(config.store, *connection.http, etcd, contexts.make_context()));
+    const auto catalog =
+        TRY(maintenance::open_backup_catalog(config.store, *connection.http, etcd, contexts.make_context()));
     maintenance::BackupManager backups(etcd, *connection.store, *catalog, contexts);
     // A pending import keeps all older garbage. The newer garbage is collected before its failure is reported.
     const auto imported_backups = backups.list_backups();

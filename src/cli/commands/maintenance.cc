@@ -22,8 +22,8 @@ class MaintenanceCommand : public ServerCommand {
     if (!config.store.s3) {
       node_monitor = std::jthread(store::run_node_monitor, std::ref(*http), std::ref(*connection.etcd));
     }
-    const auto catalog = TRY(store::open_backup_catalog(config.store, *connection.http, *connection.etcd,
-                                                        {make_deadline(config.connect_timeout), {}, stop_token}));
+    const auto catalog = TRY(maintenance::open_backup_catalog(config.store, *connection.http, *connection.etcd,
+                                                              {make_deadline(config.connect_timeout), {}, stop_token}));
     return maintenance::run_maintenance(config.maintenance, *connection.store, *catalog, *connection.etcd, on_ready,
                                         stop_token);
   }

@@ -9,8 +9,8 @@
 #include "base/process.h"
 #include "base/spawn.h"
 #include "cli/server_command.h"
+#include "maintenance/collection/reclaiming_store.h"
 #include "metadata/filesystem_binding.h"
-#include "store/reclaiming_store.h"
 
 namespace sparsefs::cli {
 namespace {
@@ -78,7 +78,7 @@ class MountCommand : public ServerCommand {
                                            std::bind_front(&etcd::EtcdClient::set_availability, connection.etcd.get()),
                                            monitor_stop_token);
     });
-    store::ReclaimingStore store(*connection.store, *connection.etcd);
+    maintenance::ReclaimingStore store(*connection.store, *connection.etcd);
     const fuse::MountServices services{config.tls, config.cache, *connection.http, *connection.etcd, store};
     const auto report_readiness = [&] {
       on_ready();

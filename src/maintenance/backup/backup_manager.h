@@ -3,8 +3,8 @@
 #include <filesystem>
 
 #include "base/context_factory.h"
+#include "maintenance/backup/backup_catalog.h"
 #include "maintenance/backup/metadata_image.h"
-#include "store/backup_catalog.h"
 
 namespace sparsefs::maintenance {
 
@@ -15,8 +15,7 @@ class BackupManager {
   // Each one lengthens every collection.
   static constexpr size_t kMaxBackupCount = 256;
 
-  BackupManager(etcd::KeyValueStore& etcd, store::ChunkStore& store, store::BackupCatalog& catalog,
-                ContextFactory contexts)
+  BackupManager(etcd::KeyValueStore& etcd, store::ChunkStore& store, BackupCatalog& catalog, ContextFactory contexts)
       : etcd_(etcd), store_(store), catalog_(catalog), contexts_(std::move(contexts)) {}
 
   // First completes a pending import of the chunk store's list, as every other method does.
@@ -59,7 +58,7 @@ class BackupManager {
 
   etcd::KeyValueStore& etcd_;
   store::ChunkStore& store_;
-  store::BackupCatalog& catalog_;
+  BackupCatalog& catalog_;
   const ContextFactory contexts_;
 };
 

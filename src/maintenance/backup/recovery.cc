@@ -4,8 +4,8 @@
 
 namespace sparsefs::maintenance {
 
-Result<metadata::BackupContents> read_stored_backup(const store::RecoverySource& source,
-                                                    std::optional<etcd::Sequence> id, const ContextFactory& contexts) {
+Result<metadata::BackupContents> read_stored_backup(const RecoverySource& source, std::optional<etcd::Sequence> id,
+                                                    const ContextFactory& contexts) {
   if (source.backups.empty()) return make_error(ErrorCode::kNotFound, "the chunk store lists no backup");
   const auto root =
       std::ranges::find(source.backups, id.value_or(source.backups.back().sequence), &metadata::ImageRoot::sequence);
@@ -26,7 +26,7 @@ Result<metadata::BackupContents> read_stored_backup(const store::RecoverySource&
   return backup;
 }
 
-Status add_store_state(const store::RecoverySource& source, metadata::BackupContents& backup) {
+Status add_store_state(const RecoverySource& source, metadata::BackupContents& backup) {
   if (!source.store_keys.empty() &&
       TRY(metadata::get_store_identity(source.store_keys)) != TRY(metadata::get_store_identity(backup.keys))) {
     return {};

@@ -1,9 +1,9 @@
 #include "maintenance/backup/metadata_image.h"
 #include "maintenance/collection/collector.h"
+#include "maintenance/collection/reclaiming_store.h"
 #include "maintenance/memory_cluster.h"
 #include "metadata/backup/backup_import.h"
 #include "metadata/keys.h"
-#include "store/reclaiming_store.h"
 #include "support/manual_clock.h"
 
 namespace sparsefs::maintenance {
@@ -182,7 +182,7 @@ TEST_F(Backups, PutThatFindsTheStoreFullGetsTheSpaceOfTheAutomaticBackupAndOfDra
   const std::jthread maintenance([&](const std::stop_token& stop_token) {
     while (sleep_unless_stopped(10ms, stop_token)) EXPECT_TRUE(collector.serve_space_request());
   });
-  store::ReclaimingStore reclaiming_store(store, etcd);
+  ReclaimingStore reclaiming_store(store, etcd);
   const auto pin = unwrap(session->create_upload_pin(context));
   const auto put_chunk = [&] {
     const Buffer bytes = Buffer::copy_from(as_byte_span(generate_bytes(kFileSize / 4)));

@@ -14,7 +14,7 @@
 namespace sparsefs::maintenance {
 
 // Remembers the last list that was published.
-class MemoryBackupCatalog final : public store::BackupCatalog {
+class MemoryBackupCatalog final : public BackupCatalog {
  public:
   Status publish_backups(const metadata::ImageRootList& list, const CallContext& /*context*/) override {
     if (refuses_changes && list.roots != backups) return make_error(ErrorCode::kUnavailable, "injected");
@@ -22,9 +22,7 @@ class MemoryBackupCatalog final : public store::BackupCatalog {
     return {};
   }
   Result<std::vector<metadata::ImageRoot>> read_backups(const CallContext& /*context*/) override { return backups; }
-  Result<store::RecoverySource> read_recovery_source(Duration, const CallContext&) override {
-    return store::RecoverySource{backups};
-  }
+  Result<RecoverySource> read_recovery_source(Duration, const CallContext&) override { return RecoverySource{backups}; }
 
   std::vector<metadata::ImageRoot> backups;
   bool refuses_changes = false;

@@ -1,17 +1,16 @@
 #pragma once
 
-#include "store/backup_catalog.h"
-#include "store/cluster/fragment.h"
+#include "metadata/backup/image_roots.h"
 
 // Each store node copies a RecoveryRecord from etcd to its disk, and confirms that under keys::kBackupCopies. If etcd
 // loses its data, the node writes the record back under keys::kRecoveryOffers. While an import is pending,
 // it leaves the record unchanged and writes it under keys::kBackupReports.
-namespace sparsefs::store {
+namespace sparsefs::metadata {
 
 struct RecoveryRecord {
   etcd::Sequence sequence = 0;  // At which the other fields were read.
   std::string placement_map;
-  std::vector<metadata::ImageRoot> backups;  // Finished ones, oldest first.
+  std::vector<ImageRoot> backups;  // Finished ones, oldest first.
 
   // The value of the node's key under keys::kBackupCopies: the sequence of the newest backup.
   std::string format_confirmation() const { return std::to_string(backups.empty() ? 0 : backups.back().sequence); }
@@ -21,8 +20,4 @@ std::string encode_recovery_record(const RecoveryRecord& record);
 // `description` names the source of `text` in errors.
 Result<RecoveryRecord> decode_recovery_record(std::string_view text, std::string_view description);
 
-// Publishing waits for as many nodes as it takes to survive the loss of `scheme.parity_fragments`.
-std::unique_ptr<BackupCatalog> create_node_backup_catalog(net::HttpClient& http, etcd::KeyValueStore& etcd,
-                                                          ErasureScheme scheme);
-
-}  // namespace sparsefs::store
+}  // namespace sparsefs::metadata

@@ -3,13 +3,13 @@
 #include "metadata/backup/image_roots.h"
 #include "store/store_factory.h"
 
-namespace sparsefs::store {
+namespace sparsefs::maintenance {
 
 // What a restore needs to start from the chunk store alone.
 struct RecoverySource {
   std::vector<metadata::ImageRoot> backups;  // Finished ones, oldest first.
   std::vector<etcd::Put> store_keys;         // Newer than the same keys in any backup.
-  std::unique_ptr<ChunkStore> store;         // Can be read while etcd is empty.
+  std::unique_ptr<store::ChunkStore> store;  // Can be read while etcd is empty.
 };
 
 // The chunk store's own copy of the list of backups, which outlives etcd. Thread-safe.
@@ -29,7 +29,7 @@ class BackupCatalog {
 };
 
 // Sends no request to etcd or to the store.
-Result<std::unique_ptr<BackupCatalog>> open_backup_catalog(const StoreOptions& options, net::HttpClient& http,
+Result<std::unique_ptr<BackupCatalog>> open_backup_catalog(const store::StoreOptions& options, net::HttpClient& http,
                                                            etcd::KeyValueStore& etcd, const CallContext& context);
 
-}  // namespace sparsefs::store
+}  // namespace sparsefs::maintenance

@@ -6,16 +6,16 @@
 #include "etcd/key_value_store.h"
 #include "store/chunk_store.h"
 
-namespace sparsefs::store {
+namespace sparsefs::maintenance {
 
 // Reports kNoSpace only after maintenance has had the chance to free garbage, and the space that compaction, drafts and
 // the automatic backup take.
-class ReclaimingStore final : public ChunkStore {
+class ReclaimingStore final : public store::ChunkStore {
  public:
-  ReclaimingStore(ChunkStore& store, etcd::KeyValueStore& etcd) : store_(store), etcd_(etcd) {}
+  ReclaimingStore(store::ChunkStore& store, etcd::KeyValueStore& etcd) : store_(store), etcd_(etcd) {}
 
   Status put(format::UploadId upload_id, const format::VerifiedBlocks& chunk, const CallContext& context) override;
-  std::unique_ptr<PreparedChunk> prepare_chunk(const BufferList& data) override;
+  std::unique_ptr<store::PreparedChunk> prepare_chunk(const BufferList& data) override;
   Result<format::VerifiedBlocks> get(const format::ChunkRef& chunk, ByteRange range,
                                      const CallContext& context) override {
     return store_.get(chunk, range, context);
@@ -24,16 +24,16 @@ class ReclaimingStore final : public ChunkStore {
     return store_.is_stored(chunk, context);
   }
   bool has_put_backlog() const override { return store_.has_put_backlog(); }
-  Result<StoreUsage> get_usage(const CallContext& context) override { return store_.get_usage(context); }
+  Result<store::StoreUsage> get_usage(const CallContext& context) override { return store_.get_usage(context); }
 
  private:
   class ReclaimingChunk;
 
   Status run_put(const std::function<Status()>& put, const CallContext& context);
 
-  ChunkStore& store_;
+  store::ChunkStore& store_;
   etcd::KeyValueStore& etcd_;
   std::atomic<Deadline> next_request_time_;  // Later than now if a request has just been in vain.
 };
 
-}  // namespace sparsefs::store
+}  // namespace sparsefs::maintenance

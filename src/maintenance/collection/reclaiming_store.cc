@@ -1,12 +1,12 @@
-#include "store/reclaiming_store.h"
+#include "maintenance/collection/reclaiming_store.h"
 
 #include "base/metrics.h"
 #include "metadata/space_request.h"
 
-namespace sparsefs::store {
+namespace sparsefs::maintenance {
 namespace {
 
-// The second covers what compaction had pinned during the first.
+// A second space request frees the chunks that compaction had pinned during the first collection.
 constexpr int kMaxRequestCount = 2;
 constexpr Duration kAcceptanceTimeout = std::chrono::seconds(3);
 constexpr Duration kCollectionTimeout = std::chrono::minutes(1);
@@ -14,9 +14,9 @@ constexpr Duration kPauseAfterFailure = std::chrono::seconds(2);
 
 }  // namespace
 
-class ReclaimingStore::ReclaimingChunk final : public PreparedChunk {
+class ReclaimingStore::ReclaimingChunk final : public store::PreparedChunk {
  public:
-  ReclaimingChunk(ReclaimingStore& store, std::unique_ptr<PreparedChunk> chunk)
+  ReclaimingChunk(ReclaimingStore& store, std::unique_ptr<store::PreparedChunk> chunk)
       : store_(store), chunk_(std::move(chunk)) {}
 
   const Hash& get_id() const override { return chunk_->get_id(); }
@@ -27,7 +27,7 @@ class ReclaimingStore::ReclaimingChunk final : public PreparedChunk {
 
  private:
   ReclaimingStore& store_;
-  const std::unique_ptr<PreparedChunk> chunk_;
+  const std::unique_ptr<store::PreparedChunk> chunk_;
 };
 
 Status ReclaimingStore::put(format::UploadId upload_id, const format::VerifiedBlocks& chunk,
@@ -35,7 +35,7 @@ Status ReclaimingStore::put(format::UploadId upload_id, const format::VerifiedBl
   return run_put([&] { return store_.put(upload_id, chunk, context); }, context);
 }
 
-std::unique_ptr<PreparedChunk> ReclaimingStore::prepare_chunk(const BufferList& data) {
+std::unique_ptr<store::PreparedChunk> ReclaimingStore::prepare_chunk(const BufferList& data) {
   return std::make_unique<ReclaimingChunk>(*this, store_.prepare_chunk(data));
 }
 
@@ -53,4 +53,4 @@ Status ReclaimingStore::run_put(const std::function<Status()>& put, const CallCo
   return status;
 }
 
-}  // namespace sparsefs::store
+}  // namespace sparsefs::maintenance

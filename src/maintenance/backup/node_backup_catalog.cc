@@ -1,17 +1,19 @@
-#include "store/cluster/node_backup_catalog.h"
+#include "maintenance/backup/node_backup_catalog.h"
 
 #include <spdlog/spdlog.h>
 
 #include <charconv>
 
-#include "etcd/etcd_gateway.h"
+#include "metadata/backup/recovery_record.h"
 #include "metadata/keys.h"
 #include "store/cluster/cluster_store.h"
 
-namespace sparsefs::store {
+namespace sparsefs::maintenance {
 namespace {
 
-constexpr uint64_t kRecordVersion = 1;
+using metadata::RecoveryRecord;
+using store::PlacementMap;
+
 constexpr Duration kPollInterval{100};
 // A running node confirms within this time. If too few have, fewer copies suffice, as they do for a put.
 constexpr Duration kConfirmationTimeout = std::chrono::seconds(3);
@@ -19,7 +21,7 @@ constexpr size_t kMinCopyCount = 2;
 
 class NodeBackupCatalog final : public BackupCatalog {
  public:
-  NodeBackupCatalog(net::HttpClient& http, etcd::KeyValueStore& etcd, ErasureScheme scheme)
+  NodeBackupCatalog(net::HttpClient& http, etcd::KeyValueStore& etcd, store::ErasureScheme scheme)
       : http_(http), etcd_(etcd), scheme_(scheme) {}
 
   Status publish_backups(const metadata::ImageRootList& backups, const CallContext& context) override {
@@ -27,7 +29,7 @@ class NodeBackupCatalog final : public BackupCatalog {
     for (const metadata::ImageRoot& backup : backups.roots) {
       if (backup.image) newest_sequence = backup.sequence;
     }
-    const PlacementMap map = TRY(read_placement_map(etcd_, context));
+    const PlacementMap map = TRY(store::read_placement_map(etcd_, context));
     size_t required_count = std::min<size_t>(scheme_.parity_fragments + 1, map.list_serving_nodes().size());
     for (const Deadline deadline = make_deadline(kConfirmationTimeout);;) {
       if (SteadyClock::now() >= deadline) required_count = std::min(required_count, kMinCopyCount);
@@ -41,7 +43,7 @@ class NodeBackupCatalog final : public BackupCatalog {
   }
 
   Result<std::vector<metadata::ImageRoot>> read_backups(const CallContext& context) override {
-    const size_t node_count = TRY(read_placement_map(etcd_, context)).list_serving_nodes().size();
+    const size_t node_count = TRY(store::read_placement_map(etcd_, context)).list_serving_nodes().size();
     // These include one of the nodes that confirmed the newest backup.
     const size_t max_missing_count = std::min<size_t>(scheme_.parity_fragments, (node_count - 1) / 2);
     for (const CallContext wait_context = context.with_timeout(kConfirmationTimeout);;) {
@@ -111,10 +113,11 @@ class NodeBackupCatalog final : public BackupCatalog {
   Result<size_t> count_confirmations(const PlacementMap& map, etcd::Sequence sequence, const CallContext& context) {
     size_t count = 0;
     const auto count_key = [&](const etcd::KeyValue& key) {
-      const std::optional<NodeIndex> node = map.find_member(key.key.substr(metadata::keys::kBackupCopies.size()));
+      const std::optional<store::NodeIndex> node =
+          map.find_member(key.key.substr(metadata::keys::kBackupCopies.size()));
       etcd::Sequence confirmed = 0;
       std::from_chars(key.value.data(), key.value.data() + key.value.size(), confirmed);
-      if (node && map.members()[*node].state != ServerState::kRemoved && confirmed >= sequence) ++count;
+      if (node && map.members()[*node].state != store::ServerState::kRemoved && confirmed >= sequence) ++count;
       return Status();
     };
     TRY(etcd_.scan(std::string(metadata::keys::kBackupCopies), 0, count_key, context));
@@ -124,7 +127,7 @@ class NodeBackupCatalog final : public BackupCatalog {
   Result<std::vector<RecoveryRecord>> read_records(const std::string& prefix, const CallContext& context) {
     std::vector<RecoveryRecord> records;
     const auto add_record = [&](const etcd::KeyValue& key) -> Status {
-      records.push_back(TRY(decode_recovery_record(key.value, key.key)));
+      records.push_back(TRY(metadata::decode_recovery_record(key.value, key.key)));
       return {};
     };
     TRY(etcd_.scan(prefix, 0, add_record, context));
@@ -146,51 +149,19 @@ class NodeBackupCatalog final : public BackupCatalog {
   RecoverySource make_source(const RecoveryRecord& record, PlacementMap map) {
     return {record.backups,
             {{metadata::keys::kStorePlacement, record.placement_map}},
-            std::make_unique<ClusterStore>(http_, etcd_, std::move(map), scheme_)};
+            std::make_unique<store::ClusterStore>(http_, etcd_, std::move(map), scheme_)};
   }
 
   net::HttpClient& http_;
   etcd::KeyValueStore& etcd_;
-  const ErasureScheme scheme_;
+  const store::ErasureScheme scheme_;
 };
 
 }  // namespace
 
-std::string encode_recovery_record(const RecoveryRecord& record) {
-  etcd::Json backups = etcd::Json::object();
-  for (const metadata::ImageRoot& backup : record.backups) {
-    const etcd::Put root = metadata::make_image_root_put(backup);
-    backups[root.key] = root.value;
-  }
-  return etcd::Json{{"version", kRecordVersion},
-                    {"sequence", record.sequence},
-                    {"placement_map", record.placement_map},
-                    {"backups", std::move(backups)}}
-      .dump();
-}
-
-Result<RecoveryRecord> decode_recovery_record(std::string_view text, std::string_view description) {
-  RecoveryRecord record;
-  std::map<std::string, std::string> roots;
-  const uint64_t version = TRY(etcd::decode_json(text, description, [&](const etcd::Json& json) {
-    if (json.at("version") == kRecordVersion) {
-      record = {json.at("sequence"), json.at("placement_map")};
-      json.at("backups").get_to(roots);
-    }
-    return json.at("version").get<uint64_t>();
-  }));
-  if (version != kRecordVersion) {
-    return make_error(ErrorCode::kUnsupported, "{} has version {}, and this sparsefs supports up to {}", description,
-                      version, kRecordVersion);
-  }
-  for (const auto& [key, value] : roots) record.backups.push_back(TRY(metadata::decode_image_root({key, value})));
-  std::ranges::sort(record.backups, {}, &metadata::ImageRoot::sequence);
-  return record;
-}
-
 std::unique_ptr<BackupCatalog> create_node_backup_catalog(net::HttpClient& http, etcd::KeyValueStore& etcd,
-                                                          ErasureScheme scheme) {
+                                                          store::ErasureScheme scheme) {
   return std::make_unique<NodeBackupCatalog>(http, etcd, scheme);
 }
 
-}  // namespace sparsefs::store
+}  // namespace sparsefs::maintenance

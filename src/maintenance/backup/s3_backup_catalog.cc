@@ -1,4 +1,4 @@
-#include "store/s3/s3_backup_catalog.h"
+#include "maintenance/backup/s3_backup_catalog.h"
 
 #include <charconv>
 #include <set>
@@ -8,7 +8,7 @@
 #include "store/s3/s3_binding.h"
 #include "store/s3/s3_store.h"
 
-namespace sparsefs::store {
+namespace sparsefs::maintenance {
 namespace {
 
 constexpr std::string_view kObjectPrefix = "backups/";
@@ -19,14 +19,14 @@ std::string format_backup_key(etcd::Sequence sequence) { return std::format("{}{
 
 class S3BackupCatalog final : public BackupCatalog {
  public:
-  S3BackupCatalog(S3Options options, std::unique_ptr<S3Bucket> bucket, etcd::KeyValueStore& etcd)
+  S3BackupCatalog(store::S3Options options, std::unique_ptr<store::S3Bucket> bucket, etcd::KeyValueStore& etcd)
       : options_(std::move(options)), bucket_(std::move(bucket)), etcd_(etcd) {}
 
   Status publish_backups(const metadata::ImageRootList& backups, const CallContext& context) override {
     // A copy of the metadata in another etcd cluster must not replace the owner's backups.
-    const std::optional<std::string> marker = TRY(read_s3_binding(etcd_, context));
+    const std::optional<std::string> marker = TRY(store::read_s3_binding(etcd_, context));
     if (!marker) return make_error(ErrorCode::kConflict, "etcd is not bound to {}", options_.format_location());
-    TRY(check_s3_binding(*bucket_, etcd_, *marker, context));
+    TRY(store::check_s3_binding(*bucket_, etcd_, *marker, context));
 
     std::set<etcd::Sequence> unlisted = TRY(list_sequences(context));
     for (const metadata::ImageRoot& backup : backups.roots) {
@@ -51,7 +51,7 @@ class S3BackupCatalog final : public BackupCatalog {
   }
 
   Result<RecoverySource> read_recovery_source(Duration /*node_timeout*/, const CallContext& context) override {
-    RecoverySource source{.store = TRY(open_unbound_s3_store(options_, etcd_, context))};
+    RecoverySource source{.store = TRY(store::open_unbound_s3_store(options_, etcd_, context))};
     source.backups = TRY(read_backups(context));
     return source;
   }
@@ -61,9 +61,9 @@ class S3BackupCatalog final : public BackupCatalog {
     std::set<etcd::Sequence> sequences;
     std::string continuation_token;
     do {
-      const ObjectPage page = TRY(net::retry_while_unavailable(
+      const store::ObjectPage page = TRY(net::retry_while_unavailable(
           context, [&] { return bucket_->list_objects(std::string(kObjectPrefix), continuation_token, context); }));
-      for (const ObjectPage::Object& object : page.objects) {
+      for (const store::ObjectPage::Object& object : page.objects) {
         const std::string_view name = std::string_view(object.key).substr(kObjectPrefix.size());
         etcd::Sequence sequence = 0;
         std::from_chars(name.begin(), name.end(), sequence);
@@ -103,16 +103,16 @@ class S3BackupCatalog final : public BackupCatalog {
     return metadata::decode_image_root(*root);
   }
 
-  const S3Options options_;
-  const std::unique_ptr<S3Bucket> bucket_;
+  const store::S3Options options_;
+  const std::unique_ptr<store::S3Bucket> bucket_;
   etcd::KeyValueStore& etcd_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<BackupCatalog>> open_s3_backup_catalog(const S3Options& options, etcd::KeyValueStore& etcd,
-                                                              const CallContext& context) {
-  return std::make_unique<S3BackupCatalog>(options, TRY(open_s3_bucket(options, context)), etcd);
+Result<std::unique_ptr<BackupCatalog>> open_s3_backup_catalog(const store::S3Options& options,
+                                                              etcd::KeyValueStore& etcd, const CallContext& context) {
+  return std::make_unique<S3BackupCatalog>(options, TRY(store::open_s3_bucket(options, context)), etcd);
 }
 
-}  // namespace sparsefs::store
+}  // namespace sparsefs::maintenance
