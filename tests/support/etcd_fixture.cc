@@ -39,12 +39,6 @@ bool has_deletion(std::string_view body) {
 
 }  // namespace
 
-void wait_until(const std::function<bool()>& predicate) {
-  for (const CallContext context = make_context(); !predicate(); std::this_thread::sleep_for(Duration(10))) {
-    if (context.is_expired()) throw std::runtime_error("timeout in wait_until");
-  }
-}
-
 format::Revision make_revision(uint64_t number) {
   return {number, number, 1, format::ChunkRef{{number, compute_hash({as_byte_span(std::to_string(number))})}, 100}};
 }

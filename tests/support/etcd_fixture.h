@@ -12,6 +12,7 @@
 #include "metadata/session/etcd_session.h"
 #include "metadata_server/supervisor.h"
 #include "net/http_server.h"
+#include "support/wait.h"
 
 namespace sparsefs {
 
@@ -24,7 +25,6 @@ T unwrap(Result<T> result) {
 #define EXPECT_ERROR(expression, code) EXPECT_TRUE(has_error_code(expression, ErrorCode::code))
 
 inline CallContext make_context(Duration timeout = std::chrono::seconds(120)) { return {make_deadline(timeout)}; }
-void wait_until(const std::function<bool()>& predicate);
 // A distinct revision for each `number`; its chunks do not exist.
 format::Revision make_revision(uint64_t number);
 

@@ -8,16 +8,9 @@
 #include "net/http_fixture.h"
 #include "support/faulty_chunk_store.h"
 #include "support/random_chunk.h"
+#include "support/wait.h"
 
 namespace sparsefs::cache {
-
-inline void wait_until(const std::function<bool()>& condition) {
-  const Deadline deadline = net::make_test_context().deadline;
-  while (!condition()) {
-    if (SteadyClock::now() > deadline) throw std::runtime_error("timed out waiting for a condition");
-    std::this_thread::sleep_for(Duration(1));
-  }
-}
 
 inline double get_metric(const std::string& name) { return collect_metric_totals()[name]; }
 

@@ -45,8 +45,8 @@ TEST_F(DiscardedChangesTest, DestructionFreesStagingSpaceAndPins) {
   backend.store.stalls_puts = true;
   write(0, generate_bytes(30000));
   discard_changes();
-  EXPECT_TRUE(wait_until([&] { return overlay->get_staging().get_used_bytes() == 0; }));
-  EXPECT_TRUE(wait_until([&] { return backend.session.list_roots().pinned_upload_ids.empty(); }));
+  wait_until([&] { return overlay->get_staging().get_used_bytes() == 0; });
+  wait_until([&] { return backend.session.list_roots().pinned_upload_ids.empty(); });
 }
 
 TEST_F(DiscardedChangesTest, DraftHasEveryEpochAndOutlivesTheFile) {
@@ -117,7 +117,7 @@ TEST_F(DiscardedChangesTest, FilePinsItsBaseAgainAfterADiscardedCommitHasApplied
   fail_flush_with_lost_reply();
   discard_changes();
   const format::Revision head = backend.session.get_head(kInodeId).revision;
-  ASSERT_TRUE(wait_until([&] { return std::ranges::count(backend.session.list_roots().revisions, head) == 1; }));
+  wait_until([&] { return std::ranges::count(backend.session.list_roots().revisions, head) == 1; });
   const auto other_host = open_inode(kInodeId);
   ASSERT_TRUE(other_host->truncate(0).and_then([&] { return other_host->flush(other_host->take_cut()); }));
   check_read({0, kMaxModelSize});
@@ -153,7 +153,7 @@ TEST_F(DiscardedChangesTest, BackgroundCommitOnAnEmptyBaseDoesNotReplaceADiscard
 TEST_F(DiscardedChangesTest, DiscardClearsTheErrorOfFencedUploads) {
   write(0, generate_bytes(10));
   file->take_cut();
-  ASSERT_TRUE(wait_until([&] { return overlay->get_staging().get_used_bytes() == 0; }));
+  wait_until([&] { return overlay->get_staging().get_used_bytes() == 0; });
   backend.session.fence();
   EXPECT_FALSE(flush());
   EXPECT_FALSE(discard_changes()->save_draft(make_test_context()));

@@ -6,6 +6,7 @@
 
 #include "overlay/open_file.h"
 #include "support/memory_backend.h"
+#include "support/wait.h"
 
 namespace sparsefs::overlay {
 
@@ -25,13 +26,6 @@ inline constexpr uint64_t kMaxModelSize = 100000;
 inline constexpr metadata::InodeId kInodeId = 2;
 
 inline CallContext make_test_context() { return {make_deadline(std::chrono::minutes(1))}; }
-
-// For background work. Returns false after a minute.
-inline bool wait_until(const std::function<bool()>& condition) {
-  const CallContext context = make_test_context();
-  while (!condition() && !context.is_expired()) std::this_thread::sleep_for(Duration(1));
-  return condition();
-}
 
 // An open file, and the byte array that it must equal.
 class OpenFileFixture {

@@ -7,11 +7,11 @@ namespace {
 constexpr uint64_t kFileSize = 16 * kSmallLimits.chunk_size;
 
 void wait_for_uploads(const OpenFileFixture& fixture) {
-  ASSERT_TRUE(wait_until([&] { return fixture.overlay->get_staging().get_used_bytes() == 0; }));
+  wait_until([&] { return fixture.overlay->get_staging().get_used_bytes() == 0; });
 }
 
-bool wait_for_stored_bytes(OpenFileFixture& fixture, uint64_t max_bytes) {
-  return wait_until([&] {
+void wait_for_stored_bytes(OpenFileFixture& fixture, uint64_t max_bytes) {
+  wait_until([&] {
     fixture.backend.collect_garbage();
     return fixture.backend.store.count_stored_bytes() <= max_bytes;
   });
@@ -37,7 +37,7 @@ TEST(ResourceUseTest, OverwritesWithoutAFlushReleaseTheirChunks) {
       fixture.write(0, fixture.generate_bytes(kFileSize));
       wait_for_uploads(fixture);
     }
-    EXPECT_TRUE(wait_for_stored_bytes(fixture, 3 * kFileSize));
+    wait_for_stored_bytes(fixture, 3 * kFileSize);
     fixture.check_read({0, kFileSize});
     ASSERT_TRUE(fixture.flush());
     EXPECT_EQ(fixture.get_history(), std::vector<Bytes>(is_unlinked ? 0 : 1, fixture.model));
@@ -62,10 +62,10 @@ TEST(ResourceUseTest, FoldsOfScatteredWritesKeepLinearSpace) {
 TEST(ResourceUseTest, FencedUncommittedTreeIsNeverCommitted) {
   OpenFileFixture fixture(3);
   write_scattered_bytes(fixture, kSmallLimits.max_uploaded_range_count);
-  ASSERT_TRUE(wait_until([&] {
+  wait_until([&] {
     const MemorySession::Roots roots = fixture.backend.session.list_roots();
     return roots.revisions.size() == 3 && roots.pinned_upload_ids.empty();
-  }));
+  });
   fixture.backend.session.fence();
   EXPECT_FALSE(fixture.flush());
   EXPECT_TRUE(fixture.get_history().empty());
