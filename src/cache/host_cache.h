@@ -1,22 +1,25 @@
 #pragma once
 
+#include "cache/cache_options.h"
 #include "cache/file_reader.h"
 #include "cache/peer/peer_cache.h"
-#include "cache/read_path.h"
 
 namespace sparsefs::cache {
 
-// The ReadPath, with peer discovery as a parameter so that it runs without etcd.
-class HostCache : public ReadPath {
+// Everything between a revision and its bytes on one host: tree cache, block cache, read-ahead and peers.
+class HostCache : public ChunkReader {
  public:
+  // Keeps its data in unlinked files in `directory`, which exists and is private. The result must outlive the
+  // readers that it opens.
   static Result<std::unique_ptr<HostCache>> create(const CacheOptions& options, const std::filesystem::path& directory,
                                                    const net::TlsOptions& tls, store::ChunkStore& store,
                                                    net::HttpClient& http, HostLister list_hosts);
   ~HostCache() override;
 
   std::unique_ptr<FileChunkReader> open_file(metadata::InodeId id) override;
-  format::ExtentTrees& get_trees() override { return trees_; }
-  std::string get_peer_address() const override { return peers_ ? peers_->get_address() : std::string(); }
+  format::ExtentTrees& get_trees() { return trees_; }
+  // Empty if the peer cache is off.
+  std::string get_peer_address() const { return peers_ ? peers_->get_address() : std::string(); }
 
  private:
   HostCache(const CacheOptions& options, std::unique_ptr<DiskCache> disk, store::ChunkStore& store);

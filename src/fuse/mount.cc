@@ -4,10 +4,12 @@
 #include <spdlog/spdlog.h>
 
 #include "base/buffer_reserve.h"
+#include "cache/host_cache.h"
 #include "fuse/crash_recovery.h"
 #include "fuse/handover.h"
 #include "fuse/kernel_session.h"
 #include "metadata/session/etcd_session.h"
+#include "metadata/session/live_peers.h"
 #include "net/retry.h"
 #include "vfs/process/procfs_inspector.h"
 
@@ -98,16 +100,19 @@ Status run_mount(MountOptions options, const MountServices& services, std::optio
   const metadata::Inode root = TRY(find_root(*directory_tree, options.subdirectory, context));
   cache::CacheOptions cache_options = services.cache;
   cache_options.peers.timeouts.limit_to_fraction_of(options.io_timeout);
-  const auto read_path = TRY(cache::ReadPath::create(cache_options, options.data_directory, services.tls,
-                                                     services.store, services.http, services.etcd));
-  const auto session = metadata::create_session(services.etcd, {options.host_name, read_path->get_peer_address()});
+  const auto list_peers = [&services](const CallContext& list_context) {
+    return metadata::list_live_peers(services.etcd, cache::kMaxTrackerCount, list_context);
+  };
+  const auto host_cache = TRY(cache::HostCache::create(cache_options, options.data_directory, services.tls,
+                                                       services.store, services.http, list_peers));
+  const auto session = metadata::create_session(services.etcd, {options.host_name, host_cache->get_peer_address()});
   if (!takeover) TRY(session->start(context));
   if (!options.read_only) {
     reserve_buffer_memory(
         std::min({options.reserved_memory_size, options.staging_memory_size, options.staging_size / 2}));
   }
   const auto overlay = TRY(overlay::Overlay::create(make_overlay_options(options),
-                                                    {services.store, read_path->get_trees(), *read_path, *session},
+                                                    {services.store, host_cache->get_trees(), *host_cache, *session},
                                                     options.data_directory));
 
   metadata::ClusterLocks cluster_locks(services.etcd, get_system_clock(), options.host_name);
@@ -119,7 +124,7 @@ Status run_mount(MountOptions options, const MountServices& services, std::optio
                                           .session = *session,
                                           .cluster_locks = cluster_locks,
                                           .store = services.store,
-                                          .trees = read_path->get_trees(),
+                                          .trees = host_cache->get_trees(),
                                           .overlay = *overlay,
                                           .kernel_cache = notifier,
                                           .barrier = barrier,

@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "base/file.h"
-#include "cache/read_path.h"
+#include "cache/cache_options.h"
 #include "store/store_factory.h"
 
 namespace sparsefs::fuse {

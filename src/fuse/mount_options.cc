@@ -3,6 +3,7 @@
 #include <array>
 #include <climits>
 
+#include "format/extent_tree.h"
 #include "fuse/mount.h"
 
 namespace sparsefs::fuse {

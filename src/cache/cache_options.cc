@@ -1,7 +1,5 @@
-#include "cache/read_path.h"
+#include "cache/cache_options.h"
 
-#include "cache/host_cache.h"
-#include "metadata/session/live_peers.h"
 #include "net/socket.h"
 
 namespace sparsefs::cache {
@@ -19,15 +17,6 @@ CacheOptions CacheOptions::parse(ConfigReader& reader) {
     reader.reject("cache.peer_listen_address", address.error().message);
   }
   return options;
-}
-
-Result<std::unique_ptr<ReadPath>> ReadPath::create(const CacheOptions& options, const std::filesystem::path& directory,
-                                                   const net::TlsOptions& tls, store::ChunkStore& store,
-                                                   net::HttpClient& http, etcd::KeyValueStore& etcd) {
-  const auto list_hosts = [&etcd](const CallContext& context) {
-    return metadata::list_live_peers(etcd, kMaxTrackerCount, context);
-  };
-  return HostCache::create(options, directory, tls, store, http, list_hosts);
 }
 
 }  // namespace sparsefs::cache
