@@ -139,7 +139,8 @@ std::vector<store::FragmentHolder> GroupRepair::list_suspect_chunks(const Pass& 
 void GroupRepair::classify_slow_nodes(std::vector<store::NodeAvailability>& availability) {
   using enum store::NodeAvailability;
   for (store::NodeIndex node = 0; node < availability.size(); ++node) {
-    if (availability[node] <= kSlow) availability[node] = client_.health().is_suspect(node) ? kSlow : kWritable;
+    if (availability[node] <= kSlow)
+      availability[node] = client_.health().get_condition(node).is_suspect ? kSlow : kWritable;
   }
 }
 
@@ -180,7 +181,7 @@ Status GroupRepair::transfer_fragments(const Pass& pass, Job& job) {
   Status status;
   for (const auto& [index, source, target] : job.plan.transfers) {
     const store::FragmentId id{layout, index};
-    if (client_.health().is_unresponsive(target)) {
+    if (client_.health().get_condition(target).is_unresponsive) {
       status = make_error(ErrorCode::kUnavailable, "the target node is unresponsive");
       continue;
     }

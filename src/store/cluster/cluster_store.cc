@@ -173,7 +173,7 @@ bool ClusterStore::is_stored(const format::ChunkRef& chunk, const CallContext& c
   const auto map = placement_.get_map();
   const ChunkLayout layout{chunk, std::max(write_scheme_, scheme_predictor_.predict_scheme(chunk))};
   std::vector<NodeIndex> nodes = map->place_chunk(chunk.key.id, layout.count_fragments()).list_candidates();
-  std::erase_if(nodes, [&](NodeIndex node) { return client_.health().is_unresponsive(node); });
+  std::erase_if(nodes, [&](NodeIndex node) { return client_.health().get_condition(node).is_unresponsive; });
   const auto scheme = check_redundancy(client_, map, chunk, nodes, context);
   return scheme && scheme->parity_fragments >= write_scheme_.parity_fragments;
 }

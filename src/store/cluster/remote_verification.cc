@@ -58,7 +58,7 @@ std::vector<format::ChunkRef> verify_on_nodes(NodeClient& client, ErasureScheme 
   std::atomic<size_t> next_index = 0;
   std::ignore =
       ThreadPool("store-verify", nodes.size() + 1).run_parallel(nodes.size(), nodes.size(), [&](size_t index) {
-        while (!client.health().is_unresponsive(nodes[index])) {
+        while (!client.health().get_condition(nodes[index]).is_unresponsive) {
           const size_t begin = next_index.fetch_add(kMaxVerifyChunkCount);
           if (begin >= chunks.size() || !verify_batch(nodes[index], begin)) break;
         }

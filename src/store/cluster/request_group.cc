@@ -146,7 +146,8 @@ bool RequestGroup::wait_for_change(std::optional<Duration> timeout) {
 
 void RequestGroup::wait_for_all() {
   const auto is_awaited = [this](RequestId id) {
-    return is_pending(id) && !(needs_hedge(id) && client_.health().is_unresponsive(requests_[id].message.node));
+    return is_pending(id) &&
+           !(needs_hedge(id) && client_.health().get_condition(requests_[id].message.node).is_unresponsive);
   };
   while (!context_.is_expired() && std::ranges::any_of(std::views::iota(RequestId{0}, requests_.size()), is_awaited)) {
     poll_requests(context_.deadline);

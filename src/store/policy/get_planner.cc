@@ -100,8 +100,8 @@ std::optional<GetPlanner::ReceivedSlice> GetPlanner::find_received(const Slice& 
 }
 
 bool GetPlanner::passes_filter(NodeIndex node, SourceFilter filter) const {
-  if (filter == SourceFilter::kHealthyNodes) return !health_.is_suspect(node);
-  return filter == SourceFilter::kAllNodes || !health_.is_down(node);
+  if (filter == SourceFilter::kHealthyNodes) return !health_.get_condition(node).is_suspect;
+  return filter == SourceFilter::kAllNodes || !health_.get_condition(node).is_down;
 }
 
 bool GetPlanner::is_expected(const Slice& slice, SourceFilter filter) const {

@@ -51,66 +51,26 @@ void NodeHealth::Penalty::start_period(SteadyClock::time_point now) {
   end = now + length;
 }
 
-bool NodeHealth::is_suspect(NodeIndex node) const {
-  MutexLock lock(mutex_);
-  const Node& state = nodes_[node];
-  const bool is_half_open =
-      state.failure.length > 0s || (state.slowness.length > 0s && state.straggler_score >= kSuspectScore);
-  if ((is_half_open && state.running_request_count > 0) || down_list_.contains(node)) return true;
-  return state.failure.is_active(clock_.now()) || state.slowness.is_active(clock_.now()) ||
-         is_ping_overdue(state, kSuspectPingAllowance);
-}
-
-bool NodeHealth::is_down(NodeIndex node) const {
-  MutexLock lock(mutex_);
-  const Node& state = nodes_[node];
-  return state.failure.is_active(clock_.now()) || is_ping_overdue(state, kSuspectPingAllowance) ||
-         std::ranges::contains(down_list_.down_nodes, node);
-}
-
-bool NodeHealth::is_listed(NodeIndex node) const {
-  MutexLock lock(mutex_);
-  return down_list_.contains(node);
-}
-
-bool NodeHealth::is_unresponsive(NodeIndex node) const {
-  MutexLock lock(mutex_);
-  return is_ping_overdue(nodes_[node], kUnresponsivePingAllowance);
-}
-
-bool NodeHealth::is_busy(NodeIndex node) const {
-  MutexLock lock(mutex_);
-  return clock_.now() < nodes_[node].busy_until;
-}
-
-bool NodeHealth::is_failing_puts(NodeIndex node) const {
-  MutexLock lock(mutex_);
-  return nodes_[node].put_failure.is_active(clock_.now());
-}
-
-bool NodeHealth::is_hung(NodeIndex node) const {
+NodeCondition NodeHealth::get_condition(NodeIndex node) const {
   MutexLock lock(mutex_);
   const Node& state = nodes_[node];
   const SteadyClock::time_point now = clock_.now();
-  return state.put_failure.is_active(now) &&
-         state.last_put_failure - state.put_failure_start.value_or(now) >= kMinHangDuration;
-}
-
-bool NodeHealth::is_silent(NodeIndex node) const {
-  MutexLock lock(mutex_);
-  return is_ping_overdue(nodes_[node], kSilentPingAllowance);
-}
-
-bool NodeHealth::is_usable(NodeIndex node) const {
-  if (!is_working(node)) return false;
-  MutexLock lock(mutex_);
-  return !nodes_[node].fullness.is_active(clock_.now());
-}
-
-bool NodeHealth::is_working(NodeIndex node) const {
-  MutexLock lock(mutex_);
-  const Node& state = nodes_[node];
-  return !state.put_failure.is_active(clock_.now()) && !is_ping_overdue(state, kUnresponsivePingAllowance);
+  const bool is_half_open =
+      state.failure.length > 0s || (state.slowness.length > 0s && state.straggler_score >= kSuspectScore);
+  NodeCondition condition;
+  condition.is_listed = down_list_.contains(node);
+  condition.is_down = state.failure.is_active(now) || is_ping_overdue(state, kSuspectPingAllowance) ||
+                      std::ranges::contains(down_list_.down_nodes, node);
+  condition.is_suspect = condition.is_down || condition.is_listed || state.slowness.is_active(now) ||
+                         (is_half_open && state.running_request_count > 0);
+  condition.is_unresponsive = is_ping_overdue(state, kUnresponsivePingAllowance);
+  condition.is_silent = is_ping_overdue(state, kSilentPingAllowance);
+  condition.is_busy = now < state.busy_until;
+  condition.is_full = state.fullness.is_active(now);
+  condition.is_failing_puts = state.put_failure.is_active(now);
+  condition.is_hung =
+      condition.is_failing_puts && state.last_put_failure - state.put_failure_start.value_or(now) >= kMinHangDuration;
+  return condition;
 }
 
 PutLoad NodeHealth::get_put_load(NodeIndex node) const {
@@ -203,7 +163,7 @@ void NodeHealth::record_end(NodeIndex node, uint64_t put_size) {
 void NodeHealth::record_success(NodeIndex node, const RequestClass& request_class, SteadyClock::time_point start) {
   const SteadyClock::duration latency = std::max<SteadyClock::duration>(clock_.now() - start, 1us);
   const bool is_get = !request_class.is_put && request_class.size_exponent >= 0;
-  if (is_get) read_hedge_budget_.record_reply(latency, is_busy(node));
+  if (is_get) read_hedge_budget_.record_reply(latency, get_condition(node).is_busy);
   MutexLock lock(mutex_);
   Node& state = nodes_[node];
   state.failure = {};

@@ -28,33 +28,35 @@ struct PutLoad {
   auto operator<=>(const PutLoad&) const = default;
 };
 
+// What one client knows about a node at one instant.
+struct NodeCondition {
+  // The node is on the down list, as down or as slow. Only `is_down` and `is_suspect` depend on that list too.
+  bool is_listed = false;
+  // A request has recently failed, a ping is overdue, or the node is listed as down.
+  bool is_down = false;
+  // The node is down, listed, or much slower than the others. Once its penalty expires, it gets one real request at a
+  // time until it proves healthy.
+  bool is_suspect = false;
+  bool is_unresponsive = false;  // A ping has gone unanswered for 4 s.
+  bool is_silent = false;        // Pings have gone unanswered for 10 s: the node is unreachable, and not merely slow.
+  bool is_busy = false;          // A recent reply said that requests wait for admission.
+  bool is_full = false;          // A recent put failed with kNoSpace.
+  bool is_failing_puts = false;  // Every put has failed for 1 s, the last one recently.
+  bool is_hung = false;          // Every put has failed for 40 s, whether or not the node answers pings.
+
+  // Whether the node would store a put if it had space.
+  bool is_working() const { return !is_failing_puts && !is_unresponsive; }
+  // Whether a put should wait for the node.
+  bool is_usable() const { return is_working() && !is_full; }
+};
+
 // One client's view of which nodes to avoid. A node is judged against the other nodes, never against a fixed latency,
 // so a saturated client link or a uniformly slow store makes no node suspect. No I/O. Thread-safe.
 class NodeHealth {
  public:
   explicit NodeHealth(const Clock& clock) : clock_(clock) {}
 
-  // A suspect node has failed, has not answered a ping, is much slower than the others, or is listed. Once its penalty
-  // expires, it gets one real request at a time until it proves healthy.
-  bool is_suspect(NodeIndex node) const;
-  // Suspect for another reason than slowness.
-  bool is_down(NodeIndex node) const;
-  // True if the node is on the down list. No predicate below this one depends on that list.
-  bool is_listed(NodeIndex node) const;
-  // True if a ping has gone unanswered for seconds.
-  bool is_unresponsive(NodeIndex node) const;
-  // True if a recent reply said that requests wait for admission.
-  bool is_busy(NodeIndex node) const;
-  // True if every put has failed for a second or more, the last one recently.
-  bool is_failing_puts(NodeIndex node) const;
-  // True if that has lasted so long that the node is hung and not merely slow, whether or not it answers pings.
-  bool is_hung(NodeIndex node) const;
-  // True if pings have gone unanswered for so long that the node is unreachable and not merely slow.
-  bool is_silent(NodeIndex node) const;
-  // False if a put should not wait for the node: it is full, failing puts or unresponsive.
-  bool is_usable(NodeIndex node) const;
-  // True if the node is usable, or would be if it had space.
-  bool is_working(NodeIndex node) const;
+  NodeCondition get_condition(NodeIndex node) const;
   PutLoad get_put_load(NodeIndex node) const;
 
   // The age past which a request of the class is a straggler. `sibling_latency` is that of a request sent with it.

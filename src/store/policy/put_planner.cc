@@ -34,8 +34,9 @@ void PutPlanner::begin_round(const PlacementMap& map,
 size_t PutPlanner::count_code_nodes(size_t max_count) const {
   size_t count = 0;
   for (NodeIndex node = 0; node < map_->members().size() && count < max_count; ++node) {
-    count += map_->members()[node].state == ServerState::kActive &&
-             (has_stored_on(node) || (excludes_full_nodes_ ? health_.is_usable(node) : health_.is_working(node)));
+    if (map_->members()[node].state != ServerState::kActive) continue;
+    const NodeCondition condition = health_.get_condition(node);
+    count += has_stored_on(node) || (excludes_full_nodes_ ? condition.is_usable() : condition.is_working());
   }
   return count;
 }
@@ -53,8 +54,11 @@ void PutPlanner::update_request(RequestId id, RequestProgress progress) {
 }
 
 std::vector<PutPlanner::Action> PutPlanner::plan_requests() {
-  const auto is_usable = [&](NodeIndex node) { return health_.is_usable(node); };
-  const auto is_healthy = [&](NodeIndex node) { return is_usable(node) && !health_.is_suspect(node); };
+  const auto is_usable = [&](NodeIndex node) { return health_.get_condition(node).is_usable(); };
+  const auto is_healthy = [&](NodeIndex node) {
+    const NodeCondition condition = health_.get_condition(node);
+    return condition.is_usable() && !condition.is_suspect;
+  };
   std::vector<Action> actions;
   for (size_t index = 0; index < fragments_.size(); ++index) {
     if (is_stored(index)) continue;
@@ -67,7 +71,8 @@ std::vector<PutPlanner::Action> PutPlanner::plan_requests() {
     NodeIndex node = select_node(index, is_healthy);
     if (node == kNoNode && !has_pending_attempt([&](const Attempt& attempt) { return is_usable(attempt.node); })) {
       node = select_node(index, is_usable);
-      if (node == kNoNode) node = select_node(index, [&](NodeIndex other) { return !health_.is_silent(other); });
+      if (node == kNoNode)
+        node = select_node(index, [&](NodeIndex other) { return !health_.get_condition(other).is_silent; });
     }
     if (node == kNoNode) continue;
     target_nodes_[index] = node;
@@ -150,11 +155,12 @@ size_t PutPlanner::count_stored_fragments() const {
 // Old failures alone are no evidence, since the node may have returned. Nor is one timeout: the node may be slow.
 size_t PutPlanner::count_reachable_nodes() const {
   const auto is_unreachable = [&](NodeIndex node) {
-    return health_.is_silent(node) || std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
+    const NodeCondition condition = health_.get_condition(node);
+    return condition.is_silent || std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
              if (attempt.node != node || attempt.progress.has_succeeded() || attempt.progress.is_running())
                return false;
              const bool has_error = attempt.progress.state == RequestState::kFailed;
-             return has_error ? health_.is_failing_puts(node) : health_.is_hung(node);
+             return has_error ? condition.is_failing_puts : condition.is_hung;
            });
   };
   size_t count = 0;

@@ -27,7 +27,7 @@ RequestPolicy::RequestPolicy(NodeHealth& health, const Clock& clock, size_t acti
     : health_(health), clock_(clock), active_node_count_(active_node_count), round_(round), random_(seed) {}
 
 RequestId RequestPolicy::add_request(const Request& request) {
-  requests_.push_back({request, health_.is_suspect(request.node), clock_.now()});
+  requests_.push_back({request, health_.get_condition(request.node).is_suspect, clock_.now()});
   begin_attempt(requests_.back());
   return requests_.size() - 1;
 }
@@ -61,11 +61,11 @@ RequestPolicy::Action RequestPolicy::poll_request(RequestId id) {
   }
   if (!request.retry_time && !request.has_timed_out) {
     // Resending a request that waits in a live node's queue would only add to the overload.
-    if (health_.is_busy(request.node)) request.attempt_deadline = compute_attempt_deadline(request);
+    if (health_.get_condition(request.node).is_busy) request.attempt_deadline = compute_attempt_deadline(request);
     const Deadline deadline = std::min(request.attempt_deadline, request.attempt_start + kMaxAttemptTimeout);
     action.cancels_attempt = request.has_timed_out = clock_.now() >= deadline;
   }
-  if (!request.was_suspect_at_start && health_.is_listed(request.node)) request.needs_hedge = true;
+  if (!request.was_suspect_at_start && health_.get_condition(request.node).is_listed) request.needs_hedge = true;
   evaluate_latency(request, action);
   action.next_poll_time = std::min(action.next_poll_time, request.retry_time.value_or(Deadline::max()));
   return action;
@@ -106,7 +106,7 @@ bool RequestPolicy::schedule_retry(TrackedRequest& request, ReplySource source) 
     delay = request.overload_backoff.draw_delay(random_);
   } else {
     const bool is_transport = source == ReplySource::kTransport;
-    const bool is_known_down = is_transport && health_.is_suspect(request.node);
+    const bool is_known_down = is_transport && health_.get_condition(request.node).is_suspect;
     if (++request.failure_count >= (is_transport ? kMaxTransportFailures : kMaxNodeFailures) || is_known_down)
       return false;
     delay = request.error_backoff.draw_delay(random_);
@@ -124,14 +124,14 @@ bool RequestPolicy::has_succeeded_in_class(const RequestClass& request_class) co
 
 // Consumes a token if the answer depends on one.
 bool RequestPolicy::should_hedge(const TrackedRequest& request, SteadyClock::duration threshold, bool is_comparable) {
-  const NodeIndex node = request.node;
+  const NodeCondition condition = health_.get_condition(request.node);
   const SteadyClock::duration age = clock_.now() - request.first_start;
   // A lone read has nothing to be compared with, but hedging one block is cheap even if it is in vain.
   const bool is_small_get = request.operation == Operation::kGet && request.request_class.size_exponent == 0;
   if (is_small_get && age > threshold + kSmallGetHedgeDelay) return true;
   if (request.is_straggler && age > 2 * threshold + kLoneStragglerDelay) return true;
-  if ((is_comparable && health_.is_down(node)) || (age >= threshold && health_.is_suspect(node))) {
-    return request.was_suspect_at_start || health_.is_unresponsive(node) || health_.try_consume_failover_token();
+  if ((is_comparable && condition.is_down) || (age >= threshold && condition.is_suspect)) {
+    return request.was_suspect_at_start || condition.is_unresponsive || health_.try_consume_failover_token();
   }
   return request.is_straggler && health_.try_consume_hedge_token();
 }

@@ -82,9 +82,9 @@ TEST_F(DownListTest, ClientKeepsItsListUntilRepliesHaveLackedOneForItsLifetime) 
   health.record_down_list(DownList{{3}});
   health.record_down_list(std::nullopt);
   clock.advance(3min);
-  EXPECT_TRUE(health.is_suspect(3));
+  EXPECT_TRUE(health.get_condition(3).is_suspect);
   health.record_down_list(std::nullopt);
-  EXPECT_FALSE(health.is_suspect(3));
+  EXPECT_FALSE(health.get_condition(3).is_suspect);
 }
 
 TEST(DownListText, RoundTripsAndRejectsMalformedInput) {

@@ -65,14 +65,14 @@ class NodeHealthTest : public testing::Test {
 TEST_F(NodeHealthTest, SlowNodeIsUnresponsiveLongBeforeItIsSilent) {
   ASSERT_TRUE(health.try_start_ping(0));
   advance_with_answers(3s);
-  EXPECT_TRUE(health.is_usable(0));
+  EXPECT_TRUE(health.get_condition(0).is_usable());
   advance_with_answers(2s);
-  EXPECT_FALSE(health.is_usable(0));
-  EXPECT_FALSE(health.is_silent(0));
+  EXPECT_FALSE(health.get_condition(0).is_usable());
+  EXPECT_FALSE(health.get_condition(0).is_silent);
   advance_with_answers(6s);
-  EXPECT_TRUE(health.is_silent(0));
+  EXPECT_TRUE(health.get_condition(0).is_silent);
   health.finish_ping(0, true);
-  EXPECT_TRUE(health.is_usable(0));
+  EXPECT_TRUE(health.get_condition(0).is_usable());
 }
 
 TEST_F(NodeHealthTest, SilenceContinuesAcrossPingsThatTimeOutButNotAcrossRefusals) {
@@ -82,9 +82,9 @@ TEST_F(NodeHealthTest, SilenceContinuesAcrossPingsThatTimeOutButNotAcrossRefusal
     health.finish_ping(0, false);
     clock.advance(1min);
     ASSERT_TRUE(health.try_start_ping(0));
-    EXPECT_FALSE(health.is_silent(0));
+    EXPECT_FALSE(health.get_condition(0).is_silent);
     advance_with_answers(1s);
-    EXPECT_EQ(health.is_silent(0), failure_delay == 15s);
+    EXPECT_EQ(health.get_condition(0).is_silent, failure_delay == 15s);
     health.finish_ping(0, true);
     clock.advance(1min);
   }
@@ -93,14 +93,14 @@ TEST_F(NodeHealthTest, SilenceContinuesAcrossPingsThatTimeOutButNotAcrossRefusal
 TEST_F(NodeHealthTest, OnlyLastingPutFailuresMakeANodeUnusable) {
   const RequestClass put_class{.is_put = true};
   health.record_failure(0, put_class, clock.now());
-  EXPECT_TRUE(health.is_usable(0));
+  EXPECT_TRUE(health.get_condition(0).is_usable());
   clock.advance(1s);
   health.record_failure(0, put_class, clock.now());
   health.record_success(0, {}, clock.now());
-  EXPECT_FALSE(health.is_usable(0));
+  EXPECT_FALSE(health.get_condition(0).is_usable());
   health.record_success(0, put_class, clock.now());
   health.record_failure(0, put_class, clock.now());
-  EXPECT_TRUE(health.is_usable(0));
+  EXPECT_TRUE(health.get_condition(0).is_usable());
 }
 
 TEST_F(NodeHealthTest, NodeIsHungAfterTwoTimeoutsWithoutASuccessfulPut) {
@@ -108,18 +108,18 @@ TEST_F(NodeHealthTest, NodeIsHungAfterTwoTimeoutsWithoutASuccessfulPut) {
     const SteadyClock::time_point start = clock.now();
     clock.advance(timeout);
     health.record_failure(0, {.is_put = true}, start);
-    EXPECT_EQ(health.is_hung(0), timeout == 30s);
+    EXPECT_EQ(health.get_condition(0).is_hung, timeout == 30s);
   }
   health.record_success(0, {.is_put = true}, clock.now());
-  EXPECT_FALSE(health.is_hung(0));
+  EXPECT_FALSE(health.get_condition(0).is_hung);
 }
 
 TEST_F(NodeHealthTest, OnlyAMinorityOfNodesIsEverSlow) {
   for (NodeIndex node = 0; node < 4; ++node) {
     for (int count = 0; count < 10; ++count) health.record_straggler(node, 4);
   }
-  EXPECT_TRUE(health.is_suspect(0));
-  for (NodeIndex node = 1; node < 4; ++node) EXPECT_FALSE(health.is_suspect(node));
+  EXPECT_TRUE(health.get_condition(0).is_suspect);
+  for (NodeIndex node = 1; node < 4; ++node) EXPECT_FALSE(health.get_condition(node).is_suspect);
 }
 
 TEST_F(NodeHealthTest, ThresholdFollowsTheLatencyOfAllNodes) {
@@ -139,8 +139,8 @@ TEST_F(NodeHealthTest, OneSlowSiblingDoesNotSetTheThreshold) {
 TEST_F(NodeHealthTest, OneStragglerSufficesAtANodeThatReportsAQueue) {
   health.record_busy(1);
   for (NodeIndex node = 0; node < 2; ++node) health.record_straggler(node, 12);
-  EXPECT_FALSE(health.is_suspect(0));
-  EXPECT_TRUE(health.is_suspect(1));
+  EXPECT_FALSE(health.get_condition(0).is_suspect);
+  EXPECT_TRUE(health.get_condition(1).is_suspect);
 }
 
 TEST_F(NodeHealthTest, SuccessesRefillTheRetryBudget) {

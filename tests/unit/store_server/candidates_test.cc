@@ -72,7 +72,7 @@ TEST_F(CandidatesTest, ClientLearnsOfADownNodeFromAnotherNodesReply) {
   store::NodeClient client(*server.http, placement);
   const auto is_listed = [&] {
     unwrap(store::call_node(client, placement.get_map(), {0, store::Operation::kPing}, context));
-    return client.health().is_listed(3);
+    return client.health().get_condition(3).is_listed;
   };
   stop_node(3);
   wait_until(is_listed);
