@@ -44,7 +44,7 @@ struct TaskStatus {
 struct TaskStatistics {
   bool is_exiting = false;
   uint64_t start_time = 0;  // In clock ticks since the boot.
-  int wait_status = 0;      // Of the thread group. 0 without the permission to trace the task.
+  int wait_status = 0;      // The thread group's status. 0 without the permission to trace the task.
 };
 
 // /proc/ID/fdinfo/DESCRIPTOR.

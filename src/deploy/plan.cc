@@ -10,7 +10,7 @@ namespace sparsefs::deploy {
 namespace {
 
 constexpr size_t kMaxNodeCountPerRole = 10000;
-constexpr size_t kMaxInstanceCount = 100;  // Of one role on one machine; each takes two ports.
+constexpr size_t kMaxInstanceCount = 100;  // Instances of one role on one machine; each takes two ports.
 // Offsets from deploy.base_port.
 constexpr uint64_t kMetaClientPort = 0;
 constexpr uint64_t kMetaPeerPort = 1;

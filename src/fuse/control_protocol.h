@@ -8,8 +8,8 @@ namespace sparsefs::fuse {
 
 // The argument of both control ioctls, in both directions. An ioctl carries less than 16 KiB.
 struct ControlMessage {
-  uint64_t offset;  // Of `text` in the reply.
-  uint64_t length;  // Of `text`; 0 at the end of the reply.
+  uint64_t offset;  // The offset of `text` in the reply.
+  uint64_t length;  // The length of `text`; 0 at the end of the reply.
   char text[16000];
 };
 

@@ -17,7 +17,7 @@ struct ClusterProcess {
   Role role = Role::kMount;
   std::string config_file = kClusterConfigName;  // Relative to the cluster directory.
   std::vector<std::string> overrides;            // "key=value", on top of the config file.
-  ProcessIdentity process;                       // Of the last start.
+  ProcessIdentity process;                       // The process that was started last.
 };
 
 // The nodes that `sparsefs cluster` runs on this machine. It holds no absolute path, so the directory can be moved.

@@ -201,7 +201,7 @@ class MemberStartup {
   uint64_t full_stop_term_ = 0;
   std::optional<uint64_t> first_barrier_term_;
   MemberIdentity listed_voter_;           // At this member's address, by the running members.
-  SteadyClock::time_point listing_time_;  // Since when `listed_voter_` has not changed.
+  SteadyClock::time_point listing_time_;  // The last change of `listed_voter_`.
 };
 
 }  // namespace

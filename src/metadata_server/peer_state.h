@@ -13,7 +13,7 @@ namespace sparsefs::metadata_server {
 struct ClusterView {
   std::vector<StartupState> states;  // In the order of `members`, without the members of other clusters.
   size_t own_index = 0;
-  std::vector<std::string> client_addresses;  // Of the other running members, as far as any of them knows.
+  std::vector<std::string> client_addresses;  // The other running members, as far as any of them knows.
 };
 
 // Asks the other members in parallel. `own_state` stands for this one.

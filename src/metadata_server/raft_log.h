@@ -39,7 +39,7 @@ struct LogSummary {
 // such a log: corruption at its start must not make the disk look empty. With no log, it returns zeros.
 Result<LogSummary> read_log_summary(const std::filesystem::path& etcd_directory);
 
-// Likewise, for the bytes of one file of the log.
+// Like read_log_summary(), for the bytes of one file of the log.
 LogSummary summarize_log_segment(std::string_view segment);
 
 // Durably creates a log without entries, from which etcd starts as the member `identity`.

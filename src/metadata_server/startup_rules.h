@@ -50,8 +50,8 @@ uint64_t choose_recovery_term(uint64_t term, std::chrono::seconds now);
 // With a quorum. A barrier is an entry that the others commit while this member waits and shows as unreachable.
 
 struct BarrierResult {
-  uint64_t first_term = 0;  // Of the first barrier since this member's etcd stopped.
-  uint64_t term = 0;        // Of the latest one.
+  uint64_t first_term = 0;  // The term of the first barrier since this member's etcd stopped.
+  uint64_t term = 0;        // The term of the latest barrier.
 };
 
 // A leader remembers how much of its log a follower has, and tells it to commit up to there without comparing entries.

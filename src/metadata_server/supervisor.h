@@ -28,7 +28,7 @@ struct MetadataServerOptions {
   Duration compaction_retention = std::chrono::minutes(30);
   Duration defragmentation_interval = std::chrono::minutes(10);
   Duration consistency_check_interval = std::chrono::minutes(10);
-  uint64_t defragmentation_threshold = 128 * kMiB;  // Of free space in a member's database file.
+  uint64_t defragmentation_threshold = 128 * kMiB;  // Free bytes in a member's database file.
   uint64_t quota = 8 * kGiB;
   uint64_t snapshot_count = 10000;  // Raft log entries between snapshots.
 

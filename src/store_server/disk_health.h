@@ -54,7 +54,7 @@ class DiskHealth {
   const Duration timeout_;
   std::atomic<bool> has_failed_ = false;
   mutable Mutex mutex_;
-  std::list<SteadyClock::time_point> start_times_ GUARDED_BY(mutex_);  // Of the running operations, oldest first.
+  std::list<SteadyClock::time_point> start_times_ GUARDED_BY(mutex_);  // One for each running operation, oldest first.
   std::list<SteadyClock::time_point> read_start_times_ GUARDED_BY(mutex_);
   std::deque<SteadyClock::time_point> error_times_ GUARDED_BY(mutex_);
   std::string failure_reason_ GUARDED_BY(mutex_);

@@ -94,7 +94,7 @@ class FragmentDisk {
     WriteCallback callback;
     Status status;
     DiskHealth::Operation operation;
-    uint64_t failure_count = 0;  // Of the data file, before the write.
+    uint64_t failure_count = 0;  // The data file's failure count before the write.
   };
 
   FragmentDisk(std::filesystem::path directory, File index_file, uint64_t capacity, Duration timeout);

@@ -40,13 +40,13 @@ struct IndexedFragment {
 // With its placement group, this determines where a fragment belongs.
 struct FragmentShape {
   store::ErasureScheme scheme;
-  uint8_t block_count = 0;  // Of the chunk.
+  uint8_t block_count = 0;  // Counts the blocks of the whole chunk.
   uint8_t index = 0;
 
   bool operator==(const FragmentShape&) const = default;
 };
 
-// Of a placement group or one of its cells.
+// Describes a placement group or one of its cells.
 struct IndexSummary {
   store::Digests digests{};
   std::vector<FragmentShape> shapes;  // Distinct.

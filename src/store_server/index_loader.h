@@ -12,7 +12,7 @@ namespace sparsefs::store_server {
 struct LoadedSpace {
   struct DataFile {
     std::vector<ByteRange> gaps;  // Between records, in order.
-    uint64_t end = 0;             // Of the last record.
+    uint64_t end = 0;             // The offset after the last record.
     uint64_t used_bytes = 0;
     uint64_t record_count = 0;
   };

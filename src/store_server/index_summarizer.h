@@ -17,7 +17,7 @@ class IndexSummarizer {
  private:
   class Classifier;
 
-  // Of the fragments with one index, in those chunks of a group that have `fragment_count` fragments.
+  // Describes the fragments with one index, in those chunks of a group that have `fragment_count` fragments.
   struct Candidates {
     uint8_t fragment_count;
     uint8_t index;

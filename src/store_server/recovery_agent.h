@@ -37,8 +37,8 @@ class RecoveryAgent {
   etcd::KeyValueStore& etcd_;
   etcd::EtcdClient unbound_etcd_;  // Also reaches an etcd cluster that `etcd_` refuses.
   std::optional<metadata::RecoveryRecord> record_;
-  etcd::Sequence placement_revision_ = 0;  // Of `record_`, once this process has confirmed it.
-  uint64_t placement_version_ = 0;         // Of the map that the last successful poll found in etcd.
+  etcd::Sequence placement_revision_ = 0;  // The revision of the map in `record_`, once this process has confirmed it.
+  uint64_t placement_version_ = 0;         // The map version that the last successful poll found in etcd.
 };
 
 }  // namespace sparsefs::store_server

@@ -11,7 +11,7 @@ namespace {
 static_assert(std::endian::native == std::endian::little);
 
 constexpr uint64_t kWordSize = sizeof(uint64_t);
-constexpr uint64_t kExponentBits = 0x7f807f807f807f80;  // Of the four bf16 values in a word.
+constexpr uint64_t kExponentBits = 0x7f807f807f807f80;  // The exponents of the four bf16 values in a word.
 constexpr int kExponentShift = 7;
 constexpr int kTableIndexBitCount = 11;
 

@@ -12,7 +12,7 @@ namespace sparsefs::cache {
 namespace {
 
 constexpr int kMaxSourceCount = 6;   // Tried for one part before the store.
-constexpr size_t kMaxPartCount = 4;  // Of one fetch. They are sequential.
+constexpr size_t kMaxPartCount = 4;  // The parts of one fetch are sequential.
 constexpr Ticket kPopularTicket = 8;
 // A fetch of this size that skips its lookup is still reported, for the hosts that start later.
 constexpr uint64_t kMinAnnouncedLength = 1 * kMiB;

@@ -11,7 +11,7 @@ constexpr size_t kMaxPendingLookupCount = 4;  // For one request.
 class TrackerClient::Lookups {
  public:
   struct Progress {
-    std::optional<LookupResponse> response;     // That of the first tracker that has answered.
+    std::optional<LookupResponse> response;     // The response of the first tracker that has answered.
     std::vector<std::string> pending_trackers;  // Those before it.
   };
 

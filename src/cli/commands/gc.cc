@@ -16,7 +16,7 @@ constexpr size_t kMaxListedFileCount = 20;
 struct GcResult {
   std::optional<uint64_t> keep_revisions;  // Absent if nothing was trimmed because the retention is unknown.
   maintenance::CollectionReport report;
-  std::map<metadata::InodeId, std::string> paths;  // Of the trimmed files.
+  std::map<metadata::InodeId, std::string> paths;  // The paths of the trimmed files.
 
   std::string get_path(metadata::InodeId id) const {
     return paths.contains(id) ? paths.at(id) : std::format("inode {}", id);

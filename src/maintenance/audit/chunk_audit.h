@@ -9,7 +9,7 @@ using LostChunkFinder = std::function<Result<std::vector<format::ChunkRef>>(std:
 
 struct AuditReport {
   std::string loss;  // Describes one lost chunk of a retained revision. If it is empty, the other fields are valid.
-  etcd::Sequence sequence = 0;  // Of the snapshot whose retained revisions have all their chunks.
+  etcd::Sequence sequence = 0;  // Identifies the snapshot whose retained revisions have all their chunks.
   // A later commit may refer to chunks that no retained revision has now: to those of a base pin or an upload pin.
   bool are_base_pins_whole = false;
   format::UploadId min_pinned_upload_id = UINT64_MAX;

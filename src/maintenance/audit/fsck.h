@@ -17,7 +17,7 @@ struct FsckReport {
   uint64_t chunk_count = 0;
   uint64_t chunk_bytes = 0;  // Before redundancy.
   std::vector<DamagedRevision> damaged_revisions;
-  std::map<metadata::InodeId, std::string> paths;  // Of the damaged files.
+  std::map<metadata::InodeId, std::string> paths;  // The paths of the damaged files.
 };
 
 // Receives the verified and the total byte count, from one thread at a time.

@@ -26,7 +26,7 @@ class ExaminationPacer {
   format::Revision head_;
   std::optional<format::Revision> compact_head_;
   uint64_t stored_bytes_ = 0;
-  std::optional<uint64_t> min_stored_bytes_;  // Of the last mark before the examination, and all since.
+  std::optional<uint64_t> min_stored_bytes_;  // The minimum over the marks since the last one before the examination.
   int skipped_pass_count_ = 0;
 };
 

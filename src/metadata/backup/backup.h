@@ -16,8 +16,8 @@ struct BackupSummary {
 struct BackupContents {
   etcd::Sequence sequence = 0;
   std::vector<etcd::Put> keys;
-  std::optional<std::string> root_key;           // Of its image root, if etcd had that before `keys` were read.
-  std::optional<etcd::Sequence> start_sequence;  // Of the target cluster, before `keys` were read.
+  std::optional<std::string> root_key;           // The key of its image root, if etcd had one before `keys` were read.
+  std::optional<etcd::Sequence> start_sequence;  // The target cluster's sequence before `keys` were read.
   bool has_backup_list = false;                  // `keys` includes the chunk store's list of backups.
 };
 

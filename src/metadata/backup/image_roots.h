@@ -21,7 +21,7 @@ struct PathComponent {
 
 // What a directory snapshot was taken of; see metadata/backup/snapshots.h.
 struct SnapshotOrigin {
-  uint32_t owner_uid = 0;  // Of the user who took it.
+  uint32_t owner_uid = 0;  // The user who took the image.
   uint32_t directory_uid = 0;
   std::vector<PathComponent> path;  // From below the filesystem's root down to the directory.
   uint64_t entry_count = 0;
@@ -32,7 +32,7 @@ struct SnapshotOrigin {
 
 struct ImageRoot {
   std::string name;                // The key is keys::kImageRoots + name.
-  format::UploadId upload_id = 0;  // Of the image's chunks.
+  format::UploadId upload_id = 0;  // The upload that has the image's chunks.
   etcd::Sequence sequence = 0;
   Timestamp time;
   std::string label;           // For display.
@@ -52,11 +52,11 @@ Result<ImageRoot> decode_image_root(const etcd::KeyValue& key);
 // See metadata/backup/backup_import.h.
 struct PendingImport {
   etcd::Sequence restored_sequence = 0;
-  etcd::Sequence mod_revision = 0;  // Of keys::kBackupImport.
+  etcd::Sequence mod_revision = 0;  // The last change of keys::kBackupImport.
 };
 
 struct ImageRootList {
-  etcd::Sequence sequence = 0;                  // At which the list was read.
+  etcd::Sequence sequence = 0;                  // The list was read at this sequence.
   std::vector<ImageRoot> roots;                 // Oldest first, pending ones included.
   std::optional<PendingImport> pending_import;  // If present, the chunk store may list backups that `roots` lacks.
 };

@@ -8,7 +8,7 @@
 namespace sparsefs::metadata {
 
 struct RecoveryRecord {
-  etcd::Sequence sequence = 0;  // At which the other fields were read.
+  etcd::Sequence sequence = 0;  // The other fields were read at this sequence.
   std::string placement_map;
   std::vector<ImageRoot> backups;  // Finished ones, oldest first.
 

@@ -25,7 +25,7 @@ Result<std::vector<PathComponent>> read_directory_path(etcd::KeyValueStore& etcd
 // original path below the deepest of its original ancestors that still exists.
 struct LocatedSnapshot {
   ImageRoot root;
-  std::string path;                    // Of its directory, relative to the base; empty for the base itself.
+  std::string path;                    // The snapshot's directory, relative to the base; empty for the base itself.
   size_t removed_directory_count = 0;  // At the end of its original path. Above 0 if it is detached.
 };
 

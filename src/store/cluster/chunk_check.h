@@ -8,7 +8,7 @@
 namespace sparsefs::store {
 
 struct LocatedFragments {
-  std::vector<FragmentHolder> holders;  // Of every scheme, sorted by sort_holders().
+  std::vector<FragmentHolder> holders;  // The fragments of every scheme, sorted by sort_holders().
   std::string errors;                   // "; " and the error, for each node that did not answer.
 };
 

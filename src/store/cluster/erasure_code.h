@@ -8,7 +8,7 @@ namespace sparsefs::store {
 // A whole chunk, and its fragments under one scheme. They do not depend on the upload ID.
 struct EncodedChunk {
   struct Fragment {
-    BufferList payload;  // That of a data fragment shares the chunk's buffers.
+    BufferList payload;  // A data fragment's payload shares the chunk's buffers.
     std::vector<uint32_t> checksums;
   };
 

@@ -45,7 +45,7 @@ inline constexpr size_t kMaxSummaryRowCount = kGroupCount;
 // The first is of the present fragments, and the others are by SummaryRequest::sweep_cutoffs.
 using Digests = std::array<uint64_t, kRememberedSweepCount + 1>;
 
-// Of one group or cell, on one node or summed over several.
+// The summary of one group or cell, on one node or summed over several.
 struct Summary {
   uint8_t flags = 0;
   Digests digests{};

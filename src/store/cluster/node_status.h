@@ -23,7 +23,7 @@ struct NodeStatus {
   uint64_t continuity_token = 0;
   bool has_chunks_without_parity = false;  // At any time since the node started.
   bool has_summaries = false;  // Whether it knows the operations summary and list-cells, which release 0.2.0 lacks.
-  std::vector<uint64_t> sweep_sequences;  // Of the sweeps whose tombstones it has.
+  std::vector<uint64_t> sweep_sequences;  // The sweeps whose tombstones the node has.
 };
 
 struct NodeReport {

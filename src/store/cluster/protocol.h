@@ -122,7 +122,7 @@ struct RepairRequest {
   ErasureScheme scheme;          // The configured one.
   // Any other value limits the work to rebuilding the chunks with at most this many spare fragments.
   int max_spare_count = kAnySpareCount;
-  bool has_summaries = false;  // Of all nodes. If so, only `suspect_groups` of `groups` are examined.
+  bool has_summaries = false;  // Whether all nodes serve summaries. If so, only `suspect_groups` are examined.
   std::vector<uint16_t> suspect_groups;
   std::vector<uint64_t> sweep_cutoffs;  // As in SummaryRequest.
 };

@@ -15,7 +15,7 @@ struct RedundancyScanReport {
   // Have too few fragments to be read: abandoned puts, garbage or losses.
   std::vector<format::ChunkRef> incomplete_chunks;
   uint64_t placement_version = 0;
-  std::vector<uint64_t> continuity_tokens;  // Of the serving nodes; 0 for one that changed during the redundancy scan.
+  std::vector<uint64_t> continuity_tokens;  // One for each serving node; 0 if it changed during the scan.
   bool has_chunks_without_parity = false;   // On a node, or under the configured scheme.
 };
 

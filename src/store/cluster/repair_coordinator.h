@@ -41,8 +41,8 @@ class RepairCoordinator {
   Mutex mutex_;  // Held for a whole pass.
   std::map<NodeIndex, SteadyClock::time_point> absence_starts_ GUARDED_BY(mutex_);
   std::vector<NodeIndex> rebuilt_nodes_ GUARDED_BY(mutex_);  // The dead nodes of the last complete scan.
-  uint64_t max_fragment_count_ GUARDED_BY(mutex_) = 0;       // Of one node, when all last answered or since.
-  std::string idle_fingerprint_ GUARDED_BY(mutex_);          // Of the last scan, if it found no work.
+  uint64_t max_fragment_count_ GUARDED_BY(mutex_) = 0;  // The largest fragment count of a node since all last answered.
+  std::string idle_fingerprint_ GUARDED_BY(mutex_);     // Empty unless the last scan found no work.
   RepairResult idle_result_ GUARDED_BY(mutex_);
 };
 

@@ -42,7 +42,7 @@ class RepairScheduler {
   const Clock& clock_;
   std::vector<Shard> shards_;  // The unfinished ones.
   std::set<NodeIndex> retired_workers_;
-  SteadyClock::duration total_duration_{};  // Of the finished shards.
+  SteadyClock::duration total_duration_{};  // The sum over the finished shards.
   int64_t finished_count_ = 0;
 };
 

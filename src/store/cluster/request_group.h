@@ -41,7 +41,7 @@ class RequestGroup {
     NodeRequest message;
     std::stop_source stop_source;
     Status status;
-    // Of the last attempt.
+    // Returns the status of the request's last attempt.
     SteadyClock::time_point attempt_time;
     std::shared_ptr<net::UploadTrace> upload;
   };

@@ -37,8 +37,8 @@ class SweepDispatcher {
     bool retries_failures = false;
     bool has_worker = false;
     uint32_t next_group = 0;
-    uint32_t remaining_group_count = 0;                         // That the newest plan has not covered.
-    Status status;                                              // Of the last request.
+    uint32_t remaining_group_count = 0;                         // Groups that the newest plan has not covered.
+    Status status;                                              // The result of the last request.
     bool has_failed_plan = false;                               // The last request had the newest plan, and failed.
     std::optional<SteadyClock::time_point> first_failure_time;  // Since the last success.
   };

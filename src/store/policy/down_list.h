@@ -9,7 +9,7 @@ namespace sparsefs::store {
 struct DownList {
   // How long a store node repeats a list that the monitor has not renewed.
   static constexpr Duration kLifetime = std::chrono::seconds(5);
-  // Of each kind, which keeps the list within the size limit of HTTP headers.
+  // Limits the down nodes and the slow nodes each, to keep the list within the size limit of HTTP headers.
   static constexpr size_t kMaxNodeCount = 256;
 
   std::vector<NodeIndex> down_nodes;  // Silent, or without a working disk.

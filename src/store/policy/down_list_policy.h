@@ -26,7 +26,7 @@ class DownListPolicy {
  private:
   struct Sample {
     SteadyClock::duration round_trip_time{};
-    SteadyClock::duration latency{};  // Of a transfer, with the round trip.
+    SteadyClock::duration latency{};  // The median duration of a transfer, with the round trip.
     uint64_t bytes_per_second = 0;
   };
   struct Node {

@@ -68,7 +68,7 @@ class NodeHealth {
   bool has_newer_success(const RequestClass& request_class, SteadyClock::time_point start) const;
   // The lowest recent ping latency: what a request costs without queueing or transfer.
   SteadyClock::duration get_round_trip_time() const;
-  // The same for one node, or zero before its second ping.
+  // The round-trip time to one node, or zero before its second ping.
   SteadyClock::duration get_round_trip_time(NodeIndex node) const;
 
   // `put_size` is the body size of a put, and 0 for other requests.
@@ -116,13 +116,13 @@ class NodeHealth {
     Penalty slowness;
     Penalty fullness;
     Penalty put_failure;
-    std::optional<SteadyClock::time_point> put_failure_start;  // Of the first failed put since the last success.
+    std::optional<SteadyClock::time_point> put_failure_start;  // The first failed put since the last success.
     SteadyClock::time_point last_put_failure;
     int straggler_score = 0;
     size_t running_request_count = 0;
     std::optional<SteadyClock::time_point> ping_start;
     SteadyClock::time_point ping_end;
-    std::optional<SteadyClock::time_point> silence_start;  // Of the first of a series of pings that timed out.
+    std::optional<SteadyClock::time_point> silence_start;  // When a series of pings that timed out began.
     SteadyClock::time_point last_success;
     Deadline busy_until;
     Deadline nearly_full_until;
@@ -136,8 +136,8 @@ class NodeHealth {
   };
   struct Latencies {
     std::optional<double> mean_log_seconds;  // A geometric mean, which one slow node moves little.
-    SteadyClock::time_point newest_start;    // Of a request that succeeded.
-    SteadyClock::duration newest_latency{};  // Of that request. It follows a growing queue sooner than the mean does.
+    SteadyClock::time_point newest_start;    // The latest start of a request that succeeded.
+    SteadyClock::duration newest_latency{};  // That request's latency follows a growing queue sooner than the mean.
   };
 
   SteadyClock::duration get_typical_latency(const RequestClass& request_class) const REQUIRES(mutex_);
@@ -150,7 +150,7 @@ class NodeHealth {
   const Clock& clock_;
   ReadHedgeBudget read_hedge_budget_{clock_};
   mutable Mutex mutex_;
-  PutAverages put_averages_ GUARDED_BY(mutex_){kMiB, 0.01};  // Of all nodes.
+  PutAverages put_averages_ GUARDED_BY(mutex_){kMiB, 0.01};  // The averages over all nodes.
   DownList down_list_ GUARDED_BY(mutex_);
   SteadyClock::time_point down_list_time_ GUARDED_BY(mutex_);
   mutable std::map<NodeIndex, Node> nodes_ GUARDED_BY(mutex_);

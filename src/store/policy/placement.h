@@ -39,7 +39,7 @@ struct StoreMember {
   std::string address;
   std::string rack;  // Empty: the node is its own failure domain.
   ServerState state = ServerState::kActive;
-  std::string path_in_filesystem;  // Of the data directory, from which the node tells that its disk is not mounted.
+  std::string path_in_filesystem;  // The data directory's path, which shows if the node's disk is not mounted.
 };
 
 // A fragment is in place on either of its two candidates: its primary node and its alternate. All candidates of a chunk

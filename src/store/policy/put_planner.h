@@ -22,7 +22,7 @@ class PutPlanner {
 
   // Forgets the requests of the last round, and may change layout(). `map` must outlive the round.
   void begin_round(const PlacementMap& map);
-  // The same for a caller that caches the placements of `map`.
+  // An overload for a caller that caches the placements of `map`.
   void begin_round(const PlacementMap& map, const std::function<Placement(const ChunkLayout&)>& place_layout);
   // Lets later rounds choose a smaller code because nodes are full. Until then, such a round fails with kNoSpace.
   void exclude_full_nodes() { excludes_full_nodes_ = true; }
@@ -70,7 +70,7 @@ class PutPlanner {
   ChunkLayout layout_;
   std::vector<Fragment> fragments_;  // By index in `layout_`.
 
-  // Of the current round.
+  // The state of the current round.
   const PlacementMap* map_ = nullptr;
   Placement placement_;
   std::vector<NodeIndex> target_nodes_;  // By fragment index: where it is stored or was last sent, or else its primary.

@@ -32,7 +32,7 @@ struct RepairPlan {
   };
 
   bool is_recoverable = false;
-  ChunkLayout layout;                // Of the fragments that the other fields name.
+  ChunkLayout layout;                // The layout of the fragments that the other fields name.
   bool restores_redundancy = false;  // Whether the chunk then survives the loss of more nodes, or of a rack.
   std::vector<NodeIndex> targets;    // By fragment index, all distinct; kNoNode where no node can take the fragment.
   std::vector<Transfer> transfers;

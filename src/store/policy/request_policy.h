@@ -84,7 +84,7 @@ class RequestPolicy {
   const int round_;
   std::minstd_rand random_;
   std::deque<TrackedRequest> requests_;
-  SteadyClock::duration max_latency_{};  // Of the successful attempts.
+  SteadyClock::duration max_latency_{};  // The maximum over the successful attempts.
 };
 
 }  // namespace sparsefs::store
