@@ -5,10 +5,38 @@
 The kernel kept `flock` and `fcntl` locks per host, so they succeeded everywhere at once: a locked counter lost half its
 updates, and SQLite lost transactions, with no error.
 
-## Whole files
+## Byte ranges
 
-Byte ranges between hosts would be false safety. The last commit wins as a whole, so two hosts that write disjoint ranges
-still lose one's changes. A host holds one lock per file in etcd, and keeps the ranges to itself.
+0.2.0 held one lock per host and file, because the last commit wins as a whole: two hosts that write disjoint ranges still lose
+one's changes. An LMDB reader keeps a write lock on the byte at its PID, so it blocked every other host. Exact ranges remove
+an exclusion that programs had relied on without knowing it.
+
+| For two hosts with disjoint write ranges | Why not |
+|---|---|
+| Nothing more | Loses a record update with no error |
+| Merge their commits | Breaks promises 2 and 4 |
+| Only refuse the later commit | No silent loss, but record updates that used to wait would fail |
+| Wait at the first read or write | A move to the head needs the inode lock and page locks, which that request holds |
+| Wait for a fixed time in the lock call | A rank that writes its range for a minute loses that work |
+| Refuse, and wait in the lock call for a writer key that an idle holder gives up | Chosen |
+
+Reading LMDB's source and working through SQLite's protocol showed that exact ranges alone would have been wrong. None of these
+was observed; each was prevented before the first run.
+
+- **`lock.mdb` is shared memory.** A second host would map a snapshot of the first one's table, with its reader slots, perhaps a
+  held mutex, and a transaction ID that can be behind `data.mdb`. A writer would then overwrite the last transaction. Each
+  reader's close commits the table, so the next PID lock elsewhere would give ESTALE, and equal PIDs would collide. With locks
+  that stay within the host, each host's first process builds its own table. This goes by name, since
+  `lockf(fd, LOCK_EX, 1)` on any other file must exclude. `*-lock` was too common a name for that.
+- **SQLite's WAL mode was safe only because neither host could write.** Exact ranges would let the second append to its stale
+  copy of the log. Hence whole-file locks on a file with a writable mapping.
+- **A range may protect another file**, as `lock.mdb` does `data.mdb`. So the refusal follows the process.
+- **A SQLite reader now runs beside a writer**, and can cache that its journal is empty. If the writer is then killed, the reader
+  would miss the rollback. A grant now expires the cached names of the file's directory.
+- **The reaper deleted keys in batches**, so a range could be free while the key that fences the commit still existed.
+
+One immutable key per range reuses the handling of delayed copies, reclaiming and handover. One mutable key per host would
+have needed all three again.
 
 ## Finding a dead host
 

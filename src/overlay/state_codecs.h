@@ -41,6 +41,7 @@ inline void StateCodec<overlay::LayerStack>::transfer(StateArchive& archive, ove
   TRANSFER_MEMBER(last_layer_id_);
   TRANSFER_MEMBER(committed_change_);
   TRANSFER_MEMBER(last_truncation_);
+  TRANSFER_MEMBER(last_truncation_to_zero_);
   TRANSFER_MEMBER(pending_commit_);
   TRANSFER_MEMBER(is_unlinked_);
 }

@@ -3,22 +3,16 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <array>
+#include <ranges>
 
 #include "base/hash.h"
 #include "base/metrics.h"
 #include "metadata/locks/lock_keys.h"
 #include "metadata/session/pins.h"
+#include "net/retry.h"
 
 namespace sparsefs::metadata {
 namespace {
-
-constexpr std::string_view kShared = "shared";
-constexpr std::string_view kExclusive = "exclusive";
-constexpr std::string_view kWaiter = "waiter";
-constexpr std::string_view kUpgrader = "upgrader";
-// A shared request conflicts with the first alone.
-constexpr std::array kLockKinds{kExclusive, kShared};
 
 constexpr Duration kBackgroundTimeout = std::chrono::seconds(5);
 constexpr Duration kShutdownTimeout = std::chrono::seconds(2);
@@ -26,8 +20,14 @@ constexpr Duration kIdleHolderTimeout = std::chrono::seconds(30);
 constexpr Duration kGracePollInterval{500};
 constexpr Duration kReapingPeriod = 2 * LockReaper::kHolderTimeout;
 
-std::string format_kind_prefix(InodeId id, std::string_view kind) {
-  return std::format("{}{}/", keys::format_file_locks(id), kind);
+LockKind get_lock_kind(const LockRange& range) {
+  return range.is_exclusive() ? LockKind::kExclusive : LockKind::kShared;
+}
+
+std::vector<LockKind> list_conflicting_kinds(LockKind kind) {
+  if (kind == LockKind::kWriter) return {LockKind::kWriter};
+  if (kind == LockKind::kShared) return {LockKind::kExclusive};
+  return {LockKind::kExclusive, LockKind::kShared};
 }
 
 std::vector<etcd::Compare> require_live_holder(const LockHolder& holder) {
@@ -36,8 +36,9 @@ std::vector<etcd::Compare> require_live_holder(const LockHolder& holder) {
           {.key = key, .target = etcd::Compare::Target::kValue, .value = keys::kLiveHolderValue}};
 }
 
-etcd::Compare require_empty_range(std::string begin, std::string end) {
-  etcd::Compare condition = etcd::require_absent(std::move(begin));
+etcd::Compare require_no_newer_key(std::string begin, std::string end, etcd::Sequence revision) {
+  etcd::Compare condition = revision == 0 ? etcd::require_absent(std::move(begin))
+                                          : etcd::require_unchanged_since(std::move(begin), revision);
   condition.range_end = std::move(end);
   return condition;
 }
@@ -69,7 +70,9 @@ ClusterLocks::ClusterLocks(etcd::KeyValueStore& etcd, Clock& clock, std::string 
 ClusterLocks::~ClusterLocks() {
   background_thread_ = {};
   {
+    decltype(writer_keys_) writer_keys;  // Destroyed after the mutex is released.
     const MutexLock lock(mutex_);
+    std::swap(writer_keys, writer_keys_);
     unregistration_time_ = {};
   }
   const CallContext context{make_deadline(kShutdownTimeout)};
@@ -90,33 +93,21 @@ void ClusterLocks::start() {
   });
 }
 
-Result<std::unique_ptr<LockKey>> ClusterLocks::try_acquire(InodeId id, LockMode mode, LockWait* wait,
+Result<std::unique_ptr<LockKey>> ClusterLocks::try_acquire(InodeId id, const LockRange& range, LockWait* wait,
                                                            const CallContext& context) {
-  if (wait != nullptr && !TRY(is_next_in_queue(id, mode, *wait, context))) return nullptr;
-  const bool is_exclusive = mode == LockMode::kExclusive;
-  const std::string_view kind = is_exclusive ? kExclusive : kShared;
-  const auto conflicting_kinds = std::span(kLockKinds).first(is_exclusive ? 2 : 1);
-  auto created = create_key(id, kind, conflicting_kinds, context);
-  while (has_error_code(created, ErrorCode::kWouldBlock)) {
-    start_reaping();
-    if (TRY(find_conflict(id, mode, context))) return nullptr;
-    clock_.sleep_for(kGracePollInterval, context.stop_token);
-    if (wait != nullptr) return nullptr;
-    TRY(check_context(context, "waiting for other hosts to reclaim their locks after a metadata restore"));
-    created = create_key(id, kind, conflicting_kinds, context);
-  }
-  std::unique_ptr<LockKey> lock_key = TRY(std::move(created));
-  if (!lock_key) {
-    start_reaping();
-    return nullptr;
-  }
+  std::unique_ptr<LockKey> lock_key = TRY(try_acquire_key({id, get_lock_kind(range), range}, wait, context));
+  if (!lock_key) return nullptr;
   const MutexLock lock(mutex_);
-  held_locks_[lock_key->key_] = {id, std::string(kind), lock_key->holder_};
+  held_locks_[lock_key->key_] = {id, range, lock_key->holder_};
   return lock_key;
 }
 
-Result<std::optional<LockMode>> ClusterLocks::find_conflict(InodeId id, LockMode mode, const CallContext& context) {
-  return find_conflict_among(TRY(read_file_locks(id, context)), id, mode);
+Result<std::optional<LockRange>> ClusterLocks::find_conflict(InodeId id, const LockRange& range,
+                                                             const CallContext& context) {
+  const std::optional<LockRange> conflict =
+      TRY(LockTable::read(etcd_, id, context)).find_conflict(get_holder_id(), range);
+  if (conflict) start_reaping();
+  return conflict;
 }
 
 void ClusterLocks::release(std::vector<std::unique_ptr<LockKey>> lock_keys, const CallContext& context) {
@@ -132,83 +123,129 @@ void ClusterLocks::release(std::vector<std::unique_ptr<LockKey>> lock_keys, cons
   for (const auto& lock_key : lock_keys) lock_key->is_deleted_ = true;
 }
 
+Result<bool> ClusterLocks::try_acquire_writer_key(InodeId id, const LockRange& range, LockWait* wait,
+                                                  const CallContext& context) {
+  std::unique_ptr<LockKey> writer_key = take_writer_key(id);
+  if (!writer_key) writer_key = TRY(try_acquire_key({id, LockKind::kWriter, range}, wait, context));
+  if (!writer_key) return false;
+  const MutexLock lock(mutex_);
+  std::swap(writer_keys_[id], writer_key);
+  return true;
+}
+
+std::unique_ptr<LockKey> ClusterLocks::take_writer_key(InodeId id) {
+  const MutexLock lock(mutex_);
+  auto entry = writer_keys_.extract(id);
+  return entry ? std::move(entry.mapped()) : nullptr;
+}
+
+void ClusterLocks::set_idle_writer_predicate(std::function<bool(InodeId)> is_idle) {
+  const MutexLock lock(predicate_mutex_);
+  is_idle_writer_ = std::move(is_idle);
+}
+
+void ClusterLocks::drop_idle_writer_keys() {
+  const MutexLock predicate_lock(predicate_mutex_);
+  if (!is_idle_writer_) return;
+  std::vector<InodeId> ids;
+  {
+    const MutexLock lock(mutex_);
+    std::ranges::copy(writer_keys_ | std::views::keys, std::back_inserter(ids));
+  }
+  for (const InodeId id : ids) {
+    if (!is_idle_writer_(id)) continue;
+    decltype(writer_keys_)::node_type entry;  // Destroyed after the mutex is released.
+    const MutexLock lock(mutex_);
+    entry = writer_keys_.extract(id);
+    if (entry) dropped_keys_.push_back(entry.mapped()->key_);  // In one step, so that a handover cannot miss the key.
+  }
+}
+
 void ClusterLocks::start_reaping() {
   const MutexLock lock(mutex_);
   reaping_end_time_ = clock_.now() + kReapingPeriod;
 }
 
-Result<std::vector<etcd::KeyValue>> ClusterLocks::read_file_locks(InodeId id, const CallContext& context) {
-  std::vector<etcd::KeyValue> lock_keys;
-  const auto add_key = [&](const etcd::KeyValue& key) {
-    lock_keys.push_back(key);
-    return Status();
-  };
-  TRY(etcd_.scan(keys::format_file_locks(id), 0, add_key, context));
-  return lock_keys;
-}
-
-std::optional<LockMode> ClusterLocks::find_conflict_among(const std::vector<etcd::KeyValue>& lock_keys, InodeId id,
-                                                          LockMode mode) {
+std::string ClusterLocks::get_holder_id() {
   const MutexLock lock(mutex_);
-  const std::string holder_id = holder_ ? holder_->id : "";
-  const auto has_other_holder = [&](std::string_view kind) {
-    return std::ranges::any_of(lock_keys, [&, prefix = format_kind_prefix(id, kind)](const etcd::KeyValue& key) {
-      return key.key.starts_with(prefix) && key.value != holder_id;
-    });
-  };
-  std::optional<LockMode> conflict;
-  if (mode == LockMode::kExclusive && has_other_holder(kShared)) conflict = LockMode::kShared;
-  if (has_other_holder(kExclusive)) conflict = LockMode::kExclusive;
-  if (conflict) reaping_end_time_ = clock_.now() + kReapingPeriod;
-  return conflict;
+  return holder_ ? holder_->id : "";
 }
 
-// The queue only decides who tries next; create_key() alone keeps the exclusion. An upgrade passes the other waiters,
-// which cannot proceed before it, and a shared request passes all, as it does on Linux.
-Result<bool> ClusterLocks::is_next_in_queue(InodeId id, LockMode mode, LockWait& wait, const CallContext& context) {
-  const std::vector<etcd::KeyValue> lock_keys = TRY(read_file_locks(id, context));
-  const bool has_conflict = find_conflict_among(lock_keys, id, mode).has_value();
-  if (mode == LockMode::kShared) return !has_conflict;
+Result<std::unique_ptr<LockKey>> ClusterLocks::try_acquire_key(const KeyRequest& request, LockWait* wait,
+                                                               const CallContext& context) {
+  // A nonblocking request first assumes that the file has no keys, which saves a read.
+  LockTable table;
+  net::Backoff backoff;
+  for (size_t round = 0;; ++round) {
+    if (round > 0 || wait != nullptr || request.kind == LockKind::kWriter) {
+      table = TRY(LockTable::read(etcd_, request.inode_id, context));
+    }
+    const ConflictCheck check{get_holder_id(), table.get_newest_revision()};
+    if (!TRY(is_next_in_queue(request, table, check.holder_id, wait, context))) {
+      start_reaping();
+      return nullptr;
+    }
+    auto created = create_key(request, check, context);
+    if (has_error_code(created, ErrorCode::kWouldBlock)) {
+      start_reaping();
+      if (TRY(find_conflict(request.inode_id, request.range, context))) return nullptr;
+      clock_.sleep_for(kGracePollInterval, context.stop_token);
+      if (wait != nullptr) return nullptr;
+      TRY(check_context(context, "waiting for other hosts to reclaim their locks after a metadata restore"));
+    } else if (!created || *created) {
+      return created;
+    } else if (round > 0 && !backoff.wait(context)) {
+      TRY(check_context(context, "locking a range of a contended file"));
+    }
+  }
+}
 
-  const auto entry = std::ranges::find(lock_keys, wait.queue_entry ? wait.queue_entry->key_ : "", &etcd::KeyValue::key);
-  const auto count_earlier_entries = [&](std::string_view kind) -> size_t {
-    return std::ranges::count_if(lock_keys, [&, prefix = format_kind_prefix(id, kind)](const etcd::KeyValue& key) {
-      return key.key.starts_with(prefix) && (entry == lock_keys.end() || key.create_revision < entry->create_revision);
-    });
-  };
-  if (wait.is_upgrade && has_conflict && count_earlier_entries(kUpgrader) > 0) {
-    return make_error(ErrorCode::kDeadlock, "two holders of a shared lock on inode {} wait to upgrade it", id);
+// The queue only decides who tries next. An upgrade passes the other waiters, which may wait for its owner, and a
+// shared request passes all, as it does on Linux.
+Result<bool> ClusterLocks::is_next_in_queue(const KeyRequest& request, const LockTable& table,
+                                            const std::string& holder_id, LockWait* wait, const CallContext& context) {
+  LockTable::Request query{holder_id, request.range, request.kind == LockKind::kWriter};
+  const bool is_blocked = table.is_blocked(query);
+  if (wait == nullptr || !request.range.is_exclusive()) return !is_blocked;
+
+  if (wait->queue_entry) query.queue_key = wait->queue_entry->key_;
+  if (wait->is_upgrade && table.has_upgrade_deadlock(query)) {
+    return make_error(ErrorCode::kDeadlock, "two hosts wait for each other's lock on inode {}", request.inode_id);
   }
-  wait.queue_position = wait.is_upgrade ? 0 : count_earlier_entries(kWaiter);
-  if (!has_conflict && wait.queue_position == 0) return true;
-  if (entry == lock_keys.end()) {
-    wait.queue_entry = TRY(create_key(id, wait.is_upgrade ? kUpgrader : kWaiter, {}, context));
+  wait->queue_position = wait->is_upgrade ? 0 : table.get_queue_position(query);
+  if (!is_blocked && wait->queue_position == 0) return true;
+  if (!table.has_key(query.queue_key)) {
+    const LockKind kind = wait->is_upgrade ? LockKind::kUpgrader : LockKind::kWaiter;
+    wait->queue_entry = TRY(create_key({request.inode_id, kind, request.range}, std::nullopt, context));
   }
-  start_reaping();
   return false;
 }
 
 // The transaction is conditional on the holder's heartbeat, so a delayed copy cannot apply after the next one.
-Result<std::unique_ptr<LockKey>> ClusterLocks::create_key(InodeId id, std::string_view kind,
-                                                          std::span<const std::string_view> conflicting_kinds,
+Result<std::unique_ptr<LockKey>> ClusterLocks::create_key(const KeyRequest& request,
+                                                          const std::optional<ConflictCheck>& check,
                                                           const CallContext& context) {
   while (true) {
     const std::shared_ptr<LockHolder> holder = TRY(get_or_register_holder(context));
     const std::string holder_key = keys::format_lock_holder(holder->id);
-    const std::string key = std::format("{}{}/{}", format_kind_prefix(id, kind), holder->id, ++key_count_);
+    const std::string key = format_lock_key(request.inode_id, request.kind, holder->id, ++key_count_, request.range);
     const etcd::Sequence heartbeat = holder->heartbeat;
     etcd::Transaction transaction{{etcd::require_mod_revision(holder_key, heartbeat), etcd::require_absent(key)},
                                   {etcd::Put{key, holder->id}}};
     const auto stored_holder = transaction.add_get({holder_key}, etcd::Branch::kFailure);
     const auto stored_lock = transaction.add_get({key}, etcd::Branch::kFailure);
     const auto grace_period = transaction.add_get({keys::kLockGracePeriod}, etcd::Branch::kFailure);
-    if (!conflicting_kinds.empty()) transaction.conditions.push_back(etcd::require_absent(keys::kLockGracePeriod));
-    for (const std::string_view conflicting_kind : conflicting_kinds) {
-      const std::string prefix = format_kind_prefix(id, conflicting_kind);
-      const std::string own_prefix = prefix + holder->id + "/";
-      transaction.conditions.push_back(require_empty_range(prefix, own_prefix));
-      transaction.conditions.push_back(
-          require_empty_range(etcd::get_prefix_end(own_prefix), etcd::get_prefix_end(prefix)));
+    if (check) {
+      // The keys of this host's earlier registration conflict like those of another host.
+      const etcd::Sequence checked_revision = check->holder_id == holder->id ? check->revision : 0;
+      transaction.conditions.push_back(etcd::require_absent(keys::kLockGracePeriod));
+      for (const LockKind conflicting_kind : list_conflicting_kinds(request.kind)) {
+        const std::string prefix = format_kind_prefix(request.inode_id, conflicting_kind);
+        const std::string own_prefix = prefix + holder->id + "/";
+        transaction.conditions.push_back(require_no_newer_key(prefix, own_prefix, checked_revision));
+        transaction.conditions.push_back(
+            require_no_newer_key(etcd::get_prefix_end(own_prefix), etcd::get_prefix_end(prefix), checked_revision));
+      }
     }
     auto lock_key = std::make_unique<LockKey>(*this, holder, key);
     const auto result = TRY(etcd_.execute(transaction, context));
@@ -223,7 +260,7 @@ Result<std::unique_ptr<LockKey>> ClusterLocks::create_key(InodeId id, std::strin
       continue;
     }
     if (result.find_key(stored_lock) != nullptr) return lock_key;
-    if (!conflicting_kinds.empty() && result.find_key(grace_period) != nullptr) {
+    if (check && result.find_key(grace_period) != nullptr) {
       return make_error(ErrorCode::kWouldBlock, "hosts are reclaiming their locks after a metadata restore");
     }
     if (stored.front().mod_revision == heartbeat) return nullptr;
@@ -283,11 +320,12 @@ Status ClusterLocks::reclaim_locks(const CallContext& context) {
   {
     const MutexLock lock(mutex_);
     for (const auto& [key, held_lock] : held_locks_) {
-      if (held_lock.holder->is_lost_in_restore) lost_locks[key] = {held_lock.inode_id, held_lock.kind};
+      if (held_lock.holder->is_lost_in_restore) lost_locks[key] = {held_lock.inode_id, held_lock.range};
     }
   }
   for (const auto& [key, lost_lock] : lost_locks) {
-    std::unique_ptr<LockKey> lock_key = TRY(create_key(lost_lock.inode_id, lost_lock.kind, {}, context));
+    std::unique_ptr<LockKey> lock_key =
+        TRY(create_key({lost_lock.inode_id, get_lock_kind(lost_lock.range), lost_lock.range}, std::nullopt, context));
     const MutexLock lock(mutex_);
     const auto held_lock = held_locks_.find(key);
     if (!lock_key || held_lock == held_locks_.end()) continue;
@@ -331,6 +369,7 @@ Status ClusterLocks::unregister_if_idle(const CallContext& context) {
 }
 
 Status ClusterLocks::run_background_pass(const CallContext& context) {
+  drop_idle_writer_keys();
   TRY(maintain_own_keys(context));
   TRY(reclaim_locks(context));
   TRY(unregister_if_idle(context));

@@ -10,10 +10,12 @@
 #include "base/state_codec.h"
 #include "metadata/inode.h"
 #include "metadata/locks/lock_reaper.h"
+#include "metadata/locks/lock_table.h"
 
 namespace sparsefs::metadata {
 
-enum class LockMode { kShared, kExclusive };
+// Below this format version, every lock between hosts covers the whole file.
+inline constexpr uint64_t kMinRangeLockFormatVersion = 3;
 
 class ClusterLocks;
 
@@ -27,7 +29,7 @@ struct LockHolder {
   std::atomic<bool> is_lost_in_restore = false;  // Why it is revoked.
 };
 
-// A lock on a whole file, or an entry in the queue for one. Destruction deletes the key in the background, and must
+// A lock on one range, or an entry in the queue for one. Destruction deletes the key in the background, and must
 // precede that of the ClusterLocks.
 class LockKey {
  public:
@@ -55,13 +57,13 @@ class LockKey {
 
 // The state of one blocking request, between its attempts.
 struct LockWait {
-  // The requester holds a shared lock, and keeps it while it waits.
+  // The requester holds a lock on the file, and keeps it while it waits.
   bool is_upgrade = false;
   std::unique_ptr<LockKey> queue_entry;
   size_t queue_position = 0;  // How many requests were ahead at the last attempt.
 };
 
-// Whole-file locks between hosts. Keys of one host never conflict with one another, so a host upgrades by adding an
+// Byte-range locks between hosts. Keys of one host never conflict with one another, so a host upgrades by adding an
 // exclusive key to its shared one. Blocking exclusive requests are granted in order. Thread-safe.
 class ClusterLocks {
  public:
@@ -76,12 +78,24 @@ class ClusterLocks {
   // Returns null if another host has a conflicting lock, or with `wait`, if an earlier request comes first. Fails with
   // kDeadlock if `wait` is an upgrade and an earlier upgrade waits for this host. During the grace period after a
   // metadata restore, a call without `wait` blocks until it finds a conflict or the period ends.
-  Result<std::unique_ptr<LockKey>> try_acquire(InodeId id, LockMode mode, LockWait* wait, const CallContext& context)
+  Result<std::unique_ptr<LockKey>> try_acquire(InodeId id, const LockRange& range, LockWait* wait,
+                                               const CallContext& context) EXCLUDES(mutex_);
+  // Returns the strongest lock of another host that conflicts with `range`.
+  Result<std::optional<LockRange>> find_conflict(InodeId id, const LockRange& range, const CallContext& context)
       EXCLUDES(mutex_);
-  // Returns the strongest lock of another host that conflicts with `mode`.
-  Result<std::optional<LockMode>> find_conflict(InodeId id, LockMode mode, const CallContext& context) EXCLUDES(mutex_);
   // Deletes the keys that are not null. If etcd does not answer, that goes on in the background.
   void release(std::vector<std::unique_ptr<LockKey>> lock_keys, const CallContext& context);
+
+  // A commit replaces the whole file, so of two hosts that write under disjoint ranges at once, one must fail. One host
+  // at a time holds a file's writer key, which lets the other wait instead. No exclusion of ranges depends on it.
+  //
+  // Returns whether this host now has the key. It takes none while try_acquire() of `range` would return null.
+  Result<bool> try_acquire_writer_key(InodeId id, const LockRange& range, LockWait* wait, const CallContext& context)
+      EXCLUDES(mutex_);
+  // Returns the key for release(), or null.
+  std::unique_ptr<LockKey> take_writer_key(InodeId id) EXCLUDES(mutex_);
+  // Each background pass releases the writer keys of the files for which `is_idle` returns true. It may be empty.
+  void set_idle_writer_predicate(std::function<bool(InodeId)> is_idle) EXCLUDES(predicate_mutex_);
 
   // Sends a heartbeat when one is due, deletes dropped keys, and reclaims locks after a metadata restore. After a
   // conflict it also runs a LockReaper, so that the locks of a dead host are released without a maintenance node. For
@@ -92,9 +106,21 @@ class ClusterLocks {
   friend StateCodec<ClusterLocks>;
   friend class LockKey;
 
+  struct KeyRequest {
+    InodeId inode_id = 0;
+    LockKind kind = LockKind::kShared;
+    LockRange range;
+  };
+
+  // The keys up to `revision` do not conflict with a request of `holder_id`.
+  struct ConflictCheck {
+    std::string holder_id;
+    etcd::Sequence revision = 0;
+  };
+
   struct HeldLock {
     InodeId inode_id = 0;
-    std::string kind;
+    LockRange range;
     std::shared_ptr<LockHolder> holder;  // Of `reclaimed_key`, if there is one.
     // Excludes other hosts in place of a key that a metadata restore has invalidated. No commit is conditional on it,
     // because the restore may have changed the file, or hidden that the lock had been revoked.
@@ -103,16 +129,18 @@ class ClusterLocks {
 
   void start_reaping() EXCLUDES(mutex_);
   Result<std::shared_ptr<LockHolder>> get_or_register_holder(const CallContext& context) EXCLUDES(mutex_);
-  Result<std::vector<etcd::KeyValue>> read_file_locks(InodeId id, const CallContext& context);
-  std::optional<LockMode> find_conflict_among(const std::vector<etcd::KeyValue>& lock_keys, InodeId id, LockMode mode)
-      EXCLUDES(mutex_);
+  // Empty if the host is not registered.
+  std::string get_holder_id() EXCLUDES(mutex_);
+  Result<std::unique_ptr<LockKey>> try_acquire_key(const KeyRequest& request, LockWait* wait,
+                                                   const CallContext& context);
   // Joins the queue if the request must wait.
-  Result<bool> is_next_in_queue(InodeId id, LockMode mode, LockWait& wait, const CallContext& context);
-  // Creates a key unless other hosts have keys of `conflicting_kinds`; it then returns null. If there are such kinds,
-  // it fails with kWouldBlock during the grace period.
-  Result<std::unique_ptr<LockKey>> create_key(InodeId id, std::string_view kind,
-                                              std::span<const std::string_view> conflicting_kinds,
+  Result<bool> is_next_in_queue(const KeyRequest& request, const LockTable& table, const std::string& holder_id,
+                                LockWait* wait, const CallContext& context);
+  // With `check`, returns null if another holder has a key that the check did not include, of a kind that can
+  // conflict, and fails with kWouldBlock during the grace period.
+  Result<std::unique_ptr<LockKey>> create_key(const KeyRequest& request, const std::optional<ConflictCheck>& check,
                                               const CallContext& context) EXCLUDES(mutex_);
+  void drop_idle_writer_keys() EXCLUDES(mutex_, predicate_mutex_);
   Status send_heartbeat(LockHolder& holder, const CallContext& context);
   Status record_revocation(LockHolder& holder, const CallContext& context);
   Status reclaim_locks(const CallContext& context) EXCLUDES(mutex_);
@@ -126,10 +154,14 @@ class ClusterLocks {
   LockReaper reaper_;                  // Used by run_background_pass() alone.
   Deadline next_heartbeat_time_ = {};  // Likewise.
 
+  Mutex predicate_mutex_;  // Held during each call of the predicate, and taken before `mutex_`.
+  std::function<bool(InodeId)> is_idle_writer_ GUARDED_BY(predicate_mutex_);
+
   Mutex mutex_;
   std::shared_ptr<LockHolder> holder_ GUARDED_BY(mutex_);
   std::map<std::string, HeldLock> held_locks_ GUARDED_BY(mutex_);  // By the key that try_acquire() returned.
   std::vector<std::string> dropped_keys_ GUARDED_BY(mutex_);
+  std::map<InodeId, std::unique_ptr<LockKey>> writer_keys_ GUARDED_BY(mutex_);
   Deadline unregistration_time_ GUARDED_BY(mutex_);  // If the holder has no key by then.
   Deadline reaping_end_time_ GUARDED_BY(mutex_);
   std::jthread background_thread_;

@@ -16,7 +16,7 @@ inline constexpr const char* kRevokedHolderValue = "revoked";
 // so that hosts can reclaim theirs.
 inline constexpr const char* kLockGracePeriod = "sparsefs-lock/holder/metadata-restore";
 
-// A lock key is "<kFileLocks><inode>/<kind>/<holder ID>/<number>", and its value is the holder ID.
+// The prefix of the keys of format_lock_key(). The value of each is its holder ID.
 inline std::string format_file_locks(InodeId id) { return std::format("{}{:016x}/", kFileLocks, id); }
 inline std::string format_lock_holder(std::string_view holder_id) {
   return std::format("{}{}", kLockHolders, holder_id);

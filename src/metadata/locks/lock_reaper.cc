@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "base/metrics.h"
 #include "metadata/locks/lock_keys.h"
 
@@ -52,8 +54,13 @@ Status LockReaper::remove_holder(const etcd::KeyValue& holder, const CallContext
     spdlog::warn("releasing the file locks of {}: no heartbeat for {} ms", holder_id, kHolderTimeout.count());
   }
   std::vector<etcd::Operation> deletions;
+  // The exclusive keys of a file go in one operation: a commit that depends on one must not outlast another.
+  std::set<std::string> prefixes;
   const auto add_deletion = [&](const etcd::KeyValue& lock) {
-    if (lock.value == holder_id) deletions.emplace_back(etcd::Delete{lock.key});
+    const std::string prefix = lock.key.substr(0, lock.key.rfind('/') + 1);
+    if (lock.value == holder_id && prefixes.insert(prefix).second) {
+      deletions.emplace_back(etcd::make_prefix_delete(prefix));
+    }
     return Status();
   };
   TRY(etcd_.scan(std::string(keys::kFileLocks), 0, add_deletion, context));

@@ -1,7 +1,7 @@
 #include "metadata/session/file_holders.h"
 
 #include "metadata/keys.h"
-#include "metadata/locks/lock_keys.h"
+#include "metadata/locks/lock_table.h"
 #include "metadata/records.h"
 
 namespace sparsefs::metadata {
@@ -16,17 +16,11 @@ Result<std::map<std::string, FileHolder>> list_file_holders(etcd::KeyValueStore&
   };
   TRY(etcd.scan(keys::format_prefix(keys::kReaders, id), 0, add_reader, context));
 
-  const std::string lock_prefix = keys::format_file_locks(id);
-  const auto add_lock = [&](const etcd::KeyValue& key) -> Status {
-    const std::string suffix = key.key.substr(lock_prefix.size());  // "<kind>/<random ID>-<host name>/<number>".
-    const size_t dash_index = suffix.find('-', suffix.find('/'));
-    const size_t end_index = suffix.rfind('/');
-    if (dash_index >= end_index) return make_error(ErrorCode::kCorrupt, "lock key {} names no host", key.key);
-    const std::string host_name = suffix.substr(dash_index + 1, end_index - dash_index - 1);
-    holders[host_name].lock_kinds.insert(suffix.substr(0, suffix.find('/')));
-    return {};
-  };
-  TRY(etcd.scan(lock_prefix, 0, add_lock, context));
+  const LockTable locks = TRY(LockTable::read(etcd, id, context));
+  for (const LockTable::Entry& entry : locks.list_entries()) {
+    const std::string host_name = entry.holder_id.substr(entry.holder_id.find('-') + 1);  // After the random ID.
+    holders[host_name].lock_kinds.emplace(get_kind_name(entry.kind));
+  }
   return holders;
 }
 

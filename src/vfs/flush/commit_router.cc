@@ -5,12 +5,14 @@
 
 namespace sparsefs::vfs {
 
-CommitRouter::CommitRouter(const Environment& environment, InodeTable& inodes, NameLocks& name_locks)
+CommitRouter::CommitRouter(const Environment& environment, InodeTable& inodes, NameLocks& name_locks,
+                           std::function<bool(KernelInode&)> may_have_concurrent_writer)
     : options_(environment.options),
       directory_tree_(environment.services.directory_tree),
       session_(environment.services.session),
       inodes_(inodes),
-      name_locks_(name_locks) {}
+      name_locks_(name_locks),
+      may_have_concurrent_writer_(std::move(may_have_concurrent_writer)) {}
 
 overlay::CommitFunction CommitRouter::make_commit_function(const KernelInodePointer& node) {
   return [this, weak_node = std::weak_ptr(node)](metadata::CommitRequest& request, const CallContext& context) {
@@ -29,12 +31,14 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
     if (inodes_.get_commit_name(*node) != request.fallback_name) continue;
     const InodeState state = inodes_.get_state(*node);
     const InodeState::Open& open = state.open;
-    request.conflict = choose_conflict_action(
-        {.policy = state.inode.policy,
-         .is_append = request.is_append && !node->has_positioned_writes(),
-         .is_moved_append = request.is_moved_append,
-         .is_under_range_lock =
-             !open.lock_key.empty() && node->get_handles().has_handle(&FileHandle::has_taken_range_lock)});
+    request.conflict =
+        choose_conflict_action({.policy = state.inode.policy,
+                                .is_append = request.is_append && !node->has_positioned_writes(),
+                                .is_moved_append = request.is_moved_append,
+                                .is_under_range_lock = !open.lock_key.empty() && node->get_handles().has_handle(
+                                                                                     &FileHandle::has_taken_range_lock),
+                                .may_have_concurrent_writer = may_have_concurrent_writer_(*node),
+                                .was_emptied = open.file && open.file->get_state().was_emptied});
     request.lock_key = open.lock_key;
     if (open.file) request.mtime = open.file->get_state().mtime;
     // The truncation of a lock file must not reach the next holder's file.

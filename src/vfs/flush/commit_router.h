@@ -9,7 +9,9 @@ namespace sparsefs::vfs {
 // Sends the commits of an OpenFile to the file that its kernel inode stands for, and records them. Thread-safe.
 class CommitRouter {
  public:
-  CommitRouter(const Environment& environment, InodeTable& inodes, NameLocks& name_locks);
+  // `may_have_concurrent_writer` is that of FileLocks.
+  CommitRouter(const Environment& environment, InodeTable& inodes, NameLocks& name_locks,
+               std::function<bool(KernelInode&)> may_have_concurrent_writer);
 
   overlay::CommitFunction make_commit_function(const KernelInodePointer& node);
 
@@ -22,6 +24,7 @@ class CommitRouter {
   metadata::Session& session_;
   InodeTable& inodes_;
   NameLocks& name_locks_;
+  const std::function<bool(KernelInode&)> may_have_concurrent_writer_;
 };
 
 }  // namespace sparsefs::vfs

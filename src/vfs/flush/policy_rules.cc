@@ -7,6 +7,8 @@ metadata::ConflictPolicy choose_conflict_action(const ConflictFacts& facts) {
   if (facts.is_moved_append || (facts.policy.conflict == kAppend && facts.is_append)) return kAppend;
   // One host may then have the file open twice, with a write lock on a different range of each.
   if (facts.is_under_range_lock && has_open_visibility(facts.policy)) return kRefuse;
+  // A truncation to 0 removes the other writer's bytes on a local disk too.
+  if (facts.may_have_concurrent_writer && !facts.was_emptied) return kRefuse;
   return facts.policy.conflict == kRefuse ? kRefuse : kReplace;
 }
 

@@ -16,6 +16,8 @@ struct ConflictFacts {
   bool is_append = false;        // The commit only adds bytes after its base, all written with O_APPEND.
   bool is_moved_append = false;  // See metadata::CommitRequest.
   bool is_under_range_lock = false;
+  bool may_have_concurrent_writer = false;  // See FileLocks.
+  bool was_emptied = false;                 // See overlay::FileState.
 };
 
 // What a commit does if its base is no longer the head.

@@ -141,6 +141,8 @@ std::optional<InodeDescription> InodeTable::lookup_cached_name(const EntryName& 
   MutexLock lock(mutex_);
   const NameTable::Binding* binding = index_.get_names().find_binding(name);
   if (binding == nullptr || binding->fetch_time < access_state(*binding->node).lock_time) return std::nullopt;
+  const KernelInodePointer parent = index_.find_current_node(name.parent);
+  if (parent && binding->fetch_time < access_state(*parent).lock_time) return std::nullopt;
   const auto expiry = std::min(binding->fetch_time + cache_timeout_, get_cache_expiry(*binding->node));
   return clock_.now() < expiry ? std::optional(count_lookup(*binding->node)) : std::nullopt;
 }
@@ -400,6 +402,10 @@ void InodeTable::record_lock_grant(KernelInode& node, const std::optional<Inode>
   MutexLock lock(mutex_);
   InodeState& state = access_state(node);
   state.lock_time = fetch_time;
+  // SQLite calls stat on its journal under each new lock, to find out whether the previous holder was killed.
+  if (const KernelInodePointer parent = index_.find_current_node(state.last_name.parent)) {
+    access_state(*parent).lock_time = std::max(access_state(*parent).lock_time, fetch_time);
+  }
   if (inode) return;
   state.open.is_locked_after_removal = state.open.file != nullptr;
   index_.get_names().unbind_node(node);

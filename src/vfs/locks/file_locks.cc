@@ -14,6 +14,10 @@ constexpr Duration kMaxQueuedPollInterval{1000};
 // How long an unlock waits for etcd before it leaves the deletion to the background.
 constexpr Duration kReleaseTimeout{5000};
 
+bool is_reader_table_name(std::string_view name) { return name == "lock.mdb" || name.ends_with("mdb-lock"); }
+
+bool may_have_writable_mapping(const FileHandle& handle) { return handle.is_mappable() && handle.has_read_pages(); }
+
 bool holds_any_lock(const LocalLocks& locks, const FileLock& owner) {
   return std::ranges::any_of(locks.list_locks(), [&](const FileLock& lock) { return lock.has_same_owner(owner); });
 }
@@ -49,17 +53,22 @@ FileLocks::FileLocks(const Environment& environment, InodeTable& inodes, FileCom
       contexts_(environment.contexts),
       clock_(environment.services.clock),
       cluster_locks_(environment.services.cluster_locks),
+      session_(environment.services.session),
       processes_(environment.services.processes),
       inodes_(inodes),
       committer_(committer),
-      validator_(validator) {}
+      validator_(validator) {
+  cluster_locks_.set_idle_writer_predicate([this](InodeId id) { return is_idle_writer(id); });
+}
+
+FileLocks::~FileLocks() { cluster_locks_.set_idle_writer_predicate({}); }
 
 // close() returns before the RELEASE that ends its flock, so a conflict counts only once it has lasted a moment.
 Status FileLocks::try_set_lock(FileHandle& handle, FileLock request, const Caller& caller) {
   LockedFilePointer file = request.mode ? get_or_add_file(handle.get_node()) : find_file(*handle.get_node());
   if (!file) return {};
   Attempt attempt{handle, request, caller};
-  const Status status = retry_until_granted(*file, attempt, clock_.now() + options_.release_timeout);
+  const Status status = retry_until_granted(*file, attempt);
   remove_if_unused(std::move(file));
   return status;
 }
@@ -85,7 +94,7 @@ Status FileLocks::wait_for_lock(FileHandle& handle, FileLock request, const Call
   Attempt attempt{handle, request, interruptible_caller, &wait};
   if (status) {
     const ScopedTimer timer(wait_time);
-    status = retry_until_granted(*file, attempt, Deadline::max());
+    status = retry_until_granted(*file, attempt);
   }
   leave_queue(wait);
   remove_if_unused(std::move(file));
@@ -101,10 +110,11 @@ Result<std::optional<FileLock>> FileLocks::find_conflict(FileHandle& handle, con
     remove_if_unused(std::move(file));
     if (conflict) return conflict;
   }
-  if (!request.mode || node.is_virtual()) return std::nullopt;
-  const std::optional<LockMode> mode = TRY(convert_io_result(cluster_locks_.find_conflict(
-      get_locked_inode_number(node), *request.mode, contexts_.make_caller_context(caller.stop_token))));
-  return mode ? std::optional(FileLock{.mode = mode}) : std::nullopt;
+  if (!request.mode || node.is_virtual() || request.is_host_local(choose_scope(node))) return std::nullopt;
+  const std::optional<LockRange> range = TRY(convert_io_result(cluster_locks_.find_conflict(
+      get_locked_inode_number(node), request.get_range(), contexts_.make_caller_context(caller.stop_token))));
+  return range ? std::optional(FileLock{.mode = range->mode, .first = range->first, .last = range->last})
+               : std::nullopt;
 }
 
 Status FileLocks::close_descriptor(FileHandle& handle, const Caller& caller, Status close_status) {
@@ -176,6 +186,28 @@ void FileLocks::release_handle(FileHandle& handle) {
   committer_.run_after_pending_tasks(*node, std::move(release_locks));
 }
 
+bool FileLocks::may_have_concurrent_writer(KernelInode& node) {
+  std::set<ProcessId> process_ids;
+  {
+    MutexLock lock(mutex_);
+    const auto own_id = file_ids_.find(node.get_id());
+    for (const auto& [id, file] : files_) {
+      const bool is_reader_table = file->scope == LockScope::kReaderTable;
+      if (own_id != file_ids_.end() && own_id->second == id && (is_reader_table || file->had_write_range)) {
+        return file->had_write_range;
+      }
+      if (!is_reader_table && !file->had_write_range) continue;
+      for (const FileLock& held_lock : file->locks.list_locks()) {
+        if (is_reader_table || held_lock.mode == LockMode::kExclusive) process_ids.insert(held_lock.process_id);
+      }
+    }
+  }
+  return !process_ids.empty() && node.get_handles().has_handle([&](const FileHandle& handle) {
+    const auto& author = handle.get_author();
+    return author && (author->process_id == kUnknownProcess || process_ids.contains(author->process_id));
+  });
+}
+
 bool FileLocks::is_idle() {
   MutexLock lock(mutex_);
   return std::ranges::all_of(files_, [](const auto& entry) { return entry.second.use_count() == 1; });
@@ -196,9 +228,13 @@ FileLocks::LockedFilePointer FileLocks::find_file(KernelInode& node) {
 FileLocks::LockedFilePointer FileLocks::get_or_add_file(const KernelInodePointer& node) {
   inodes_.record_lock_request(*node);
   const InodeId inode_number = get_locked_inode_number(*node);
+  const LockScope scope = choose_scope(*node);
   MutexLock lock(mutex_);
   LockedFilePointer& file = files_[file_ids_.emplace(node->get_id(), inode_number).first->second];
-  if (!file) file = std::make_shared<LockedFile>(node->is_virtual() ? 0 : inode_number);
+  if (!file) {
+    file = std::make_shared<LockedFile>(node->is_virtual() ? 0 : inode_number);
+    file->scope = scope;
+  }
   file->nodes.insert(node);
   return file;
 }
@@ -218,14 +254,44 @@ LocalLocks FileLocks::get_locks(LockedFile& file) {
   return file.locks;
 }
 
-Status FileLocks::retry_until_granted(LockedFile& file, Attempt& attempt, Deadline deadline) {
+// Programs that map a file for writing and lock parts of it, as SQLite does with its WAL index, expect the other
+// holders to see their stores at once.
+LockScope FileLocks::choose_scope(KernelInode& node) {
+  if (session_.get_format_version() < metadata::kMinRangeLockFormatVersion) return LockScope::kWholeFile;
+  if (is_reader_table_name(inodes_.get_state(node).last_name.name)) return LockScope::kReaderTable;
+  return node.get_handles().has_handle(may_have_writable_mapping) ? LockScope::kWholeFile : LockScope::kByteRange;
+}
+
+bool FileLocks::is_idle_writer(InodeId id) {
+  std::set<KernelInodePointer> nodes;
+  bool was_accessed = false;
+  {
+    MutexLock lock(mutex_);
+    const auto found = files_.find(id);
+    if (found == files_.end() || clock_.now() < found->second->writer_idle_time) return false;
+    nodes = found->second->nodes;
+    was_accessed = found->second->was_accessed;
+  }
+  return std::ranges::none_of(nodes, [&](const KernelInodePointer& node) {
+    const auto file = inodes_.get_file(*node);
+    const overlay::FileState state = file ? file->get_state() : overlay::FileState();
+    // The truncation of a lock file by its open is no use of it.
+    return (state.is_dirty && state.size > 0) ||
+           (!was_accessed && node->get_handles().has_handle(&FileHandle::has_accessed));
+  });
+}
+
+Status FileLocks::retry_until_granted(LockedFile& file, Attempt& attempt) {
   attempt.request.handle = &attempt.handle;
   attempt.handle.record_lock_request();
   const auto start_time = clock_.now();
   while (!TRY(try_change(file, attempt))) {
-    if (clock_.now() >= deadline) return make_error(ErrorCode::kWouldBlock, "a conflicting lock is held");
-    const size_t queue_position = attempt.wait != nullptr ? attempt.wait->queue_position : 0;
     const auto waited_time = std::chrono::duration_cast<Duration>(clock_.now() - start_time);
+    if (attempt.wait == nullptr &&
+        waited_time >= (attempt.waits_for_writer_key ? options_.writer_key_timeout : options_.release_timeout)) {
+      return make_error(ErrorCode::kWouldBlock, "a conflicting lock is held");
+    }
+    const size_t queue_position = attempt.wait != nullptr ? attempt.wait->queue_position : 0;
     const Duration pause = std::clamp(waited_time / 8, Duration(1), kMaxPollInterval) +
                            std::min<Duration>(kPollIntervalPerQueuedRequest * queue_position, kMaxQueuedPollInterval);
     TRY(pause_after_conflict(file, attempt, pause));
@@ -286,12 +352,16 @@ Result<bool> FileLocks::try_change(LockedFile& file, Attempt& attempt) {
   if (locks.list_locks().size() > kMaxLockCount) {
     return make_error(ErrorCode::kTooLarge, "a file can have at most {} locks on one host", kMaxLockCount);
   }
-  if (file.inode_id != 0 && request.mode) {
-    const Result<bool> is_granted = try_extend_grant(file, attempt);
+  if (file.inode_id != 0 && request.mode && !request.is_host_local(file.scope)) {
+    const bool is_mapped = attempt.handle.get_node()->get_handles().has_handle(may_have_writable_mapping);
+    const LockScope scope = file.scope == LockScope::kByteRange && is_mapped ? LockScope::kWholeFile : file.scope;
+    const Result<bool> is_granted = try_extend_grant(file, attempt, locks.get_cluster_range(request, scope));
     if (!is_granted.value_or(false)) {
       apply_change(file, {}, /*has_failed_flush=*/true);  // Returns a key that was acquired for the request.
       return has_error_code(is_granted, ErrorCode::kDeadlock) ? is_granted : convert_io_result(is_granted);
     }
+    MutexLock lock(mutex_);
+    file.scope = scope;
   }
   if (request.mode == LockMode::kExclusive && previous_locks.list_locks().empty()) {
     FileCommitter::write_back_unlocked_stores(attempt.handle, attempt.caller);
@@ -304,37 +374,53 @@ Result<bool> FileLocks::try_change(LockedFile& file, Attempt& attempt) {
   return true;
 }
 
-Result<bool> FileLocks::try_extend_grant(LockedFile& file, const Attempt& attempt) {
-  Grant& grant = file.grant;
-  const KernelInodePointer& node = attempt.handle.get_node();
-  const auto is_revoked = [&] {
-    return (grant.shared_key && grant.shared_key->is_revoked()) ||
-           (grant.exclusive_key && grant.exclusive_key->is_revoked());
-  };
-  const LockMode mode = attempt.request.mode.value_or(LockMode::kShared);
-  LockKeyPointer& key = mode == LockMode::kShared ? grant.shared_key : grant.exclusive_key;
-  if (!key && !grant.exclusive_key && !is_revoked()) {
-    key = TRY(cluster_locks_.try_acquire(file.inode_id, mode, attempt.wait,
-                                         contexts_.make_caller_context(attempt.caller.stop_token)));
-    if (!key && !is_revoked()) return false;
-    grant.validated_nodes.clear();
+Result<LockKeyPointer> FileLocks::try_acquire_key(LockedFile& file, Attempt& attempt, const LockRange& range) {
+  const CallContext context = contexts_.make_caller_context(attempt.caller.stop_token);
+  // An owner that holds a lock must not wait for the writer key, whose holder may be waiting for that lock.
+  if (!range.is_exclusive() || range.is_whole_file() || holds_any_lock(get_locks(file), attempt.request)) {
+    return cluster_locks_.try_acquire(file.inode_id, range, attempt.wait, context);
   }
-  if (is_revoked()) return make_error(ErrorCode::kStale, "this host has lost its lock on inode {}", file.inode_id);
+  const bool has_writer_key = TRY(cluster_locks_.try_acquire_writer_key(file.inode_id, range, attempt.wait, context));
+  attempt.waits_for_writer_key =
+      !has_writer_key && attempt.wait == nullptr && !TRY(cluster_locks_.find_conflict(file.inode_id, range, context));
+  if (!has_writer_key) return nullptr;
+  LockKeyPointer key = TRY(cluster_locks_.try_acquire(file.inode_id, range, nullptr, context));
+  if (!key) return nullptr;
+  const bool was_accessed = attempt.handle.has_accessed();
+  MutexLock lock(mutex_);
+  file.writer_idle_time = Deadline::max();  // Until apply_change().
+  file.was_accessed = was_accessed;
+  return key;
+}
+
+Result<bool> FileLocks::try_extend_grant(LockedFile& file, Attempt& attempt, const LockRange& range) {
+  LockGrant& grant = file.grant;
+  const KernelInodePointer& node = attempt.handle.get_node();
+  if (!grant.covers(range) && !grant.is_revoked()) {
+    LockKeyPointer key = TRY(try_acquire_key(file, attempt, range));
+    if (!grant.is_revoked()) {
+      if (!key) return false;
+      grant.keys[range] = std::move(key);
+      file.validated_nodes.clear();
+    }
+  }
+  if (grant.is_revoked())
+    return make_error(ErrorCode::kStale, "this host has lost its lock on inode {}", file.inode_id);
 
   TRY(attempt.handle.check_usable());
-  const std::string exclusive_key = grant.exclusive_key ? grant.exclusive_key->get_key() : "";
+  if (file.fencing_key.empty()) file.fencing_key = grant.find_exclusive_key();
   const InodeState state = inodes_.get_state(*node);
   const InodeState::Open& open = state.open;
-  if (!open.lock_key.empty() && open.lock_key != exclusive_key && open.file->get_state().is_dirty) {
+  if (!open.lock_key.empty() && open.lock_key != file.fencing_key && open.file->get_state().is_dirty) {
     return make_error(ErrorCode::kStale, "inode {} has changes that were made under an earlier lock", file.inode_id);
   }
   // Another node of the file may have committed under this grant.
-  const bool may_be_behind = has_open_visibility(state.inode.policy) && grant.validated_nodes.size() > 1;
-  if (may_be_behind || !grant.validated_nodes.contains(node->get_id())) {
+  const bool may_be_behind = has_open_visibility(state.inode.policy) && file.validated_nodes.size() > 1;
+  if (may_be_behind || !file.validated_nodes.contains(node->get_id())) {
     TRY(validator_.validate_base(attempt.handle, file.inode_id, attempt.caller));
   }
-  grant.validated_nodes.insert(node->get_id());
-  inodes_.set_lock_key(*node, exclusive_key);
+  file.validated_nodes.insert(node->get_id());
+  inodes_.set_lock_key(*node, file.fencing_key);
   return true;
 }
 
@@ -348,40 +434,47 @@ Status FileLocks::flush_changes(FileHandle& handle, const Caller& caller) {
 void FileLocks::apply_change(LockedFile& file, std::initializer_list<FileLock> requests, bool has_failed_flush) {
   LocalLocks locks = get_locks(file);
   for (const FileLock& request : requests) locks.apply_request(request);
-  const std::optional<LockMode> mode = locks.get_strongest_mode();
-  Grant& grant = file.grant;
-  if (grant.exclusive_key && has_failed_flush && requests.size() > 0) grant.had_failed_flush = true;
-  std::vector<LockKeyPointer> released_keys;
+  if (!file.fencing_key.empty() && has_failed_flush && requests.size() > 0) file.had_failed_flush = true;
   const CallContext context = contexts_.make_context().with_timeout(kReleaseTimeout);
-  // If the shared key cannot be added, the exclusive one goes on covering the shared locks.
-  if (mode == LockMode::kShared && grant.exclusive_key && !grant.shared_key) {
-    auto shared_key = cluster_locks_.try_acquire(file.inode_id, LockMode::kShared, nullptr, context);
-    if (shared_key && !grant.exclusive_key->is_revoked()) grant.shared_key = *std::move(shared_key);
+  std::vector<LockKeyPointer> released_keys =
+      file.grant.reduce_keys(locks.list_cluster_ranges(file.scope), cluster_locks_, file.inode_id, context);
+  if (std::ranges::contains(released_keys, file.fencing_key, &metadata::LockKey::get_key)) {
+    replace_fencing_key(file, has_failed_flush, context);
   }
-  if (grant.exclusive_key && (!mode || (mode == LockMode::kShared && grant.shared_key))) {
-    has_failed_flush |= std::exchange(grant.had_failed_flush, false);
-    std::set<KernelInodePointer> nodes;
-    {
-      MutexLock lock(mutex_);
-      nodes = file.nodes;
-    }
-    for (const KernelInodePointer& node : nodes) {
-      const InodeState::Open open = inodes_.get_state(*node).open;
-      if (open.lock_key != grant.exclusive_key->get_key()) continue;
-      if (has_failed_flush && open.file->get_state().is_dirty) {
-        inodes_.record_lock_release(*node);
-        if (open.file->get_state().is_dirty) continue;  // Otherwise a discard has overtaken the call.
-      }
-      validator_.clear_lock_key(*node, context);
-    }
-    released_keys.push_back(std::move(grant.exclusive_key));
+  const bool has_write_range = file.grant.has_write_range();
+  {
+    MutexLock lock(mutex_);  // Before the release admits another writer.
+    file.had_write_range = has_write_range || (file.had_write_range && !file.fencing_key.empty());
+    file.writer_idle_time = has_write_range
+                                ? std::min(file.writer_idle_time, clock_.now() + options_.idle_writer_timeout)
+                                : Deadline::max();
   }
-  if (!mode) released_keys.push_back(std::move(grant.shared_key));
+  if (!has_write_range) released_keys.push_back(cluster_locks_.take_writer_key(file.inode_id));
   cluster_locks_.release(std::move(released_keys), context);
   MutexLock lock(mutex_);
   for (const FileLock& request : requests) file.locks.apply_request(request);  // Owners may have changed meanwhile.
   for (const KernelInodePointer& node : file.nodes) node->set_locked(!file.locks.list_locks().empty());
   lock_released_.notify_all();
+}
+
+void FileLocks::replace_fencing_key(LockedFile& file, bool has_failed_flush, const CallContext& context) {
+  const std::string previous_key = std::exchange(file.fencing_key, file.grant.find_exclusive_key());
+  const bool keeps_previous_key =
+      file.fencing_key.empty() && (std::exchange(file.had_failed_flush, false) || has_failed_flush);
+  std::set<KernelInodePointer> nodes;
+  {
+    MutexLock lock(mutex_);
+    nodes = file.nodes;
+  }
+  for (const KernelInodePointer& node : nodes) {
+    const InodeState::Open open = inodes_.get_state(*node).open;
+    if (open.lock_key != previous_key) continue;
+    if (keeps_previous_key && open.file->get_state().is_dirty) {
+      inodes_.record_lock_release(*node);
+      if (open.file->get_state().is_dirty) continue;  // Otherwise a discard has overtaken the call.
+    }
+    validator_.replace_lock_key(*node, file.fencing_key, context);
+  }
 }
 
 std::function<void()> FileLocks::detach_locks(LockedFilePointer file,

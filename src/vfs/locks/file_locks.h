@@ -6,18 +6,22 @@
 #include "base/state_codec.h"
 #include "vfs/flush/file_committer.h"
 #include "vfs/locks/local_locks.h"
+#include "vfs/locks/lock_grant.h"
 #include "vfs/locks/lock_validator.h"
 
 namespace sparsefs::vfs {
 
-// flock and fcntl locks, with the rules of docs/locks.md. While any process here locks any part of a file, the host
-// holds a lock of the strongest such mode on the whole file in ClusterLocks. Thread-safe.
+// flock and fcntl locks, with the rules of docs/locks.md. Each file has the locks of this host's
+// processes in LocalLocks, and the keys that cover them in a LockGrant. Thread-safe.
 class FileLocks {
  public:
   // Of one file on one host. Each request takes time in proportion to their number.
   static constexpr size_t kMaxLockCount = 4096;
 
   FileLocks(const Environment& environment, InodeTable& inodes, FileCommitter& committer, LockValidator& validator);
+  ~FileLocks();
+  FileLocks(const FileLocks&) = delete;
+  FileLocks& operator=(const FileLocks&) = delete;
 
   // Fails with kWouldBlock on a conflict, and with kTooLarge past kMaxLockCount. An unlock whose flush fails returns
   // that error, but releases the lock.
@@ -25,7 +29,7 @@ class FileLocks {
   // Waits for conflicting locks. Fails with kDeadlock, or with kCancelled once `interrupt_token` is stopped.
   Status wait_for_lock(FileHandle& handle, FileLock request, const Caller& caller,
                        const std::stop_token& interrupt_token) EXCLUDES(mutex_);
-  // Another host's lock is reported for the whole file, with no process.
+  // Another host's lock is reported with no process.
   Result<std::optional<FileLock>> find_conflict(FileHandle& handle, const FileLock& request, const Caller& caller)
       EXCLUDES(mutex_);
 
@@ -33,13 +37,14 @@ class FileLocks {
   Status close_descriptor(FileHandle& handle, const Caller& caller, Status close_status) EXCLUDES(mutex_);
   // RELEASE: releases the locks that were taken through `handle`, and calls FileCommitter::release_handle().
   void release_handle(FileHandle& handle) EXCLUDES(mutex_);
+  // Whether the changes to `node` may rely on a lock that admits writers on other hosts: a write lock on part of the
+  // file, or on part of another file if its holder opened `node` for writing.
+  bool may_have_concurrent_writer(KernelInode& node) EXCLUDES(mutex_);
   // Whether no call is running, and no release is left to the background.
   bool is_idle() EXCLUDES(mutex_);
 
  private:
   friend StateCodec<FileLocks>;
-
-  using LockKeyPointer = std::unique_ptr<metadata::LockKey>;
 
   enum class CloseOutcome {
     kSucceeded,
@@ -52,21 +57,24 @@ class FileLocks {
     CloseOutcome outcome = CloseOutcome::kFailed;  // Of its last close.
     bool had_killed_process = false;
   };
-  // What the host holds in the cluster.
-  struct Grant {
-    LockKeyPointer shared_key;
-    LockKeyPointer exclusive_key;
-    std::set<KernelInodeId> validated_nodes;
-    bool had_failed_flush = false;  // At the end of any lock under `exclusive_key`, which other locks may outlast.
-  };
 
   struct LockedFile {
     InodeId inode_id = 0;  // 0 for a file in the history view, whose locks stay within the host.
     // Held from the check for conflicts until the change is complete, across requests to the cluster.
     std::timed_mutex change_mutex;
-    Grant grant;  // Guarded by `change_mutex`.
-    // The rest is guarded by FileLocks::mutex_; locks are added and removed only under both.
+    // These four are guarded by `change_mutex`.
+    LockGrant grant;
+    std::string fencing_key;  // The exclusive key of `grant` on which commits are conditional, or "".
+    std::set<KernelInodeId> validated_nodes;
+    bool had_failed_flush = false;  // At the end of any lock since the grant became exclusive.
+    // The rest is guarded by FileLocks::mutex_; `locks` and `scope` change only under both.
     LocalLocks locks;
+    LockScope scope = LockScope::kWholeFile;
+    bool had_write_range = false;  // An exclusive key on part of the file, since the grant became exclusive.
+    // As of the last request that needed the writer key: from when the key may be idle, and whether its handle had used
+    // the contents.
+    Deadline writer_idle_time = Deadline::max();
+    bool was_accessed = false;
     std::set<KernelInodePointer> nodes;
     std::map<const void*, ClosedHandle> closed_handles;  // Those that hold a lock.
   };
@@ -79,6 +87,7 @@ class FileLocks {
     const Caller& caller;
     metadata::LockWait* wait = nullptr;
     std::optional<FileLock> local_conflict;  // Of the last try; absent if another host was in the way.
+    bool waits_for_writer_key = false;       // Nothing else was in the way of the last try of a nonblocking call.
   };
 
   // That of the node, or of the replacement that an empty, removed file has hidden from an open.
@@ -87,13 +96,18 @@ class FileLocks {
   LockedFilePointer get_or_add_file(const KernelInodePointer& node) EXCLUDES(mutex_);
   void remove_if_unused(LockedFilePointer file) EXCLUDES(mutex_);
   LocalLocks get_locks(LockedFile& file) EXCLUDES(mutex_);
+  LockScope choose_scope(KernelInode& node);
+  bool is_idle_writer(InodeId id) EXCLUDES(mutex_);
 
-  Status retry_until_granted(LockedFile& file, Attempt& attempt, Deadline deadline) EXCLUDES(mutex_);
+  Status retry_until_granted(LockedFile& file, Attempt& attempt) EXCLUDES(mutex_);
   Status pause_after_conflict(LockedFile& file, const Attempt& attempt, Duration pause) EXCLUDES(mutex_);
   void leave_queue(metadata::LockWait& wait);
   Result<bool> try_change(LockedFile& file, Attempt& attempt) EXCLUDES(mutex_);
-  // These three need `change_mutex`.
-  Result<bool> try_extend_grant(LockedFile& file, const Attempt& attempt);
+  // These need `change_mutex`. `range` is the one that the request needs in the cluster.
+  Result<bool> try_extend_grant(LockedFile& file, Attempt& attempt, const LockRange& range);
+  Result<LockKeyPointer> try_acquire_key(LockedFile& file, Attempt& attempt, const LockRange& range) EXCLUDES(mutex_);
+  // Call before the release of the fencing key. Commits become conditional on another key, if one is left.
+  void replace_fencing_key(LockedFile& file, bool has_failed_flush, const CallContext& context) EXCLUDES(mutex_);
   Status flush_changes(FileHandle& handle, const Caller& caller);
   // Applies `requests`, and releases the keys that the remaining locks do not need. With `has_failed_flush`, the
   // changes that are still dirty stay conditional on the released lock.
@@ -108,6 +122,7 @@ class FileLocks {
   const ContextFactory& contexts_;
   Clock& clock_;
   metadata::ClusterLocks& cluster_locks_;
+  metadata::Session& session_;
   ProcessInspector& processes_;
   InodeTable& inodes_;
   FileCommitter& committer_;

@@ -46,10 +46,21 @@ void LocalLocks::transfer_locks(const std::function<bool(const FileLock&)>& is_s
   }
 }
 
-std::optional<LockMode> LocalLocks::get_strongest_mode() const {
-  if (locks_.empty()) return std::nullopt;
-  return std::ranges::contains(locks_, LockMode::kExclusive, &FileLock::mode) ? LockMode::kExclusive
-                                                                              : LockMode::kShared;
+std::set<LockRange> LocalLocks::list_cluster_ranges(LockScope scope) const {
+  std::set<LockRange> ranges;
+  for (const FileLock& lock : locks_) {
+    if (lock.is_host_local(scope)) continue;
+    ranges.insert(scope == LockScope::kByteRange ? lock.get_range() : LockRange{lock.get_range().mode});
+    if (ranges.size() > kMaxClusterRangeCount) return list_cluster_ranges(LockScope::kWholeFile);
+  }
+  return ranges;
+}
+
+LockRange LocalLocks::get_cluster_range(const FileLock& request, LockScope scope) const {
+  const LockRange range = std::ranges::find_if(locks_, [&](const FileLock& lock) {
+                            return lock.has_same_owner(request) && lock.overlaps(request);
+                          })->get_range();
+  return list_cluster_ranges(scope).contains(range) ? range : LockRange{range.mode};
 }
 
 }  // namespace sparsefs::vfs

@@ -2,14 +2,17 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/state_codec.h"
-#include "metadata/locks/cluster_locks.h"
+#include "metadata/locks/lock_range.h"
 
 namespace sparsefs::vfs {
 
+using metadata::kMaxLockOffset;
 using metadata::LockMode;
+using metadata::LockRange;
 
 // The two families never conflict with each other within a host, as on Linux.
 enum class LockFamily {
@@ -17,7 +20,14 @@ enum class LockFamily {
   kRecord,  // fcntl and lockf, also F_OFD_SETLK.
 };
 
-inline constexpr uint64_t kMaxLockOffset = INT64_MAX;
+// How the locks of a file on one host appear to the others.
+enum class LockScope {
+  kByteRange,
+  kWholeFile,
+  // For LMDB's reader table, which is shared memory, so that each host initializes its own: locks of one byte stay
+  // within the host, and any other covers the whole file.
+  kReaderTable,
+};
 
 // A lock, or a request to change one.
 struct FileLock {
@@ -30,12 +40,17 @@ struct FileLock {
   const void* handle = nullptr;  // Identifies the handle that it was taken through.
 
   bool has_same_owner(const FileLock& other) const { return family == other.family && owner == other.owner; }
+  // Of a lock, or of a request that has a mode.
+  LockRange get_range() const { return {mode.value_or(LockMode::kShared), first, last}; }
+  bool is_host_local(LockScope scope) const { return scope == LockScope::kReaderTable && first == last; }
   bool overlaps(const FileLock& other) const { return first <= other.last && other.first <= last; }
 };
 
 // The locks of one host on one file, exact to the byte. No I/O and no mutex.
 class LocalLocks {
  public:
+  static constexpr size_t kMaxClusterRangeCount = 64;
+
   // Returns a lock of another owner that excludes `request`.
   std::optional<FileLock> find_conflict(const FileLock& request) const;
   // Whether applying `request` would end an exclusive lock on some byte.
@@ -46,7 +61,10 @@ class LocalLocks {
   void transfer_locks(const std::function<bool(const FileLock&)>& is_selected, uint64_t owner);
 
   const std::vector<FileLock>& list_locks() const { return locks_; }
-  std::optional<LockMode> get_strongest_mode() const;
+  // The ranges that the host must hold in the cluster. Beyond kMaxClusterRangeCount, each covers the whole file.
+  std::set<LockRange> list_cluster_ranges(LockScope scope) const;
+  // The one of those for `request`, which has been applied, has a mode and is not host-local.
+  LockRange get_cluster_range(const FileLock& request, LockScope scope) const;
 
  private:
   friend StateCodec<LocalLocks>;

@@ -10,6 +10,13 @@ constexpr Duration kPollInterval{1};
 // How many times release_timeout a lock call waits for handles that have been closed.
 constexpr int kClosedHandleTimeoutFactor = 20;
 
+bool is_readable(const FileHandle& handle) { return (handle.get_open_flags() & O_ACCMODE) != O_WRONLY; }
+
+// Such a handle cannot have read the file, and its writes name no offset, so it depends on no revision.
+bool is_locking_appender(const FileHandle& handle) {
+  return !is_readable(handle) && (handle.get_open_flags() & O_APPEND) != 0 && handle.has_requested_lock();
+}
+
 }  // namespace
 
 LockValidator::LockValidator(const Environment& environment, InodeTable& inodes, NameLocks& name_locks,
@@ -65,17 +72,24 @@ Status LockValidator::check_replacement(const InodeState& state, const CallConte
 }
 
 // A commit holds the name's mutex from before it reads the key.
-void LockValidator::clear_lock_key(KernelInode& node, const CallContext& context) {
-  inodes_.set_lock_key(node, "");
+void LockValidator::replace_lock_key(KernelInode& node, const std::string& next_key, const CallContext& context) {
+  inodes_.set_lock_key(node, next_key);
   std::ignore = name_locks_.lock_name(inodes_.get_commit_name(node), context);
 }
 
 // Fails with kNotFound if the file was removed meanwhile.
 Status LockValidator::move_to_head(const FileHandle& locking_handle, const Caller& caller) {
   const KernelInodePointer& node = locking_handle.get_node();
-  const bool may_replace_pages = has_open_visibility(inodes_.get_inode(*node).policy);
+  HandleSet& handles = node->get_handles();
+  const bool is_visibility_open = has_open_visibility(inodes_.get_inode(*node).policy);
+  // Cached pages count as read by every readable handle, also by one that is opened during this call.
+  const bool has_unused_pages =
+      !is_visibility_open && node->get_page_cache().may_have_cached_pages() && !handles.has_handle(is_readable);
+  const bool may_replace_pages = is_visibility_open || has_unused_pages;
   const auto keeps_revision = [&](const FileHandle& handle) {
-    return must_keep_revision({.has_open_visibility = may_replace_pages,
+    if (is_locking_appender(handle)) return false;
+    if (has_unused_pages && is_readable(handle)) return true;
+    return must_keep_revision({.has_open_visibility = is_visibility_open,
                                .has_accessed = handle.has_accessed(),
                                .has_requested_lock = handle.has_requested_lock(),
                                .may_have_writable_mapping = handle.is_mappable() && handle.has_read_pages()});
@@ -86,7 +100,6 @@ Status LockValidator::move_to_head(const FileHandle& locking_handle, const Calle
     kernel_cache_.invalidate_pages(*node, kWholeFile);
   }
   const auto start_time = clock_.now();
-  HandleSet& handles = node->get_handles();
   while (may_replace_pages || !node->get_page_cache().may_have_cached_pages()) {
     Duration timeout = options_.io_timeout;  // Pending opens end by themselves.
     const auto file = inodes_.get_file(*node);

@@ -15,9 +15,9 @@ class LockValidator {
   // its node to the head, or fails with kStale if must_keep_revision() holds for a handle. Afterwards stat and fstat
   // show whether the previous holder has removed or renamed the file.
   Status validate_base(const FileHandle& handle, InodeId locked_id, const Caller& caller);
-  // Call before an orderly release of the node's lock. Later commits are unconditional, and one that is conditional on
-  // the lock gets until `context` expires to end.
-  void clear_lock_key(KernelInode& node, const CallContext& context);
+  // Call before an orderly release of the node's lock key. Later commits are conditional on `next_key` unless it is
+  // empty, and one that is conditional on the old key gets until `context` expires to end.
+  void replace_lock_key(KernelInode& node, const std::string& next_key, const CallContext& context);
 
  private:
   Status move_to_head(const FileHandle& locking_handle, const Caller& caller);

@@ -21,6 +21,8 @@ LOCK_FUNCTIONS = {
     "flock": fcntl.flock,
     "fcntl": fcntl.lockf,
     "fcntl_range": lambda descriptor, operation: fcntl.lockf(descriptor, operation, 1),
+    # These ranges differ between hosts, so only the writer key and the refusal of a stale commit protect an update.
+    "fcntl_own_range": lambda descriptor, operation: fcntl.lockf(descriptor, operation, 1, os.getpid()),
 }
 
 
@@ -42,7 +44,10 @@ def run_iteration(host: Host, directory: int, generator: random.Random) -> None:
             LOCK_FUNCTIONS[lock_name](descriptor, fcntl.LOCK_EX | generator.choice([0, 0, fcntl.LOCK_NB]))
         time.sleep(generator.choice([0, 0.05, 0.3]))
         # A host that has lost its lock must refuse the commit.
-        with host.recorder.record_call("update", session=session, release=release, fault_errors=["ESTALE"]) as result:
+        expected_errors = ["ESTALE"] if lock_name == "fcntl_own_range" else []
+        with host.recorder.record_call(
+            "update", session=session, release=release, fault_errors=["ESTALE"], expected_errors=expected_errors
+        ) as result:
             result["reports_discard"] = release != "unlock"
             data = layout.read_cells(descriptor) if data is None else data
             result["index"] = len(data) // 8

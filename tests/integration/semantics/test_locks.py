@@ -7,7 +7,6 @@ import mmap
 import os
 import signal
 import sqlite3
-import struct
 import time
 from concurrent.futures import wait
 
@@ -18,38 +17,10 @@ from support.file_model import BackgroundCall, Mapping, assert_same_bytes, expec
 from support.interceptors import use_intercepted_mount
 from support.jobs import sync_path
 from support.live_mounts import SHORT_TIMEOUT_CONFIG
+from support.locks import find_conflict, lock_description, try_lock
 
 DEAD_HOST_SECONDS = 30
 MAX_LOCK_COUNT = 4096
-FLOCK_FORMAT = "hhqqi4x"
-RECORD_TYPES = {fcntl.LOCK_SH: fcntl.F_RDLCK, fcntl.LOCK_EX: fcntl.F_WRLCK, fcntl.LOCK_UN: fcntl.F_UNLCK}
-
-
-def pack_range(operation, start=0, length=0):
-    return struct.pack(FLOCK_FORMAT, RECORD_TYPES[operation & ~fcntl.LOCK_NB], os.SEEK_SET, start, length, 0)
-
-
-def lock_description(descriptor, operation, start=0, length=0):
-    """Like fcntl.lockf, but the lock belongs to the open file description."""
-    command = fcntl.F_OFD_SETLK if operation & fcntl.LOCK_NB else fcntl.F_OFD_SETLKW
-    fcntl.fcntl(descriptor, command, pack_range(operation, start, length))
-
-
-def find_conflict(descriptor, operation, start=0, length=0):
-    """Returns the type, start and length that F_OFD_GETLK reports."""
-    reply = struct.unpack(
-        FLOCK_FORMAT, fcntl.fcntl(descriptor, fcntl.F_OFD_GETLK, pack_range(operation, start, length))
-    )
-    return reply[0], reply[2], reply[3]
-
-
-def try_lock(set_lock, descriptor, operation=fcntl.LOCK_EX, *range_arguments):
-    try:
-        set_lock(descriptor, operation | fcntl.LOCK_NB, *range_arguments)
-    except BlockingIOError:
-        return False
-    return True
-
 
 each_lock_call = pytest.mark.parametrize("set_lock", [fcntl.flock, fcntl.lockf, lock_description])
 
@@ -75,19 +46,19 @@ def test_locks_exclude_across_hosts(testbed, set_lock):
     assert try_lock(set_lock, remote_file.descriptor)
 
 
-def test_byte_ranges_are_exact_within_a_host_and_cover_the_file_across_hosts(testbed):
-    file, remote_file = open_on_both_hosts(testbed)
-    other = testbed.open_file(file.path).descriptor
+@pytest.mark.parametrize("host_name", ["local", "remote"])
+def test_byte_ranges_are_exact(testbed, host_name):
+    file, _ = testbed.open_base_file(size=1000)
+    other = testbed.open_file(getattr(testbed, host_name) / "model").descriptor
     lock_description(file.descriptor, fcntl.LOCK_EX, 100, 100)
     lock_description(file.descriptor, fcntl.LOCK_UN, 140, 10)
+    assert try_lock(lock_description, other, fcntl.LOCK_SH, 200, 1)
     assert try_lock(lock_description, other, fcntl.LOCK_EX, 140, 10)
     assert not try_lock(lock_description, other, fcntl.LOCK_SH, 199, 5)
     assert find_conflict(other, fcntl.LOCK_SH, 145, 100) == (fcntl.F_WRLCK, 150, 50)
     assert find_conflict(other, fcntl.LOCK_EX, 200, 100)[0] == fcntl.F_UNLCK
-    assert try_lock(fcntl.flock, other)
+    assert try_lock(fcntl.flock, other) == (host_name == "local")
     assert not try_lock(fcntl.flock, file.descriptor)
-    assert not try_lock(lock_description, remote_file.descriptor, fcntl.LOCK_SH, 500, 1)
-    assert find_conflict(remote_file.descriptor, fcntl.LOCK_SH, 500, 1) == (fcntl.F_WRLCK, 0, 0)
 
 
 def test_number_of_locked_ranges_is_limited(testbed):

@@ -3,6 +3,7 @@
 #include "metadata/locks/lock_keys.h"
 #include "support/etcd_fixture.h"
 #include "support/manual_clock.h"
+#include "support/memory_key_value_store.h"
 
 namespace sparsefs::metadata {
 namespace {
@@ -16,7 +17,11 @@ class ClusterLocksTest : public MetadataTest {
   ClusterLocksTest() { unwrap(etcd.execute({.on_success = {etcd::make_prefix_delete("sparsefs-lock/")}}, context)); }
 
   std::unique_ptr<LockKey> try_acquire(ClusterLocks& host, LockMode mode, LockWait* wait = nullptr) {
-    return unwrap(host.try_acquire(kFile, mode, wait, context));
+    return unwrap(host.try_acquire(kFile, {mode}, wait, context));
+  }
+
+  std::unique_ptr<LockKey> try_lock_bytes(ClusterLocks& host, uint64_t first, uint64_t last, LockWait* wait = nullptr) {
+    return unwrap(host.try_acquire(kFile, {LockMode::kExclusive, first, last}, wait, context));
   }
 
   void release(ClusterLocks& host, std::unique_ptr<LockKey>& lock_key) {
@@ -45,17 +50,17 @@ TEST_F(ClusterLocksTest, ExclusiveLockExcludesOtherHostsOnly) {
   ASSERT_TRUE(shared_a && shared_b);
   EXPECT_FALSE(try_acquire(host_a, LockMode::kExclusive));
   EXPECT_FALSE(try_acquire(host_b, LockMode::kExclusive));
-  EXPECT_TRUE(unwrap(host_c.try_acquire(kFile + 1, LockMode::kExclusive, nullptr, context)));
+  EXPECT_TRUE(unwrap(host_c.try_acquire(kFile + 1, {LockMode::kExclusive}, nullptr, context)));
   release(host_b, shared_b);
 
   auto exclusive_a = try_acquire(host_a, LockMode::kExclusive);
   ASSERT_TRUE(exclusive_a);
   EXPECT_FALSE(try_acquire(host_b, LockMode::kShared));
-  EXPECT_EQ(unwrap(host_b.find_conflict(kFile, LockMode::kShared, context)), LockMode::kExclusive);
-  EXPECT_EQ(unwrap(host_a.find_conflict(kFile, LockMode::kExclusive, context)), std::nullopt);
+  EXPECT_EQ(unwrap(host_b.find_conflict(kFile, {LockMode::kShared}, context)), LockRange{LockMode::kExclusive});
+  EXPECT_EQ(unwrap(host_a.find_conflict(kFile, {LockMode::kExclusive}, context)), std::nullopt);
   release(host_a, exclusive_a);
-  EXPECT_EQ(unwrap(host_b.find_conflict(kFile, LockMode::kShared, context)), std::nullopt);
-  EXPECT_EQ(unwrap(host_b.find_conflict(kFile, LockMode::kExclusive, context)), LockMode::kShared);
+  EXPECT_EQ(unwrap(host_b.find_conflict(kFile, {LockMode::kShared}, context)), std::nullopt);
+  EXPECT_EQ(unwrap(host_b.find_conflict(kFile, {LockMode::kExclusive}, context)), LockRange{LockMode::kShared});
 }
 
 TEST_F(ClusterLocksTest, BlockingRequestsAreGrantedInOrder) {
@@ -85,9 +90,76 @@ TEST_F(ClusterLocksTest, SecondOfTwoUpgradesIsADeadlock) {
   LockWait wait_c;
   EXPECT_FALSE(try_acquire(host_c, LockMode::kExclusive, &wait_c));
   EXPECT_FALSE(try_acquire(host_a, LockMode::kExclusive, &wait_a));
-  EXPECT_ERROR(host_b.try_acquire(kFile, LockMode::kExclusive, &wait_b, context), kDeadlock);
+  EXPECT_ERROR(host_b.try_acquire(kFile, {LockMode::kExclusive}, &wait_b, context), kDeadlock);
   release(host_b, shared_b);
   EXPECT_TRUE(try_acquire(host_a, LockMode::kExclusive, &wait_a));
+}
+
+TEST_F(ClusterLocksTest, BlockedWaiterDoesNotDelayAFreeRange) {
+  const auto held = try_lock_bytes(host_a, 0, 0);
+  LockWait wait_b;
+  LockWait wait_c;
+  EXPECT_FALSE(try_lock_bytes(host_b, 0, 9, &wait_b));
+  EXPECT_TRUE(try_lock_bytes(host_c, 5, 5, &wait_c));
+}
+
+TEST_F(ClusterLocksTest, UpgradesDeadlockOnlyInACycle) {
+  const std::array held{try_lock_bytes(host_a, 0, 0), try_lock_bytes(host_b, 1, 1), try_lock_bytes(host_c, 2, 2)};
+  LockWait wait_a{.is_upgrade = true};
+  LockWait first_wait_b{.is_upgrade = true};
+  LockWait second_wait_b{.is_upgrade = true};
+  EXPECT_FALSE(try_lock_bytes(host_a, 1, 1, &wait_a));
+  EXPECT_FALSE(try_lock_bytes(host_b, 2, 2, &first_wait_b));
+  EXPECT_ERROR(host_b.try_acquire(kFile, {LockMode::kExclusive, 0, 0}, &second_wait_b, context), kDeadlock);
+}
+
+TEST_F(ClusterLocksTest, WriterKeyMovesInOrderOnceItsHolderIsIdle) {
+  bool is_idle = false;
+  host_a.set_idle_writer_predicate([&](InodeId) { return is_idle; });
+  const auto try_acquire_writer_key = [&](ClusterLocks& host, uint64_t offset, LockWait* wait) {
+    return unwrap(host.try_acquire_writer_key(kFile, {LockMode::kExclusive, offset, offset}, wait, context));
+  };
+  ASSERT_TRUE(try_acquire_writer_key(host_a, 0, nullptr));
+  const auto held = try_lock_bytes(host_a, 0, 0);
+  run_hosts({&host_a}, seconds(2));
+  LockWait wait_b;
+  LockWait wait_c;
+  EXPECT_FALSE(try_acquire_writer_key(host_b, 1, &wait_b));
+  is_idle = true;
+  run_hosts({&host_a}, seconds(1));
+  EXPECT_FALSE(try_acquire_writer_key(host_c, 0, nullptr));
+  EXPECT_FALSE(try_acquire_writer_key(host_c, 2, &wait_c));
+  EXPECT_TRUE(try_acquire_writer_key(host_b, 1, &wait_b));
+  host_a.set_idle_writer_predicate({});
+}
+
+TEST_F(ClusterLocksTest, ReaperRemovesEveryRangeAndTheWriterKey) {
+  ASSERT_TRUE(unwrap(host_a.try_acquire_writer_key(kFile, {LockMode::kExclusive, 0, 0}, nullptr, context)));
+  const std::array held{try_lock_bytes(host_a, 0, 0), try_lock_bytes(host_a, 2, 2), try_lock_bytes(host_b, 1, 1)};
+  EXPECT_FALSE(try_lock_bytes(host_b, 2, 2));
+  run_hosts({&host_b}, LockReaper::kHolderTimeout + seconds(1));
+  EXPECT_EQ(read_keys(keys::kFileLocks).size(), 1);
+  EXPECT_TRUE(unwrap(etcd.get(held.back()->get_key(), context)));
+}
+
+TEST(ClusterLocksRaceTest, KeyThatIsCreatedAfterTheReadIsChecked) {
+  MemoryKeyValueStore etcd;
+  ClusterLocks host(etcd, get_system_clock(), "a");
+  ClusterLocks other_host(etcd, get_system_clock(), "b");
+  const CallContext context{make_deadline(std::chrono::minutes(1))};
+  const auto disjoint_key = unwrap(other_host.try_acquire(kFile, {LockMode::kExclusive, 0, 0}, nullptr, context));
+  std::unique_ptr<LockKey> racing_key;
+  size_t request_count = 0;
+  etcd.set_fault_hook([&](const etcd::Transaction&) {
+    if (++request_count == 2) {
+      racing_key = unwrap(other_host.try_acquire(kFile, {LockMode::kShared, 5, 5}, nullptr, context));
+    }
+    return MemoryKeyValueStore::Fault::kNone;
+  });
+  LockWait wait;
+  EXPECT_FALSE(unwrap(host.try_acquire(kFile, {LockMode::kExclusive, 1, 9}, &wait, context)));
+  EXPECT_TRUE(racing_key);
+  etcd.set_fault_hook({});
 }
 
 TEST_F(ClusterLocksTest, OnlyAHostWithoutHeartbeatsLosesItsLocks) {
@@ -124,7 +196,7 @@ TEST_F(ClusterLocksTest, LostRepliesAndDelayedCopiesLeaveNoKey) {
   release(host_a, held);
   proxy.drops_first_reply = false;
   proxy.delays_writes = true;
-  EXPECT_ERROR(host_a.try_acquire(kFile, LockMode::kExclusive, nullptr, make_context(Duration(300))), kUnavailable);
+  EXPECT_ERROR(host_a.try_acquire(kFile, {LockMode::kExclusive}, nullptr, make_context(Duration(300))), kUnavailable);
   proxy.delays_writes = false;
 
   proxy.replay_writes(false);

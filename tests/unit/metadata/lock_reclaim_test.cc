@@ -31,7 +31,7 @@ class LockReclaimTest : public MetadataTest, public testing::WithParamInterface<
   // Fails if the call waits for the end of the grace period.
   static Result<std::unique_ptr<LockKey>> try_acquire(ClusterLocks& host, InodeId id, LockMode mode,
                                                       Duration timeout = std::chrono::seconds(20)) {
-    return host.try_acquire(id, mode, nullptr, make_context(timeout));
+    return host.try_acquire(id, {mode}, nullptr, make_context(timeout));
   }
 
   // Only `live_hosts` and a reaper do their background work during `duration`.
@@ -56,7 +56,7 @@ TEST_P(LockReclaimTest, HeldLocksKeepTheirModesAcrossTwoRestores) {
   for (int restore_count = 0; restore_count < 2; ++restore_count) {
     restore_metadata();
     LockWait wait;
-    EXPECT_FALSE(unwrap(other_host.try_acquire(kFile, LockMode::kShared, &wait, context)));
+    EXPECT_FALSE(unwrap(other_host.try_acquire(kFile, {LockMode::kShared}, &wait, context)));
     run_hosts({&holder}, ClusterLocks::kHeartbeatInterval);
     EXPECT_FALSE(unwrap(try_acquire(other_host, kFile, LockMode::kShared)));
     run_hosts({&holder, &other_host}, kGracePeriod);
@@ -73,6 +73,15 @@ TEST_P(LockReclaimTest, HeldLocksKeepTheirModesAcrossTwoRestores) {
   shared_key.reset();
   run_hosts({&holder}, LockReaper::kPassInterval);
   EXPECT_TRUE(unwrap(try_acquire(other_host, kOtherFile, LockMode::kExclusive)));
+}
+
+TEST_P(LockReclaimTest, ReclaimedLockKeepsItsRange) {
+  const LockRange range{LockMode::kExclusive, 10, 19};
+  const auto lock_key = unwrap(holder.try_acquire(kFile, range, nullptr, context));
+  restore_metadata();
+  run_hosts({&holder}, kGracePeriod);
+  EXPECT_EQ(unwrap(other_host.find_conflict(kFile, {LockMode::kShared}, context)), range);
+  EXPECT_TRUE(unwrap(other_host.try_acquire(kFile, {LockMode::kExclusive, 20, 29}, nullptr, context)));
 }
 
 TEST_P(LockReclaimTest, UnclaimedLocksAreGrantedAfterTheGracePeriod) {

@@ -2,8 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <map>
 #include <random>
+#include <span>
 
 namespace sparsefs::vfs {
 namespace {
@@ -62,9 +64,9 @@ TEST(LocalLocksTest, UnlockSplitsALockThatEndsAtTheLargestOffset) {
   locks.apply_request({.owner = 1, .first = 10, .last = 19});
   EXPECT_FALSE(locks.find_conflict({.owner = 2, .mode = LockMode::kExclusive, .first = 10, .last = 19}));
   EXPECT_EQ(locks.find_conflict({.owner = 2, .mode = LockMode::kShared, .first = 15}).value_or(FileLock()).first, 20);
-  EXPECT_EQ(locks.get_strongest_mode(), LockMode::kExclusive);
+  EXPECT_EQ(locks.list_cluster_ranges(LockScope::kWholeFile), std::set{LockRange{LockMode::kExclusive}});
   locks.apply_request({.owner = 1});
-  EXPECT_EQ(locks.get_strongest_mode(), std::nullopt);
+  EXPECT_TRUE(locks.list_cluster_ranges(LockScope::kWholeFile).empty());
 }
 
 }  // namespace

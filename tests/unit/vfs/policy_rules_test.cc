@@ -78,6 +78,8 @@ TEST(PolicyRulesTest, EachConflictHasItsAction) {
       {"append", {.policy = {.conflict = kAppend}, .is_append = true}, kAppend},
       {"edit of a log", {.policy = {.conflict = kAppend}}, kReplace},
       {"moved append after a change of the policy", {.is_moved_append = true}, kAppend},
+      {"concurrent writer", {.may_have_concurrent_writer = true}, kRefuse},
+      {"rewrite beside a concurrent writer", {.may_have_concurrent_writer = true, .was_emptied = true}, kReplace},
       {"open visibility", {.policy = open_policy}, kReplace},
       {"open visibility and a range lock", {.policy = open_policy, .is_under_range_lock = true}, kRefuse},
   };

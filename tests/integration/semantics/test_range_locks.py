@@ -1,0 +1,136 @@
+"""Hosts that lock different byte ranges of one file must lose no update without an error."""
+
+import contextlib
+import errno
+import fcntl
+import mmap
+import os
+import sqlite3
+
+import pytest
+
+from support.file_model import BackgroundCall, expect_errno
+from support.locks import find_conflict, lock_description, try_lock
+
+RECORD_SIZE = 8
+
+
+def open_on_each_host(testbed, name, flags=os.O_RDWR):
+    return [testbed.open_file(host / name, flags).descriptor for host in (testbed.local, testbed.remote)]
+
+
+def increment_record(connection, path, index, count):
+    for _ in range(count):
+        with open(path, "r+b", buffering=0) as file:
+            fcntl.lockf(file, fcntl.LOCK_EX, RECORD_SIZE, index * RECORD_SIZE)
+            value = int(os.pread(file.fileno(), RECORD_SIZE, index * RECORD_SIZE))
+            os.pwrite(file.fileno(), b"%08d" % (value + 1), index * RECORD_SIZE)
+
+
+def test_updates_of_different_records_all_succeed(testbed):
+    hosts = [testbed.local, testbed.remote] * 2
+    (testbed.remote / "records").write_bytes(b"%08d" % 0 * len(hosts))
+    children = [
+        testbed.start_process(increment_record, host / "records", index, 15) for index, host in enumerate(hosts)
+    ]
+    assert [child.wait_for_exit() for child in children] == [0] * len(hosts)
+    testbed.assert_head(b"%08d" % 15 * len(hosts), "records")
+
+
+def test_first_write_lock_waits_only_for_a_host_that_uses_the_file(testbed):
+    base = testbed.publish_file(size=30)
+    local, remote = open_on_each_host(testbed, "model")
+    lock_description(local, fcntl.LOCK_EX, 0, 10)
+    BackgroundCall(lock_description, remote, fcntl.LOCK_EX, 10, 10).result()
+    os.pwrite(remote, b"R", 10)
+    assert find_conflict(remote, fcntl.LOCK_SH) == (fcntl.F_WRLCK, 0, 10)
+    lock_description(local, fcntl.LOCK_UN)
+    assert not try_lock(lock_description, local, fcntl.LOCK_EX, 0, 10)
+    lock_description(remote, fcntl.LOCK_UN)
+    assert try_lock(lock_description, local, fcntl.LOCK_EX, 0, 10)
+    assert os.pread(local, 30, 0) == base[:10] + b"R" + base[11:]
+
+
+@pytest.mark.parametrize("lock_name", ["model", "lock", "lock.mdb"])
+def test_second_of_two_concurrent_writers_gets_estale(testbed, lock_name):
+    (testbed.remote / lock_name).touch()
+    base = testbed.publish_file(size=30)
+    descriptors = open_on_each_host(testbed, "model")
+    for offset, descriptor in enumerate(open_on_each_host(testbed, lock_name)):
+        lock_description(descriptor, fcntl.LOCK_SH, 100, 1)  # A holder's further locks do not wait for other writers.
+        assert try_lock(lock_description, descriptor, fcntl.LOCK_EX, offset, 1)
+    for offset, descriptor in enumerate(descriptors):
+        os.pwrite(descriptor, bytes([base[offset] ^ 1]), offset)
+    os.fsync(descriptors[0])
+    with expect_errno(errno.ESTALE):
+        os.fsync(descriptors[1])
+    testbed.assert_head(bytes([base[0] ^ 1]) + base[1:])
+
+
+def test_further_range_is_not_granted_on_stale_contents(testbed):
+    testbed.publish_file(size=30)
+    local, remote = open_on_each_host(testbed, "model")
+    lock_description(local, fcntl.LOCK_SH, 0, 10)
+    os.pread(local, 10, 0)
+    assert try_lock(lock_description, remote, fcntl.LOCK_EX, 10, 10)
+    os.pwrite(remote, b"new record", 10)
+    lock_description(remote, fcntl.LOCK_UN)
+    with expect_errno(errno.ESTALE):
+        lock_description(local, fcntl.LOCK_SH, 10, 10)
+
+
+def test_lock_file_that_was_truncated_before_a_commit_can_be_written(testbed):
+    testbed.publish_file("lock", size=10)
+    file = testbed.open_file(testbed.local / "lock", os.O_WRONLY | os.O_TRUNC)
+    testbed.publish_file("lock", size=20)
+    fcntl.lockf(file.descriptor, fcntl.LOCK_EX, 1)
+    os.write(file.descriptor, b"1234")
+    file.close()
+    testbed.assert_head(b"1234", "lock")
+
+
+@pytest.mark.parametrize("name", ["lock.mdb", "train.lmdb-lock"])
+def test_each_host_has_its_own_lmdb_reader_table(testbed, name):
+    """The calls of mdb_env_open and mdb_txn_begin, in two processes that have the same PID."""
+    (testbed.remote / name).touch()
+    with contextlib.ExitStack() as mappings:
+        for descriptor in open_on_each_host(testbed, name):
+            assert try_lock(lock_description, descriptor, fcntl.LOCK_EX, 0, 1)
+            os.ftruncate(descriptor, 8192)
+            mappings.enter_context(mmap.mmap(descriptor, 8192))[:4] = os.urandom(4)
+            assert try_lock(lock_description, descriptor, fcntl.LOCK_SH, 0, 1)
+            assert try_lock(lock_description, descriptor, fcntl.LOCK_EX, os.getpid(), 1)
+        for descriptor in open_on_each_host(testbed, name):
+            assert not try_lock(lock_description, descriptor, fcntl.LOCK_EX, 0, 1)
+
+
+def test_other_locks_on_an_lmdb_reader_table_exclude_across_hosts(testbed):
+    (testbed.remote / "lock.mdb").touch()
+    local, remote = open_on_each_host(testbed, "lock.mdb")
+    assert try_lock(lock_description, local, fcntl.LOCK_EX, 0, 2)
+    assert not try_lock(fcntl.flock, remote)
+
+
+def test_sqlite_in_wal_mode_refuses_writes_while_two_hosts_are_connected(testbed):
+    def connect(host):
+        return contextlib.closing(sqlite3.connect(host / "database", timeout=0, isolation_level=None))
+
+    with connect(testbed.local) as local:
+        local.executescript("PRAGMA journal_mode=WAL; CREATE TABLE rows (number)")
+        with connect(testbed.remote) as remote:
+            assert remote.execute("SELECT * FROM rows").fetchall() == []
+            for database in (remote, local):
+                with pytest.raises(sqlite3.OperationalError):
+                    database.execute("INSERT INTO rows VALUES (1)")
+
+
+@pytest.mark.parametrize("set_lock", [fcntl.flock, fcntl.lockf])
+def test_hosts_append_under_a_lock_without_reopening(testbed, set_lock):
+    (testbed.remote / "results").write_bytes(b"header\n")
+    assert (testbed.local / "results").read_bytes() == b"header\n"  # Leaves a cached page.
+    for index, descriptor in enumerate(open_on_each_host(testbed, "results", os.O_WRONLY | os.O_APPEND) * 3):
+        set_lock(descriptor, fcntl.LOCK_EX)
+        os.write(descriptor, b"%d\n" % index)
+        set_lock(descriptor, fcntl.LOCK_UN)
+    assert (testbed.local / "results").read_bytes() == b"header\n0\n1\n2\n3\n4\n"
+    testbed.assert_head(b"header\n0\n1\n2\n3\n4\n5\n", "results")
