@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kMaxPollInterval{50};
 constexpr Duration kPollIntervalPerQueuedRequest{5};
 constexpr Duration kMaxQueuedPollInterval{1000};
+constexpr int kHolderRetryDivisor = 10;
 // How long an unlock waits for etcd before it leaves the deletion to the background.
 constexpr Duration kReleaseTimeout{5000};
 
@@ -284,11 +285,18 @@ bool FileLocks::is_idle_writer(InodeId id) {
 Status FileLocks::retry_until_granted(LockedFile& file, Attempt& attempt) {
   attempt.request.handle = &attempt.handle;
   attempt.handle.record_lock_request();
+  const FileLock& request = attempt.request;
+  const bool is_range_lock = request.mode && !request.get_range().is_whole_file();
+  // The host in the way may be waiting for the owner's other ranges, as a SQLite writer waits for a reader.
+  const Duration remote_timeout =
+      options_.release_timeout / (is_range_lock && holds_any_lock(get_locks(file), request) ? kHolderRetryDivisor : 1);
   const auto start_time = clock_.now();
   while (!TRY(try_change(file, attempt))) {
     const auto waited_time = std::chrono::duration_cast<Duration>(clock_.now() - start_time);
-    if (attempt.wait == nullptr &&
-        waited_time >= (attempt.waits_for_writer_key ? options_.writer_key_timeout : options_.release_timeout)) {
+    const Duration timeout = attempt.local_conflict         ? options_.release_timeout
+                             : attempt.waits_for_writer_key ? options_.writer_key_timeout
+                                                            : remote_timeout;
+    if (attempt.wait == nullptr && waited_time >= timeout) {
       return make_error(ErrorCode::kWouldBlock, "a conflicting lock is held");
     }
     const size_t queue_position = attempt.wait != nullptr ? attempt.wait->queue_position : 0;
@@ -296,8 +304,7 @@ Status FileLocks::retry_until_granted(LockedFile& file, Attempt& attempt) {
                            std::min<Duration>(kPollIntervalPerQueuedRequest * queue_position, kMaxQueuedPollInterval);
     TRY(pause_after_conflict(file, attempt, pause));
   }
-  const FileLock& request = attempt.request;
-  if (request.mode && (request.first > 0 || request.last < kMaxLockOffset)) attempt.handle.record_range_lock();
+  if (is_range_lock) attempt.handle.record_range_lock();
   return {};
 }
 

@@ -103,7 +103,7 @@ Status LockValidator::move_to_head(const FileHandle& locking_handle, const Calle
   while (may_replace_pages || !node->get_page_cache().may_have_cached_pages()) {
     Duration timeout = options_.io_timeout;  // Pending opens end by themselves.
     const auto file = inodes_.get_file(*node);
-    if (!file) break;
+    if (!file || keeps_revision(locking_handle)) break;
     if (handles.has_handle(keeps_revision)) {
       // The previous holder on this host may be about to close its handle, or its RELEASE may be on the way.
       const bool is_in_use =
