@@ -38,6 +38,22 @@ was observed; each was prevented before the first run.
 One immutable key per range reuses the handling of delayed copies, reclaiming and handover. One mutable key per host would
 have needed all three again.
 
+Loops of open, transaction and close on two mounts, in successes and errors per 10 s (one run each, on a loaded machine). Every
+count in the file matched the successes.
+
+| Processes | Whole files | Ranges |
+|---|---|---|
+| 8 LMDB readers | 964, 116 | 2,347, 0 |
+| 2 LMDB writers | 151, 56 | 230, 229 |
+| 4 updaters of different records | 1,052, 0 | 826, 0 |
+| 1 SQLite writer | 129, 0 | 129, 0 |
+| 2 SQLite writers | 20, 20 | 20, 20 |
+| The same, once a stale handle no longer waited 250 ms for its own release | | 29, 29 |
+| The same, once a holder retried a further range for 25 ms instead of 250 | | 109, 109 |
+
+Whole-file locks had made two SQLite writers alternate. With ranges one can win every time (109 to 0, and 71 to 38), because the
+loser reads the header again just before the winner's commit. The shorter waits were meant to fix that, and did not.
+
 ## Finding a dead host
 
 | Option | Why not |
