@@ -58,6 +58,8 @@ Result<File> open_local_listener(const std::filesystem::path& address) {
 }
 
 Result<File> accept_local_connection(const File& listener) {
+  // ThreadSanitizer runs a signal handler during poll(), but defers it until accept4() returns.
+  if (pollfd request{listener.descriptor(), POLLIN}; request.fd >= 0) TEMP_FAILURE_RETRY(poll(&request, 1, -1));
   File socket(TEMP_FAILURE_RETRY(accept4(listener.descriptor(), nullptr, nullptr, SOCK_CLOEXEC)));
   if (socket.descriptor() < 0) return make_system_error("accept");
   return check_peer_user(std::move(socket));
