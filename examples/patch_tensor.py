@@ -14,7 +14,16 @@ import struct
 
 import numpy
 
-DTYPES = {"F16": "<f2", "F32": "<f4", "F64": "<f8"}
+DTYPES = {"BF16": "<u2", "F16": "<f2", "F32": "<f4", "F64": "<f8"}
+
+
+def scale_values(data: bytes, dtype: str, factor: float) -> bytes:
+    values = numpy.frombuffer(data, DTYPES[dtype])
+    if dtype != "BF16":
+        return bytes((values * factor).astype(values.dtype))
+    # NumPy has no bfloat16, which is the upper half of a float32. This rounds to the nearest value, and ties to even.
+    bits = ((values.astype("<u4") << 16).view("<f4") * factor).view("<u4")
+    return bytes(((bits + 0x7FFF + (bits >> 16 & 1)) >> 16).astype(values.dtype))
 
 
 def scale_tensor(path: str, name: str, factor: float) -> int:
@@ -26,12 +35,12 @@ def scale_tensor(path: str, name: str, factor: float) -> int:
             raise SystemExit(f"{path} has no tensor {name!r} of type {', '.join(DTYPES)}")
         begin, end = (8 + header_length + offset for offset in entry["data_offsets"])
         file.seek(begin)
-        tensor = numpy.frombuffer(file.read(end - begin), DTYPES[entry["dtype"]])
+        data = scale_values(file.read(end - begin), entry["dtype"], factor)
         file.seek(begin)
-        file.write((tensor * factor).astype(tensor.dtype).tobytes())
+        file.write(data)
         file.flush()
         os.fsync(file.fileno())
-        return tensor.nbytes
+        return len(data)
 
 
 if __name__ == "__main__":

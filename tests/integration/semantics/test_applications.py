@@ -3,6 +3,7 @@
 import os
 import random
 import shutil
+import struct
 import subprocess
 import sys
 
@@ -52,6 +53,15 @@ def test_safetensors_patch_in_place_moves_only_the_tensor(shared_cluster, shared
     assert shared_cluster.get_stats()["uploaded_bytes"] - uploaded_before == tensors["layer.5"].nbytes
     assert len(shared_cluster.get_log(reader_path)) == revision_count + 1
     assert_tensors_equal(safetensors.numpy.load_file(reader_path), tensors)
+
+
+def test_safetensors_patch_rounds_bfloat16_to_nearest_even(shared_directories):
+    writer_path, reader_path = (directory / "model.safetensors" for directory in shared_directories)
+    header = b'{"weight": {"dtype": "BF16", "shape": [3], "data_offsets": [0, 6]}}'
+    prefix = struct.pack("<Q", len(header)) + header
+    writer_path.write_bytes(prefix + struct.pack("<3H", 0xBF80, 0x3F81, 0x3F83))
+    run_program(sys.executable, REPOSITORY / "examples/patch_tensor.py", writer_path, "weight", 1.5)
+    assert reader_path.read_bytes() == prefix + struct.pack("<3H", 0xBFC0, 0x3FC2, 0x3FC4)
 
 
 def test_safetensors_mapping_keeps_old_bytes_after_save_by_rename(shared_directories):
