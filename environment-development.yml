@@ -18,6 +18,7 @@ dependencies:
   - h5py=3
   - fio=3.41
   - rsync=3
+  - runc=1.4
   - ruff=0.16.9
   - mypy=1.20
   - libclang13=22  # Otherwise the newest one brings a second LLVM.

@@ -23,4 +23,4 @@ test-etcd-3.5-sample:
 	$(MAKE) test-etcd-3.5 PYTEST_ARGUMENTS='-k "upgrade or old_or_empty_disk or default_timers"'
 
 $(DEBIAN_ETCD):
-	tests/integration/fetch_debian_etcd.sh $(CURDIR)/.env-etcd
+	tests/integration/fetch_debian_package.sh etcd-server $(CURDIR)/.env-etcd

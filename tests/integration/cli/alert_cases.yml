@@ -140,3 +140,58 @@ tests:
           - exp_labels: {severity: critical, instance: faulty}
             exp_annotations: {summary: "A chunk that faulty encoded failed its check; test that host's memory."}
       - {eval_time: 62m, alertname: SparsefsCompressionFailure, exp_alerts: []}
+
+  - name: lost closes, commits and locks, and a reload that resets the counters
+    interval: 1m
+    input_series:
+      - {series: 'sparsefs_lost_closes_total{instance="host"}', values: "0x20 1x20 0x10"}
+      - {series: 'sparsefs_conflicting_commits_total{instance="host"}', values: "0x20 1x20 0x10"}
+      - {series: 'sparsefs_lock_revocations_total{instance="host"}', values: "0x20 1x20 0x10"}
+    promql_expr_test:
+      - eval_time: 22m
+        expr: &firing_alerts count by (alertname, instance) (ALERTS{alertstate="firing", instance!=""})
+        exp_samples:
+          - {labels: '{alertname="SparsefsLostClose", instance="host"}', value: 1}
+          - {labels: '{alertname="SparsefsConflictingCommit", instance="host"}', value: 1}
+          - {labels: '{alertname="SparsefsLostLocks", instance="host"}', value: 1}
+      - {eval_time: 45m, expr: *firing_alerts, exp_samples: []}
+
+  - name: nodes that are down, not ready or nearly full
+    interval: 1m
+    input_series:
+      - {series: 'up{job="sparsefs", instance="down"}', values: "0x20"}
+      - {series: 'up{job="sparsefs", instance="restarting"}', values: "1x17 0x2"}
+      - {series: 'sparsefs_node_ready{instance="not ready"}', values: "0x20"}
+      - {series: 'sparsefs_meta_database_bytes{instance="meta"}', values: "81x20 79x20"}
+      - {series: 'sparsefs_meta_quota_bytes{instance="meta"}', values: "100x41"}
+      - {series: 'sparsefs_node_available_bytes{instance="store"}', values: "9x20 11x20"}
+      - {series: 'sparsefs_node_used_bytes{instance="store"}', values: "91x20 89x20"}
+    promql_expr_test:
+      - eval_time: 20m
+        expr: *firing_alerts
+        exp_samples:
+          - {labels: '{alertname="SparsefsNodeDown", instance="down"}', value: 1}
+          - {labels: '{alertname="SparsefsNodeDown", instance="not ready"}', value: 1}
+          - {labels: '{alertname="SparsefsMetadataNearQuota", instance="meta"}', value: 1}
+          - {labels: '{alertname="SparsefsStoreNodeNearlyFull", instance="store"}', value: 1}
+      - {eval_time: 40m, expr: *firing_alerts, exp_samples: []}
+
+  - name: a healthy cluster that then loses its leader and fragments, and flushes slowly
+    interval: 1m
+    input_series:
+      - {series: 'sparsefs_maintenance_last_success_timestamp_seconds{task="repair"}', values: "0+60x80"}
+      - {series: sparsefs_meta_has_leader, values: "1x40 0x40"}
+      - {series: sparsefs_repair_degraded_chunks, values: "0x40 5x40"}
+      - {series: sparsefs_repair_incomplete_chunks, values: "0x40 1x40"}
+      - {series: 'sparsefs_flush_total_seconds_bucket{le="16"}', values: "0+1x40 40x40"}
+      - {series: 'sparsefs_flush_total_seconds_bucket{le="32"}', values: "0+1x81"}
+      - {series: 'sparsefs_flush_total_seconds_bucket{le="+Inf"}', values: "0+1x81"}
+    promql_expr_test:
+      - {eval_time: 40m, expr: ALERTS, exp_samples: []}
+      - eval_time: 80m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="SparsefsMetadataWithoutLeader"}', value: 1}
+          - {labels: '{alertname="SparsefsReducedRedundancy"}', value: 1}
+          - {labels: '{alertname="SparsefsUnreadableChunks"}', value: 1}
+          - {labels: '{alertname="SparsefsSlowFlushes"}', value: 1}

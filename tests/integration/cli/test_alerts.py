@@ -1,16 +1,4 @@
-"""The alert rules fire when they should, and the settings that would cause false fencing are refused."""
-
-import shutil
-from pathlib import Path
-
-import pytest
-
-from harness.processes import run_command
-
-
-@pytest.mark.skipif(not shutil.which("promtool"), reason="needs promtool, which comes with Prometheus")
-def test_alert_rules_match_their_cases():
-    run_command("promtool", "test", "rules", Path(__file__).with_name("alert_cases.yml"))
+"""A mount exports what the alert rules need, and the settings that would cause false fencing are refused."""
 
 
 def test_mount_exports_io_errors_before_its_first_failed_request(start_cluster):

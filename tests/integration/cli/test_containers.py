@@ -15,29 +15,24 @@ from pathlib import Path
 
 import pytest
 
-from harness.cluster import BINARY, DEFAULT_BACKEND, REPOSITORY
+from harness.cluster import BINARY, REPOSITORY
 from harness.processes import list_child_pids, run_command, wait_until
-from support.containers import JOB_HOST_ID, Container, make_bind_mount, make_job_spec, make_mount_spec
+from support.containers import (
+    JOB_HOST_ID,
+    Container,
+    can_create_containers,
+    make_bind_mount,
+    make_job_spec,
+    make_mount_spec,
+)
 from support.jobs import WRITE_DELTA, Job, apply_delta, publish_synced_file
 
-pytestmark = pytest.mark.skipif(
-    os.geteuid() != 0 or not shutil.which("runc") or DEFAULT_BACKEND != "nodes",
-    reason="needs root, runc and store nodes",
-)
+pytestmark = pytest.mark.skipif(not can_create_containers(), reason="needs root, namespaces and writable cgroups")
 
 DAEMON_SET = (REPOSITORY / "packaging/kubernetes/daemonset.yaml").read_text()
 MOUNT_COMMAND, PROBE_COMMAND = map(json.loads, re.findall(r"^ +command: (.*)$", DAEMON_SET, re.MULTILINE))
 WRITER_PROGRAM = f"import os; path = '/data/model'; {WRITE_DELTA}; print('written by PID', os.getpid(), flush=True)"
 BLOCKED_WRITER_PROGRAM = f"{WRITER_PROGRAM}; import time; time.sleep(600)"
-
-
-def skip_unless_containers_start():
-    with tempfile.TemporaryDirectory() as directory:
-        os.chmod(directory, 0o755)
-        Path(directory, "config.json").write_text(json.dumps(make_job_spec(directory, ["true"], "/usr")))
-        result = run_command("runc", "--root", "state", "run", Path(directory).name, cwd=directory, check=False)
-    if result.returncode != 0:
-        pytest.skip(f"runc cannot start a container: {result.stderr}")
 
 
 def get_verified_blob(layout, descriptor):
@@ -48,7 +43,6 @@ def get_verified_blob(layout, descriptor):
 
 @pytest.fixture(scope="session")
 def image_root(tmp_path_factory):
-    skip_unless_containers_start()
     directory = tmp_path_factory.mktemp("image")
     run_command(sys.executable, REPOSITORY / "packaging/build_image.py", "--binary", BINARY, "--output", directory)
     with tarfile.open(next(directory.glob("*-oci.tar"))) as archive:
@@ -79,12 +73,14 @@ class Node:
         os.chown(testbed.remote / "model", JOB_HOST_ID, JOB_HOST_ID)
 
     def _write_config(self):
+        sections = self._testbed.cluster.read_config()
         config = {
-            "meta.endpoints": self._testbed.cluster.read_config()["meta"]["endpoints"],
             "mount.data_directory": "/var/lib/sparsefs/mount-0",
             "mount.reserved_memory_size": 0,
             "cache.use_peers": False,
         }
+        for section in ("meta", "store", "s3"):
+            config |= {f"{section}.{key}": value for key, value in sections.get(section, {}).items()}
         for key, path in self._testbed.cluster.get_tls_files().items():
             shutil.copy(path, self._directory / "config" / key)
             config[f"tls.{key}"] = key

@@ -1,6 +1,7 @@
 """Runs containers with runc."""
 
 import json
+import os
 import subprocess
 import sys
 import tempfile
@@ -14,6 +15,13 @@ KERNEL_MOUNTS = [
     {"destination": "/dev", "type": "tmpfs", "source": "tmpfs"},
 ]
 MOUNT_CAPABILITIES = ["CAP_SYS_ADMIN", "CAP_SYS_PTRACE", "CAP_DAC_OVERRIDE", "CAP_FOWNER", "CAP_KILL"]
+
+
+def can_create_containers():
+    """Does not use runc, so that a missing program or a wrong specification fails the tests and does not skip them."""
+    command = ["unshare", "--map-root-user", "--mount-proc", "--pid", "--net", "--ipc", "--uts", "--fork", "true"]
+    has_writable_cgroups = any(os.access(f"/sys/fs/cgroup/{name}/cgroup.procs", os.W_OK) for name in (".", "devices"))
+    return os.geteuid() == 0 and has_writable_cgroups and run_command(*command, check=False).returncode == 0
 
 
 def make_bind_mount(source, destination, *options):
@@ -35,6 +43,7 @@ def make_mount_spec(image_root, command, mounts, namespaces):
     run_directory = {"destination": "/run", "type": "tmpfs", "source": "tmpfs"}  # Containers share `image_root`.
     spec = make_spec(image_root, command, [run_directory, *mounts], namespaces)
     spec["process"]["capabilities"] = dict.fromkeys(["bounding", "effective", "permitted"], MOUNT_CAPABILITIES)
+    spec["process"]["env"] += [f"{name}={value}" for name, value in os.environ.items() if name.startswith("AWS_")]
     device = {"type": "c", "major": 10, "minor": 229}
     spec["linux"] |= {
         "rootfsPropagation": "rshared",
