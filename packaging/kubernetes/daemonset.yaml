@@ -52,8 +52,8 @@ spec:
             exec:
               command: ["sh", "-c", "test -s /run/sparsefs-ready && sparsefs stats /mnt/sparsefs >/dev/null"]
             timeoutSeconds: 10
-          resources:
-            requests: {cpu: "2", memory: 4Gi}
+          # No requests: on a full node, the scheduler would preempt a job to fit the new pod beside the old one.
+          resources: {}
           volumeMounts:
             - {name: config, mountPath: /etc/sparsefs, readOnly: true}
             - {name: data, mountPath: /var/lib/sparsefs}
