@@ -166,9 +166,12 @@ PlannedProcess plan_node(const DeployOptions& options, Role role, const HostEntr
   return node;
 }
 
+// The nodes of a single machine count as machines, so that its data survives the loss of a disk.
 std::vector<size_t> count_machines_by_rack(const DeployOptions& options) {
+  const std::vector<HostEntry>& entries = options.hosts_by_role.at(Role::kStore);
+  if (!entries.empty() && entries.front().instance_count == entries.size()) return {entries.size()};
   std::map<std::string, std::set<std::string>> hosts_by_rack;
-  for (const HostEntry& entry : options.hosts_by_role.at(Role::kStore)) {
+  for (const HostEntry& entry : entries) {
     hosts_by_rack[entry.rack.empty() ? entry.host : entry.rack].insert(entry.host);
   }
   std::vector<size_t> counts;

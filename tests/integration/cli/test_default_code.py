@@ -1,13 +1,14 @@
 """The erasure code that `deploy` and `cluster up` choose, for a new cluster and for an existing one."""
 
+import json
 import tomllib
 
 from harness.cluster import REPOSITORY, run_sparsefs
 
 
-def deploy_store_machines(output_directory, count):
+def deploy_store_machines(output_directory, count, disk_count=1):
     """Returns the chosen k and m, and the error output."""
-    hosts = f'--set=deploy.store_hosts=["store-[01-{count:02}].example.com"]'
+    hosts = "--set=deploy.store_hosts=" + json.dumps([f"store-[01-{count:02}].example.com"] * disk_count)
     config_path = REPOSITORY / "packaging/deployment.toml"
     result = run_sparsefs("deploy", "--config", config_path, "--output", output_directory, hosts)
     store = tomllib.loads((output_directory / "hosts/store-01.example.com/sparsefs.toml").read_text())["store"]
@@ -18,6 +19,11 @@ def test_only_a_new_deployment_of_thirty_machines_gets_the_wide_code(tmp_path):
     assert deploy_store_machines(tmp_path / "new", 30) == (12, 3, "")
     assert deploy_store_machines(tmp_path / "grown", 29) == (4, 2, "")
     assert deploy_store_machines(tmp_path / "grown", 30) == (4, 2, "")
+
+
+def test_single_store_machine_keeps_copies_on_its_disks(tmp_path):
+    assert deploy_store_machines(tmp_path / "one", 1, disk_count=3) == (1, 2, "")
+    assert deploy_store_machines(tmp_path / "two", 2, disk_count=3) == (1, 1, "")
 
 
 def test_deploy_reports_that_copies_will_be_converted(tmp_path):
