@@ -12,7 +12,7 @@ namespace sparsefs::fuse {
 // Sends a query to the mount that holds `path`, a file or directory, and returns the reply, which may be of any size.
 //   {"command": "stats"}  an object of every metric, as collect_metric_totals() names them
 //   {"command": "log"}    the file's history, newest first: revision, sequence, size, host, time (RFC 3339),
-//                         base_sequence, replaced_sequence, was_head, is_synced, author
+//                         base_sequence, replaced_sequence, was_head, published_sequence, is_synced, author
 //   {"command": "chunks"} the data chunks of the file's history, as the parallel arrays fingerprints and lengths
 //   {"command": "holders", "inode": ST_INO}
 //                         the hosts that have that file open or locked: host, is_open, locks

@@ -20,7 +20,8 @@ class DraftsCommand : public Command {
     TableRows rows{{"PATH", "SEQUENCE", "SIZE", "HOST", "TIME", "USER", "JOB", "COMMAND"}};
     const auto add_drafts = [&](const std::filesystem::path& path, const struct stat&, const nlohmann::json& history) {
       for (const nlohmann::json& entry : history) {
-        if (entry.at("was_head").get<bool>()) continue;
+        if (entry.at("was_head").get<bool>() || entry.value("published_sequence", nlohmann::json()).is_number())
+          continue;
         drafts.push_back(entry);
         drafts.back()["path"] = path.string();
         const auto [user, job, command] = format_author_columns(entry);
@@ -38,7 +39,7 @@ class DraftsCommand : public Command {
   OutputFormat output_;
 };
 
-const CommandRegistration<DraftsCommand> registration("drafts", "List the drafts of all files below a directory");
+const CommandRegistration<DraftsCommand> registration("drafts", "List the unpublished drafts below a directory");
 
 }  // namespace
 }  // namespace sparsefs::cli

@@ -11,6 +11,9 @@ namespace {
 std::string make_note(const nlohmann::json& entry) {
   const auto base = entry.at("base_sequence").get<uint64_t>();
   const auto replaced = entry.at("replaced_sequence").get<uint64_t>();
+  if (const auto sequence = entry.value("published_sequence", nlohmann::json()); sequence.is_number()) {
+    return "draft: published as " + sequence.dump();
+  }
   if (!entry.at("was_head").get<bool>()) return "draft: never the head";
   if (base == replaced) return "";
   return std::format("replaced {}, but was based on {}", replaced, base == 0 ? "the empty file" : std::to_string(base));

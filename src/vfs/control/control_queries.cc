@@ -62,8 +62,11 @@ std::string ControlQueries::answer_query(Handle& handle, std::string_view text, 
 
 Result<json> ControlQueries::describe_history(InodeId inode_id, const CallContext& context) {
   json history = json::array();
+  std::map<std::string, json> later_head_sequences;  // By revision ID.
   for (const metadata::HistoryEntry& entry : TRY(directory_tree_.list_history(inode_id, context))) {
-    history.push_back({{"revision", encode_hex(format::compute_revision_id(entry.head.revision).bytes)},
+    const std::string revision_id = encode_hex(format::compute_revision_id(entry.head.revision).bytes);
+    if (entry.was_head) later_head_sequences[revision_id] = entry.head.sequence;
+    history.push_back({{"revision", revision_id},
                        {"sequence", entry.head.sequence},
                        {"size", entry.head.revision.size},
                        {"extent_count", entry.head.revision.extent_count},
@@ -73,6 +76,7 @@ Result<json> ControlQueries::describe_history(InodeId inode_id, const CallContex
                        {"base_sequence", entry.base_sequence},
                        {"replaced_sequence", entry.replaced_sequence},
                        {"was_head", entry.was_head},
+                       {"published_sequence", entry.was_head ? json() : later_head_sequences[revision_id]},
                        {"is_synced", entry.head.is_synced}});
   }
   return history;

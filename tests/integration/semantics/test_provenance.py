@@ -84,6 +84,22 @@ def test_drafts_names_the_killed_job(testbed):
     assert "slurm:9" in testbed.cluster.run("drafts", testbed.remote / "run").stdout
 
 
+def test_drafts_omits_those_that_a_rename_or_a_restore_has_published(testbed):
+    testbed.cluster.run("policy", "set", testbed.local / ".", "commit=fsync")
+    (testbed.local / "temporary").write_bytes(b"renamed")
+    (testbed.local / "temporary").rename(testbed.local / "model")
+    assert run_query(testbed, "drafts", testbed.remote / ".") == []
+    head, _ = run_query(testbed, "log", testbed.remote / "model")
+    assert f"draft: published as {head['sequence']}" in testbed.cluster.run("log", testbed.remote / "model").stdout
+
+    (testbed.local / "model").write_bytes(b"unsynced")
+    wait_until(lambda: run_query(testbed, "drafts", testbed.remote / "."), "the draft")
+    [draft] = run_query(testbed, "drafts", testbed.remote / ".")
+    testbed.cluster.run("restore", draft["path"], draft["sequence"])
+    assert (testbed.remote / "model").read_bytes() == b"unsynced"
+    assert run_query(testbed, "drafts", testbed.remote / ".") == []
+
+
 def test_holders_lists_open_files_and_locks(testbed):
     def wait_for_holders(*expected):
         def list_holders():
