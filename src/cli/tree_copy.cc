@@ -8,6 +8,8 @@
 #include "base/hash.h"
 #include "cli/tree_entry.h"
 #include "cli/user_attributes.h"
+#include "fuse/control_client.h"
+#include "metadata/policy.h"
 
 namespace sparsefs::cli {
 namespace {
@@ -23,6 +25,7 @@ struct PlannedEntry {
   std::vector<PlannedEntry> children;
   std::vector<std::string> extra_names;
   metadata::ExtendedAttributes user_attributes;
+  metadata::PolicyValues own_policy;  // Empty unless `is_new`.
 };
 
 // Lets the owner change the entries of a read-only directory. If this fails, so does that change.
@@ -60,11 +63,42 @@ Status copy_attributes(const OpenDirectory& directory, const std::string& name, 
   return check_unless_denied(::fchmodat(descriptor, name.c_str(), permissions, 0));
 }
 
+Result<OpenDirectory> open_parent_directory(const std::filesystem::path& path) {
+  return OpenDirectory::open(path.has_parent_path() ? path.parent_path() : ".");
+}
+
 Result<OpenDirectory> create_private_subdirectory(const OpenDirectory& parent, const std::string& name) {
   TRY(parent.check_call(::mkdirat(parent.file.descriptor(), name.c_str(), S_IRWXU), "create", name));
   OpenDirectory directory = TRY(parent.open_subdirectory(name));
   if (TRY(directory.read_attributes()).st_uid == ::geteuid()) return directory;
   return make_error(ErrorCode::kConflict, "another user has replaced {}", directory.path.string());
+}
+
+Status check_same_mount(const std::filesystem::path& source_path, const struct stat& source,
+                        const struct stat& target) {
+  if (source.st_dev == target.st_dev) return {};
+  return make_error(ErrorCode::kInvalidArgument, "{} is not on the mount of the target", source_path.string());
+}
+
+// Creates `name` in `staging` with the contents and the extended attributes of `source`.
+Status stage_file(const File& source, const std::filesystem::path& source_path, const OpenDirectory& staging,
+                  const std::string& name, const std::stop_token& stop_token) {
+  const File clone = TRY(staging.open_file(name, O_WRONLY | O_CREAT | O_EXCL));
+  TRY(clone_contents(source, clone, stop_token));
+  const auto user_attributes = TRY(read_user_attributes(source, source_path));
+  return replace_user_attributes(clone, staging.path / name, user_attributes);
+}
+
+// `field` is "policy" or "own_policy".
+Result<metadata::PolicyValues> read_policy(const OpenDirectory& directory, const std::string& field) {
+  return TRY(fuse::query_open_file(directory.file, directory.path, {{"command", "snapshot"}, {"action", "identify"}}))
+      .value(field, metadata::PolicyValues());
+}
+
+Status set_policy(const OpenDirectory& directory, const metadata::PolicyValues& values) {
+  if (values.empty()) return {};
+  TRY(fuse::query_open_file(directory.file, directory.path, {{"command", "set_policy"}, {"values", values}}));
+  return {};
 }
 
 // The first phase of a restore: clones entries into a staging directory, and changes nothing else.
@@ -79,13 +113,12 @@ class RestorePlanner {
 
   // Fills the rest of `plan`, which has the attributes of `source`. `target` is null if it does not exist yet.
   Status plan_directory(const OpenDirectory& source, const OpenDirectory* target, PlannedEntry& plan) {
-    if (plan.attributes.st_dev != target_attributes_.st_dev) {
-      return make_error(ErrorCode::kInvalidArgument, "{} is not on the mount of the target", source.path.string());
-    }
+    TRY(check_same_mount(source.path, plan.attributes, target_attributes_));
     if (plan.attributes.st_ino == target_attributes_.st_ino) {
       return make_error(ErrorCode::kInvalidArgument, "cannot copy a directory into itself");
     }
     plan.is_new = target == nullptr;
+    if (plan.is_new) plan.own_policy = TRY(read_policy(source, "own_policy"));
     plan.user_attributes = TRY(read_user_attributes(source.file, source.path));
     std::map<std::string, struct stat> old_entries;
     if (target != nullptr) old_entries = TRY(target->list_entries());
@@ -133,10 +166,7 @@ class RestorePlanner {
     }
     if (S_ISREG(attributes.st_mode)) {
       const File file = TRY(source.open_file(entry.name, O_RDONLY));
-      const File clone = TRY(staging_.open_file(name, O_WRONLY | O_CREAT | O_EXCL));
-      TRY(clone_contents(file, clone, stop_token_));
-      const auto user_attributes = TRY(read_user_attributes(file, source.path / entry.name));
-      TRY(replace_user_attributes(clone, staging_.path / name, user_attributes));
+      TRY(stage_file(file, source.path / entry.name, staging_, name, stop_token_));
     } else if (S_ISLNK(attributes.st_mode)) {
       const std::string symlink_target = TRY(source.read_symlink(entry.name));
       TRY(check_creation(::symlinkat(symlink_target.c_str(), descriptor, name.c_str())));
@@ -158,6 +188,7 @@ class RestorePlanner {
 Status apply_plan(const PlannedEntry& plan, const OpenDirectory& staging, const OpenDirectory& target,
                   bool deletes_extra_entries, RestoreReport& report) {
   make_writable(target);
+  TRY(set_policy(target, plan.own_policy));
   for (const PlannedEntry& entry : plan.children) {
     if (entry.removes_old_entry) TRY(remove_tree(target, entry.name));
     if (!entry.staged_name.empty()) {
@@ -222,17 +253,43 @@ Status clone_contents(const File& source, const File& target, const std::stop_to
 Status clone_tree(const std::filesystem::path& source, const std::filesystem::path& target,
                   const std::stop_token& stop_token) {
   const OpenDirectory source_directory = TRY(OpenDirectory::open(source));
-  const OpenDirectory parent = TRY(OpenDirectory::open(target.has_parent_path() ? target.parent_path() : "."));
+  const OpenDirectory parent = TRY(open_parent_directory(target));
   const std::string temporary_name = ".clone-" + generate_random_id();
   const OpenDirectory temporary = TRY(create_private_subdirectory(parent, temporary_name));
-  Status status = restore_directory(source_directory, temporary, false, stop_token).and_then([&](const auto&) {
+  Status status = [&]() -> Status {
+    TRY(set_policy(temporary, TRY(read_policy(source_directory, "own_policy"))));
+    TRY(restore_directory(source_directory, temporary, false, stop_token));
     const int descriptor = parent.file.descriptor();
     const std::string name = target.filename();
     return parent.check_call(
         ::renameat2(descriptor, temporary_name.c_str(), descriptor, name.c_str(), RENAME_NOREPLACE), "create", name);
-  });
+  }();
   if (!status) std::ignore = remove_tree(parent, temporary_name);
   return status;
+}
+
+Status restore_file(const std::filesystem::path& source, const std::filesystem::path& target,
+                    const std::stop_token& stop_token) {
+  const File file = TRY(File::open(source, O_RDONLY));
+  struct stat attributes{};
+  if (::fstat(file.descriptor(), &attributes) != 0) return make_system_error("fstat");
+  const OpenDirectory parent = TRY(open_parent_directory(target));
+  TRY(check_same_mount(source, attributes, TRY(parent.read_attributes())));
+  const OpenDirectory staging = TRY(create_private_subdirectory(parent, ".restore-" + generate_random_id()));
+  const std::string name = target.filename();
+  const Status status = [&]() -> Status {
+    TRY(stage_file(file, source, staging, name, stop_token));
+    TRY(copy_attributes(staging, name, attributes));
+    return parent.check_call(
+        ::renameat(staging.file.descriptor(), name.c_str(), parent.file.descriptor(), name.c_str()), "replace", name);
+  }();
+  const Status removal = remove_tree(parent, staging.path.filename());
+  return status ? removal : status;
+}
+
+Status copy_effective_policy(const std::filesystem::path& source, const std::filesystem::path& target) {
+  const metadata::PolicyValues values = TRY(read_policy(TRY(OpenDirectory::open(source)), "policy"));
+  return set_policy(TRY(OpenDirectory::open(target)), values);
 }
 
 Result<RestoreReport> restore_tree(const std::filesystem::path& source, const std::filesystem::path& target,

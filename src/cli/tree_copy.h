@@ -11,10 +11,17 @@ namespace sparsefs::cli {
 // Makes the empty file `target` a synced clone of `source`.
 Status clone_contents(const File& source, const File& target, const std::stop_token& stop_token);
 
-// Copies a tree with its modes, times, hard links and, as far as the caller may, owners. `target` must not exist, and
-// appears whole or not at all.
+// Copies a tree with its modes, times, policies, hard links and, as far as the caller may, owners. `target` must not
+// exist, and appears whole or not at all.
 Status clone_tree(const std::filesystem::path& source, const std::filesystem::path& target,
                   const std::stop_token& stop_token);
+
+// Renames a clone of the regular file `source`, with its attributes, to `target`, which may exist.
+Status restore_file(const std::filesystem::path& source, const std::filesystem::path& target,
+                    const std::stop_token& stop_token);
+
+// Sets on the directory `target` every policy key that is in effect for `source`, also the inherited ones.
+Status copy_effective_policy(const std::filesystem::path& source, const std::filesystem::path& target);
 
 struct RestoreReport {
   uint64_t replaced_count = 0;                     // Entries other than directories, new ones included.
@@ -23,7 +30,7 @@ struct RestoreReport {
 
 // Makes the existing directory `target` a copy of `source`. It first clones every entry that differs, and only then
 // renames them over the old ones. Without `deletes_extra_entries`, it keeps what only `target` has, and refuses to
-// replace a directory by a file or the reverse.
+// replace a directory by a file or the reverse. Only the directories that it creates get the policy of their source.
 Result<RestoreReport> restore_tree(const std::filesystem::path& source, const std::filesystem::path& target,
                                    bool deletes_extra_entries, const std::stop_token& stop_token);
 

@@ -18,12 +18,13 @@ class RestoreCommand : public Command {
     arguments.add_required("PATH", &path_, "A file, or a directory that may have been removed");
     arguments.add_required(
         "REVISION", &revision_,
-        std::format("Of a file: {}. Of a directory: a snapshot's name or path", kRevisionArgumentHelp));
+        std::format("Of a file: {}. Of a directory: a snapshot's name. Of either: a path in a snapshot",
+                    kRevisionArgumentHelp));
     arguments.add_optional("--delete", &deletes_extra_entries_, "Remove the entries that the snapshot does not have");
   }
 
   Status run(const std::stop_token& stop_token) override {
-    if (revision_.contains('/') || is_directory_argument(path_)) return restore_directory(stop_token);
+    if (revision_.contains('/') || is_directory_argument(path_)) return restore_from_snapshot(stop_token);
     const etcd::Sequence sequence = TRY(resolve_revision_argument(path_, revision_));
     const etcd::Sequence new_sequence =
         TRY(fuse::query_mount(path_, {{"command", "restore"}, {"sequence", sequence}}, O_RDWR));
@@ -34,7 +35,7 @@ class RestoreCommand : public Command {
   }
 
  private:
-  Status restore_directory(const std::stop_token& stop_token) const {
+  Status restore_from_snapshot(const std::stop_token& stop_token) const {
     const SnapshotDirectory directory(path_);
     const std::filesystem::path source = TRY(directory.resolve_snapshot_argument(revision_));
     if (TRY(fuse::query_mount(source, {{"command", "snapshot"}, {"action", "identify"}}))["snapshot"] == 0) {
@@ -42,11 +43,13 @@ class RestoreCommand : public Command {
     }
     TableRows lines;
     std::string summary = std::format("restored {} from snapshot {}", path_.string(), revision_);
-    if (directory.is_removed()) {
+    if (std::error_code error; is_regular_file(source, error)) {
+      TRY(restore_file(source, path_, stop_token));
+    } else if (directory.is_removed()) {
       const std::filesystem::path target = (path_ / "").lexically_normal().parent_path();
-      std::error_code error;
-      create_directories(target.parent_path(), error);  // clone_tree() reports a missing parent.
-      TRY(clone_tree(source, target, stop_token));
+      const bool has_new_parent = create_directories(target.parent_path(), error);
+      TRY(clone_tree(source, target, stop_token));  // It reports a missing parent.
+      if (has_new_parent) TRY(copy_effective_policy(source, target));
     } else {
       const RestoreReport report = TRY(restore_tree(source, path_, deletes_extra_entries_, stop_token));
       for (const std::filesystem::path& path : report.extra_paths) {

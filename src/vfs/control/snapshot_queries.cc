@@ -74,15 +74,20 @@ Result<Hash> hash_extents(format::ExtentTrees& trees, const format::Revision& re
 
 Result<json> SnapshotQueries::identify_inode(KernelInodeKind kind, const Inode& inode, const Caller& caller) {
   const auto contexts = view_.make_contexts(caller.stop_token);
-  json identity = {{"inode", inode.id}, {"snapshot", 0}, {"sequence", inode.head.sequence}};
+  Inode stored = inode;
+  etcd::Sequence snapshot_id = 0;
   if (kind == KernelInodeKind::kInode) {
-    identity["sequence"] = TRY(services_.directory_tree.get_inode(inode.id, contexts.make_context())).head.sequence;
+    stored = TRY(services_.directory_tree.get_inode(inode.id, contexts.make_context()));
   } else if (kind == KernelInodeKind::kSnapshotEntry) {
-    const auto tree = TRY(view_.get_manager().load_tree_by_id(inode.head.sequence, contexts));
-    identity["snapshot"] = inode.head.sequence;
-    identity["sequence"] = TRY(tree->get_inode(inode.id)).head.sequence;
+    snapshot_id = inode.head.sequence;
+    const auto tree = TRY(view_.get_manager().load_tree_by_id(snapshot_id, contexts));
+    stored = TRY(tree->get_inode(inode.id));
   }
-  return identity;
+  return json{{"inode", inode.id},
+              {"snapshot", snapshot_id},
+              {"sequence", stored.head.sequence},
+              {"policy", metadata::format_policy_values(stored.policy)},
+              {"own_policy", metadata::format_policy_values(stored.own_policy)}};
 }
 
 Result<json> SnapshotQueries::hash_file(KernelInodeKind kind, const Inode& inode, const CallContext& context) {

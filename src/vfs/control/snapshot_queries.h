@@ -13,7 +13,7 @@ namespace sparsefs::vfs {
 //   {"command": "snapshot", "action": "list", "path": PATH}
 //       A snapshot is described by id, name, qualified_name, path, time, uid, entries, size and is_detached.
 //   {"command": "snapshot", "action": "identify"}
-//       inode; snapshot, which is 0 outside of one; and the sequence of a file's commit
+//       inode; snapshot, which is 0 outside of one; the sequence of a file's commit; policy and own_policy
 //   {"command": "snapshot", "action": "hash_extents"}
 //       A hash of a file's extents. Files with the same hash have the same bytes.
 // The last two describe the head of a live file, even if an open handle keeps this host at an older base. Thread-safe.

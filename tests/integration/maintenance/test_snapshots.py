@@ -209,6 +209,49 @@ def test_snapshots_hold_one_instant_beside_a_writer_compaction_and_collection(ma
             assert steps == sorted(steps, reverse=True) and steps[0] - steps[-1] <= 1
 
 
+def test_restore_and_clone_copy_the_policies_of_the_directories_that_they_create(shared_cluster, shared_directories):
+    cluster, (directory, remote_directory) = shared_cluster, shared_directories
+    checkpoints = directory / "run/checkpoints"
+
+    def get_policy(path):
+        policy = json.loads(cluster.run("policy", "show", remote_directory / path, "--json").stdout)
+        return policy["commit"], policy["conflict"], policy["own_keys"]
+
+    (checkpoints / "logs").mkdir(parents=True)
+    (checkpoints / "model").write_bytes(b"model")
+    cluster.run("policy", "set", checkpoints.parent, "conflict=refuse")
+    cluster.run("policy", "set", checkpoints, "commit=fsync")
+    cluster.run("policy", "set", checkpoints / "logs", "commit=always")
+    cluster.run("snapshot", "create", checkpoints, "best")
+    cluster.run("clone", checkpoints, directory / "copy")
+    assert get_policy("copy") == ("fsync", "replace", ["commit"])
+    for removed_directory, own_keys in [(checkpoints, ["commit"]), (checkpoints.parent, ["commit", "conflict"])]:
+        shutil.rmtree(removed_directory)
+        cluster.run("restore", checkpoints, "best")
+        assert get_policy("run/checkpoints") == ("fsync", "refuse", own_keys)
+        assert get_policy("run/checkpoints/model") == ("fsync", "refuse", [])
+        assert get_policy("run/checkpoints/logs") == ("always", "refuse", ["commit"])
+        assert (remote_directory / "run/checkpoints/model").read_bytes() == b"model"
+    cluster.run("policy", "set", checkpoints / "logs", "commit=close")
+    cluster.run("restore", checkpoints, "best")
+    assert get_policy("run/checkpoints/logs") == ("close", "refuse", ["commit"])
+
+
+def test_restore_of_one_file_from_a_snapshot(shared_cluster, shared_directories):
+    cluster, (directory, remote_directory) = shared_cluster, shared_directories
+    expected = create_tree(directory)
+    cluster.run("snapshot", "create", directory, "old")
+    (directory / "shard-0").write_bytes(b"new")
+    (directory / "done").unlink()
+    cluster.run("policy", "set", directory, "commit=fsync")
+    for name in ("shard-0", "done"):
+        cluster.run("restore", name, f".sparsefs/snapshots/old/{name}", cwd=directory)
+    assert len(cluster.get_log(directory / "shard-0")) == 3
+    for target, message in [(directory / "optimizer", "Is a directory"), (remote_directory / "x", "not on the mount")]:
+        assert message in cluster.run("restore", target, directory / ".sparsefs/snapshots/old/done", check=False).stderr
+    assert describe_tree(remote_directory) == expected
+
+
 def test_restore_and_diff_of_an_edited_directory(shared_cluster, shared_directories):
     cluster, (directory, remote_directory) = shared_cluster, shared_directories
     expected = create_tree(directory)
