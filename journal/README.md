@@ -22,6 +22,7 @@ the time of its decision; [the manual](../README.md#documentation) describes it 
 - [Extended attributes](extended-attributes.md)
 - [Handing a live mount to a new process](handover.md)
 - [A mount in a container](containers.md)
+- [A trial with PyTorch, systemd and Slurm](training-trial.md)
 - [Older kernels](older-kernels.md)
 
 ## The write path

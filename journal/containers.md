@@ -32,6 +32,18 @@ needs the `ready` line that this container's own process printed.
 What remains: deleting the serving pod, or killing its whole container, ends the connection. Only a keeper outside the pod
 could prevent that.
 
+## Resource requests
+
+The pod first requested 2 cores and 4 GiB. With the real scheduler and DaemonSet controller, and a job that filled the rest of
+the node, `rollout restart` deleted the job: "preempting to accommodate a higher priority pod". Validation of the manifest
+and the runc tests could not show that.
+
+| Option | Verdict |
+|---|---|
+| Keep the requests, with a priority class that never preempts | Not run. The upgrade would wait for the job's end, and the pod would lose the protection from eviction that `system-node-critical` gives |
+| Small requests | Not run. They make the preemption rarer, and do not exclude it |
+| No requests | Chosen: the job survived. The cost is the lowest CPU weight, whose effect was not measured |
+
 ## The image
 
 A base image needs a registry at build time. The package already has every library but glibc, so the image adds the build
