@@ -1,6 +1,7 @@
 #include "etcd/key_value_store.h"
 
 #include "base/context_factory.h"
+#include "net/retry.h"
 
 namespace sparsefs::etcd {
 namespace {
@@ -28,6 +29,19 @@ Result<std::optional<KeyValue>> KeyValueStore::get(const std::string& key, const
   TransactionResult result = TRY(execute({.on_success = {Get{key}}}, context));
   if (result.results.at(0).empty()) return std::nullopt;
   return std::move(result.results[0][0]);
+}
+
+Result<Sequence> KeyValueStore::update_key(const std::string& key, const KeyUpdate& update,
+                                           const CallContext& context) {
+  for (net::Backoff backoff;;) {
+    const std::optional<KeyValue> stored = TRY(get(key, context));
+    const Sequence revision = stored ? stored->mod_revision : 0;
+    std::optional<std::string> value = TRY(update(stored));
+    if (!value) return revision;
+    const auto result = TRY(execute({{require_mod_revision(key, revision)}, {Put{key, *std::move(value)}}}, context));
+    if (result.succeeded) return result.revision;
+    if (!backoff.wait(context)) return make_error(ErrorCode::kUnavailable, "timeout in updating {}", key);
+  }
 }
 
 Status KeyValueStore::scan(const std::string& prefix, Sequence revision,

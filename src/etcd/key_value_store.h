@@ -30,6 +30,12 @@ class KeyValueStore {
 
   Result<std::optional<KeyValue>> get(const std::string& key, const CallContext& context);
 
+  // Receives the stored key, if any. Returns its new value, or nothing to leave it unchanged.
+  using KeyUpdate = std::function<Result<std::optional<std::string>>(const std::optional<KeyValue>&)>;
+  // Applies `update` atomically, and returns the key's mod_revision afterwards, or 0 if it is absent. `update` runs
+  // again after a concurrent change. After a lost reply it receives its own result, so it must be idempotent.
+  Result<Sequence> update_key(const std::string& key, const KeyUpdate& update, const CallContext& context);
+
   // Fails with kConflict unless this cluster has issued `sequence` since its last restore.
   virtual Status check_sequence(Sequence sequence, const CallContext& context) = 0;
 

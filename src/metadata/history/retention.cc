@@ -5,7 +5,6 @@
 #include "etcd/etcd_gateway.h"
 #include "metadata/format_version.h"
 #include "metadata/keys.h"
-#include "net/retry.h"
 
 namespace sparsefs::metadata {
 namespace {
@@ -35,17 +34,15 @@ Result<RetentionPolicy> update_retention(
     etcd::KeyValueStore& etcd, const std::function<RetentionSetting(const std::optional<RetentionSetting>&)>& update,
     const CallContext& context) {
   TRY(read_format_version(etcd, context));
-  for (net::Backoff backoff;;) {
-    const auto key = TRY(etcd.get(keys::kRetention, context));
+  RetentionSetting updated;
+  const auto update_value = [&](const std::optional<etcd::KeyValue>& key) -> Result<std::optional<std::string>> {
     const std::optional<RetentionSetting> stored = TRY(decode_retention(key));
-    const RetentionSetting updated = update(stored);
-    const etcd::Sequence revision = key ? key->mod_revision : 0;
-    if (updated == stored) return make_policy(updated.keep_revisions, revision);
-    const auto result = TRY(etcd.execute(
-        {{etcd::require_mod_revision(keys::kRetention, revision)}, {make_retention_put(updated)}}, context));
-    if (result.succeeded) return make_policy(updated.keep_revisions, result.revision);
-    if (!backoff.wait(context)) return make_error(ErrorCode::kUnavailable, "timeout in updating {}", keys::kRetention);
-  }
+    updated = update(stored);
+    if (updated == stored) return std::nullopt;
+    return make_retention_put(updated).value;
+  };
+  const etcd::Sequence revision = TRY(etcd.update_key(keys::kRetention, update_value, context));
+  return make_policy(updated.keep_revisions, revision);
 }
 
 }  // namespace

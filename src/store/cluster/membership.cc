@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "metadata/keys.h"
-#include "net/retry.h"
 
 namespace sparsefs::store {
 namespace {
@@ -27,22 +26,20 @@ Result<PlacementMap> read_placement_map(etcd::KeyValueStore& etcd, const CallCon
 
 Result<PlacementMap> update_placement_map(etcd::KeyValueStore& etcd, const std::function<Status(PlacementMap&)>& update,
                                           const CallContext& context) {
-  for (net::Backoff backoff;;) {
-    const auto entry = TRY(etcd.get(metadata::keys::kStorePlacement, context));
-    PlacementMap map = entry ? TRY(PlacementMap::parse(entry->value)) : PlacementMap(generate_random_id());
+  PlacementMap map;
+  const auto update_value = [&](const std::optional<etcd::KeyValue>& key) -> Result<std::optional<std::string>> {
+    map = key ? TRY(PlacementMap::parse(key->value)) : PlacementMap(generate_random_id());
     const uint64_t previous_version = map.version();
     TRY(update(map));
-    if (map.version() == previous_version) return map;
+    if (map.version() == previous_version) return std::nullopt;
     std::string text = map.serialize();
     if (text.size() > kMaxPlacementMapSize) {
       return make_error(ErrorCode::kTooLarge, "the placement map would exceed {} bytes", kMaxPlacementMapSize);
     }
-    const etcd::Transaction transaction{
-        .conditions = {{.key = metadata::keys::kStorePlacement, .revision = entry ? entry->mod_revision : 0}},
-        .on_success = {etcd::Put{metadata::keys::kStorePlacement, std::move(text)}}};
-    if (TRY(etcd.execute(transaction, context)).succeeded) return map;
-    if (!backoff.wait(context)) return make_error(ErrorCode::kUnavailable, "timed out updating the placement map");
-  }
+    return text;
+  };
+  TRY(etcd.update_key(metadata::keys::kStorePlacement, update_value, context));
+  return map;
 }
 
 PlacementCache::PlacementCache(etcd::KeyValueStore& etcd, PlacementMap map, Duration poll_interval)

@@ -53,6 +53,22 @@ TYPED_TEST(KeyValueStoreTest, KeepsRevisionsUntilTheyAreCompacted) {
   EXPECT_ERROR(this->backend.store.check_sequence(first + 2, make_context()), kConflict);
 }
 
+TYPED_TEST(KeyValueStoreTest, UpdateOfAKeyIsRepeatedAfterAConcurrentChange) {
+  using Value = Result<std::optional<std::string>>;
+  KeyValueStore& store = this->backend.store;
+  const auto append_suffix = [&](const std::optional<KeyValue>& key) -> Value {
+    if (!key) unwrap(this->execute_operations({Put{"key", "concurrent"}}));
+    const std::string value = key.value_or(KeyValue()).value;
+    return value.ends_with('!') ? std::nullopt : std::optional(value + '!');
+  };
+  const Sequence revision = unwrap(store.update_key("key", append_suffix, make_context()));
+  EXPECT_EQ(unwrap(store.update_key("key", append_suffix, make_context())), revision);
+  const auto refuse_update = [](const auto&) -> Value { return make_error(ErrorCode::kExists, "refused"); };
+  EXPECT_ERROR(store.update_key("key", refuse_update, make_context()), kExists);
+  const KeyValue key = unwrap(store.get("key", make_context())).value();
+  EXPECT_EQ(std::tie(key.value, key.mod_revision), std::tuple("concurrent!", revision));
+}
+
 TYPED_TEST(KeyValueStoreTest, RefusesWhatIsPastTheLimits) {
   unwrap(this->execute_operations(std::vector<Operation>(kMaxOperationCount, Get{"key"})));
   EXPECT_ERROR(this->execute_operations(std::vector<Operation>(kMaxOperationCount + 2, Get{"key"})), kInvalidArgument);
