@@ -15,7 +15,7 @@ struct EntryHint : EntryRecord {
 };
 
 // What each name last referred to. Reading that inode along with the entry saves a round trip if the hint is still
-// right, which the reader must check. Likewise for the attributes of a directory, which save a create its read.
+// right, which the reader must check. Likewise for the attributes of an inode, which save an update its read.
 // Thread-safe.
 class EntryHints {
  public:
@@ -53,26 +53,27 @@ class EntryHints {
     subdirectory_counts_[{id, mtime_revision}] = count;
   }
 
-  std::optional<StoredInode> find_directory(InodeId id) EXCLUDES(mutex_) {
+  // Only the attributes of the result are meaningful, and not its head, mtime or count of subdirectories.
+  std::optional<StoredInode> find_attributes(InodeId id) EXCLUDES(mutex_) {
     const MutexLock lock(mutex_);
-    const auto directory = directories_.find(id);
-    return directory == directories_.end() ? std::nullopt : std::optional(directory->second);
+    const auto stored = attributes_.find(id);
+    return stored == attributes_.end() ? std::nullopt : std::optional(stored->second);
   }
 
-  void set_directory(const StoredInode& directory) EXCLUDES(mutex_) {
+  void set_attributes(const StoredInode& stored) EXCLUDES(mutex_) {
     const MutexLock lock(mutex_);
-    if (directories_.size() == kMaxDirectoryCount) directories_.clear();
-    directories_[directory.inode.id] = directory;
+    if (attributes_.size() == kMaxAttributesCount) attributes_.clear();
+    attributes_[stored.inode.id] = stored;
   }
 
  private:
-  static constexpr size_t kMaxDirectoryCount = 1024;
+  static constexpr size_t kMaxAttributesCount = 1024;
   static constexpr size_t kMaxHintCount = 16384;
 
   Mutex mutex_;
   std::map<EntryName, EntryHint> hints_ GUARDED_BY(mutex_);
   std::map<std::pair<InodeId, etcd::Sequence>, uint64_t> subdirectory_counts_ GUARDED_BY(mutex_);
-  std::map<InodeId, StoredInode> directories_ GUARDED_BY(mutex_);
+  std::map<InodeId, StoredInode> attributes_ GUARDED_BY(mutex_);
 };
 
 }  // namespace sparsefs::metadata

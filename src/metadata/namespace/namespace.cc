@@ -209,7 +209,7 @@ Result<std::vector<DirectoryEntry>> read_entry_inodes(etcd::KeyValueStore& etcd,
 template <typename Value>
 struct Applied {
   Value value;
-  etcd::Sequence sequence = 0;
+  AppliedUpdate update;
 };
 
 }  // namespace
@@ -226,8 +226,10 @@ struct Namespace::State {
       if (value) {
         Update update = transaction.take_update();
         if (update.writes.empty()) return Applied<Value>{*std::move(value)};
-        const auto sequence = TRY(applier.apply(std::move(update), context));
-        if (sequence) return Applied<Value>{*std::move(value), *sequence};
+        if (auto applied = TRY(applier.apply(std::move(update), context))) {
+          transaction.record_success(applied->sequence);
+          return Applied<Value>{*std::move(value), *std::move(applied)};
+        }
       } else if (value.error().code != ErrorCode::kConflict) {
         return std::unexpected(std::move(value).error());
       }
@@ -331,8 +333,8 @@ Result<PinnedInode> Namespace::create_inode(InodeId id, const EntryName& name, c
     transaction.add_condition(etcd::require_absent(keys::format_attributes(id)));
     return plan_create(transaction, name, prototype, id);
   };
-  auto [inode, sequence] = TRY(state_->apply_plan<Inode>(plan, context));
-  if (S_ISREG(inode.mode)) inode.head.sequence = sequence;
+  auto [inode, update] = TRY(state_->apply_plan<Inode>(plan, context));
+  if (S_ISREG(inode.mode)) inode.head.sequence = update.sequence;
   state_->hints.set_hint(name, inode);
   return PinnedInode{pin ? pin->activate(inode.head) : nullptr, inode};
 }
@@ -403,11 +405,20 @@ Result<Inode> Namespace::set_attributes(InodeId id, const AttributeChange& chang
                         kMinExtendedAttributesFormatVersion);
     }
   }
-  const auto plan = [&](NamespaceTransaction& transaction) { return plan_attribute_change(transaction, id, change); };
-  const etcd::Sequence sequence = TRY(state_->apply_plan<Inode>(plan, context)).sequence;
-  // The plan's head, mtime and link count are not among its conditions, so they may be outdated.
-  auto stored = read_inode(state_->etcd, id, sequence, context);
-  if (has_error_code(stored, ErrorCode::kConflict)) return get_inode(id, context);  // `sequence` has been compacted.
+  // The change of an extended attribute can fail because of the attributes, so it cannot assume them.
+  bool assumes_attributes = !change.extended_attribute;
+  const auto plan = [&](NamespaceTransaction& transaction) {
+    if (std::exchange(assumes_attributes, false)) transaction.assume_attributes(id);
+    // The plan's head, mtime and link count are not among its conditions, so they may be outdated.
+    transaction.set_final_read(make_inode_get(id));
+    return plan_attribute_change(transaction, id, change);
+  };
+  const auto [planned, update] = TRY(state_->apply_plan<Inode>(plan, context));
+  // etcd applies updates serially, so subdirectories are counted outside them.
+  auto stored = S_ISDIR(planned.mode) || update.final_keys.empty()
+                    ? read_inode(state_->etcd, id, update.sequence, context)
+                    : decode_inode(id, update.final_keys, 0);
+  if (has_error_code(stored, ErrorCode::kConflict)) return get_inode(id, context);  // That sequence is compacted.
   return TRY(std::move(stored)).inode;
 }
 
@@ -439,7 +450,7 @@ Result<std::vector<DirectoryEntry>> Namespace::read_directory_page(InodeId id, c
   if (!S_ISDIR(TRY(decode_inode(id, result.get_keys(directory), 0)).inode.mode)) {
     return make_error(ErrorCode::kNotDirectory, "inode {} is not a directory", id);
   }
-  // etcd's JSON gateway encodes each reply on one core, and that is most of the time of a listing.
+  // etcd runs the gets of a transaction on one core, and so does the decoding of its records here.
   const auto batches = std::span(result.get_keys(entry_keys)) | std::views::chunk(kEntriesPerTransaction);
   std::vector<DirectoryEntry> entries(result.get_keys(entry_keys).size());
   TRY(state_->listing_pool.run_parallel(batches.size(), kListingConcurrency, [&](size_t index) -> Status {

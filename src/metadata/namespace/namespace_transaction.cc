@@ -85,7 +85,7 @@ Status NamespaceTransaction::prefetch(const std::vector<EntryName>& names, const
 
 Status NamespaceTransaction::add_inode(InodeId id, std::span<const etcd::KeyValue> inode_keys) {
   StoredInode stored = TRY(decode_inode(id, inode_keys, 0));
-  if (S_ISDIR(stored.inode.mode)) hints_.set_directory(stored);
+  if (S_ISDIR(stored.inode.mode)) hints_.set_attributes(stored);
   add_stored_inode(std::move(stored));
   return {};
 }
@@ -97,10 +97,14 @@ void NamespaceTransaction::add_stored_inode(StoredInode stored) {
   }
 }
 
+void NamespaceTransaction::assume_attributes(InodeId id) {
+  if (std::optional<StoredInode> stored = hints_.find_attributes(id)) add_stored_inode(*std::move(stored));
+}
+
 Status NamespaceTransaction::assume_free_name(const EntryName& name) {
   TRY(validate_name(name.name));
-  std::optional<StoredInode> parent = hints_.find_directory(name.parent);
-  if (!parent) return {};
+  std::optional<StoredInode> parent = hints_.find_attributes(name.parent);
+  if (!parent || !S_ISDIR(parent->inode.mode)) return {};
   add_stored_inode(*std::move(parent));
   entries_[name] = std::nullopt;
   conditions_.push_back(etcd::require_absent(keys::format_entry(name)));
@@ -163,6 +167,7 @@ void NamespaceTransaction::delete_entry(const EntryName& name) {
 void NamespaceTransaction::put_attributes(Inode& inode) {
   inode.ctime = time_;
   add_write(make_attributes_put(inode));
+  written_inodes_.push_back(inode);
 }
 
 Status NamespaceTransaction::drop_link(Inode& inode, InodeId successor_id) {
@@ -253,7 +258,11 @@ Status NamespaceTransaction::copy_history(InodeId id, InodeId successor_id) {
 
 Update NamespaceTransaction::take_update() {
   for (const InodeId id : changed_directories_) add_write(make_mtime_put(id, time_, time_));
-  return {std::move(conditions_), std::move(writes_)};
+  return {std::move(conditions_), std::move(writes_), std::move(final_read_)};
+}
+
+void NamespaceTransaction::record_success(etcd::Sequence sequence) {
+  for (const Inode& inode : written_inodes_) hints_.set_attributes({inode, sequence});
 }
 
 }  // namespace sparsefs::metadata

@@ -21,8 +21,10 @@ class NamespaceTransaction {
   // Reads the entries and the inodes, those not read yet, in one round trip. It also reads the inode of each entry
   // whose hint is right.
   Status prefetch(const std::vector<EntryName>& names, const std::vector<InodeId>& ids = {});
-  // Instead of reading them, assumes that `name` does not exist and that its parent is as this host last read it, if it
-  // has. The update is conditional on both. Call it before any read.
+  // Instead of reading them, assumes that the attributes of `id` are as this host last knew them, if it does. The
+  // update is conditional on that, so the plan must not fail because of their values. Call it before any read.
+  void assume_attributes(InodeId id);
+  // Likewise for the parent of `name`, and then also assumes that `name` does not exist.
   Status assume_free_name(const EntryName& name);
   Result<std::optional<EntryRecord>> find_entry(const EntryName& name);
   Result<Inode> get_inode(InodeId id);
@@ -41,11 +43,14 @@ class NamespaceTransaction {
   // Removes one link, and the inode with its last link. A directory must be empty. If `successor_id` is not 0, that
   // regular file takes the name, and with it the history.
   Status drop_link(Inode& inode, InodeId successor_id = 0);
+  void set_final_read(etcd::Get get) { final_read_ = std::move(get); }
   void add_condition(etcd::Compare condition) { conditions_.push_back(std::move(condition)); }
   void add_write(etcd::Operation write) { writes_.push_back(std::move(write)); }
 
   // Also updates the mtime of each directory whose entries changed.
   Update take_update();
+  // The update has applied at `sequence`. Lets later plans assume the attributes that it wrote.
+  void record_success(etcd::Sequence sequence);
 
  private:
   Result<etcd::TransactionResult> read_snapshot(etcd::Transaction read);
@@ -69,6 +74,8 @@ class NamespaceTransaction {
   std::set<InodeId> changed_directories_;
   std::vector<etcd::Compare> conditions_;
   std::vector<etcd::Operation> writes_;
+  std::optional<etcd::Get> final_read_;
+  std::vector<Inode> written_inodes_;
 };
 
 }  // namespace sparsefs::metadata

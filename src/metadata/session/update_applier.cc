@@ -11,7 +11,7 @@ constexpr const char* kSettled = "settled";
 
 }  // namespace
 
-Result<std::optional<etcd::Sequence>> UpdateApplier::apply(Update update, const CallContext& context) {
+Result<std::optional<AppliedUpdate>> UpdateApplier::apply(Update update, const CallContext& context) {
   Slot slot = take_slot();
   auto result = apply_in_slot(slot, std::move(update), context);
   const MutexLock lock(mutex_);
@@ -27,8 +27,8 @@ UpdateApplier::Slot UpdateApplier::take_slot() {
   return slot;
 }
 
-Result<std::optional<etcd::Sequence>> UpdateApplier::apply_in_slot(Slot& slot, Update update,
-                                                                   const CallContext& context) {
+Result<std::optional<AppliedUpdate>> UpdateApplier::apply_in_slot(Slot& slot, Update update,
+                                                                  const CallContext& context) {
   // An update never compares with revision 0, which would hold again once the idle slot has been pruned.
   while (slot.revision == 0 || slot.has_pending_update) TRY(resolve_pending_update(slot, context));
 
@@ -36,11 +36,12 @@ Result<std::optional<etcd::Sequence>> UpdateApplier::apply_in_slot(Slot& slot, U
   update.writes.emplace_back(etcd::Put{slot.key, kApplied});
   slot.has_pending_update = true;
   etcd::Transaction transaction{std::move(update.conditions), std::move(update.writes)};
+  const auto final_read = update.final_read.transform([&](const etcd::Get& get) { return transaction.add_get(get); });
   const auto slot_key = transaction.add_get({slot.key}, etcd::Branch::kFailure);
   const auto result = TRY(etcd_.execute(transaction, context));
   if (result.succeeded) {
     slot = {slot.key, result.revision};
-    return result.revision;
+    return AppliedUpdate{result.revision, final_read ? result.get_keys(*final_read) : std::vector<etcd::KeyValue>()};
   }
   const etcd::KeyValue* stored = result.find_key(slot_key);
   if (!result.was_resent && stored != nullptr && stored->mod_revision == slot.revision) {
@@ -52,7 +53,7 @@ Result<std::optional<etcd::Sequence>> UpdateApplier::apply_in_slot(Slot& slot, U
     return make_error(ErrorCode::kUnavailable,
                       "the outcome of a namespace update is unknown: its request slot expired");
   }
-  return sequence;
+  return sequence.transform([](etcd::Sequence value) { return AppliedUpdate{value}; });
 }
 
 Result<std::optional<etcd::Sequence>> UpdateApplier::resolve_pending_update(Slot& slot, const CallContext& context) {

@@ -8,6 +8,12 @@ namespace sparsefs::metadata {
 struct Update {
   std::vector<etcd::Compare> conditions;
   std::vector<etcd::Operation> writes;
+  std::optional<etcd::Get> final_read;  // Runs after `writes`, in their transaction.
+};
+
+struct AppliedUpdate {
+  etcd::Sequence sequence = 0;
+  std::vector<etcd::KeyValue> final_keys;  // The result of Update::final_read. Empty if the reply was lost.
 };
 
 // Applies updates at most once and learns their outcome, whatever their conditions, under lost replies and delayed
@@ -17,8 +23,8 @@ class UpdateApplier {
  public:
   explicit UpdateApplier(etcd::KeyValueStore& etcd) : etcd_(etcd) {}
 
-  // Returns the sequence of the update, or nothing if a condition failed; no copy of it can apply after that.
-  Result<std::optional<etcd::Sequence>> apply(Update update, const CallContext& context) EXCLUDES(mutex_);
+  // Returns nothing if a condition failed; no copy of it can apply after that.
+  Result<std::optional<AppliedUpdate>> apply(Update update, const CallContext& context) EXCLUDES(mutex_);
 
  private:
   struct Slot {
@@ -28,7 +34,7 @@ class UpdateApplier {
   };
 
   Slot take_slot() EXCLUDES(mutex_);
-  Result<std::optional<etcd::Sequence>> apply_in_slot(Slot& slot, Update update, const CallContext& context);
+  Result<std::optional<AppliedUpdate>> apply_in_slot(Slot& slot, Update update, const CallContext& context);
   // Writes the slot unless an update already has. Returns that update's sequence.
   Result<std::optional<etcd::Sequence>> resolve_pending_update(Slot& slot, const CallContext& context);
 

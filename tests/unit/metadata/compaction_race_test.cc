@@ -52,8 +52,15 @@ TEST_F(CompactionRaceTest, Listing) {
   EXPECT_EQ(remaining_count, 0);
 }
 
-TEST_F(CompactionRaceTest, AttributeChange) {
+TEST_F(CompactionRaceTest, AttributeChangeOfADirectory) {
   compact_before_next_transactions();
+  remaining_count = 3;
+  EXPECT_EQ(unwrap(directory_tree->set_attributes(kRootInodeId, {.uid = 7}, context)).uid, 7);
+  EXPECT_EQ(remaining_count, 0);
+}
+
+TEST_F(CompactionRaceTest, AttributeChangeWhoseReplyWasLost) {
+  compact_before_next_transactions(Fault::kResent);
   remaining_count = 3;
   EXPECT_EQ(unwrap(directory_tree->set_attributes(file.id, {.uid = 7}, context)).uid, 7);
   EXPECT_EQ(remaining_count, 0);

@@ -111,6 +111,30 @@ TEST_F(NamespaceTest, UpdatesIgnoreHintsThatAnotherHostHasOutdated) {
   EXPECT_EQ(get_inode(moved).link_count, 1);
 }
 
+TEST_F(NamespaceTest, AttributeChangeTakesOneRequestAndKeepsTheChangesOfOtherHosts) {
+  const auto request_count = std::make_shared<std::atomic<int>>();
+  proxy.before_request = [request_count](const std::string&) { ++*request_count; };
+  const auto local = unwrap(Namespace::open(proxied_etcd, context));
+  const InodeId id = unwrap(local->create({kRoot, "file"}, {.mode = S_IFREG}, context)).id;
+  commit_revision(*start_host(etcd, "other"), id, 5);
+  const auto count_first_attempts = [&] {
+    return *request_count -
+           get_counter("etcd_retries", "etcd transactions sent again after a failure or a timeout").Value();
+  };
+  const double initial_count = count_first_attempts();
+  EXPECT_EQ(unwrap(local->set_attributes(id, {.permissions = 0600}, context)).head.revision, make_revision(5));
+  EXPECT_LE(count_first_attempts() - initial_count, 1);
+
+  unwrap(names->link(id, {kRoot, "link"}, context));
+  unwrap(names->set_attributes(id, {.uid = 7}, context));
+  unwrap(local->set_attributes(id, {.gid = 8}, context));
+  const Inode inode = get_inode(id);
+  EXPECT_EQ(std::tuple(inode.mode, inode.uid, inode.gid, inode.link_count), std::tuple(S_IFREG | 0600U, 7U, 8U, 2U));
+
+  for (const char* name : {"file", "link"}) unwrap(names->unlink({kRoot, name}, context));
+  EXPECT_ERROR(local->set_attributes(id, {.gid = 9}, context), kNotFound);
+}
+
 TEST_F(NamespaceTest, ConcurrentRenamesMakeNoCycle) {
   for (const int depth : {1, 40}) {
     const InodeId base = create(kRoot, std::to_string(depth), kDirectory).id;
