@@ -118,7 +118,7 @@ Status run_mount(MountOptions options, const MountServices& services, std::optio
   metadata::ClusterLocks cluster_locks(services.etcd, get_system_clock(), options.host_name);
   KernelNotifier notifier;
   Barrier barrier(options.mountpoint);
-  vfs::ProcfsInspector processes(notifier);
+  vfs::ProcfsInspector processes(notifier, options.path_prefetch);
   if (const auto limit = vfs::describe_inspection_limit()) spdlog::warn("{}", *limit);
   const vfs::Services filesystem_services{.directory_tree = *directory_tree,
                                           .session = *session,

@@ -66,11 +66,13 @@ Result<InodeDescription> NameResolver::lookup_for_attributes(Request request) {
 
 Result<InodeDescription> NameResolver::resolve_name(const Request& request) {
   std::optional<PathPrefetcher::Entry> prefetched;
-  if (request.call == PathCall::kOther && !lookups_.is_retrying(request.thread_id)) {
+  const bool may_prefetch = request.call == PathCall::kOther || request.call == PathCall::kRename;
+  if (may_prefetch && !lookups_.is_retrying(request.thread_id)) {
     prefetched = TRY(prefetcher_.fetch_entry(request.thread_id, request.name, request.context));
   }
   const uint64_t version = prefetched ? prefetched->name_version : name_locks_.get_version(request.name);
   Fetch fetch = TRY(fetch_entry(request, prefetched));
+  if (may_prefetch && fetch.entry.inode) processes_.record_lookup(request.thread_id, fetch.entry.inode->mode);
   TRY(check_open_nodes(request, fetch.entry));
   auto description =
       bind_entry(request, std::move(fetch), [&] { return name_locks_.is_unchanged(request.name, version); });

@@ -25,13 +25,15 @@ class CallTracker::Counter {
     return std::make_shared<Counter>(std::move(task), std::move(event));
   }
 
+  bool has_thread_ended() const { return !procfs::is_task_present(task_); }
+
   // A constant count is evidence only while the counter works. It stops if its thread has ended, after which another
   // may have the ID, and a BPF program on the tracepoint can filter out its events. Returns nothing then.
   std::optional<CallId> identify_call(const SystemCall& call) EXCLUDES(mutex_) {
     static std::atomic<CallId> last_call_id = 0;
     Reading reading;
     if (read(event_.descriptor(), &reading, sizeof reading) != sizeof reading) return std::nullopt;
-    if (!procfs::is_task_present(task_) || may_be_filtered()) return std::nullopt;
+    if (has_thread_ended() || may_be_filtered()) return std::nullopt;
     const MutexLock lock(mutex_);
     if (call_id_ != 0 && reading.run_time == reading_.run_time) return std::nullopt;
     if (call_id_ == 0 || reading.return_count != reading_.return_count) {
@@ -71,7 +73,7 @@ CallTracker::CallTracker(const Limits& limits)
       }) {}
 
 std::optional<CallId> CallTracker::identify_call(ThreadId thread_id, const SystemCall& call) {
-  const std::shared_ptr<Counter> counter = get_counter(thread_id);
+  const std::shared_ptr<Counter> counter = find_counter(thread_id);
   if (!counter) return std::nullopt;
   const std::optional<CallId> call_id = counter->identify_call(call);
   if (!call_id) replace_thread(thread_id, {});
@@ -79,17 +81,33 @@ std::optional<CallId> CallTracker::identify_call(ThreadId thread_id, const Syste
 }
 
 // Opening the first counter and closing the last one wait for an RCU grace period, so neither happens under `mutex_`.
-std::shared_ptr<CallTracker::Counter> CallTracker::get_counter(ThreadId thread_id) {
-  if (!tracepoint_id_) return nullptr;
+void CallTracker::record_use(ThreadId thread_id) {
+  if (!tracepoint_id_) return;
   {
     const MutexLock lock(mutex_);
-    if (threads_.size() >= limits_.max_thread_count && !threads_.contains(thread_id)) return nullptr;
+    if (threads_.size() >= limits_.max_thread_count && !threads_.contains(thread_id)) return;
     Thread& thread = threads_[thread_id];
-    if (++thread.query_count != limits_.min_query_count || thread.counter) return thread.counter;
+    if (++thread.use_count != limits_.min_use_count || thread.counter) return;
   }
-  std::shared_ptr<Counter> counter = Counter::open(thread_id, *tracepoint_id_).value_or(nullptr);
-  replace_thread(thread_id, {limits_.min_query_count, counter});
-  return counter;
+  replace_thread(thread_id, {limits_.min_use_count, Counter::open(thread_id, *tracepoint_id_).value_or(nullptr)});
+  remove_ended_threads();
+}
+
+std::shared_ptr<CallTracker::Counter> CallTracker::find_counter(ThreadId thread_id) {
+  const MutexLock lock(mutex_);
+  const auto thread = threads_.find(thread_id);
+  return thread == threads_.end() ? nullptr : thread->second.counter;
+}
+
+void CallTracker::remove_ended_threads() {
+  std::vector<std::shared_ptr<Counter>> ended_counters;  // Destroyed after the lock is released.
+  const MutexLock lock(mutex_);
+  std::erase_if(threads_, [&](const auto& entry) {
+    const std::shared_ptr<Counter>& counter = entry.second.counter;
+    const bool has_ended = counter && counter->has_thread_ended();
+    if (has_ended) ended_counters.push_back(counter);
+    return has_ended;
+  });
 }
 
 void CallTracker::replace_thread(ThreadId thread_id, Thread thread) {
@@ -102,7 +120,7 @@ void CallTracker::remove_idle_threads() {
   const MutexLock lock(mutex_);
   previous_threads.swap(threads_);
   for (const auto& [thread_id, thread] : previous_threads) {
-    if (thread.query_count >= limits_.min_query_count) threads_[thread_id].counter = thread.counter;
+    if (thread.use_count >= limits_.min_use_count) threads_[thread_id].counter = thread.counter;
   }
 }
 

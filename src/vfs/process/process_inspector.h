@@ -78,6 +78,8 @@ class ProcessInspector {
   // Equal in two requests only if one system call has sent both. Ask at most once per request. Nothing if unknown, and
   // for a call that read_path_argument() does not know.
   virtual std::optional<CallId> identify_path_call(ThreadId thread_id) = 0;
+  // A lookup has found an inode with `mode`. Only threads whose calls often send further requests are identified.
+  virtual void record_lookup(ThreadId /*thread_id*/, uint32_t /*mode*/) {}
   // Only a hint, since another thread may have overwritten the path. Nothing if unknown.
   virtual std::optional<PathArgument> read_path_argument(ThreadId thread_id) = 0;
   // Can block while any process is in an exec.

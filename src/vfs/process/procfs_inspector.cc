@@ -70,6 +70,12 @@ std::optional<CallId> ProcfsInspector::identify_path_call(ThreadId thread_id) {
   return call && find_path_address(*call) ? call_tracker_.identify_call(thread_id, *call) : std::nullopt;
 }
 
+void ProcfsInspector::record_lookup(ThreadId thread_id, uint32_t mode) {
+  if (!tracks_calls_) return;
+  const std::optional<SystemCall> call = find_path_call(thread_id);
+  if (call && can_prefetch_next_request(*call, mode)) call_tracker_.record_use(thread_id);
+}
+
 std::optional<PathArgument> ProcfsInspector::read_path_argument(ThreadId thread_id) {
   return find_path_call(thread_id).and_then([&](const SystemCall& call) {
     return read_caller_memory(memory_pool_, [=] { return vfs::read_path_argument(thread_id, call); });

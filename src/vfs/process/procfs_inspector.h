@@ -12,7 +12,9 @@ namespace sparsefs::vfs {
 // Reads /proc. Most of its files need permission to trace the thread, which root has.
 class ProcfsInspector final : public ProcessInspector {
  public:
-  explicit ProcfsInspector(const KernelCache& kernel_cache) : kernel_cache_(kernel_cache) {}
+  // Without `tracks_calls`, identify_path_call() returns nothing.
+  ProcfsInspector(const KernelCache& kernel_cache, bool tracks_calls)
+      : kernel_cache_(kernel_cache), tracks_calls_(tracks_calls) {}
 
   std::optional<ByteRange> find_read_call_range(ThreadId thread_id) override {
     return can_inspect(thread_id) ? vfs::find_read_call_range(thread_id) : std::nullopt;
@@ -33,6 +35,7 @@ class ProcfsInspector final : public ProcessInspector {
   }
   PathCall classify_path_call(ThreadId thread_id) override;
   std::optional<CallId> identify_path_call(ThreadId thread_id) override;
+  void record_lookup(ThreadId thread_id, uint32_t mode) override;
   std::optional<PathArgument> read_path_argument(ThreadId thread_id) override;
   ReferencesByInode find_file_references(dev_t device, const std::set<ino_t>& inode_numbers) override {
     return scan_file_references(device, inode_numbers);
@@ -62,6 +65,7 @@ class ProcfsInspector final : public ProcessInspector {
 
   const bool is_procfs_usable_ = procfs::is_of_own_pid_namespace();
   const KernelCache& kernel_cache_;
+  const bool tracks_calls_;
   ThreadPool memory_pool_{"proc-memory", /*max_thread_count=*/256};
   CallTracker call_tracker_{CallTracker::Limits()};
 };

@@ -1,6 +1,7 @@
 #include "vfs/process/system_call.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -82,6 +83,11 @@ std::vector<ByteRange> read_vector(procfs::TaskId thread_id, const TransferCall&
   return buffers;
 }
 
+bool is_read_only_open(const SystemCall& call) {
+  const std::optional<int> flags = find_open_flags(call);
+  return flags && (*flags & (O_ACCMODE | O_CREAT | O_TRUNC | O_PATH | O_DIRECTORY)) == 0;
+}
+
 }  // namespace
 
 PathCall classify_path_call(const SystemCall& call) {
@@ -126,6 +132,8 @@ std::optional<uint64_t> find_path_address(const SystemCall& call) {
     case SYS_rmdir:
     case SYS_unlink:
     case SYS_chmod:
+    case SYS_lchown:
+    case SYS_rename:
       return call.arguments[0];
 #endif
     case SYS_openat:
@@ -134,6 +142,8 @@ std::optional<uint64_t> find_path_address(const SystemCall& call) {
     case SYS_fchmodat:
     case SYS_fchownat:
     case SYS_utimensat:
+    case SYS_renameat:
+    case SYS_renameat2:
       return call.arguments[1];
     default:
       return std::nullopt;
@@ -153,8 +163,13 @@ std::optional<PathArgument> read_path_argument(procfs::TaskId thread_id, const S
     path += as_string_view(bytes);
   }
   path.resize(path.find('\0'));
-  const std::optional<int> flags = find_open_flags(call);
-  return PathArgument{std::move(path), flags && (*flags & (O_ACCMODE | O_CREAT | O_TRUNC | O_PATH | O_DIRECTORY)) == 0};
+  return PathArgument{std::move(path), is_read_only_open(call)};
+}
+
+bool can_prefetch_next_request(const SystemCall& call, uint32_t mode) {
+  if (!find_path_address(call)) return false;
+  // A program that walks a tree opens each directory relative to its parent.
+  return S_ISDIR(mode) ? (find_open_flags(call).value_or(0) & O_DIRECTORY) == 0 : is_read_only_open(call);
 }
 
 bool is_truncation_by_path(const SystemCall& call) {

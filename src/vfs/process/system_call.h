@@ -31,8 +31,11 @@ struct TransferCall {
 
 // For LOOKUP.
 PathCall classify_path_call(const SystemCall& call);
-// For LOOKUP and OPEN. The address of the path of a common call that resolves only one. Nothing for other calls.
+// For LOOKUP and OPEN. The address of the first path of a common call. Nothing for other calls.
 std::optional<uint64_t> find_path_address(const SystemCall& call);
+// For a LOOKUP that has found an inode with `mode`. Whether a prefetch can probably answer the call's next request: the
+// lookup of another component, or a read-only open.
+bool can_prefetch_next_request(const SystemCall& call, uint32_t mode);
 // Waits for the process's mmap lock.
 std::optional<PathArgument> read_path_argument(procfs::TaskId thread_id, const SystemCall& call);
 // For SETATTR.

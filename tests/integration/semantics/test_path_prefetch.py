@@ -81,3 +81,37 @@ def test_names_read_for_a_walk_that_left_the_mount_do_not_answer_the_next_call(d
         replace_directory(remote, "a/b")
         with open_descriptor("b/c/d/0", os.O_RDONLY, dir_fd=covered) as descriptor:
             assert os.read(descriptor, 10) == b"new"
+
+
+def test_prefetching_rename_follows_a_replaced_directory(directories):
+    local, remote = directories
+    (local / DATASET_DIRECTORY / "1").rename(local / DATASET_DIRECTORY / "renamed")
+    replace_directory(remote, "a/b")
+    (local / DATASET_DIRECTORY / "0").rename(local / DATASET_DIRECTORY / "renamed")
+    assert os.listdir(remote / DATASET_DIRECTORY) == ["renamed"]
+    assert (remote / DATASET_DIRECTORY / "renamed").read_bytes() == b"new"
+    assert len(os.listdir(remote / "previous/c/d")) == FILE_COUNT
+
+
+def count_perf_events(pid):
+    count = 0
+    for descriptor in os.listdir(f"/proc/{pid}/fd"):
+        with contextlib.suppress(FileNotFoundError):
+            count += os.readlink(f"/proc/{pid}/fd/{descriptor}") == "anon_inode:[perf_event]"
+    return count
+
+
+@pytest.mark.parametrize(
+    ("is_enabled", "path", "expected_count"),
+    [(True, "a/file", 1), (True, "file", 0), (False, "a/file", 0)],
+    ids=["deep", "shallow", "disabled"],
+)
+def test_tracepoint_is_used_only_if_enabled_and_useful(cluster, directories, is_enabled, path, expected_count):
+    (directories[1] / path).touch()
+    node = cluster.add_node("mount", {"mount.path_prefetch": is_enabled})
+    initial_count = count_perf_events(node["pid"])
+    with open_descriptor(f"{node['mountpoint']}/{directories[1].name}", os.O_PATH) as directory:
+        for _ in range(2 * 64):  # A period may end in between.
+            os.chmod(path, 0o600, dir_fd=directory)
+    assert count_perf_events(node["pid"]) - initial_count == expected_count
+    cluster.run_cluster_command("remove", node["name"])

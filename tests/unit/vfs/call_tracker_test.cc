@@ -17,7 +17,9 @@ class CallTrackerTest : public testing::Test {
     GTEST_SKIP() << "the atomic operations of ThreadSanitizer make system calls";
 #endif
     wait_until([&] { return thread_id != 0; });
-    EXPECT_EQ(identify_call(), std::nullopt);
+    tracker.record_use(thread_id);
+    for (int index = 0; index < 3; ++index) EXPECT_EQ(identify_call(), std::nullopt);
+    tracker.record_use(thread_id);
     first_id = identify_call();
     if (!first_id) GTEST_SKIP() << "this process may not use the sys_exit tracepoint";
   }
@@ -27,7 +29,7 @@ class CallTrackerTest : public testing::Test {
     return tracker.identify_call(thread_id, call);
   }
 
-  CallTracker tracker{{.min_query_count = 2, .period = std::chrono::hours(1)}};
+  CallTracker tracker{{.min_use_count = 2, .period = std::chrono::hours(1)}};
   std::optional<CallId> first_id;
   std::atomic<ThreadId> thread_id = 0;
   std::atomic<bool> is_call_requested = true;
@@ -55,6 +57,17 @@ TEST_F(CallTrackerTest, EndedThreadHasNoId) {
   thread = {};
   wait_until([&] { return procfs::is_absent(thread_id); });
   EXPECT_EQ(tracker.identify_call(thread_id, {}), std::nullopt);
+}
+
+TEST_F(CallTrackerTest, NewCounterClosesThoseOfEndedThreads) {
+  thread = {};
+  wait_until([&] { return procfs::is_absent(thread_id); });
+  for (int index = 0; index < 2; ++index) tracker.record_use(static_cast<ThreadId>(syscall(SYS_gettid)));
+  const auto is_counter = [](const std::filesystem::directory_entry& descriptor) {
+    std::error_code error;
+    return std::filesystem::read_symlink(descriptor, error) == "anon_inode:[perf_event]";
+  };
+  EXPECT_EQ(std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/fd"), is_counter), 1);
 }
 
 }  // namespace
