@@ -12,6 +12,12 @@ void append_missing(std::vector<Element>& target, const std::vector<Element>& so
   }
 }
 
+// The comparison of chunk references ignores it, but a wrong hint would slow every read of the chunk.
+std::pair<uint8_t, uint8_t> get_scheme(const format::RangeEdit& edit) {
+  const format::SchemeHint hint = edit.chunk.value_or(format::ChunkRef()).scheme_hint;
+  return {hint.data_fragments, hint.parity_fragments};
+}
+
 }  // namespace
 
 Result<format::UploadId> LazyUploadPin::get_upload_id(metadata::Session& session, const CallContext& context) {
@@ -19,6 +25,23 @@ Result<format::UploadId> LazyUploadPin::get_upload_id(metadata::Session& session
   const TimedMutexLock lock(mutex_, std::adopt_lock);
   if (!pin_.load()) pin_ = TRY(session.create_upload_pin(context));
   return pin_.load()->get_upload_id();
+}
+
+void LazyUploadPin::set_composed_tree(ComposedTree tree) {
+  composed_tree_ = std::make_shared<const ComposedTree>(std::move(tree));
+}
+
+std::optional<format::Revision> LazyUploadPin::find_composed_tree(const format::Revision& base,
+                                                                  std::span<const format::RangeEdit> edits,
+                                                                  uint64_t size) const {
+  const auto is_same_edit = [](const format::RangeEdit& left, const format::RangeEdit& right) {
+    const auto& [range, chunk, chunk_offset] = left;
+    return range == right.range && chunk == right.chunk && chunk_offset == right.chunk_offset &&
+           get_scheme(left) == get_scheme(right);
+  };
+  const std::shared_ptr<const ComposedTree> tree = composed_tree_;
+  if (!tree || tree->base != base || tree->result.size != size) return std::nullopt;
+  return std::ranges::equal(tree->edits, edits, is_same_edit) ? std::optional(tree->result) : std::nullopt;
 }
 
 void PinSet::merge(const PinSet& other) {

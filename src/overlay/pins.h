@@ -7,9 +7,17 @@
 
 #include "base/state_codec.h"
 #include "base/timed_mutex.h"
+#include "format/extent_tree.h"
 #include "metadata/session/session.h"
 
 namespace sparsefs::overlay {
+
+// The arguments and the result of one ExtentTrees::compose().
+struct ComposedTree {
+  format::Revision base;
+  std::vector<format::RangeEdit> edits;
+  format::Revision result;
+};
 
 // An upload pin that the first upload creates. Thread-safe.
 class LazyUploadPin {
@@ -18,11 +26,18 @@ class LazyUploadPin {
   // Returns null if nothing was uploaded under this pin.
   std::shared_ptr<metadata::UploadPin> find_pin() const { return pin_; }
 
+  // The new nodes of `tree` are durable under this pin. The chunks of its edits need not be.
+  void set_composed_tree(ComposedTree tree);
+  // Returns the result of that tree if it was composed from the same arguments.
+  std::optional<format::Revision> find_composed_tree(const format::Revision& base,
+                                                     std::span<const format::RangeEdit> edits, uint64_t size) const;
+
  private:
   friend StateCodec<LazyUploadPin>;
 
   TimedMutex mutex_;  // Held while the pin is created.
   std::atomic<std::shared_ptr<metadata::UploadPin>> pin_;
+  std::atomic<std::shared_ptr<const ComposedTree>> composed_tree_;
 };
 
 // The source of a clone, or an uncommitted tree.

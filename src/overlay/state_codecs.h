@@ -46,6 +46,7 @@ inline void StateCodec<overlay::LayerStack>::transfer(StateArchive& archive, ove
   TRANSFER_MEMBER(is_unlinked_);
 }
 
+// Not carried: composed_tree_ only saves a put.
 template <>
 struct StateCodec<overlay::LazyUploadPin> {
   static void transfer(StateArchive& archive, overlay::LazyUploadPin& self) { TRANSFER_MEMBER(pin_); }

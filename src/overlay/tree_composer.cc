@@ -56,7 +56,10 @@ Result<PinnedTree> TreeComposer::apply_edits(PinnedTree tree, std::span<const fo
   const format::TreeNodeWriter writer = [&](const format::VerifiedBlocks& node) {
     return services_.store.put(upload_id, node, make_context());
   };
-  tree.revision = TRY(services_.trees.compose(tree.revision, edits, size, upload_id, writer, make_context()));
+  const std::optional<format::Revision> composed = upload_pin_->find_composed_tree(tree.revision, edits, size);
+  tree.revision = composed
+                      ? *composed
+                      : TRY(services_.trees.compose(tree.revision, edits, size, upload_id, writer, make_context()));
   tree.pins.merge({.uploads = {upload_pin_}});
   return tree;
 }

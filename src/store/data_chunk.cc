@@ -32,10 +32,14 @@ Result<format::ChunkRef> DataChunk::put(format::UploadId upload_id, const CallCo
   }
   TRY(prepared_->put(upload_id, context));
   saved_bytes.Increment(plain_.size() - stored_.data.size());
-  return format::ChunkRef{{upload_id, prepared_->get_id()},
-                          static_cast<uint32_t>(stored_.data.size()),
-                          has_version_3_ ? prepared_->get_scheme_hint() : format::SchemeHint(),
-                          stored_.encoding};
+  return get_reference(upload_id);
+}
+
+format::ChunkRef DataChunk::get_reference(format::UploadId upload_id) const {
+  return {{upload_id, prepared_->get_id()},
+          static_cast<uint32_t>(stored_.data.size()),
+          has_version_3_ ? prepared_->get_scheme_hint() : format::SchemeHint(),
+          stored_.encoding};
 }
 
 }  // namespace sparsefs::store

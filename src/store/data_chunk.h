@@ -13,6 +13,8 @@ class DataChunk {
 
   // Whether `chunk` has the same plain bytes. False in case of doubt.
   bool is_equal_to(const format::ChunkRef& chunk) const;
+  // Before put(), this is a prediction: the put may change the encoding or the erasure scheme.
+  format::ChunkRef get_reference(format::UploadId upload_id) const;
   // As ChunkStore::put(). It first decodes and checks every encoded block, and stores the plain bytes if one fails.
   Result<format::ChunkRef> put(format::UploadId upload_id, const CallContext& context);
 
