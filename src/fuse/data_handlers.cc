@@ -1,4 +1,5 @@
 #include "fuse/request.h"
+#include "fuse/write_poller.h"
 #include "fuse/write_receiver.h"
 
 namespace sparsefs::fuse {
@@ -34,6 +35,7 @@ Status handle_write(Server& server, fuse_req_t request, fuse_ino_t, const char* 
   std::optional<KernelNotifier::BackgroundRequest> background_request;
   if (write.path == vfs::IoPath::kWriteback) background_request.emplace(server.notifier);
   TRY(server.filesystem.get_data_path().write_range(get_handle(info), std::move(write), get_caller(request, info)));
+  record_write_reply();
   fuse_reply_write(request, size);
   return {};
 }

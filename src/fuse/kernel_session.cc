@@ -16,6 +16,7 @@
 #include "fuse/crash_recovery.h"
 #include "fuse/raw_request.h"
 #include "fuse/worker_limit.h"
+#include "fuse/write_poller.h"
 #include "fuse/write_receiver.h"
 
 namespace sparsefs::fuse {
@@ -77,7 +78,9 @@ ssize_t read_request(int descriptor, void* buffer, size_t capacity, void* user_d
   const ssize_t length = read_valid_request(server, descriptor, buffer, capacity);
   const bool has_request = length >= static_cast<ssize_t>(sizeof(fuse_in_header));
   uint32_t& opcode = static_cast<fuse_in_header*>(buffer)->opcode;
-  end_request_read(has_request && opcode == FUSE_WRITE && std::cmp_less_equal(length, kMaxSmallWriteSize));
+  // The short end of a large call must not pause the one thread that serves a write sequence.
+  end_request_read(has_request && opcode == FUSE_WRITE && std::cmp_less_equal(length, kMaxSmallWriteSize) &&
+                   !is_write_sequence_active());
   if (has_request) {
 #ifdef __SANITIZE_THREAD__  // See write_reply.
     __tsan_acquire(user_data);

@@ -25,9 +25,25 @@ constexpr int kRequestsAfterLargeWrite = 1024;
 std::atomic<int> remaining_pooled_reads = 0;
 thread_local Buffer payload;
 
-bool is_large_write(const void* buffer, ssize_t length) {
-  return length > static_cast<ssize_t>(kHeaderSize + kMaxSmallWriteSize) &&
-         static_cast<const fuse_in_header*>(buffer)->opcode == FUSE_WRITE;
+// Returns 0 for any other request than a write.
+size_t get_write_size(const void* buffer, ssize_t length) {
+  const bool is_write =
+      std::cmp_greater(length, kHeaderSize) && static_cast<const fuse_in_header*>(buffer)->opcode == FUSE_WRITE;
+  return is_write ? length - kHeaderSize : 0;
+}
+
+bool is_large_write(const void* buffer, ssize_t length) { return get_write_size(buffer, length) > kMaxSmallWriteSize; }
+
+// As readv(2). The first of `parts` receives the headers.
+ssize_t read_request(int descriptor, std::span<const iovec> parts) {
+  wait_before_request(descriptor);
+  const ssize_t length = readv(descriptor, parts.data(), parts.size());
+  if (length < 0) return length;
+  const size_t write_size = get_write_size(parts.front().iov_base, length);
+  const RequestKind write_kind =
+      write_size >= kMinPolledWriteSize ? RequestKind::kLargeWrite : RequestKind::kShortWrite;
+  record_request(descriptor, write_size > 0 ? write_kind : RequestKind::kOther);
+  return length;
 }
 
 // Frees the memory of the whole pages in `bytes`.
@@ -39,8 +55,7 @@ void release_pages(MutableByteSpan bytes) {
 }
 
 ssize_t read_unpooled_request(int descriptor, void* buffer, size_t capacity) {
-  poll_after_large_write(descriptor);
-  const ssize_t length = read(descriptor, buffer, capacity);
+  const ssize_t length = read_request(descriptor, std::array{iovec{buffer, capacity}});
   if (!is_large_write(buffer, length)) return length;
   remaining_pooled_reads = kRequestsAfterLargeWrite;
   // The pages of libfuse's buffer would stay resident as long as their thread, outside every memory limit.
@@ -66,12 +81,10 @@ ssize_t receive_request(int descriptor, void* buffer, size_t capacity) {
   const std::array<iovec, 3> parts{{{buffer, kHeaderSize},
                                     {payload.data(), kMaxPayloadSize},
                                     {body + kMaxPayloadSize, capacity - kHeaderSize - kMaxPayloadSize}}};
-  poll_after_large_write(descriptor);
-  const ssize_t length = readv(descriptor, parts.data(), parts.size());
+  const ssize_t length = read_request(descriptor, parts);
   if (is_large_write(buffer, length)) {
     remaining_pooled_reads = kRequestsAfterLargeWrite;
     payload = payload.slice(0, length - kHeaderSize);
-    if (payload.size() >= kMinPolledWriteSize) begin_large_write();
     return length;
   }
   const int error_number = errno;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/cooperative_yield.h"
 #include "base/units.h"
 
 namespace sparsefs::net {
@@ -162,6 +163,7 @@ bool Stream::send_output() {
 }
 
 size_t Stream::send_buffered(ByteSpan bytes) {
+  yield_if_requested();
   if (output_.end == kBatchSize && (should_yield() || !send_output())) return 0;
   if (!output_.buffer) output_.allocate_buffer(kBatchSize);
   const size_t count = std::min(bytes.size(), kBatchSize - output_.end);

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/cooperative_yield.h"
+
 namespace sparsefs::store {
 namespace {
 
@@ -96,6 +98,7 @@ void EncodedChunk::encode_fragments(ErasureScheme new_scheme) {
       if (block.empty()) block = {load_block(payload, offset, length, scratch_blocks[index]), length};
       blocks[index] = const_cast<uint8_t*>(block.data());
       if (length == 0) continue;
+      yield_if_requested();
       // The checksum goes first: it reads sequentially, and so loads the block faster than the 16 streams of BLAKE3.
       fragments[index].checksums.push_back(compute_crc32c(block));
       if (needs_hashes)
