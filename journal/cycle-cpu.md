@@ -60,3 +60,28 @@ Screened with one to three runs, mostly on top of the changes above.
 Not tried: kernel TLS, FUSE over io_uring and a larger `max_pages`, which the kernel lacked or had behind a system-wide
 setting; `MSG_ZEROCOPY`, which loopback cannot show; and cloned FUSE descriptors, since the queue's lock takes under 0.01 s/GiB.
 No real NIC was measured. By the pipeline's stages, 100 Gbit/s needs an estimated 13 to 16 Zen 5 cores, or 19 to 24 of Zen 3.
+
+## A second profile
+
+With the send window, the cycle stood just short of its three targets. Medians of three alternating rounds of 600 deltas on an idle Zen 3:
+
+| Variant | GiB/s | Mount s/GiB | Nodes s/GiB |
+|---|---|---|---|
+| The pipeline | 6.03 | 2.54 | 1.46 |
+| The product | 4.40 | 3.37 | 2.14 |
+| TLS 1.3 records protected by our own code, with OpenSSL's handshake and AES-GCM (215b340) | 4.84 | 3.04 | 2.01 |
+| The same without the send window | 4.87 | 3.01 | 2.04 |
+
+- **The miss is OpenSSL's record layer.** It copies each byte into its buffer and the BIO copies it again, on both sides, and the pipeline does
+  neither. Without those copies the ratios are 0.80, 1.20 and 1.38, which meet all three targets. The commit passed tests against OpenSSL and
+  etcd, and was removed: 10% on a saturated machine does not justify maintaining a part of TLS.
+- **The send window was blamed for 8% of the mount's CPU time, and takes about 1%.** On loopback it grows to over 200 MiB, so a fragment is
+  one grant. It is unchanged.
+- AES-GCM alone is 30% of the mount's and the nodes' time together.
+
+| Also tried | Result |
+|---|---|
+| OpenSSL's read-ahead, so that `recv` fills its buffer directly: 260 KiB; 100 KiB | Nodes 15% more expensive; within the noise |
+| Batches of 130 or 260 KiB, which hold whole records | Within the noise |
+| Prefetching each record's source or destination | Within the noise |
+| 8 chunks prepared at a time in place of 32 | Within the noise |

@@ -55,6 +55,32 @@ closed: the mount is not told of an `mmap`, and a handle cannot change its mode.
 Each such read lists the caller's shared writable mappings. From Linux 6.11 on, `PROCMAP_QUERY` does that without formatting
 all of `/proc/PID/maps`.
 
+## Why the default stays serialized
+
+A second search for a safe default read `iomode.c`, `file.c` and `passthrough.c` of Linux 6.12, and built nothing. An inode is in caching
+mode from any open without `FOPEN_DIRECT_IO`, or a `MAP_SHARED` of a direct handle, until that handle's release. No reply or
+notification ends it, and `fuse_dio_lock` checks it twice. So parallel writes beside a cached reader need two inodes.
+
+Cache generations already provide those, with their sizes, barrier, locks and `st_ino`, and `pwrite` stays coherent. The obstacle is
+that the cycle opens `O_RDWR`, and may map that handle later. The mount learns of it at the first page fault, when neither handle can move.
+
+| At that fault | What a correct program then loses |
+|---|---|
+| Nothing | The reader gets old bytes until the writeback |
+| Fail it, or the reader's reads of those pages | `SIGBUS` or `EIO` |
+| Keep each page in one cache at a time | A plain `read` drops the writer's page even if I/O has pinned it, which loses those bytes. It must also wait for running writeback, which on 6.12 takes the writer's inode lock. A `pwrite` holds that lock while it waits to drop the reader's locked page: a deadlock |
+| Predict it from the file's last edit | The same, less often |
+| Separate only `O_WRONLY` writers | The same: a cut needs all writers under one inode lock, so a later `O_RDWR` open must join them |
+
+Every variant also gives `ESTALE` to a writer that comes through a bind mount of the file, and hides writes from an inotify watch on it.
+
+Passthrough is the only design with one visible inode and one page cache, and would also end the hazards of `mmap` on direct handles.
+The kernel refuses a backing file on the same filesystem (`ELOOP`), so it needs a second connection, with its own handover and crash
+recovery, and the mount would have to order every writeback itself. Hosts before 6.9 would gain nothing. It is the design to try next.
+
+Until then, the default gains what [serialized writes](serialized-writes.md) gain. Even the discarding daemon reaches only 0.8 of the
+parallel cycle in that mode, so **0.9 cannot be reached that way**.
+
 ## Read-modify-write on a limited link
 
 `python -m bench read-modify-write`: a new mount behind a veth pair with `tbf` both ways, 4+2, 32 threads, three runs.
