@@ -11,7 +11,8 @@ def test_slow_flush_names_the_node_and_the_phase(testbed):
     testbed.use_private_mount({"mount.slow_flush_threshold": "300ms"})
     file, base = testbed.open_base_file()
     testbed.set_faults(latency_ms=300)
-    file.write_random(0, MIB)
+    for offset in (0, 2 * MIB):  # The tree of a single chunk would be stored in the upload phase.
+        file.write_random(offset, MIB)
     file.fsync()
     testbed.set_faults()
     log = testbed.cluster.read_node_log(testbed.local.name)
