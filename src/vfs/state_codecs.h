@@ -218,9 +218,8 @@ struct StateCodec<vfs::HandleList> {
   }
 };
 
-// Not carried: tasks_, unclassified_death_count_, running_change_count_, is_resolution_postponed_, is_stopped_.
+// Not carried: tasks_, deaths_, running_change_count_, is_resolution_postponed_, is_stopped_.
 // last_author_ is a cache.
-// With no task running, `background_cut_count_` is 0.
 template <>
 struct StateCodec<vfs::FlushController> {
   using FlushController = vfs::FlushController;

@@ -65,7 +65,7 @@ void FlushController::release_writable_handle(FileHandle& handle) {
   state_changed_.notify_all();
   if (action == ReleaseAction::kCommit) start_commit(file->take_cut());
   if (action == ReleaseAction::kCommitIfNoWriteRuns) {
-    if (auto cut = file->try_take_cut(kUnknownThread)) start_commit(std::move(cut));
+    if (auto cut = file->try_take_cut(kUnknownThread)) start_commit(*std::move(cut));
   }
   start_resolution();
 }
@@ -161,19 +161,15 @@ void FlushController::record_killed_thread(FileHandle& handle, ProcessIdentity p
 }
 
 Status FlushController::flush_file(const FileHandle* handle, const Caller& caller, CutMode mode, CommitKind kind) {
-  const Result<FlushGeneration> epoch = begin_flush(handle, kind, caller);
+  Result<Flush> flush = begin_flush(handle, kind, caller);
   // No discard can come between this check and the cut, because a flush is running.
   Status status = kind == CommitKind::kSync && !node_->is_virtual()
                       ? shared_.discards.take_error(get_inode_id(), caller.thread_id)
                       : Status();
-  TRY(epoch);
-  if (status) {
-    const auto file = inodes_.get_file(*node_);
-    std::optional<overlay::Cut> cut = try_take_cut(*file, caller, mode);
-    status = commit_cut(*file, cut, kind, caller.stop_token);
-  }
+  if (!flush) return std::unexpected(flush.error());
+  if (status) status = run_flush(*flush, caller, mode);
   MutexLock lock(mutex_);
-  end_flush(*epoch, status);
+  end_flush(*flush, status);
   return status;
 }
 
@@ -256,23 +252,23 @@ Status FlushController::close_without_flush(FileHandle& handle, const Closer& cl
 }
 
 Status FlushController::commit_close(FileHandle& handle, const Closer& closer, CutMode mode) {
-  const Result<FlushGeneration> epoch = begin_flush(&handle, CommitKind::kClose, closer.caller);
-  Status status = epoch.and_then([&](FlushGeneration) {
+  Result<Flush> flush = begin_flush(&handle, CommitKind::kClose, closer.caller);
+  Status status = flush.and_then([&](const Flush&) {
     return shared_.discards.take_writer_error(get_inode_id(), closer.process.id, closer.phase);
   });
-  const bool has_discard_error = epoch && !status;
-  std::optional<overlay::Cut> cut = status ? try_take_cut(*handle.get_file(), closer.caller, mode) : std::nullopt;
-  if (status) status = commit_cut(*handle.get_file(), cut, CommitKind::kClose, closer.caller.stop_token);
+  const bool has_discard_error = flush && !status;
+  if (status) status = run_flush(*flush, closer.caller, mode);
   MutexLock lock(mutex_);
-  if (!writers_.has_handle(handle) || (!epoch && is_stopped_)) {
-    if (epoch) end_flush(*epoch, status);
+  if (!writers_.has_handle(handle) || (!flush && is_stopped_)) {
+    if (flush) end_flush(*flush, status);
     return status;
   }
+  const FlushGeneration epoch = flush ? flush->epoch : state_.get_epoch();
   // The process ended during a close that it had asked for.
   const bool is_cancelled = !status && !has_discard_error && closer.caller.stop_token.stop_requested();
-  const bool continues_flush = is_cancelled && cut;
+  const bool continues_flush = is_cancelled && flush && flush->cut;
   if (continues_flush) {
-    continue_flush(*epoch, std::move(cut));
+    continue_flush({epoch, CommitKind::kBackground, flush->file, std::move(flush->cut)});
   } else if (is_cancelled) {
     record_death(DeathPolicy::kCommitAtOnce);
   } else if (!status) {
@@ -282,9 +278,8 @@ Status FlushController::commit_close(FileHandle& handle, const Closer& closer, C
     is_discard_requested_ = false;  // Until settle_failed_close() knows whether the closer holds a duplicate.
     if (has_discard_error && is_exiting) record_unreported_failure(closer.end_time);  // An exit sees no error.
   }
-  cut.reset();
-  if (epoch && !continues_flush) end_flush(*epoch, status);
-  record_close(handle, closer, epoch.value_or(state_.get_epoch()), /*covers_all_handles=*/true);
+  if (flush && !continues_flush) end_flush(*flush, status);
+  record_close(handle, closer, epoch, /*covers_all_handles=*/true);
   return status;
 }
 
@@ -304,65 +299,62 @@ DeathPolicy FlushController::get_death_policy(FileHandle& handle, ProcessIdentit
 }
 
 void FlushController::record_death(DeathPolicy policy) {
-  ++unclassified_death_count_;
-  start_task([this, death = Death{policy, state_.get_epoch(), last_kill_time_, node_->is_locked(),
-                                  background_cut_count_ > 0}] {
-    const bool is_protected = death.policy == DeathPolicy::kAbandon ||
-                              (death.policy == DeathPolicy::kProtectCheckpoint && has_checkpoint_edit(death));
+  const Death death{policy, state_.get_epoch(), last_kill_time_};
+  std::vector<overlay::Edit> edits;
+  if (policy == DeathPolicy::kProtectCheckpoint) edits = inodes_.get_file(*node_)->list_edits();
+  for (overlay::Edit& edit : edits) edit.is_base_cut_by_sync |= deaths_.has_sync_cut(edit.base_change);
+  start_task([this, death, id = deaths_.add_death(death), edits = std::move(edits),
+              is_file_locked = node_->is_locked()]() mutable {
+    const auto protected_base =
+        death.policy == DeathPolicy::kAbandon ? DeathTable::kEveryBase : io_.find_protected_base(edits, is_file_locked);
+    edits.clear();  // The barrier may wait for a write that needs their staging space.
     {
       MutexLock lock(mutex_);
-      --unclassified_death_count_;
-      state_changed_.notify_all();
-      if (is_protected && state_.is_pending(death.epoch)) {
-        state_.record_failure(ClosePhase::kAbandoned, death.epoch);
-        is_discard_requested_ = false;  // That of an earlier failed close. A waiting open repeats its own.
-        record_unreported_failure(death.time);
-      }
+      deaths_.classify_death(id, protected_base);
+      decide_deaths();
       start_resolution();
       if (try_commit_after_death(death, CutMode::kUseBarrier)) return;
     }
-    const Status status = io_.run_at_barrier([&] {
-      record_torn_writes();
-      MutexLock lock(mutex_);
-      try_commit_after_death(death, CutMode::kInodeIsLocked);
-    });
-    MutexLock lock(mutex_);
-    if (status || !state_.is_pending(death.epoch)) return;
-    state_.record_failure(ClosePhase::kCloseFailed, death.epoch);
-    record_unreported_failure(death.time);
-    start_resolution();
+    commit_at_barrier(death);
   });
 }
 
-// The resize in an earlier writer's running commit is no part of this edit. A lock ends the wait, which would
-// hold up the commit of a killed holder. The timeout covers a commit that is queued behind this task.
-bool FlushController::has_checkpoint_edit(const Death& death) {
-  if (io_.has_checkpoint_edit(death.is_file_locked)) return true;
-  if (!death.follows_background_cut || death.is_file_locked) return false;
-  {
-    MutexLock lock(mutex_);
-    const Deadline deadline = make_deadline(options_.io_timeout);
-    while (background_cut_count_ > 0 && !node_->is_locked() && SteadyClock::now() < deadline) {
-      state_changed_.wait_until(mutex_, make_deadline(kStopPollInterval));
-    }
+void FlushController::decide_deaths() {
+  for (const Death& death : deaths_.decide_deaths()) {
+    state_.record_failure(ClosePhase::kAbandoned, death.epoch);
+    is_discard_requested_ = false;  // That of an earlier failed close. A waiting open repeats its own.
+    record_unreported_failure(death.time);
   }
-  return io_.has_checkpoint_edit(death.is_file_locked);
+  state_changed_.notify_all();
+}
+
+void FlushController::commit_at_barrier(const Death& death) {
+  const Status status = io_.run_at_barrier([&] {
+    record_torn_writes();
+    MutexLock lock(mutex_);
+    try_commit_after_death(death, CutMode::kInodeIsLocked);
+  });
+  MutexLock lock(mutex_);
+  if (status || !state_.is_pending(death.epoch)) return;
+  state_.record_failure(ClosePhase::kCloseFailed, death.epoch);
+  record_unreported_failure(death.time);
+  start_resolution();
 }
 
 // Decides at the instant of the cut, so that the commit has no part of a save that began after the death.
 bool FlushController::try_commit_after_death(const Death& death, CutMode mode) {
-  if (death.policy == DeathPolicy::kAbandon) return true;
+  if (death.policy == DeathPolicy::kAbandon || state_.get_phase() != ClosePhase::kNormal) return true;
   const bool may_have_writer = writers_.get_handle_count() > 0 && !is_stopped_;
   const bool is_left_to_writer = death.policy != DeathPolicy::kCommitAtOnce && writers_.has_active_writer();
-  if (has_failure() || (may_have_writer && (is_left_to_writer || !state_.is_pending(death.epoch)))) return true;
-  auto cut = try_take_cut(*inodes_.get_file(*node_), {}, may_have_writer ? mode : CutMode::kInodeIsLocked);
+  if (may_have_writer && (is_left_to_writer || !state_.is_pending(death.epoch))) return true;
+  auto cut = try_take_cut(*inodes_.get_file(*node_), kUnknownThread, may_have_writer ? mode : CutMode::kInodeIsLocked);
   if (!cut) return false;
-  start_commit(std::move(cut));
+  start_commit(*std::move(cut));
   return true;
 }
 
 Status FlushController::wait_for_classification(const std::stop_token& stop_token) {
-  while (unclassified_death_count_ > 0) {
+  while (deaths_.has_unclassified_death()) {
     if (stop_token.stop_requested()) return make_failed_writer_error();
     state_changed_.wait_until(mutex_, make_deadline(kStopPollInterval));
   }
@@ -380,7 +372,8 @@ void FlushController::wait_for_last_release() {
   }
 }
 
-Result<FlushGeneration> FlushController::begin_flush(const FileHandle* handle, CommitKind kind, const Caller& caller) {
+Result<FlushController::Flush> FlushController::begin_flush(const FileHandle* handle, CommitKind kind,
+                                                            const Caller& caller) {
   MutexLock lock(mutex_);
   if (kind != CommitKind::kSync) TRY(wait_for_classification(caller.stop_token));
   if (handle != nullptr) TRY(handle->check_usable());
@@ -389,11 +382,14 @@ Result<FlushGeneration> FlushController::begin_flush(const FileHandle* handle, C
   if (is_stopped_ && inodes_.get_file(*node_)->get_state().is_dirty) return make_stopped_error();
   const std::optional<FlushGeneration> epoch = state_.begin_flush();
   if (!epoch) return make_writeback_error();
-  return *epoch;
+  return Flush{*epoch, kind, inodes_.get_file(*node_)};
 }
 
-void FlushController::end_flush(FlushGeneration epoch, const Status& status) {
-  state_.end_flush(epoch, status.has_value());
+void FlushController::end_flush(Flush& flush, const Status& status) {
+  flush.cut.reset();
+  state_.end_flush(flush.epoch, status.has_value());
+  deaths_.remove_cut(flush.epoch, status.has_value());
+  decide_deaths();
   if (state_.get_phase() == ClosePhase::kNormal) {
     unreported_failure_time_.reset();
     is_discard_requested_ = false;
@@ -402,28 +398,27 @@ void FlushController::end_flush(FlushGeneration epoch, const Status& status) {
   state_changed_.notify_all();
 }
 
-std::optional<overlay::Cut> FlushController::try_take_cut(overlay::OpenFile& file, const Caller& caller, CutMode mode) {
-  return mode == CutMode::kInodeIsLocked ? file.take_cut() : file.try_take_cut(caller.thread_id);
+std::optional<overlay::Cut> FlushController::try_take_cut(overlay::OpenFile& file, ThreadId thread_id, CutMode mode) {
+  return mode == CutMode::kInodeIsLocked ? file.take_cut() : file.try_take_cut(thread_id);
 }
 
-// A writer can be killed while the barrier waits for its write().
-Result<overlay::Cut> FlushController::take_cut_at_barrier(overlay::OpenFile& file, CommitKind kind,
-                                                          const std::stop_token& stop_token) {
-  std::optional<overlay::Cut> cut;
-  bool follows_failure = false;
-  const auto take_cut = [&] {
-    record_torn_writes();
+void FlushController::assign_cut(Flush& flush, overlay::Cut cut) {
+  deaths_.add_cut(flush.epoch, cut.get_last_change(), flush.kind == CommitKind::kSync);
+  flush.cut.emplace(std::move(cut));
+}
+
+Status FlushController::take_cut(Flush& flush, const Caller& caller, CutMode mode) {
+  const auto try_assign_cut = [&](CutMode present_mode) {
     MutexLock lock(mutex_);
-    follows_failure = has_failure();
-    cut.emplace(file.take_cut());
+    if (auto cut = try_take_cut(*flush.file, caller.thread_id, present_mode)) assign_cut(flush, *std::move(cut));
+    return flush.cut.has_value();
   };
-  TRY(io_.run_at_barrier(take_cut, stop_token));
-  if (follows_failure && kind != CommitKind::kSync) {
-    MutexLock lock(mutex_);
-    TRY(wait_for_classification(stop_token));
-    if (state_.get_phase() == ClosePhase::kAbandoned) return make_failed_writer_error();
-  }
-  return *std::move(cut);
+  if (try_assign_cut(mode)) return {};
+  const auto assign_cut_at_barrier = [&] {
+    record_torn_writes();
+    try_assign_cut(CutMode::kInodeIsLocked);
+  };
+  return io_.run_at_barrier(assign_cut_at_barrier, caller.stop_token);
 }
 
 void FlushController::record_torn_writes() {
@@ -435,39 +430,47 @@ void FlushController::record_torn_writes() {
   }
 }
 
-Status FlushController::commit_cut(overlay::OpenFile& file, std::optional<overlay::Cut>& cut, CommitKind kind,
-                                   const std::stop_token& stop_token) {
-  Status status;
-  if (!cut)
-    status = take_cut_at_barrier(file, kind, stop_token).transform([&](auto taken) { cut.emplace(std::move(taken)); });
-  if (status) {
-    MutexLock lock(mutex_);
-    // The writeback may have failed between begin_flush() and the cut.
-    if (state_.get_phase() == ClosePhase::kWritebackFailed) status = make_writeback_error();
+Status FlushController::check_cut(const Flush& flush, const std::stop_token& stop_token) {
+  const auto start = SteadyClock::now();
+  MutexLock lock(mutex_);
+  if (flush.kind != CommitKind::kSync) {
+    while (deaths_.follows_undecided_death(flush.epoch)) {
+      TRY(flush.file->check_progress(start, stop_token));
+      state_changed_.wait_until(mutex_, make_deadline(kStopPollInterval));
+    }
+    if (deaths_.has_abandoned_changes(flush.epoch)) return make_failed_writer_error();
   }
-  if (status) status = file.commit_cut(*cut, kind, stop_token);
+  // The writeback may have failed between begin_flush() and the cut.
+  if (state_.get_phase() == ClosePhase::kWritebackFailed) return make_writeback_error();
+  return {};
+}
+
+Status FlushController::run_flush(Flush& flush, const Caller& caller, CutMode mode) {
+  Status status = flush.cut ? Status() : take_cut(flush, caller, mode);
+  if (status) status = check_cut(flush, caller.stop_token);
+  if (status) status = flush.file->commit_cut(flush.cut.value(), flush.kind, caller.stop_token);
   if (!status) spdlog::warn("flush of {} failed: {}", io_.describe_file(), status.error().message);
   return convert_io_result(status);
 }
 
-void FlushController::start_commit(std::optional<overlay::Cut> cut) {
-  if (const std::optional<FlushGeneration> epoch = state_.begin_flush()) continue_flush(*epoch, std::move(cut));
+void FlushController::start_commit(overlay::Cut cut) {
+  const std::optional<FlushGeneration> epoch = state_.begin_flush();
+  if (!epoch) return;
+  Flush flush{*epoch, CommitKind::kBackground, inodes_.get_file(*node_)};
+  assign_cut(flush, std::move(cut));
+  continue_flush(std::move(flush));
 }
 
-void FlushController::continue_flush(FlushGeneration epoch, std::optional<overlay::Cut> cut) {
-  const bool has_cut = cut.has_value();
-  if (has_cut) ++background_cut_count_;
-  start_task([this, epoch, has_cut, cut = std::move(cut)]() mutable {
+void FlushController::continue_flush(Flush flush) {
+  start_task([this, flush = std::move(flush)]() mutable {
     const ProcessTime start_time = services_.processes.get_current_time();
-    const Status status = commit_cut(*inodes_.get_file(*node_), cut, CommitKind::kBackground, {});
-    cut.reset();
+    const Status status = run_flush(flush, {}, CutMode::kUseBarrier);
     MutexLock lock(mutex_);
-    if (!status) {
+    if (!status && !deaths_.has_abandoned_changes(flush.epoch)) {
       state_.record_failure(ClosePhase::kCloseFailed);
       record_unreported_failure(start_time);
     }
-    if (has_cut) --background_cut_count_;
-    end_flush(epoch, status);
+    end_flush(flush, status);
   });
 }
 
@@ -534,7 +537,7 @@ Status FlushController::settle_failed_changes(std::optional<ThreadId> opener_id,
     MutexLock lock(mutex_);
     if (process_id != kUnknownProcess && writers_.has_active_writer(process_id)) return {};
     request_discard();
-    while (unclassified_death_count_ > 0 || state_.get_phase() == ClosePhase::kAbandoned ||
+    while (deaths_.has_unclassified_death() || state_.get_phase() == ClosePhase::kAbandoned ||
            (is_discard_requested_ && !state_.is_flushing())) {
       if (context.is_expired()) return make_failed_writer_error();
       state_changed_.wait_until(mutex_, make_deadline(kStopPollInterval));

@@ -2,6 +2,7 @@
 
 #include "base/state_codec.h"
 #include "vfs/flush/close_rules.h"
+#include "vfs/flush/death_table.h"
 #include "vfs/flush/discard_table.h"
 #include "vfs/flush/draft_saver.h"
 #include "vfs/flush/file_tasks.h"
@@ -89,12 +90,12 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
  private:
   friend StateCodec<FlushController>;
 
-  struct Death {
-    DeathPolicy policy = DeathPolicy::kProtectCheckpoint;
+  // From begin_flush() to end_flush().
+  struct Flush {
     FlushGeneration epoch = 0;
-    ProcessTime time;
-    bool is_file_locked = false;
-    bool follows_background_cut = false;
+    CommitKind kind = CommitKind::kClose;
+    std::shared_ptr<overlay::OpenFile> file;
+    std::optional<overlay::Cut> cut;
   };
 
   void release_writable_handle(FileHandle& handle) REQUIRES(mutex_);
@@ -108,30 +109,31 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
 
   // Of `handle` and the other handles of `process`.
   DeathPolicy get_death_policy(FileHandle& handle, ProcessIdentity process = {}) REQUIRES(mutex_);
-  // Classifies the changes in the background, because that may read the base, and commits or abandons them.
+  // Commits or abandons the changes as they are now. That runs in the background, because it may read the base.
   void record_death(DeathPolicy policy) REQUIRES(mutex_);
-  bool has_checkpoint_edit(const Death& death) EXCLUDES(mutex_);
+  void decide_deaths() REQUIRES(mutex_);
+  void commit_at_barrier(const Death& death) EXCLUDES(mutex_);
   // Returns false if a commit is due, and its cut needs a barrier.
   bool try_commit_after_death(const Death& death, CutMode mode) REQUIRES(mutex_);
   // With `commit=fsync`, only RELEASE shows that a close was the last, and it may arrive after the closer's next call.
   void wait_for_last_release() EXCLUDES(mutex_);
   Status wait_for_classification(const std::stop_token& stop_token) REQUIRES(mutex_);
 
-  Result<FlushGeneration> begin_flush(const FileHandle* handle, CommitKind kind, const Caller& caller) EXCLUDES(mutex_);
-  void end_flush(FlushGeneration epoch, const Status& status) REQUIRES(mutex_);
-  static std::optional<overlay::Cut> try_take_cut(overlay::OpenFile& file, const Caller& caller, CutMode mode);
-  // Unless `kind` is kSync, it fails if a death before the cut abandons the changes.
-  Result<overlay::Cut> take_cut_at_barrier(overlay::OpenFile& file, CommitKind kind, const std::stop_token& stop_token)
-      EXCLUDES(mutex_);
+  Result<Flush> begin_flush(const FileHandle* handle, CommitKind kind, const Caller& caller) EXCLUDES(mutex_);
+  void end_flush(Flush& flush, const Status& status) REQUIRES(mutex_);
+  static std::optional<overlay::Cut> try_take_cut(overlay::OpenFile& file, ThreadId thread_id, CutMode mode);
+  // `cut` was taken under the present hold of the mutex, which orders it against deaths.
+  void assign_cut(Flush& flush, overlay::Cut cut) REQUIRES(mutex_);
+  Status take_cut(Flush& flush, const Caller& caller, CutMode mode) EXCLUDES(mutex_);
   // For a barrier: records a death for each partial write() that has ended with its thread.
   void record_torn_writes() EXCLUDES(mutex_);
-  // Without `cut`, it takes one at a barrier.
-  Status commit_cut(overlay::OpenFile& file, std::optional<overlay::Cut>& cut, CommitKind kind,
-                    const std::stop_token& stop_token) EXCLUDES(mutex_);
-  // These two commit `cut` in the background. A flush's epoch must not be later than its cut, so the first needs one
-  // that was taken under the present hold of the mutex.
-  void start_commit(std::optional<overlay::Cut> cut) REQUIRES(mutex_);
-  void continue_flush(FlushGeneration epoch, std::optional<overlay::Cut> cut) REQUIRES(mutex_);
+  // Waits until the deaths before the cut are decided, and fails if the cut must not be committed.
+  Status check_cut(const Flush& flush, const std::stop_token& stop_token) EXCLUDES(mutex_);
+  // Takes the cut first, unless `flush` has one.
+  Status run_flush(Flush& flush, const Caller& caller, CutMode mode) EXCLUDES(mutex_);
+  // These two commit in the background. See assign_cut() for `cut`.
+  void start_commit(overlay::Cut cut) REQUIRES(mutex_);
+  void continue_flush(Flush flush) REQUIRES(mutex_);
 
   // Does nothing in ClosePhase::kNormal, and during a flush, whose end calls it again.
   void start_resolution() REQUIRES(mutex_);
@@ -140,7 +142,7 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   void request_discard() REQUIRES(mutex_);
   void record_stop(bool is_connected, bool may_have_torn_write) EXCLUDES(mutex_);
   bool has_failure() const REQUIRES(mutex_) {
-    return state_.get_phase() != ClosePhase::kNormal || unclassified_death_count_ > 0;
+    return state_.get_phase() != ClosePhase::kNormal || deaths_.has_unclassified_death();
   }
   void record_unreported_failure(ProcessTime time) REQUIRES(mutex_) {
     unreported_failure_time_ = std::min(time, unreported_failure_time_.value_or(time));
@@ -165,11 +167,10 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   ConditionVariable state_changed_;
   CloseState state_ GUARDED_BY(mutex_);
   WriterTable writers_ GUARDED_BY(mutex_);
+  DeathTable deaths_ GUARDED_BY(mutex_){state_};
   // By thread ID and lock owner. Saves a read of /proc for each write.
   std::map<std::pair<ThreadId, uint64_t>, ProcessId> process_by_thread_ GUARDED_BY(mutex_);
   std::shared_ptr<const metadata::Author> last_author_ GUARDED_BY(mutex_);  // Saves a copy for each write.
-  size_t unclassified_death_count_ GUARDED_BY(mutex_) = 0;
-  size_t background_cut_count_ GUARDED_BY(mutex_) = 0;  // Running commits that wait for no classification.
   ProcessTime last_kill_time_ GUARDED_BY(mutex_);
   Deadline release_deadline_ GUARDED_BY(mutex_);  // For wait_for_last_release().
   // Of the first pending failure whose writer got no error.

@@ -23,17 +23,22 @@ void FlushIo::write_back_pages(const std::stop_token& stop_token) const {
   }
 }
 
-bool FlushIo::has_checkpoint_edit(bool is_file_locked) const {
+std::optional<overlay::ChangeNumber> FlushIo::find_protected_base(std::span<const overlay::Edit> edits,
+                                                                  bool is_file_locked) const {
   const auto file = inodes_.get_file(node_);
-  const overlay::FileState state = file->get_state();
-  const EditFacts facts{
-      .is_base_synced = state.overwrites_pending_sync || (state.overwrites_committed_bytes && is_base_synced()),
-      .overwrites_base = state.overwrites_committed_bytes,
-      .changes_size = state.size != state.committed_size,
-      .truncates = state.was_truncated,
-      .is_file_locked = is_file_locked};
-  return is_checkpoint_edit(
-      facts, [&] { return file->changes_committed_data(environment_.contexts.get_stop_token()).value_or(true); });
+  for (const overlay::Edit& edit : edits) {
+    const EditFacts facts{.is_base_synced = edit.is_base_cut_by_sync ||
+                                            (edit.is_base_committed && edit.overwrites_base && is_base_synced()),
+                          .overwrites_base = edit.overwrites_base,
+                          .changes_size = edit.changes_size,
+                          .truncates = edit.truncates,
+                          .is_file_locked = is_file_locked};
+    const auto changes_base_data = [&] {
+      return file->changes_base_data(edit, environment_.contexts.get_stop_token()).value_or(true);
+    };
+    if (is_checkpoint_edit(facts, changes_base_data)) return edit.base_change;
+  }
+  return std::nullopt;
 }
 
 std::string FlushIo::describe_file() const {

@@ -15,8 +15,10 @@ class FlushIo {
   // See WriteBarrier.
   Status run_at_barrier(const std::function<void()>& action, const std::stop_token& stop_token = {}) const;
   void write_back_pages(const std::stop_token& stop_token = {}) const;
-  // Applies is_checkpoint_edit() to the unsynced changes. Bytes of the base that cannot be read count as changed.
-  bool has_checkpoint_edit(bool is_file_locked) const;
+  // Returns the base of the first of `edits` for which is_checkpoint_edit() holds. Bytes that cannot be read count as
+  // changed.
+  std::optional<overlay::ChangeNumber> find_protected_base(std::span<const overlay::Edit> edits,
+                                                           bool is_file_locked) const;
   // For the log. Does not wait.
   std::string describe_file() const;
 

@@ -165,7 +165,8 @@ TEST_F(LayerStackTest, BytesOfAPendingCommitCountAsCommitted) {
   EXPECT_FALSE(stack.overwrites_committed_bytes());
   write({kBaseSize + 9, 1});
   EXPECT_TRUE(stack.overwrites_committed_bytes());
-  EXPECT_FALSE(stack.overwrites_pending_sync());
+  EXPECT_TRUE(stack.list_edits().front().overwrites_base);
+  EXPECT_FALSE(stack.list_edits().front().is_base_cut_by_sync);
 }
 
 TEST_F(LayerStackTest, OnlyLaterChangesOverwriteThePendingCommitOfAnFsync) {
@@ -173,9 +174,10 @@ TEST_F(LayerStackTest, OnlyLaterChangesOverwriteThePendingCommitOfAnFsync) {
   drop_uploaded_cut();
   begin_commit(metadata::CommitKind::kSync);
   write({kBaseSize, 10});
-  EXPECT_FALSE(stack.overwrites_pending_sync());
+  EXPECT_TRUE(stack.list_edits().front().is_base_cut_by_sync);
+  EXPECT_FALSE(stack.list_edits().front().overwrites_base);
   write({kBaseSize - 1, 1});
-  EXPECT_TRUE(stack.overwrites_pending_sync());
+  EXPECT_TRUE(stack.list_edits().front().overwrites_base);
 }
 
 }  // namespace

@@ -8,7 +8,7 @@ namespace sparsefs::vfs {
 // The file `name` starts as "base", which is not synced. `observer` is a second host.
 class FileCommitterTest : public MetadataTest {
  protected:
-  FileCommitterTest() { create_file(); }
+  explicit FileCommitterTest(const Options& options = kOptions) : host_options(options) { create_file(); }
 
   void create_file() {
     name = std::format("file-{}", ++file_count);
@@ -68,12 +68,13 @@ class FileCommitterTest : public MetadataTest {
                                     .draft_wait_timeout = std::chrono::minutes(1)};
   static constexpr overlay::OverlayOptions kOverlayOptions{.staging_size = 8 * kMiB};
 
+  const Options host_options;
   FaultyChunkStore store;
   std::unique_ptr<metadata::Session> session = start_host(etcd, "host");
   std::unique_ptr<metadata::Session> observer_session = start_host(etcd, "observer");
   metadata::ClusterLocks locks{etcd, get_system_clock(), "host"};
   metadata::ClusterLocks observer_locks{etcd, get_system_clock(), "observer"};
-  SimulatedHost host{*names, *session, locks, store, kOptions, kOverlayOptions};
+  SimulatedHost host{*names, *session, locks, store, host_options, kOverlayOptions};
   SimulatedHost observer{*names, *observer_session, observer_locks, store, kOptions, kOverlayOptions};
   size_t file_count = 0;
   std::string name;

@@ -7,6 +7,8 @@ namespace {
 
 class KilledWriterTest : public FileCommitterTest {
  protected:
+  using FileCommitterTest::FileCommitterTest;
+
   void sync_base() {
     const ProcessId process = observer.start_process();
     ASSERT_TRUE(observer.sync_file(process, unwrap(observer.open_file(process, name, O_RDONLY))));
@@ -91,27 +93,6 @@ TEST_F(KilledWriterTest, OpenThatExpiresDuringADiscardDoesNotGetTheOldBase) {
   ASSERT_FALSE(handle);
   EXPECT_TRUE(handle.error().message.contains("a writer that was killed")) << handle.error().message;
   EXPECT_EQ(read_new_open(host), "newer");
-}
-
-TEST_F(KilledWriterTest, ResizeInAnEarlierWritersRunningCommitIsNoPartOfAnEdit) {
-  Options options = kOptions;
-  options.resolution_timeout = Duration{200};  // A death does not wait for the blocked store.
-  SimulatedHost writer_host{*names, *session, locks, store, options, kOverlayOptions};
-  const auto is_store_blocked = std::make_shared<std::atomic<bool>>(true);
-  store.before_request = [is_store_blocked] {
-    wait_until([&] { return !*is_store_blocked; });
-    return Status{};
-  };
-  for (const auto& [offset, text] : {std::pair{4, "tail"}, std::pair{0, "K"}}) {
-    const ProcessId writer = writer_host.start_process();
-    ASSERT_TRUE(writer_host.write_text(writer, unwrap(writer_host.open_file(writer, name, O_RDWR)), offset, text));
-    writer_host.end_process(writer, ProcessPhase::kKilled);
-  }
-  *is_store_blocked = false;
-  writer_host.deliver_releases();
-  writer_host.wait_until_settled();
-  EXPECT_EQ(read_head(), "basetail");
-  wait_until([&] { return count_revisions(false) == 1; });
 }
 
 TEST_F(KilledWriterTest, SyncedBaseIsProtectedAfterTheHeadHasMoved) {
@@ -456,6 +437,203 @@ TEST_F(KilledWriterTest, OldestErrorIsForgottenPastTheLimit) {
   for (const std::string& file_name : file_names) {
     name = file_name;
     EXPECT_EQ(sync_new_handle(host.start_process()).has_value(), name == file_names.front());
+  }
+}
+
+// A killed process does not wait for its commit, so a test can go on while the store is stalled.
+class DeathDuringCommitTest : public KilledWriterTest {
+ protected:
+  DeathDuringCommitTest() : KilledWriterTest(make_options()) {
+    host.get_kernel().on_barrier = [count = barrier_count](bool has_passed) { *count += has_passed ? 1 : 0; };
+  }
+
+  static Options make_options() {
+    Options options = kOptions;
+    options.resolution_timeout = {};
+    return options;
+  }
+
+  // Returns once the commit for the killed `writer` has its cut. That commit runs until resume_store().
+  void start_stalled_commit(ProcessId writer) {
+    store.stalls_puts = true;
+    const size_t earlier_count = *barrier_count;
+    host.end_process(writer, ProcessPhase::kKilled);
+    wait_until([&] { return *barrier_count > earlier_count; });
+  }
+
+  void start_stalled_commit(uint64_t offset, std::string_view text) {
+    const ProcessId writer = host.start_process();
+    open_and_write(writer, offset, text);
+    start_stalled_commit(writer);
+  }
+
+  // Returns once the flush, by a process that has not written, has its cut. A stop of `flush_stop_source` fails it.
+  std::future<Status> start_stalled_flush(metadata::CommitKind kind) {
+    const ProcessId process = host.start_process();
+    const FileHandlePointer handle = unwrap(host.open_file(process, name, O_RDONLY));
+    const Caller caller{.thread_id = process, .stop_token = flush_stop_source.get_token()};
+    store.stalls_puts = true;
+    const size_t earlier_count = *barrier_count;
+    auto result = std::async(std::launch::async, [=] {
+      return handle->get_flush_controller().flush_file(handle.get(), caller, FlushController::CutMode::kUseBarrier,
+                                                       kind);
+    });
+    wait_until([&] { return *barrier_count > earlier_count; });
+    return result;
+  }
+
+  FileHandlePointer write_and_kill(uint64_t offset, std::string_view text) {
+    const ProcessId writer = host.start_process();
+    FileHandlePointer handle = open_and_write(writer, offset, text);
+    host.end_process(writer, ProcessPhase::kKilled);
+    return handle;
+  }
+
+  void wait_until_accepted(const FileHandlePointer& handle) {
+    wait_until([&] { return !handle->get_flush_controller().has_failed_changes(); });
+  }
+
+  void resume_store() {
+    store.stalls_puts = store.stalls_gets = false;
+    host.wait_until_settled();
+    host.deliver_releases();
+    host.get_filesystem().get_committer().wait_until_idle(context.deadline);
+  }
+
+  const std::shared_ptr<std::atomic<size_t>> barrier_count = std::make_shared<std::atomic<size_t>>();
+  std::stop_source flush_stop_source;
+};
+
+TEST_F(DeathDuringCommitTest, EarlierResizeIsNoPartOfAnEdit) {
+  start_stalled_commit(4, "tail");
+  write_and_kill(0, "K");
+  resume_store();
+  EXPECT_EQ(read_head(), "basetail");
+  EXPECT_EQ(count_revisions(/*was_head=*/false), 1);
+}
+
+TEST_F(DeathDuringCommitTest, LockAfterTheDeathKeepsTheProtection) {
+  const ProcessId reader = host.start_process();
+  const FileHandlePointer handle = unwrap(host.open_file(reader, name, O_RDONLY));
+  start_stalled_commit(4, "tail");
+  write_and_kill(0, "K");
+  EXPECT_TRUE(set_lock(reader, *handle, LockMode::kShared));
+  std::ignore = handle->get_flush_controller().check_abandoned_changes({});  // Waits for the classification.
+  resume_store();
+  EXPECT_EQ(read_head(), "basetail");
+}
+
+TEST_F(DeathDuringCommitTest, ResizeAfterTheDeathKeepsTheProtection) {
+  const ProcessId survivor = host.start_process();
+  const FileHandlePointer handle = unwrap(host.open_file(survivor, name, O_RDWR));
+  start_stalled_commit(4, "tail");
+  write_and_kill(0, "K");
+  EXPECT_TRUE(host.write_text(survivor, handle, 8, "!"));
+  resume_store();
+  EXPECT_FALSE(host.close_descriptor(survivor, handle));
+  EXPECT_EQ(read_head(), "basetail");
+}
+
+TEST_F(DeathDuringCommitTest, OverwriteAfterTheDeathIsNoPartOfItsEdit) {
+  const ProcessId survivor = host.start_process();
+  const FileHandlePointer handle = unwrap(host.open_file(survivor, name, O_RDWR));
+  start_stalled_commit(5, "!");
+  write_and_kill(3, "e1!");  // Fills the hole, and repeats a byte of the base and one of the running commit.
+  EXPECT_TRUE(host.write_text(survivor, handle, 3, "E"));
+  resume_store();
+  EXPECT_TRUE(host.close_descriptor(survivor, handle));
+  EXPECT_EQ(read_head(), "basE1!");
+}
+
+TEST_F(DeathDuringCommitTest, BytesOfTheRunningCommitOfASparseFileAreProtected) {
+  start_stalled_commit(5, "!");
+  write_and_kill(4, "1?");
+  resume_store();
+  EXPECT_EQ(read_head(), std::string("base\0!", 6));
+}
+
+TEST_F(DeathDuringCommitTest, EarlierOverwriteOfASyncedBaseIsNoPartOfAnEdit) {
+  sync_base();
+  const ProcessId lock_holder = host.start_process();
+  open_and_write(lock_holder, 0, "B")->record_range_lock();
+  start_stalled_commit(lock_holder);
+  const FileHandlePointer handle = write_and_kill(4, "tail");
+  EXPECT_TRUE(handle->get_flush_controller().check_abandoned_changes({}));
+  resume_store();
+  EXPECT_EQ(read_head(), "Basetail");
+  EXPECT_TRUE(sync_new_handle(host.start_process()));
+}
+
+TEST_F(DeathDuringCommitTest, OpenAndTruncationDoNotWaitForTheCommits) {
+  start_stalled_commit(4, "tail");
+  const FileHandlePointer handle = write_and_kill(8, "!");
+  wait_until_accepted(handle);
+  EXPECT_EQ(read_new_open(host), "basetail!");
+  auto truncation = std::async(std::launch::async, [&, caller = host.make_caller(host.start_process())] {
+    return host.get_filesystem().truncate_file(handle->get_node()->get_id(), nullptr, 5, caller);
+  });
+  wait_until([&] { return handle->get_file()->get_state().size == 5; });
+  store.stalls_puts = false;
+  EXPECT_TRUE(truncation.get());
+  EXPECT_EQ(read_head(), "baset");
+}
+
+TEST_F(DeathDuringCommitTest, RangeLockHolderIsCommittedAfterAnotherDeathIsClassified) {
+  const ProcessId survivor = host.start_process();
+  ASSERT_TRUE(host.close_descriptor(survivor, open_and_write(survivor, 7, "!")));  // Leaves a hole.
+  open_and_write(survivor, 6, "3");
+  const ProcessId lock_holder = host.start_process();
+  open_and_write(lock_holder, 5, "2")->record_range_lock();
+  store.stalls_gets = true;
+  write_and_kill(3, "e1");
+  start_stalled_commit(lock_holder);
+  resume_store();
+  EXPECT_EQ(read_head(), "base123!");
+}
+
+TEST_F(DeathDuringCommitTest, RangeLockHolderDoesNotPublishAnUnclassifiedEdit) {
+  const ProcessId lock_holder = host.start_process();
+  ASSERT_TRUE(host.close_descriptor(lock_holder, open_and_write(lock_holder, 5, "!")));
+  open_and_write(lock_holder, 4, "1")->record_range_lock();
+  store.stalls_gets = true;
+  write_and_kill(0, "K");
+  start_stalled_commit(lock_holder);
+  resume_store();
+  EXPECT_EQ(read_head(), std::string("base\0!", 6));
+}
+
+TEST_F(DeathDuringCommitTest, OnlyARunningFsyncMakesASyncedBase) {
+  for (const auto kind : {metadata::CommitKind::kClose, metadata::CommitKind::kSync}) {
+    create_file();
+    const ProcessId writer = host.start_process();
+    const FileHandlePointer handle = open_and_write(writer, 4, "tail");
+    std::future<Status> flush = start_stalled_flush(kind);
+    EXPECT_TRUE(host.write_text(writer, handle, 7, "L!"));
+    host.end_process(writer, ProcessPhase::kKilled);
+    std::ignore = handle->get_flush_controller().check_abandoned_changes({});  // Waits for the classification.
+    resume_store();
+    EXPECT_TRUE(flush.get());
+    EXPECT_EQ(read_head(), kind == metadata::CommitKind::kSync ? "basetail" : "basetaiL!");
+  }
+}
+
+TEST_F(DeathDuringCommitTest, ChangesOfAFlushThatFailsArePartOfTheEdit) {
+  for (const auto kind : {metadata::CommitKind::kClose, metadata::CommitKind::kSync}) {
+    for (const bool overwrites_base : {false, true}) {
+      create_file();
+      sync_base();
+      const ProcessId writer = host.start_process();
+      const FileHandlePointer handle = open_and_write(writer, overwrites_base ? 3 : 4, "12");
+      std::future<Status> flush = start_stalled_flush(kind);
+      EXPECT_TRUE(host.write_text(writer, handle, 6, "!"));
+      start_stalled_commit(writer);
+      std::exchange(flush_stop_source, {}).request_stop();
+      EXPECT_FALSE(flush.get());
+      resume_store();
+      EXPECT_EQ(read_head(), overwrites_base ? "base" : "base12!");
+      EXPECT_EQ(count_revisions(/*was_head=*/false), overwrites_base ? 1 : 0);
+      EXPECT_EQ(sync_new_handle(host.start_process()).has_value(), !overwrites_base);
+    }
   }
 }
 

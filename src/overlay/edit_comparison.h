@@ -1,0 +1,12 @@
+#pragma once
+
+#include "overlay/range_reader.h"
+
+namespace sparsefs::overlay {
+
+// False if `edit`, which must be in place, only fills holes and repeats bytes of its base. Reads nothing if the base
+// has no hole, and stops at the first difference.
+Result<bool> changes_base_data(const Edit& edit, const RangeReader& reader, format::ExtentTrees& trees,
+                               const CallContext& context);
+
+}  // namespace sparsefs::overlay
