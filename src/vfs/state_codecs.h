@@ -193,6 +193,7 @@ struct StateCodec<vfs::CloseState> {
     TRANSFER_MEMBER(epoch_);
     TRANSFER_MEMBER(settled_epoch_);
     TRANSFER_MEMBER(failure_epoch_);
+    TRANSFER_MEMBER(abandonment_epoch_);
   }
 };
 
@@ -237,6 +238,7 @@ struct StateCodec<vfs::FlushController> {
     TRANSFER_MEMBER(process_by_thread_);
     TRANSFER_MEMBER(last_kill_time_);
     TRANSFER_MEMBER(unreported_failure_time_);
+    TRANSFER_MEMBER(unreported_failure_epoch_);
     TRANSFER_MEMBER(is_discard_requested_);
     TRANSFER_MEMBER(may_miss_close_);
     // The awaited RELEASE cannot arrive during the handover.

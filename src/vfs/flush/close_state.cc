@@ -13,6 +13,7 @@ void CloseState::end_flush(FlushGeneration epoch, bool has_succeeded) {
   --flush_count_;
   if (has_succeeded) {
     settled_epoch_ = std::max(settled_epoch_, epoch);
+    if (phase_ == ClosePhase::kAbandoned && !is_pending(abandonment_epoch_)) phase_ = ClosePhase::kCloseFailed;
     if (!is_pending(failure_epoch_)) phase_ = ClosePhase::kNormal;
   }
   check_invariants();
@@ -22,6 +23,7 @@ void CloseState::record_failure(ClosePhase phase, FlushGeneration epoch) {
   CHECK(phase != ClosePhase::kNormal);
   phase_ = std::max(phase_, phase);
   failure_epoch_ = std::max(failure_epoch_, epoch);
+  if (phase == ClosePhase::kAbandoned) abandonment_epoch_ = std::max(abandonment_epoch_, epoch);
   check_invariants();
 }
 

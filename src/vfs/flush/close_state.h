@@ -13,6 +13,7 @@ namespace sparsefs::vfs {
 //   From                        Event                                            To
 //   any                         record_failure() with a more severe phase        that phase
 //   any but kWritebackFailed    a flush that began after the failure succeeds    kNormal
+//   kAbandoned                  such a flush covers all but a lesser failure     kCloseFailed
 //   any but kNormal             resolve() finds no changes, or returns kDiscard  kNormal
 //
 // No other transition exists. In particular, a failed fsync changes nothing.
@@ -68,6 +69,7 @@ class CloseState {
   FlushGeneration epoch_ = 1;
   FlushGeneration settled_epoch_ = 0;
   FlushGeneration failure_epoch_ = 0;
+  FlushGeneration abandonment_epoch_ = 0;
 };
 
 }  // namespace sparsefs::vfs

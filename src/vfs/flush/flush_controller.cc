@@ -276,7 +276,8 @@ Status FlushController::commit_close(FileHandle& handle, const Closer& closer, C
     writers_.record_failed_writer(handle, closer.process, is_exiting);
     state_.record_failure(ClosePhase::kCloseFailed);
     is_discard_requested_ = false;  // Until settle_failed_close() knows whether the closer holds a duplicate.
-    if (has_discard_error && is_exiting) record_unreported_failure(closer.end_time);  // An exit sees no error.
+    // An exit sees no error.
+    if (has_discard_error && is_exiting) record_unreported_failure(closer.end_time, state_.get_epoch());
   }
   if (flush && !continues_flush) end_flush(*flush, status);
   record_close(handle, closer, epoch, /*covers_all_handles=*/true);
@@ -323,7 +324,7 @@ void FlushController::decide_deaths() {
   for (const Death& death : deaths_.decide_deaths()) {
     state_.record_failure(ClosePhase::kAbandoned, death.epoch);
     is_discard_requested_ = false;  // That of an earlier failed close. A waiting open repeats its own.
-    record_unreported_failure(death.time);
+    record_unreported_failure(death.time, death.epoch);
   }
   state_changed_.notify_all();
 }
@@ -337,7 +338,7 @@ void FlushController::commit_at_barrier(const Death& death) {
   MutexLock lock(mutex_);
   if (status || !state_.is_pending(death.epoch)) return;
   state_.record_failure(ClosePhase::kCloseFailed, death.epoch);
-  record_unreported_failure(death.time);
+  record_unreported_failure(death.time, death.epoch);
   start_resolution();
 }
 
@@ -390,10 +391,8 @@ void FlushController::end_flush(Flush& flush, const Status& status) {
   state_.end_flush(flush.epoch, status.has_value());
   deaths_.remove_cut(flush.epoch, status.has_value());
   decide_deaths();
-  if (state_.get_phase() == ClosePhase::kNormal) {
-    unreported_failure_time_.reset();
-    is_discard_requested_ = false;
-  }
+  if (status && !state_.is_pending(unreported_failure_epoch_)) unreported_failure_time_.reset();
+  if (state_.get_phase() == ClosePhase::kNormal) is_discard_requested_ = false;
   start_resolution();
   state_changed_.notify_all();
 }
@@ -468,7 +467,7 @@ void FlushController::continue_flush(Flush flush) {
     MutexLock lock(mutex_);
     if (!status && !deaths_.has_abandoned_changes(flush.epoch)) {
       state_.record_failure(ClosePhase::kCloseFailed);
-      record_unreported_failure(start_time);
+      record_unreported_failure(start_time, state_.get_epoch());
     }
     end_flush(flush, status);
   });

@@ -144,7 +144,8 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   bool has_failure() const REQUIRES(mutex_) {
     return state_.get_phase() != ClosePhase::kNormal || deaths_.has_unclassified_death();
   }
-  void record_unreported_failure(ProcessTime time) REQUIRES(mutex_) {
+  void record_unreported_failure(ProcessTime time, FlushGeneration epoch) REQUIRES(mutex_) {
+    unreported_failure_epoch_ = std::max(unreported_failure_epoch_, epoch);
     unreported_failure_time_ = std::min(time, unreported_failure_time_.value_or(time));
   }
 
@@ -175,6 +176,7 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   Deadline release_deadline_ GUARDED_BY(mutex_);  // For wait_for_last_release().
   // Of the first pending failure whose writer got no error.
   std::optional<ProcessTime> unreported_failure_time_ GUARDED_BY(mutex_);
+  FlushGeneration unreported_failure_epoch_ GUARDED_BY(mutex_) = 0;  // Of the last such failure.
   bool is_discard_requested_ GUARDED_BY(mutex_) = false;
   size_t running_change_count_ GUARDED_BY(mutex_) = 0;
   bool is_resolution_postponed_ GUARDED_BY(mutex_) = false;  // Until no RunningChange is left.

@@ -617,6 +617,22 @@ TEST_F(DeathDuringCommitTest, OnlyARunningFsyncMakesASyncedBase) {
   }
 }
 
+TEST_F(DeathDuringCommitTest, RefusedCloseDuringAnFsyncDoesNotProlongTheAbandonment) {
+  const ProcessId closer = host.start_process();
+  const FileHandlePointer closed_handle = open_and_write(closer, 1, "A");
+  const ProcessId survivor = host.start_process();
+  const FileHandlePointer handle = open_and_write(survivor, 2, "S");
+  write_and_kill(0, "K");
+  host.wait_until_settled();
+  std::future<Status> sync = start_stalled_flush(metadata::CommitKind::kSync);
+  EXPECT_FALSE(host.close_descriptor(closer, closed_handle));
+  EXPECT_TRUE(host.write_text(survivor, handle, 3, "E"));
+  store.stalls_puts = false;
+  EXPECT_TRUE(sync.get());
+  EXPECT_TRUE(host.close_descriptor(survivor, handle));
+  EXPECT_EQ(read_head(), "KASE");
+}
+
 TEST_F(DeathDuringCommitTest, ChangesOfAFlushThatFailsArePartOfTheEdit) {
   for (const auto kind : {metadata::CommitKind::kClose, metadata::CommitKind::kSync}) {
     for (const bool overwrites_base : {false, true}) {
