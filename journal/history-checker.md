@@ -174,13 +174,7 @@ The next three runs of every fault gave two violations, each seen only once.
 
 Of the three runs after those changes, the slowest found [another fault](../docs/verification.md#results): a
 death was classified against the last finished commit, so a predecessor's pending resize ended the protection of an edit.
-The classification now waits for that commit, at the price that opens wait too. Its first version had no timeout, and a review showed that
-it could deadlock a full thread pool.
-
-The same review left three cases, which have not been reproduced. The second classification also sees writes made after the death. A
-predecessor's pending overwrite of a synced base still counts against the second writer. And the commit of a killed holder of a byte-range
-lock can be skipped while another death is unclassified. Classifying only the changes between the last cut and the death would fix the
-first two, and need no wait.
+[The fix](killed-writers.md#a-death-during-a-commit) took two attempts.
 
 Reading found that `status` did not audit what only a snapshot retains, and
 [two losses under `commit=fsync`](directory-policies.md#commitfsync).

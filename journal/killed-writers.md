@@ -64,6 +64,24 @@ recorded history. That is its price: such a client cannot be told from a pool's 
 
 With these rules, none of 60 pool saves lost a write silently, and a killed h5py job kept its 100 flushed rows.
 
+## A death during a commit
+
+The history checker found a half edit at the head: a killed job's resize was still being committed when its successor was killed
+in an edit, and together their changes did not keep the size.
+
+| Option | Result |
+|---|---|
+| Classify after the earlier commit has ended (37347e0) | Could deadlock a full thread pool, until dc8acbf. A reader then predicted five faults, and a test showed each: a later lock or resize published the half edit; a later overwrite made a draft of harmless writes; the predecessor's overwrite of a synced base counted against an append; opens waited; and a killed range-lock holder got no commit while another death was unclassified |
+| Classify only against the last cut | Not built. When a job is killed during one rank's `fsync`, that commit is cancelled, and another rank's death would publish the changes before the cut |
+| Capture the changes at the death, against each running cut and the last commit | Chosen |
+
+`LayerStack::list_edits` captures them under the file's mutex. It copies ranges only for an edit in place of a base with holes.
+The classification yields the newest base on which they are a checkpoint edit. `DeathTable` abandons them unless an earlier, running
+flush commits something newer than that base. Only later commits wait for that decision, and they would wait for that flush anyway.
+
+Model seed 6362 then showed an older fault. A `close` that was refused during a survivor's `fsync` kept the file abandoned after that
+`fsync` had succeeded, because all phases shared one failure epoch.
+
 ## What remains
 
 - A rank that opens the file after another's death, and started after it, looks like a restarted job.
