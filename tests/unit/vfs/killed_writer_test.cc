@@ -468,15 +468,17 @@ class DeathDuringCommitTest : public KilledWriterTest {
   }
 
   // Returns once the flush, by a process that has not written, has its cut. A stop of `flush_stop_source` fails it.
-  std::future<Status> start_stalled_flush(metadata::CommitKind kind) {
-    const ProcessId process = host.start_process();
-    const FileHandlePointer handle = unwrap(host.open_file(process, name, O_RDONLY));
-    const Caller caller{.thread_id = process, .stop_token = flush_stop_source.get_token()};
+  std::future<Status> start_stalled_flush(const FileHandlePointer& handle, metadata::CommitKind kind) {
+    const Caller caller{.thread_id = host.start_process(), .stop_token = flush_stop_source.get_token()};
     store.stalls_puts = true;
     const size_t earlier_count = *barrier_count;
-    auto result = std::async(std::launch::async, [=] {
-      return handle->get_flush_controller().flush_file(handle.get(), caller, FlushController::CutMode::kUseBarrier,
-                                                       kind);
+    InodeTable& inodes = host.get_filesystem().get_inodes();
+    inodes.copy_reference(*handle->get_node());
+    auto result = std::async(std::launch::async, [=, &inodes] {
+      Status status =
+          handle->get_flush_controller().flush_file(nullptr, caller, FlushController::CutMode::kUseBarrier, kind);
+      inodes.remove_reference(*handle->get_node());
+      return status;
     });
     wait_until([&] { return *barrier_count > earlier_count; });
     return result;
@@ -607,7 +609,7 @@ TEST_F(DeathDuringCommitTest, OnlyARunningFsyncMakesASyncedBase) {
     create_file();
     const ProcessId writer = host.start_process();
     const FileHandlePointer handle = open_and_write(writer, 4, "tail");
-    std::future<Status> flush = start_stalled_flush(kind);
+    std::future<Status> flush = start_stalled_flush(handle, kind);
     EXPECT_TRUE(host.write_text(writer, handle, 7, "L!"));
     host.end_process(writer, ProcessPhase::kKilled);
     std::ignore = handle->get_flush_controller().check_abandoned_changes({});  // Waits for the classification.
@@ -624,7 +626,7 @@ TEST_F(DeathDuringCommitTest, RefusedCloseDuringAnFsyncDoesNotProlongTheAbandonm
   const FileHandlePointer handle = open_and_write(survivor, 2, "S");
   write_and_kill(0, "K");
   host.wait_until_settled();
-  std::future<Status> sync = start_stalled_flush(metadata::CommitKind::kSync);
+  std::future<Status> sync = start_stalled_flush(handle, metadata::CommitKind::kSync);
   EXPECT_FALSE(host.close_descriptor(closer, closed_handle));
   EXPECT_TRUE(host.write_text(survivor, handle, 3, "E"));
   store.stalls_puts = false;
@@ -640,7 +642,7 @@ TEST_F(DeathDuringCommitTest, ChangesOfAFlushThatFailsArePartOfTheEdit) {
       sync_base();
       const ProcessId writer = host.start_process();
       const FileHandlePointer handle = open_and_write(writer, overwrites_base ? 3 : 4, "12");
-      std::future<Status> flush = start_stalled_flush(kind);
+      std::future<Status> flush = start_stalled_flush(handle, kind);
       EXPECT_TRUE(host.write_text(writer, handle, 6, "!"));
       start_stalled_commit(writer);
       std::exchange(flush_stop_source, {}).request_stop();
