@@ -198,8 +198,9 @@ Status FileCommitter::run_close(FileHandle& handle, const Caller& caller) {
   if (action != CloseAction::kCommit) return controller.close_without_flush(handle, closer, action);
   Status result = controller.commit_close(handle, closer, CutMode::kUseBarrier);
   if (result) return {};
-  controller.settle_failed_close(handle, closer,
-                                 closer.process.id != kUnknownProcess && has_own_duplicate(handle, closer));
+  // A process that was killed during its close will flush no duplicate.
+  const bool may_flush_again = closer.process.id != kUnknownProcess && !caller.stop_token.stop_requested();
+  controller.settle_failed_close(handle, closer, may_flush_again && has_own_duplicate(handle, closer));
   return result;
 }
 
