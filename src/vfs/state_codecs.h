@@ -236,6 +236,7 @@ struct StateCodec<vfs::FlushController> {
     TRANSFER_MEMBER(state_);
     TRANSFER_MEMBER(writers_);
     TRANSFER_MEMBER(process_by_thread_);
+    TRANSFER_MEMBER(ring_writers_);
     TRANSFER_MEMBER(last_kill_time_);
     TRANSFER_MEMBER(unreported_failure_time_);
     TRANSFER_MEMBER(unreported_failure_epoch_);

@@ -46,6 +46,7 @@ void FlushController::add_handle(const FileHandlePointer& handle) {
 void FlushController::release_handle(FileHandle& handle) {
   handle.mark_inactive();
   handles_.remove_handle(handle);
+  record_ring_deaths();
   {
     MutexLock lock(mutex_);
     if (!handle.check_usable()) return;
@@ -78,7 +79,9 @@ void FlushController::exempt_from_flush(FileHandle& handle) {
 
 Status FlushController::begin_change(FileHandle& handle, const Caller& caller, ChangeKind kind) {
   for (std::optional<ProcessId> process_id;; process_id = identify_writer(caller).id) {
+    const bool is_ring_writer = process_id && watch_ring_writer(handle, caller.thread_id, *process_id);
     MutexLock lock(mutex_);
+    if (is_ring_writer) ring_writers_.insert(*process_id);
     TRY(handle.check_usable());
     if (is_stopped_) return make_stopped_error();
     if (process_id && process_by_thread_.size() >= options_.max_tracked_process_count) process_by_thread_.clear();
@@ -215,6 +218,7 @@ FileHandlePointer FlushController::reference_held_handle(ProcessId process_id) {
 }
 
 CloseFacts FlushController::get_close_facts(FileHandle& handle, const Closer& closer) {
+  if (closer.phase != ProcessPhase::kKilled) record_ring_deaths();
   MutexLock lock(mutex_);
   if (closer.phase != ProcessPhase::kKilled) std::ignore = wait_for_classification(closer.caller.stop_token);
   if (!writers_.has_handle(handle)) return {.role = ProcessRole::kInheritor};
@@ -320,6 +324,40 @@ void FlushController::record_death(DeathPolicy policy) {
   });
 }
 
+// io_uring leaves a write to one of its own threads, unless the handle has O_NONBLOCK.
+bool FlushController::watch_ring_writer(const FileHandle& handle, ThreadId thread_id, ProcessId process_id) {
+  if (process_id == kUnknownProcess) return false;
+  const bool may_use_ring =
+      (handle.get_open_flags() & O_NONBLOCK) != 0 ||
+      (thread_id != process_id && services_.processes.get_thread_name(thread_id).starts_with("iou-"));
+  if (may_use_ring) services_.processes.watch_exit(process_id);
+  return may_use_ring;
+}
+
+void FlushController::record_ring_deaths() {
+  std::set<ProcessId> process_ids;
+  {
+    MutexLock lock(mutex_);
+    process_ids = ring_writers_;
+  }
+  for (const ProcessId process_id : process_ids) {
+    const bool was_killed = services_.processes.was_killed(process_id);
+    const ProcessTime time = was_killed ? services_.processes.get_current_time() : ProcessTime();
+    MutexLock lock(mutex_);
+    FileHandle* handle = writers_.find_held_handle(process_id);
+    if (handle == nullptr) {
+      ring_writers_.erase(process_id);
+      process_by_thread_.clear();  // Its next write must add it again.
+    } else if (was_killed && writers_.has_active_writer(process_id)) {
+      const Closer closer{.process = {process_id}, .phase = ProcessPhase::kKilled};
+      last_kill_time_ = time;
+      writers_.record_failed_writer(*handle, closer.process, /*is_ending=*/true);
+      record_death(get_death_policy(*handle, closer.process));
+      record_close(*handle, closer, state_.get_epoch(), /*covers_all_handles=*/true);
+    }
+  }
+}
+
 void FlushController::decide_deaths() {
   for (const Death& death : deaths_.decide_deaths()) {
     state_.record_failure(ClosePhase::kAbandoned, death.epoch);
@@ -375,6 +413,7 @@ void FlushController::wait_for_last_release() {
 
 Result<FlushController::Flush> FlushController::begin_flush(const FileHandle* handle, CommitKind kind,
                                                             const Caller& caller) {
+  record_ring_deaths();
   MutexLock lock(mutex_);
   if (kind != CommitKind::kSync) TRY(wait_for_classification(caller.stop_token));
   if (handle != nullptr) TRY(handle->check_usable());
@@ -529,6 +568,7 @@ void FlushController::resolve_failure() {
 }
 
 Status FlushController::settle_failed_changes(std::optional<ThreadId> opener_id, const CallContext& context) {
+  record_ring_deaths();
   wait_for_last_release();
   const ProcessId process_id =
       opener_id && has_failed_changes() ? services_.processes.get_process_status(*opener_id).id : kUnknownProcess;
@@ -554,6 +594,7 @@ void FlushController::request_discard() {
 }
 
 Status FlushController::check_abandoned_changes(const Caller& caller) {
+  record_ring_deaths();
   MutexLock lock(mutex_);
   TRY(wait_for_classification(caller.stop_token));
   if (state_.get_phase() != ClosePhase::kAbandoned) return {};

@@ -111,6 +111,10 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   DeathPolicy get_death_policy(FileHandle& handle, ProcessIdentity process = {}) REQUIRES(mutex_);
   // Commits or abandons the changes as they are now. That runs in the background, because it may read the base.
   void record_death(DeathPolicy policy) REQUIRES(mutex_);
+  // A ring drops a registered file with no FLUSH, so the death of such a writer must be looked up.
+  void record_ring_deaths() EXCLUDES(mutex_);
+  // Returns false if the write cannot be from a ring.
+  bool watch_ring_writer(const FileHandle& handle, ThreadId thread_id, ProcessId process_id) EXCLUDES(mutex_);
   void decide_deaths() REQUIRES(mutex_);
   void commit_at_barrier(const Death& death) EXCLUDES(mutex_);
   // Returns false if a commit is due, and its cut needs a barrier.
@@ -172,6 +176,7 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   // By thread ID and lock owner. Saves a read of /proc for each write.
   std::map<std::pair<ThreadId, uint64_t>, ProcessId> process_by_thread_ GUARDED_BY(mutex_);
   std::shared_ptr<const metadata::Author> last_author_ GUARDED_BY(mutex_);  // Saves a copy for each write.
+  std::set<ProcessId> ring_writers_ GUARDED_BY(mutex_);
   ProcessTime last_kill_time_ GUARDED_BY(mutex_);
   Deadline release_deadline_ GUARDED_BY(mutex_);  // For wait_for_last_release().
   // Of the first pending failure whose writer got no error.

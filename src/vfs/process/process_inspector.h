@@ -103,6 +103,9 @@ class ProcessInspector {
 
   // The process of a thread that waits for a request. A default ProcessStatus if unknown.
   virtual ProcessStatus get_process_status(ThreadId thread_id) = 0;
+  // For a process that may end without a FLUSH. Neither blocks. was_killed() is false if unknown.
+  virtual void watch_exit(ProcessId process_id) = 0;
+  virtual bool was_killed(ProcessId process_id) = 0;
   virtual ProcessTime get_current_time() = 0;
   // Blocks while the process is in an exec, so a FLUSH must not call it. Nothing if unknown.
   virtual std::optional<ProcessTime> get_start_time(ProcessId process_id) = 0;

@@ -3,6 +3,7 @@
 #include "base/thread_pool.h"
 #include "vfs/kernel.h"
 #include "vfs/process/call_tracker.h"
+#include "vfs/process/exit_watcher.h"
 #include "vfs/process/inspection_limits.h"
 #include "vfs/process/process_files.h"
 #include "vfs/process/system_call.h"
@@ -51,6 +52,10 @@ class ProcfsInspector final : public ProcessInspector {
   std::string get_thread_name(ThreadId thread_id) override;
   metadata::Author describe_process(ThreadId thread_id) override;
   ProcessStatus get_process_status(ThreadId thread_id) override;
+  void watch_exit(ProcessId process_id) override { exit_watcher_.watch_exit(process_id); }
+  bool was_killed(ProcessId process_id) override {
+    return can_inspect(process_id) && exit_watcher_.was_killed(process_id);
+  }
   ProcessTime get_current_time() override;
   std::optional<ProcessTime> get_start_time(ProcessId process_id) override;
   std::optional<size_t> count_writable_descriptors(ProcessId process_id, metadata::InodeId inode_id) override;
@@ -67,6 +72,7 @@ class ProcfsInspector final : public ProcessInspector {
   const KernelCache& kernel_cache_;
   const bool tracks_calls_;
   ThreadPool memory_pool_{"proc-memory", /*max_thread_count=*/256};
+  ExitWatcher exit_watcher_;
   CallTracker call_tracker_{CallTracker::Limits()};
 };
 

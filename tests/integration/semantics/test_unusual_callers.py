@@ -10,7 +10,7 @@ import pytest
 from harness.cluster import wait_until
 from harness.processes import read_process_fields
 from support import raw_calls
-from support.file_model import KIB, libc
+from support.file_model import KERNEL_VERSION, KIB, libc
 from support.live_mounts import call_in_process
 
 I386_TRUNCATE_NUMBERS = {"truncate": 92, "truncate64": 193}
@@ -115,6 +115,34 @@ def test_killed_io_uring_writer_leaves_a_draft(testbed):
         assert child.receive_message() == [5]
         child.process.kill()
         testbed.assert_draft(base, b"delta" + base[5:], name)
+
+
+def write_to_registered_file(connection, path):
+    ring, delta, descriptor = raw_calls.Ring(), bytearray(b"delta"), os.open(path, os.O_WRONLY)
+    ring.register_file(descriptor)
+    os.close(descriptor)
+    ring.add_operation(raw_calls.OPERATION_WRITE, 0, delta, len(delta), entry_flags=raw_calls.ENTRY_FIXED_FILE)
+    ring.submit_operations(1)
+    connection.send(ring.list_results())
+    connection.recv()
+    os._exit(0)
+
+
+@pytest.mark.usefixtures("io_uring")
+@pytest.mark.skipif(KERNEL_VERSION < (6, 15), reason="the wait status of a reaped process needs Linux 6.15")
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_file_that_only_a_ring_holds_is_committed_unless_its_writer_is_killed(testbed, is_killed):
+    base = testbed.publish_file(size=PAGE_SIZE)
+    child = testbed.start_process(write_to_registered_file, testbed.local / "model")
+    assert child.receive_message() == [5]
+    if is_killed:
+        child.process.kill()
+        child.wait_for_exit()
+        testbed.assert_draft(base, b"delta" + base[5:])
+    else:
+        child.connection.send("exit")
+        assert child.wait_for_exit() == 0
+        wait_until(lambda: (testbed.remote / "model").read_bytes() == b"delta" + base[5:], "the commit")
 
 
 def exit_main_thread(function):

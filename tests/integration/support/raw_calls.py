@@ -13,10 +13,11 @@ MAP_32BIT = 0x40
 # Moves six arguments of the C convention to eax, ebx, ecx, edx, esi and edi, and runs `int 0x80`.
 I386_CALL_CODE = bytes.fromhex("53 89f8 89f3 87d1 4489c6 4489cf cd80 5b c3")
 I386_GETPID = 20
-SYS_IO_URING_SETUP, SYS_IO_URING_ENTER = 425, 426
+SYS_IO_URING_SETUP, SYS_IO_URING_ENTER, SYS_IO_URING_REGISTER = 425, 426, 427
+REGISTER_FILES = 2
 SETUP_SQPOLL, SETUP_COOP_TASKRUN = 1 << 1, 1 << 8
 ENTER_GETEVENTS, ENTER_SQ_WAKEUP = 1 << 0, 1 << 1
-ENTRY_HARDLINK, ENTRY_ASYNC = 1 << 3, 1 << 4
+ENTRY_FIXED_FILE, ENTRY_HARDLINK, ENTRY_ASYNC = 1 << 0, 1 << 3, 1 << 4
 OPERATION_TIMEOUT, OPERATION_OPENAT, OPERATION_READ, OPERATION_WRITE = 11, 18, 22, 23
 AT_FDCWD = -100
 
@@ -71,6 +72,11 @@ class Ring:
         self._queues = mmap.mmap(self._descriptor, mmap.PAGESIZE)
         self._entries = mmap.mmap(self._descriptor, self.ENTRY_COUNT * self.ENTRY_SIZE, offset=self.ENTRIES_OFFSET)
         struct.pack_into(f"{self.ENTRY_COUNT}I", self._queues, array_offset, *range(self.ENTRY_COUNT))
+
+    def register_file(self, descriptor):
+        """With ENTRY_FIXED_FILE, descriptor 0 is this file from now on."""
+        descriptors = (ctypes.c_int * 1)(descriptor)
+        check_libc_result(libc.syscall(SYS_IO_URING_REGISTER, self._descriptor, REGISTER_FILES, descriptors, 1))
 
     def add_operation(self, operation, descriptor, buffer, length=0, *, entry_flags=0, operation_flags=0):
         fields = (operation, entry_flags, 0, descriptor, 0, get_address(buffer), length, operation_flags)

@@ -95,6 +95,20 @@ TEST_F(KilledWriterTest, OpenThatExpiresDuringADiscardDoesNotGetTheOldBase) {
   EXPECT_EQ(read_new_open(host), "newer");
 }
 
+TEST_F(KilledWriterTest, DeathOfARingWriterIsFoundBeforeItsRelease) {
+  for (const bool has_survivor : {false, true}) {
+    create_file();
+    const ProcessId survivor = host.start_process();
+    const FileHandlePointer handle = has_survivor ? open_and_write(survivor, 3, "!") : nullptr;
+    const ProcessId writer = host.start_process();
+    ASSERT_TRUE(host.write_text(writer, unwrap(host.open_file(writer, name, O_WRONLY | O_NONBLOCK)), 0, "K"));
+    host.get_processes().update_process(writer, [](auto& state) { state = {.phase = ProcessPhase::kKilled}; });
+    EXPECT_FALSE(has_survivor && host.close_descriptor(survivor, handle));
+    EXPECT_EQ(read_new_open(host), "base");
+    expect_draft();
+  }
+}
+
 TEST_F(KilledWriterTest, SyncedBaseIsProtectedAfterTheHeadHasMoved) {
   const ProcessId survivor = host.start_process();
   const FileHandlePointer handle = open_and_write(survivor, 4, "tail");
