@@ -3,6 +3,7 @@
 #include "base/thread_pool.h"
 #include "format/compaction.h"
 #include "maintenance/collection/mark.h"
+#include "maintenance/compaction/source_reader.h"
 #include "store/data_chunk.h"
 
 namespace sparsefs::maintenance {
@@ -12,9 +13,14 @@ struct CompactionServices {
   static constexpr uint64_t kTreeCacheSize = 256 * kMiB;
   static constexpr size_t kWindowConcurrency = 16;
 
-  format::BlockReader make_reader() {
-    return [this](const format::ChunkRef& chunk, ByteRange range) {
-      return store.get(chunk, range, contexts.make_context());
+  format::BlockReader make_reader(const ContextFactory& read_contexts) {
+    return [this, read_contexts](const format::ChunkRef& chunk, ByteRange range) {
+      return sources.read_chunk(chunk, range, read_contexts.make_context());
+    };
+  }
+  format::TreeNodeLoader make_loader() {
+    return [this](const format::ChunkRef& chunk, const CallContext& context) -> Result<Buffer> {
+      return TRY(sources.read_chunk(chunk, {0, chunk.length}, context.with_timeout(contexts.get_timeout()))).data();
     };
   }
   format::TreeNodeWriter make_writer(format::UploadId upload_id) {
@@ -32,7 +38,8 @@ struct CompactionServices {
   store::ChunkStore& store;
   const ContextFactory contexts;
   const uint64_t window_size = format::kMaxChunkSize;
-  format::ExtentTrees trees{make_store_loader(store, contexts.get_timeout()), kTreeCacheSize};
+  SourceReader sources{store};
+  format::ExtentTrees trees{make_loader(), kTreeCacheSize};
   ThreadPool window_pool{"compact-window", kWindowConcurrency};
 };
 

@@ -78,7 +78,7 @@ void Compactor::run_file_task(metadata::InodeId id, FileHints hints) {
   const std::stop_token& stop_token = services_.contexts.get_stop_token();
   if (stop_token.stop_requested()) return;
   const Result<CompactionOutcome> outcome = compact_file(id, hints);
-  // A file may be removed, and a replaced revision collected, at any point of a batch.
+  // A file may be removed, and a history entry trimmed, at any point of a batch.
   const bool is_gone = has_error_code(outcome, ErrorCode::kNotFound) || has_error_code(outcome, ErrorCode::kStale);
   if (!outcome && !is_gone && !stop_token.stop_requested()) {
     failure_count.Increment();

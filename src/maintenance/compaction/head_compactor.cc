@@ -25,22 +25,30 @@ constexpr size_t kMaxReplacementAttemptCount = 32;
 
 }  // namespace
 
-Result<format::CompactionPlan> HeadCompactor::plan_batch(const format::Revision& revision) {
+Result<format::CompactionPlan> HeadCompactor::plan_batch(const format::Revision& revision, const CallContext& context) {
   format::CompactionPolicy policy{.window_size = services_.window_size};
   policy.max_batch_window_count *= format::kMaxChunkSize / policy.window_size;
-  auto plan = TRY(format::plan_compaction(trees_, revision, policy, contexts_.make_pass_context()));
+  auto plan = TRY(format::plan_compaction(trees_, revision, policy, context));
   if (plan.windows.empty()) return plan;
   const store::StoreUsage usage = TRY(services_.store.get_usage(contexts_.make_context()));
   policy.max_batch_bytes =
       kMaxBatchFreeRatio * std::max(0.0, usage.available_bytes - kReservedCapacityRatio * usage.capacity_bytes);
   if (plan.windows.size() * policy.window_size <= policy.max_batch_bytes) return plan;
-  return format::plan_compaction(trees_, revision, policy, contexts_.make_pass_context());
+  return format::plan_compaction(trees_, revision, policy, context);
 }
 
 Result<CompactionOutcome> HeadCompactor::compact_head(metadata::InodeId id, const metadata::Head& head,
                                                       etcd::Sequence& last_branch_sequence) {
   const std::optional<etcd::Sequence> branch_tip = TRY(select_branch_tip(id, head, last_branch_sequence));
-  format::CompactionPlan plan = TRY(plan_batch(head.revision));
+  const auto is_head = [&]() -> Result<bool> {
+    return TRY(metadata::read_inode(etcd_, id, 0, contexts_.make_context())).inode.head.revision == head.revision;
+  };
+  format::CompactionPlan plan;
+  const auto plan_head = [&](const ContextFactory& read_contexts) -> Status {
+    plan = TRY(plan_batch(head.revision, read_contexts.make_pass_context()));
+    return {};
+  };
+  if (!TRY(services_.sources.run_unpinned_job(contexts_, is_head, plan_head))) return CompactionOutcome::kRewritten;
   if (plan.windows.empty() && !branch_tip) {
     return plan.is_partial ? CompactionOutcome::kDeferred : CompactionOutcome::kCompact;
   }
@@ -48,7 +56,8 @@ Result<CompactionOutcome> HeadCompactor::compact_head(metadata::InodeId id, cons
   const CallContext context = contexts_.make_context();
   metadata::PinnedInode source =
       TRY(branch_tip ? session_.pin_history(id, *branch_tip, context) : session_.pin_head(id, {}, context));
-  if (source.inode.head.revision != head.revision) plan = TRY(plan_batch(source.inode.head.revision));
+  if (source.inode.head.revision != head.revision)
+    plan = TRY(plan_batch(source.inode.head.revision, contexts_.make_pass_context()));
   if (plan.windows.empty()) return CompactionOutcome::kRewritten;
   Batch batch = TRY(rewrite_windows(id, source.inode.head.revision, plan));
   batch.is_from_head = !branch_tip;
@@ -86,7 +95,7 @@ Result<HeadCompactor::Batch> HeadCompactor::rewrite_windows(metadata::InodeId id
   Batch batch{id, TRY(session_.create_upload_pin(contexts_.make_context()))};
   batch.windows.resize(plan.windows.size());
   const format::UploadId upload_id = batch.pin->get_upload_id();
-  const format::BlockReader reader = services_.make_reader();
+  const format::BlockReader reader = services_.make_reader(contexts_);
   TRY(services_.window_pool.run_parallel(
       plan.windows.size(), CompactionServices::kWindowConcurrency, [&](size_t index) -> Status {
         batch.windows[index] =

@@ -33,7 +33,7 @@ class HeadCompactor {
   };
 
   // Leaves out the windows for which the store has no space to spare.
-  Result<format::CompactionPlan> plan_batch(const format::Revision& revision);
+  Result<format::CompactionPlan> plan_batch(const format::Revision& revision, const CallContext& context);
   // Hosts whose cycles overlap each build on their own last commit, so a file has several branches that take turns as
   // its head. Returns the tip of a branch that is much more fragmented than `head`, each tip at most once.
   Result<std::optional<etcd::Sequence>> select_branch_tip(metadata::InodeId id, const metadata::Head& head,

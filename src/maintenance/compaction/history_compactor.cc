@@ -49,7 +49,7 @@ bool is_branch_tip(const metadata::HistoryEntry& entry, const std::vector<Stored
 // Updates each element of `entries` that it replaces.
 Result<CompactionOutcome> compact_entries(CompactionServices& services, metadata::InodeId id,
                                           std::vector<StoredHistoryEntry>& entries,
-                                          format::DuplicateRatios& known_ratios) {
+                                          format::DuplicateRatios& known_ratios, const ContextFactory& read_contexts) {
   static auto& rewritten_bytes = get_counter("compaction_rewritten_bytes", "Bytes of file data that compaction copied");
   static auto& replaced_count =
       get_counter("compaction_replaced_entries", "Older history entries that compaction replaced");
@@ -59,8 +59,8 @@ Result<CompactionOutcome> compact_entries(CompactionServices& services, metadata
   const store::StoreUsage usage = TRY(services.store.get_usage(contexts.make_context()));
   format::HistoryPolicy policy{.window_size = services.window_size};
   if (usage.available_bytes < usage.capacity_bytes / 2) policy.max_duplicate_ratio = kMaxDuplicateRatioIfHalfFull;
-  format::HistoryRewriter rewriter(services.trees, services.make_reader(), services.window_pool, history, policy,
-                                   contexts.make_pass_context());
+  format::HistoryRewriter rewriter(services.trees, services.make_reader(read_contexts), services.window_pool, history,
+                                   policy, read_contexts.make_pass_context());
   if (!TRY(rewriter.is_rewrite_needed(known_ratios))) return CompactionOutcome::kCompact;
 
   const bool is_open = !TRY(metadata::list_inode_hosts(services.etcd, id, contexts.make_context())).empty();
@@ -102,15 +102,19 @@ Result<CompactionOutcome> compact_history(CompactionServices& services, metadata
   };
   std::vector<StoredHistoryEntry> entries = TRY(read_entries());
   if (entries.size() < 2) return CompactionOutcome::kCompact;
-  Result<CompactionOutcome> outcome = compact_entries(services, id, entries, known_ratios);
-  if (!has_error_code(outcome, ErrorCode::kNotFound) && !has_error_code(outcome, ErrorCode::kCorrupt)) return outcome;
-  // The entries are not pinned, so a missing chunk is no damage if one of them was trimmed or replaced meanwhile.
-  std::set<std::pair<std::string, etcd::Sequence>> current;
-  for (const StoredHistoryEntry& stored : TRY(read_entries())) current.emplace(stored.key, stored.mod_revision);
-  const auto is_current = [&](const StoredHistoryEntry& stored) {
-    return current.contains({stored.key, stored.mod_revision});
+  const auto are_retained = [&]() -> Result<bool> {
+    std::set<std::pair<std::string, etcd::Sequence>> current;
+    for (const StoredHistoryEntry& stored : TRY(read_entries())) current.emplace(stored.key, stored.mod_revision);
+    return std::ranges::all_of(
+        entries, [&](const StoredHistoryEntry& stored) { return current.contains({stored.key, stored.mod_revision}); });
   };
-  return std::ranges::all_of(entries, is_current) ? outcome : CompactionOutcome::kRewritten;
+  auto outcome = CompactionOutcome::kRewritten;  // Stays if an entry is trimmed or replaced, and then collected.
+  TRY(services.sources.run_unpinned_job(
+      services.contexts, are_retained, [&](const ContextFactory& read_contexts) -> Status {
+        outcome = TRY(compact_entries(services, id, entries, known_ratios, read_contexts));
+        return {};
+      }));
+  return outcome;
 }
 
 }  // namespace sparsefs::maintenance

@@ -99,7 +99,7 @@ class MemoryCluster {
   std::string read_revision(const format::Revision& revision) {
     format::ExtentTrees trees(make_store_loader(store, contexts.get_timeout()), kMiB);
     const auto extents = unwrap(trees.find_extents(revision, {0, revision.size}, context));
-    const Buffer data = unwrap(format::read_extents(extents, services.make_reader()));
+    const Buffer data = unwrap(format::read_extents(extents, services.make_reader(contexts)));
     std::string contents(revision.size, 0);
     const uint8_t* next = data.data();
     for (const format::Extent& extent : extents) {
