@@ -9,10 +9,6 @@ namespace sparsefs::maintenance {
 Status run_repair_pass(store::StoreMaintenance& store, const store::RepairOptions& options,
                        const ContextFactory& contexts) {
   const store::RepairResult result = TRY(store.repair(options, contexts.make_pass_context()));
-  get_counter("repair_rebuilt_fragments", "Missing or damaged fragments that repair rebuilt")
-      .Increment(result.rebuilt_fragment_count);
-  get_counter("repair_moved_fragments", "Misplaced fragments that repair moved").Increment(result.moved_fragment_count);
-  get_counter("repair_written_bytes", "Bytes of rebuilt and moved fragments").Increment(result.written_bytes);
   get_gauge("repair_degraded_chunks", "Readable chunks short of full redundancy after the last pass")
       .Set(result.degraded_chunk_count);
   get_gauge("repair_incomplete_chunks", "Chunks with too few fragments to rebuild in the last pass")

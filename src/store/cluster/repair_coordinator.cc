@@ -1,9 +1,12 @@
 #include "store/cluster/repair_coordinator.h"
 
+#include <spdlog/spdlog.h>
+
 #include <thread>
 
 #include "store/cluster/cluster_maintenance.h"
 #include "store/cluster/index_comparison.h"
+#include "store/cluster/repair_progress.h"
 #include "store/cluster/repair_scheduler.h"
 
 namespace sparsefs::store {
@@ -58,7 +61,8 @@ class WorkerThreads {
         request_(std::move(request)),
         groups_(groups),
         move_deadline_(move_deadline),
-        scheduler_(client.clock(), shards) {}
+        scheduler_(client.clock(), shards),
+        progress_(client.clock(), groups.size(), request_.max_spare_count) {}
 
   void start_worker(NodeIndex worker, const CallContext& context) EXCLUDES(mutex_) {
     MutexLock lock(mutex_);
@@ -77,6 +81,12 @@ class WorkerThreads {
     return running_count_ == 0;
   }
 
+  void log_progress_if_due() EXCLUDES(mutex_) {
+    MutexLock lock(mutex_);
+    if (const auto report = progress_.format_report_if_due(scheduler_.count_busy_workers()))
+      spdlog::info("{}", *report);
+  }
+
   // Must be called before destruction.
   Totals stop_workers() EXCLUDES(mutex_) {
     std::map<NodeIndex, std::jthread> threads;
@@ -88,10 +98,16 @@ class WorkerThreads {
     threads.clear();
     MutexLock lock(mutex_);
     if (scheduler_.is_finished()) totals_.status = {};
+    totals_.result = progress_.get_result();
     return totals_;
   }
 
  private:
+  std::span<const uint16_t> select_groups(GroupRange range) const {
+    const auto begin = std::ranges::lower_bound(groups_, range.begin);
+    return {begin, std::lower_bound(begin, groups_.end(), range.end)};
+  }
+
   std::optional<GroupRange> wait_for_shard(NodeIndex worker, const CallContext& context) EXCLUDES(mutex_) {
     MutexLock lock(mutex_);
     while (!context.is_expired() && !scheduler_.is_finished() && !scheduler_.is_retired(worker)) {
@@ -113,8 +129,8 @@ class WorkerThreads {
     while (const std::optional<GroupRange> groups = wait_for_shard(worker, context)) {
       request.groups = *groups;
       if (request.has_summaries) {
-        request.suspect_groups.assign(std::ranges::lower_bound(groups_, groups->begin),
-                                      std::ranges::lower_bound(groups_, groups->end));
+        const std::span<const uint16_t> suspect_groups = select_groups(*groups);
+        request.suspect_groups.assign(suspect_groups.begin(), suspect_groups.end());
       }
       request.is_rebuild_only = client_.clock().now() >= move_deadline_;
       RepairReply reply;
@@ -123,10 +139,13 @@ class WorkerThreads {
                     {worker, Operation::kRepair, {encode_json_message(request)}, 0, decode_reply_into(reply)}, context);
       MutexLock lock(mutex_);
       if (status) {
-        add_repair_result(totals_.result, reply.result);
+        // The worker that has taken over a shard reports its groups.
+        const uint32_t end_group = scheduler_.is_retired(worker) ? groups->begin : reply.next_group;
+        progress_.record_reply(select_groups({groups->begin, end_group}).size(), reply.result);
         totals_.next_spare_count = std::min(totals_.next_spare_count, reply.next_spare_count);
         scheduler_.record_progress(worker, reply.next_group);
       } else {
+        if (!context.is_expired()) spdlog::warn("repair continues without one node: {}", status.error().message);
         totals_.status = status;
         scheduler_.retire_worker(worker);
       }
@@ -143,6 +162,7 @@ class WorkerThreads {
   Mutex mutex_;
   ConditionVariable changed_;
   RepairScheduler scheduler_ GUARDED_BY(mutex_);
+  RepairProgress progress_ GUARDED_BY(mutex_);
   Totals totals_ GUARDED_BY(mutex_){.status = make_error(ErrorCode::kUnavailable, "no store node ran the repair pass")};
   size_t running_count_ GUARDED_BY(mutex_) = 0;
   std::map<NodeIndex, std::jthread> threads_ GUARDED_BY(mutex_);
@@ -203,6 +223,7 @@ Result<RepairCoordinator::ScanOutcome> RepairCoordinator::scan_groups(const Clus
   bool is_interrupted = false;
   while (!is_interrupted && !threads.wait_for_workers(context.with_timeout(kSnapshotInterval)) &&
          !context.is_expired()) {
+    threads.log_progress_if_due();
     const Result<ClusterSnapshot> current = take_snapshot(snapshot.request.options, context);
     is_interrupted = current && (current->request.dead_nodes != snapshot.request.dead_nodes ||
                                  !std::ranges::includes(current->request.absent_nodes, snapshot.request.absent_nodes));
@@ -211,7 +232,10 @@ Result<RepairCoordinator::ScanOutcome> RepairCoordinator::scan_groups(const Clus
   // Only the counts of work add up over the scans of a pass; the others describe the state after the last one.
   total.scanned_chunk_count = total.degraded_chunk_count = total.incomplete_chunk_count = 0;
   add_repair_result(total, totals.result);
-  if (is_interrupted && !context.is_expired()) return ScanOutcome{true};
+  if (is_interrupted && !context.is_expired()) {
+    spdlog::info("repair starts again, because a store node has died or returned");
+    return ScanOutcome{true};
+  }
   TRY(totals.status);
   return ScanOutcome{false, totals.found_work, totals.next_spare_count};
 }

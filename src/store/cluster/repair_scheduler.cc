@@ -47,6 +47,10 @@ void RepairScheduler::record_progress(NodeIndex worker, uint32_t next_group) {
   shards_.erase(shard);
 }
 
+size_t RepairScheduler::count_busy_workers() const {
+  return shards_.size() - std::ranges::count(shards_, kNoNode, &Shard::worker);
+}
+
 void RepairScheduler::retire_worker(NodeIndex worker) {
   retired_workers_.insert(worker);
   const auto shard = std::ranges::find(shards_, worker, &Shard::worker);

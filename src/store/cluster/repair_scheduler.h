@@ -27,6 +27,7 @@ class RepairScheduler {
   void retire_worker(NodeIndex worker);
 
   bool is_retired(NodeIndex worker) const { return retired_workers_.contains(worker); }
+  size_t count_busy_workers() const;
   bool is_finished() const { return shards_.empty(); }
 
  private:
