@@ -13,6 +13,7 @@
 #include "metadata_server/defragmentation_schedule.h"
 #include "metadata_server/etcd_arguments.h"
 #include "metadata_server/etcd_process.h"
+#include "metadata_server/etcd_version.h"
 #include "metadata_server/member_startup.h"
 #include "net/retry.h"
 #include "net/socket.h"
@@ -24,6 +25,7 @@ constexpr Duration kSupervisionInterval{250};
 // A status request costs etcd milliseconds of CPU, so a member that knows a leader gets fewer.
 constexpr Duration kHealthyStatusInterval = std::chrono::seconds(1);
 constexpr Duration kRecoveryTimeout = std::chrono::minutes(30);
+constexpr Duration kVersionTimeout = std::chrono::minutes(1);
 constexpr int kMaxFailedStartCount = 8;
 
 Status validate_options(const MetadataServerOptions& options) {
@@ -53,9 +55,6 @@ class Supervisor {
         on_ready_(std::move(on_ready)) {}
 
   Status supervise_until_stopped() {
-    if (access(etcd_program_.c_str(), X_OK) != 0) {
-      return make_system_error("meta_node.etcd_program: cannot run " + etcd_program_.string());
-    }
     for (net::Backoff backoff;;) {
       has_served_ = false;
       Status status = run_etcd();
@@ -80,6 +79,7 @@ class Supervisor {
  private:
   // Returns why etcd has stopped or has to.
   Status run_etcd() {
+    TRY(check_etcd_version(etcd_program_, environment_.make_context(kVersionTimeout)));
     TRY(directory_.check_start_allowed());
     const StartupPlan plan = TRY(prepare_startup(environment_, failed_start_count_, consistency_.has_diverged()));
     consistency_.clear_divergence();

@@ -1,5 +1,6 @@
 """A member keeps its disk and identity, no old or empty disk loses a commit, and no restart needs an operator."""
 
+import hashlib
 import itertools
 import os
 import shutil
@@ -260,3 +261,22 @@ def test_missing_etcd_program_is_refused_and_leaves_the_data(start_members, tmp_
         cluster.restart("meta-0", config={"meta_node.etcd_program": tmp_path / "absent"})
     cluster.restart("meta-0", config={"meta_node.etcd_program": OTHER_ETCD_PROGRAM or BUNDLED_ETCD_PROGRAM})
     etcd.assert_complete()
+
+
+def test_untested_etcd_version_is_refused_before_its_log_is_written(start_members, tmp_path):
+    cluster, etcd = start_members()
+    etcd.write_keys("meta-0")
+    program = tmp_path / "etcd"
+    program.write_text("#!/bin/sh\necho 'etcd Version: 3.50.1'\n")
+    program.chmod(0o755)
+    cluster.kill("meta-0")
+    directory = get_data_directory(cluster, "meta-0")
+
+    def hash_log_files():
+        return {path: hashlib.sha256(path.read_bytes()).digest() for path in directory.rglob("*.wal")}
+
+    expected_hashes = hash_log_files()
+    with pytest.raises(RuntimeError, match=r"must be etcd 3\.4 or 3\.5.*3\.50\.1"):
+        cluster.restart("meta-0", config={"meta_node.etcd_program": program})
+    assert expected_hashes
+    assert hash_log_files() == expected_hashes

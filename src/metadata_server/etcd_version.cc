@@ -1,0 +1,48 @@
+#include "metadata_server/etcd_version.h"
+
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/file.h"
+#include "base/spawn.h"
+
+namespace sparsefs::metadata_server {
+namespace {
+
+constexpr Duration kExitPollInterval{5};
+constexpr size_t kMaxLineLength = 100;
+
+Result<std::string> read_version_line(const std::filesystem::path& program, const CallContext& context) {
+  const File output(memfd_create("etcd-version", MFD_CLOEXEC));
+  if (output.descriptor() < 0) return make_system_error("memfd_create");
+  const pid_t pid =
+      TRY(spawn_process({program, "--version"}, {.environment = std::vector<std::string>(),
+                                                 .redirections = {{output.descriptor(), STDOUT_FILENO}}}));
+  while (waitpid(pid, nullptr, WNOHANG) == 0) {
+    if (sleep_unless_stopped(kExitPollInterval, context.stop_token) && !context.is_expired()) continue;
+    kill(pid, SIGKILL);
+    waitpid(pid, nullptr, 0);
+    return make_error(ErrorCode::kUnavailable, "meta_node.etcd_program: `{} --version` did not exit", program.string());
+  }
+  std::string text(kMaxLineLength, '\n');
+  if (pread(output.descriptor(), text.data(), text.size(), 0) < 0) return make_system_error("pread");
+  return text.substr(0, text.find('\n'));
+}
+
+}  // namespace
+
+Status check_etcd_version(const std::filesystem::path& program, const CallContext& context) {
+  if (access(program.c_str(), X_OK) != 0) {
+    return make_system_error("meta_node.etcd_program: cannot run " + program.string());
+  }
+  const std::string line = TRY(read_version_line(program, context));
+  if (line.starts_with("etcd Version: 3.4.") || line.starts_with("etcd Version: 3.5.")) return {};
+  return make_error(ErrorCode::kUnsupported,
+                    "meta_node.etcd_program must be etcd 3.4 or 3.5, but `{} --version` prints \"{}\"",
+                    program.string(), line);
+}
+
+}  // namespace sparsefs::metadata_server

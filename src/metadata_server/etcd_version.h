@@ -1,0 +1,14 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/call_context.h"
+#include "base/result.h"
+
+namespace sparsefs::metadata_server {
+
+// Runs `program --version`. Fails with kUnsupported unless it is an etcd release with which raft_log.h is tested: that
+// writes etcd's private log format before each start.
+Status check_etcd_version(const std::filesystem::path& program, const CallContext& context);
+
+}  // namespace sparsefs::metadata_server
