@@ -231,6 +231,7 @@ Result<std::vector<store::FragmentRecord>> GroupRepair::rebuild_records(const Pa
     store::RequestGroup group(client_, pass.map, pass.make_context());
     store::ChunkGet get(client_.health(), group, layout, range);
     for (const store::FragmentHolder& holder : job.holders) get.add_source(holder.fragment.id, holder.node);
+    get.use_only_known_sources();
     return get.run();
   };
   return store::encode_chunk(layout,

@@ -14,6 +14,7 @@ class ChunkGet {
 
   // Adds a node known to hold a fragment.
   void add_source(const FragmentId& id, NodeIndex node) { planner_.add_source(id, node); }
+  void use_only_known_sources() { planner_.use_only_known_sources(); }
   // Fails with kNotFound or kCorrupt only if every node of the map has answered. `excluded_node` is never read from.
   Result<format::VerifiedBlocks> run(NodeIndex excluded_node = kNoNode);
 

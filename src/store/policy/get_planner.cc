@@ -40,6 +40,11 @@ void GetPlanner::add_source(const FragmentId& id, NodeIndex node) {
   sources_.insert(sources_.begin(), {id, node, true});
 }
 
+void GetPlanner::use_only_known_sources() {
+  std::erase_if(sources_, [](const Source& source) { return !source.is_confirmed; });
+  knows_all_sources_ = true;
+}
+
 std::vector<GetPlanner::Action> GetPlanner::plan_requests() {
   do {
     assembly_ = plan_assembly();
@@ -221,7 +226,7 @@ bool GetPlanner::has_failed_get() const {
 
 void GetPlanner::widen_search() {
   const auto is_running = [&](const auto& entry) { return requests_[entry.second].progress.is_running(); };
-  if (std::ranges::any_of(locate_requests_, is_running)) return;
+  if (knows_all_sources_ || std::ranges::any_of(locate_requests_, is_running)) return;
   const std::span fallback_nodes(placement_.fallback_nodes);
   const size_t alternate_count =
       placement_.alternate_nodes.size() - std::ranges::count(placement_.alternate_nodes, kNoNode);
@@ -293,7 +298,7 @@ std::optional<RequestId> GetPlanner::find_unanswered_request() const {
 
 ErrorCode GetPlanner::classify_failure() const {
   const bool has_asked_all = !locate_requests_.empty() && locate_requests_.size() == map_.list_serving_nodes().size();
-  if (!has_asked_all || find_unanswered_request()) return ErrorCode::kUnavailable;
+  if ((!has_asked_all && !knows_all_sources_) || find_unanswered_request()) return ErrorCode::kUnavailable;
   return std::ranges::any_of(sources_, &Source::is_confirmed) ? ErrorCode::kCorrupt : ErrorCode::kNotFound;
 }
 

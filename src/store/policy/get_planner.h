@@ -42,6 +42,8 @@ class GetPlanner {
 
   // Adds a node known to hold a fragment, such as one from the reply to kLocate.
   void add_source(const FragmentId& id, NodeIndex node);
+  // For a caller that has added every holder: asks no other node, so it never waits for one that is down.
+  void use_only_known_sources();
   void exclude_node(NodeIndex node) { excluded_node_ = node; }
   void update_request(RequestId id, RequestProgress progress) { requests_.at(id).progress = progress; }
   // Call it after each event, and periodically, since the hedge budget changes without one.
@@ -52,7 +54,7 @@ class GetPlanner {
 
   // Set by the plan_requests() that finds the replies sufficient.
   const std::optional<Assembly>& assembly() const { return assembly_; }
-  // For a round without an assembly. Returns kNotFound or kCorrupt only if every node of the map has answered.
+  // For a round without an assembly. Returns kNotFound or kCorrupt only if every possible holder has answered.
   ErrorCode classify_failure() const;
   // Returns the first request that ended with no statement about the node's fragments, or has not ended.
   std::optional<RequestId> find_unanswered_request() const;
@@ -99,6 +101,7 @@ class GetPlanner {
   const ByteRange range_;
   const Placement placement_;
   NodeIndex excluded_node_ = kNoNode;
+  bool knows_all_sources_ = false;
   std::vector<Source> sources_;    // The confirmed ones first.
   std::vector<Request> requests_;  // By request ID.
   std::map<NodeIndex, RequestId> locate_requests_;

@@ -127,6 +127,24 @@ TEST_F(PlannerTest, PutKeepsDistinctNodesAndTheRackLimitUnderAnyLoad) {
   }
 }
 
+TEST_F(PlannerTest, GetFromKnownSourcesStartsWithParityAndAsksNoOtherNode) {
+  GetPlanner get(health, map, layout, {0, layout.chunk.length});
+  for (uint8_t index = 1; index < 6; ++index) get.add_source({layout, index}, placement.primary_nodes[index]);
+  get.use_only_known_sources();
+  RequestId id = 0;
+  // The chunk was swept after the listing.
+  for (const size_t expected_count : {4, 0}) {
+    const std::vector<GetPlanner::Action> actions = get.plan_requests();
+    ASSERT_EQ(actions.size(), expected_count);
+    for (const GetPlanner::Action& action : actions) {
+      EXPECT_NE(action.node, placement.primary_nodes[0]);
+      EXPECT_EQ(action.node, placement.primary_nodes[action.id.index]);
+      get.update_request(id++, kAbsent);
+    }
+  }
+  EXPECT_EQ(get.classify_failure(), ErrorCode::kCorrupt);
+}
+
 TEST_F(PlannerTest, GetAsksBothCandidatesAndNeedsOneRoundTrip) {
   GetPlanner get(health, map, layout, kFirstBlock);
   const std::vector<GetPlanner::Action> actions = get.plan_requests();
