@@ -10,8 +10,9 @@ namespace sparsefs::store {
 class ChunkPut {
  public:
   // `chunk` has its block hashes, and must outlive the put. After a successful round, chunk.scheme is the stored one.
-  ChunkPut(NodeClient& client, const ChunkLayout& configured_layout, EncodedChunk& chunk)
-      : client_(client), chunk_(chunk), planner_(client.health(), client.clock(), configured_layout) {}
+  // `clock` gives the age of acknowledgements.
+  ChunkPut(NodeClient& client, const Clock& clock, const ChunkLayout& configured_layout, EncodedChunk& chunk)
+      : client_(client), chunk_(chunk), planner_(client.health(), clock, configured_layout) {}
 
   // Sends the fragments that are still missing. Fails with kUnavailable if another round may succeed.
   Status run_round(RequestGroup& group);

@@ -99,7 +99,7 @@ Status ClusterStore::put_fragments(const format::ChunkKey& key, EncodedChunk& ch
   bool excludes_full_nodes = space_survey_.was_uneven(context);
   for (int round = 0;; ++round) {
     Status status = run_round(put_window_, size, round, context, [&](RequestGroup& group) {
-      if (!put) put.emplace(client_, layout, chunk);
+      if (!put) put.emplace(client_, client_.clock(), layout, chunk);
       if (excludes_full_nodes) put->exclude_full_nodes();
       return put->run_round(group);
     });

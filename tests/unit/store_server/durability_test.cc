@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "store/cluster/chunk_put.h"
 #include "store/cluster/redundancy_scan.h"
 #include "store/store_metrics.h"
 #include "store_server/cluster_fixture.h"
@@ -100,15 +101,38 @@ TEST_F(DurabilityTest, ReturnedNodeGetsItsCopyAtOnce) {
   EXPECT_EQ(count_fully_redundant_chunks(), 6);
 }
 
+// Makes every acknowledgement too old to be trusted: each reading is 2.1 s after the last.
+class SteppingClock final : public Clock {
+ public:
+  SteadyClock::time_point now() const override { return SteadyClock::time_point(++reading_count_ * 2100ms); }
+  bool sleep_for(SteadyClock::duration /*duration*/, const std::stop_token& /*stop_token*/) override { return true; }
+
+ private:
+  mutable std::atomic<int> reading_count_ = 0;
+};
+
 TEST_F(DurabilityTest, FragmentLostWhileThePutWaitsIsSentAgain) {
   start_cluster(3, {1, 2});
   set_faults(0, {.stall_puts = true});
-  const auto put = std::async(std::launch::async, [&] { put_chunks(1); });
-  wait_until([&] { return count_fragments() == 2; });
-  std::this_thread::sleep_for(2100ms);  // Newer acknowledgements are trusted.
+  store::PlacementCache placement(etcd, unwrap(store::read_placement_map(etcd, context)), 1h);
+  store::NodeClient client(*server.http, placement);
+  const format::VerifiedBlocks blocks = store::make_random_chunk(8 * format::kBlockSize, 1);
+  chunks.emplace_back(store::make_chunk_ref(blocks, 1), blocks);
+  auto result = std::async(std::launch::async, [&] {
+    const SteppingClock clock;
+    store::EncodedChunk encoded{BufferList(blocks.data()), blocks.block_hashes()};
+    store::ChunkPut put(client, clock, {chunks[0].first, {1, 2}}, encoded);
+    wait_until([&] {
+      store::RequestGroup group(client, placement.get_map(), context);
+      return put.run_round(group).has_value();
+    });
+  });
+  const store::NodeIndex acknowledging_node = placement.get_map()->find_member("store-1").value();
+  wait_until(
+      [&] { return count_fragments() == 2 && client.health().get_put_load(acknowledging_node).backlog_seconds == 0; });
   replace_disk(1);
   set_faults(0, {});
-  put.wait();
+  result.get();
   EXPECT_EQ(count_fully_redundant_chunks(), 1);
 }
 
