@@ -3,7 +3,6 @@
 #include <atomic>
 #include <boost/pfr.hpp>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <stop_token>
 #include <typeindex>
@@ -14,6 +13,7 @@
 #include "base/range_map.h"
 #include "base/result.h"
 #include "base/state_codec.h"
+#include "base/timed_mutex.h"
 
 // For a StateCodec::transfer() whose parameters are named `archive` and `self`.
 #define TRANSFER_MEMBER(member) archive.transfer_field(#member, self.member)
@@ -105,7 +105,7 @@ class StateArchive {
   void transfer_library_type(std::string& text);
   // Only a running call uses these, and none runs during a handover.
   void transfer_library_type(std::stop_token&) {}
-  void transfer_library_type(std::timed_mutex&) {}
+  void transfer_library_type(TimedMutex&) {}
 
   template <typename T>
   void transfer_library_type(std::atomic<T>& atomic) {

@@ -26,7 +26,7 @@ constexpr Duration kPassCheckInterval = std::chrono::seconds(10);
 // A poll reads every host's registration. Two intervals stay below kMaxObservationGap, so that no time is left
 // uncounted if one poll falls between two heartbeats.
 Duration get_fencing_interval(Duration fence_timeout) {
-  return std::clamp(fence_timeout / 60, kPollInterval, HeartbeatMonitor::kMaxObservationGap * 2 / 5);
+  return std::clamp(fence_timeout / 60, kPollInterval, HostFencer::kMaxObservationGap * 2 / 5);
 }
 
 // Returns false if no pass was due.

@@ -21,8 +21,8 @@ std::pair<uint8_t, uint8_t> get_scheme(const format::RangeEdit& edit) {
 }  // namespace
 
 Result<format::UploadId> LazyUploadPin::get_upload_id(metadata::Session& session, const CallContext& context) {
-  while (!mutex_.try_lock_briefly()) TRY(metadata::check_context(context, "waiting for an upload pin"));
-  const TimedMutexLock lock(mutex_, std::adopt_lock);
+  auto ownership = TRY(mutex_.lock(context));
+  const TimedMutexLock lock(mutex_, std::move(ownership));
   if (!pin_.load()) pin_ = TRY(session.create_upload_pin(context));
   return pin_.load()->get_upload_id();
 }
@@ -65,8 +65,8 @@ std::vector<std::shared_ptr<metadata::BasePin>> PinSet::list_revision_pins() con
 
 Result<std::optional<metadata::CommitResult>> PendingCommit::cancel(metadata::Session& session,
                                                                     const CallContext& context) {
-  while (!mutex_.try_lock_briefly()) TRY(metadata::check_context(context, "waiting for the cancellation of a commit"));
-  const TimedMutexLock lock(mutex_, std::adopt_lock);
+  auto ownership = TRY(mutex_.lock(context));
+  const TimedMutexLock lock(mutex_, std::move(ownership));
   if (!outcome_) outcome_.emplace(TRY(session.cancel_commit(request_, context)));
   return *outcome_;
 }

@@ -11,28 +11,21 @@ namespace sparsefs::metadata {
 
 Status LockReaper::run_pass(const CallContext& context) {
   std::vector<etcd::KeyValue> holders;
+  ExpiryDetector::Heartbeats heartbeats;
   const auto add_holder = [&](const etcd::KeyValue& holder) {
     holders.push_back(holder);
+    heartbeats[holder.key] = holder.mod_revision;
     return Status();
   };
   TRY(etcd_.scan(std::string(keys::kLockHolders), 0, add_holder, context));
-  const auto now = clock_.now();
-  const auto elapsed = std::min<SteadyClock::duration>(now - std::exchange(last_pass_time_, now), kMaxPassGap);
-
-  // A failed removal leaves no observations: while etcd refuses writes, it refuses heartbeats too.
-  const std::map<std::string, Observation> previous_observations = std::exchange(observations_, {});
-  std::map<std::string, Observation> observations;
+  const std::set<std::string> expired_keys = detector_.find_expired_ids(heartbeats, clock_.now());
   for (const etcd::KeyValue& holder : holders) {
-    Observation& observation = observations[holder.key] = {holder.mod_revision};
-    const auto previous = previous_observations.find(holder.key);
-    if (previous != previous_observations.end() && previous->second.heartbeat == holder.mod_revision) {
-      observation.unchanged_time = previous->second.unchanged_time + elapsed;
-    }
-    if (observation.unchanged_time >= kHolderTimeout || holder.value == keys::kRevokedHolderValue) {
-      TRY(remove_holder(holder, context));
+    if (!expired_keys.contains(holder.key) && holder.value != keys::kRevokedHolderValue) continue;
+    if (Status status = remove_holder(holder, context); !status) {
+      detector_.clear_observations();  // While etcd refuses writes, it refuses heartbeats too.
+      return status;
     }
   }
-  observations_ = std::move(observations);
   return {};
 }
 

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <map>
-
 #include "base/clock.h"
+#include "base/expiry_detector.h"
 #include "etcd/key_value_store.h"
 
 namespace sparsefs::metadata {
@@ -13,9 +12,6 @@ class LockReaper {
  public:
   static constexpr Duration kPassInterval = std::chrono::seconds(1);
   static constexpr Duration kHolderTimeout = std::chrono::seconds(20);
-  // The most that the time between two passes counts. A longer gap may be an outage of etcd, in which no holder can
-  // send a heartbeat.
-  static constexpr Duration kMaxPassGap = 3 * kPassInterval;
 
   LockReaper(etcd::KeyValueStore& etcd, Clock& clock) : etcd_(etcd), clock_(clock) {}
 
@@ -23,17 +19,11 @@ class LockReaper {
   Status run_pass(const CallContext& context);
 
  private:
-  struct Observation {
-    etcd::Sequence heartbeat = 0;
-    SteadyClock::duration unchanged_time{};
-  };
-
   Status remove_holder(const etcd::KeyValue& holder, const CallContext& context);
 
   etcd::KeyValueStore& etcd_;
   Clock& clock_;
-  std::map<std::string, Observation> observations_;  // By holder key.
-  SteadyClock::time_point last_pass_time_;
+  ExpiryDetector detector_{{.timeout = kHolderTimeout, .max_gap = 3 * kPassInterval}};
 };
 
 }  // namespace sparsefs::metadata

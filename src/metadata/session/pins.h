@@ -78,8 +78,8 @@ class BasePin {
   // cancellations and renewals of this pin, with a lock that is ordered before every other one of this module.
   template <typename Update>
   auto run_update(const CallContext& context, Update update) -> decltype(update()) {
-    while (!update_mutex_.try_lock_briefly()) TRY(check_context(context, "waiting for another update of a pin"));
-    const TimedMutexLock lock(update_mutex_, std::adopt_lock);
+    auto ownership = TRY(update_mutex_.lock(context));
+    const TimedMutexLock lock(update_mutex_, std::move(ownership));
     return update();
   }
 

@@ -61,10 +61,8 @@ std::shared_ptr<const PlacementMap> PlacementCache::get_map() const {
 
 Status PlacementCache::refresh(Duration max_age, const CallContext& context) {
   const SteadyClock::time_point oldest_start = SteadyClock::now() - max_age;
-  while (!read_mutex_.try_lock_briefly()) {
-    if (context.is_expired()) return make_error(ErrorCode::kUnavailable, "timed out reading the placement map");
-  }
-  const TimedMutexLock read_lock(read_mutex_, std::adopt_lock);
+  auto ownership = TRY(read_mutex_.lock(context));
+  const TimedMutexLock read_lock(read_mutex_, std::move(ownership));
   if (last_read_start_ >= oldest_start) return last_read_status_;
   last_read_start_ = SteadyClock::now();
   auto map = read_placement_map(etcd_, context.with_timeout(kRefreshTimeout));

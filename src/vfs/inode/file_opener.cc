@@ -76,7 +76,8 @@ Result<bool> FileOpener::try_move_to_head(const KernelInodePointer& node, const 
                                           const Caller& caller) {
   const CallContext context = make_context(caller);
   const metadata::PinnedInode head = TRY(session_.pin_head(inodes_.get_inode(*node).id, {}, context));
-  const auto refresh_lock = TRY(lock_unless_expired(node->refresh_mutex_, context));
+  auto ownership = TRY(node->refresh_mutex_.lock(context));
+  const TimedMutexLock refresh_lock(node->refresh_mutex_, std::move(ownership));
   if (!inodes_.try_replace_base(node, head, keeps_revision, create_file_)) return false;
   replace_pages_and_size(*node, /*is_for_writing=*/true, context);
   return true;
@@ -196,7 +197,8 @@ void FileOpener::wait_for_pending_release(KernelInode& node, const CallContext& 
 // No open returns before the refresh is complete, so nothing uses the old pages or the old size.
 Status FileOpener::refresh_kernel_cache(KernelInode& node, bool is_for_writing, const CallContext& context) {
   if (!node.has_stale_kernel_cache_) return {};
-  const auto refresh_lock = TRY(lock_unless_expired(node.refresh_mutex_, context));
+  auto ownership = TRY(node.refresh_mutex_.lock(context));
+  const TimedMutexLock refresh_lock(node.refresh_mutex_, std::move(ownership));
   if (node.has_stale_kernel_cache_) replace_pages_and_size(node, is_for_writing, context);
   return {};
 }

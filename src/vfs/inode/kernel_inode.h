@@ -2,9 +2,9 @@
 
 #include <atomic>
 #include <memory>
-#include <mutex>
 
 #include "base/state_codec.h"
+#include "base/timed_mutex.h"
 #include "metadata/inode.h"
 #include "overlay/open_file.h"
 #include "vfs/data/page_cache_guard.h"
@@ -132,7 +132,7 @@ class KernelInode {
   std::atomic<bool> has_unknown_kernel_size_ = false;
   // The kernel's pages and size may be those of another revision. FileOpener clears it under `refresh_mutex_`.
   std::atomic<bool> has_stale_kernel_cache_ = false;
-  std::timed_mutex refresh_mutex_;
+  TimedMutex refresh_mutex_;
   InodeState state_;  // Guarded by the mutex of InodeTable.
 };
 

@@ -350,7 +350,8 @@ Result<bool> FileLocks::try_change(LockedFile& file, Attempt& attempt) {
   attempt.local_conflict = get_locks(file).find_conflict(request);
   if (attempt.local_conflict) return false;
   const CallContext context{Deadline::max(), Priority::kCommit, attempt.caller.stop_token};
-  const auto change_lock = TRY(lock_unless_expired(file.change_mutex, context));
+  auto ownership = TRY(file.change_mutex.lock(context));
+  const TimedMutexLock change_lock(file.change_mutex, std::move(ownership));
   const LocalLocks previous_locks = get_locks(file);
   attempt.local_conflict = previous_locks.find_conflict(request);
   if (attempt.local_conflict) return false;
@@ -501,8 +502,9 @@ std::function<void()> FileLocks::detach_locks(LockedFilePointer file,
   for (const KernelInodePointer& node : unflushed_nodes) watchers.push_back(committer_.watch_changes(*node));
   return [this, file = std::move(file), owner, watchers = std::move(watchers)]() mutable {
     {
-      const std::lock_guard change_lock(file->change_mutex);
-      apply_change(*file, {{LockFamily::kFlock, owner}, {LockFamily::kRecord, owner}},
+      LockedFile& locked_file = *file;
+      const TimedMutexLock change_lock(locked_file.change_mutex, locked_file.change_mutex.lock_without_deadline());
+      apply_change(locked_file, {{LockFamily::kFlock, owner}, {LockFamily::kRecord, owner}},
                    std::ranges::any_of(watchers, [](const auto& has_pending_change) { return has_pending_change(); }));
     }
     remove_if_unused(std::move(file));

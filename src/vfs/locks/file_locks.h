@@ -61,12 +61,12 @@ class FileLocks {
   struct LockedFile {
     InodeId inode_id = 0;  // 0 for a file in the history view, whose locks stay within the host.
     // Held from the check for conflicts until the change is complete, across requests to the cluster.
-    std::timed_mutex change_mutex;
-    // These four are guarded by `change_mutex`.
-    LockGrant grant;
-    std::string fencing_key;  // The exclusive key of `grant` on which commits are conditional, or "".
-    std::set<KernelInodeId> validated_nodes;
-    bool had_failed_flush = false;  // At the end of any lock since the grant became exclusive.
+    TimedMutex change_mutex;
+    LockGrant grant GUARDED_BY(change_mutex);
+    // The exclusive key of `grant` on which commits are conditional, or "".
+    std::string fencing_key GUARDED_BY(change_mutex);
+    std::set<KernelInodeId> validated_nodes GUARDED_BY(change_mutex);
+    bool had_failed_flush GUARDED_BY(change_mutex) = false;  // At the end of any lock since the grant became exclusive.
     // The rest is guarded by FileLocks::mutex_; `locks` and `scope` change only under both.
     LocalLocks locks;
     LockScope scope = LockScope::kWholeFile;
@@ -103,15 +103,18 @@ class FileLocks {
   Status pause_after_conflict(LockedFile& file, const Attempt& attempt, Duration pause) EXCLUDES(mutex_);
   void leave_queue(metadata::LockWait& wait);
   Result<bool> try_change(LockedFile& file, Attempt& attempt) EXCLUDES(mutex_);
-  // These need `change_mutex`. `range` is the one that the request needs in the cluster.
-  Result<bool> try_extend_grant(LockedFile& file, Attempt& attempt, const LockRange& range);
-  Result<LockKeyPointer> try_acquire_key(LockedFile& file, Attempt& attempt, const LockRange& range) EXCLUDES(mutex_);
+  // `range` is the one that the request needs in the cluster.
+  Result<bool> try_extend_grant(LockedFile& file, Attempt& attempt, const LockRange& range) REQUIRES(file.change_mutex);
+  Result<LockKeyPointer> try_acquire_key(LockedFile& file, Attempt& attempt, const LockRange& range)
+      REQUIRES(file.change_mutex) EXCLUDES(mutex_);
   // Call before the release of the fencing key. Commits become conditional on another key, if one is left.
-  void replace_fencing_key(LockedFile& file, bool has_failed_flush, const CallContext& context) EXCLUDES(mutex_);
+  void replace_fencing_key(LockedFile& file, bool has_failed_flush, const CallContext& context)
+      REQUIRES(file.change_mutex) EXCLUDES(mutex_);
   Status flush_changes(FileHandle& handle, const Caller& caller);
   // Applies `requests`, and releases the keys that the remaining locks do not need. With `has_failed_flush`, the
   // changes that are still dirty stay conditional on the released lock.
-  void apply_change(LockedFile& file, std::initializer_list<FileLock> requests, bool has_failed_flush) EXCLUDES(mutex_);
+  void apply_change(LockedFile& file, std::initializer_list<FileLock> requests, bool has_failed_flush)
+      REQUIRES(file.change_mutex) EXCLUDES(mutex_);
 
   // Gives the selected locks to an owner that no caller has, because the kernel reuses owners at once. Returns the
   // function that releases them.

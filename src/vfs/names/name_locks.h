@@ -2,23 +2,18 @@
 
 #include <array>
 #include <atomic>
-#include <mutex>
 #include <vector>
 
-#include "base/call_context.h"
-#include "base/result.h"
+#include "base/timed_mutex.h"
 #include "metadata/inode.h"
 
 namespace sparsefs::vfs {
-
-// Locks a mutex that is held across network requests, unless `context` expires first.
-Result<std::unique_lock<std::timed_mutex>> lock_unless_expired(std::timed_mutex& mutex, const CallContext& context);
 
 // The mutex of a name is held across a metadata request on it and the update of InodeTable, so that both see one
 // order. Lookups are frequent and change nothing, so they compare versions instead. Thread-safe.
 class NameLocks {
   struct Stripe {
-    std::timed_mutex mutex;
+    TimedMutex mutex;
     std::atomic<uint64_t> version = 0;  // Odd during a change.
   };
 
@@ -32,12 +27,12 @@ class NameLocks {
 
    private:
     friend class NameLocks;
-    std::vector<Stripe*> stripes_;
+    std::vector<std::pair<Stripe*, TimedMutex::Ownership>> stripes_;
   };
 
   // Keeps the name from being changed on this host.
-  Result<std::unique_lock<std::timed_mutex>> lock_name(const metadata::EntryName& name, const CallContext& context) {
-    return lock_unless_expired(get_stripe(name).mutex, context);
+  Result<TimedMutex::Ownership> lock_name(const metadata::EntryName& name, const CallContext& context) {
+    return get_stripe(name).mutex.lock(context);
   }
   Result<Change> begin_change(std::initializer_list<metadata::EntryName> names, const CallContext& context);
 

@@ -10,23 +10,19 @@ using namespace std::chrono_literals;
 class Fencing : public testing::Test {
  protected:
   // Advances the clock by `step`, `count` times. Returns the sessions that the last observation reported.
-  std::vector<std::string> observe_hosts(int count, Duration step, bool does_etcd_accept_writes = true) {
-    std::vector<std::string> session_ids;
+  std::set<std::string> observe_hosts(int count, Duration step, bool does_etcd_accept_writes = true) {
+    std::set<std::string> session_ids;
     for (; count > 0; --count) {
-      if (does_etcd_accept_writes) ++own_host_.heartbeat;
-      session_ids.clear();
-      for (const auto& host : monitor_.find_expired_hosts({own_host_, silent_host_}, now_ += step)) {
-        session_ids.push_back(host.session_id);
-      }
+      if (does_etcd_accept_writes) ++heartbeats_["own"];
+      session_ids = detector_.find_expired_ids(heartbeats_, now_ += step);
     }
     return session_ids;
   }
 
-  HeartbeatMonitor monitor_{60s};
+  ExpiryDetector detector_{HostFencer::make_detector_options(60s)};
   SteadyClock::time_point now_{100h};
-  metadata::HostRegistration own_host_{.session_id = "own"};
-  metadata::HostRegistration silent_host_{.session_id = "silent"};
-  const std::vector<std::string> silent_only_{"silent"};
+  ExpiryDetector::Heartbeats heartbeats_{{"own", 0}, {"silent", 0}};
+  const std::set<std::string> silent_only_{"silent"};
 };
 
 TEST_F(Fencing, ReportsAHostOnlyAfterTheWholeTimeoutWasObserved) {
@@ -36,7 +32,7 @@ TEST_F(Fencing, ReportsAHostOnlyAfterTheWholeTimeoutWasObserved) {
 
 TEST_F(Fencing, OneHeartbeatRestartsTheTimeout) {
   observe_hosts(12, 5s);
-  ++silent_host_.heartbeat;
+  ++heartbeats_["silent"];
   EXPECT_TRUE(observe_hosts(12, 5s).empty());
   EXPECT_EQ(observe_hosts(1, 5s), silent_only_);
 }
