@@ -54,8 +54,8 @@ Status handle_symlink(Server& server, fuse_req_t request, const char* target, fu
 Status handle_link(Server& server, fuse_req_t request, fuse_ino_t node_id, fuse_ino_t parent_id, const char* name) {
   vfs::NameOperations& names = server.filesystem.get_name_operations();
   const metadata::EntryName entry_name = TRY(names.make_entry_name(parent_id, name));
-  return reply_entry(request, TRY(names.link_entry(*server.filesystem.get_inodes().get_node(node_id), entry_name,
-                                                   get_caller(request))));
+  return reply_entry(request, TRY(server.filesystem.link_entry(*server.filesystem.get_inodes().get_node(node_id),
+                                                               entry_name, get_caller(request))));
 }
 
 Status handle_unlink(Server& server, fuse_req_t request, fuse_ino_t parent_id, const char* name) {

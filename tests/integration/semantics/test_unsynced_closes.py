@@ -29,6 +29,32 @@ def test_rename_of_a_directory_publishes_the_new_files_below_it(testbed):
     assert (testbed.remote / "unrelated").read_bytes() == b""
 
 
+def test_hard_link_publishes_a_new_file(testbed):
+    (testbed.local / "temporary").write_bytes(b"complete")
+    (testbed.local / "model").hardlink_to(testbed.local / "temporary")
+    (testbed.local / "temporary").unlink()
+    assert [(host / "model").read_bytes() for host in (testbed.remote, testbed.local)] == [b"complete"] * 2
+
+
+def test_hard_link_publishes_no_unsynced_overwrite(testbed):
+    (testbed.local / "model").write_bytes(b"complete")
+    sync_path(testbed.local / "model")
+    with open(testbed.local / "model", "wb", buffering=0) as file:
+        file.write(b"half")
+        (testbed.local / "backup").hardlink_to(testbed.local / "model")
+    with expect_errno(errno.EIO):
+        (testbed.local / "best").hardlink_to(testbed.local / "model")
+    assert (testbed.remote / "backup").read_bytes() == b"complete"
+
+
+def test_rename_on_another_host_moves_the_last_commit(testbed):
+    (testbed.local / "temporary").write_bytes(b"complete")
+    (testbed.remote / "temporary").rename(testbed.remote / "model")
+    assert (testbed.remote / "model").read_bytes() == b""
+    sync_path(testbed.local / "model")
+    testbed.assert_head(b"complete")
+
+
 def test_rename_of_a_directory_reports_its_overwritten_files_once(testbed):
     (testbed.local / "run").mkdir()
     for name in ("run/0", "run/1"):
