@@ -111,12 +111,12 @@ struct StateCodec<vfs::NodeIndex> {
   }
 };
 
-// Not carried: base_versions_, which only validates the cache of PathPrefetcher.
+// Not carried: base_versions_, which only validates the cache of PathPrefetcher. names_ and locks_ have no state.
 template <>
 struct StateCodec<vfs::InodeTable> {
   static void transfer(StateArchive& archive, vfs::InodeTable& self) WHILE_IDLE {
-    TRANSFER_MEMBER(change_count_);
-    TRANSFER_MEMBER(index_);
+    TRANSFER_MEMBER(table_.change_count);
+    TRANSFER_MEMBER(table_.index);
   }
 };
 

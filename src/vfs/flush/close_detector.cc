@@ -58,7 +58,7 @@ void CloseDetector::wait_for_reopen(KernelInode& node, const std::stop_token& st
                             .stop_token = stop_token};
   while (!context.is_expired()) {
     const Deadline poll_time = context.with_timeout(kStopPollInterval).deadline;
-    inodes_.wait_for_reopen(node, poll_time);
+    inodes_.get_locks().wait_for_reopen(node, poll_time);
     if (SteadyClock::now() < poll_time) return;
   }
 }

@@ -26,9 +26,9 @@ overlay::CommitFunction CommitRouter::make_commit_function(const KernelInodePoin
 Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointer& node,
                                                          metadata::CommitRequest& request, const CallContext& context) {
   while (!context.is_expired()) {
-    request.fallback_name = inodes_.get_commit_name(*node);
+    request.fallback_name = inodes_.get_names().get_commit_name(*node);
     const auto name_lock = TRY(name_locks_.lock_name(request.fallback_name, context));
-    if (inodes_.get_commit_name(*node) != request.fallback_name) continue;
+    if (inodes_.get_names().get_commit_name(*node) != request.fallback_name) continue;
     const InodeState state = inodes_.get_state(*node);
     const InodeState::Open& open = state.open;
     request.conflict =

@@ -556,7 +556,7 @@ void FlushController::resolve_failure() {
     // First, so that a read which finds the changes gone also finds its handle revoked.
     for (FileHandle* handle : affected_handles) handle->mark_revoked();
     shared_.drafts.save_draft(std::move(discard), file->discard_changes());
-    inodes_.clear_released_lock_key(*node_);
+    inodes_.get_locks().clear_released_lock_key(*node_);
     node_->mark_kernel_size_unknown();
     for (FileHandle* handle : affected_handles) {
       handle->mark_inactive();

@@ -63,7 +63,7 @@ Result<OpenedNode> FileOpener::open_created_node(const KernelInodePointer& node,
   opened.pending_open.try_join_generation(std::nullopt, is_open_for_writing(open_flags));
   const bool is_pinned = created.pin && created.inode.id == inodes_.get_inode(*node).id;
   if (!is_pinned || !inodes_.open_node(node, created, {}, create_file_)) TRY(open_head(node, make_context(caller)));
-  inodes_.record_open(*node, name, get_name_use(open_flags), /*replacement_id=*/std::nullopt);
+  inodes_.get_names().record_open(*node, name, get_name_use(open_flags), /*replacement_id=*/std::nullopt);
   return opened;
 }
 
@@ -104,7 +104,7 @@ Result<OpenedNode> FileOpener::open_by_path(const KernelInodePointer& node, Cach
   // A name keeps resolving to an open file that another host removed, except for O_CREAT, which makes a new file.
   if (lookup && lookup->is_name_unused && is_open_for_writing(open_flags) &&
       processes_.may_be_creating(caller.thread_id)) {
-    inodes_.unbind_node(*node);
+    inodes_.get_names().unbind_node(*node);
     return request_retry("the file was removed");
   }
   if (!lookup) wait_for_pending_release(*node, context);
@@ -136,8 +136,8 @@ Result<OpenedNode> FileOpener::open_by_path(const KernelInodePointer& node, Cach
     inodes_.remove_reference(*node);
     return make_error(ErrorCode::kStale, "the file was replaced, and can only be read");
   }
-  inodes_.record_open(*node, lookup ? std::optional(lookup->name) : std::nullopt, get_name_use(open_flags),
-                      lookup && lookup->is_removed ? std::optional(lookup->replacement_id) : std::nullopt);
+  inodes_.get_names().record_open(*node, lookup ? std::optional(lookup->name) : std::nullopt, get_name_use(open_flags),
+                                  lookup && lookup->is_removed ? std::optional(lookup->replacement_id) : std::nullopt);
   return opened;
 }
 
@@ -178,7 +178,7 @@ Status FileOpener::open_replaced_file(const KernelInodePointer& node, const Call
   metadata::PinnedInode base{TRY(last_head).pin, state.inode};
   base.inode.head = last_head->inode.head;
   base.inode.link_count = 0;
-  inodes_.unbind_node(*node);
+  inodes_.get_names().unbind_node(*node);
   if (inodes_.open_node(node, std::move(base), clock_.now(), create_file_)) return {};
   return make_error(ErrorCode::kStale, "the last revision of the removed file is no longer retained");
 }

@@ -50,7 +50,7 @@ struct InodeState {
     std::string lock_key;
     bool is_lock_released = false;  // That of `lock_key`.
     bool has_lock_requests = false;
-    Deadline reopen_deadline;  // See InodeTable::record_stale_lock_request().
+    Deadline reopen_deadline;  // See InodeLockTable::record_stale_lock_request().
     // The base comes from the history of the file that replaced this one, which a commit would overwrite.
     bool is_pinned_by_successor = false;
     // Set by an open whose name led to this removed file only because it was already open: the file that had the name
@@ -115,6 +115,7 @@ class KernelInode {
   friend StateCodec<KernelInode>;
   friend class FileOpener;
   friend class InodeTable;
+  friend struct InodeTableState;
   friend class NodeIndex;
 
   const KernelInodeId id_;

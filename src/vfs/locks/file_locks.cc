@@ -227,7 +227,7 @@ FileLocks::LockedFilePointer FileLocks::find_file(KernelInode& node) {
 }
 
 FileLocks::LockedFilePointer FileLocks::get_or_add_file(const KernelInodePointer& node) {
-  inodes_.record_lock_request(*node);
+  inodes_.get_locks().record_lock_request(*node);
   const InodeId inode_number = get_locked_inode_number(*node);
   const LockScope scope = choose_scope(*node);
   MutexLock lock(mutex_);
@@ -428,7 +428,7 @@ Result<bool> FileLocks::try_extend_grant(LockedFile& file, Attempt& attempt, con
     TRY(validator_.validate_base(attempt.handle, file.inode_id, attempt.caller));
   }
   file.validated_nodes.insert(node->get_id());
-  inodes_.set_lock_key(*node, file.fencing_key);
+  inodes_.get_locks().set_lock_key(*node, file.fencing_key);
   return true;
 }
 
@@ -478,7 +478,7 @@ void FileLocks::replace_fencing_key(LockedFile& file, bool has_failed_flush, con
     const InodeState::Open open = inodes_.get_state(*node).open;
     if (open.lock_key != previous_key) continue;
     if (keeps_previous_key && open.file->get_state().is_dirty) {
-      inodes_.record_lock_release(*node);
+      inodes_.get_locks().record_lock_release(*node);
       if (open.file->get_state().is_dirty) continue;  // Otherwise a discard has overtaken the call.
     }
     validator_.replace_lock_key(*node, file.fencing_key, context);

@@ -35,7 +35,7 @@ Status LockValidator::validate_base(const FileHandle& handle, InodeId locked_id,
   const KernelInodePointer& node = handle.get_node();
   const CallContext context = contexts_.make_caller_context(caller.stop_token);
   // Otherwise a commit of this host that has applied, but is not recorded yet, would look like another host's.
-  auto name_lock = TRY(name_locks_.lock_name(inodes_.get_commit_name(*node), context));
+  auto name_lock = TRY(name_locks_.lock_name(inodes_.get_names().get_commit_name(*node), context));
   const InodeState state = inodes_.get_state(*node);
   const auto fetch_time = clock_.now();
   const Result<Inode> current = directory_tree_.get_inode(state.inode.id, context);
@@ -54,7 +54,7 @@ Status LockValidator::validate_base(const FileHandle& handle, InodeId locked_id,
   TRY(is_removed ? check_replacement(state, context) : status);
   // The lock on a removed file is granted, as on a local disk. But no commit may go to the file that now has the name,
   // and a program that checks the name or the link count again must notice the removal.
-  inodes_.record_lock_grant(*node, is_removed ? std::nullopt : std::optional(*current), fetch_time);
+  inodes_.get_locks().record_lock_grant(*node, is_removed ? std::nullopt : std::optional(*current), fetch_time);
   kernel_cache_.invalidate_attributes(*node);
   return {};
 }
@@ -73,8 +73,8 @@ Status LockValidator::check_replacement(const InodeState& state, const CallConte
 
 // A commit holds the name's mutex from before it reads the key.
 void LockValidator::replace_lock_key(KernelInode& node, const std::string& next_key, const CallContext& context) {
-  inodes_.set_lock_key(node, next_key);
-  std::ignore = name_locks_.lock_name(inodes_.get_commit_name(node), context);
+  inodes_.get_locks().set_lock_key(node, next_key);
+  std::ignore = name_locks_.lock_name(inodes_.get_names().get_commit_name(node), context);
 }
 
 // Fails with kNotFound if the file was removed meanwhile.
@@ -119,7 +119,7 @@ Status LockValidator::move_to_head(const FileHandle& locking_handle, const Calle
     }
     if (clock_.now() - start_time >= timeout || !clock_.sleep_for(kPollInterval, caller.stop_token)) break;
   }
-  inodes_.record_stale_lock_request(*node, options_.reopen_timeout);
+  inodes_.get_locks().record_stale_lock_request(*node, options_.reopen_timeout);
   return make_error(ErrorCode::kStale, "another host changed inode {} after a handle on this host had used it",
                     inodes_.get_inode(*node).id);
 }

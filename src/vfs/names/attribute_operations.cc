@@ -29,7 +29,8 @@ Status AttributeOperations::change_attributes(KernelInode& node, const metadata:
   // A commit in flight carries the older mtime, and must not land after this one.
   const CallContext context = contexts_.make_caller_context(caller.stop_token);
   TimedMutex::Ownership name_lock;
-  if (inodes_.get_file(node)) name_lock = TRY(name_locks_.lock_name(inodes_.get_commit_name(node), context));
+  if (inodes_.get_file(node))
+    name_lock = TRY(name_locks_.lock_name(inodes_.get_names().get_commit_name(node), context));
   return inodes_.record_attribute_change(node, change,
                                          directory_tree_.set_attributes(inodes_.get_inode(node).id, change, context));
 }

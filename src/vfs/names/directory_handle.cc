@@ -100,7 +100,7 @@ Result<std::vector<metadata::DirectoryEntry>> DirectoryHandle::read_stored_page(
 InodeDescription DirectoryHandle::describe_entry(const metadata::DirectoryEntry& entry, bool counts_as_lookup) {
   if (counts_as_lookup && !get_node()->is_virtual()) {
     const auto description =
-        inodes_.lookup_listed_name({inode_.id, entry.name}, entry.inode, fetch_time_, change_count_);
+        inodes_.get_names().lookup_listed_name({inode_.id, entry.name}, entry.inode, fetch_time_, change_count_);
     if (description) return *description;
   }
   InodeDescription description;

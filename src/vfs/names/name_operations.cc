@@ -37,8 +37,8 @@ Result<InodeDescription> NameOperations::create_entry(const EntryName& name, Ino
   const auto change = TRY(name_locks_.begin_change({name}, context));
   const auto fetch_time = clock_.now();
   const Inode inode = TRY(directory_tree_.create(name, prototype, context));
-  inodes_.record_name_change(name);
-  return inodes_.lookup_name(name, inode, fetch_time);
+  inodes_.get_names().record_name_change(name);
+  return inodes_.get_names().lookup_name(name, inode, fetch_time);
 }
 
 // Other hosts may create or remove the name between any two steps.
@@ -69,23 +69,23 @@ Result<InodeDescription> NameOperations::link_entry(KernelInode& node, const Ent
   const auto inode = directory_tree_.link(inodes_.get_inode(node).id, name, context);
   // ESTALE makes the kernel look both paths up again.
   if (has_error_code(inode, ErrorCode::kNotFound)) return make_error(ErrorCode::kStale, "the inode was removed");
-  if (inode) inodes_.record_name_change(name);
-  return inodes_.lookup_name(name, TRY(inode), clock_.now());
+  if (inode) inodes_.get_names().record_name_change(name);
+  return inodes_.get_names().lookup_name(name, TRY(inode), clock_.now());
 }
 
 Status NameOperations::unlink_entry(const EntryName& name, const Caller& caller) {
   const CallContext context = contexts_.make_caller_context(caller.stop_token);
   const auto change = TRY(name_locks_.begin_change({name}, context));
   const auto removed = directory_tree_.unlink(name, context);
-  if (has_unknown_outcome(removed)) inodes_.record_name_change(name);
-  return inodes_.record_unlink(name, removed);
+  if (has_unknown_outcome(removed)) inodes_.get_names().record_name_change(name);
+  return inodes_.get_names().record_unlink(name, removed);
 }
 
 Status NameOperations::remove_directory(const EntryName& name, const Caller& caller) {
   const CallContext context = contexts_.make_caller_context(caller.stop_token);
   const auto change = TRY(name_locks_.begin_change({name}, context));
   TRY(directory_tree_.remove_directory(name, context));
-  inodes_.record_name_change(name);
+  inodes_.get_names().record_name_change(name);
   return {};
 }
 
@@ -96,10 +96,10 @@ Status NameOperations::rename_entry(const EntryName& source, const EntryName& ta
   const auto result = directory_tree_.rename(source, target, mode, context);
   // If it did apply, the commit of a file that is open as `target` must not replace the file that was moved there.
   if (has_unknown_outcome(result)) {
-    inodes_.record_name_change(source);
-    inodes_.record_name_change(target);
+    inodes_.get_names().record_name_change(source);
+    inodes_.get_names().record_name_change(target);
   }
-  inodes_.record_rename(source, target, mode, TRY(result));
+  inodes_.get_names().record_rename(source, target, mode, TRY(result));
   lookups_.record_rename(result->moved.id);
   if (result->target) lookups_.record_rename(result->target->id);
   return {};
@@ -114,7 +114,7 @@ Result<std::optional<NameOperations::OpenedFile>> NameOperations::try_create_or_
       directory_tree_.create_and_pin(name, {.mode = mode, .uid = caller.uid, .gid = caller.gid}, session_, context);
   Result<Inode> inode = created.transform([](const metadata::PinnedInode& file) { return file.inode; });
   const bool is_new = inode.has_value();
-  if (is_new) inodes_.record_name_change(name);
+  if (is_new) inodes_.get_names().record_name_change(name);
   if (has_error_code(inode, ErrorCode::kExists) && (open_flags & O_EXCL) == 0) {
     inode = directory_tree_.lookup(name, context);
     if (has_error_code(inode, ErrorCode::kNotFound)) return std::nullopt;
@@ -125,7 +125,7 @@ Result<std::optional<NameOperations::OpenedFile>> NameOperations::try_create_or_
     return make_error(ErrorCode::kPermissionDenied, "the file exists, and its mode refuses the open");
   }
   // This lookup keeps the node in the table until it has a reference.
-  const KernelInodeId node_id = inodes_.lookup_name(name, *inode, fetch_time).id;
+  const KernelInodeId node_id = inodes_.get_names().lookup_name(name, *inode, fetch_time).id;
   auto opened = opener_.open_created_node(inodes_.get_node(node_id), name, open_flags,
                                           created.value_or(metadata::PinnedInode()), caller);
   inodes_.forget_node(node_id, 1);

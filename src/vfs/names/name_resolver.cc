@@ -49,8 +49,8 @@ Result<InodeDescription> NameResolver::lookup_entry(KernelInodeId parent_id, std
 
 // The name of an open file keeps its attributes while the metadata is unreachable.
 Result<InodeDescription> NameResolver::lookup_for_attributes(Request request) {
-  if (const auto description = inodes_.lookup_cached_name(request.name)) return *description;
-  if (inodes_.find_open_node(request.name)) {
+  if (const auto description = inodes_.get_names().lookup_cached_name(request.name)) return *description;
+  if (inodes_.get_names().find_open_node(request.name)) {
     const CallContext context = std::exchange(request.context, request.context.with_timeout(options_.cache_timeout));
     auto description = resolve_name(request);
     // After kIo from the scan of /proc, the open node may be that of a closed file.
@@ -58,7 +58,7 @@ Result<InodeDescription> NameResolver::lookup_for_attributes(Request request) {
         has_error_code(description, ErrorCode::kIo)) {
       return description;
     }
-    if (const auto open_description = inodes_.lookup_open_name(request.name)) return *open_description;
+    if (const auto open_description = inodes_.get_names().lookup_open_name(request.name)) return *open_description;
     request.context = context;
   }
   return resolve_name(request);
@@ -94,7 +94,7 @@ Result<NameResolver::Fetch> NameResolver::fetch_entry(const Request& request,
     if (!has_error_code(head, ErrorCode::kStale)) fetch.pinned_head = TRY(std::move(head));
   }
 
-  const KernelInodePointer open_node = inodes_.find_open_node(request.name);
+  const KernelInodePointer open_node = inodes_.get_names().find_open_node(request.name);
   const InodeId open_id = open_node ? inodes_.get_inode(*open_node).id : 0;
   if (open_node && (!inode || inode->id != open_id)) {
     const std::optional<Inode> open_inode = TRY(convert_absence(directory_tree_.get_inode(open_id, request.context)));
@@ -109,7 +109,8 @@ Result<NameResolver::Fetch> NameResolver::fetch_entry(const Request& request,
 // An open node hides the fetched entry: that of the name if its file was removed, and that of the file if it is behind.
 Status NameResolver::check_open_nodes(const Request& request, const FetchedEntry& entry) {
   const Duration release_timeout = request.call == PathCall::kAttributeRead ? Duration() : options_.release_timeout;
-  if (const KernelInodePointer node = inodes_.find_open_node(request.name); node && entry.moved_inode_id == 0) {
+  if (const KernelInodePointer node = inodes_.get_names().find_open_node(request.name);
+      node && entry.moved_inode_id == 0) {
     if (!entry.inode || entry.inode->id != inodes_.get_inode(*node).id) {
       TRY(close_detector_.check_node(node, release_timeout, request.context.stop_token));
     }
@@ -131,7 +132,8 @@ Result<InodeDescription> NameResolver::bind_entry(const Request& request, Fetch 
   if (may_be_renaming && inode && lookups_.is_rename_source(request.thread_id, inode->id, request.name)) {
     return inodes_.lookup_alias(*inode, fetch.entry.fetch_time);
   }
-  const InodeDescription description = TRY(inodes_.lookup_fetched_name(request.name, fetch.entry, is_valid));
+  const InodeDescription description =
+      TRY(inodes_.get_names().lookup_fetched_name(request.name, fetch.entry, is_valid));
   if (request.call == PathCall::kAttributeRead) return description;
   const InodeId inode_id = description.attributes.st_ino;
   const bool is_removed =

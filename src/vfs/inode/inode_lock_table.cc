@@ -1,0 +1,59 @@
+#include "vfs/inode/inode_lock_table.h"
+
+namespace sparsefs::vfs {
+
+void InodeLockTable::record_lock_request(KernelInode& node) {
+  MutexLock lock(table_.mutex);
+  table_.access_state(node).open.has_lock_requests = true;
+}
+
+void InodeLockTable::record_lock_grant(KernelInode& node, const std::optional<Inode>& inode,
+                                       SteadyClock::time_point fetch_time) {
+  MutexLock lock(table_.mutex);
+  table_.record_fetch(node, inode, fetch_time);
+  InodeState& state = table_.access_state(node);
+  state.lock_time = fetch_time;
+  // SQLite calls stat on its journal under each new lock, to find out whether the previous holder was killed.
+  if (const KernelInodePointer parent = table_.index.find_current_node(state.last_name.parent)) {
+    table_.access_state(*parent).lock_time = std::max(table_.access_state(*parent).lock_time, fetch_time);
+  }
+  if (inode) return;
+  state.open.is_locked_after_removal = state.open.file != nullptr;
+  table_.index.get_names().unbind_node(node);
+}
+
+void InodeLockTable::record_stale_lock_request(KernelInode& node, Duration timeout) {
+  MutexLock lock(table_.mutex);
+  InodeState::Open& open = table_.access_state(node).open;
+  if (open.file) open.reopen_deadline = make_deadline(timeout);
+}
+
+void InodeLockTable::wait_for_reopen(KernelInode& node, Deadline deadline) {
+  MutexLock lock(table_.mutex);
+  while (true) {
+    const Deadline wake_time = std::min(deadline, table_.access_state(node).open.reopen_deadline);
+    if (SteadyClock::now() >= wake_time) return;
+    table_.node_closed.wait_until(table_.mutex, wake_time);
+  }
+}
+
+void InodeLockTable::set_lock_key(KernelInode& node, std::string lock_key) {
+  MutexLock lock(table_.mutex);
+  InodeState::Open& open = table_.access_state(node).open;
+  if (open.file) open.lock_key = std::move(lock_key);
+  open.is_lock_released = false;
+}
+
+void InodeLockTable::record_lock_release(KernelInode& node) {
+  MutexLock lock(table_.mutex);
+  InodeState::Open& open = table_.access_state(node).open;
+  open.is_lock_released = open.file != nullptr;
+}
+
+void InodeLockTable::clear_released_lock_key(KernelInode& node) {
+  MutexLock lock(table_.mutex);
+  InodeState::Open& open = table_.access_state(node).open;
+  if (std::exchange(open.is_lock_released, false)) open.lock_key.clear();
+}
+
+}  // namespace sparsefs::vfs

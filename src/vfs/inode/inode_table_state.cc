@@ -1,0 +1,31 @@
+#include "vfs/inode/inode_table_state.h"
+
+namespace sparsefs::vfs {
+
+SteadyClock::time_point InodeTableState::get_cache_expiry(KernelInode& node) {
+  const InodeState& state = access_state(node);
+  return state.fetch_time > state.change_time ? state.fetch_time + cache_timeout : SteadyClock::time_point();
+}
+
+InodeDescription InodeTableState::make_description(KernelInode& node) {
+  const InodeState& state = access_state(node);
+  const bool has_open_name = state.open.file && !index.get_names().list_names(node, NameUse::kReading).empty();
+  const struct stat attributes = make_attributes(node, state, has_open_name);
+  // The kernel applies the reply to a waiter's O_TRUNC even if an invalidation of the link count has overtaken it.
+  if (state.open.has_lock_requests && attributes.st_size == 0) return {node.get_current_id(), attributes};
+  return {node.get_current_id(), attributes, std::max(get_cache_expiry(node) - clock.now(), SteadyClock::duration{})};
+}
+
+InodeDescription InodeTableState::count_lookup(KernelInode& node) {
+  if (node.get_id() != kRootKernelInodeId) ++access_state(node).lookup_count;
+  return make_description(node);
+}
+
+void InodeTableState::record_fetch(KernelInode& node, const std::optional<Inode>& inode,
+                                   SteadyClock::time_point fetch_time) {
+  Inode removed = access_state(node).inode;
+  removed.link_count = 0;
+  NodeIndex::update_inode(node, inode.value_or(removed), fetch_time);
+}
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "base/clock.h"
+#include "vfs/inode/inode_description.h"
+#include "vfs/inode/node_index.h"
+
+namespace sparsefs::vfs {
+
+// What InodeTable shares with its NameBindings and InodeLockTable. One mutex makes each of their methods one atomic
+// step.
+struct InodeTableState {
+  const Duration cache_timeout;
+  Clock& clock;
+  std::atomic<uint64_t> change_count = 0;  // See InodeTable::get_change_count().
+  Mutex mutex;
+  ConditionVariable node_closed;
+  NodeIndex index GUARDED_BY(mutex);
+
+  InodeState& access_state(KernelInode& node) REQUIRES(mutex) { return node.state_; }
+  SteadyClock::time_point get_cache_expiry(KernelInode& node) REQUIRES(mutex);
+  InodeDescription make_description(KernelInode& node) REQUIRES(mutex);
+  InodeDescription count_lookup(KernelInode& node) REQUIRES(mutex);
+  void record_fetch(KernelInode& node, const std::optional<Inode>& inode, SteadyClock::time_point fetch_time)
+      REQUIRES(mutex);
+};
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "metadata/namespace/namespace.h"
+#include "vfs/inode/inode_table_state.h"
+
+namespace sparsefs::vfs {
+
+// What a name referred to in the metadata at some instant after `fetch_time`.
+struct FetchedEntry {
+  std::optional<Inode> inode;
+  SteadyClock::time_point fetch_time;
+  // The open file that the name led to on this host, if that file now has another name.
+  InodeId moved_inode_id = 0;
+};
+
+// The names that lead to the nodes of InodeTable, whose conventions apply. Each description that a lookup returns
+// counts until InodeTable::forget_node().
+class NameBindings {
+ public:
+  explicit NameBindings(InodeTableState& table) : table_(table) {}
+
+  // Returns the node that was opened by `name`, and keeps that name even if another host removes or replaces it.
+  KernelInodePointer find_open_node(const EntryName& name) EXCLUDES(table_.mutex);
+  // Returns the node that the last lookup of `name` returned if it is open, also by another name.
+  KernelInodePointer find_bound_open_node(const EntryName& name) EXCLUDES(table_.mutex);
+  // The ID is 0 if `name` is not bound.
+  Inode find_bound_inode(const EntryName& name) EXCLUDES(table_.mutex);
+  // Where a commit goes if another host has removed the file: a name that it was opened by for writing, following
+  // local renames. Empty if there is none.
+  EntryName get_commit_name(KernelInode& node) EXCLUDES(table_.mutex);
+  // The caller holds the name's mutex.
+  InodeDescription lookup_name(const EntryName& name, const Inode& inode, SteadyClock::time_point fetch_time)
+      EXCLUDES(table_.mutex);
+  // Fails with kConflict unless `is_valid`, which must not block, returns true.
+  Result<InodeDescription> lookup_fetched_name(const EntryName& name, const FetchedEntry& entry,
+                                               const std::function<bool()>& is_valid) EXCLUDES(table_.mutex);
+  // Returns nothing unless the name and its attributes were fetched within the cache timeout.
+  std::optional<InodeDescription> lookup_cached_name(const EntryName& name) EXCLUDES(table_.mutex);
+  // Treats the name of an open file, and its attributes, as just fetched.
+  std::optional<InodeDescription> lookup_open_name(const EntryName& name) EXCLUDES(table_.mutex);
+  // Returns nothing if the change count is no longer `change_count`, its value before the listing was fetched.
+  std::optional<InodeDescription> lookup_listed_name(const EntryName& name, const Inode& inode,
+                                                     SteadyClock::time_point fetch_time, uint64_t change_count)
+      EXCLUDES(table_.mutex);
+  // The caller holds a reference. `name` is that of the open's lookup, if it had one. InodeState::Open describes
+  // `replacement_id`.
+  void record_open(KernelInode& node, const std::optional<EntryName>& name, NameUse use,
+                   std::optional<InodeId> replacement_id) EXCLUDES(table_.mutex);
+  // Makes the names of `node` resolve as the metadata says, although it stays open.
+  void unbind_node(KernelInode& node) EXCLUDES(table_.mutex);
+  // After a creation, the removal of a directory, or any change whose outcome is unknown.
+  void record_name_change(const EntryName& name) EXCLUDES(table_.mutex);
+  // `removed` is the result of the unlink in the metadata. Its kNotFound is no failure if an open node has `name`.
+  Status record_unlink(const EntryName& name, const Result<Inode>& removed) EXCLUDES(table_.mutex);
+  void record_rename(const EntryName& source, const EntryName& target, metadata::RenameMode mode,
+                     const metadata::RenameResult& result) EXCLUDES(table_.mutex);
+
+ private:
+  void record_entry_change(const EntryName& name) REQUIRES(table_.mutex);
+
+  InodeTableState& table_;
+};
+
+}  // namespace sparsefs::vfs
