@@ -47,7 +47,7 @@ def test_locks_exclude_across_hosts(testbed, set_lock):
 
 
 @pytest.mark.parametrize("host_name", ["local", "remote"])
-def test_byte_ranges_are_exact_within_a_host_and_cover_the_file_across_hosts(testbed, host_name):
+def test_byte_ranges_are_exact(testbed, host_name):
     file, _ = testbed.open_base_file(size=1000)
     other = testbed.open_file(getattr(testbed, host_name) / "model").descriptor
     lock_description(file.descriptor, fcntl.LOCK_EX, 100, 100)
