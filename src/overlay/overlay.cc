@@ -1,6 +1,7 @@
 #include "overlay/overlay.h"
 
 #include "base/metrics.h"
+#include "base/weak_pointers.h"
 #include "overlay/open_file.h"
 
 namespace sparsefs::overlay {
@@ -44,13 +45,8 @@ std::shared_ptr<WritePipeline> Overlay::create_pipeline(const CommittedBase& bas
 }
 
 std::vector<std::shared_ptr<WritePipeline>> Overlay::list_pipelines() {
-  std::vector<std::shared_ptr<WritePipeline>> pipelines;
   const MutexLock lock(mutex_);
-  std::erase_if(pipelines_, [](const auto& pipeline) { return pipeline.expired(); });
-  for (const auto& weak_pipeline : pipelines_) {
-    if (auto pipeline = weak_pipeline.lock()) pipelines.push_back(std::move(pipeline));
-  }
-  return pipelines;
+  return lock_live_pointers(pipelines_);
 }
 
 void Overlay::run_sealer(const std::stop_token& stop_token) {

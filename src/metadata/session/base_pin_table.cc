@@ -1,5 +1,6 @@
 #include "metadata/session/base_pin_table.h"
 
+#include "base/weak_pointers.h"
 #include "etcd/compaction_retry.h"
 #include "metadata/backup/image_roots.h"
 #include "metadata/history/history.h"
@@ -113,13 +114,8 @@ Status BasePinTable::renew_invalid_pins(const Registration& registration, const 
 }
 
 std::vector<std::shared_ptr<BasePin>> BasePinTable::list_base_pins() {
-  std::vector<std::shared_ptr<BasePin>> pins;
   const MutexLock lock(mutex_);
-  std::erase_if(base_pins_, [](const auto& pin) { return pin.expired(); });
-  for (const auto& weak_pin : base_pins_) {
-    if (auto pin = weak_pin.lock()) pins.push_back(std::move(pin));
-  }
-  return pins;
+  return lock_live_pointers(base_pins_);
 }
 
 void BasePinTable::adopt_base_pins(std::span<const std::shared_ptr<BasePin>> pins) {
