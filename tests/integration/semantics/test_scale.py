@@ -2,7 +2,6 @@
 
 import os
 import random
-import time
 
 import pytest
 
@@ -191,7 +190,8 @@ def test_flush_throttled_to_30_seconds_is_one_cut_under_16_mib_writes(testbed, f
         writers.wait_for_writes(4)
         minimum_counts = writers.get_acknowledged_counts()
         call = BackgroundCall(flush, file)
-        time.sleep(30)
+        with pytest.raises(TimeoutError):
+            call.result(timeout=30)
         assert not call.done()
         testbed.set_faults()
         call.result()
