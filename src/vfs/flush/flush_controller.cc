@@ -309,7 +309,7 @@ void FlushController::record_death(DeathPolicy policy) {
   if (policy == DeathPolicy::kProtectCheckpoint) edits = inodes_.get_file(*node_)->list_edits();
   for (overlay::Edit& edit : edits) edit.is_base_cut_by_sync |= deaths_.has_sync_cut(edit.base_change);
   start_task([this, death, id = deaths_.add_death(death), edits = std::move(edits),
-              is_file_locked = node_->is_locked()]() mutable {
+              is_file_locked = has_lock_holder()]() mutable {
     const auto protected_base =
         death.policy == DeathPolicy::kAbandon ? DeathTable::kEveryBase : io_.find_protected_base(edits, is_file_locked);
     edits.clear();  // The barrier may wait for a write that needs their staging space.
@@ -322,6 +322,12 @@ void FlushController::record_death(DeathPolicy policy) {
     }
     commit_at_barrier(death);
   });
+}
+
+// The lock of an earlier killed writer outlasts its handle until its commit has ended.
+bool FlushController::has_lock_holder() {
+  return node_->is_locked() && (std::ranges::any_of(writers_.list_handles(), &FileHandle::has_requested_lock) ||
+                                node_->get_handles().has_handle(&FileHandle::has_requested_lock));
 }
 
 // io_uring leaves a write to one of its own threads, unless the handle has O_NONBLOCK.

@@ -539,6 +539,19 @@ TEST_F(DeathDuringCommitTest, LockAfterTheDeathKeepsTheProtection) {
   EXPECT_EQ(read_head(), "basetail");
 }
 
+TEST_F(DeathDuringCommitTest, LockOfAnEarlierKilledWriterKeepsTheProtection) {
+  const ProcessId lock_holder = host.start_process();
+  FileHandlePointer handle = unwrap(host.open_file(lock_holder, name, O_RDWR));
+  ASSERT_TRUE(set_lock(lock_holder, *handle, LockMode::kExclusive));
+  ASSERT_TRUE(host.write_text(lock_holder, handle, 4, "tail"));
+  start_stalled_commit(lock_holder);
+  handle.reset();  // RELEASE destroys it.
+  host.deliver_releases();
+  write_and_kill(0, "K");
+  resume_store();
+  EXPECT_EQ(read_head(), "basetail");
+}
+
 TEST_F(DeathDuringCommitTest, ResizeAfterTheDeathKeepsTheProtection) {
   const ProcessId survivor = host.start_process();
   const FileHandlePointer handle = unwrap(host.open_file(survivor, name, O_RDWR));
