@@ -111,7 +111,7 @@ Status DataPath::write_range(FileHandle& handle, WriteRequest request, const Cal
   // The kernel marks a page clean when its writeback fails, and reads it again after a write() to it has failed.
   if (!status && request.path != IoPath::kDirect &&
       (request.path == IoPath::kWriteback || may_have_dirty_pages(*handle.get_node(), range))) {
-    committer_.record_failed_writeback(handle);
+    handle.get_flush_controller().record_failed_writeback();
   }
   return status;
 }
@@ -136,7 +136,7 @@ Status DataPath::truncate_file(FileHandle& handle, uint64_t size, const Caller& 
     }
   }
   const HandleSet::PendingOpen pending_open(handle.get_node()->get_handles());
-  const RunningChange change = TRY(committer_.begin_truncation(handle, caller));
+  const RunningChange change = TRY(handle.get_flush_controller().begin_truncation(handle, caller));
   handle_modes_.record_file_size(handle, size);
   // The kernel drops the pages itself. The guard's lock only excludes write_mapped_buffer(), which has no inode lock.
   const auto apply = [&](ByteRange) { return handle.get_file()->truncate(size); };
@@ -157,7 +157,7 @@ Status DataPath::allocate_range(FileHandle& handle, ByteRange range, int mode, c
   if (mode == FALLOC_FL_KEEP_SIZE || (mode == 0 && range.end() <= std::min(state.size, state.committed_size))) {
     return handle.check_usable();
   }
-  TRY(committer_.begin_change(handle, caller));
+  TRY(handle.get_flush_controller().begin_change(handle, caller));
   if (mode == 0) handle_modes_.record_file_size(handle, std::max(range.end(), state.size));
   const bool clear = (mode & kClearModes) != 0;
   const auto apply = [&](ByteRange) {
@@ -192,7 +192,7 @@ Result<uint64_t> DataPath::clone_range(FileHandle& source, ByteRange source_rang
   TRY(source.check_usable());
   source.mark_accessed();
   target.mark_accessed();
-  TRY(committer_.begin_change(target, caller));
+  TRY(target.get_flush_controller().begin_change(target, caller));
   const auto file = target.get_file();
   auto clone = file->prepare_clone(*source.get_file(), source_range, caller.stop_token);
   if (!clone && std::ranges::contains(std::array{ErrorCode::kUnsupported, ErrorCode::kConflict, ErrorCode::kFenced},
@@ -285,7 +285,7 @@ Status DataPath::write_mapped_buffers(KernelInode& source, uint64_t source_offse
 }
 
 Status DataPath::write_mapped_buffer(FileHandle& target, uint64_t offset, ByteSpan bytes, const Caller& caller) {
-  const RunningChange change = TRY(committer_.begin_writeback(target));
+  const RunningChange change = TRY(target.get_flush_controller().begin_writeback(target));
   const auto file = target.get_file();
   const overlay::StagedRange write{{offset, bytes.size()}, TRY(file->stage_bytes(bytes, caller.stop_token))};
   overlay::DeferredWork work;
@@ -311,14 +311,14 @@ Status DataPath::record_own_stores(FileHandle& handle, const Caller& closer) {
                           (process.phase == ProcessPhase::kKilled && has_storing_inheritor(handle, process));
   if (process.phase != ProcessPhase::kRunning) faults.remove_process(process.id);
   if (!has_stored || !handle.get_file()->get_state().is_dirty) return {};
-  return committer_.begin_change(handle, closer);
+  return handle.get_flush_controller().begin_change(handle, closer);
 }
 
 // One worker's read-ahead can fill every page of its sibling, whose stores then send no request. So once a worker has
 // stored to an inherited mapping, any killed holder may have. The opener is no worker, nor, once the opener has exited,
 // is the parent of `killed_process`.
 bool DataPath::has_storing_inheritor(FileHandle& handle, const ProcessStatus& killed_process) {
-  if (!handle.has_read_pages() || !committer_.has_pending_writeback(handle)) return false;
+  if (!handle.has_read_pages() || !handle.get_flush_controller().has_pending_writeback()) return false;
   const ProcessId opener_id = processes_.get_process_status(handle.get_opener().thread_id).id;
   const ProcessId main_process_id = opener_id == kUnknownProcess ? killed_process.parent_id : opener_id;
   return handle.get_node()->get_page_faults().has_other_stores(main_process_id);
@@ -330,13 +330,13 @@ Status DataPath::stage_and_apply_write(FileHandle& handle, WriteRequest& request
   std::optional<ThreadId> writer;
   std::optional<RunningChange> writeback;
   if (request.path == IoPath::kWriteback) {
-    writeback.emplace(TRY(committer_.begin_writeback(handle)));
+    writeback.emplace(TRY(handle.get_flush_controller().begin_writeback(handle)));
   } else {
     // No FSYNC follows RWF_DSYNC on a direct handle, and committing each request would publish torn writes.
     if (handle.get_mode() == HandleMode::kDirect && (request.flags & O_DSYNC) != 0) {
       return make_error(ErrorCode::kUnsupported, "RWF_DSYNC and RWF_SYNC need a handle opened with O_DSYNC");
     }
-    TRY(committer_.begin_change(handle, caller));
+    TRY(handle.get_flush_controller().begin_change(handle, caller));
     TRY(attributes_.clear_set_id_bits(node, caller));
     if (node.has_unknown_kernel_size() && (request.flags & O_APPEND) != 0) {
       range.offset = handle.get_file()->get_state().size;

@@ -110,22 +110,6 @@ FileHandlePointer FileCommitter::find_opened_handle(KernelInode& node, ThreadId 
 
 void FileCommitter::exempt_from_flush(FileHandle& handle) { handle.get_flush_controller().exempt_from_flush(handle); }
 
-Status FileCommitter::begin_change(FileHandle& handle, const Caller& caller) {
-  return handle.get_flush_controller().begin_change(handle, caller, ChangeKind::kWrite);
-}
-
-Result<RunningChange> FileCommitter::begin_truncation(FileHandle& handle, const Caller& caller) {
-  return handle.get_flush_controller().begin_truncation(handle, caller);
-}
-
-Result<RunningChange> FileCommitter::begin_writeback(FileHandle& handle) {
-  return handle.get_flush_controller().begin_writeback(handle);
-}
-
-void FileCommitter::record_failed_writeback(FileHandle& handle) {
-  handle.get_flush_controller().record_failed_writeback();
-}
-
 Status FileCommitter::sync_file(FileHandle& handle, const Caller& caller) {
   FlushController& controller = handle.get_flush_controller();
   const bool is_retired = handle.has_retired_generation();

@@ -41,9 +41,6 @@ class FileCommitter {
     return handle.get_flush_controller().query_writers(
         [&](const WriterTable& writers) { return writers.has_written(handle); });
   }
-  bool has_pending_writeback(FileHandle& handle) {
-    return handle.get_flush_controller().query_writers(std::mem_fn(&WriterTable::has_pending_writeback));
-  }
   // Must precede the first lock on the file, so that earlier stores to mappings do not count as made under that lock.
   static void write_back_unlocked_stores(FileHandle& handle, const Caller& caller);
   // Whether the caller has no part in the file's changes, which another process began outside any lock and may finish.
@@ -56,14 +53,6 @@ class FileCommitter {
   FileHandlePointer find_opened_handle(KernelInode& node, ThreadId thread_id) EXCLUDES(mutex_);
   // The handle serves a control command, so its close must not commit the changes of other handles.
   void exempt_from_flush(FileHandle& handle);
-
-  // Must precede each write, fallocate and clone by a process.
-  Status begin_change(FileHandle& handle, const Caller& caller);
-  // The result must live until the change has been applied or has failed.
-  Result<RunningChange> begin_truncation(FileHandle& handle, const Caller& caller);
-  Result<RunningChange> begin_writeback(FileHandle& handle);
-  // The kernel has marked the pages clean, so every flush of the file fails until its changes are discarded.
-  void record_failed_writeback(FileHandle& handle);
 
   // FSYNC. The kernel holds the inode lock exclusively, so no write() is running, unless the handle's cache
   // generation is retired.

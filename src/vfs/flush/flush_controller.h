@@ -15,7 +15,9 @@
 namespace sparsefs::vfs {
 
 // Applies the flush rules of docs/semantics.md to one kernel inode: it feeds each request to a CloseState and a
-// WriterTable, and carries out what close_rules.h and death_rules.h decide. FileCommitter documents the requests.
+// WriterTable, and carries out what close_rules.h and death_rules.h decide. FileCommitter documents the flushes.
+// flush_controller.cc has the requests, flush_steps.cc the way from a cut to a commit, and failed_writers.cc what
+// follows a death or a failed close.
 //
 // Each handle that is neither released nor revoked, and each background task, holds a reference in InodeTable. The
 // mutex is never held across I/O, a read of /proc or a call to the kernel. Thread-safe.
@@ -51,9 +53,13 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   FileHandlePointer find_opened_handle(ThreadId thread_id) { return handles_.find_opened_handle(thread_id); }
   void exempt_from_flush(FileHandle& handle) EXCLUDES(mutex_);
 
-  Status begin_change(FileHandle& handle, const Caller& caller, ChangeKind kind) EXCLUDES(mutex_);
+  // Must precede each write, fallocate and clone by a process.
+  Status begin_change(FileHandle& handle, const Caller& caller, ChangeKind kind = ChangeKind::kWrite) EXCLUDES(mutex_);
+  // The result of these two must live until the change has been applied or has failed.
   Result<RunningChange> begin_truncation(FileHandle& handle, const Caller& caller) EXCLUDES(mutex_);
   Result<RunningChange> begin_writeback(FileHandle& handle) EXCLUDES(mutex_);
+  bool has_pending_writeback() EXCLUDES(mutex_);
+  // The kernel has marked the pages clean, so every flush of the file fails until its changes are discarded.
   void record_failed_writeback() EXCLUDES(mutex_);
   // A thread was ended in a write(). That is a death, but its process is still a writer.
   void record_killed_thread(FileHandle& handle, ProcessIdentity process, ProcessTime time) EXCLUDES(mutex_);
@@ -97,6 +103,9 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
     std::shared_ptr<overlay::OpenFile> file;
     std::optional<overlay::Cut> cut;
   };
+
+  static std::unexpected<Error> make_stopped_error();
+  static std::unexpected<Error> make_failed_writer_error();
 
   void release_writable_handle(FileHandle& handle) REQUIRES(mutex_);
   void record_first_write(FileHandle& handle) REQUIRES(mutex_);

@@ -171,7 +171,7 @@ TEST_F(KilledWriterTest, ReleaseIsNoDeathIfALivingProcessClosedAfterAKilledInher
 TEST_F(KilledWriterTest, OpenWaitsForAPostponedDiscard) {
   const ProcessId writer = host.start_process();
   const FileHandlePointer handle = open_and_write(writer, 0, "B");
-  std::optional writeback(unwrap(host.get_filesystem().get_committer().begin_writeback(*handle)));
+  std::optional writeback(unwrap(handle->get_flush_controller().begin_writeback(*handle)));
   EXPECT_FALSE(fail_close(writer, handle));
   auto text = std::async(std::launch::async, [&] { return read_new_open(host); });
   EXPECT_EQ(text.wait_for(Duration(50)), std::future_status::timeout);
