@@ -1,3 +1,5 @@
+#include <future>
+
 #include "overlay/open_file_fixture.h"
 
 namespace sparsefs::overlay {
@@ -80,6 +82,20 @@ TEST_F(DiscardedChangesTest, DraftEndsAtItsDeadline) {
   const Status status = discard_changes()->save_draft({make_deadline(Duration(20))});
   ASSERT_TRUE(has_error_code(status, ErrorCode::kUnavailable));
   EXPECT_FALSE(status.error().message.contains("io_timeout"));
+}
+
+TEST(DraftTest, OutlastsIoTimeout) {
+  OverlayOptions options = kSmallLimits;
+  options.io_timeout = Duration(200);
+  OpenFileFixture fixture(1, options);
+  fixture.backend.store.stalls_puts = true;
+  fixture.write(0, fixture.generate_bytes(10));
+  auto draft =
+      std::async(std::launch::async, [&] { return fixture.file->discard_changes()->save_draft(make_test_context()); });
+  EXPECT_EQ(draft.wait_for(3 * options.io_timeout), std::future_status::timeout);
+  fixture.backend.store.stalls_puts = false;
+  ASSERT_TRUE(draft.get());
+  EXPECT_EQ(fixture.get_drafts(), std::vector<Bytes>{fixture.model});
 }
 
 TEST_F(DiscardedChangesTest, DraftEndsAtOnceInAFullStore) {
