@@ -107,5 +107,5 @@ killed process's parent takes its role, with the same limit.
 | Limit | Cause in the kernel |
 |---|---|
 | `mmap` with `MAP_SHARED` deadlocks with a write of the same process | `fuse_file_mmap` holds the mmap lock while `fuse_file_cached_io_open` waits for parallel writes, and a write needs that lock to fault its buffer in. No request is outstanding. Reproduced on 6.12. The only remedy is to serialize the writes of `O_RDWR` handles, at 2.3 GiB/s against 13 or more in a minimal daemon |
-| A killed writer whose file only an io_uring ring holds is committed | The ring drops a registered file with `fput`, which sends no FLUSH, and RELEASE names no process |
+| Before Linux 6.15, a killed writer whose file only an io_uring ring holds is committed | The ring drops a registered file with `fput`, which sends no FLUSH, and RELEASE names no process. We first took that for a limit of every kernel. But the write names its process, and from 6.15 on a pidfd keeps the wait status after the reaping (`PIDFD_INFO_EXIT`). With `ExitWatcher`, 0 of 400 kills tore the head. Counting every vanished writer as killed would make a draft of a normal exit |
 | Shared mappings on 6.8.0 to 6.8.2 | Before Linux commit 9511176bbaee, the mapping of a direct handle was not linked to its file for writeback, so `msync` gives `EIO`. Read in the patch, not run. A version test would refuse distribution kernels that call themselves 6.8.0 and have the fix |
