@@ -33,3 +33,23 @@ The program has no mark, so the trigger on stored bytes did not take part. An ag
 The window was 4 MiB whatever `mount.chunk_size` said. With chunks of 64 KiB, every window of a new file has 64 chunks and so counted as fragmented: 160
 cycles rewrote 3.3 GiB of a 1.6 GiB file. Raising only the limit on chunks would still produce 4 MiB chunks, which small deltas soon fill with garbage. The window is now
 the chunk size, so the limits mean the same at every scale, and a new file is not rewritten.
+
+## A store node is down
+
+In a fleet run with a dead node, 14 compactions failed with "cannot read chunk". On the [local cluster](fleet-repair.md#why-that-rebuild-was-long), all four threads blocked within 2 s of the
+fault, failed together a minute later, and blocked again: compaction had stopped.
+
+No data was lost there. The 68 collections of that run each read every retained tree without a failure. An examination holds no pin, so its revisions may be collected. A get proves absence only if every
+node answers, and otherwise retries for `io_timeout`.
+
+| Option | Drawback |
+|---|---|
+| Report "not found" when all reachable nodes deny the chunk | A wrong answer for a mount, if the missing node has the last copy |
+| Pin every examined revision | An etcd transaction for each history entry, after each commit |
+| Ask etcd after the failure | The log is right, but the threads still block |
+| Cancel an examination when the history changes | A long one on a busy file never ends |
+| **Ask etcd when a read has stalled for 3 s, or has failed** | A slow read of a retained revision is sent twice |
+
+With that, one run had 72 restarts, each on a revision that etcd no longer had as the head or in the history, and no failure. It finished 61 batches after the fault, and `fsck` passed.
+
+The old code also ignored every "not found", so it would have hidden a real loss while all nodes were up. That is now a logged failure.

@@ -44,3 +44,8 @@ drops an entry with that flag, along with the fragment's intact blocks, so marks
 A mark is written under the lock that also covers the clearing of entries. Otherwise it could revive a deleted entry whose space is in use again.
 
 A disk's failure is not stored: the disk could not be trusted to store it. After a restart the node fails to open, or the probe finds it again.
+
+## The first cycle after a hang
+
+With 4+2 and one node that completes no put, the first cycle took 15.2 s on 6 nodes, 0.24 s on 7 and 0.45 s on 12 (one run each). A spare node takes the hedge. Without one, the put
+can only change to a costlier code, which it does after the attempt timeout of 15 s. A shorter timeout would also abandon and recode the puts of a store that is merely loaded, so it stays.

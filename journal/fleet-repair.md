@@ -66,10 +66,29 @@ found no work, the pass ends there. The scrubber also started again a minute aft
 The p99 rose by 22%, where the [pacing](rebuild-rate.md) was meant to allow 10%. The run cannot separate the rebuild
 from the loss of capacity, and a second node failed unplanned 8 minutes later.
 
-Two things in the log were unexpected:
+Two things in the log were unexpected. 14 compactions failed with "cannot read chunk", which is [explained elsewhere](compaction-pacing.md#a-store-node-is-down).
+And the rebuild had not ended 14 minutes after the kill; a pass logged only at its end.
 
-- **The rebuild had not ended 14 minutes after the kill.** 16,372 chunks were degraded, which is about 2 GiB to read for each node. At
-  the pacer's floor of 1 MiB/s that takes over half an hour, but the rate was not recorded. A pass logs only at its end.
-- **14 compactions failed with "cannot read chunk",** all after the kill and all on chunks as small as tree nodes. A compaction may
-  read a revision that is being collected, and ignores "not found". While a node is down, a read cannot prove absence and reports that
-  node instead, so this is the likely cause. It was not confirmed; the 65 files were intact afterwards.
+## Why that rebuild was long
+
+The first guess was a pass that could not end under nonstop writes. It did not reproduce. The local cluster had 18 nodes with 12+3 on tmpfs, each limited to 24 MiB/s, 2 GiB of
+static data, and eight writers at 60% of that limit, with collection every 2 s. One node was frozen. The machine was a busy Xeon with 32 cores.
+
+**The rate explains it.** With `repair_rate` at 1 MiB/s, the bytes need 110 s, and the rebuild took 136 s, 10 of them to detect the death. The fleet's 16,372 chunks are 2.2 GiB for each
+node. That takes 14 to 20 minutes at the [rates measured](rebuild-rate.md#limited-links) on such links, and 38 at the floor, without the second failure. The fleet's own rate was not recorded. It was not
+raised, since the p99 already missed its target.
+
+**The nodes' byte counts showed one defect.** Single workers stood still for 15 s or more. A rebuild's read also asked the dead node, and waited for its timeout when it found too few fragments,
+as it does for a chunk that was swept after the listing. It now asks only the nodes that listed the chunk, and no worker stands still. Alternating runs:
+
+| | Before | Only the listed nodes |
+|---|---|---|
+| Seconds to rebuild at 1 MiB/s, one run | 136 | 126 |
+| Seconds at the adaptive rate, compaction off | 45, 50, 40 | 37, 34, 37 |
+| The cycle's p99 meanwhile | 0.36, 0.35, 0.29 s | 0.32, 0.41, 0.31 s |
+| Seconds at the adaptive rate, compaction on | 47, 47, 50 | 42, 35, 39 |
+| The cycle's p99 meanwhile | 0.32, 0.34, 0.28 s | 0.51, 0.67, 0.50 s |
+
+The last row is worse because the right column also has the compaction fix: before it, the death stopped compaction and its traffic. With all nodes up, that p99 was 0.35 to 0.73 s.
+
+A scan now logs every 30 s. In the run at 1 MiB/s it predicted 79, 45 and 14 s when 82, 50 and 18 s were left.
