@@ -6,6 +6,7 @@
 #include "cli/output.h"
 #include "maintenance/backup/backup_manager.h"
 #include "maintenance/collection/collection.h"
+#include "metadata/namespace/inode_paths.h"
 #include "metadata/records.h"
 
 namespace sparsefs::cli {

@@ -8,9 +8,9 @@
 #include "cli/output.h"
 #include "etcd/space_policy.h"
 #include "maintenance/audit/redundancy_check.h"
-#include "metadata/collection_roots.h"
 #include "metadata/filesystem_binding.h"
 #include "metadata/format_version.h"
+#include "metadata/session/host_fencing.h"
 #include "store/cluster/chunk_finder.h"
 
 namespace sparsefs::cli {

@@ -6,6 +6,7 @@
 #include "maintenance/backup/snapshot_tree.h"
 #include "metadata/backup/snapshots.h"
 #include "metadata/keys.h"
+#include "metadata/namespace/inode_paths.h"
 
 namespace sparsefs::maintenance {
 namespace {

@@ -5,7 +5,9 @@
 #include "base/metrics.h"
 #include "etcd/compaction_hold.h"
 #include "maintenance/backup/metadata_image.h"
+#include "metadata/namespace/inode_paths.h"
 #include "metadata/records.h"
+#include "metadata/session/abandoned_keys.h"
 #include "metadata/session/etcd_session.h"
 
 namespace sparsefs::maintenance {

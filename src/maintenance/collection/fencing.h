@@ -2,7 +2,7 @@
 
 #include "base/clock.h"
 #include "base/expiry_detector.h"
-#include "metadata/collection_roots.h"
+#include "metadata/session/host_fencing.h"
 
 namespace sparsefs::maintenance {
 

@@ -6,6 +6,7 @@
 
 #include "base/metrics.h"
 #include "metadata/history/history.h"
+#include "metadata/history/revision_replacement.h"
 #include "metadata/session/etcd_session.h"
 
 namespace sparsefs::maintenance {

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/metrics.h"
+#include "metadata/history/revision_replacement.h"
 #include "metadata/session/etcd_session.h"
 
 namespace sparsefs::maintenance {

@@ -2,6 +2,7 @@
 
 #include "maintenance/audit/fsck_scope.h"
 #include "maintenance/memory_cluster.h"
+#include "metadata/session/host_fencing.h"
 
 namespace sparsefs::maintenance {
 namespace {

@@ -1,6 +1,7 @@
 #include "maintenance/compaction/head_compactor.h"
 #include "maintenance/compaction/history_compactor.h"
 #include "maintenance/memory_cluster.h"
+#include "metadata/history/revision_replacement.h"
 
 namespace sparsefs::maintenance {
 namespace {

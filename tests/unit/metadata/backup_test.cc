@@ -5,6 +5,7 @@
 #include "etcd/restore_generation.h"
 #include "metadata/collection_roots.h"
 #include "metadata/keys.h"
+#include "metadata/session/host_fencing.h"
 #include "support/etcd_fixture.h"
 
 namespace sparsefs::metadata {

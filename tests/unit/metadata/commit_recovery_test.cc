@@ -1,4 +1,5 @@
-#include "metadata/collection_roots.h"
+#include "metadata/history/revision_replacement.h"
+#include "metadata/session/host_fencing.h"
 #include "support/etcd_fixture.h"
 #include "support/memory_key_value_store.h"
 

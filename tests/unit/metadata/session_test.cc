@@ -2,7 +2,10 @@
 #include "etcd/etcd_gateway.h"
 #include "metadata/collection_roots.h"
 #include "metadata/history/history_trimmer.h"
+#include "metadata/history/revision_replacement.h"
 #include "metadata/keys.h"
+#include "metadata/namespace/inode_paths.h"
+#include "metadata/session/host_fencing.h"
 #include "support/etcd_fixture.h"
 
 namespace sparsefs::metadata {

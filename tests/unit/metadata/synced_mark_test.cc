@@ -1,7 +1,7 @@
 #include <random>
 
-#include "metadata/collection_roots.h"
 #include "metadata/history/history_trimmer.h"
+#include "metadata/history/revision_replacement.h"
 #include "metadata/keys.h"
 #include "support/etcd_fixture.h"
 #include "support/memory_key_value_store.h"
