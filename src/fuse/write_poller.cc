@@ -73,7 +73,10 @@ void wait_before_request(int descriptor) {
 
 void record_request(int descriptor, RequestKind kind) {
   const bool is_large_write = kind == RequestKind::kLargeWrite;
-  if (!is_large_write && !has_sequence) return;
+  if (!is_large_write && !has_sequence) {
+    if (kind == RequestKind::kLookup) own_ticket = ++last_ticket;
+    return;
+  }
   if (is_large_write) unanswered_write.emplace();
   const bool is_only_request = is_large_write && unanswered_write_count == 1 && !is_readable(descriptor);
   const MutexLock lock(sequence_mutex);

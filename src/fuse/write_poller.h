@@ -4,9 +4,10 @@
 // So the thread that has replied polls the device briefly before it sleeps. During a WriteSequence the other threads
 // also stay out of read(), where each request would wake one (journal/serialized-writes.md). That is the case for one
 // writing thread, for writes that extend a file or have a page-cache reader beside them, and before Linux 6.9.
+// A thread also polls after a lookup, which rarely ends a series of requests (journal/small-operations.md).
 namespace sparsefs::fuse {
 
-enum class RequestKind { kLargeWrite, kShortWrite, kOther };
+enum class RequestKind { kLargeWrite, kShortWrite, kLookup, kOther };
 
 // Must precede each read of `descriptor`. It ends within a few milliseconds of any request that does not continue the
 // sequence, and of a write that blocks. A cancellation point.

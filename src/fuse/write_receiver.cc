@@ -34,15 +34,19 @@ size_t get_write_size(const void* buffer, ssize_t length) {
 
 bool is_large_write(const void* buffer, ssize_t length) { return get_write_size(buffer, length) > kMaxSmallWriteSize; }
 
+RequestKind classify_request(const void* buffer, ssize_t length) {
+  if (length > 0 && static_cast<const fuse_in_header*>(buffer)->opcode == FUSE_LOOKUP) return RequestKind::kLookup;
+  const size_t write_size = get_write_size(buffer, length);
+  if (write_size == 0) return RequestKind::kOther;
+  return write_size >= kMinPolledWriteSize ? RequestKind::kLargeWrite : RequestKind::kShortWrite;
+}
+
 // As readv(2). The first of `parts` receives the headers.
 ssize_t read_request(int descriptor, std::span<const iovec> parts) {
   wait_before_request(descriptor);
   const ssize_t length = readv(descriptor, parts.data(), parts.size());
   if (length < 0) return length;
-  const size_t write_size = get_write_size(parts.front().iov_base, length);
-  const RequestKind write_kind =
-      write_size >= kMinPolledWriteSize ? RequestKind::kLargeWrite : RequestKind::kShortWrite;
-  record_request(descriptor, write_size > 0 ? write_kind : RequestKind::kOther);
+  record_request(descriptor, classify_request(parts.front().iov_base, length));
   return length;
 }
 
