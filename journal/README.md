@@ -59,7 +59,7 @@ the time of its decision; [the manual](../README.md#documentation) describes it 
 
 ## Metadata
 
-- [etcd, and its JSON gateway](etcd-choice.md)
+- [etcd, its JSON gateway and gRPC](etcd-choice.md)
 - [Restarting etcd when any disk may be old](etcd-restart.md)
 - [Keeping etcd under its quota](etcd-space.md)
 - [Keeping the etcd members equal](etcd-divergence.md)

@@ -1,7 +1,7 @@
-# etcd, and its JSON gateway
+# etcd, its JSON gateway and gRPC
 
 This entry was written after the fact. No comparison with another database, or with a gRPC client, was recorded when
-the choice was made, and none has been measured since. What follows is what the design uses, and what the choice has
+the choice was made, and only [gRPC](#transactions-over-grpc) has been measured since. What follows is what the design uses, and what the choice has
 been seen to cost.
 
 ## What the design takes from etcd
@@ -41,3 +41,27 @@ generated code to the build and to the packages. The Python tests also talk to i
 
 `KeyValueStore` hides the transport from the rest of the code, so a gRPC client would replace only `src/etcd`. The
 latency matters for small files, and not for a delta cycle of several seconds.
+
+## Transactions over gRPC
+
+Small files then became a target. A script sent the same transactions both ways, alternately, to one member on tmpfs on a loaded
+Xeon (model 207). Medians of 100, in ms:
+
+| Transaction | Gateway | gRPC |
+|---|---|---|
+| Read 1 inode | 1.32 | 0.58 |
+| Read 4 | 1.77 | 0.63 |
+| Read 63, as a listing does | 9.92 | 1.50 |
+| 7 conditions and 9 puts | 2.12 | 0.76 |
+
+So transactions and leader probes use gRPC, and administration stays on the gateway.
+
+- **Not the gRPC library.** It has its own threads, TLS, reconnection and transparent retries, and the exactly-once rules need to
+  know of every resend. nghttp2, which curl already brought in, frames the bytes of our own connections. A connection carries one
+  request at a time, so timeouts, cancellation and failover are unchanged.
+- **Not libprotobuf.** It needs `protoc` in the build, and etcd's `.proto` files with their gogoproto imports, for about 40 fields of
+  two wire types. conda-forge has no protozero. The reader of etcd's log already had such a codec; both now share it, and the fuzzer
+  has a target for replies.
+- **The fault proxies** had to follow. The checker's relays HTTP/2. Those of the other tests do not offer HTTP/2, and so get the
+  same messages over HTTP/1.1. The Python ones translate to the gateway's JSON, which left the tests' rules unchanged.
+- The limit of 4 MiB on a reply was the gateway's. The client now enforces it.

@@ -36,7 +36,12 @@ earlier lookups. Both are only guesses: the transaction reads every entry, and i
 - **A registered tracepoint slows every system call of the host.** Only a thread with 64 lookups in 10 s gets a counter, and
   it loses it after 10 s with fewer. So one `cat` for each file gains nothing.
 
-Writable opens still pin in OPEN, and a rename still reads each component.
+At first every lookup counted, so `rm -r`, whose paths have one component, enabled the tracepoint and gained nothing. Now only a
+lookup counts that another request of the call will probably follow: that of a directory, or that of a read-only open. Whether 64
+saved requests outweigh the cost depends on the host's rate of system calls, which the mount does not know. Hence also
+`mount.path_prefetch`.
+
+Writable opens still pin in OPEN. A rename prefetches along its first path.
 
 ## Results
 

@@ -102,6 +102,49 @@ while maintenance worked on the newly fragmented file. Stopping maintenance lowe
 one hardly at all; it was also the last case of each run. The worst p99 fell in the run with the most withheld CPU time.
 Nothing was changed for it: the median is 15 to 21 ms, so the target needs fewer serial steps first.
 
+## Cheaper and fewer serial steps
+
+The target was half of 0.2.0's time for `cp -r` and `ls -l`. Counts for each file of a tree, at afa12b4:
+
+| | etcd requests, with background ones | Serial puts, of two serial syncs each | Reads of `/proc` files |
+|---|---|---|---|
+| `cp -r` | 4.5 | 2 | 23 |
+| `tar -x` | 15 | 2 | 28 |
+| `rsync -a` | 34 | 2 | 63 |
+| `rm -r` | 4.3 | 0 | 3 |
+| `ls -l DIRECTORY` | 0.1 | 0 | 2, one for each lookup |
+
+| Change | By itself |
+|---|---|
+| [gRPC](etcd-choice.md#transactions-over-grpc) | A small transaction takes about a third of its time, apart from the disk |
+| The tree of a one-chunk flush is stored beside the chunk | One serial put in place of two. Not timed alone |
+| `chmod`, `chown` and `utimes` assume the attributes that this host last wrote, and read their result in the update | One request in place of three. Not timed alone |
+| `rename` and `lchown` use the [path prefetch](path-prefetch.md) | Not timed alone |
+| Polling after a lookup | Below |
+
+Keeping a small tree or the data itself in etcd would also save a put, but changes the format for collection, fsck and backups, and
+spends etcd's space. The prediction changes no format. Its first version compared chunk references, whose equality ignores the
+erasure scheme, so a put that fell back to a smaller code would have committed a wrong hint. A unit test found that.
+
+The [results](../docs/performance.md#small-files) meet the target for a tree and at depth 5. At depth 2, where 0.2.0 read little
+of the path, `cp -r` takes 0.68 of the time, a miss. Four serial steps remain in 10 ms: the path, the create, the put and the commit.
+
+### Polling after a lookup
+
+Wrong guess: the gateway was most of `ls -l`. `ls -1` fell to a third, and `ls -l` only to 0.83. The rest is two FUSE round
+trips for each entry, each of which woke a sleeping thread. `ls -l` of 10,000 entries on three cold mounts, on a shared 32-core
+Xeon (model 207) at a load of 12 to 38, with the variants run in turn and not alternately:
+
+| | s |
+|---|---|
+| 0.2.0 | 2.27, 3.23, 3.30 |
+| No polling | 1.18, 1.35, 2.20 |
+| **The thread that answered a lookup polls for 150 µs** | 0.68, 0.75, 0.78 |
+| The other threads also stay out of `read()`, as in a sequence of writes | 0.66, 0.65, 0.70 |
+
+The last gains little, and would delay other callers behind a lookup that waits for etcd. The cost is up to 150 µs of one core
+after a lookup. On this machine 0.2.0 has also taken 1.3 to 1.4 s, so these runs do not establish the halving.
+
 ## Left alone
 
 Small cached reads take 30 to 50 us. Page-cache handles would make them 2 us, but one such handle serializes the file's
