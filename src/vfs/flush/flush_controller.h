@@ -16,8 +16,6 @@ namespace sparsefs::vfs {
 
 // Applies the flush rules of docs/semantics.md to one kernel inode: it feeds each request to a CloseState and a
 // WriterTable, and carries out what close_rules.h and death_rules.h decide. FileCommitter documents the flushes.
-// flush_controller.cc has the requests, flush_steps.cc the way from a cut to a commit, and failed_writers.cc what
-// follows a death or a failed close.
 //
 // Each handle that is neither released nor revoked, and each background task, holds a reference in InodeTable. The
 // mutex is never held across I/O, a read of /proc or a call to the kernel. Thread-safe.
