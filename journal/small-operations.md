@@ -143,7 +143,8 @@ Xeon (model 207) at a load of 12 to 38, with the variants run in turn and not al
 | The other threads also stay out of `read()`, as in a sequence of writes | 0.66, 0.65, 0.70 |
 
 The last gains little, and would delay other callers behind a lookup that waits for etcd. The cost is up to 150 µs of one core
-after a lookup. On this machine 0.2.0 has also taken 1.3 to 1.4 s, so these runs do not establish the halving.
+after a lookup. Two alternating rounds of three mounts each, at a load of about 50, gave 1.05 to 1.31 s for 0.2.0 and 0.47 to 0.54 s for
+ce32c6d. That was not repeated on an idle machine.
 
 ## Left alone
 
