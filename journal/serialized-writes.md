@@ -90,7 +90,10 @@ Four prompt large writes with nothing else in flight start a `WriteSequence`. On
 and the others pause. Any other request ends it, and so do 2 ms without a large write, which bounds the delay behind a write that blocks.
 Every poll asks the uploaders to yield. The mount sets no affinity or priority.
 
-That gave 2.10 against 1.88 and, in a second run, 2.02 against 1.79; without the yields 1.99. **The target is still missed, at about 0.7.**
+That gave 2.10 against 1.88 and, in a second run, 2.02 against 1.79; without the yields 1.99. Those runs had cycles of 2.5 GiB, and ratios of about 0.7.
+The suite's cycles of 12.5 GiB, at the later commit ce32c6d and on another machine of that kind, gave 1.99 against the daemon's 3.20. The
+cause of that difference was not found. **The target is still missed, at 0.61.** One thread that appends unaligned buffers of 1 MiB went
+from 1.61 to 2.16 GiB/s, and parallel, tiny and paced writes did not change.
 Warming the buffer (2.10 against 2.08) and yielding throughout a sequence (2.05 against 2.02) were within the noise, and were left out.
 Beside 24 or 32 busy processes, old and new were within 7% of each other, at 1.2 and 0.17 GiB/s.
 
