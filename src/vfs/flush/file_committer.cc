@@ -149,29 +149,29 @@ Status FileCommitter::flush_for_rename(KernelInode& node, const Caller& caller) 
   return status;
 }
 
-Status FileCommitter::close_descriptor(FileHandle& handle, const Caller& caller) {
-  Status status = run_close(handle, caller);
+Status FileCommitter::close_descriptor(FileHandle& handle, const Caller& caller, CloserStatus& closer_status) {
+  Status status = run_close(handle, caller, closer_status);
   handle.mark_inactive();
   return status;
 }
 
 // Each handle's own FLUSH follows, and is then like that of a duplicate.
-void FileCommitter::close_remaining_files(ProcessId process_id, const Caller& caller) {
+void FileCommitter::close_remaining_files(const Caller& caller, CloserStatus& closer_status) {
   for (const auto& controller : list_controllers()) {
-    const FileHandlePointer handle = controller->reference_held_handle(process_id);
+    const FileHandlePointer handle = controller->reference_held_handle(closer_status.get_process_status().id);
     if (!handle) continue;
     if ((handle->get_open_flags() & O_ACCMODE) == O_RDWR) controller->write_back_pages({});
-    std::ignore = run_close(*handle, caller);  // An exit sees no error.
+    std::ignore = run_close(*handle, caller, closer_status);  // An exit sees no error.
     shared_.inodes.remove_reference(*handle->get_node());
   }
 }
 
-Status FileCommitter::run_close(FileHandle& handle, const Caller& caller) {
+Status FileCommitter::run_close(FileHandle& handle, const Caller& caller, CloserStatus& closer_status) {
   FlushController& controller = handle.get_flush_controller();
   if (!controller.query_writers([&](const WriterTable& writers) { return writers.has_handle(handle); })) {
     return handle.check_usable();
   }
-  const ProcessStatus status = processes_.get_process_status(caller.thread_id);
+  const ProcessStatus status = closer_status.get_process_status();
   Closer closer{{status.id, caller.lock_owner}, status.phase, caller};
   if (status.phase != ProcessPhase::kRunning) closer.end_time = processes_.get_current_time();
   if (torn_writes_.take_torn_write(*handle.get_node(), caller)) {

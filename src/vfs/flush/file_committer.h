@@ -6,6 +6,7 @@
 #include "vfs/data/torn_write_detector.h"
 #include "vfs/flush/flush_controller.h"
 #include "vfs/flush/periodic_committer.h"
+#include "vfs/process/closer_status.h"
 
 namespace sparsefs::vfs {
 
@@ -66,9 +67,9 @@ class FileCommitter {
   // exclusively, and those of both directories. The caller must hold no lock.
   Status flush_for_rename(KernelInode& node, const Caller& caller) EXCLUDES(mutex_);
   // FLUSH: every close of a descriptor, also by exec, exit and a fatal signal.
-  Status close_descriptor(FileHandle& handle, const Caller& caller);
+  Status close_descriptor(FileHandle& handle, const Caller& caller, CloserStatus& closer_status);
   // For a FLUSH of a process that is exiting or killed: does now what the closes of its remaining files would do.
-  void close_remaining_files(ProcessId process_id, const Caller& caller) EXCLUDES(mutex_);
+  void close_remaining_files(const Caller& caller, CloserStatus& closer_status) EXCLUDES(mutex_);
   // Returns a function that tells whether any change to `node` before this call is neither committed nor discarded.
   std::function<bool()> watch_changes(KernelInode& node) EXCLUDES(mutex_);
   // Calls `callback` once the commits and discards that earlier closes and releases of `node` left to the background
@@ -96,7 +97,7 @@ class FileCommitter {
   using Closer = FlushController::Closer;
   using CutMode = FlushController::CutMode;
 
-  Status run_close(FileHandle& handle, const Caller& caller);
+  Status run_close(FileHandle& handle, const Caller& caller, CloserStatus& closer_status);
   bool has_own_duplicate(FileHandle& handle, const Closer& closer);
   // Also looks at the closer's descendants.
   bool has_duplicate(FileHandle& handle, const Closer& closer);

@@ -55,7 +55,6 @@ FileLocks::FileLocks(const Environment& environment, InodeTable& inodes, FileCom
       clock_(environment.services.clock),
       cluster_locks_(environment.services.cluster_locks),
       session_(environment.services.session),
-      processes_(environment.services.processes),
       inodes_(inodes),
       committer_(committer),
       validator_(validator) {
@@ -118,16 +117,17 @@ Result<std::optional<FileLock>> FileLocks::find_conflict(FileHandle& handle, con
                : std::nullopt;
 }
 
-Status FileLocks::close_descriptor(FileHandle& handle, const Caller& caller, Status close_status) {
+Status FileLocks::close_descriptor(FileHandle& handle, const Caller& caller, CloserStatus& closer_status,
+                                   Status close_status) {
   LockedFilePointer file = find_file(*handle.get_node());
   if (!file) return close_status;
   const FileLock unlock{LockFamily::kRecord, caller.lock_owner};
   const LocalLocks locks = get_locks(*file);
-  const ProcessStatus process = processes_.get_process_status(caller.thread_id);
+  const ProcessStatus process = closer_status.get_process_status();
   // An exit closes descriptors in the order of their numbers, and the lock may protect the files that come later.
   if (process.phase != ProcessPhase::kRunning &&
       (locks.releases_exclusive_lock(unlock) || has_exclusive_lock(locks, handle)))
-    committer_.close_remaining_files(process.id, caller);
+    committer_.close_remaining_files(caller, closer_status);
   // A process that is killed during this request leaves commits running too.
   const bool is_killed = process.phase == ProcessPhase::kKilled || caller.stop_token.stop_requested();
   const bool is_idle = !is_killed && close_status && committer_.has_only_foreign_edit(handle, caller);

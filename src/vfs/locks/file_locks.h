@@ -34,7 +34,8 @@ class FileLocks {
       EXCLUDES(mutex_);
 
   // FLUSH, after FileCommitter's `close_status`: releases the caller's record locks. Returns the result of the close.
-  Status close_descriptor(FileHandle& handle, const Caller& caller, Status close_status) EXCLUDES(mutex_);
+  Status close_descriptor(FileHandle& handle, const Caller& caller, CloserStatus& closer_status, Status close_status)
+      EXCLUDES(mutex_);
   // RELEASE: releases the locks that were taken through `handle`, and calls FileCommitter::release_handle().
   void release_handle(FileHandle& handle) EXCLUDES(mutex_);
   // Whether the changes to `node` may rely on a lock that admits writers on other hosts: a write lock on part of the
@@ -126,7 +127,6 @@ class FileLocks {
   Clock& clock_;
   metadata::ClusterLocks& cluster_locks_;
   metadata::Session& session_;
-  ProcessInspector& processes_;
   InodeTable& inodes_;
   FileCommitter& committer_;
   LockValidator& validator_;

@@ -166,7 +166,8 @@ TEST_F(TornWriteTest, CloseThatWaitsForTheWriteCommitsNothing) {
 
 TEST_F(TornWriteTest, ExitOfALockHolderCommitsNothing) {
   host.get_processes().update_process(job, [](auto& process) { process.phase = ProcessPhase::kExiting; });
-  host.get_filesystem().get_committer().close_remaining_files(job, host.make_caller(job));
+  CloserStatus closer_status(host.get_processes(), host.make_caller(job).thread_id);
+  host.get_filesystem().get_committer().close_remaining_files(host.make_caller(job), closer_status);
   EXPECT_TRUE(read_head() == base);
 }
 
