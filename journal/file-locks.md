@@ -35,6 +35,12 @@ was observed; each was prevented before the first run.
   would miss the rollback. A grant now expires the cached names of the file's directory.
 - **The reaper deleted keys in batches**, so a range could be free while the key that fences the commit still existed.
 
+An independent test then found two silent losses that this design had dismissed as unlikely.
+
+- **The table can outlive the host's revision of `data.mdb`.** LMDB closes the data first, so a new process joined the old table,
+  opened the new head, and overwrote its last transaction: 22 of 40 runs. Such a commit now gives ESTALE.
+- **The holder's child did the writing**, as `dd` in a script does. The refusal now covers descendants.
+
 One immutable key per range reuses the handling of delayed copies, reclaiming and handover. One mutable key per host would
 have needed all three again.
 

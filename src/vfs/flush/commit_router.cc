@@ -2,17 +2,18 @@
 
 #include "vfs/flush/policy_rules.h"
 #include "vfs/inode/handle.h"
+#include "vfs/locks/file_locks.h"
 
 namespace sparsefs::vfs {
 
 CommitRouter::CommitRouter(const Environment& environment, InodeTable& inodes, NameLocks& name_locks,
-                           std::function<bool(KernelInode&)> may_have_concurrent_writer)
+                           FileLocks& file_locks)
     : options_(environment.options),
       directory_tree_(environment.services.directory_tree),
       session_(environment.services.session),
       inodes_(inodes),
       name_locks_(name_locks),
-      may_have_concurrent_writer_(std::move(may_have_concurrent_writer)) {}
+      file_locks_(file_locks) {}
 
 overlay::CommitFunction CommitRouter::make_commit_function(const KernelInodePointer& node) {
   return [this, weak_node = std::weak_ptr(node)](metadata::CommitRequest& request, const CallContext& context) {
@@ -37,8 +38,15 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
                                 .is_moved_append = request.is_moved_append,
                                 .is_under_range_lock = !open.lock_key.empty() && node->get_handles().has_handle(
                                                                                      &FileHandle::has_taken_range_lock),
-                                .may_have_concurrent_writer = may_have_concurrent_writer_(*node),
+                                .may_have_concurrent_writer = file_locks_.may_have_concurrent_writer(*node),
                                 .was_emptied = open.file && open.file->get_state().was_emptied});
+    if (!request.is_draft && open.file && file_locks_.has_stale_reader_table(*node)) {
+      const auto error =
+          make_error(ErrorCode::kStale, "inode {} is newer than this host's LMDB reader table", state.inode.id);
+      open.file->refuse_commits(error.error());  // Also after the table's locks are released.
+      request.conflict = metadata::ConflictPolicy::kRefuse;
+      return error;
+    }
     request.lock_key = open.lock_key;
     if (open.file) request.mtime = open.file->get_state().mtime;
     // The truncation of a lock file must not reach the next holder's file.

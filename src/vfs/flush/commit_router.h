@@ -6,12 +6,12 @@
 
 namespace sparsefs::vfs {
 
+class FileLocks;
+
 // Sends the commits of an OpenFile to the file that its kernel inode stands for, and records them. Thread-safe.
 class CommitRouter {
  public:
-  // `may_have_concurrent_writer` is that of FileLocks.
-  CommitRouter(const Environment& environment, InodeTable& inodes, NameLocks& name_locks,
-               std::function<bool(KernelInode&)> may_have_concurrent_writer);
+  CommitRouter(const Environment& environment, InodeTable& inodes, NameLocks& name_locks, FileLocks& file_locks);
 
   overlay::CommitFunction make_commit_function(const KernelInodePointer& node);
 
@@ -24,7 +24,7 @@ class CommitRouter {
   metadata::Session& session_;
   InodeTable& inodes_;
   NameLocks& name_locks_;
-  const std::function<bool(KernelInode&)> may_have_concurrent_writer_;
+  FileLocks& file_locks_;
 };
 
 }  // namespace sparsefs::vfs

@@ -56,4 +56,9 @@ void InodeLockTable::clear_released_lock_key(KernelInode& node) {
   if (std::exchange(open.is_lock_released, false)) open.lock_key.clear();
 }
 
+void InodeLockTable::record_table_init(KernelInode& node) {
+  MutexLock lock(table_.mutex);
+  table_.access_state(node).open.table_init_time = table_.clock.now();
+}
+
 }  // namespace sparsefs::vfs

@@ -272,6 +272,7 @@ void InodeTable::set_base(KernelInode& node, const Inode& base) {
     state.inode.mtime = base.mtime;
   }
   state.inode.head = base.head;
+  if (base.head.get_order() != state.min_base_order) state.foreign_base_time = table_.clock.now();
   state.min_base_order = base.head.get_order();
   ++access_base_version(base.id);
 }

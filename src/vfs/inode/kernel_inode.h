@@ -56,7 +56,8 @@ struct InodeState {
     // Set by an open whose name led to this removed file only because it was already open: the file that had the name
     // in the metadata, or 0.
     std::optional<InodeId> replacement_id;
-    bool is_locked_after_removal = false;  // It has no name and no link from then on.
+    bool is_locked_after_removal = false;     // It has no name and no link from then on.
+    SteadyClock::time_point table_init_time;  // Of an LMDB reader table: when a process of this host last built it.
   };
 
   Inode inode;  // Of a virtual inode: the inode that it describes.
@@ -64,9 +65,10 @@ struct InodeState {
   SteadyClock::time_point change_time;  // When this host last changed the entries of the directory.
   SteadyClock::time_point lock_time;    // When this host last got a lock on the file, which expires its cached names.
   uint64_t lookup_count = 0;
-  EntryName last_name;                // The most recent name, kept after it is removed.
-  etcd::Sequence min_base_order = 0;  // The newest head that this host has opened or committed.
-  bool is_unlinked = false;           // This host removed it.
+  EntryName last_name;                        // The most recent name, kept after it is removed.
+  etcd::Sequence min_base_order = 0;          // The newest head that this host has opened or committed.
+  bool is_unlinked = false;                   // This host removed it.
+  SteadyClock::time_point foreign_base_time;  // When it last got a base that it had not opened or committed before.
   Open open;
 };
 

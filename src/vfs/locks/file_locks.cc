@@ -12,10 +12,20 @@ constexpr Duration kMaxPollInterval{50};
 constexpr Duration kPollIntervalPerQueuedRequest{5};
 constexpr Duration kMaxQueuedPollInterval{1000};
 constexpr int kHolderRetryDivisor = 10;
+constexpr int kMaxAncestorCount = 64;
 // How long an unlock waits for etcd before it leaves the deletion to the background.
 constexpr Duration kReleaseTimeout{5000};
 
 bool is_reader_table_name(std::string_view name) { return name == "lock.mdb" || name.ends_with("mdb-lock"); }
+
+EntryName make_reader_table_name(const EntryName& data_name) {
+  return {data_name.parent, data_name.name == "data.mdb" ? "lock.mdb" : data_name.name + "-lock"};
+}
+
+// LMDB builds its reader table under a write lock on byte 0.
+bool is_building_table(const LocalLocks& locks) {
+  return locks.find_conflict({.mode = LockMode::kShared, .last = 0}).has_value();
+}
 
 bool may_have_writable_mapping(const FileHandle& handle) { return handle.is_mappable() && handle.has_read_pages(); }
 
@@ -55,6 +65,7 @@ FileLocks::FileLocks(const Environment& environment, InodeTable& inodes, FileCom
       clock_(environment.services.clock),
       cluster_locks_(environment.services.cluster_locks),
       session_(environment.services.session),
+      processes_(environment.services.processes),
       inodes_(inodes),
       committer_(committer),
       validator_(validator) {
@@ -203,9 +214,36 @@ bool FileLocks::may_have_concurrent_writer(KernelInode& node) {
       }
     }
   }
-  return !process_ids.empty() && node.get_handles().has_handle([&](const FileHandle& handle) {
-    const auto& author = handle.get_author();
-    return author && (author->process_id == kUnknownProcess || process_ids.contains(author->process_id));
+  if (process_ids.empty()) return false;
+  std::set<ProcessId> opener_ids;
+  node.get_handles().has_handle([&](const FileHandle& handle) {
+    if (handle.get_author()) opener_ids.insert(handle.get_author()->process_id);
+    return false;
+  });
+  for (ProcessId id : opener_ids) {
+    for (int depth = 0; depth < kMaxAncestorCount && id != kUnknownProcess; ++depth) {
+      if (process_ids.contains(id)) return true;
+      id = processes_.get_process_status(id).parent_id;
+    }
+  }
+  return opener_ids.contains(kUnknownProcess);
+}
+
+bool FileLocks::has_stale_reader_table(KernelInode& node) {
+  std::set<KernelInodePointer> table_nodes;
+  {
+    MutexLock lock(mutex_);
+    for (const auto& [id, file] : files_) {
+      if (file->scope != LockScope::kReaderTable || file->locks.list_locks().empty() || is_building_table(file->locks))
+        continue;
+      table_nodes.insert(file->nodes.begin(), file->nodes.end());
+    }
+  }
+  return std::ranges::any_of(table_nodes, [&](const KernelInodePointer& table_node) {
+    const InodeState data = inodes_.get_state(node);
+    const InodeState table = inodes_.get_state(*table_node);
+    return table.last_name == make_reader_table_name(data.last_name) &&
+           table.open.table_init_time < data.foreign_base_time;
   });
 }
 
@@ -377,6 +415,9 @@ Result<bool> FileLocks::try_change(LockedFile& file, Attempt& attempt) {
   const bool needs_flush = previous_locks.releases_exclusive_lock(request) &&
                            !committer_.has_only_foreign_edit(attempt.handle, attempt.caller);
   const Status flushed = needs_flush ? flush_changes(attempt.handle, attempt.caller) : Status();
+  if (file.scope == LockScope::kReaderTable && is_building_table(previous_locks)) {
+    inodes_.get_locks().record_table_init(*attempt.handle.get_node());
+  }
   apply_change(file, {request}, !flushed);
   TRY(flushed);
   return true;

@@ -39,8 +39,11 @@ class FileLocks {
   // RELEASE: releases the locks that were taken through `handle`, and calls FileCommitter::release_handle().
   void release_handle(FileHandle& handle) EXCLUDES(mutex_);
   // Whether the changes to `node` may rely on a lock that admits writers on other hosts: a write lock on part of the
-  // file, or on part of another file if its holder opened `node` for writing.
+  // file, or on part of another file if its holder or a descendant opened `node` for writing.
   bool may_have_concurrent_writer(KernelInode& node) EXCLUDES(mutex_);
+  // Whether `node` is the data file of an LMDB reader table in use, and has reached another host's commit since that
+  // table was built. The table then names an older transaction, and a writer would overwrite the newer one.
+  bool has_stale_reader_table(KernelInode& node) EXCLUDES(mutex_);
   // Whether no call is running, and no release is left to the background.
   bool is_idle() EXCLUDES(mutex_);
 
@@ -127,6 +130,7 @@ class FileLocks {
   Clock& clock_;
   metadata::ClusterLocks& cluster_locks_;
   metadata::Session& session_;
+  ProcessInspector& processes_;
   InodeTable& inodes_;
   FileCommitter& committer_;
   LockValidator& validator_;

@@ -67,6 +67,45 @@ def test_second_of_two_concurrent_writers_gets_estale(testbed, lock_name):
     testbed.assert_head(bytes([base[0] ^ 1]) + base[1:])
 
 
+def write_and_expect_estale(connection, path):
+    descriptor = os.open(path, os.O_WRONLY)
+    os.pwrite(descriptor, b"child", 10)
+    connection.send("written")
+    connection.recv()
+    with expect_errno(errno.ESTALE):
+        os.fsync(descriptor)
+
+
+def test_child_of_a_range_holder_does_not_replace_a_concurrent_commit(testbed):
+    (testbed.remote / "lock").touch()
+    testbed.publish_file(size=30)
+    fcntl.lockf(testbed.open_file(testbed.local / "lock").descriptor, fcntl.LOCK_EX, 1)
+    child = testbed.start_process(write_and_expect_estale, testbed.local / "model")
+    assert child.receive_message() == "written"
+    contents = testbed.publish_file(size=30)
+    child.connection.send("sync")
+    assert child.wait_for_exit() == 0
+    testbed.assert_head(contents)
+
+
+@pytest.mark.parametrize("is_changed_remotely", [False, True])
+def test_lmdb_commit_fails_if_the_reader_table_predates_the_data(testbed, is_changed_remotely):
+    """LMDB closes its data file first, so the next process can join the old table and open newer data."""
+    (testbed.remote / "lock.mdb").touch()
+    table = testbed.open_file(testbed.local / "lock.mdb").descriptor
+    lock_description(table, fcntl.LOCK_EX, 0, 1)
+    data, _ = testbed.open_base_file(name="data.mdb", size=30)
+    lock_description(table, fcntl.LOCK_SH, 0, 1)
+    data.write_random(0, 10)
+    data.close()
+    contents = testbed.publish_file("data.mdb", 30) if is_changed_remotely else bytes(data.expected)
+    data = testbed.open_file(data.path, expected=contents)
+    data.write_random(10, 10)
+    with expect_errno(errno.ESTALE) if is_changed_remotely else contextlib.nullcontext():
+        data.fsync()
+    testbed.assert_head(contents if is_changed_remotely else data.expected, "data.mdb")
+
+
 def test_further_range_is_not_granted_on_stale_contents(testbed):
     testbed.publish_file(size=30)
     local, remote = open_on_each_host(testbed, "model")
