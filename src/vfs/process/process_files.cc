@@ -40,7 +40,9 @@ ProcessStatus read_process_status(ThreadId thread_id) {
   const TaskStatus status = procfs::read_status(thread_id).value_or(TaskStatus{});
   const ProcessId process_id = status.process_id;
   // A thread with an address space may be in an exec, which read_statistics() would wait for.
-  if (process_id == kUnknownProcess || status.has_address_space) return {process_id, ProcessPhase::kRunning};
+  if (process_id == kUnknownProcess || status.has_address_space) {
+    return {process_id, ProcessPhase::kRunning, status.parent_id};
+  }
   const auto statistics = procfs::read_statistics(thread_id);
   if (!statistics) return {process_id, ProcessPhase::kKilled};
   if (!statistics->is_exiting) return {process_id, ProcessPhase::kRunning};  // A kernel thread.

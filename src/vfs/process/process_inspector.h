@@ -37,7 +37,7 @@ enum class ProcessPhase {
 struct ProcessStatus {
   ProcessId id = kUnknownProcess;
   ProcessPhase phase = ProcessPhase::kRunning;
-  ProcessId parent_id = kUnknownProcess;  // Only of a process that is ending.
+  ProcessId parent_id = kUnknownProcess;
 };
 
 // Orders an instant against the starts of processes. The kernel's start times have a resolution of 10 ms, in which a
