@@ -13,7 +13,7 @@ from pathlib import Path
 
 from checker import layout
 from checker.analysis import analyze_directory
-from checker.faults import Fault, Injection, read_recent_revisions, wait_for_success
+from checker.faults import Fault, Injection, corrupt_disk, read_recent_revisions, wait_for_success
 from checker.host import run_concurrently
 from checker.records import FAULT_INJECTOR_INDEX, Recorder, get_time
 from checker.report import Report
@@ -42,6 +42,7 @@ class FaultScheduler:
         self._schedule_lock = threading.Lock()
         self._schedule = self._generate_schedule(faults, fault_seconds, time.monotonic() + duration)
         self._has_failed = False
+        self._corrupted_names: set[str] = set()  # Store nodes whose bit rot may still be undetected.
 
     def _generate_schedule(
         self, faults: list[Fault], fault_seconds: list[float], deadline: float
@@ -56,6 +57,16 @@ class FaultScheduler:
                 seconds = generator.choice(fault_seconds)
                 yield fault, Injection(self._testbed, random.Random(generator.random()), targets, seconds)
 
+    def _wait_for_redundancy(self, fault: Fault, targets: list[str]) -> None:
+        """`status` knows only the bit rot that has been read. `fsck` reads all of it, before it could be loss m + 1."""
+        if "store" in fault.roles:
+            if len(self._corrupted_names.union(targets)) > self._testbed.options.parity_fragments:
+                wait_for_success(self._testbed, "fsck")
+                self._corrupted_names.clear()
+            if fault.inject is corrupt_disk:
+                self._corrupted_names.update(targets)
+        wait_for_success(self._testbed, "status")
+
     def _inject_fault(self, fault: Fault, injection: Injection) -> None:
         with contextlib.ExitStack() as locks:
             for role, lock in self._role_locks.items():
@@ -65,7 +76,7 @@ class FaultScheduler:
             for name in self._testbed.list_exited_nodes():
                 assert self._testbed.nodes[name]["role"] not in fault.roles, f"{name} exited without being stopped"
             if fault.is_destructive:
-                wait_for_success(self._testbed, "status")
+                self._wait_for_redundancy(fault, injection.targets)
             with self._recorder.record_call("fault", name=fault.name, targets=injection.targets) as result:
                 result["has_fired"] = fault.inject(injection)
                 result["worker_index"] = injection.worker_index
