@@ -11,8 +11,7 @@ Result<format::VerifiedBlocks> ChunkGet::run(NodeIndex excluded_node) {
   run_planner(planner_, group_, [this](const GetPlanner::Action& action) { return make_request(action); });
   const std::optional<GetPlanner::Assembly>& assembly = planner_.assembly();
   if (!assembly) return describe_failure();
-  auto blocks = format::VerifiedBlocks::verify(planner_.layout().chunk, std::move(block_hashes_), range_.offset,
-                                               assemble_range(*assembly));
+  auto blocks = assemble_range(*assembly);
   if (!blocks) mismatch_nodes_ = planner_.list_delivering_nodes();
   wait_for_candidates(SteadyClock::now() - start);
   return blocks;
@@ -27,8 +26,14 @@ NodeRequest ChunkGet::make_request(const GetPlanner::Action& action) {
       return {};
     }
     const FragmentRecord record = TRY(split_record(action.id, body));
-    block_hashes_ = TRY(verify_record(action.id, action.range, record));
+    // The hashes decide for the bytes of the range. Checksums cover the rest, and tell damage from a wrong fragment.
+    const auto add_to_range = [&](const std::vector<Hash>& block_hashes) {
+      const uint32_t offset = action.id.index * action.id.layout.get_stride() + action.range.offset;
+      return assembler_.add_part(block_hashes, offset, record.payload).has_value();
+    };
+    block_hashes_ = TRY(verify_record(action.id, action.range, record, add_to_range));
     payloads_[id] = record.payload;
+    if (on_received_) on_received_(record.payload.size());
     return {};
   };
   return {action.node,
@@ -42,7 +47,7 @@ Buffer ChunkGet::get_received_bytes(const GetPlanner::ReceivedSlice& slice) cons
   return slice.range.length == 0 ? Buffer() : payloads_[slice.request].slice(slice.reply_offset, slice.range.length);
 }
 
-Buffer ChunkGet::assemble_range(const GetPlanner::Assembly& assembly) const {
+Result<format::VerifiedBlocks> ChunkGet::assemble_range(const GetPlanner::Assembly& assembly) {
   const auto& [received_slices, missing_slices, window, input_slices] = assembly;
   std::map<uint8_t, Buffer> parts;
   for (const GetPlanner::ReceivedSlice& slice : received_slices) parts[slice.index] = get_received_bytes(slice);
@@ -59,11 +64,11 @@ Buffer ChunkGet::assemble_range(const GetPlanner::Assembly& assembly) const {
     }
     get_store_metrics().degraded_gets.Increment();
   }
-  if (parts.size() == 1) return parts.begin()->second;
-  Buffer output = Buffer::allocate(range_.length);
-  uint8_t* position = output.data();
-  for (const auto& [index, part] : parts) position = std::ranges::copy(part.span(), position).out;
-  return output;
+  for (uint64_t offset = range_.offset; const auto& [index, part] : parts) {
+    if (!assembler_.has_range({offset, part.size()})) TRY(assembler_.add_part(block_hashes_, offset, part));
+    offset += part.size();
+  }
+  return assembler_.get_blocks();
 }
 
 // Cancelling a request closes its connection, and a new one costs more than a short wait for the other candidate.

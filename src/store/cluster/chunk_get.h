@@ -1,5 +1,6 @@
 #pragma once
 
+#include "format/block_assembler.h"
 #include "store/cluster/request_group.h"
 #include "store/policy/get_planner.h"
 
@@ -10,11 +11,13 @@ class ChunkGet {
  public:
   // The scheme of `layout` is a guess. `range` is whole blocks of the chunk.
   ChunkGet(NodeHealth& health, RequestGroup& group, const ChunkLayout& layout, ByteRange range)
-      : group_(group), range_(range), planner_(health, group.map(), layout, range) {}
+      : group_(group), range_(range), planner_(health, group.map(), layout, range), assembler_(layout.chunk, range) {}
 
   // Adds a node known to hold a fragment.
   void add_source(const FragmentId& id, NodeIndex node) { planner_.add_source(id, node); }
   void use_only_known_sources() { planner_.use_only_known_sources(); }
+  // Calls `on_received` with the size of each fragment payload that arrives intact.
+  void set_progress_callback(std::function<void(uint64_t)> on_received) { on_received_ = std::move(on_received); }
   // Fails with kNotFound or kCorrupt only if every node of the map has answered. `excluded_node` is never read from.
   Result<format::VerifiedBlocks> run(NodeIndex excluded_node = kNoNode);
 
@@ -26,13 +29,15 @@ class ChunkGet {
  private:
   NodeRequest make_request(const GetPlanner::Action& action);
   Buffer get_received_bytes(const GetPlanner::ReceivedSlice& slice) const;
-  Buffer assemble_range(const GetPlanner::Assembly& assembly) const;
+  Result<format::VerifiedBlocks> assemble_range(const GetPlanner::Assembly& assembly);
   void wait_for_candidates(SteadyClock::duration elapsed);
   std::unexpected<Error> describe_failure() const;
 
   RequestGroup& group_;
   const ByteRange range_;
   GetPlanner planner_;
+  format::BlockAssembler assembler_;
+  std::function<void(uint64_t)> on_received_;
   std::vector<Buffer> payloads_;  // By request ID.
   std::vector<Hash> block_hashes_;
   std::vector<NodeIndex> mismatch_nodes_;

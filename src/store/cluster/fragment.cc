@@ -105,7 +105,8 @@ Result<FragmentRecord> split_record(const FragmentId& id, const Buffer& bytes) {
   return FragmentRecord{bytes.slice(0, payload_size), bytes.slice(payload_size, id.get_trailer_size())};
 }
 
-Result<std::vector<Hash>> verify_record(const FragmentId& id, ByteRange range, const FragmentRecord& record) {
+Result<std::vector<Hash>> verify_record(const FragmentId& id, ByteRange range, const FragmentRecord& record,
+                                        const std::function<bool(const std::vector<Hash>&)>& matches_hashes) {
   CHECK(range.offset % format::kBlockSize == 0 && range.end() <= id.get_payload_size());
   const ByteSpan trailer = record.trailer.span();
   if (trailer.size() != id.get_trailer_size() || record.payload.size() != range.length) {
@@ -121,6 +122,7 @@ Result<std::vector<Hash>> verify_record(const FragmentId& id, ByteRange range, c
       format::compute_chunk_id(id.layout.chunk.length, block_hashes) != id.layout.chunk.key.id) {
     return make_corruption_error(id, "trailer checksum mismatch");
   }
+  if (matches_hashes && matches_hashes(block_hashes)) return block_hashes;
   const std::vector<uint32_t> actual = compute_block_checksums(record.payload.span());
   if (!std::equal(actual.begin(), actual.end(), checksums.begin() + range.offset / format::kBlockSize)) {
     return make_corruption_error(id, "payload checksum mismatch");

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <tuple>
 
 #include "base/checksum.h"
@@ -75,6 +76,8 @@ Result<FragmentId> read_record_id(ByteSpan record);
 Result<FragmentRecord> split_record(const FragmentId& id, const Buffer& bytes);
 // Checks the trailer against `id`, and record.payload, which holds `range` of the payload, against the trailer.
 // Returns the chunk's block hashes. Fails with kCorrupt.
-Result<std::vector<Hash>> verify_record(const FragmentId& id, ByteRange range, const FragmentRecord& record);
+// The payload's checksums are skipped if `matches_hashes`, given the chunk's verified block hashes, returns true.
+Result<std::vector<Hash>> verify_record(const FragmentId& id, ByteRange range, const FragmentRecord& record,
+                                        const std::function<bool(const std::vector<Hash>&)>& matches_hashes = {});
 
 }  // namespace sparsefs::store

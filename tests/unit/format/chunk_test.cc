@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "format/block_assembler.h"
 #include "format/chunk_set.h"
 #include "format/file_model.h"
 
@@ -24,6 +25,37 @@ TEST_F(ChunkVerification, AcceptsWholeBlocksAndTheShortLastBlock) {
   EXPECT_TRUE(verify_range(0, chunk_.length));
   EXPECT_TRUE(verify_range(3 * kBlockSize, 100));
   EXPECT_EQ(verify_range(kBlockSize, kBlockSize).value().offset(), kBlockSize);
+}
+
+TEST_F(ChunkVerification, AssemblerJoinsPartsInAnyOrder) {
+  const ByteRange range{kBlockSize, chunk_.length - kBlockSize};
+  BlockAssembler assembler(chunk_, range);
+  ASSERT_TRUE(assembler.add_part(hashes_, 2 * kBlockSize, data_.slice(2 * kBlockSize, kBlockSize + 100)));
+  EXPECT_FALSE(assembler.has_range(range));
+  ASSERT_TRUE(assembler.add_part(hashes_, kBlockSize, data_.slice(kBlockSize, 2 * kBlockSize)));
+  EXPECT_EQ(assembler.get_blocks().offset(), kBlockSize);
+  EXPECT_TRUE(std::ranges::equal(assembler.get_blocks().data().span(), data_.span().subspan(kBlockSize)));
+}
+
+TEST_F(ChunkVerification, AssemblerRejectsWrongPartsAndKeepsEarlierOnes) {
+  const Buffer expected = data_.slice(0, 3 * kBlockSize);
+  BlockAssembler assembler(chunk_, {0, expected.size()});
+  const Buffer damaged = Buffer::copy_from(data_.span());
+  damaged.data()[kBlockSize + 5] ^= 1;
+  const auto expect_rejections = [&] {
+    for (const size_t length : {2 * kBlockSize, 3 * kBlockSize}) {
+      EXPECT_FALSE(assembler.add_part(compute_block_hashes(damaged.span()), 0, damaged.slice(0, length)));
+      EXPECT_FALSE(assembler.add_part(hashes_, 0, damaged.slice(0, length)));
+    }
+    EXPECT_FALSE(assembler.add_part(hashes_, 0, data_));
+    EXPECT_FALSE(assembler.add_part(hashes_, 1, data_.slice(1, kBlockSize)));
+  };
+  expect_rejections();
+  EXPECT_FALSE(assembler.has_range({0, kBlockSize}));
+  ASSERT_TRUE(assembler.add_part(hashes_, 0, data_.slice(0, 2 * kBlockSize)));
+  expect_rejections();
+  ASSERT_TRUE(assembler.add_part(hashes_, 2 * kBlockSize, data_.slice(2 * kBlockSize, kBlockSize)));
+  EXPECT_TRUE(std::ranges::equal(assembler.get_blocks().data().span(), expected.span()));
 }
 
 TEST_F(ChunkVerification, RejectsUnalignedAndMisplacedData) {
