@@ -2,6 +2,21 @@
 
 namespace sparsefs::store {
 
+TransferWindow::Progress::~Progress() {
+  if (received_bytes_ == 0) return;
+  MutexLock lock(window_.mutex_);
+  window_.policy_.add_received_bytes(-static_cast<int64_t>(received_bytes_));
+}
+
+void TransferWindow::Progress::add_received_bytes(uint64_t byte_count) {
+  // The last bytes end the transfer, and release() admits the next one.
+  if (WindowPolicy::is_exempt(size_) || received_bytes_ + byte_count >= size_) return;
+  received_bytes_ += byte_count;
+  MutexLock lock(window_.mutex_);
+  window_.policy_.add_received_bytes(static_cast<int64_t>(byte_count));
+  window_.admit_waiters();
+}
+
 TransferWindow::TransferWindow(const std::string& direction, size_t min_count)
     : limit_gauge_(
           get_gauge("store_window_bytes", "Adaptive limit on the bytes in flight", {{"direction", direction}})),

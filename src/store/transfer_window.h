@@ -13,6 +13,21 @@ namespace sparsefs::store {
 // Blocks transfers until a WindowPolicy admits them, in the order of their priority. Thread-safe.
 class TransferWindow {
  public:
+  // Reports the bytes of one admitted transfer of `size` bytes as they arrive. Destroy it before release().
+  class Progress {
+   public:
+    Progress(TransferWindow& window, uint64_t size) : window_(window), size_(size) {}
+    Progress(const Progress&) = delete;
+    ~Progress();
+
+    void add_received_bytes(uint64_t byte_count);
+
+   private:
+    TransferWindow& window_;
+    const uint64_t size_;
+    uint64_t received_bytes_ = 0;
+  };
+
   TransferWindow(const std::string& direction, size_t min_count);
 
   // Returns false if `context` expired first.

@@ -142,7 +142,9 @@ Result<format::VerifiedBlocks> ClusterStore::read_blocks(ChunkLayout& layout, By
     const NodeIndex excluded_node =
         mismatch_nodes.empty() ? kNoNode : mismatch_nodes[mismatch_count % mismatch_nodes.size()];
     Status status = run_round(get_window_, range.length, round, context, [&](RequestGroup& group) -> Status {
+      TransferWindow::Progress progress(get_window_, range.length);
       ChunkGet get(client_.health(), group, layout, range);
+      get.set_progress_callback([&](uint64_t byte_count) { progress.add_received_bytes(byte_count); });
       auto result = get.run(excluded_node);
       layout.scheme = get.scheme();
       mismatch_nodes = get.mismatch_nodes();

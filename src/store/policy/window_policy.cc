@@ -19,7 +19,10 @@ SteadyClock::duration WindowPolicy::compute_target_latency(SteadyClock::duration
 
 bool WindowPolicy::try_start_transfer(uint64_t size) {
   if (running_count_ >= kMaxTransferCount) return false;
-  if (running_count_ >= min_count_ && running_bytes_ + size > limit_bytes_) return false;
+  const bool is_below_minimum =
+      running_count_ < 2 * min_count_ &&
+      (running_bytes_ - received_bytes_) * running_count_ <= running_bytes_ * (min_count_ - 1);
+  if (!is_below_minimum && running_bytes_ + size > limit_bytes_) return false;
   running_bytes_ += size;
   ++running_count_;
   return true;

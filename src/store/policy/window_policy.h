@@ -20,7 +20,8 @@ class WindowPolicy {
   static constexpr size_t kMinGetCount = 4;
   static constexpr size_t kMaxTransferCount = 128;
 
-  // `min_count` transfers may run whatever the limit is.
+  // `min_count` transfers may run whatever the limit is, and up to twice as many if no more bytes than theirs are
+  // outstanding. A get of many fragments often waits for one retransmission, which would leave the link idle.
   explicit WindowPolicy(size_t min_count) : min_count_(min_count) {}
 
   // `round_trip_time` is that of the farthest node of the transfer: a smaller window does not shorten it.
@@ -30,6 +31,8 @@ class WindowPolicy {
 
   // Returns false if the transfer must wait until another finishes.
   bool try_start_transfer(uint64_t size);
+  // `byte_count` more bytes of the running transfers have arrived. Subtract a transfer's bytes before it finishes.
+  void add_received_bytes(int64_t byte_count) { received_bytes_ += byte_count; }
   void finish_transfer(const Outcome& outcome);
   uint64_t limit_bytes() const { return limit_bytes_; }
 
@@ -37,6 +40,7 @@ class WindowPolicy {
   size_t min_count_;
   uint64_t limit_bytes_ = min_count_ * 6 * kMiB;  // A whole chunk with the parity of 4+2.
   uint64_t running_bytes_ = 0;
+  uint64_t received_bytes_ = 0;
   size_t running_count_ = 0;
 };
 

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <list>
+
 #include "store/policy/node_health.h"
 #include "store/transfer_window.h"
 #include "support/manual_clock.h"
@@ -24,6 +26,25 @@ TEST(TransferWindow, ShrinksUnderQueueingButNeverCloses) {
   EXPECT_EQ(fill_window(window, 1s, kMiB), initial_count / 2);
   for (int round = 0; round < 10; ++round) fill_window(window, 1s, 4 * kMiB);
   EXPECT_EQ(fill_window(window, 1s, 4 * kMiB), 4);
+}
+
+TEST(TransferWindow, GetsThatWaitForAStragglerMakeRoomForAsManyBytesAsHaveArrived) {
+  constexpr uint64_t kSize = 12 * kMiB;  // The minimum count exceeds the initial limit.
+  TransferWindow window("test", 4);
+  std::list<TransferWindow::Progress> gets;
+  const auto start_gets = [&] {
+    while (window.acquire(kSize, {SteadyClock::now()})) gets.emplace_back(window, kSize);
+    return gets.size();
+  };
+  ASSERT_EQ(start_gets(), 4);
+  auto next = gets.begin();
+  for (const size_t expected_count : {4, 5, 6, 7, 8, 8, 8}) {
+    next++->add_received_bytes(11 * kMiB);
+    ASSERT_EQ(start_gets(), expected_count);
+  }
+  gets.clear();
+  for (int index = 0; index < 8; ++index) window.release(kSize, 1s, 400ms);
+  EXPECT_EQ(start_gets(), 4);
 }
 
 TEST(WindowPolicy, GrowsOnlyWhileTransfersWait) {
