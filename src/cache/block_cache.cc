@@ -53,6 +53,10 @@ Status BlockCache::read(std::vector<ChunkRead> reads, const std::shared_ptr<Bloc
 
 Result<Buffer> BlockCache::read_range(const format::ChunkRef& chunk, ByteRange range,
                                       const std::shared_ptr<BlockSource>& source, const CallContext& context) {
+  if (std::optional<Buffer> bytes = fills_.read_resident_range(chunk, range)) {
+    read_counter_.Increment(range.length);
+    return *std::move(bytes);
+  }
   Buffer output = Buffer::allocate(range.length);
   const ChunkRead read{chunk, static_cast<uint32_t>(range.offset), output.span()};
   FillTable::Reader reader(fills_, context);

@@ -140,6 +140,17 @@ void FillTable::stop_fetches() {
   while (running_demand_count_ + running_prefetch_count_ > 0) fetch_ended_.wait(mutex_);
 }
 
+std::optional<Buffer> FillTable::read_resident_range(const format::ChunkRef& chunk, ByteRange range) {
+  MutexLock lock(mutex_);
+  for (const FillPointer& fill : get_fills(chunk)) {
+    if (fill->list != &recently_read_ || range.offset < fill->range.offset || range.end() > fill->range.end()) continue;
+    fill->read_blocks.add(CoverageMap(range));
+    move_fill(fill, &recently_read_);
+    return (*fill->result)->data().slice(range.offset - fill->range.offset, range.length);
+  }
+  return std::nullopt;
+}
+
 void FillTable::prefetch(const format::ChunkRef& chunk, CoverageMap blocks, const std::shared_ptr<BlockSource>& source,
                          const std::stop_token& stop_token, Pacing pacing) {
   MutexLock lock(mutex_);

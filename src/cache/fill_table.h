@@ -66,6 +66,10 @@ class FillTable {
   // No Reader may exist.
   ~FillTable();
 
+  // Returns `range` without a copy if one resident fill that has been read before holds all of it. Cheaper than a
+  // Reader.
+  std::optional<Buffer> read_resident_range(const format::ChunkRef& chunk, ByteRange range) EXCLUDES(mutex_);
+
   // Queues low-priority fills for the `blocks` that are not in memory. Drops them if the queue is full.
   void prefetch(const format::ChunkRef& chunk, CoverageMap blocks, const std::shared_ptr<BlockSource>& source,
                 const std::stop_token& stop_token, Pacing pacing) EXCLUDES(mutex_);
