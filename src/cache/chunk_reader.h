@@ -1,12 +1,20 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "base/call_context.h"
 #include "format/revision.h"
 #include "metadata/inode.h"
 
 namespace sparsefs::cache {
+
+// What a caller that loads a file ahead of its readers needs to know.
+struct ScanAdvice {
+  uint64_t window = 0;  // How many bytes of the file may be prefetched and unread.
+  // Where a loader has begun to visit the tensors of the file. It will probably read all that follow.
+  std::optional<uint64_t> load_offset;
+};
 
 // Reads the chunks of one open file through the host's block cache, and follows the file's access pattern to read
 // ahead. Destruction cancels its read-ahead and does not block. Thread-safe.
@@ -34,6 +42,9 @@ class FileChunkReader {
   virtual void announce_read(ByteRange /*range*/) {}
   // Whether read-ahead has been started for part of `range`, which has not been read since.
   virtual bool is_read_ahead(ByteRange /*range*/) { return false; }
+  // Starts to fetch `range`, which the caller will read, in the revision of the last read.
+  virtual void prefetch_range(ByteRange /*range*/) {}
+  virtual ScanAdvice get_scan_advice() { return {}; }
 };
 
 class ChunkReader {

@@ -11,6 +11,8 @@ using Offsets = std::vector<uint64_t>;
 // The end of a ZIP archive without a comment: the ZIP64 end record and its locator, if present, and the end record.
 constexpr size_t kZipEndSize = 22;
 constexpr size_t kZip64TailSize = 56 + 20 + kZipEndSize;
+// Visits to cached pages cause no request.
+constexpr size_t kMaxSkippedCount = 8;
 
 std::string_view skip_bytes(std::string_view bytes, size_t count) {
   return bytes.substr(std::min(count, bytes.size()));
@@ -94,8 +96,6 @@ Result<MemberIndex> MemberIndex::load(uint64_t file_size, const ReadFunction& re
 }
 
 std::vector<ByteRange> MemberIndex::predict_requests(ByteRange request, bool is_mapped) {
-  // Visits to cached pages cause no request.
-  constexpr size_t kMaxSkippedCount = 8;
   // The most that the kernel reads on each side of a page fault, and that a loader buffers for one header.
   const uint64_t max_visit_length = is_mapped ? kMiB : 256 * kKiB;
   const size_t first_index = count_members_before(request.offset);
@@ -115,6 +115,23 @@ std::vector<ByteRange> MemberIndex::predict_requests(ByteRange request, bool is_
     requests.push_back({page_offset - preceding_length, preceding_length + visit_length_});
   }
   return requests;
+}
+
+std::optional<uint64_t> MemberIndex::detect_walk(ByteRange request, bool is_mapped) {
+  if (++request_count_ > kMaxWalkRequestCount || jump_count_ == kWalkJumpCount) return std::nullopt;
+  // One page fault can cause two requests, in either order.
+  const uint64_t margin = is_mapped ? request.length : 0;
+  const bool is_jump = request.offset > walk_.end();
+  const size_t first_index = count_members_before(request.offset - std::min(request.offset, margin));
+  const bool is_visit = first_index < count_members_before(request.end() + margin) &&
+                        first_index <= count_members_before(walk_.end()) + kMaxSkippedCount;
+  if (is_jump ? !is_visit : request.end() + margin < walk_.end()) {
+    walk_ = request;
+    jump_count_ = 0;
+    return std::nullopt;
+  }
+  walk_.length = std::max(walk_.end(), request.end()) - walk_.offset;
+  return is_jump && ++jump_count_ == kWalkJumpCount ? std::optional(walk_.offset) : std::nullopt;
 }
 
 size_t MemberIndex::count_members_before(uint64_t offset) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "base/buffer.h"
@@ -21,6 +22,9 @@ class MemberIndex {
   // How many members are predicted for each one that was visited in order, and at most.
   static constexpr size_t kGrowthFactor = 8;
   static constexpr size_t kMaxPredictedCount = 48;
+  static constexpr size_t kWalkJumpCount = 2;
+  // A loader walks before it reads. Later requests are ignored, since enough random ones would look like a walk.
+  static constexpr size_t kMaxWalkRequestCount = 32;
 
   // The result is empty for another format, and for a header or central directory above kMaxDirectorySize.
   static Result<MemberIndex> load(uint64_t file_size, const ReadFunction& read);
@@ -28,6 +32,9 @@ class MemberIndex {
   const std::vector<uint64_t>& get_offsets() const { return offsets_; }
   // If `request` continues a walk over the members, returns what the next visits will ask for, once each.
   std::vector<ByteRange> predict_requests(ByteRange request, bool is_mapped);
+  // Call it for each request. Returns the offset at which a walk began if `request` is its kWalkJumpCount-th jump in a
+  // row over unread bytes to one of the next members. The program will then probably read them all.
+  std::optional<uint64_t> detect_walk(ByteRange request, bool is_mapped);
 
  private:
   size_t count_members_before(uint64_t offset) const;
@@ -37,6 +44,9 @@ class MemberIndex {
   size_t visit_count_ = 0;
   uint64_t visit_length_ = 0;
   size_t predicted_end_index_ = 0;
+  ByteRange walk_;  // What the requests of a possible walk span.
+  size_t jump_count_ = 0;
+  size_t request_count_ = 0;
 };
 
 }  // namespace sparsefs::cache

@@ -8,7 +8,7 @@ namespace sparsefs::cache {
 namespace {
 
 constexpr size_t kMaxStreamCount = 128;
-constexpr size_t kMaxUnreadRangeCount = 4096;
+constexpr size_t kMaxRangeCount = 4096;
 constexpr uint64_t kWindowGrowthFactor = 4;
 // A stream up to this long may be the read of one delta, whose end cannot be predicted.
 constexpr uint64_t kMaxDeltaLength = 16 * kMiB;
@@ -24,9 +24,11 @@ ReadAheadPolicy::Decision ReadAheadPolicy::record_read(ByteRange request, uint64
   ++request_count_;
   read_bytes_ += request.length;
   unread_.erase(request);
-  if (unread_.range_count() > kMaxUnreadRangeCount) unread_ = {};
+  if (unread_.range_count() > kMaxRangeCount) unread_ = {};
+  if (mapped_ranges_.range_count() > kMaxRangeCount) mapped_ranges_ = {};
 
   Stream& stream = find_or_create_stream(request, is_mapped);
+  if (is_mapped) mapped_ranges_.assign(request, {});
   stream.end = std::max(stream.end, request.end());
   stream.prefetch_end = std::max(stream.prefetch_end, stream.end);
   stream.read_bytes = std::min(stream.read_bytes + request.length, stream.end - stream.start);
@@ -38,9 +40,10 @@ ReadAheadPolicy::Decision ReadAheadPolicy::record_read(ByteRange request, uint64
   const uint64_t end =
       std::max(find_window_end(stream, request, file_size, is_mapped), find_call_end(stream, file_size));
   if (end <= stream.prefetch_end) return decision;
-  decision.prefetch = {stream.prefetch_end, end - stream.prefetch_end};
+  const ByteRange range{stream.prefetch_end, end - stream.prefetch_end};
+  decision.prefetch_ranges = stream.is_repeat ? std::vector{range} : mapped_ranges_.find_gaps(range);
   stream.prefetch_end = end;
-  unread_.assign(decision.prefetch, {});
+  for (const ByteRange part : decision.prefetch_ranges) unread_.assign(part, {});
   return decision;
 }
 
@@ -78,7 +81,9 @@ ReadAheadPolicy::Stream& ReadAheadPolicy::find_or_create_stream(ByteRange reques
   // The most recent stream that the request continues exactly, or else the longest that it is near.
   Stream* best = nullptr;
   uint64_t latest_exact_index = 0;
+  const bool is_repeat = mapped_ranges_.overlaps(request);
   for (Stream& stream : streams_) {
+    if (stream.is_repeat != is_repeat) continue;
     // Threads that share one sequential scan deliver its requests out of order.
     const uint64_t reach = tolerance + std::min((stream.prefetch_end - stream.end) / 2, 32 * request.length);
     if (request.offset == stream.end && !is_mapped && stream.last_request_index > latest_exact_index) {
@@ -92,7 +97,7 @@ ReadAheadPolicy::Stream& ReadAheadPolicy::find_or_create_stream(ByteRange reques
   Stream& stream = streams_.size() < kMaxStreamCount
                        ? streams_.emplace_back()
                        : *std::ranges::min_element(streams_, {}, &Stream::last_request_index);
-  return stream = {.start = request.offset, .end = request.offset};
+  return stream = {.start = request.offset, .end = request.offset, .is_repeat = is_repeat};
 }
 
 uint64_t ReadAheadPolicy::compute_window(const Stream& stream, ByteRange request, bool is_mapped) const {

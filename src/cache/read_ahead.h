@@ -12,7 +12,7 @@ namespace sparsefs::cache {
 class ReadAheadPolicy {
  public:
   struct Decision {
-    ByteRange prefetch;    // May be empty.
+    std::vector<ByteRange> prefetch_ranges;
     bool is_bulk = false;  // False for an isolated small read, for which latency matters most.
   };
 
@@ -33,6 +33,7 @@ class ReadAheadPolicy {
     uint64_t read_bytes = 0;
     uint64_t request_count = 0;
     uint64_t last_request_index = 0;
+    bool is_repeat = false;  // It reads `mapped_ranges_` again, so the page cache has lost them.
   };
 
   Stream& find_or_create_stream(ByteRange request, bool is_mapped);
@@ -46,6 +47,7 @@ class ReadAheadPolicy {
   std::vector<Stream> streams_;
   std::map<uint64_t, uint64_t> call_ends_;  // Of announced calls, by the offset of their next request.
   RangeSet unread_;                         // Read ahead, but not yet read.
+  RangeSet mapped_ranges_;                  // Read for a mapping, so probably in the page cache.
   uint64_t request_count_ = 0;
   uint64_t read_bytes_ = 0;
 };

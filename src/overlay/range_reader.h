@@ -19,6 +19,8 @@ class RangeReader {
   void mark_mapped() const { chunk_reader_->mark_mapped(); }
   void announce_read(ByteRange range) const { chunk_reader_->announce_read(range); }
   bool is_read_ahead(ByteRange range) const { return chunk_reader_->is_read_ahead(range); }
+  void prefetch_range(ByteRange range) const { chunk_reader_->prefetch_range(range); }
+  cache::ScanAdvice get_scan_advice() const { return chunk_reader_->get_scan_advice(); }
 
  private:
   // Moves the tree ranges into the extents.

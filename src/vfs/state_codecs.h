@@ -321,7 +321,7 @@ struct StateCodec<vfs::HandleModePolicy> {
   }
 };
 
-// Not carried: scans_ are detected again; running_stores_, is_stopped_, is_paused_.
+// Not carried: scans_ and suspended_plans_ are detected again; running_stores_, is_stopped_, is_paused_.
 template <>
 struct StateCodec<vfs::PagePrefiller> {
   static void transfer(StateArchive& archive, vfs::PagePrefiller& self) WHILE_IDLE { TRANSFER_MEMBER(writers_); }

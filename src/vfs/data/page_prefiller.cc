@@ -20,11 +20,13 @@ std::optional<Buffer> PagePrefiller::record_page_read(const FileHandle& handle, 
   std::shared_ptr<Scan>& scan = scans_[node->get_id()];
   if (!scan) {
     const KernelInodeId id = add_generation(node->get_id(), handle.get_generation());
-    scan = std::make_shared<Scan>(node, id, file, PrefillPlan(options_, size));
+    scan = std::make_shared<Scan>(node, id, file, resume_or_create_plan(file, size));
   }
   scan->readers.insert(&handle);
+  scan->is_mapped |= handle.is_mapped();
+  if (const auto offset = file->get_scan_advice().load_offset) scan->plan.expect_load(*offset);
   std::optional<Buffer> bytes = scan->plan.record_request(range, handle.is_mapped());
-  if (scan->stop_source.stop_requested() || !scan->plan.has_work()) return bytes;
+  if (!schedule_ranges(*scan)) return bytes;
   for (; scan->worker_count < options_.thread_count; ++scan->worker_count) {
     pool_.submit([this, scan] { run_worker(*scan); });
   }
@@ -51,9 +53,13 @@ void PagePrefiller::remove_handle(const FileHandle& handle) {
     if (found->second.empty()) writers_.erase(found);
   }
   const auto found = scans_.find(id);
-  if (found != scans_.end()) found->second->readers.erase(&handle);
+  if (found != scans_.end()) {
+    found->second->readers.erase(&handle);
+    if (!found->second->readers.empty()) return;
+    suspend_plan(*found->second);
+  }
   // With no scan, a cancelled add_writer() may have left a store running.
-  if (found == scans_.end() || found->second->readers.empty()) stop_scan(id, {});
+  stop_scan(id, {});
 }
 
 void PagePrefiller::stop_all_scans() {
@@ -74,6 +80,30 @@ bool PagePrefiller::is_idle() {
   return running_stores_.empty();
 }
 
+PrefillPlan PagePrefiller::resume_or_create_plan(const std::shared_ptr<overlay::OpenFile>& file, uint64_t file_size) {
+  const auto suspended = suspended_plans_.extract(file);
+  const bool can_resume = suspended && suspended.mapped().get_file_size() == file_size;
+  return can_resume ? suspended.mapped() : PrefillPlan(options_, file_size);
+}
+
+void PagePrefiller::suspend_plan(const Scan& scan) {
+  std::erase_if(suspended_plans_, [](const auto& entry) { return entry.first.expired(); });
+  if (scan.plan.is_load_expected()) {
+    suspended_plans_.emplace(scan.file, scan.plan).first->second.discard_marker_bytes();
+  }
+}
+
+bool PagePrefiller::schedule_ranges(Scan& scan) {
+  if (scan.stop_source.stop_requested()) return false;
+  // Read-ahead follows the streams of read() by itself, but not the jumps of a loader.
+  const bool needs_prefetch = scan.is_mapped || scan.plan.is_load_expected();
+  const uint64_t window = std::max(scan.file->get_scan_advice().window, options_.store_size);
+  for (const ByteRange range : scan.plan.schedule_ranges(window)) {
+    if (needs_prefetch) scan.file->prefetch_range(range);
+  }
+  return scan.plan.has_work();
+}
+
 void PagePrefiller::run_worker(Scan& scan) {
   while (const auto range = take_range(scan)) {
     // The reader's own request reports a lasting error.
@@ -83,7 +113,7 @@ void PagePrefiller::run_worker(Scan& scan) {
 
 std::optional<ByteRange> PagePrefiller::take_range(Scan& scan) {
   MutexLock lock(mutex_);
-  if (!scan.stop_source.stop_requested() && scan.plan.has_work()) return scan.plan.take_range();
+  if (schedule_ranges(scan)) return scan.plan.take_range();
   --scan.worker_count;
   return std::nullopt;
 }

@@ -45,8 +45,14 @@ class PagePrefiller {
     std::set<const FileHandle*> readers;
     std::stop_source stop_source;
     size_t worker_count = 0;
+    bool is_mapped = false;
   };
 
+  PrefillPlan resume_or_create_plan(const std::shared_ptr<overlay::OpenFile>& file, uint64_t file_size)
+      REQUIRES(mutex_);
+  void suspend_plan(const Scan& scan) REQUIRES(mutex_);
+  // Returns whether the plan has work.
+  bool schedule_ranges(Scan& scan) REQUIRES(mutex_);
   void run_worker(Scan& scan) EXCLUDES(mutex_);
   std::optional<ByteRange> take_range(Scan& scan) EXCLUDES(mutex_);
   Status prefill_range(Scan& scan, ByteRange range) EXCLUDES(mutex_);
@@ -61,6 +67,9 @@ class PagePrefiller {
   bool is_paused_ GUARDED_BY(mutex_) = false;
   std::map<KernelInodeId, std::shared_ptr<Scan>> scans_ GUARDED_BY(mutex_);
   std::map<KernelInodeId, std::set<const FileHandle*>> writers_ GUARDED_BY(mutex_);
+  // torch.load() closes the handle of its visits before its mapping has a page fault. A scan must end with its last
+  // reader, after which the file may change. The mapping's scan resumes its plan, without any bytes.
+  std::map<std::weak_ptr<overlay::OpenFile>, PrefillPlan, std::owner_less<>> suspended_plans_ GUARDED_BY(mutex_);
   std::multiset<KernelInodeId> running_stores_ GUARDED_BY(mutex_);
   ThreadPool pool_;
 };

@@ -2,6 +2,8 @@
 
 import mmap
 import os
+import random
+import zipfile
 
 import pytest
 
@@ -48,3 +50,28 @@ def test_prefilled_mapping_has_every_byte_and_downloads_it_once(testbed):
                 wait_until(lambda: testbed.local.get_counter("page_prefill_bytes") > 16 * MIB, "the prefill")
             assert_same_bytes(mapping.load(offset, min(MIB, FILE_SIZE - offset)), base[offset : offset + MIB])
     assert testbed.local.get_fetched_bytes() < 1.2 * FILE_SIZE
+
+
+@pytest.mark.parametrize("is_changed", [False, True])
+def test_visits_to_the_members_of_a_checkpoint_start_the_prefill_of_its_mapping(testbed, is_changed):
+    """Makes the calls of torch.load(mmap=True), which closes the handle of its visits before the first page fault."""
+    generator = random.Random(1)
+    with zipfile.ZipFile(testbed.remote / "model.pt", "w") as archive:
+        for index in range(16):
+            archive.writestr(f"data/{index}", generator.randbytes(5 * MIB))
+        offsets = [member.header_offset for member in archive.infolist()]
+    expected = bytearray((testbed.remote / "model.pt").read_bytes())
+    path = testbed.local / "model.pt"
+    wait_until(lambda: path.exists() and path.stat().st_size == len(expected), "the checkpoint")
+    with path.open("rb") as file, Mapping(file.fileno(), len(expected), mmap.MAP_SHARED, mmap.PROT_READ) as mapping:
+        with path.open("rb") as visitor:
+            for offset in offsets[:5]:
+                assert os.pread(visitor.fileno(), 4, offset) == b"PK\3\4"
+            wait_until(lambda: testbed.local.get_counter("page_prefill_bytes") > 48 * MIB, "the prefill")
+        if is_changed:
+            with path.open("r+b") as writer:
+                for offset in range(0, 80 * MIB, 4 * MIB):  # Every second page is one that the prefill leaves out.
+                    expected[offset : offset + 100] = data = generator.randbytes(100)
+                    os.pwrite(writer.fileno(), data, offset)
+        assert_same_bytes(mapping.load(0, len(expected)), expected)
+    assert testbed.local.get_fetched_bytes() < 1.2 * len(expected)

@@ -73,12 +73,40 @@ TEST(MemberIndexTest, DamagedFilesCauseNoReadOutsideTheLimits) {
   }
 }
 
-TEST(MemberIndexTest, OnlyVisitsToConsecutiveMembersPredictTheNextOnes) {
+// Member i starts at 1 + 8 * i MiB.
+MemberIndex load_uniform_index() {
   std::string json = "{";
   for (uint64_t index = 0; index < 100; ++index)
     json += std::format(R"("t":{{"data_offsets":[{},0]}},)", index * 8 * kMiB);
   json.resize(kMiB - 8, ' ');
-  MemberIndex members = load_index(make_safetensors_header(json));
+  return load_index(make_safetensors_header(json));
+}
+
+// Returns the MiB at which a walk began, given those of the requests of a mapping.
+std::optional<uint64_t> detect_walk(const Offsets& request_offsets_mib) {
+  MemberIndex members = load_uniform_index();
+  for (const uint64_t offset_mib : request_offsets_mib) {
+    if (const auto offset = members.detect_walk({offset_mib * kMiB, kMiB}, true)) return *offset / kMiB;
+  }
+  return std::nullopt;
+}
+
+TEST(MemberIndexTest, JumpsToConsecutiveMembersAreAWalk) {
+  EXPECT_EQ(detect_walk({9, 17}), 0);
+  EXPECT_EQ(detect_walk({401, 402, 410, 409, 417}), 401);
+}
+
+TEST(MemberIndexTest, ScansAndRandomReadsAreNoWalk) {
+  EXPECT_FALSE(detect_walk({8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26}));
+  EXPECT_FALSE(detect_walk({401, 405, 409, 413, 417}));
+  EXPECT_FALSE(detect_walk({401, 601, 201, 9, 721}));
+  Offsets late_walk(MemberIndex::kMaxWalkRequestCount, 5);
+  late_walk.insert(late_walk.end(), {9, 17, 25});
+  EXPECT_FALSE(detect_walk(late_walk));
+}
+
+TEST(MemberIndexTest, OnlyVisitsToConsecutiveMembersPredictTheNextOnes) {
+  MemberIndex members = load_uniform_index();
   const auto visit_member = [&](uint64_t index) {
     return members.predict_requests({kMiB + index * 8 * kMiB, kMiB}, true);
   };

@@ -14,11 +14,12 @@ class ReadAheadTest : public testing::Test {
  protected:
   void read_range(ByteRange request) {
     if (!fetched_.find_gaps(request).empty()) ++miss_count_;
-    const ByteRange prefetch = policy_.record_read(request, file_size_, is_mapped_).prefetch;
-    ASSERT_LE(prefetch.end(), file_size_);
+    for (const ByteRange range : policy_.record_read(request, file_size_, is_mapped_).prefetch_ranges) {
+      ASSERT_LE(range.end(), file_size_);
+      fetched_.assign(range, {});
+    }
     read_.assign(request, {});
     fetched_.assign(request, {});
-    fetched_.assign(prefetch, {});
   }
 
   // Reads the regions through `thread_count` interleaved readers.
@@ -114,7 +115,7 @@ TEST_F(ReadAheadTest, WasteIsBoundedForRegionsJustAboveTheDeltaSize) {
 TEST_F(ReadAheadTest, RandomSmallReadsAreNeitherReadAheadNorBulk) {
   for (const ByteRange request : make_random_regions(2000, 4096, 4096)) {
     const ReadAheadPolicy::Decision decision = policy_.record_read(request, file_size_, false);
-    ASSERT_EQ(decision.prefetch.length, 0);
+    ASSERT_TRUE(decision.prefetch_ranges.empty());
     ASSERT_FALSE(decision.is_bulk);
   }
 }
@@ -124,6 +125,25 @@ TEST_F(ReadAheadTest, InterleavedPageFaultsMissOnlyAtTheStartOfEachStream) {
   file_size_ = kGiB;
   read_regions(split_file(8), 8, 128 * kKiB);
   EXPECT_LE(miss_count_, 8 * 3);
+}
+
+TEST_F(ReadAheadTest, PagesThatAMappingHasReadAreNotReadAhead) {
+  is_mapped_ = true;
+  const ByteRange cached_range{64 * kMiB, 16 * kMiB};
+  read_regions({cached_range}, 1, kMiB);
+  fetched_ = {};
+  read_regions({{0, cached_range.offset}}, 1, kMiB);
+  EXPECT_FALSE(fetched_.overlaps(cached_range));
+  EXPECT_TRUE(fetched_.overlaps({cached_range.end(), 1}));
+}
+
+TEST_F(ReadAheadTest, SecondPassOverEvictedPagesIsReadAhead) {
+  is_mapped_ = true;
+  read_regions({{0, kGiB}}, 1, kMiB);
+  fetched_ = {};
+  miss_count_ = 0;
+  read_regions({{0, kGiB}}, 1, kMiB);
+  EXPECT_LE(miss_count_, 2);
 }
 
 TEST_F(ReadAheadTest, ScanSharedByThreadsIsOneStream) {

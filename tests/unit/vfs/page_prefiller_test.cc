@@ -8,6 +8,7 @@ namespace {
 
 const uint64_t kPage = getpagesize();
 const uint64_t kBlock = 2 * kPage;
+const uint64_t kWindow = 6 * kBlock;
 const PrefillOptions kPrefillOptions{.thread_count = 1,
                                      .min_scan_length = 4 * kBlock,
                                      .min_mapped_run_length = 2 * kBlock,
@@ -30,6 +31,12 @@ class PrefillPlanTest : public testing::Test {
       } else {
         missed_bytes += kPage;
       }
+      store_scheduled_ranges();
+    }
+  }
+
+  void store_scheduled_ranges() {
+    while (!plan.schedule_ranges(kWindow).empty()) {
       while (plan.has_work()) store_range(plan.take_range());
     }
   }
@@ -75,9 +82,37 @@ TEST_F(PrefillPlanTest, UnreadPagesStayWithinTheBudget) {
 
 TEST_F(PrefillPlanTest, RangeThatTheKernelRequestedMeanwhileIsNotStored) {
   plan.record_request({0, 4 * kBlock}, /*is_mapped=*/false);
+  plan.schedule_ranges(kWindow);
   const ByteRange range = plan.take_range();
   plan.record_request({range.offset, kPage}, /*is_mapped=*/false);
   EXPECT_EQ(plan.record_load(range.offset, std::vector<uint8_t>(range.length)).length, 0U);
+}
+
+TEST_F(PrefillPlanTest, ExpectedLoadIsPrefilledFromItsOffsetUpToTheMappedDistance) {
+  plan.expect_load(100 * kBlock);
+  store_scheduled_ranges();
+  EXPECT_FALSE(cached.overlaps({0, 100 * kBlock}));
+  EXPECT_LE(cached.byte_count(), kPrefillOptions.max_mapped_distance);
+  read_pages({100 * kBlock, 500 * kBlock}, /*is_mapped=*/true);
+  EXPECT_EQ(missed_bytes, 0U);
+}
+
+TEST_F(PrefillPlanTest, ScheduleFollowsTheReaderAndIsTakenInOrder) {
+  plan.record_request({500 * kBlock, 4 * kBlock}, /*is_mapped=*/true);
+  ASSERT_EQ(plan.schedule_ranges(kBlock), (std::vector<ByteRange>{{505 * kBlock, 3 * kBlock}}));
+  plan.record_request({0, 4 * kBlock}, /*is_mapped=*/true);
+  plan.record_request({100 * kBlock, 4 * kBlock}, /*is_mapped=*/true);
+  ASSERT_EQ(plan.schedule_ranges(kWindow), (std::vector<ByteRange>{{105 * kBlock, 3 * kBlock}}));
+  for (const uint64_t index : {505, 506, 507, 105, 106, 107}) EXPECT_EQ(plan.take_range().offset, index * kBlock);
+  EXPECT_FALSE(plan.has_work());
+}
+
+TEST_F(PrefillPlanTest, MarkerWithoutBytesIsReadFromTheFileAndAdvancesTheScan) {
+  plan.expect_load(0);
+  store_scheduled_ranges();
+  plan.discard_marker_bytes();
+  EXPECT_FALSE(plan.record_request({8 * kBlock, kPage}, /*is_mapped=*/true));
+  EXPECT_FALSE(plan.schedule_ranges(kWindow).empty());
 }
 
 // `reader` scans the file, and the first store blocks until `store_released`.
