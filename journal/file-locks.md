@@ -28,7 +28,7 @@ was observed; each was prevented before the first run.
   reader's close commits the table, so the next PID lock elsewhere would give ESTALE, and equal PIDs would collide. With locks
   that stay within the host, each host's first process builds its own table. This goes by name, since
   `lockf(fd, LOCK_EX, 1)` on any other file must exclude. `*-lock` was too common a name for that.
-- **SQLite's WAL mode was safe only because neither host could write.** Exact ranges would let the second append to its stale
+- **SQLite's WAL mode seemed safe only because neither host could write.** Exact ranges would let the second append to its stale
   copy of the log. Hence whole-file locks on a file with a writable mapping.
 - **A range may protect another file**, as `lock.mdb` does `data.mdb`. So the refusal follows the process.
 - **A SQLite reader now runs beside a writer**, and can cache that its journal is empty. If the writer is then killed, the reader
@@ -117,6 +117,10 @@ increments succeeded and were counted, 85 to 93 for each process (one run).
   ESTALE. The release now waits for a commit that has read the key.
 - **WAL mode does not give one host the database at a time**, as the manual had said. Readers take shared locks, so a
   second host gets in. Then neither host can write, or the second finds an index that points past its copy of the log.
+- **That was not safe either.** Four processes on two mounts that connected for each transaction lost acknowledged rows in 8 of 8
+  databases with 0.2.0, and in 2 of 8 with byte ranges. SQLite never locks its log, so nothing validates a host's revision of it.
+  The mount now reads the header at SQLite's lock bytes, and makes any lock on a WAL database exclude the other hosts.
+  Then 16 databases, half of them with killed processes, lost none of 935 rows.
 
 ## Locks across a metadata restore
 

@@ -29,6 +29,22 @@ bool is_building_table(const LocalLocks& locks) {
 
 bool may_have_writable_mapping(const FileHandle& handle) { return handle.is_mappable() && handle.has_read_pages(); }
 
+// Whether `request` is SQLite's lock on a database in WAL mode that it may write.
+Result<bool> is_wal_database_lock(FileHandle& handle, const FileLock& request, const std::stop_token& stop_token) {
+  constexpr uint64_t kLockBytesOffset = kGiB;
+  constexpr uint64_t kLockByteCount = 512;
+  constexpr size_t kWriteVersionOffset = 18;
+  constexpr char kWalVersion = 2;
+  if (request.first < kLockBytesOffset || request.last >= kLockBytesOffset + kLockByteCount ||
+      !is_open_for_writing(handle.get_open_flags())) {
+    return false;
+  }
+  TRY(handle.check_usable());
+  const Buffer bytes = TRY(handle.get_file()->read({0, kWriteVersionOffset + 1}, stop_token));
+  const std::string_view header = as_string_view(bytes.span());
+  return header.size() > kWriteVersionOffset && header.starts_with("SQLite format 3") && header.back() == kWalVersion;
+}
+
 bool holds_any_lock(const LocalLocks& locks, const FileLock& owner) {
   return std::ranges::any_of(locks.list_locks(), [&](const FileLock& lock) { return lock.has_same_owner(owner); });
 }
@@ -400,7 +416,10 @@ Result<bool> FileLocks::try_change(LockedFile& file, Attempt& attempt) {
   }
   if (file.inode_id != 0 && request.mode && !request.is_host_local(file.scope)) {
     const bool is_mapped = attempt.handle.get_node()->get_handles().has_handle(may_have_writable_mapping);
-    const LockScope scope = file.scope == LockScope::kByteRange && is_mapped ? LockScope::kWholeFile : file.scope;
+    LockScope scope = file.scope == LockScope::kByteRange && is_mapped ? LockScope::kWholeFile : file.scope;
+    if (TRY(convert_io_result(is_wal_database_lock(attempt.handle, request, attempt.caller.stop_token)))) {
+      scope = LockScope::kSingleHost;
+    }
     const Result<bool> is_granted = try_extend_grant(file, attempt, locks.get_cluster_range(request, scope));
     if (!is_granted.value_or(false)) {
       apply_change(file, {}, /*has_failed_flush=*/true);  // Returns a key that was acquired for the request.

@@ -49,6 +49,7 @@ void LocalLocks::transfer_locks(const std::function<bool(const FileLock&)>& is_s
 std::set<LockRange> LocalLocks::list_cluster_ranges(LockScope scope) const {
   std::set<LockRange> ranges;
   for (const FileLock& lock : locks_) {
+    if (scope == LockScope::kSingleHost) return {LockRange{LockMode::kExclusive}};
     if (lock.is_host_local(scope)) continue;
     ranges.insert(scope == LockScope::kByteRange ? lock.get_range() : LockRange{lock.get_range().mode});
     if (ranges.size() > kMaxClusterRangeCount) return list_cluster_ranges(LockScope::kWholeFile);
@@ -57,6 +58,7 @@ std::set<LockRange> LocalLocks::list_cluster_ranges(LockScope scope) const {
 }
 
 LockRange LocalLocks::get_cluster_range(const FileLock& request, LockScope scope) const {
+  if (scope == LockScope::kSingleHost) return {LockMode::kExclusive};
   const LockRange range = std::ranges::find_if(locks_, [&](const FileLock& lock) {
                             return lock.has_same_owner(request) && lock.overlaps(request);
                           })->get_range();

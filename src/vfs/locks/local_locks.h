@@ -27,6 +27,9 @@ enum class LockScope {
   // For LMDB's reader table, which is shared memory, so that each host initializes its own: locks of one byte stay
   // within the host, and any other covers the whole file.
   kReaderTable,
+  // For a SQLite database in WAL mode: every lock excludes all other hosts. A connection holds a shared lock for as
+  // long as it has the log open, and no lock validates a host's revision of the log.
+  kSingleHost,
 };
 
 // A lock, or a request to change one.

@@ -150,17 +150,20 @@ def test_other_locks_on_an_lmdb_reader_table_exclude_across_hosts(testbed):
     assert not try_lock(fcntl.flock, remote)
 
 
-def test_sqlite_in_wal_mode_refuses_writes_while_two_hosts_are_connected(testbed):
+def test_sqlite_in_wal_mode_admits_one_host_at_a_time(testbed):
     def connect(host):
         return contextlib.closing(sqlite3.connect(host / "database", timeout=0, isolation_level=None))
 
     with connect(testbed.local) as local:
         local.executescript("PRAGMA journal_mode=WAL; CREATE TABLE rows (number)")
-        with connect(testbed.remote) as remote:
-            assert remote.execute("SELECT * FROM rows").fetchall() == []
-            for database in (remote, local):
-                with pytest.raises(sqlite3.OperationalError):
-                    database.execute("INSERT INTO rows VALUES (1)")
+        with connect(testbed.remote) as remote, pytest.raises(sqlite3.OperationalError, match="locked"):
+            remote.execute("SELECT * FROM rows")
+        with connect(testbed.local) as second_local:
+            second_local.execute("INSERT INTO rows VALUES (1)")
+        local.execute("INSERT INTO rows VALUES (2)")
+    with connect(testbed.remote) as remote:
+        remote.execute("INSERT INTO rows VALUES (3)")
+        assert remote.execute("SELECT * FROM rows").fetchall() == [(1,), (2,), (3,)]
 
 
 @pytest.mark.parametrize("set_lock", [fcntl.flock, fcntl.lockf])
