@@ -41,7 +41,7 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
                                 .may_have_concurrent_writer = file_locks_.may_have_concurrent_writer(*node),
                                 .was_emptied = open.file && open.file->get_state().was_emptied});
     if (!request.is_draft && open.file && file_locks_.has_stale_reader_table(*node)) {
-      const auto error =
+      auto error =
           make_error(ErrorCode::kStale, "inode {} is newer than this host's LMDB reader table", state.inode.id);
       open.file->refuse_commits(error.error());  // Also after the table's locks are released.
       request.conflict = metadata::ConflictPolicy::kRefuse;
