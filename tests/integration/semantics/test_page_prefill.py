@@ -65,8 +65,15 @@ def test_visits_to_the_members_of_a_checkpoint_start_the_prefill_of_its_mapping(
     wait_until(lambda: path.exists() and path.stat().st_size == len(expected), "the checkpoint")
     with path.open("rb") as file, Mapping(file.fileno(), len(expected), mmap.MAP_SHARED, mmap.PROT_READ) as mapping:
         with path.open("rb") as visitor:
-            for offset in offsets[:5]:
-                assert os.pread(visitor.fileno(), 4, offset) == b"PK\3\4"
+
+            def visit_members():
+                for offset in offsets[:5]:
+                    os.posix_fadvise(visitor.fileno(), offset // MIB * MIB, MIB, os.POSIX_FADV_DONTNEED)
+                    assert os.pread(visitor.fileno(), 4, offset) == b"PK\3\4"
+                return testbed.local.get_counter("page_prefill_bytes") > 0
+
+            # The mount loads the index in the background, and does not recognize visits that precede it.
+            wait_until(visit_members, "the first prefilled pages")
             wait_until(lambda: testbed.local.get_counter("page_prefill_bytes") > 48 * MIB, "the prefill")
         if is_changed:
             with path.open("r+b") as writer:
