@@ -66,7 +66,8 @@ change. 32 bits suffice, because BLAKE3 covers the stored bytes, and this checks
 slot or a flipped bit. Now the read takes 21.7 µs against 17.9, and from the disk tier 67 against 59. Decoding the page takes
 0.9 µs if the slot is in the processor's cache and 3.9 µs if it is not, so what remains is memory latency. The disk tier
 also reads and checks the slot's twelve pages in place of one. Prefetch instructions for the bitmaps and the raw planes saved
-about 1 µs of the 22, and were left out.
+about 1 µs of the 22. With them, and without the slot-sized buffer that each hit allocated and did not use, the difference is 2.4 µs
+(36.2 against 33.8, in a run on Zen 3 in which both were slower).
 
 The first benchmark timed the two kinds of data one after the other, and gave 18 to 39 µs for the same random data: wakeup
 times drift by more than the difference. The reads now take turns.

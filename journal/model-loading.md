@@ -31,10 +31,36 @@ d14f58f stores compressed. Rates are over the same binary's sequential read; med
 
 The default is 12 threads, which cost one stream nothing. Neither model was timed with both counts.
 
+## Sixteen threads
+
+The first guess was that sixteen streams divide the read-ahead window. Traces of each request, fetch and store showed larger causes
+for the model of 624 MiB:
+
+- Threads that fault within one small tensor split the kernel's read-around. `torch.load` sent 15,600 requests of 29 KiB on average.
+- These arrive out of order, so few ended a run, and the prefill began only after 430 MiB.
+- safetensors' visits read 2 MiB for each tensor on one thread, and took longer than a sequential read of the file.
+- Read-ahead loaded 314 MiB from the disk tier again, of 420 MiB stored.
+
+| Change | Reason |
+|---|---|
+| Two jumps to consecutive members start the prefill | The download overlaps the visits, and the copy finds its pages. Only 32 early requests count |
+| The prefill prefetches its ranges, from the reader's offset on | It knows what it will read, so a jump needs no new window |
+| The plan outlives the handle of the visits | `torch.load` closes it before the first page fault. A run that lost the plan stored every page twice. Only offsets are kept, since the file may change |
+| Read-ahead skips what a mapping has read | A stream that reads such ranges again has lost its pages, and skips nothing |
+
+Seconds on a busy Xeon (family 6, model 207). The changes were not timed separately.
+
+| 16 threads | safetensors: before; after | `torch.load`: before; after |
+|---|---|---|
+| 624 MiB, minutes apart | 0.63, 0.68, 0.74; 0.34, 0.42, 0.50 | 0.92, 1.03, 1.06; 0.38, 0.39, 0.50 |
+| 2 GiB, alternating | 1.46, 1.50; 1.01, 1.10 | 1.45, 1.62; 1.02, 1.09 |
+
+On idle Zen 3 cores the [medians](../docs/performance.md#loading-a-model) are 0.83 to 1.04 of a sequential read, also for three sizes that
+were not used for tuning. Random page faults download the same bytes as before, and 30 random mapped regions of 1 to 16 MiB
+989 MiB in place of 1,038. That is still 4.3 times what they read.
+
+**Failed:** the first detector ignored requests that read-ahead had covered, which with small tensors is nearly every visit of safetensors.
+
 ## What is left
 
-Sixteen threads miss the target of 0.8. They start sixteen short streams in every tensor: in a trace with 4 prefill threads,
-about 70 MiB of 1,250 had to start a fetch, against 2 to 4 with one thread, and the prefill supplied under a third of the pages.
-
-`torch.load` of the small model is slower than on 2b1ef4a: 0.68 GiB/s against 0.83, while safetensors rose from 0.84 to
-1.03. Compression, the prefill and the fetches of tensor starts were not separated as causes.
+A loop over `safe_open(...).get_tensor` makes no visits first. With 16 threads and the small model it reached 0.75 on the Xeon.

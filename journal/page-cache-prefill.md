@@ -53,3 +53,21 @@ Eight streams miss their target of 1.25. They already allocate pages on eight th
 and costs about 5%. In a profile of the mount, fetching took 47% and writing the disk tier 27%. Giving up either the disk tier
 or the page cache gains only about a tenth. Direct reads also lost the prototype's gain for one stream; the check of the
 caller's mappings in each request is the suspect, and was not timed alone.
+
+## Eight streams
+
+The prefill now takes ranges in the order of their scheduling, where it had preferred the lowest offset, and a get copies and hashes
+each block in one pass, without the fragment's CRC-32C. Together they moved eight streams from 0.99 to 1.03 (0.99-1.05) of 2b1ef4a on
+Zen 3, which is within the noise. Five alternating reads of 2 GiB on a nearly idle Xeon (family 6, model 207):
+
+| Variant | GiB/s | CPU s/GiB: mount; nodes; reader |
+|---|---|---|
+| 2b1ef4a | 2.75 (2.71-3.38) | 2.75; 1.38; 1.56 |
+| **Now** | 2.84 (2.80-3.44) | 3.24; 1.38; 1.16 |
+| At most 12 running prefetches | 2.93 (2.76-3.57) | 3.21; 1.36; 1.19 |
+| Up to six direct writes to the disk tier, and the rest buffered | 2.72 (2.67-3.46) | 2.79; 1.34; 1.32 |
+| No prefill | 2.80 (2.59-3.60) | 2.65; 1.34; 1.55 |
+| No disk tier | 3.26 (3.15-3.85) | 2.48; 1.38; 1.08 |
+
+No entry dominates a profile of the mount and nodes. The kernel takes 14% for the disk tier and 13% for the prefill, and `memmove` in
+gets 10%. Even without the disk tier the ratio is 1.19. Only about half of the cores are busy, and the reason was not found.

@@ -104,3 +104,20 @@ duplicates. The probes came with delay, so they passed for congestion, and the l
 
 A probe can now take the limit down only to its initial size. The last version still had 114,687 probes in 596 cycles, and 346 timeouts.
 The counters that showed this were in the first run's records; reading them before tuning would have saved two runs.
+
+## Gets of a wide code
+
+A cold bf16 read on 200 Mbit/s reached 29 MB/s with 12+3 and 33 with 4+2. Hedges were the first guess, but on one machine with a
+`tbf` queue and 60,000-byte packets, both codes received 0.68 bytes for each one read, and both reached 36 MB/s with a queue of 4 MB.
+With 500 kB they fell to 25 and 33. So the cause is packet loss: a get of twelve fragments more often waits for one retransmission, and
+only four gets run. With a queue of 1 MB, a minimum of 2, 4, 8 and 16 gets gave 28, 33, 35 and 34 MB/s.
+
+Eight would double what a host asks of an overloaded store. A further get now starts only once as many bytes have arrived, up to eight.
+Alternating runs with 12+3, in MB/s; no fleet has run it:
+
+| Queue | Before | After |
+|---|---|---|
+| 1 MB | 31.8, 32.6, 32.4 | 34.7, 35.0, 34.5 |
+| 500 kB | 28.5, 26.7, 26.6 | 31.2, 29.7, 32.4 |
+
+The bytes received are the same, and the queue drops 20% to 55% more packets.
