@@ -53,7 +53,7 @@ add_sharded_test(simulator)
 # Every build compiles the fuzz targets; only `make fuzz`, which uses Clang, links them.
 add_library(parser_fuzzer_object OBJECT tests/fuzz/parser_fuzzer.cc)
 target_link_libraries(parser_fuzzer_object PUBLIC sparsefs_cache sparsefs_maintenance sparsefs_store_server
-  sparsefs_metadata_server sparsefs_vfs)
+  sparsefs_metadata_server sparsefs_vfs test_support)
 add_library(codec_fuzzer_object OBJECT tests/fuzz/codec_fuzzer.cc)
 target_link_libraries(codec_fuzzer_object PUBLIC sparsefs_format)
 if(SPARSEFS_SANITIZE MATCHES fuzzer)

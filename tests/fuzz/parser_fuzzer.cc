@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include <functional>
+#include <ranges>
 #include <vector>
 
 #include "base/config_reader.h"
@@ -10,12 +11,16 @@
 #include "base/state_archive.h"
 #include "cache/member_index.h"
 #include "cache/peer/peer_protocol.h"
+#include "etcd/grpc_call.h"
 #include "etcd/record_checksum.h"
 #include "etcd/transaction_codec.h"
 #include "format/tree_node.h"
 #include "maintenance/audit/audit_record.h"
+#include "metadata/locks/lock_keys.h"
+#include "metadata/locks/lock_table.h"
 #include "metadata/records.h"
 #include "metadata_server/raft_log.h"
+#include "net/http2_session.h"
 #include "net/http_codec.h"
 #include "store/cluster/group_summary.h"
 #include "store/cluster/node_faults.h"
@@ -24,10 +29,13 @@
 #include "store/cluster/sweep_filter.h"
 #include "store/policy/down_list.h"
 #include "store_server/index_entry.h"
+#include "support/memory_key_value_store.h"
 #include "vfs/process/author_rules.h"
 
 namespace sparsefs {
 namespace {
+
+using namespace std::string_view_literals;
 
 struct Parser {
   std::function<void(const Buffer&)> parse;
@@ -40,6 +48,14 @@ Buffer concatenate(const std::vector<Buffer>& parts) {
   std::string bytes;
   for (const Buffer& part : parts) bytes += as_string_view(part.span());
   return make_buffer(bytes);
+}
+
+// Returns a socket from which `input` can be read, and its peer.
+std::pair<File, File> make_input_socket(const Buffer& input) {
+  std::array<int, 2> descriptors{};
+  CHECK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors.data()) == 0);
+  send(descriptors[1], input.data(), input.size(), 0);
+  return {File(descriptors[0]), File(descriptors[1])};
 }
 
 const format::VerifiedBlocks kChunk = format::VerifiedBlocks::create_chunk(make_buffer("the bytes of a chunk"));
@@ -98,9 +114,68 @@ void parse_json_messages(const Buffer& input) {
   CHECK(etcd::verify_record_checksum(key, etcd::add_record_checksum(key, record.value)).value() == record.value);
 }
 
+// A header, success, and a range with one key.
+constexpr std::string_view kEtcdReply = "\x0a\x02\x18\x01\x10\x01\x1a\x07\x0a\x05\x12\x03\x0a\x01k";
+
+Status decode_etcd_response(const net::HttpResponse& response) {
+  const auto reply = TRY(etcd::TransactionCodec({}).decode_reply(TRY(etcd::decode_grpc_response("host:1", response))));
+  CHECK(reply.result.revision != 0 && reply.result.results.size() == reply.result.counts.size());
+  return {};
+}
+
 void parse_etcd_reply(const Buffer& input) {
-  if (const auto message = etcd::ProtobufMessage::parse(as_string_view(input.span()))) {
-    std::ignore = etcd::TransactionCodec({}).decode_reply(*message);
+  std::ignore = decode_etcd_response({200, {{"grpc-status", "0"}}, etcd::make_grpc_body(as_string_view(input.span()))});
+}
+
+// `input` is all that a member sends on one HTTP/2 connection.
+Status parse_grpc_connection(const Buffer& input) {
+  auto [client_socket, member_socket] = make_input_socket(input);
+  net::Stream stream(std::move(client_socket));
+  net::Http2Session session;
+  session.start_request(etcd::make_grpc_request("/method", ""), "host:1");
+  if (session.advance(stream) != net::IoState::kDone) return make_error(ErrorCode::kUnavailable, "no whole response");
+  const net::HttpResponse response = session.take_response();
+  CHECK(response.body.front().size() <= input.size());
+  if (session.try_prepare_reuse(stream)) {
+    // Frames that preceded a request must not become its response.
+    session.start_request(etcd::make_grpc_request("/method", ""), "host:1");
+    CHECK(session.advance(stream) != net::IoState::kDone);
+  }
+  return decode_etcd_response(response);
+}
+
+// SETTINGS, and then HEADERS with status 200, DATA and trailers on stream 1.
+Buffer make_grpc_frames() {
+  Buffer frames = concatenate({make_buffer("\0\0\0\4\0\0\0\0\0"sv), make_buffer("\0\0\1\1\4\0\0\0\1\x88"sv),
+                               make_buffer("\0\0\x14\0\0\0\0\0\1"sv), etcd::make_grpc_body(kEtcdReply).front(),
+                               make_buffer("\0\0\x0f\1\5\0\0\0\1\0\x0bgrpc-status\1"sv), make_buffer("0")});
+  CHECK(parse_grpc_connection(frames).has_value());
+  return frames;
+}
+
+// Each line of `input` is a lock key without the prefix of its file. Two holders alternate.
+void parse_lock_keys(const Buffer& input) {
+  const CallContext context{Deadline::max()};
+  MemoryKeyValueStore etcd;
+  const auto put_key = [&](const std::string& key, const std::string& holder_id) {
+    CHECK(etcd.execute({.on_success = {etcd::Put{key, holder_id}}}, context).has_value());
+  };
+  size_t key_count = 0;
+  for (const auto line : std::views::split(as_string_view(input.span()), '\n') | std::views::take(8)) {
+    put_key(metadata::keys::format_file_locks(1).append(std::string_view(line)), std::to_string(++key_count % 2));
+  }
+  const auto table = metadata::LockTable::read(etcd, 1, context);
+  if (!table) return;
+  metadata::InodeId copy_id = 1;
+  for (const metadata::LockTable::Entry& entry : table->list_entries()) {
+    const metadata::LockTable::Request request{entry.holder_id, entry.range, false, entry.key};
+    CHECK(table->is_blocked(request) == table->find_conflict(entry.holder_id, entry.range).has_value());
+    CHECK(table->get_queue_position(request) < key_count);
+    table->has_upgrade_deadlock(request);
+    CHECK(entry.range.overlaps(entry.range) && metadata::LockRange{entry.range.mode}.covers(entry.range));
+    put_key(metadata::format_lock_key(++copy_id, entry.kind, entry.holder_id, 1, entry.range), entry.holder_id);
+    const auto copy = metadata::LockTable::read(etcd, copy_id, context).value().list_entries().at(0);
+    CHECK(copy.kind == entry.kind && copy.range == entry.range);
   }
 }
 
@@ -132,10 +207,7 @@ void parse_config(const Buffer& input) {
 }
 
 void parse_http(const Buffer& input, net::MessageKind kind) {
-  std::array<int, 2> descriptors{};
-  CHECK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors.data()) == 0);
-  send(File(descriptors[1]).descriptor(), input.data(), input.size(), 0);
-  net::Stream stream{File(descriptors[0])};
+  net::Stream stream(make_input_socket(input).first);
   net::MessageReader reader(kind);
   while (reader.advance_header(stream) == net::IoState::kDone &&
          reader.advance_body(stream, kMiB) == net::IoState::kDone) {
@@ -183,8 +255,11 @@ std::vector<Parser> list_parsers() {
        {store::encode_json_message(store::RepairRequest{}), store::encode_json_message(store::NodeFaults{}),
         make_buffer(metadata::encode_commit({2, "id", {{{5, 5, 1, kChunkRef}, 3}}})),
         make_buffer(metadata::encode_base_pin({2, metadata::Head{}}))}},
-      // A header, success, and a range with one key.
-      {parse_etcd_reply, {make_buffer("\x0a\x02\x18\x01\x10\x01\x1a\x07\x0a\x05\x12\x03\x0a\x01k")}},
+      {parse_etcd_reply, {make_buffer(kEtcdReply)}},
+      {[](const Buffer& input) { std::ignore = parse_grpc_connection(input); }, {make_grpc_frames()}},
+      {parse_lock_keys,
+       {make_buffer("exclusive/a/1\nwaiter/b/2\nwriter/a/3"),
+        make_buffer("shared/a/1:0:9\nshared/b/1:5:20\nupgrader/a/2:5:5\nupgrader/b/2:6:7")}},
       {parse_peer_messages,
        {cache::encode_peer_request({"host:1", kChunkRef, {0, kChunkRef.length}}),
         cache::encode_lookup_response({1, "host:1"})}},

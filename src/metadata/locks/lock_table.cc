@@ -14,7 +14,7 @@ constexpr std::array<std::string_view, 5> kKindNames{"shared", "exclusive", "wri
 
 bool parse_offset(std::string_view text, uint64_t& offset) {
   const auto [end, error] = std::from_chars(text.begin(), text.end(), offset);
-  return error == std::errc() && end == text.end();
+  return error == std::errc() && end == text.end() && offset <= kMaxLockOffset;
 }
 
 Result<LockTable::Entry> decode_entry(const etcd::KeyValue& key, size_t prefix_length) {
@@ -27,7 +27,7 @@ Result<LockTable::Entry> decode_entry(const etcd::KeyValue& key, size_t prefix_l
   const size_t last_colon = suffix.rfind(':');
   if (first_colon != std::string_view::npos &&
       (!parse_offset(suffix.substr(first_colon + 1, last_colon - first_colon - 1), range.first) ||
-       !parse_offset(suffix.substr(last_colon + 1), range.last))) {
+       !parse_offset(suffix.substr(last_colon + 1), range.last) || range.first > range.last)) {
     return make_error(ErrorCode::kCorrupt, "lock key {} has an invalid range", key.key);
   }
   return LockTable::Entry{key.key, key.value, key.create_revision, kind, range};
