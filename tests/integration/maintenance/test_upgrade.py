@@ -1,5 +1,6 @@
 """A rolling upgrade from the previous release. `make test-upgrade` builds that release and runs these tests."""
 
+import fcntl
 import json
 import os
 import random
@@ -15,6 +16,7 @@ from harness.cluster import BINARY, run_sparsefs, wait_until
 from harness.sample_data import generate_weights
 from support.cold_files import compute_digest
 from support.live_mounts import IsolatedCluster
+from support.locks import lock_description, try_lock
 from support.maintenance_support import collect_garbage, replace_file, run_fsck
 
 PREVIOUS_BINARY = Path(os.environ.get("SPARSEFS_PREVIOUS_BINARY", ""))
@@ -105,6 +107,49 @@ def test_rolling_upgrade_loses_nothing_and_raises_the_version_last(old_cluster):
         assert sorted(list_revisions(cluster, mount / "model")) == sorted(revisions)
         assert list_revisions(cluster, mount / "replaced") == [b"third", b"second", b"first"]
     wait_until(lambda: not run_fsck(cluster), "full redundancy")
+
+
+def increment_counter(path, count):
+    for _ in range(count):
+        with path.open("r+b", buffering=0) as file:
+            lock_description(file, fcntl.LOCK_EX, 0, 8)
+            os.pwrite(file.fileno(), b"%08d" % (int(file.read(8)) + 1), 0)
+
+
+def can_lock_byte(path, offset):
+    with path.open("rb") as file:
+        is_granted = try_lock(lock_description, file, fcntl.LOCK_SH, offset, 1)
+        lock_description(file, fcntl.LOCK_UN)
+    return is_granted
+
+
+def test_range_locks_exclude_between_releases_and_across_the_version_change(old_cluster):
+    cluster = old_cluster
+    first, second = paths = [mount / "counter" for mount in cluster.mounts]
+    first.write_bytes(b"%08d" % 0)
+    cluster.restart("mount-0", "maintenance-0")
+    for holder_path, other_path in (paths, reversed(paths)):
+        with holder_path.open("r+b") as file:
+            lock_description(file, fcntl.LOCK_EX, 0, 8)
+            assert [can_lock_byte(other_path, offset) for offset in (7, 8)] == [False, False]
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(lambda path: increment_counter(path, 10), paths * 2))
+    assert [int(path.read_bytes()) for path in paths] == [40, 40]
+
+    cluster.restart("mount-1")
+    with first.open("r+b", buffering=0) as file:
+        lock_description(file, fcntl.LOCK_EX, 0, 8)
+        file.write(b"%08d" % 41)
+        cluster.restart("store-0", "store-1", "store-2")
+        wait_until(lambda: get_format(cluster)["version"] == 3, "format version 3")
+        assert not can_lock_byte(second, 7)
+        lock_description(file, fcntl.LOCK_EX, 16, 8)
+        assert [can_lock_byte(second, offset) for offset in (7, 16)] == [False, False]
+        lock_description(file, fcntl.LOCK_UN)
+    with second.open("r+b") as file:
+        lock_description(file, fcntl.LOCK_EX, 0, 8)
+        assert int(file.read()) == 41
+        assert [can_lock_byte(first, offset) for offset in (7, 8)] == [False, True]
 
 
 def test_old_processes_refuse_an_upgraded_cluster(old_cluster):
