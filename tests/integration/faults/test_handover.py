@@ -12,7 +12,7 @@ import subprocess
 import pytest
 
 from harness.cluster import BINARY, wait_until
-from support.file_model import MIB, TIMEOUT_SECONDS, BackgroundCall, expect_errno
+from support.file_model import MIB, TIMEOUT_SECONDS, BackgroundCall, expect_errno, is_waiting_for_mount
 from support.interceptors import use_intercepted_mount
 from support.jobs import WRITE_DELTA, Job, apply_delta, publish_synced_file
 from support.live_mounts import SHORT_TIMEOUT_CONFIG, call_in_process
@@ -202,6 +202,7 @@ def test_handover_keeps_locks_and_their_waiters(testbed):
     interrupted.run_statements("signal.signal(signal.SIGUSR1, lambda *_: os.close(-1))")
     for job in (waiter, interrupted):
         job.send_statements("fcntl.lockf(fd, fcntl.LOCK_EX, 10); result = os.pread(fd, 2, 0).decode()")
+        wait_until(lambda job=job: is_waiting_for_mount(job.process.pid), "the lock request to block")
     hand_over(testbed)
     hand_over(testbed)
     remote_file = testbed.open_file(testbed.remote / "model")

@@ -3,11 +3,14 @@
 import contextlib
 import errno
 import os
+import statistics
 import subprocess
+from functools import partial
+from itertools import pairwise
 
 import pytest
 
-from support.cold_files import CounterDelta
+from harness.cluster import wait_until
 from support.file_model import expect_errno
 
 DATASET_DIRECTORY = "a/b/c/d"
@@ -57,9 +60,25 @@ def replace_directory(directory, name):
 
 
 def test_reading_an_unchanged_file_at_depth_5_needs_at_most_two_etcd_requests(cluster, directories):
-    counters = CounterDelta(cluster, cluster.mounts[0])
-    read_dataset(directories[0])
-    assert counters["etcd_transaction_seconds_count"] <= 2 * FILE_COUNT
+    """One for the open, and at most one for the close. Heartbeats count too, so a total would depend on the speed."""
+    paths = [directories[0] / DATASET_DIRECTORY / str(index) for index in range(FILE_COUNT)]
+
+    def count_requests():
+        return cluster.get_metric("mount-0", "etcd_transaction_seconds_count")
+
+    def is_read_with_one_request(path):
+        initial_count = count_requests()
+        with path.open("rb") as file:
+            assert file.read() == b"old"
+            return count_requests() - initial_count == 1
+
+    for path in paths:
+        wait_until(partial(is_read_with_one_request, path), f"a read of {path} with one request")
+    totals = [count_requests()]
+    for path in paths:
+        assert path.read_bytes() == b"old"
+        totals.append(count_requests())
+    assert statistics.median(later - earlier for earlier, later in pairwise(totals)) <= 2, totals
 
 
 @pytest.mark.parametrize("name", ["a/b", DATASET_DIRECTORY], ids=["middle", "last"])

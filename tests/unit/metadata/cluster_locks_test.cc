@@ -4,6 +4,7 @@
 #include "support/etcd_fixture.h"
 #include "support/manual_clock.h"
 #include "support/memory_key_value_store.h"
+#include "support/wait.h"
 
 namespace sparsefs::metadata {
 namespace {
@@ -196,7 +197,11 @@ TEST_F(ClusterLocksTest, LostRepliesAndDelayedCopiesLeaveNoKey) {
   release(host_a, held);
   proxy.drops_first_reply = false;
   proxy.delays_writes = true;
-  EXPECT_ERROR(host_a.try_acquire(kFile, {LockMode::kExclusive}, nullptr, make_context(Duration(300))), kUnavailable);
+  // The deadline may pass before the request has reached the proxy.
+  wait_until([&, initial_count = proxy.update_count.load()] {
+    EXPECT_ERROR(host_a.try_acquire(kFile, {LockMode::kExclusive}, nullptr, make_context(Duration(300))), kUnavailable);
+    return proxy.update_count > initial_count;
+  });
   proxy.delays_writes = false;
 
   proxy.replay_writes(false);

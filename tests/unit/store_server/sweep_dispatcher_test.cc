@@ -40,11 +40,12 @@ TEST_F(SweepDispatcherTest, SkippedNodeIsAProblemUntilItHasCaughtUpAndKeepsLater
 }
 
 TEST_F(SweepDispatcherTest, SlowNodeDelaysNoSweepAndFinishesLater) {
-  store::SweepDispatcher dispatcher(*client, etcd, {.straggler = 10ms});
-  set_faults(0, {.latency_ms = 2000});
+  store::SweepDispatcher dispatcher(*client, etcd, {.request = 1h, .straggler = 10ms});
+  set_faults(0, {.latency_ms = 3'600'000});  // Clearing the faults ends the delay.
   for (int round = 0; round < 2; ++round) {
     EXPECT_TRUE(std::ranges::contains(unwrap(dispatcher.sweep_nodes(request, context)).skipped_nodes, "store-0"));
   }
+  ASSERT_FALSE(context.is_expired());
   set_faults(0, {});
   wait_until([&] { return count_fragments() == 0; });
 }
