@@ -172,12 +172,33 @@ The next three runs of every fault gave two violations, each seen only once.
 | `exact-read` | A mount's shutdown discarded a file's changes during a read. The handle had been checked only before the read, which then returned the base in place of the reader's own write | Handles are revoked before the discard, and checked again after a read, a seek and the source side of a clone |
 | `last-commit-wins` | A `close` repeated the commit of its session's failed `fsync`, over another host's newer one. The rule permits that, but the oracle ended the commit's interval with the failed call | It now ends with the session's next successful flush, or else its last |
 
-Of the three runs after those changes, the slowest found [another fault](../docs/verification.md#results): a
+Of the three runs after those changes, the slowest found another fault: a
 death was classified against the last finished commit, so a predecessor's pending resize ended the protection of an edit.
 [The fix](killed-writers.md#a-death-during-a-commit) took two attempts.
 
 Reading found that `status` did not audit what only a snapshot retains, and
 [two losses under `commit=fsync`](directory-policies.md#commitfsync).
+
+## Real databases under range locks
+
+Reading the code and running real programs on two hosts found three silent losses. Each involves a second file that the lock
+protects, which no workload of the checker has.
+
+| Program | Before the fix | After it |
+|---|---|---|
+| LMDB: a writer opens while its host's last reader closes, after another host's commit | 22 of 40 runs lost that commit | 0 of 40; the writer gets `ESTALE` |
+| LMDB: four processes open, put and close | 6 of 211 transactions lost; 0 of 163 with 0.2.0 | 0 of 204 |
+| `dd`, as the child of a process that holds one byte of a lock file | One of two updates lost; 0.2.0 kept both | The second `dd` fails |
+| SQLite in WAL mode, with kills | 6 of 8 databases lost transactions; 8 of 8 with 0.2.0 | One host at a time has the database |
+
+`conflict=refuse` was no cure for WAL mode: 3 of 8 databases still lost transactions. Rollback journals lost none of 1,361.
+
+Two runs failed because of the checker's schedule of faults:
+
+- **Bit rot, and two minutes later two erased disks, lost a chunk of 4+2.** `status` had succeeded in between, because nothing had
+  read the damaged fragment. That is a real limit of `status`. The checker now waits for `fsck` in that case only.
+- **`cut_power` restarted the mounts during `outlast_timeout` of etcd,** and a mount exited for want of etcd. The scheduler
+  still allows that pair.
 
 ## Sanitizers and fuzzing
 
