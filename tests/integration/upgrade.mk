@@ -1,6 +1,6 @@
 .PHONY: build-previous-release test-upgrade
 
-PREVIOUS_RELEASE := 2b1ef4a
+PREVIOUS_RELEASE := 0a73ec6
 PREVIOUS_RELEASE_DIRECTORY := $(abspath $(BUILD))/release-$(PREVIOUS_RELEASE)
 PREVIOUS_BINARY ?= $(PREVIOUS_RELEASE_DIRECTORY)/build/bin/sparsefs
 

@@ -103,7 +103,7 @@ def compute_compressible_bytes():
 
 
 def write_version_3_structures(cluster, root):
-    wait_until(lambda: get_format_version(cluster) == 3, "format version 3")
+    wait_until(lambda: get_format_version(cluster) >= 3, "format version 3")
     (root / "directory/weights").write_bytes(compute_compressible_bytes())
     # The first leaf of this file and its chunks stay as the earlier release stored them.
     cluster.run("clone", root / "hard", root / "directory/mixed")
