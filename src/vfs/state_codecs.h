@@ -17,6 +17,7 @@ inline void transfer_files_of_node(StateArchive& archive, const vfs::KernelInode
   transfer();
 }
 
+// Not carried: mappable_, whose default is a superset.
 template <>
 struct StateCodec<vfs::PageCacheGuard> {
   static void transfer(StateArchive& archive, vfs::PageCacheGuard& self) WHILE_IDLE {
@@ -77,6 +78,8 @@ struct StateCodec<vfs::KernelInode> {
     TRANSFER_MEMBER(has_stale_kernel_cache_);
     TRANSFER_MEMBER(commit_policy_);
     TRANSFER_MEMBER(has_positioned_writes_);
+    // Not carried: size_before_extension_, which only a running write sets, and tail_readers_, whose threads each
+    // announce their next read.
   }
 
   static void transfer_with_state(StateArchive& archive, vfs::KernelInodePointer& node) {
@@ -152,6 +155,7 @@ struct StateCodec<vfs::FileHandle> {
     TRANSFER_MEMBER(is_active_);
     TRANSFER_MEMBER(has_read_pages_);
     TRANSFER_MEMBER(is_mapped_);
+    // Not carried: synchronous_writer_id_, which only saves time.
     TRANSFER_MEMBER(has_taken_range_lock_);
     TRANSFER_MEMBER(is_revoked_);
     TRANSFER_MEMBER(has_requested_lock_);
