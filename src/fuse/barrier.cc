@@ -171,8 +171,8 @@ Status Barrier::run_request(vfs::KernelInodeId node_id, bool writes_back_pages, 
   return std::move(*request.result);
 }
 
-std::optional<vfs::KernelInodeId> Barrier::parse_alias(std::string_view name) const {
-  if (!name.starts_with(alias_prefix_)) return std::nullopt;
+std::optional<vfs::KernelInodeId> Barrier::parse_alias(std::string_view name, pid_t thread_id) const {
+  if (!name.starts_with(alias_prefix_) || !is_helper_thread(thread_id)) return std::nullopt;
   vfs::KernelInodeId node_id = 0;
   std::from_chars(name.begin() + alias_prefix_.size(), name.end(), node_id);
   return node_id;

@@ -13,7 +13,7 @@ namespace sparsefs::fuse {
 inline constexpr std::string_view kBarrierAttributeName = "system.sparsefs.barrier";
 
 // SETXATTR holds the inode lock exclusively, so a helper process sets an attribute on the file, and the handler of that
-// request calls the action. The helper reaches the file through a secret alias in the root directory, which no rename
+// request calls the action. The helper reaches the file through a private alias in the root directory, which no rename
 // affects. It is a process because a daemon with a thread inside its own mount cannot be killed. Thread-safe.
 class Barrier final : public vfs::WriteBarrier {
  public:
@@ -35,7 +35,9 @@ class Barrier final : public vfs::WriteBarrier {
 
   // The helper's opens need no handle, because it only closes the file again.
   bool is_helper_thread(pid_t thread_id) const;
-  std::optional<vfs::KernelInodeId> parse_alias(std::string_view name) const;
+  // Returns nothing unless `thread_id` is the helper's: an alias bypasses the permissions of the file's directories,
+  // and inotify shows its name to every user who may read the root.
+  std::optional<vfs::KernelInodeId> parse_alias(std::string_view name, pid_t thread_id) const;
   // Handles the helper's SETXATTR. Fails for any other caller.
   Status handle_attribute(vfs::KernelInodeId node_id, std::string_view value) EXCLUDES(mutex_);
 

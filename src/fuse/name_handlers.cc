@@ -14,7 +14,7 @@ Status reply_entry(fuse_req_t request, const vfs::InodeDescription& description)
 }
 
 Status handle_lookup(Server& server, fuse_req_t request, fuse_ino_t parent_id, const char* name) {
-  if (const auto node_id = server.barrier.parse_alias(name)) {
+  if (const auto node_id = server.barrier.parse_alias(name, fuse_req_ctx(request)->pid)) {
     const auto description = server.filesystem.get_inodes().lookup_open_node(*node_id);
     return description ? reply_entry(request, *description) : make_error(ErrorCode::kNotFound, "the file is not open");
   }
