@@ -10,6 +10,7 @@
 
 #include <bit>
 #include <fstream>
+#include <sstream>
 #include <thread>
 
 #include "base/mutex.h"
@@ -222,6 +223,21 @@ Invocation read_invocation(TaskId id) {
           .arguments = read_file(make_path(id, "cmdline")).value_or(""),
           .environment = read_file(make_path(id, "environ")).value_or(""),
           .control_groups = read_file(make_path(id, "cgroup")).value_or("")};
+}
+
+bool can_override_owner(TaskId id, uint32_t owner_uid) {
+  constexpr uint64_t kCapabilities = uint64_t{1} << CAP_FOWNER | uint64_t{1} << CAP_CHOWN;
+  const Result<TaskStatus> status = read_status(id);
+  if (!status || (status->effective_capabilities & kCapabilities) == 0) return false;
+  const Result<std::string> uid_map = read_file(make_path(id, "uid_map"));
+  if (!uid_map) return false;
+  // The second column has the IDs of the reader's namespace, but those of the parent if the task is in that namespace.
+  if (*uid_map == read_file(make_path(kSelf, "uid_map")).value_or("")) return true;
+  std::istringstream ranges(*uid_map);
+  for (uint64_t inner_uid = 0, outer_uid = 0, count = 0; ranges >> inner_uid >> outer_uid >> count;) {
+    if (outer_uid <= owner_uid && owner_uid < outer_uid + count) return true;
+  }
+  return false;
 }
 
 bool has_ptrace_capability() {

@@ -28,6 +28,8 @@ metadata::AttributeChange decode_attribute_change(const struct stat& attributes,
   if (has_field(FUSE_SET_ATTR_MTIME) && !has_field(FUSE_SET_ATTR_SIZE)) {
     change.mtime = has_field(FUSE_SET_ATTR_MTIME_NOW) ? now : convert_to_timestamp(attributes.st_mtim);
   }
+  change.has_explicit_time =
+      (change.atime && !has_field(FUSE_SET_ATTR_ATIME_NOW)) || (change.mtime && !has_field(FUSE_SET_ATTR_MTIME_NOW));
   return change;
 }
 
@@ -54,7 +56,9 @@ Status handle_setattr(Server& server, fuse_req_t request, fuse_ino_t node_id, st
   }
   const metadata::AttributeChange change = decode_attribute_change(*attributes, fields);
   if (!has_size || change.permissions) {
-    TRY(filesystem.get_attribute_operations().change_attributes(*node, change, get_caller(request)));
+    const Status status = filesystem.get_attribute_operations().change_attributes(*node, change, get_caller(request));
+    if (has_error_code(status, ErrorCode::kPermissionDenied)) return reply_errno(request, EPERM);
+    TRY(status);
   }
   return reply_attributes(request, filesystem.get_inodes().describe_node(*node));
 }

@@ -1,19 +1,20 @@
 #include "fuse/control_client.h"
 
 #include <fcntl.h>
+#include <sys/xattr.h>
 
 #include "base/file.h"
+#include "base/hash.h"
 #include "fuse/control_protocol.h"
 
 namespace sparsefs::fuse {
+namespace {
 
-Result<nlohmann::json> query_mount(const std::filesystem::path& path, const nlohmann::json& request, int access_mode) {
-  const File file = TRY(File::open(path, access_mode | O_NONBLOCK));
-  return query_open_file(file, path, request);
-}
+// A handover of the mount loses a token.
+constexpr int kMaxTokenCount = 3;
 
-Result<nlohmann::json> query_open_file(const File& file, const std::filesystem::path& path,
-                                       const nlohmann::json& request) {
+Result<std::string> exchange_messages(const File& file, const std::filesystem::path& path,
+                                      const nlohmann::json& request) {
   ControlMessage message{};
   message.length = request.dump().copy(message.text, sizeof message.text);
   if (ioctl(file.descriptor(), kQueryIoctl, &message) != 0) {
@@ -29,7 +30,30 @@ Result<nlohmann::json> query_open_file(const File& file, const std::filesystem::
     }
     text.append(message.text, message.length);
   } while (message.length > 0);
+  return text;
+}
+
+}  // namespace
+
+Result<nlohmann::json> query_mount(const std::filesystem::path& path, const nlohmann::json& request, int access_mode) {
+  const File file = TRY(File::open(path, access_mode | O_NONBLOCK));
+  return query_open_file(file, path, request);
+}
+
+Result<nlohmann::json> query_open_file(const File& file, const std::filesystem::path& path,
+                                       const nlohmann::json& request) {
+  std::string text = TRY(exchange_messages(file, path, request));
   auto reply = nlohmann::json::parse(text, nullptr, false);
+  for (int attempt = 0; attempt < kMaxTokenCount && reply.contains("needs_write_token"); ++attempt) {
+    nlohmann::json change = request;
+    const std::string token = generate_random_id();
+    change["write_token"] = token;
+    if (fsetxattr(file.descriptor(), kWriteTokenAttributeName, token.data(), token.size(), 0) != 0) {
+      return make_system_error("cannot change " + path.string());
+    }
+    text = TRY(exchange_messages(file, path, change));
+    reply = nlohmann::json::parse(text, nullptr, false);
+  }
   if (reply.contains("result")) return std::move(reply["result"]);
   return make_error(ErrorCode::kIo, "{}: {}", path.string(), reply.is_object() ? reply.value("error", "") : text);
 }

@@ -1,15 +1,11 @@
 #include <sys/xattr.h>
 
+#include "fuse/control_protocol.h"
 #include "fuse/request.h"
 
 // The kernel checks the permissions of the user namespace, and allows it only on regular files and directories.
 namespace sparsefs::fuse {
 namespace {
-
-Status reply_errno(fuse_req_t request, int error_number) {
-  fuse_reply_err(request, error_number);
-  return {};
-}
 
 // A `buffer_size` of 0 asks for the length alone.
 Status reply_bytes(fuse_req_t request, std::string_view bytes, size_t buffer_size) {
@@ -47,6 +43,11 @@ Status handle_setxattr(Server& server, fuse_req_t request, fuse_ino_t node_id, c
                        size_t size, int flags) {
   if (name == kBarrierAttributeName) {
     TRY(server.barrier.handle_attribute(node_id, {value, size}));
+    return reply_success(request);
+  }
+  if (std::string_view(name) == kWriteTokenAttributeName) {
+    TRY(server.filesystem.get_control_queries().get_write_tokens().add_token(vfs::remove_generation(node_id),
+                                                                             {value, size}));
     return reply_success(request);
   }
   return change_extended_attribute(server, request, node_id,

@@ -46,10 +46,11 @@ void dispatch(fuse_req_t request, Arguments... arguments) {
   if (!status) reply_failure(server, request, status.error());
 }
 
-inline Status reply_success(fuse_req_t request) {
-  fuse_reply_err(request, 0);
+inline Status reply_errno(fuse_req_t request, int error_number) {
+  fuse_reply_err(request, error_number);
   return {};
 }
+inline Status reply_success(fuse_req_t request) { return reply_errno(request, 0); }
 
 void register_name_handlers(fuse_lowlevel_ops& operations);
 void register_attribute_handlers(fuse_lowlevel_ops& operations);

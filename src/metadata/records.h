@@ -20,6 +20,10 @@ format::Revision decode_revision(const nlohmann::json& json);
 // Leaves out what is unknown.
 nlohmann::json encode_author(const Author& author);
 
+nlohmann::json encode_permissions(const Permissions& permissions);
+// Decodes the optional field "permissions" of `record`. Throws on a malformed value.
+std::optional<Permissions> decode_permissions(const nlohmann::json& record);
+
 struct EntryRecord {
   InodeId id = 0;
   bool is_directory = false;

@@ -16,9 +16,9 @@ class DiscardedChanges {
   // Adds the base with all the changes to the file's history, without moving the head. First cancels a commit whose
   // outcome is unknown; if that commit had applied and has every change, it succeeds without a draft. Gives up when
   // `context` expires, and at once if the store is full. Call it at most once.
-  // If the file was removed, the draft goes to the file that has `fallback_name`, unless that is empty.
-  Status save_draft(const CallContext& context, const metadata::EntryName& fallback_name = {}) {
-    return pipeline_->save_draft(context, fallback_name);
+  // If the file was removed, the draft goes to the file that has `fallback.name`, unless that is empty.
+  Status save_draft(const CallContext& context, const metadata::CommitFallback& fallback = {}) {
+    return pipeline_->save_draft(context, fallback);
   }
 
  private:

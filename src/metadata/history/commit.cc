@@ -278,8 +278,15 @@ class Committer {
     }
     if (const etcd::KeyValue* entry = result.find_key(fallback_entry)) {
       const InodeId id = TRY(decode_entry(*entry)).id;
-      if (S_ISREG(TRY(read_inode(etcd_, id, result.revision, context_)).inode.mode)) {
-        return CommitTarget{id, {etcd::require_mod_revision(entry_key, entry->mod_revision)}};
+      const StoredInode stored = TRY(read_inode(etcd_, id, result.revision, context_));
+      if (S_ISREG(stored.inode.mode)) {
+        if (!can_redirect_change(request_.fallback_permissions, stored.inode.get_permissions())) {
+          return make_error(ErrorCode::kStale, "inode {} was removed, and the file {} has another owner, group or mode",
+                            base_.inode_id, quote_name(request_.fallback_name.name));
+        }
+        return CommitTarget{id,
+                            {etcd::require_mod_revision(entry_key, entry->mod_revision),
+                             etcd::require_mod_revision(keys::format_attributes(id), stored.attributes_revision)}};
       }
     }
     return make_error(ErrorCode::kStale, "inode {} was removed, and no regular file has the name {}", base_.inode_id,

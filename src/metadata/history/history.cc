@@ -69,12 +69,13 @@ class SegmentReader {
     }
     const auto result = TRY(etcd_.execute(transaction, contexts_.make_context()));
     if (revision_ == 0) revision_ = result.revision;
-    const auto add_link = [&](const etcd::KeyValue& key) -> Status {
-      const HistoryLink link = TRY(decode_link(key));
-      if (linked_ids_.insert(link.segment_id).second) unread_links_.push_back(link);
-      return {};
-    };
     for (const auto& [link, read] : std::views::zip(links, reads)) {
+      const auto add_link = [&](const etcd::KeyValue& key) -> Status {
+        HistoryLink next_link = TRY(decode_link(key));
+        next_link.permissions = inherit_permissions(next_link.permissions, link.permissions);
+        if (linked_ids_.insert(next_link.segment_id).second) unread_links_.push_back(next_link);
+        return {};
+      };
       segments.push_back(TRY(read_segment(link, result, read.first)));
       TRY(visit_keys(result, read.second, add_link));
     }
@@ -93,6 +94,7 @@ class SegmentReader {
       }
       CommitRecord record = TRY(decode_commit(key));
       record.entry.inode_id = record.inode_id;
+      record.entry.permissions = inherit_permissions(record.entry.permissions, link.permissions);
       segment.entries.push_back({std::move(record.entry), key.key, key.mod_revision});
       return {};
     }));
@@ -116,14 +118,22 @@ class SegmentReader {
 
 }  // namespace
 
+std::optional<Permissions> inherit_permissions(const std::optional<Permissions>& permissions,
+                                               const std::optional<Permissions>& limit) {
+  if (!limit) return permissions;
+  return permissions ? restrict_readers(*permissions, *limit) : limit;
+}
+
 etcd::Put make_link_put(const HistoryLink& link) {
-  return {keys::format_history_link(link.owner_id, link.segment_id), encode_sequence(link.sequence)};
+  etcd::Json json{{"sequence", link.sequence}};
+  if (link.permissions) json["permissions"] = encode_permissions(*link.permissions);
+  return {keys::format_history_link(link.owner_id, link.segment_id), json.dump()};
 }
 
 Result<HistoryLink> decode_link(const etcd::KeyValue& key) {
   const InodeId owner_id = TRY(keys::parse_number(key.key, keys::kHistoryLinks));
   return HistoryLink{owner_id, TRY(keys::parse_number(key.key, keys::format_prefix(keys::kHistoryLinks, owner_id))),
-                     TRY(decode_sequence(key))};
+                     TRY(decode_sequence(key)), TRY(etcd::decode_json(key.value, key.key, decode_permissions))};
 }
 
 std::string encode_trimmed_head(etcd::Sequence sequence) { return encode_sequence(sequence); }

@@ -12,7 +12,12 @@ struct HistoryLink {
   InodeId owner_id = 0;  // The file, or another of its segments.
   InodeId segment_id = 0;
   etcd::Sequence sequence = 0;  // Of the rename; it orders the segments.
+  // Who could read the segment before the rename. Absent if that preceded format version 4.
+  std::optional<Permissions> permissions;
 };
+// Returns the permissions of entries that had `permissions` when a file with `limit` was replaced.
+std::optional<Permissions> inherit_permissions(const std::optional<Permissions>& permissions,
+                                               const std::optional<Permissions>& limit);
 etcd::Put make_link_put(const HistoryLink& link);
 Result<HistoryLink> decode_link(const etcd::KeyValue& key);
 
@@ -32,7 +37,7 @@ struct HistorySegment {
 std::string encode_trimmed_head(etcd::Sequence sequence);
 
 // Returns the file's own segment and then the others, the last replaced first, as of `revision` (0: now). A segment
-// comes before those that it links to.
+// comes before those that it links to, and its permissions limit theirs and those of its entries.
 Result<std::vector<HistorySegment>> read_history_segments(etcd::KeyValueStore& etcd, InodeId id,
                                                           etcd::Sequence revision, const CallContext& context);
 // Returns the entries of those segments in that order, each sequence once.

@@ -74,8 +74,11 @@ Result<Inode> plan_create(NamespaceTransaction& transaction, const EntryName& na
   return inode;
 }
 
-Result<Inode> plan_removal(NamespaceTransaction& transaction, const EntryName& name, bool expects_directory) {
+Result<Inode> plan_removal(NamespaceTransaction& transaction, const EntryName& name, bool expects_directory,
+                           const RemovalCheck& check) {
+  if (check) TRY(transaction.prefetch({name}, {name.parent}));
   Inode inode = TRY(transaction.get_named_inode(name));
+  if (check) TRY(check(TRY(transaction.get_inode(name.parent)), inode));
   if (S_ISDIR(inode.mode) && !expects_directory)
     return make_error(ErrorCode::kIsDirectory, "{} is a directory", quote_name(name.name));
   if (!S_ISDIR(inode.mode) && expects_directory)
@@ -101,9 +104,9 @@ Result<bool> plan_move(NamespaceTransaction& transaction, Inode& inode, const En
 }
 
 Result<RenameResult> plan_rename(NamespaceTransaction& transaction, const EntryName& source, const EntryName& target,
-                                 RenameMode mode) {
-  TRY(transaction.prefetch({source, target},
-                           {target.parent, mode == RenameMode::kExchange ? source.parent : target.parent}));
+                                 RenameMode mode, const RemovalCheck& check) {
+  const bool needs_source_parent = mode == RenameMode::kExchange || check;
+  TRY(transaction.prefetch({source, target}, {target.parent, needs_source_parent ? source.parent : target.parent}));
   std::vector<InodeId> ids;
   for (const EntryName& name : {source, target}) {
     if (const auto entry = TRY(transaction.find_entry(name))) ids.push_back(entry->id);
@@ -115,6 +118,10 @@ Result<RenameResult> plan_rename(NamespaceTransaction& transaction, const EntryN
     if (result.target->id == result.moved.id) return result;
   } else {
     TRY(transaction.require_free_name(target));
+  }
+  if (check) {
+    TRY(check(TRY(transaction.get_inode(source.parent)), result.moved));
+    if (result.target) TRY(check(TRY(transaction.get_inode(target.parent)), *result.target));
   }
 
   const RenameResult previous = result;
@@ -156,15 +163,11 @@ Result<Inode> plan_policy_change(NamespaceTransaction& transaction, InodeId id, 
   return inode;
 }
 
-Result<Inode> plan_attribute_change(NamespaceTransaction& transaction, InodeId id, const AttributeChange& change) {
+Result<Inode> plan_attribute_change(NamespaceTransaction& transaction, InodeId id, const AttributeChange& change,
+                                    const InodeCheck& check) {
   Inode inode = TRY(transaction.get_inode(id));
-  if (change.permissions) inode.mode = (inode.mode & S_IFMT) | (*change.permissions & ALLPERMS);
-  inode.uid = change.uid.value_or(inode.uid);
-  inode.gid = change.gid.value_or(inode.gid);
-  inode.atime = change.atime.value_or(inode.atime);
-  if (change.extended_attribute) {
-    TRY(apply_extended_attribute_change(inode.extended_attributes, *change.extended_attribute));
-  }
+  if (check) TRY(check(inode));
+  TRY(apply_attribute_change(inode, change));
   transaction.put_attributes(inode);
   if (change.mtime) transaction.add_write(make_mtime_put(id, *change.mtime, inode.ctime));
   return inode;
@@ -213,6 +216,18 @@ struct Applied {
 };
 
 }  // namespace
+
+Status apply_attribute_change(Inode& inode, const AttributeChange& change) {
+  if (change.permissions) inode.mode = (inode.mode & S_IFMT) | (*change.permissions & ALLPERMS);
+  if (change.clears_set_id_bits) inode.mode &= ~get_cleared_set_id_bits(inode.mode);
+  inode.uid = change.uid.value_or(inode.uid);
+  inode.gid = change.gid.value_or(inode.gid);
+  inode.atime = change.atime.value_or(inode.atime);
+  if (change.extended_attribute) {
+    TRY(apply_extended_attribute_change(inode.extended_attributes, *change.extended_attribute));
+  }
+  return {};
+}
 
 struct Namespace::State {
   // Plans an update and applies it, again for as long as a concurrent update invalidates what the plan read.
@@ -354,20 +369,22 @@ Result<Inode> Namespace::link(InodeId id, const EntryName& name, const CallConte
   return TRY(state_->apply_plan<Inode>(plan, context)).value;
 }
 
-Result<Inode> Namespace::unlink(const EntryName& name, const CallContext& context) {
-  const auto plan = [&](NamespaceTransaction& transaction) { return plan_removal(transaction, name, false); };
+Result<Inode> Namespace::unlink(const EntryName& name, const CallContext& context, const RemovalCheck& check) {
+  const auto plan = [&](NamespaceTransaction& transaction) { return plan_removal(transaction, name, false, check); };
   return TRY(state_->apply_plan<Inode>(plan, context)).value;
 }
 
-Status Namespace::remove_directory(const EntryName& name, const CallContext& context) {
-  const auto plan = [&](NamespaceTransaction& transaction) { return plan_removal(transaction, name, true); };
+Status Namespace::remove_directory(const EntryName& name, const CallContext& context, const RemovalCheck& check) {
+  const auto plan = [&](NamespaceTransaction& transaction) { return plan_removal(transaction, name, true, check); };
   TRY(state_->apply_plan<Inode>(plan, context));
   return {};
 }
 
 Result<RenameResult> Namespace::rename(const EntryName& source, const EntryName& target, RenameMode mode,
-                                       const CallContext& context) {
-  const auto plan = [&](NamespaceTransaction& transaction) { return plan_rename(transaction, source, target, mode); };
+                                       const CallContext& context, const RemovalCheck& check) {
+  const auto plan = [&](NamespaceTransaction& transaction) {
+    return plan_rename(transaction, source, target, mode, check);
+  };
   RenameResult result = TRY(state_->apply_plan<RenameResult>(plan, context)).value;
   if (result.changes_directory_policy) {
     std::ignore = propagate_policies(state_->etcd, context, make_deadline(kRenamePropagationTimeout));
@@ -396,7 +413,8 @@ Result<Inode> Namespace::set_policy(InodeId id, const PolicyValues& values, uint
   return inode;
 }
 
-Result<Inode> Namespace::set_attributes(InodeId id, const AttributeChange& change, const CallContext& context) {
+Result<Inode> Namespace::set_attributes(InodeId id, const AttributeChange& change, const CallContext& context,
+                                        const InodeCheck& check) {
   const auto is_gated = [&] { return state_->etcd.get_format_version() < kMinExtendedAttributesFormatVersion; };
   if (change.extended_attribute && is_gated()) {
     TRY(read_format_version(state_->etcd, context));  // Refreshes the cached version.
@@ -407,11 +425,16 @@ Result<Inode> Namespace::set_attributes(InodeId id, const AttributeChange& chang
   }
   // The change of an extended attribute can fail because of the attributes, so it cannot assume them.
   bool assumes_attributes = !change.extended_attribute;
-  const auto plan = [&](NamespaceTransaction& transaction) {
-    if (std::exchange(assumes_attributes, false)) transaction.assume_attributes(id);
+  const auto plan = [&](NamespaceTransaction& transaction) -> Result<Inode> {
+    const bool has_assumption = std::exchange(assumes_attributes, false);
+    if (has_assumption) transaction.assume_attributes(id);
     // The plan's head, mtime and link count are not among its conditions, so they may be outdated.
     transaction.set_final_read(make_inode_get(id));
-    return plan_attribute_change(transaction, id, change);
+    Result<Inode> inode = plan_attribute_change(transaction, id, change, check);
+    if (has_assumption && has_error_code(inode, ErrorCode::kPermissionDenied)) {
+      return make_error(ErrorCode::kConflict, "the assumed attributes of inode {} may be outdated", id);
+    }
+    return inode;
   };
   const auto [planned, update] = TRY(state_->apply_plan<Inode>(plan, context));
   // etcd applies updates serially, so subdirectories are counted outside them.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <future>
 #include <memory>
 #include <optional>
@@ -19,7 +20,17 @@ struct AttributeChange {
   std::optional<Timestamp> atime;
   std::optional<Timestamp> mtime;
   std::optional<ExtendedAttributeChange> extended_attribute;  // kUnsupported before format version 3.
+  bool has_explicit_time = false;   // The caller chose `atime` or `mtime`, which only the owner may.
+  bool clears_set_id_bits = false;  // Those that a write by an unprivileged user clears.
 };
+// Changes neither `mtime`, which is stored apart, nor `ctime`.
+Status apply_attribute_change(Inode& inode, const AttributeChange& change);
+
+// Permission checks on the inodes that an update has read. The update is conditional on their attributes, and fails
+// with the check's error. A null check permits everything.
+using InodeCheck = std::function<Status(const Inode& inode)>;
+// For each inode that loses its name in `directory`.
+using RemovalCheck = std::function<Status(const Inode& directory, const Inode& inode)>;
 
 struct DirectoryEntry {
   std::string name;
@@ -75,13 +86,14 @@ class Namespace {
                                      const CallContext& context);
   Result<Inode> link(InodeId id, const EntryName& name, const CallContext& context);
   // Returns the inode as it is afterwards. The last unlink drops its head and history; pins stay.
-  Result<Inode> unlink(const EntryName& name, const CallContext& context);
-  Status remove_directory(const EntryName& name, const CallContext& context);
+  Result<Inode> unlink(const EntryName& name, const CallContext& context, const RemovalCheck& check = nullptr);
+  Status remove_directory(const EntryName& name, const CallContext& context, const RemovalCheck& check = nullptr);
   // A regular file that replaces another continues its history, once the cluster has format version 2.
   Result<RenameResult> rename(const EntryName& source, const EntryName& target, RenameMode mode,
-                              const CallContext& context);
+                              const CallContext& context, const RemovalCheck& check = nullptr);
   // Also sets ctime.
-  Result<Inode> set_attributes(InodeId id, const AttributeChange& change, const CallContext& context);
+  Result<Inode> set_attributes(InodeId id, const AttributeChange& change, const CallContext& context,
+                               const InodeCheck& check = nullptr);
   // Changes the own policy of directory `id`, and returns once everything below it has inherited the result. Fails with
   // kPermissionDenied unless `caller_uid` is 0 or that of its owner. Each request has the whole timeout of `context`.
   Result<Inode> set_policy(InodeId id, const PolicyValues& values, uint32_t caller_uid, const CallContext& context);

@@ -16,6 +16,8 @@ constexpr size_t kMaxComparedAncestorCount = 32;
 constexpr size_t kMaxMovedLinkCount = 64;
 // Of a replaced file that has another name, and so keeps its history.
 constexpr size_t kMaxCopiedEntryCount = 100;
+// An older release drops the permissions when it rewrites a link.
+constexpr uint64_t kMinLinkPermissionsFormatVersion = 4;
 
 etcd::Get make_links_get(InodeId id) {
   etcd::Get get = etcd::make_prefix_get(keys::format_prefix(keys::kHistoryLinks, id));
@@ -177,7 +179,10 @@ Status NamespaceTransaction::drop_link(Inode& inode, InodeId successor_id) {
   }
   inode.link_count = S_ISDIR(inode.mode) ? 0 : inode.link_count - 1;
   if (S_ISREG(inode.mode) && successor_id != 0) {
-    TRY(inode.link_count == 0 ? link_history(inode.id, successor_id) : copy_history(inode.id, successor_id));
+    std::optional<Permissions> permissions;
+    if (etcd_.get_format_version() >= kMinLinkPermissionsFormatVersion) permissions = inode.get_permissions();
+    TRY(inode.link_count == 0 ? link_history(inode.id, successor_id, permissions)
+                              : copy_history(inode.id, successor_id, permissions));
     add_write(etcd::Put{keys::format_change(successor_id)});
   } else if (S_ISREG(inode.mode) && inode.link_count == 0) {
     TRY(delete_history(inode.id));
@@ -223,13 +228,15 @@ Status NamespaceTransaction::delete_history(InodeId id) {
   return {};
 }
 
-Status NamespaceTransaction::link_history(InodeId id, InodeId successor_id) {
-  add_write(make_link_put({successor_id, id, revision_}));
+Status NamespaceTransaction::link_history(InodeId id, InodeId successor_id,
+                                          const std::optional<Permissions>& permissions) {
+  add_write(make_link_put({successor_id, id, revision_, permissions}));
   const std::vector<etcd::KeyValue> links = TRY(get_history_links(id));
   if (links.empty() || links.size() > kMaxMovedLinkCount) return {};
   for (const etcd::KeyValue& key : links) {
     HistoryLink link = TRY(decode_link(key));
     link.owner_id = successor_id;
+    link.permissions = inherit_permissions(link.permissions, permissions);
     add_write(make_link_put(link));
   }
   const etcd::Delete deletion = etcd::make_prefix_delete(keys::format_prefix(keys::kHistoryLinks, id));
@@ -241,11 +248,12 @@ Status NamespaceTransaction::link_history(InodeId id, InodeId successor_id) {
 }
 
 // The copies form a segment under an ID that no inode has.
-Status NamespaceTransaction::copy_history(InodeId id, InodeId successor_id) {
+Status NamespaceTransaction::copy_history(InodeId id, InodeId successor_id,
+                                          const std::optional<Permissions>& permissions) {
   const std::vector<StoredHistoryEntry> history = TRY(read_history(etcd_, id, revision_, context_));
   if (history.empty()) return {};
   const InodeId segment_id = generate_inode_id();
-  add_write(make_link_put({successor_id, segment_id, revision_}));
+  add_write(make_link_put({successor_id, segment_id, revision_, permissions}));
   for (const StoredHistoryEntry& stored : history | std::views::take(kMaxCopiedEntryCount)) {
     const std::string commit_id = std::to_string(stored.entry.head.sequence);
     // The chunks of an entry that was trimmed or compacted meanwhile may be gone.

@@ -60,8 +60,8 @@ class NamespaceTransaction {
   // Returns the file's first kMaxMovedLinkCount + 1 links.
   Result<std::vector<etcd::KeyValue>> get_history_links(InodeId id);
   Status delete_history(InodeId id);
-  Status link_history(InodeId id, InodeId successor_id);
-  Status copy_history(InodeId id, InodeId successor_id);
+  Status link_history(InodeId id, InodeId successor_id, const std::optional<Permissions>& permissions);
+  Status copy_history(InodeId id, InodeId successor_id, const std::optional<Permissions>& permissions);
 
   etcd::KeyValueStore& etcd_;
   EntryHints& hints_;

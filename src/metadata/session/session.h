@@ -33,6 +33,12 @@ enum class CommitKind {
   kBackground,
 };
 
+// CommitRequest::fallback_name and CommitRequest::fallback_permissions.
+struct CommitFallback {
+  EntryName name;
+  Permissions permissions;
+};
+
 struct CommitRequest {
   std::string commit_id;  // Unique; the same in every retry of this commit.
   // The base. A successful commit moves this pin to the new revision and to the inode that received it.
@@ -62,6 +68,8 @@ struct CommitRequest {
       false;  // `revision` is the head plus an open file's append, and not the contents of that file.
 
   std::optional<Author> author;
+  // What authorized the writes. The file at `fallback_name` receives them only if can_redirect_change() allows it.
+  Permissions fallback_permissions;
 };
 
 struct RevisionPinRequest {

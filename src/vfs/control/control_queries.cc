@@ -6,6 +6,7 @@
 #include "metadata/records.h"
 #include "metadata/session/file_holders.h"
 #include "vfs/flush/retained_chunks.h"
+#include "vfs/names/permission_checker.h"
 
 namespace sparsefs::vfs {
 namespace {
@@ -55,9 +56,24 @@ ControlQueries::ControlQueries(const Environment& environment, InodeTable& inode
       snapshot_queries_(environment, snapshots) {}
 
 std::string ControlQueries::answer_query(Handle& handle, std::string_view text, const Caller& caller) {
+  if (lacks_write_token(*handle.get_node(), text)) {
+    return json{{"error", "this change needs a writable mount, and the sparsefs command of release 0.4.0 or later"},
+                {"needs_write_token", true}}
+        .dump();
+  }
   const auto result = run_query(handle, text, caller);
   const json reply = result ? json{{"result", *result}} : json{{"error", result.error().message}};
   return reply.dump(-1, ' ', false, json::error_handler_t::replace);
+}
+
+bool ControlQueries::lacks_write_token(const KernelInode& node, std::string_view text) {
+  json query = json::parse(text, nullptr, false);
+  if (!query.is_object() || options_.is_read_only || node.is_virtual()) return false;  // run_query() refuses a change.
+  const bool is_change =
+      query["command"] == "set_policy" ||
+      (query["command"] == "snapshot" && (query["action"] == "create" || query["action"] == "delete"));
+  const json& token = query["write_token"];
+  return is_change && !(token.is_string() && write_tokens_.take_token(node.get_id(), token.get<std::string>()));
 }
 
 Result<json> ControlQueries::describe_history(InodeId inode_id, const CallContext& context) {
@@ -116,13 +132,23 @@ Result<json> ControlQueries::describe_differences(InodeId inode_id, const json& 
 }
 
 Result<json> ControlQueries::restore_revision(Handle& handle, InodeId inode_id, const json& sequence,
-                                              const CallContext& context) {
+                                              const Caller& caller, const CallContext& context) {
   auto* file_handle = dynamic_cast<FileHandle*>(&handle);
   if (file_handle == nullptr || !is_open_for_writing(file_handle->get_open_flags()) || !sequence.is_number_unsigned()) {
     return make_error(ErrorCode::kInvalidArgument, "restore needs a writable handle and a sequence number");
   }
   committer_.exempt_from_flush(*file_handle);
   const metadata::PinnedInode source = TRY(session_.pin_history(inode_id, sequence, context));
+  const auto history = TRY(directory_tree_.list_history(inode_id, context));
+  const auto entry = std::ranges::find(history, sequence.get<etcd::Sequence>(),
+                                       [](const auto& listed) { return listed.head.sequence; });
+  if (entry == history.end())
+    return make_error(ErrorCode::kNotFound, "revision {} is no longer retained", sequence.dump());
+  if (entry->permissions &&
+      !PermissionChecker(environment_.services.processes, caller).has_access(*entry->permissions, S_IROTH)) {
+    return make_error(ErrorCode::kPermissionDenied, "revision {} is that of a replaced file which uid {} may not read",
+                      entry->head.sequence, caller.uid);
+  }
   metadata::CommitRequest request{.commit_id = generate_random_id(),
                                   .base_pin = TRY(session_.pin_head(inode_id, {}, context)).pin,
                                   .revision = source.inode.head.revision,
@@ -160,7 +186,7 @@ Result<json> ControlQueries::run_query(Handle& handle, std::string_view text, co
   if (query["command"] == "log") return describe_history(inode.id, context);
   if (query["command"] == "chunks") return describe_chunks(TRY(list_retained_chunks(environment_, inode.id, caller)));
   if (query["command"] == "diff") return describe_differences(inode.id, query["from"], query["to"], context);
-  if (query["command"] == "restore") return restore_revision(handle, inode.id, query["sequence"], context);
+  if (query["command"] == "restore") return restore_revision(handle, inode.id, query["sequence"], caller, context);
   return make_error(ErrorCode::kInvalidArgument, "unknown command");
 }
 

@@ -3,6 +3,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "vfs/control/snapshot_queries.h"
+#include "vfs/control/write_token_table.h"
 #include "vfs/flush/file_committer.h"
 
 namespace sparsefs::vfs {
@@ -13,9 +14,13 @@ class ControlQueries {
   ControlQueries(const Environment& environment, InodeTable& inodes, FileCommitter& committer, SnapshotView& snapshots);
 
   // Runs the JSON query `text` on the file or directory of `handle`. Returns {"result": ...} or {"error": "..."}.
+  // A query that changes a policy or a snapshot needs a "write_token" from get_write_tokens(). Without one, the reply
+  // also has "needs_write_token".
   std::string answer_query(Handle& handle, std::string_view text, const Caller& caller);
+  WriteTokenTable& get_write_tokens() { return write_tokens_; }
 
  private:
+  bool lacks_write_token(const KernelInode& node, std::string_view text);
   Result<nlohmann::json> run_query(Handle& handle, std::string_view text, const Caller& caller);
   Result<nlohmann::json> set_policy(KernelInode& node, const nlohmann::json& values, uint32_t caller_uid,
                                     const CallContext& context);
@@ -24,7 +29,7 @@ class ControlQueries {
   Result<nlohmann::json> describe_differences(InodeId inode_id, const nlohmann::json& from, const nlohmann::json& to,
                                               const CallContext& context);
   Result<nlohmann::json> restore_revision(Handle& handle, InodeId inode_id, const nlohmann::json& sequence,
-                                          const CallContext& context);
+                                          const Caller& caller, const CallContext& context);
 
   const Environment& environment_;
   const Options& options_;
@@ -35,6 +40,7 @@ class ControlQueries {
   InodeTable& inodes_;
   FileCommitter& committer_;
   SnapshotQueries snapshot_queries_;
+  WriteTokenTable write_tokens_;
 };
 
 }  // namespace sparsefs::vfs

@@ -21,6 +21,7 @@ class HistoryView {
 
  private:
   const ContextFactory& contexts_;
+  Clock& clock_;
   metadata::Namespace& directory_tree_;
   InodeTable& inodes_;
   SnapshotView& snapshots_;

@@ -48,6 +48,7 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
       return error;
     }
     request.lock_key = open.lock_key;
+    request.fallback_permissions = state.get_authorized_permissions();
     if (open.file) request.mtime = open.file->get_state().mtime;
     // The truncation of a lock file must not reach the next holder's file.
     const bool is_empty = request.revision.size == 0;

@@ -49,7 +49,7 @@ void DraftSaver::save_draft(Discard discard, std::unique_ptr<overlay::DiscardedC
   CallContext context{make_deadline(options_.draft_timeout), Priority::kCommit, contexts_.get_stop_token()};
   pool_.submit([this, draft, changes = std::move(changes), discard = std::move(discard),
                 context = std::move(context)]() mutable {
-    const Status status = std::exchange(changes, nullptr)->save_draft(context, discard.fallback_name);
+    const Status status = std::exchange(changes, nullptr)->save_draft(context, discard.fallback);
     if (status && discard.on_saved) discard.on_saved();
     MutexLock result_lock(mutex_);
     record_result(status, discard.file_description);

@@ -19,7 +19,7 @@ class DraftSaver {
     ClosePhase cause = ClosePhase::kAbandoned;
     // Called once the draft is saved, unless an earlier draft of the file may follow it in the history. May be empty.
     std::function<void()> on_saved;
-    metadata::EntryName fallback_name;  // See DiscardedChanges::save_draft().
+    metadata::CommitFallback fallback;  // See DiscardedChanges::save_draft().
   };
 
   explicit DraftSaver(const Environment& environment);

@@ -597,7 +597,7 @@ void FlushController::resolve_failure() {
     DraftSaver::Discard discard{get_inode_id(), io_.describe_file(), phase};
     const InodeState node_state = inodes_.get_state(*node_);
     if (node_state.inode.policy.conflict == metadata::ConflictPolicy::kRefuse)
-      discard.fallback_name = node_state.last_name;
+      discard.fallback = {node_state.last_name, node_state.get_authorized_permissions()};
     if (failure_time) {
       shared_.discards.record_discard(discard.inode_id, *failure_time);
     } else if (phase == ClosePhase::kUnsynced) {

@@ -10,6 +10,9 @@ namespace sparsefs::vfs {
 
 class FlushController;
 
+// The kernel's __FMODE_EXEC, which it adds to the flags of an open by execve(2).
+inline constexpr int kExecOpenFlag = 0x20;
+
 // An open file or directory: one open file description, however many descriptors and mappings share it. Thread-safe.
 class Handle {
  public:
@@ -53,9 +56,10 @@ class FileHandle : public Handle {
   // If so, the page cache and the inode lock of this handle are not those of the file's writers.
   bool has_retired_generation() const { return generation_ != get_node()->get_handles().get_generation(); }
 
-  // A handle is active from its open, and from each use, until its next close.
+  // A handle is active from its open, and from each use, until its next close. That of an execve(2) has no descriptor
+  // and gets no close, so it never is.
   bool is_active() const { return is_active_; }
-  void mark_active() { set_active(true); }
+  void mark_active() { set_active((open_flags_ & kExecOpenFlag) == 0); }
   void mark_inactive() { set_active(false); }
   // Returns true only once.
   bool try_mark_first_page_read() { return !has_read_pages_.exchange(true); }

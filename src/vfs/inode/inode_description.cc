@@ -14,7 +14,7 @@ timespec convert_to_timespec(Timestamp time) {
 }
 
 uint32_t get_visible_mode(KernelInodeKind kind, uint32_t mode) {
-  const uint32_t read_bits = mode & 0444;
+  const uint32_t read_bits = mode & kReadBits;
   switch (kind) {
     case KernelInodeKind::kInode:
     case KernelInodeKind::kSnapshotEntry:

@@ -104,10 +104,15 @@ std::optional<InodeDescription> InodeTable::lookup_open_node(KernelInodeId id) {
   return table_.count_lookup(*node);
 }
 
-InodeDescription InodeTable::lookup_virtual_node(KernelInodeKind kind, const Inode& inode) {
+InodeDescription InodeTable::lookup_virtual_node(KernelInodeKind kind, const Inode& inode,
+                                                 SteadyClock::time_point fetch_time) {
   MutexLock lock(table_.mutex);
   const KernelInodePointer node = table_.index.get_or_create_node(kind, inode);
-  table_.access_state(*node).inode = inode;
+  InodeState& state = table_.access_state(*node);
+  if (fetch_time >= state.fetch_time) {
+    state.inode = inode;
+    state.fetch_time = fetch_time;
+  }
   return table_.count_lookup(*node);
 }
 
@@ -212,27 +217,33 @@ void InodeTable::record_fetch(KernelInode& node, const std::optional<Inode>& ino
 
 void InodeTable::extend_attributes(KernelInode& node) {
   MutexLock lock(table_.mutex);
-  table_.access_state(node).fetch_time = table_.clock.now();
+  table_.access_state(node).extension_time = table_.clock.now();
 }
 
 Status InodeTable::record_attribute_change(KernelInode& node, const metadata::AttributeChange& change,
-                                           Result<Inode> inode) {
+                                           Result<Inode> inode, bool follows_commits) {
   MutexLock lock(table_.mutex);
   InodeState& state = table_.access_state(node);
+  Inode changed = state.inode;
   if (has_error_code(inode, ErrorCode::kNotFound)) {
     // ESTALE makes the kernel look the name up again. A removed file that is still open changes only here.
     if (!state.open.file) return make_error(ErrorCode::kStale, "the inode was removed");
-    inode = state.inode;
-    inode->mode = (inode->mode & ~kPermissionBits) | change.permissions.value_or(inode->mode & kPermissionBits);
-    inode->uid = change.uid.value_or(inode->uid);
-    inode->gid = change.gid.value_or(inode->gid);
-    inode->atime = change.atime.value_or(inode->atime);
-    if (change.extended_attribute) {
-      TRY(metadata::apply_extended_attribute_change(inode->extended_attributes, *change.extended_attribute));
-    }
-    inode->ctime = get_wall_time();
+    TRY(metadata::apply_attribute_change(changed, change));
+    changed.ctime = get_wall_time();
+  } else if (TRY(inode).id == state.inode.id) {
+    changed = *inode;
+  } else {
+    // The change must not keep the commit from the file that has received it.
+    auto& writer_permissions = state.open.writer_permissions;
+    if (writer_permissions && follows_commits) writer_permissions = inode->get_permissions();
+    metadata::AttributeChange other_change = change;
+    other_change.extended_attribute.reset();
+    TRY(metadata::apply_attribute_change(changed, other_change));
+    changed.extended_attributes = inode->extended_attributes;
+    changed.ctime = inode->ctime;
   }
-  NodeIndex::update_inode(node, TRY(inode), table_.clock.now());
+  NodeIndex::update_inode(node, changed, table_.clock.now());
+  if (inode) table_.index.update_view_directories(*inode, table_.clock.now());
   ++table_.change_count;
   if (change.mtime) state.inode.mtime = *change.mtime;
   if (change.mtime && state.open.file) state.open.file->set_mtime(*change.mtime);

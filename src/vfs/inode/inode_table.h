@@ -44,7 +44,8 @@ class InodeTable {
   // Returns a new node that is superseded from the start.
   InodeDescription lookup_alias(const Inode& inode, SteadyClock::time_point fetch_time) EXCLUDES(table_.mutex);
   std::optional<InodeDescription> lookup_open_node(KernelInodeId id) EXCLUDES(table_.mutex);
-  InodeDescription lookup_virtual_node(KernelInodeKind kind, const Inode& inode) EXCLUDES(table_.mutex);
+  InodeDescription lookup_virtual_node(KernelInodeKind kind, const Inode& inode,
+                                       SteadyClock::time_point fetch_time = {}) EXCLUDES(table_.mutex);
   void forget_node(KernelInodeId id, uint64_t lookup_count) EXCLUDES(table_.mutex);
 
   // References. The first gives a node its OpenFile, and removing the last abandons that file.
@@ -70,11 +71,12 @@ class InodeTable {
   // `inode` is absent if it was removed.
   void record_fetch(KernelInode& node, const std::optional<Inode>& inode, SteadyClock::time_point fetch_time)
       EXCLUDES(table_.mutex);
-  // Treats the cached attributes as just fetched.
+  // Extends the cache timeout of the attributes.
   void extend_attributes(KernelInode& node) EXCLUDES(table_.mutex);
-  // `inode` is the result of applying `change` in the metadata.
-  Status record_attribute_change(KernelInode& node, const metadata::AttributeChange& change, Result<Inode> inode)
-      EXCLUDES(table_.mutex);
+  // `inode` is the result of applying `change` in the metadata, to the node's inode or to the file that has replaced
+  // it. With `follows_commits`, that replacement could receive the node's commits before the change.
+  Status record_attribute_change(KernelInode& node, const metadata::AttributeChange& change, Result<Inode> inode,
+                                 bool follows_commits = false) EXCLUDES(table_.mutex);
   void record_commit(const KernelInodePointer& node, const metadata::CommitRequest& request,
                      const Result<metadata::CommitResult>& result) EXCLUDES(table_.mutex);
   void mark_base_synced(KernelInode& node, etcd::Sequence sequence) EXCLUDES(table_.mutex);

@@ -4,13 +4,16 @@ namespace sparsefs::vfs {
 
 SteadyClock::time_point InodeTableState::get_cache_expiry(KernelInode& node) {
   const InodeState& state = access_state(node);
-  return state.fetch_time > state.change_time ? state.fetch_time + cache_timeout : SteadyClock::time_point();
+  const auto start_time = std::max(state.fetch_time, state.extension_time);
+  return start_time > state.change_time ? start_time + cache_timeout : SteadyClock::time_point();
 }
 
 InodeDescription InodeTableState::make_description(KernelInode& node) {
   const InodeState& state = access_state(node);
   const bool has_open_name = state.open.file && !index.get_names().list_names(node, NameUse::kReading).empty();
   const struct stat attributes = make_attributes(node, state, has_open_name);
+  // A chmod of the real inode does not invalidate the kernel's attributes of its views.
+  if (node.is_virtual()) return {node.get_current_id(), attributes};
   // The kernel applies the reply to a waiter's O_TRUNC even if an invalidation of the link count has overtaken it.
   if (state.open.has_lock_requests && attributes.st_size == 0) return {node.get_current_id(), attributes};
   return {node.get_current_id(), attributes, std::max(get_cache_expiry(node) - clock.now(), SteadyClock::duration{})};

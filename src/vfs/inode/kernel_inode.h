@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <memory>
 
@@ -20,6 +21,9 @@ using metadata::InodeId;
 
 inline constexpr KernelInodeId kRootKernelInodeId = 1;
 inline constexpr uint32_t kPermissionBits = 07777;
+inline constexpr uint32_t kReadBits = 0444;
+inline constexpr uint32_t kWriteBits = 0222;
+inline constexpr uint32_t kNoUserId = UINT32_MAX;  // No file has it.
 
 enum class KernelInodeKind {
   kInode,
@@ -40,6 +44,11 @@ inline bool has_fixed_sequence(KernelInodeKind kind) {
   return kind == KernelInodeKind::kRevisionFile || kind == KernelInodeKind::kSnapshotEntry;
 }
 
+// The virtual directories, which have the owner and the mode of a directory or file outside the views.
+inline constexpr std::array kViewDirectoryKinds{
+    KernelInodeKind::kControlDirectory, KernelInodeKind::kRevisionsDirectory, KernelInodeKind::kHistoryDirectory,
+    KernelInodeKind::kSnapshotsDirectory, KernelInodeKind::kDetachedSnapshotsDirectory};
+
 // What InodeTable records of a kernel inode.
 struct InodeState {
   // Reset when the last reference to the file is removed.
@@ -58,6 +67,9 @@ struct InodeState {
     std::optional<InodeId> replacement_id;
     bool is_locked_after_removal = false;     // It has no name and no link from then on.
     SteadyClock::time_point table_init_time;  // Of an LMDB reader table: when a process of this host last built it.
+    // The owner and group at the opens for writing, with every mode bit that one of them saw. If those differed in
+    // owner or group, the uid is kNoUserId.
+    std::optional<metadata::Permissions> writer_permissions;
   };
 
   Inode inode;  // Of a virtual inode: the inode that it describes.
@@ -70,6 +82,15 @@ struct InodeState {
   bool is_unlinked = false;                   // This host removed it.
   SteadyClock::time_point foreign_base_time;  // When it last got a base that it had not opened or committed before.
   Open open;
+  // When a fetch last failed. The cached attributes are used as if fetched then, but every later reply replaces them.
+  SteadyClock::time_point extension_time;
+
+  // The owner, group and write bits that admitted the file's writers, with its present read bits.
+  metadata::Permissions get_authorized_permissions() const {
+    metadata::Permissions permissions = open.writer_permissions.value_or(inode.get_permissions());
+    permissions.mode = (permissions.mode & kWriteBits) | (inode.mode & kReadBits);
+    return permissions;
+  }
 };
 
 // A file has one current kernel inode, which follows its head while it is closed. Another one is superseded: lookups

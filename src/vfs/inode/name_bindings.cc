@@ -39,6 +39,12 @@ Result<InodeDescription> NameBindings::lookup_fetched_name(const EntryName& name
   MutexLock lock(table_.mutex);
   if (!is_valid()) return make_error(ErrorCode::kConflict, "this host changed the name during its lookup");
   table_.index.apply_open_visibility(name, entry.inode, entry.fetch_time);
+  if (const KernelInodePointer open_node = table_.index.find_by_open_name(name)) {
+    const InodeId open_id = table_.access_state(*open_node).inode.id;
+    if (open_id != entry.open_inode_id && (!entry.inode || entry.inode->id != open_id)) {
+      return make_error(ErrorCode::kConflict, "inode {} was opened during the lookup, and may have moved", open_id);
+    }
+  }
   const NameTable::Binding* binding = table_.index.get_names().find_binding(name);
   if (binding != nullptr && binding->fetch_time <= entry.fetch_time &&
       (!table_.index.find_by_open_name(name) || table_.access_state(*binding->node).inode.id == entry.moved_inode_id)) {
@@ -55,10 +61,12 @@ Result<InodeDescription> NameBindings::lookup_fetched_name(const EntryName& name
 std::optional<InodeDescription> NameBindings::lookup_cached_name(const EntryName& name) {
   MutexLock lock(table_.mutex);
   const NameTable::Binding* binding = table_.index.get_names().find_binding(name);
-  if (binding == nullptr || binding->fetch_time < table_.access_state(*binding->node).lock_time) return std::nullopt;
+  if (binding == nullptr) return std::nullopt;
+  const auto start_time = std::max(binding->fetch_time, binding->extension_time);
+  if (start_time < table_.access_state(*binding->node).lock_time) return std::nullopt;
   const KernelInodePointer parent = table_.index.find_current_node(name.parent);
-  if (parent && binding->fetch_time < table_.access_state(*parent).lock_time) return std::nullopt;
-  const auto expiry = std::min(binding->fetch_time + table_.cache_timeout, table_.get_cache_expiry(*binding->node));
+  if (parent && start_time < table_.access_state(*parent).lock_time) return std::nullopt;
+  const auto expiry = std::min(start_time + table_.cache_timeout, table_.get_cache_expiry(*binding->node));
   return table_.clock.now() < expiry ? std::optional(table_.count_lookup(*binding->node)) : std::nullopt;
 }
 
@@ -66,7 +74,8 @@ std::optional<InodeDescription> NameBindings::lookup_open_name(const EntryName& 
   MutexLock lock(table_.mutex);
   const KernelInodePointer node = table_.index.find_by_open_name(name);
   if (!node) return std::nullopt;
-  table_.access_state(*node).fetch_time = table_.index.get_names().find_binding(name)->fetch_time = table_.clock.now();
+  table_.access_state(*node).extension_time = table_.clock.now();
+  table_.index.get_names().find_binding(name)->extension_time = table_.clock.now();
   return table_.count_lookup(*node);
 }
 
@@ -86,6 +95,13 @@ void NameBindings::record_open(KernelInode& node, const std::optional<EntryName>
                                std::optional<InodeId> replacement_id) {
   MutexLock lock(table_.mutex);
   InodeState::Open& open = table_.access_state(node).open;
+  if (use == NameUse::kWriting) {
+    const metadata::Permissions current = table_.access_state(node).inode.get_permissions();
+    metadata::Permissions merged = open.writer_permissions.value_or(current);
+    merged.mode |= current.mode;
+    if (merged.uid != current.uid || merged.gid != current.gid) merged.uid = kNoUserId;
+    open.writer_permissions = merged;
+  }
   if (replacement_id) open.replacement_id = replacement_id;
   if (open.is_locked_after_removal) return;
   // A local rename may have followed the lookup.
@@ -120,7 +136,8 @@ void NameBindings::record_rename(const EntryName& source, const EntryName& targe
   MutexLock lock(table_.mutex);
   const auto rebind = [&](const EntryName& name, std::optional<NameTable::Binding> binding) REQUIRES(table_.mutex) {
     if (!binding) return;
-    binding->fetch_time = {};  // Another host may have replaced the file just before the rename.
+    // Another host may have replaced the file just before the rename.
+    binding->fetch_time = binding->extension_time = {};
     table_.access_state(*binding->node).last_name = name;
     table_.index.get_names().bind_name(name, *std::move(binding));
   };

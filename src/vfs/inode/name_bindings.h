@@ -9,8 +9,8 @@ namespace sparsefs::vfs {
 struct FetchedEntry {
   std::optional<Inode> inode;
   SteadyClock::time_point fetch_time;
-  // The open file that the name led to on this host, if that file now has another name.
-  InodeId moved_inode_id = 0;
+  InodeId open_inode_id = 0;   // The open file that the name led to on this host.
+  InodeId moved_inode_id = 0;  // The same if that file now has another name.
 };
 
 // The names that lead to the nodes of InodeTable, whose conventions apply. Each description that a lookup returns
@@ -31,12 +31,13 @@ class NameBindings {
   // The caller holds the name's mutex.
   InodeDescription lookup_name(const EntryName& name, const Inode& inode, SteadyClock::time_point fetch_time)
       EXCLUDES(table_.mutex);
-  // Fails with kConflict unless `is_valid`, which must not block, returns true.
+  // Fails with kConflict unless `is_valid`, which must not block, returns true. It also does if the name
+  // leads to an open file that `entry` says nothing about.
   Result<InodeDescription> lookup_fetched_name(const EntryName& name, const FetchedEntry& entry,
                                                const std::function<bool()>& is_valid) EXCLUDES(table_.mutex);
   // Returns nothing unless the name and its attributes were fetched within the cache timeout.
   std::optional<InodeDescription> lookup_cached_name(const EntryName& name) EXCLUDES(table_.mutex);
-  // Treats the name of an open file, and its attributes, as just fetched.
+  // Extends the cache timeout of the name of an open file, and of its attributes.
   std::optional<InodeDescription> lookup_open_name(const EntryName& name) EXCLUDES(table_.mutex);
   // Returns nothing if the change count is no longer `change_count`, its value before the listing was fetched.
   std::optional<InodeDescription> lookup_listed_name(const EntryName& name, const Inode& inode,

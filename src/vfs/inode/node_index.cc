@@ -106,12 +106,20 @@ void NodeIndex::update_current_node(const Inode& inode, SteadyClock::time_point 
   if (const KernelInodePointer node = find_current_node(inode.id)) update_inode(*node, inode, fetch_time);
 }
 
+void NodeIndex::update_view_directories(const Inode& inode, SteadyClock::time_point fetch_time) {
+  for (const KernelInodeKind kind : kViewDirectoryKinds) {
+    const auto found = current_nodes_.find(make_key(kind, inode));
+    if (found != current_nodes_.end()) update_inode(*found->second, inode, fetch_time);
+  }
+}
+
 // The commit has made `node` the head of that file, so it comes before a node that has the file open at an older base.
 void NodeIndex::move_to_inode(const KernelInodePointer& node, InodeId inode_id) {
   remove_from_current(*node);
   Inode& inode = access_state(*node).inode;
   inode.id = inode_id;
   inode.link_count = 1;
+  access_state(*node).change_time = access_state(*node).fetch_time;  // The attributes are those of the removed file.
   make_current(node);
 }
 

@@ -36,6 +36,7 @@ class NodeIndex {
   // Takes newer attributes. The contents of an open file stay local.
   static void update_inode(KernelInode& node, const Inode& inode, SteadyClock::time_point fetch_time);
   void update_current_node(const Inode& inode, SteadyClock::time_point fetch_time);
+  void update_view_directories(const Inode& inode, SteadyClock::time_point fetch_time);
   // `removed` is the inode that had `name` in the metadata. If another host replaced it, that is not the node's inode.
   void record_removal(const EntryName& name, const std::optional<Inode>& removed, SteadyClock::time_point fetch_time);
 

@@ -1,8 +1,12 @@
 #include "vfs/names/attribute_operations.h"
 
+#include "metadata/records.h"
+#include "vfs/names/permission_checker.h"
+
 namespace sparsefs::vfs {
 
-AttributeOperations::AttributeOperations(const Environment& environment, InodeTable& inodes, NameLocks& name_locks)
+AttributeOperations::AttributeOperations(const Environment& environment, InodeTable& inodes, NameLocks& name_locks,
+                                         LookupHistory& lookups)
     : options_(environment.options),
       contexts_(environment.contexts),
       clock_(environment.services.clock),
@@ -10,7 +14,8 @@ AttributeOperations::AttributeOperations(const Environment& environment, InodeTa
       kernel_cache_(environment.services.kernel_cache),
       processes_(environment.services.processes),
       inodes_(inodes),
-      name_locks_(name_locks) {}
+      name_locks_(name_locks),
+      lookups_(lookups) {}
 
 Result<InodeDescription> AttributeOperations::get_attributes(KernelInode& node, const Caller& caller) {
   if (!node.is_virtual()) {
@@ -19,6 +24,8 @@ Result<InodeDescription> AttributeOperations::get_attributes(KernelInode& node, 
     } else {
       TRY(fetch_attributes(node, contexts_.make_caller_context(caller.stop_token)));
     }
+  } else if (std::ranges::contains(kViewDirectoryKinds, node.get_kind())) {
+    TRY(refresh_view_directory(node, contexts_.make_caller_context(caller.stop_token)));
   }
   return inodes_.describe_node(node);
 }
@@ -31,8 +38,50 @@ Status AttributeOperations::change_attributes(KernelInode& node, const metadata:
   TimedMutex::Ownership name_lock;
   if (inodes_.get_file(node))
     name_lock = TRY(name_locks_.lock_name(inodes_.get_names().get_commit_name(node), context));
-  return inodes_.record_attribute_change(node, change,
-                                         directory_tree_.set_attributes(inodes_.get_inode(node).id, change, context));
+  const InodeId inode_id = inodes_.get_inode(node).id;
+  const auto lookup = lookups_.take_record(caller.thread_id, node.get_id(), inode_id);
+  const PermissionChecker checker(processes_, caller);
+  Result<Inode> inode = directory_tree_.set_attributes(
+      inode_id, change, context, [&](const Inode& stored) { return checker.check_attribute_change(stored, change); });
+  if (!has_error_code(inode, ErrorCode::kNotFound) || !inodes_.get_file(node)) {
+    return inodes_.record_attribute_change(node, change, std::move(inode));
+  }
+  return change_removed_file(node, lookup && lookup->is_removed ? std::optional(lookup->name) : std::nullopt, change,
+                             caller, context);
+}
+
+Status AttributeOperations::change_removed_file(KernelInode& node, const std::optional<EntryName>& path_name,
+                                                const metadata::AttributeChange& change, const Caller& caller,
+                                                const CallContext& context) {
+  const InodeState state = inodes_.get_state(node);
+  const EntryName commit_name = inodes_.get_names().get_commit_name(node);
+  // The next holder's lock file is another file, and with another conflict policy no commit reaches the replacement.
+  const bool can_commit_by_name =
+      !state.open.has_lock_requests &&
+      state.inode.policy.conflict.value_or(metadata::ConflictPolicy::kReplace) == metadata::ConflictPolicy::kReplace;
+  const EntryName name = path_name.value_or(can_commit_by_name ? commit_name : EntryName());
+  const PermissionChecker checker(processes_, caller);
+  bool follows_commits = false;
+  const auto check_replacement = [&](const Inode& stored) -> Status {
+    follows_commits = S_ISREG(stored.mode) &&
+                      metadata::can_redirect_change(state.get_authorized_permissions(), stored.get_permissions());
+    if (follows_commits) return checker.check_attribute_change(stored, change);
+    if (path_name && S_ISREG(stored.mode) && checker.has_owner_rights(stored.get_permissions())) return {};
+    return make_error(ErrorCode::kStale, "inode {} was removed, and the file {} has another owner, group or mode",
+                      state.inode.id, metadata::quote_name(name.name));
+  };
+  const auto absence = make_error(ErrorCode::kNotFound, "inode {} has no replacement", state.inode.id);
+  Result<Inode> replacement = name.name.empty() ? absence : directory_tree_.lookup(name, context);
+  if (replacement) {
+    replacement = directory_tree_.set_attributes(replacement->id, change, context, check_replacement);
+    // The name was replaced once more.
+    if (has_error_code(replacement, ErrorCode::kNotFound))
+      replacement = make_error(ErrorCode::kStale, "{}", replacement.error().message);
+  }
+  // The descriptor of a removed file keeps working, and its flush reports that its changes reach no file.
+  if (!path_name && has_error_code(replacement, ErrorCode::kStale)) replacement = absence;
+  if (has_error_code(replacement, ErrorCode::kNotFound)) TRY(checker.check_attribute_change(state.inode, change));
+  return inodes_.record_attribute_change(node, change, std::move(replacement), follows_commits && name == commit_name);
 }
 
 Result<metadata::ExtendedAttributes> AttributeOperations::get_extended_attributes(KernelInode& node,
@@ -56,11 +105,18 @@ void AttributeOperations::refresh_open_node(KernelInode& node) {
 
 Status AttributeOperations::clear_set_id_bits(KernelInode& node, const Caller& caller) {
   if (!node.has_set_id_bits() || caller.uid == 0) return {};
-  const uint32_t permissions = inodes_.get_inode(node).mode & kPermissionBits;
-  const uint32_t set_id_bits = S_ISUID | ((permissions & S_IXGRP) != 0 ? S_ISGID : 0);
-  if ((permissions & set_id_bits) == 0) return {};
-  TRY(change_attributes(node, {.permissions = permissions & ~set_id_bits}, caller));
+  if (metadata::get_cleared_set_id_bits(inodes_.get_inode(node).mode) == 0) return {};
+  TRY(change_attributes(node, {.clears_set_id_bits = true}, caller));
   kernel_cache_.invalidate_attributes(node);
+  return {};
+}
+
+Status AttributeOperations::refresh_view_directory(KernelInode& node, const CallContext& context) {
+  if (!inodes_.has_cached_attributes(node, options_.cache_timeout)) TRY(fetch_attributes(node, context));
+  // The revisions of a replaced file outlive its inode, whose last mode this host may not have seen.
+  if (node.get_kind() == KernelInodeKind::kHistoryDirectory && inodes_.get_inode(node).link_count == 0) {
+    return make_error(ErrorCode::kStale, "the file was removed");
+  }
   return {};
 }
 

@@ -2,6 +2,7 @@
 
 #include "vfs/environment.h"
 #include "vfs/inode/inode_table.h"
+#include "vfs/names/lookup_history.h"
 #include "vfs/names/name_locks.h"
 
 namespace sparsefs::vfs {
@@ -9,9 +10,12 @@ namespace sparsefs::vfs {
 // stat, chmod, chown, utimes and extended attributes. Thread-safe.
 class AttributeOperations {
  public:
-  AttributeOperations(const Environment& environment, InodeTable& inodes, NameLocks& name_locks);
+  AttributeOperations(const Environment& environment, InodeTable& inodes, NameLocks& name_locks,
+                      LookupHistory& lookups);
 
   Result<InodeDescription> get_attributes(KernelInode& node, const Caller& caller);
+  // If another host has replaced the open file, a change by its name or by a writer goes to the replacement, as the
+  // commits do. Fails with kPermissionDenied if the change needs an owner that the caller no longer is.
   Status change_attributes(KernelInode& node, const metadata::AttributeChange& change, const Caller& caller);
   // As recent as the result of a stat.
   Result<metadata::ExtendedAttributes> get_extended_attributes(KernelInode& node, const Caller& caller);
@@ -25,6 +29,10 @@ class AttributeOperations {
   // Fetches the attributes of an open file or of the root if they are old. It keeps the old ones while the metadata is
   // unreachable.
   void refresh_open_node(KernelInode& node);
+  Status refresh_view_directory(KernelInode& node, const CallContext& context);
+  // `path_name` is the name by which the call reached the removed file, if it used one.
+  Status change_removed_file(KernelInode& node, const std::optional<EntryName>& path_name,
+                             const metadata::AttributeChange& change, const Caller& caller, const CallContext& context);
   Status fetch_attributes(KernelInode& node, const CallContext& context);
 
   const Options& options_;
@@ -35,6 +43,7 @@ class AttributeOperations {
   ProcessInspector& processes_;
   InodeTable& inodes_;
   NameLocks& name_locks_;
+  LookupHistory& lookups_;
 };
 
 }  // namespace sparsefs::vfs

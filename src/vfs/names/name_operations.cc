@@ -3,6 +3,7 @@
 #include "metadata/records.h"
 #include "vfs/inode/handle.h"
 #include "vfs/names/name_resolver.h"
+#include "vfs/names/permission_checker.h"
 
 namespace sparsefs::vfs {
 namespace {
@@ -76,7 +77,8 @@ Result<InodeDescription> NameOperations::link_entry(KernelInode& node, const Ent
 Status NameOperations::unlink_entry(const EntryName& name, const Caller& caller) {
   const CallContext context = contexts_.make_caller_context(caller.stop_token);
   const auto change = TRY(name_locks_.begin_change({name}, context));
-  const auto removed = directory_tree_.unlink(name, context);
+  const auto removed =
+      directory_tree_.unlink(name, context, PermissionChecker(processes_, caller).make_removal_check());
   if (has_unknown_outcome(removed)) inodes_.get_names().record_name_change(name);
   return inodes_.get_names().record_unlink(name, removed);
 }
@@ -84,7 +86,7 @@ Status NameOperations::unlink_entry(const EntryName& name, const Caller& caller)
 Status NameOperations::remove_directory(const EntryName& name, const Caller& caller) {
   const CallContext context = contexts_.make_caller_context(caller.stop_token);
   const auto change = TRY(name_locks_.begin_change({name}, context));
-  TRY(directory_tree_.remove_directory(name, context));
+  TRY(directory_tree_.remove_directory(name, context, PermissionChecker(processes_, caller).make_removal_check()));
   inodes_.get_names().record_name_change(name);
   return {};
 }
@@ -93,7 +95,8 @@ Status NameOperations::rename_entry(const EntryName& source, const EntryName& ta
                                     const Caller& caller) {
   const CallContext context = contexts_.make_caller_context(caller.stop_token);
   const auto change = TRY(name_locks_.begin_change({source, target}, context));
-  const auto result = directory_tree_.rename(source, target, mode, context);
+  const auto result =
+      directory_tree_.rename(source, target, mode, context, PermissionChecker(processes_, caller).make_removal_check());
   // If it did apply, the commit of a file that is open as `target` must not replace the file that was moved there.
   if (has_unknown_outcome(result)) {
     inodes_.get_names().record_name_change(source);
@@ -136,13 +139,9 @@ Result<std::optional<NameOperations::OpenedFile>> NameOperations::try_create_or_
 
 // The kernel checks nothing on a file that CREATE returns, because it takes it for new.
 bool NameOperations::may_open_existing(const Inode& inode, int open_flags, const Caller& caller) {
-  if (caller.uid == 0) return true;
-  const bool is_in_group =
-      caller.gid == inode.gid || std::ranges::contains(processes_.list_groups(caller.thread_id), inode.gid);
-  const uint32_t granted = inode.mode >> (caller.uid == inode.uid ? 6 : is_in_group ? 3 : 0);
   const uint32_t needed =
       (is_open_for_writing(open_flags) ? S_IWOTH : 0) | ((open_flags & O_ACCMODE) != O_WRONLY ? S_IROTH : 0);
-  return (granted & needed) == needed;
+  return PermissionChecker(processes_, caller).has_access(inode.get_permissions(), needed);
 }
 
 }  // namespace sparsefs::vfs

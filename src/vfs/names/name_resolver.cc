@@ -78,7 +78,11 @@ Result<InodeDescription> NameResolver::resolve_name(const Request& request) {
       bind_entry(request, std::move(fetch), [&] { return name_locks_.is_unchanged(request.name, version); });
   if (!has_error_code(description, ErrorCode::kConflict)) return description;
   const auto name_lock = TRY(name_locks_.lock_name(request.name, request.context));
-  return bind_entry(request, TRY(fetch_entry(request, std::nullopt)), [] { return true; });
+  while (has_error_code(description, ErrorCode::kConflict)) {
+    if (request.context.is_expired()) return make_error(ErrorCode::kUnavailable, "{}", description.error().message);
+    description = bind_entry(request, TRY(fetch_entry(request, std::nullopt)), [] { return true; });
+  }
+  return description;
 }
 
 Result<NameResolver::Fetch> NameResolver::fetch_entry(const Request& request,
@@ -96,6 +100,7 @@ Result<NameResolver::Fetch> NameResolver::fetch_entry(const Request& request,
 
   const KernelInodePointer open_node = inodes_.get_names().find_open_node(request.name);
   const InodeId open_id = open_node ? inodes_.get_inode(*open_node).id : 0;
+  fetch.entry.open_inode_id = open_id;
   if (open_node && (!inode || inode->id != open_id)) {
     const std::optional<Inode> open_inode = TRY(convert_absence(directory_tree_.get_inode(open_id, request.context)));
     if (open_inode) fetch.entry.moved_inode_id = open_id;

@@ -20,6 +20,7 @@ class NameTable {
     KernelInodePointer node;
     SteadyClock::time_point fetch_time;
     NameUse use = NameUse::kNone;
+    SteadyClock::time_point extension_time;  // See InodeState::extension_time.
   };
 
   // Returns null if `name` is not bound.

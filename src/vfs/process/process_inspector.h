@@ -96,6 +96,8 @@ class ProcessInspector {
   virtual bool is_thread_ending(ThreadId thread_id) = 0;
   // The supplementary groups. Empty if unknown.
   virtual std::vector<uint32_t> list_groups(ThreadId thread_id) = 0;
+  // Whether the thread has CAP_FOWNER or CAP_CHOWN in a user namespace that maps `owner_uid`. False if unknown.
+  virtual bool can_override_owner(ThreadId /*thread_id*/, uint32_t /*owner_uid*/) { return false; }
   // Never blocks. Empty if unknown.
   virtual std::string get_thread_name(ThreadId thread_id) = 0;
   // All but the user ID. Waits for the mmap lock, so only AuthorResolver may call it. A default Author if unknown.

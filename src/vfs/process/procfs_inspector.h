@@ -49,6 +49,9 @@ class ProcfsInspector final : public ProcessInspector {
   bool is_in_exec(ThreadId thread_id) override;
   bool is_thread_ending(ThreadId thread_id) override;
   std::vector<uint32_t> list_groups(ThreadId thread_id) override;
+  bool can_override_owner(ThreadId thread_id, uint32_t owner_uid) override {
+    return can_inspect(thread_id) && procfs::can_override_owner(thread_id, owner_uid);
+  }
   std::string get_thread_name(ThreadId thread_id) override;
   metadata::Author describe_process(ThreadId thread_id) override;
   ProcessStatus get_process_status(ThreadId thread_id) override;

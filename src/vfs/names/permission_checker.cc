@@ -1,0 +1,53 @@
+#include "vfs/names/permission_checker.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+namespace sparsefs::vfs {
+namespace {
+
+// The kernel sends such a change of mode on behalf of any writer of the file.
+bool only_clears_set_id_bits(const metadata::Inode& inode, uint32_t mode) {
+  const uint32_t stored_mode = inode.get_permissions().mode;
+  return S_ISREG(inode.mode) && ((mode ^ stored_mode) & ~(stored_mode & (S_ISUID | S_ISGID))) == 0;
+}
+
+}  // namespace
+
+bool PermissionChecker::has_owner_rights(const metadata::Permissions& permissions) const {
+  return caller_.uid == 0 || caller_.uid == permissions.uid ||
+         processes_.can_override_owner(caller_.thread_id, permissions.uid);
+}
+
+bool PermissionChecker::has_access(const metadata::Permissions& permissions, uint32_t access_bits) const {
+  if (caller_.uid == 0) return true;
+  const bool is_in_group = caller_.gid == permissions.gid ||
+                           std::ranges::contains(processes_.list_groups(caller_.thread_id), permissions.gid);
+  const uint32_t granted_bits = permissions.mode >> (caller_.uid == permissions.uid ? 6 : is_in_group ? 3 : 0);
+  return (granted_bits & access_bits) == access_bits ||
+         processes_.can_override_owner(caller_.thread_id, permissions.uid);
+}
+
+Status PermissionChecker::check_attribute_change(const metadata::Inode& inode,
+                                                 const metadata::AttributeChange& change) const {
+  const bool needs_owner = change.uid || change.gid || change.has_explicit_time ||
+                           (change.permissions && !only_clears_set_id_bits(inode, *change.permissions));
+  if (!needs_owner || has_owner_rights(inode.get_permissions())) return {};
+  return make_error(ErrorCode::kPermissionDenied, "inode {} belongs to uid {}, and not to uid {}", inode.id, inode.uid,
+                    caller_.uid);
+}
+
+metadata::RemovalCheck PermissionChecker::make_removal_check() const {
+  if (caller_.uid == 0) return nullptr;
+  return [checker = *this](const metadata::Inode& directory, const metadata::Inode& inode) -> Status {
+    const uint32_t uid = checker.caller_.uid;
+    if ((directory.mode & S_ISVTX) == 0 || uid == directory.uid || checker.has_owner_rights(inode.get_permissions())) {
+      return {};
+    }
+    return make_error(ErrorCode::kPermissionDenied, "inode {} in a sticky directory belongs to uid {}, not to uid {}",
+                      inode.id, inode.uid, uid);
+  };
+}
+
+}  // namespace sparsefs::vfs

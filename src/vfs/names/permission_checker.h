@@ -1,0 +1,30 @@
+#pragma once
+
+#include "metadata/namespace/namespace.h"
+#include "vfs/process/process_inspector.h"
+
+namespace sparsefs::vfs {
+
+// Repeats the kernel's permission checks for one caller, on inodes as the metadata has them. The kernel checks its
+// cached inode, which can have a former owner, or be an open file that another host has replaced. A refusal is
+// kPermissionDenied. The arguments must outlive the object.
+class PermissionChecker {
+ public:
+  PermissionChecker(ProcessInspector& processes, const Caller& caller) : processes_(processes), caller_(caller) {}
+
+  // Whether the caller is the owner, or has the privilege to act as the owner.
+  bool has_owner_rights(const metadata::Permissions& permissions) const;
+  // `access_bits` is a combination of S_IROTH and S_IWOTH.
+  bool has_access(const metadata::Permissions& permissions, uint32_t access_bits) const;
+
+  // Refuses the changes that only the owner may make.
+  Status check_attribute_change(const metadata::Inode& inode, const metadata::AttributeChange& change) const;
+  // The rule of sticky directories. Null for root.
+  metadata::RemovalCheck make_removal_check() const;
+
+ private:
+  ProcessInspector& processes_;
+  const Caller& caller_;
+};
+
+}  // namespace sparsefs::vfs

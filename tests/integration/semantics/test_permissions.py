@@ -1,0 +1,268 @@
+"""Permissions, where the kernel checks another inode or an older one than the mount uses, or checks none."""
+
+import ctypes
+import errno
+import fcntl
+import json
+import os
+import re
+import stat
+import struct
+import subprocess
+import threading
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import wait_until
+from support.file_model import check_libc_result, libc
+from support.live_mounts import call_in_process
+from support.users import FIRST_UID, SECOND_UID, SHARED_GID, UserProcess, create_owned_file, requires_root
+
+pytestmark = requires_root
+
+IN_ATTRIB = 4
+PRIVATE_CONTENTS = b"private contents"
+CONTROL_TEXT_SIZE = 16000
+QUERY_IOCTL = 1 << 30 | (16 + CONTROL_TEXT_SIZE) << 16 | 0xB7 << 8 | 1
+
+
+def get_mode(path):
+    """Opens the file, so that the result is not from the attribute cache."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        return stat.S_IMODE(os.fstat(descriptor).st_mode)
+    finally:
+        os.close(descriptor)
+
+
+def replace_file(path, contents, mode, uid, gid=None):
+    create_owned_file(path.with_name("replacement"), contents, mode, uid, gid)
+    path.with_name("replacement").rename(path)
+
+
+def read_permitted_revisions(history_directory):
+    paths = [history_directory / name for name in os.listdir(history_directory)]
+    return sorted(path.read_bytes() for path in paths if os.access(path, os.R_OK, effective_ids=True))
+
+
+def run_as_user(testbed, uid, *arguments):
+    return testbed.cluster.run(*arguments, check=False, user=uid, group=uid, extra_groups=[SHARED_GID])
+
+
+@pytest.mark.parametrize(
+    ("mode", "uid", "gid", "is_allowed"),
+    [
+        (0o660, SECOND_UID, SHARED_GID, True),
+        (0o660, 0, SHARED_GID, False),
+        (0o660, SECOND_UID, 0, False),
+        (0o640, SECOND_UID, SHARED_GID, False),
+        (0o664, SECOND_UID, SHARED_GID, False),
+        (0o4770, SECOND_UID, SHARED_GID, False),
+    ],
+    ids=["equal", "owner", "group", "fewer_writers", "more_readers", "set_user_id"],
+)
+def test_commit_goes_only_to_a_replacement_with_the_same_permissions(testbed, mode, uid, gid, is_allowed):
+    user = UserProcess(testbed, FIRST_UID)
+    create_owned_file(testbed.remote / "model", b"old", 0o660, SECOND_UID, SHARED_GID)
+    descriptor = user.call(os.open, testbed.local / "model", os.O_RDWR)
+    replace_file(testbed.remote / "model", PRIVATE_CONTENTS, mode, uid, gid)
+    user.call(os.pwrite, descriptor, b"new", 0)
+    assert user.get_errno(os.fsync, descriptor) == (0 if is_allowed else errno.ESTALE)
+    assert user.get_errno(os.fchmod, descriptor, 0o4777) == errno.EPERM
+    user.try_call(os.close, descriptor)
+    testbed.assert_head(b"new" if is_allowed else PRIVATE_CONTENTS)
+    assert get_mode(testbed.cold / "model") == mode
+
+
+def test_commit_is_judged_by_the_permissions_at_its_open(testbed):
+    user = UserProcess(testbed, FIRST_UID)
+    create_owned_file(testbed.remote / "model", b"old", 0o644, FIRST_UID)
+    descriptor = user.call(os.open, testbed.local / "model", os.O_RDWR)
+    os.chown(testbed.local / "model", 0, 0)
+    replace_file(testbed.remote / "model", PRIVATE_CONTENTS, 0o644, 0)
+    user.call(os.pwrite, descriptor, b"new", 0)
+    assert user.get_errno(os.fsync, descriptor) == errno.ESTALE
+    testbed.assert_head(PRIVATE_CONTENTS)
+
+
+def test_draft_does_not_enter_the_history_of_another_user(testbed):
+    testbed.cluster.run("policy", "set", testbed.remote.directory, "conflict=refuse")
+    user = UserProcess(testbed, FIRST_UID)
+    create_owned_file(testbed.remote / "model", b"old", 0o600, FIRST_UID)
+    descriptor = user.call(os.open, testbed.local / "model", os.O_RDWR)
+    (testbed.remote / "model").unlink()
+    create_owned_file(testbed.remote / "model", b"other", 0o600, SECOND_UID)
+    user.call(os.pwrite, descriptor, PRIVATE_CONTENTS, 0)
+    assert user.get_errno(os.close, descriptor) == errno.ESTALE
+    wait_until(lambda: sum(map(testbed.local.get_counter, ("saved_drafts", "lost_drafts"))), "the end of the draft")
+    testbed.assert_history(b"other")
+
+
+@pytest.mark.parametrize("operation", ["unlink", "rename_from", "rename_onto"])
+def test_open_file_does_not_bypass_a_sticky_directory(testbed, operation):
+    testbed.remote.directory.chmod(0o1777)
+    user = UserProcess(testbed, FIRST_UID)
+    path, other_path = testbed.local / "model", testbed.local / "other"
+    for name in ("model", "other"):
+        create_owned_file(testbed.remote / name, b"own", 0o644, FIRST_UID)
+    user.call(os.open, path, os.O_RDONLY)
+    replace_file(testbed.remote / "model", PRIVATE_CONTENTS, 0o600, SECOND_UID)
+    calls = {
+        "unlink": (os.unlink, path),
+        "rename_from": (os.rename, path, other_path),
+        "rename_onto": (os.rename, other_path, path),
+    }
+    assert user.get_errno(*calls[operation]) in (errno.EACCES, errno.EPERM)
+    testbed.assert_head(PRIVATE_CONTENTS)
+    user.call(os.rename, other_path, testbed.local / "renamed")
+    user.call(os.unlink, testbed.local / "renamed")
+
+
+@pytest.mark.parametrize("create", [Path.touch, Path.mkdir])
+def test_former_owner_cannot_change_attributes(testbed, create):
+    user = UserProcess(testbed, FIRST_UID)
+    path = testbed.remote / "entry"
+    create(path)
+    os.chown(path, FIRST_UID, FIRST_UID)
+    descriptor = user.call(os.open, testbed.local / "entry", os.O_RDONLY)
+    user.call(os.fchmod, descriptor, 0o755)
+    os.chown(path, 0, 0)
+    path.chmod(0o700)
+    assert user.get_errno(os.fchmod, descriptor, 0o4777) == errno.EPERM
+    assert user.get_errno(os.fchown, descriptor, FIRST_UID, -1) == errno.EPERM
+    assert user.get_errno(os.utime, descriptor, (1, 1)) == errno.EPERM
+    attributes = (testbed.cold / "entry").stat()
+    assert (attributes.st_uid, stat.S_IMODE(attributes.st_mode)) == (0, 0o700)
+
+
+def test_writer_clears_set_id_bits_and_does_not_restore_an_older_mode(testbed):
+    user = UserProcess(testbed, FIRST_UID)
+    create_owned_file(testbed.remote / "program", b"old", 0o6777, 0)
+    descriptor = user.call(os.open, testbed.local / "program", os.O_WRONLY)
+    (testbed.remote / "program").chmod(0o6750)
+    user.call(os.write, descriptor, b"new")
+    user.call(os.close, descriptor)
+    assert get_mode(testbed.cold / "program") == 0o750
+
+
+def run_in_user_namespace(connection, path):
+    """Becomes root of a user namespace once the parent has written its maps."""
+    os.unshare(os.CLONE_NEWUSER)
+    connection.send(os.getpid())
+    connection.recv()
+    os.setgid(0)
+    os.setuid(0)
+    os.chmod(path / "model", 0o600)
+    os.utime(path / "model", (1, 1))
+    os.chown(path / "model", 1, 0)
+    os.unlink(path / "other")
+
+
+def test_root_of_a_user_namespace_acts_for_its_users(testbed):
+    testbed.remote.directory.chmod(0o1777)
+    for name in ("model", "other"):
+        create_owned_file(testbed.remote / name, b"old", 0o644, SECOND_UID)
+    child = testbed.start_process(run_in_user_namespace, testbed.local.directory)
+    process_id = child.receive_message()
+    for name in ("uid_map", "gid_map"):
+        Path(f"/proc/{process_id}/{name}").write_text(f"0 {FIRST_UID} 2")
+    child.connection.send(None)
+    assert child.wait_for_exit() == 0
+    assert (os.listdir(testbed.cold.directory), get_mode(testbed.cold / "model")) == (["model"], 0o600)
+
+
+@pytest.mark.parametrize("has_second_link", [False, True])
+@pytest.mark.parametrize("replacement_uid", [FIRST_UID, SECOND_UID])
+def test_replaced_revisions_keep_their_permissions(testbed, replacement_uid, has_second_link):
+    reader, owner = UserProcess(testbed, FIRST_UID), UserProcess(testbed, SECOND_UID)
+    path = testbed.local / "model"
+    create_owned_file(path, b"earlier contents", 0o644, SECOND_UID)
+    replace_file(path, PRIVATE_CONTENTS, 0o600, SECOND_UID)
+    for index in range(2):
+        if has_second_link:
+            (testbed.local / f"link-{index}").hardlink_to(path)
+        replace_file(path, b"public %d" % index, 0o666, replacement_uid)
+    history_directory = testbed.remote / ".sparsefs/revisions/model"
+    assert reader.call(read_permitted_revisions, history_directory) == [b"public 0", b"public 1"]
+    assert len(owner.call(read_permitted_revisions, history_directory)) == 4
+    assert "may not read" in run_as_user(testbed, FIRST_UID, "restore", path, "head~2").stderr
+    testbed.assert_head(b"public 1")
+    assert run_as_user(testbed, SECOND_UID, "restore", path, "head~2").returncode == 0
+    testbed.assert_head(PRIVATE_CONTENTS)
+
+
+def find_barrier_prefix(mountpoint, own_path):
+    """Returns the part of a barrier's alias before the node ID, as inotify shows it."""
+    watch_descriptor = check_libc_result(libc.inotify_init1(os.O_NONBLOCK))
+    check_libc_result(libc.inotify_add_watch(watch_descriptor, bytes(mountpoint), IN_ATTRIB))
+    descriptor = os.open(own_path, os.O_WRONLY)
+    writer = threading.Thread(target=os.write, args=(descriptor, b"new"))
+    writer.start()
+    writer.join()
+    os.close(descriptor)
+    events = wait_until(lambda: read_events(watch_descriptor), "the event of the barrier")
+    return re.search(rb"\.sparsefs-barrier-[0-9a-f]+-", events)[0].decode()
+
+
+def read_events(watch_descriptor):
+    buffer = ctypes.create_string_buffer(4096)
+    return buffer.raw if libc.read(watch_descriptor, buffer, len(buffer)) > 0 else None
+
+
+def test_barrier_alias_resolves_only_for_the_helper(testbed):
+    testbed.use_private_mount()  # Its node IDs are small.
+    user = UserProcess(testbed, FIRST_UID)
+    (testbed.local / "private").mkdir(0o700)
+    create_owned_file(testbed.local / "private/model", PRIVATE_CONTENTS, 0o644, 0)
+    create_owned_file(testbed.local / "own", b"", 0o644, FIRST_UID)
+    testbed.open_file(testbed.local / "private/model", os.O_RDONLY)
+    prefix = user.call(find_barrier_prefix, testbed.local.mountpoint, testbed.local / "own")
+    for directory in (testbed.local.mountpoint, testbed.local.directory):
+        assert {user.get_errno(Path.read_bytes, directory / f"{prefix}{index}") for index in range(32)} == {
+            errno.ENOENT
+        }
+
+
+def send_query(path, query):
+    text = json.dumps(query).encode()
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        fcntl.ioctl(descriptor, QUERY_IOCTL, bytearray(struct.pack(f"QQ{CONTROL_TEXT_SIZE}s", 0, len(text), text)))
+    finally:
+        os.close(descriptor)
+
+
+def test_read_only_bind_mount_refuses_changes_of_policies_and_snapshots(testbed, tmp_path):
+    cluster, directory = testbed.cluster, testbed.local.directory
+    cluster.run("snapshot", "create", directory, "kept")
+    call_in_process(subprocess.run, ["mount", "--bind", "-o", "ro", directory, tmp_path], check=True)
+    try:
+        for arguments in (
+            ("policy", "set", tmp_path, "keep_revisions=1"),
+            ("snapshot", "create", tmp_path, "new"),
+            ("snapshot", "delete", tmp_path, "kept"),
+        ):
+            assert "Read-only file system" in cluster.run(*arguments, check=False).stderr
+        for fields in ({}, {"write_token": "0" * 32}):
+            send_query(tmp_path, {"command": "set_policy", "values": {"keep_revisions": "1"}, **fields})
+        assert json.loads(cluster.run("policy", "show", tmp_path, "--json").stdout)["keep_revisions"] is None
+        assert os.listdir(tmp_path / ".sparsefs/snapshots") == ["kept"]
+    finally:
+        call_in_process(subprocess.run, ["umount", tmp_path], check=True)
+        cluster.run("snapshot", "delete", directory, "kept", check=False)
+
+
+@pytest.mark.parametrize("view", [".", "revisions", "snapshots", "revisions/model"])
+def test_view_follows_a_later_chmod(testbed, view):
+    user = UserProcess(testbed, FIRST_UID)
+    create_owned_file(testbed.remote / "model", b"old", 0o644, 0)
+    name = "model" if view == "revisions/model" else "."
+    user.call(os.chdir, testbed.local / ".sparsefs" / view)
+    user.call(os.listdir)
+    (testbed.local / name).chmod(0o700)
+    assert user.get_errno(os.listdir) == errno.EACCES
+    (testbed.local / name).chmod(0o755)
+    user.call(os.listdir)
+    (testbed.remote / name).chmod(0o700)
+    wait_until(lambda: user.get_errno(os.listdir) == errno.EACCES, "the remote chmod to apply", timeout=10)
