@@ -142,6 +142,10 @@ bool is_in_initial_pid_namespace() {
 
 Result<TaskStatus> read_status(TaskId id) { return read_and_parse(make_path(id, "status"), parse_status); }
 
+Result<std::chrono::nanoseconds> read_cpu_time(TaskId id) {
+  return read_and_parse(make_path(id, "schedstat"), parse_cpu_time);
+}
+
 std::string read_task_name(TaskId id) {
   std::string name = read_file(make_path(id, "comm")).value_or("");
   if (name.ends_with('\n')) name.pop_back();

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <array>
+#include <chrono>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -31,6 +32,7 @@ struct TaskStatus {
   std::vector<uint32_t> group_ids;
   uint64_t effective_capabilities = 0;
   bool is_zombie = false;
+  bool is_runnable = false;        // It runs, or waits for a CPU.
   bool has_address_space = false;  // An exit drops it before it closes the descriptors. An exec does not.
   uint64_t code_size = 0;          // In KiB. 0 from when an exec replaces the address space until it loads the program.
   SignalSet thread_pending_signals = 0;
@@ -107,6 +109,7 @@ std::optional<TaskStatistics> parse_statistics(std::string_view text);
 std::optional<DescriptorState> parse_descriptor_state(std::string_view text);
 std::optional<Mapping> parse_mapping(std::string_view line);
 std::vector<Mount> parse_mounts(std::string_view text);
+std::optional<std::chrono::nanoseconds> parse_cpu_time(std::string_view text);
 std::optional<SystemCall> parse_system_call(std::string_view text);
 
 Result<std::vector<TaskId>> list_processes();
@@ -122,6 +125,8 @@ bool is_of_own_pid_namespace();
 bool is_in_initial_pid_namespace();
 
 Result<TaskStatus> read_status(TaskId id);
+// The first field of /proc/ID/schedstat. It can lag by a scheduler tick while the thread runs.
+Result<std::chrono::nanoseconds> read_cpu_time(TaskId id);
 // /proc/ID/comm. Empty if the file cannot be read.
 std::string read_task_name(TaskId id);
 Result<DescriptorState> read_descriptor_state(TaskId id, int descriptor);

@@ -53,6 +53,7 @@ std::optional<TaskStatus> parse_status(std::string_view text) {
                     .group_ids = read_numbers(find_line(text, "Groups:")),
                     .effective_capabilities = read_mask("CapEff:"),
                     .is_zombie = state == "Z" || state == "X",
+                    .is_runnable = state == "R",
                     .has_address_space = !find_line(text, "VmSize:").read_word().empty(),
                     .code_size = find_line(text, "VmExe:").read_number().value_or(0),
                     .thread_pending_signals = read_mask("SigPnd:"),
@@ -60,6 +61,10 @@ std::optional<TaskStatus> parse_status(std::string_view text) {
                     .blocked_signals = read_mask("SigBlk:"),
                     .ignored_signals = read_mask("SigIgn:"),
                     .caught_signals = read_mask("SigCgt:")};
+}
+
+std::optional<std::chrono::nanoseconds> parse_cpu_time(std::string_view text) {
+  return find_line(text, "").read_number().transform([](uint64_t count) { return std::chrono::nanoseconds(count); });
 }
 
 std::optional<TaskStatistics> parse_statistics(std::string_view text) {

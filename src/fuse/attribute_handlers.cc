@@ -34,12 +34,16 @@ metadata::AttributeChange decode_attribute_change(const struct stat& attributes,
 }
 
 Status reply_attributes(fuse_req_t request, const vfs::InodeDescription& description) {
-  const fuse_entry_param entry = encode_entry(description);
+  const fuse_entry_param entry = encode_entry(request, description);
   fuse_reply_attr(request, &entry.attr, entry.attr_timeout);
   return {};
 }
 
-Status handle_getattr(Server& server, fuse_req_t request, fuse_ino_t node_id, fuse_file_info*) {
+Status handle_getattr(Server& server, fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
+  // The kernel names a handle only for a regular file.
+  if (info != nullptr && info->fh != kHelperHandle) {
+    vfs::DataPath::record_size_request(get_handle(info), get_caller(request));
+  }
   const vfs::KernelInodePointer node = server.filesystem.get_inodes().get_node(node_id);
   return reply_attributes(request,
                           TRY(server.filesystem.get_attribute_operations().get_attributes(*node, get_caller(request))));

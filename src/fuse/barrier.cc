@@ -11,10 +11,10 @@
 
 #include "base/metrics.h"
 #include "base/spawn.h"
-#include "fuse/barrier_protocol.h"
 #include "fuse/connection_keeper.h"
 #include "fuse/local_socket.h"
 #include "fuse/mount.h"
+#include "fuse/writeback_tracker.h"
 #include "net/retry.h"
 
 namespace sparsefs::fuse {
@@ -23,11 +23,17 @@ namespace {
 constexpr Duration kStopPollPeriod{100};
 
 bool send_request(const File& socket, const std::string& token, const std::string& path,
-                  bool writes_back_pages = false) {
-  BarrierRequest request{.writes_back_pages = writes_back_pages};
+                  const BarrierCommand& command = {}, int flags = 0) {
+  BarrierRequest request{.command = command};
   token.copy(request.token, sizeof request.token - 1);
   path.copy(request.path, sizeof request.path - 1);
-  return TEMP_FAILURE_RETRY(send(socket.descriptor(), &request, sizeof request, MSG_NOSIGNAL)) == sizeof request;
+  return TEMP_FAILURE_RETRY(send(socket.descriptor(), &request, sizeof request, MSG_NOSIGNAL | flags)) ==
+         sizeof request;
+}
+
+prometheus::Histogram& get_barrier_histogram() {
+  static auto& barrier_time = get_latency_histogram("barrier_seconds", "Time that a close waits for running writes");
+  return barrier_time;
 }
 
 Result<pid_t> spawn_helper(const File& socket) {
@@ -101,8 +107,11 @@ Status Barrier::run_helper() {
   bool has_reached_mount = false;
   while (TEMP_FAILURE_RETRY(recv(socket->descriptor(), &reply, sizeof reply, 0)) == sizeof reply) {
     MutexLock lock(mutex_);
-    if (const auto request = requests_.find(reply.token); request != requests_.end()) {
-      fail_request(*request->second, std::generic_category().message(reply.error_number));
+    if (reply.token[0] != '\0') {
+      if (const auto request = requests_.find(reply.token); request != requests_.end()) {
+        if (reply.error_number == 0 && !request->second->result) request->second->result.emplace();
+        fail_request(*request->second, std::generic_category().message(reply.error_number));
+      }
     } else if (reply.error_number == 0 && !std::exchange(has_reached_mount, true)) {
       if (!is_stopped_) send_connection(*socket);
     } else if (reply.error_number == 0) {
@@ -138,21 +147,53 @@ void Barrier::fail_request(Request& request, const std::string& reason) {
 
 Status Barrier::run_between_writes(vfs::KernelInodeId node_id, const std::function<void()>& action,
                                    const CallContext& context) {
-  return run_request(node_id, /*writes_back_pages=*/false, action, context);
+  const ScopedTimer timer(get_barrier_histogram());
+  return run_request(node_id, {BarrierOperation::kSetAttribute}, action, context);
 }
 
 Status Barrier::write_back_pages(vfs::KernelInodeId node_id, const CallContext& context) {
-  return run_request(node_id, /*writes_back_pages=*/true, [] {}, context);
+  const ScopedTimer timer(get_barrier_histogram());
+  return run_request(node_id, {BarrierOperation::kCloseAndSetAttribute}, [] {}, context);
+}
+
+void Barrier::start_lookup(vfs::KernelInodeId node_id) {
+  MutexLock lock(mutex_);
+  if (!is_helper_ready_) return;
+  send_request(*socket_, generate_random_id(), make_alias_path(node_id), {BarrierOperation::kRefreshSize},
+               MSG_DONTWAIT);
+}
+
+Status Barrier::refresh_size(vfs::KernelInodeId node_id, const CallContext& context) {
+  return run_request(node_id, {.operation = BarrierOperation::kRefreshSize, .holds_inode_lock = true}, [] {}, context);
+}
+
+Status Barrier::write_back_faulting_pages(vfs::KernelInodeId node_id, std::span<const ByteRange> ranges,
+                                          bool holds_inode_lock, const CallContext& context) {
+  static auto& wait_time =
+      get_latency_histogram("write_fault_wait_seconds", "Time that a flush or a direct read checks mappable pages");
+  const ScopedTimer timer(wait_time);
+  BarrierCommand command{.operation = BarrierOperation::kWriteBackFaultingPages,
+                         .holds_inode_lock = holds_inode_lock,
+                         .has_early_writeback_end = has_early_writeback_end_};
+  for (; !ranges.empty(); ranges = ranges.subspan(command.range_count)) {
+    command.range_count = std::min(ranges.size(), command.ranges.size());
+    std::ranges::copy(ranges.first(command.range_count), command.ranges.begin());
+    TRY(run_request(node_id, command, [] {}, context));
+  }
+  if (!command.has_early_writeback_end || !holds_inode_lock) return {};
+  return wait_for_queued_writebacks(node_id, [&] { return refresh_size(node_id, context); }, context);
 }
 
 bool Barrier::is_helper_thread(pid_t thread_id) const {
   return syscall(SYS_tgkill, helper_pid_.load(), thread_id, 0) == 0;
 }
 
-Status Barrier::run_request(vfs::KernelInodeId node_id, bool writes_back_pages, const std::function<void()>& action,
-                            const CallContext& context) {
-  static auto& barrier_time = get_latency_histogram("barrier_seconds", "Time that a close waits for running writes");
-  const ScopedTimer timer(barrier_time);
+std::string Barrier::make_alias_path(vfs::KernelInodeId node_id) const {
+  return mountpoint_ / (alias_prefix_ + std::to_string(node_id));
+}
+
+Status Barrier::run_request(vfs::KernelInodeId node_id, const BarrierCommand& command,
+                            const std::function<void()>& action, const CallContext& context) {
   const std::string token = generate_random_id();
   Request request{node_id, action};
   MutexLock lock(mutex_);
@@ -161,8 +202,7 @@ Status Barrier::run_request(vfs::KernelInodeId node_id, bool writes_back_pages, 
   requests_[token] = &request;
   const std::shared_ptr<File> socket = socket_;
   mutex_.unlock();
-  const bool is_sent =
-      send_request(*socket, token, mountpoint_ / (alias_prefix_ + std::to_string(node_id)), writes_back_pages);
+  const bool is_sent = send_request(*socket, token, make_alias_path(node_id), command);
   mutex_.lock();
   if (!is_sent) fail_request(request, "the helper process exited");
   while (!request.result && !context.is_expired()) request.completed.wait_until(mutex_, make_deadline(kStopPollPeriod));

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/file.h"
+#include "fuse/barrier_protocol.h"
 #include "vfs/kernel.h"
 
 namespace sparsefs::fuse {
@@ -32,8 +33,14 @@ class Barrier final : public vfs::WriteBarrier {
   Status run_between_writes(vfs::KernelInodeId node_id, const std::function<void()>& action,
                             const CallContext& context) override EXCLUDES(mutex_);
   Status write_back_pages(vfs::KernelInodeId node_id, const CallContext& context) override EXCLUDES(mutex_);
+  void start_lookup(vfs::KernelInodeId node_id) override EXCLUDES(mutex_);
+  Status refresh_size(vfs::KernelInodeId node_id, const CallContext& context) override EXCLUDES(mutex_);
+  Status write_back_faulting_pages(vfs::KernelInodeId node_id, std::span<const ByteRange> ranges, bool holds_inode_lock,
+                                   const CallContext& context) override EXCLUDES(mutex_);
+  // For a kernel that ends the writeback of a page before the mount has replied.
+  void record_early_writeback_end() { has_early_writeback_end_ = true; }
 
-  // The helper's opens need no handle, because it only closes the file again.
+  // The helper's opens need no handle, because it reads and writes no byte.
   bool is_helper_thread(pid_t thread_id) const;
   // Returns nothing unless `thread_id` is the helper's: an alias bypasses the permissions of the file's directories,
   // and inotify shows its name to every user who may read the root.
@@ -49,7 +56,8 @@ class Barrier final : public vfs::WriteBarrier {
     ConditionVariable completed;
   };
 
-  Status run_request(vfs::KernelInodeId node_id, bool writes_back_pages, const std::function<void()>& action,
+  std::string make_alias_path(vfs::KernelInodeId node_id) const;
+  Status run_request(vfs::KernelInodeId node_id, const BarrierCommand& command, const std::function<void()>& action,
                      const CallContext& context) EXCLUDES(mutex_);
   void supervise_helper(const std::stop_token& stop_token) EXCLUDES(mutex_);
   Status run_helper() EXCLUDES(mutex_);
@@ -58,6 +66,7 @@ class Barrier final : public vfs::WriteBarrier {
 
   const std::filesystem::path mountpoint_;
   const std::string alias_prefix_;
+  std::atomic<bool> has_early_writeback_end_ = false;
   int fuse_descriptor_ = -1;
   int recovery_descriptor_ = -1;
   std::atomic<pid_t> helper_pid_ = 0;  // Until the helper is reaped.

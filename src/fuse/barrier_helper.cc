@@ -9,15 +9,13 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
-#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <csignal>
 
 #include "base/thread_pool.h"
-#include "fuse/barrier.h"
-#include "fuse/barrier_protocol.h"
+#include "fuse/barrier_operations.h"
 #include "fuse/connection_keeper.h"
 #include "fuse/local_socket.h"
 #include "fuse/mount.h"
@@ -25,7 +23,8 @@
 namespace sparsefs::fuse {
 namespace {
 
-// Barriers wait only for running writes, never for one another, so a full pool delays but cannot deadlock.
+// A barrier waits for the inode lock, and the FSYNC that holds it may wait for another request. So those have a pool of
+// their own. Requests of one pool never wait for one another, so a full pool delays but cannot deadlock.
 constexpr size_t kThreadCount = 256;
 constexpr std::string_view kReadAheadKiB = "1024";
 
@@ -115,18 +114,11 @@ int run_barrier_helper() {
   send_reply(request, 0);
 
   ThreadPool pool("barrier", kThreadCount);
+  ThreadPool lock_holder_pool("barrier-fsync", kThreadCount);
   while (wait_for_request(death_notifications)) {
     if (!receive_request(request)) abort_connection_and_exit();  // The daemon stops in order.
-    pool.submit([request] {
-      const std::string name(kBarrierAttributeName);
-      // A close waits for the writeback of all the file's pages.
-      if (request.writes_back_pages && File(open(request.path, O_RDONLY | O_CLOEXEC)).descriptor() < 0) {
-        send_reply(request, errno);
-        return;
-      }
-      if (setxattr(request.path, name.c_str(), request.token, std::strlen(request.token), 0) != 0) {
-        send_reply(request, errno);
-      }
+    (request.command.holds_inode_lock ? lock_holder_pool : pool).submit([request] {
+      run_barrier_operation(request, send_reply);
     });
   }
   keep_connection_and_exit(std::move(connection->files), root.st_dev);

@@ -12,6 +12,7 @@ vfs::IoPath decode_io_path(const fuse_file_info& info) {
 }
 
 Status handle_read(Server& server, fuse_req_t request, fuse_ino_t, size_t size, off_t offset, fuse_file_info* info) {
+  if (info->fh == kHelperHandle) return make_error(ErrorCode::kUnsupported, "the barrier helper reads no page");
   const ByteRange range{static_cast<uint64_t>(offset), size};
   std::optional<KernelNotifier::BackgroundRequest> background_request;
   if (decode_io_path(*info) == vfs::IoPath::kPageCache) background_request.emplace(server.notifier);

@@ -14,7 +14,7 @@ class DirectoryReply final : public vfs::DirectoryOutput {
     return encode_directory_entry({}, name, {}, 0) <= buffer_.size() - length_;
   }
   void append_entry(const std::string& name, const vfs::InodeDescription& description, uint64_t next_index) override {
-    length_ += encode_directory_entry(std::span(buffer_).subspan(length_), name, encode_entry(description),
+    length_ += encode_directory_entry(std::span(buffer_).subspan(length_), name, encode_entry(request_, description),
                                       static_cast<off_t>(next_index));
   }
   void send_reply() { fuse_reply_buf(request_, buffer_.data(), length_); }

@@ -18,6 +18,7 @@
 #include "fuse/worker_limit.h"
 #include "fuse/write_poller.h"
 #include "fuse/write_receiver.h"
+#include "fuse/writeback_tracker.h"
 
 namespace sparsefs::fuse {
 namespace {
@@ -30,6 +31,8 @@ constexpr unsigned kMaxIdleThreadCount = 128;
 constexpr unsigned kCongestionThreshold = 256;
 // The protocol of Linux 6.9, whose inode I/O modes allow parallel writes together with mappings of direct handles.
 constexpr unsigned kIoModesMinorVersion = 40;
+// The protocol of Linux 6.16, in which a page stays under writeback until the reply.
+constexpr unsigned kAwaitedWritebackMinorVersion = 44;
 
 void initialize_connection(void* user_data, fuse_conn_info* connection) {
   // With ASYNC_DIO, writeback caching or ATOMIC_O_TRUNC, changes escape the inode lock that a cut relies on. The kernel
@@ -46,6 +49,9 @@ void initialize_connection(void* user_data, fuse_conn_info* connection) {
     }
   } else {
     spdlog::warn("before Linux 6.6, a shared mapping of an O_RDWR descriptor fails with ENODEV unless it has O_DSYNC");
+  }
+  if (connection->proto_minor < kAwaitedWritebackMinorVersion) {
+    static_cast<Server*>(user_data)->barrier.record_early_writeback_end();
   }
   for (const uint64_t feature : {FUSE_CAP_PARALLEL_DIROPS, FUSE_CAP_CACHE_SYMLINKS, FUSE_CAP_IOCTL_DIR}) {
     fuse_set_feature_flag(connection, feature);
@@ -74,6 +80,7 @@ ssize_t read_request(int descriptor, void* buffer, size_t capacity, void* user_d
   constexpr uint32_t kStatxOpcode = 52;
   Server& server = *static_cast<Server*>(user_data);
   server.gate.finish_request();
+  end_device_request();
   begin_request_read();
   const ssize_t length = read_valid_request(server, descriptor, buffer, capacity);
   const bool has_request = length >= static_cast<ssize_t>(sizeof(fuse_in_header));

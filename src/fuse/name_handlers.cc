@@ -7,7 +7,7 @@ namespace sparsefs::fuse {
 namespace {
 
 Status reply_entry(fuse_req_t request, const vfs::InodeDescription& description) {
-  const fuse_entry_param entry = encode_entry(description);
+  const fuse_entry_param entry = encode_entry(request, description);
   record_directory(*static_cast<Server*>(fuse_req_userdata(request)), description);
   fuse_reply_entry(request, &entry);
   return {};

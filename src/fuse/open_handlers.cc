@@ -1,9 +1,8 @@
+#include "fuse/barrier_protocol.h"
 #include "fuse/request.h"
 
 namespace sparsefs::fuse {
 namespace {
-
-constexpr uint64_t kHelperHandle = 0;
 
 void encode_handle(Server& server, const vfs::FileHandlePointer& handle, fuse_file_info* info) {
   info->fh = server.handles.add_handle(handle);
@@ -22,7 +21,9 @@ void destroy_handle(Server& server, const fuse_file_info* info) {
 Status handle_open(Server& server, fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
   if (server.barrier.is_helper_thread(fuse_req_ctx(request)->pid)) {
     info->fh = kHelperHandle;
-    info->direct_io = info->keep_cache = true;  // Any other open waits for running writes, or drops pages.
+    info->keep_cache = true;
+    info->noflush = (info->flags & kHelperMappingFlag) != 0;
+    info->direct_io = !info->noflush;  // The open of a page-cache handle waits for running parallel writes.
     fuse_reply_open(request, info);
     return {};
   }
@@ -36,7 +37,7 @@ Status handle_create(Server& server, fuse_req_t request, fuse_ino_t parent_id, c
   const metadata::EntryName entry_name = TRY(server.filesystem.get_name_operations().make_entry_name(parent_id, name));
   const auto created = TRY(server.filesystem.create_file(entry_name, mode, info->flags, get_caller(request)));
   encode_handle(server, created.handle, info);
-  const fuse_entry_param entry = encode_entry(created.description);
+  const fuse_entry_param entry = encode_entry(request, created.description);
   if (fuse_reply_create(request, &entry, info) != 0) destroy_handle(server, info);
   return {};
 }

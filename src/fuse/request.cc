@@ -15,7 +15,12 @@ vfs::Caller get_caller(fuse_req_t request, const fuse_file_info* info) {
           .stop_token = KillWatchdog::Watch::get_stop_token()};
 }
 
-fuse_entry_param encode_entry(const vfs::InodeDescription& description) {
+fuse_entry_param encode_entry(fuse_req_t request, const vfs::InodeDescription& description) {
+  // The kernel ignores attributes whose request predates an invalidation.
+  if (description.has_unstable_size) {
+    Server& server = *static_cast<Server*>(fuse_req_userdata(request));
+    server.notifier.invalidate_attributes(*server.filesystem.get_inodes().get_node(description.id));
+  }
   const double timeout_seconds = std::chrono::duration<double>(description.cache_timeout).count();
   return {.ino = description.id,
           .attr = description.attributes,

@@ -25,13 +25,17 @@ struct Server {
   std::stop_source disconnect_source;  // Stopped once the kernel has closed the connection.
 };
 
+// The handle of every open by the barrier helper.
+inline constexpr uint64_t kHelperHandle = 0;
+
 template <typename T = vfs::FileHandle>
 T& get_handle(const fuse_file_info* info) {
   return static_cast<T&>(*HandleTable::find_handle(info->fh));
 }
 
 vfs::Caller get_caller(fuse_req_t request, const fuse_file_info* info = nullptr);
-fuse_entry_param encode_entry(const vfs::InodeDescription& description);
+// Every reply with attributes must come from this. It keeps the kernel from applying a size that is unstable.
+fuse_entry_param encode_entry(fuse_req_t request, const vfs::InodeDescription& description);
 // Call it before the first request: an alert cannot see the increase that creates a counter.
 prometheus::Counter& get_io_error_counter();
 int convert_to_errno(const Error& error);

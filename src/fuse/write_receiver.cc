@@ -11,6 +11,7 @@
 #include <cerrno>
 
 #include "fuse/write_poller.h"
+#include "fuse/writeback_tracker.h"
 #include "overlay/staging_segment.h"
 
 namespace sparsefs::fuse {
@@ -44,7 +45,12 @@ RequestKind classify_request(const void* buffer, ssize_t length) {
 // As readv(2). The first of `parts` receives the headers.
 ssize_t read_request(int descriptor, std::span<const iovec> parts) {
   wait_before_request(descriptor);
+  begin_device_read();
   const ssize_t length = readv(descriptor, parts.data(), parts.size());
+  const int error_number = errno;
+  end_device_read({static_cast<const uint8_t*>(parts.front().iov_base),
+                   static_cast<size_t>(std::clamp<ssize_t>(length, 0, kHeaderSize))});
+  errno = error_number;
   if (length < 0) return length;
   record_request(descriptor, classify_request(parts.front().iov_base, length));
   return length;

@@ -20,4 +20,15 @@ void KernelCache::invalidate_retired_pages(KernelInode& node, ByteRange range) {
   }
 }
 
+void KernelCache::raise_size(KernelInode& node, uint64_t size, uint8_t last_byte) {
+  const Buffer bytes = Buffer::copy_from({&last_byte, 1});
+  std::set<CacheGeneration> generations = node.get_handles().list_retired_generations();
+  generations.insert(node.get_handles().get_generation());
+  for (const CacheGeneration generation : generations) {
+    // After a failure the kernel has raised its size already, has no such inode, or has closed the connection.
+    std::ignore = store_pages(add_generation(node.get_id(), generation), size - 1, bytes);
+  }
+  invalidate_pages(node, {size - 1, 1});  // PageCacheGuard has no record of that page.
+}
+
 }  // namespace sparsefs::vfs

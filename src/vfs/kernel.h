@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <span>
 
 #include "base/call_context.h"
 #include "vfs/inode/kernel_inode.h"
@@ -19,8 +20,11 @@ class KernelCache {
   void invalidate_pages(KernelInode& node, ByteRange range);
   // The same for the retired cache generations alone. The kernel applies no change to those, so this must follow each.
   void invalidate_retired_pages(KernelInode& node, ByteRange range);
-  // Overwrites or adds whole pages, and extends the kernel's size to them. `id` includes a cache generation. It waits
-  // for reads of those pages, so the caller must hold no lock.
+  // Raises the kernel's size to `size` and truncates no page. `last_byte` is the file's byte at `size` - 1. The caller
+  // is restricted as above.
+  void raise_size(KernelInode& node, uint64_t size, uint8_t last_byte);
+  // Overwrites or adds pages, and extends the kernel's size to the end of `bytes`. `id` includes a cache generation. It
+  // waits for reads of those pages, so the caller must hold no lock.
   virtual Status store_pages(KernelInodeId id, uint64_t offset, const Buffer& bytes) = 0;
 
   // From Linux 6.6 on, a direct handle can have shared mappings, and a direct read first writes back dirty pages.
@@ -54,6 +58,18 @@ class WriteBarrier {
   // substitute: before Linux 6.16 it overtakes writeback that has already begun. The caller is restricted as above. It
   // fails if the mount's user may not read the file.
   virtual Status write_back_pages(KernelInodeId id, const CallContext& context) = 0;
+
+  // The calls below drop no page. The first lookup of an inode by any call of this class waits for the kernel's lock
+  // of the root directory. This starts that lookup, and never blocks.
+  virtual void start_lookup(KernelInodeId id) = 0;
+  // Makes the kernel replace its size of the open inode `id`. Takes no inode lock.
+  virtual Status refresh_size(KernelInodeId id, const CallContext& context) = 0;
+  // A write fault makes a page writable for all threads of its process before it marks the page dirty, so writeback
+  // can miss a completed store. This waits for such faults in `ranges`, and returns once their stores have reached the
+  // mount. It may take the kernel's inode lock unless the caller has it. It fails if the mount's user may not read the
+  // file.
+  virtual Status write_back_faulting_pages(KernelInodeId id, std::span<const ByteRange> ranges, bool holds_inode_lock,
+                                           const CallContext& context) = 0;
 };
 
 }  // namespace sparsefs::vfs

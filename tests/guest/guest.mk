@@ -5,9 +5,10 @@ GUEST_SHARD_COUNT ?= 6
 GUEST_TESTS ?= $(addprefix tests/integration/,semantics/test_unfinished_saves.py faults/test_killed_callers.py \
   faults/test_fatal_signals.py faults/test_untraceable_callers.py semantics/test_unusual_callers.py \
   $(patsubst %,semantics/test_%.py,flush kernel_interface page_cache mixed_operations truncation refusals locks killed_writers \
-  page_prefill readers_beside_writers calls_without_changes))
+  page_prefill readers_beside_writers calls_without_changes kernel_size mapped_stores))
 # These are too slow under emulation, or need more requests than one store node gets.
-GUEST_EXCLUDED_TESTS := many_failed_flushes or under_lock_file or failed_puts_are_retried or maintenance_releases
+GUEST_EXCLUDED_TESTS := many_failed_flushes or under_lock_file or failed_puts_are_retried or maintenance_releases \
+  or more_cached_ranges
 GUEST_RUNS := $(foreach kernel,$(GUEST_KERNELS),$(addprefix $(kernel)/,$(shell seq $(GUEST_SHARD_COUNT))))
 
 .PHONY: test-kernels $(GUEST_RUNS:%=test-kernel/%)
@@ -18,3 +19,13 @@ $(GUEST_RUNS:%=test-kernel/%): test-kernel/%: $(DEVELOPMENT_STAMP) build
 	  python tests/guest/run_in_guest.py --kernel $(*D) --cache-directory $(BUILD)/kernels -- \
 	  python -m pytest -p no:cacheprovider -p tests.guest.pytest_plugin --shard $(*F)/$(GUEST_SHARD_COUNT) --color no -v \
 	  -k 'not ($(GUEST_EXCLUDED_TESTS))' $(GUEST_TESTS) $(PYTEST_ARGUMENTS)
+
+# Stops a thread inside its write fault, which only a fully preemptible kernel permits.
+.PHONY: test-write-faults $(GUEST_KERNELS:%=test-write-faults/%)
+test-write-faults: $(GUEST_KERNELS:%=test-write-faults/%)
+
+$(GUEST_KERNELS:%=test-write-faults/%): test-write-faults/%: $(DEVELOPMENT_STAMP) build
+	SPARSEFS_BINARY=$(abspath $(BUILD))/bin/sparsefs SPARSEFS_TEST_SERVER_COUNT=1 SPARSEFS_TEST_RACE_SECONDS=60 \
+	  python tests/guest/run_in_guest.py --kernel $* --cache-directory $(BUILD)/kernels --cpus 4 \
+	  --kernel-parameter preempt=full -- python -m pytest -p no:cacheprovider --color no -v -s -k preempted \
+	  tests/integration/semantics/test_mapped_stores.py $(PYTEST_ARGUMENTS)

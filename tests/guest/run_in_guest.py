@@ -21,6 +21,7 @@ MODULE_NAMES = """virtio virtio_ring virtio_pci_modern_dev virtio_pci_legacy_dev
     9pnet 9pnet_virtio 9p fuse loop overlay crc16 crc32c_generic mbcache jbd2 ext4""".split()
 STATUS_PREFIX = "guest exit status: "
 DISK_SIZE = 32 << 30
+KERNEL_PARAMETERS = "console=ttyS0 loglevel=1 oops=panic panic=-1 mitigations=off norandmaps init_on_alloc=0"
 INIT_SCRIPT = """#!/bin/busybox sh
 /bin/busybox --install -s /bin
 for module in /modules/* /modules/*; do insmod $module 2>/dev/null; done
@@ -95,25 +96,25 @@ def create_disk(work_directory: Path) -> Path:
     return path
 
 
-def run_guest(kernel_directory: Path, command: list[str], cpu_count: int, work_directory: Path) -> int:
+def run_guest(kernel_directory: Path, arguments: argparse.Namespace, work_directory: Path) -> int:
     """Prints the guest's console, and returns the command's exit status, or 1 if the guest stopped before it."""
     options = {
         "-accel": "tcg,thread=multi",
         "-cpu": "Westmere",  # Has AES instructions, but no AVX, which is emulated slowly.
-        "-smp": str(cpu_count),
+        "-smp": str(arguments.cpus),
         "-m": "3G",
         "-nic": "none",
         "-kernel": str(next(kernel_directory.glob("boot/vmlinuz-*"))),
-        "-initrd": str(create_initramfs(kernel_directory, command, work_directory)),
-        "-append": "console=ttyS0 loglevel=1 oops=panic panic=-1 mitigations=off norandmaps init_on_alloc=0",
+        "-initrd": str(create_initramfs(kernel_directory, arguments.command, work_directory)),
+        "-append": " ".join([KERNEL_PARAMETERS, *arguments.kernel_parameter]),
         "-drive": f"file={create_disk(work_directory)},format=raw,if=virtio,cache=unsafe",
         "-virtfs": "local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap",
         "-display": "none",
         "-serial": "stdio",
     }
-    arguments = ["qemu-system-x86_64", "-no-reboot", *(word for option in options.items() for word in option)]
+    command = ["qemu-system-x86_64", "-no-reboot", *(word for option in options.items() for word in option)]
     exit_status = 1
-    with subprocess.Popen(arguments, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, errors="replace") as guest:
+    with subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, errors="replace") as guest:
         for line in guest.stdout or []:
             print(line, end="", flush=True)
             if line.startswith(STATUS_PREFIX):
@@ -126,11 +127,12 @@ def main() -> int:
     parser.add_argument("--kernel", required=True, help="a Debian metapackage, such as linux-image-6.12-amd64")
     parser.add_argument("--cache-directory", type=Path, default=Path("build/kernels"), help="for downloaded kernels")
     parser.add_argument("--cpus", type=int, default=2, help="the guest's CPU count")
+    parser.add_argument("--kernel-parameter", action="append", default=[], help="such as preempt=full")
     parser.add_argument("command", nargs="+")
     arguments = parser.parse_args()
     kernel_directory = download_kernel(arguments.kernel, arguments.cache_directory.absolute())
     with tempfile.TemporaryDirectory(prefix="sparsefs-guest-") as directory:
-        return run_guest(kernel_directory, arguments.command, arguments.cpus, Path(directory))
+        return run_guest(kernel_directory, arguments, Path(directory))
 
 
 if __name__ == "__main__":

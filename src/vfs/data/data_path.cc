@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "vfs/data/missed_stores.h"
 #include "vfs/io_error.h"
 
 namespace sparsefs::vfs {
@@ -11,6 +12,15 @@ constexpr uint64_t kSeekBlockSize = 4 * kKiB;
 
 uint64_t round_down_to_block(uint64_t offset) { return offset / kSeekBlockSize * kSeekBlockSize; }
 uint64_t round_up_to_block(uint64_t offset) { return round_down_to_block(offset + kSeekBlockSize - 1); }
+
+uint64_t round_up_to_page(uint64_t offset) {
+  const auto page_size = static_cast<uint64_t>(getpagesize());
+  return (offset + page_size - 1) / page_size * page_size;
+}
+
+bool reads_page_cache(const FileHandle& handle) {
+  return handle.get_mode() == HandleMode::kPageCache && (handle.get_open_flags() & O_ACCMODE) != O_WRONLY;
+}
 
 // Whether the pages that `range` touches hold no other bytes of a file of `size` bytes.
 bool covers_whole_pages(ByteRange range, uint64_t size) {
@@ -37,7 +47,8 @@ Result<T> validate_read_result(const FileHandle& handle, Result<T> result) {
 
 DataPath::DataPath(const Environment& environment, InodeTable& inodes, AttributeOperations& attributes,
                    FileCommitter& committer)
-    : kernel_cache_(environment.services.kernel_cache),
+    : environment_(environment),
+      kernel_cache_(environment.services.kernel_cache),
       barrier_(environment.services.barrier),
       processes_(environment.services.processes),
       inodes_(inodes),
@@ -52,11 +63,15 @@ Status DataPath::add_handle(const FileHandlePointer& handle, bool holds_director
   // Its generation may have had no handle, and then no invalidation, during some changes.
   if (handle->has_retired_generation()) kernel_cache_.invalidate_retired_pages(*handle->get_node(), kWholeFile);
   handle_modes_.record_file_size(*handle, handle->get_file()->get_state().size);
-  if (!mappable_files_.add_handle(handle)) return {};
+  KernelInode& node = *handle->get_node();
+  if (reads_page_cache(*handle)) node.get_tail_readers().add_thread(*handle, caller.thread_id);
+  const bool may_follow_clone = mappable_files_.add_handle(handle);
+  if (handle->is_mappable() && node.get_page_cache().may_have_cached_pages()) record_cached_pages(node);
+  if (!may_follow_clone) return {};
   // The handle must not be mapped before the kernel has dropped the clone's pages, which it does under the inode lock.
   if (holds_directory_lock) return make_error(ErrorCode::kStale, "a clone into the file may be running");
   const CallContext context{Deadline::max(), Priority::kCommit, caller.stop_token};
-  return convert_io_result(barrier_.run_between_writes(handle->get_node()->get_id(), [] {}, context));
+  return convert_io_result(barrier_.run_between_writes(node.get_id(), [] {}, context));
 }
 
 void DataPath::remove_handle(const FileHandle& handle) {
@@ -64,6 +79,7 @@ void DataPath::remove_handle(const FileHandle& handle) {
   handle_modes_.remove_handle(handle);
   mappable_files_.remove_handle(handle);
   handle.get_node()->get_partial_writes().remove_handle(handle);
+  handle.get_node()->get_tail_readers().remove_handle(handle);
 }
 
 Result<Buffer> DataPath::read_range(FileHandle& handle, ByteRange range, IoPath path, const Caller& caller) {
@@ -80,11 +96,9 @@ Result<Buffer> DataPath::read_range(FileHandle& handle, ByteRange range, IoPath 
   }
   handle.mark_active();
   KernelInode& node = *handle.get_node();
-  // Such a kernel does not write back dirty pages before a direct read.
-  if (!kernel_cache_.supports_direct_mappings() && mappable_files_.has_page_cache_handle(node) &&
-      node.get_page_cache().may_have_cached_pages(range)) {
-    const CallContext context{Deadline::max(), Priority::kCommit, caller.stop_token};
-    if (!barrier_.write_back_pages(node.get_id(), context)) kernel_cache_.invalidate_pages(node, range);
+  // Before Linux 6.6 the kernel writes back no dirty page at all before a direct read.
+  if (mappable_files_.may_have_dirty_pages()) {
+    TRY(write_back_missed_stores(environment_, node, range, /*holds_inode_lock=*/false, caller.stop_token));
   }
   Buffer bytes = TRY(validate_read_result(handle, handle.get_file()->read(range, caller.stop_token)));
   if (is_implicitly_direct(handle)) TRY(protect_read_buffer(node, range.offset, {bytes.data(), bytes.size()}, caller));
@@ -102,17 +116,17 @@ Status DataPath::write_range(FileHandle& handle, WriteRequest request, const Cal
     handle.get_node()->get_page_cache().record_dropped_writeback(range);
     return {};
   }
+  // The kernel marks a page clean when its writeback fails, and reads it again after a write() to it has failed.
+  const bool failure_loses_stores =
+      request.path == IoPath::kWriteback || (request.path == IoPath::kPageCache && may_have_dirty_pages(handle, range));
   const Status status = stage_and_apply_write(handle, request, caller);
   if (request.path == IoPath::kWriteback) {
     handle.get_node()->get_page_faults().record_writeback(range);
   } else {
     torn_writes_.record_request(handle, range, caller, status);
   }
-  // The kernel marks a page clean when its writeback fails, and reads it again after a write() to it has failed.
-  if (!status && request.path != IoPath::kDirect &&
-      (request.path == IoPath::kWriteback || may_have_dirty_pages(*handle.get_node(), range))) {
-    handle.get_flush_controller().record_failed_writeback();
-  }
+  if (!status && failure_loses_stores) handle.get_flush_controller().record_failed_writeback();
+  if (status && request.path == IoPath::kPageCache) handle.record_synchronous_write(caller.thread_id);
   return status;
 }
 
@@ -122,6 +136,26 @@ void DataPath::finish_cached_writes(KernelInode& node, bool holds_inode_lock) {
     kernel_cache_.invalidate_pages(node, range);
   }
   if (holds_inode_lock) page_cache.clear_deferred_invalidations();
+}
+
+Status DataPath::prepare_sync(FileHandle& handle, const Caller& caller) {
+  const bool holds_inode_lock = !handle.has_retired_generation();
+  finish_cached_writes(*handle.get_node(), holds_inode_lock);
+  // The FSYNC of an O_DSYNC write() confirms no store, and the kernel has written back only the range of that write.
+  if (handle.take_synchronous_write(caller.thread_id) || !handle.check_usable()) return {};
+  return write_back_missed_stores(environment_, *handle.get_node(), kWholeFile, holds_inode_lock, caller.stop_token);
+}
+
+void DataPath::prepare_close(FileHandle& handle, const Caller& caller) {
+  finish_cached_writes(*handle.get_node(), /*holds_inode_lock=*/false);
+  if (!is_open_for_writing(handle.get_open_flags()) || !handle.check_usable()) return;
+  // It fails only for a caller that is killed or whose mount stops, and that close must still be recorded.
+  std::ignore = write_back_missed_stores(environment_, *handle.get_node(), kWholeFile, /*holds_inode_lock=*/false,
+                                         caller.stop_token);
+}
+
+void DataPath::record_size_request(FileHandle& handle, const Caller& caller) {
+  if (reads_page_cache(handle)) handle.get_node()->get_tail_readers().record_read_call(handle, caller.thread_id);
 }
 
 Status DataPath::truncate_file(FileHandle& handle, uint64_t size, const Caller& caller) {
@@ -209,7 +243,9 @@ Result<uint64_t> DataPath::clone_range(FileHandle& source, ByteRange source_rang
   }
   for (uint64_t offset = range.offset;;) {
     const auto apply = [&](ByteRange) { return file->apply_clone(*clone, offset); };
+    const uint64_t previous_size = file->get_state().size;
     TRY(convert_io_result(apply_direct_change(*target.get_node(), {offset, clone->range.length}, apply)));
+    wait_for_tail_readers(*target.get_node(), {offset, clone->range.length}, previous_size, caller);
     offset += clone->range.length;
     if (offset == range.end()) return range.length;
     clone = file->prepare_clone_remainder(*clone, caller.stop_token);
@@ -237,16 +273,26 @@ void DataPath::record_page_read(FileHandle& handle, ByteRange range, const Calle
   if (handle.try_mark_first_page_read() && !processes_.find_read_call_range(caller.thread_id)) {
     handle.mark_mapped();
   }
+  KernelInode& node = *handle.get_node();
+  // splice() and sendfile() send no GETATTR.
+  if (reads_page_cache(handle) && range.end() > handle.get_file()->get_state().size) {
+    node.get_tail_readers().add_thread(handle, caller.thread_id);
+  }
   // The pages of a retired generation are never written back.
   if (handle.has_retired_generation()) return;
-  KernelInode& node = *handle.get_node();
   node.get_page_cache().record_page_read(range);
-  mappable_files_.record_cached_pages(node);
+  record_cached_pages(node);
   // The close of an opener commits the stores anyway.
   const bool may_be_inheritor = handle.is_mappable() && caller.thread_id != handle.get_opener().thread_id;
   const ProcessId process_id = may_be_inheritor ? processes_.get_process_status(caller.thread_id).id : kUnknownProcess;
   if (process_id == kUnknownProcess) return node.get_page_faults().clear_range(range);
   node.get_page_faults().record_fault(range, process_id);
+}
+
+void DataPath::record_cached_pages(KernelInode& node) {
+  if (!mappable_files_.record_cached_pages(node)) return;
+  kernel_cache_.invalidate_attributes(node);  // st_blocks counts those pages.
+  barrier_.start_lookup(node.get_id());       // For write_back_missed_stores() in an FSYNC.
 }
 
 Status DataPath::protect_read_buffer(KernelInode& source, uint64_t source_offset, ByteSpan bytes,
@@ -286,14 +332,7 @@ Status DataPath::write_mapped_buffers(KernelInode& source, uint64_t source_offse
 
 Status DataPath::write_mapped_buffer(FileHandle& target, uint64_t offset, ByteSpan bytes, const Caller& caller) {
   const RunningChange change = TRY(target.get_flush_controller().begin_writeback(target));
-  const auto file = target.get_file();
-  const overlay::StagedRange write{{offset, bytes.size()}, TRY(file->stage_bytes(bytes, caller.stop_token))};
-  overlay::DeferredWork work;
-  return apply_direct_change(*target.get_node(), write.range, [&](ByteRange range) -> Status {
-    // A mapping cannot extend its file.
-    const uint64_t end = std::min(range.end(), file->get_state().size);
-    return end > offset ? apply_part(*file, write, {offset, end - offset}, std::nullopt, work) : Status{};
-  });
+  return apply_direct_write(target, {offset, bytes.size()}, bytes, std::nullopt, /*work_after_reply=*/nullptr, caller);
 }
 
 // Writeback names the handle that was mapped last, whichever mapping of the generation has dirtied the page.
@@ -345,33 +384,90 @@ Status DataPath::stage_and_apply_write(FileHandle& handle, WriteRequest& request
   }
   if (range.length == 0) return {};
   const auto file = handle.get_file();
+  const uint64_t previous_size = file->get_state().size;
+  const uint8_t last_byte = request.bytes.back();  // stage_bytes() may free the request's buffer.
   auto data = request.buffer.empty() ? overlay::WriteData(request.bytes)
                                      : overlay::WriteData(std::exchange(request.buffer, {}));
+  if (request.path == IoPath::kDirect) {
+    // The kernel raises its size only when the whole write() ends, which no request reports. If a reply with attributes
+    // changes that size first, the kernel truncates the page cache to it without the inode lock, possibly after later
+    // writes and stores. So it applies no such reply until raise_size() has given it the new size.
+    const bool is_extension = range.end() > previous_size;
+    if (is_extension) node.begin_extension(previous_size);
+    const Status status = apply_direct_write(handle, range, std::move(data), writer, request.work_after_reply, caller);
+    if (is_extension && status) {
+      wait_for_tail_readers(node, range, previous_size, caller);
+      kernel_cache_.raise_size(node, range.end(), last_byte);
+    }
+    if (is_extension) node.end_extension();
+    return status;
+  }
   const overlay::StagedRange write{range,
                                    TRY(convert_io_result(file->stage_bytes(std::move(data), caller.stop_token)))};
   overlay::DeferredWork own_work;  // Every write needs the lock of the page cache guard.
   overlay::DeferredWork& work = request.work_after_reply != nullptr ? *request.work_after_reply : own_work;
   const auto apply = [&](ByteRange part) { return convert_io_result(apply_part(*file, write, part, writer, work)); };
-  if (request.path == IoPath::kDirect) return apply_direct_change(node, range, std::ref(apply));
   const Status status = writeback ? node.get_page_cache().apply_writeback(range, std::ref(apply))
                                   : node.get_page_cache().apply_cached_write(range, std::ref(apply));
-  if (!writeback) mappable_files_.record_cached_pages(node);
+  if (!writeback) record_cached_pages(node);
   kernel_cache_.invalidate_retired_pages(node, range);
+  if (!writeback) wait_for_tail_readers(node, range, previous_size, caller);
   return status;
 }
 
+Status DataPath::apply_direct_write(FileHandle& handle, ByteRange range, overlay::WriteData data,
+                                    std::optional<ThreadId> writer, overlay::DeferredWork* work_after_reply,
+                                    const Caller& caller) {
+  KernelInode& node = *handle.get_node();
+  const auto file = handle.get_file();
+  bool may_be_cached = false;
+  {
+    // The invalidation waits for writeback, which may need the staging space that these two keep from being freed.
+    const overlay::StagedRange write{range,
+                                     TRY(convert_io_result(file->stage_bytes(std::move(data), caller.stop_token)))};
+    overlay::DeferredWork own_work;
+    overlay::DeferredWork& work =
+        work_after_reply == nullptr || may_have_dirty_pages(handle, range) ? own_work : *work_after_reply;
+    may_be_cached = TRY(node.get_page_cache().apply_direct_write(range, [&](ByteRange) -> Status {
+      // A mapping cannot extend its file.
+      const uint64_t end = writer ? range.end() : std::min(range.end(), file->get_state().size);
+      if (end <= range.offset) return {};
+      return convert_io_result(apply_part(*file, write, {range.offset, end - range.offset}, writer, work));
+    }));
+  }
+  invalidate_changed_pages(node, range, may_be_cached);
+  return {};
+}
+
+void DataPath::wait_for_tail_readers(KernelInode& node, ByteRange range, uint64_t previous_size, const Caller& caller) {
+  const bool overwrites_padding =
+      std::max(range.offset, previous_size) < std::min(range.end(), round_up_to_page(previous_size));
+  if (!overwrites_padding) return;
+  const CallContext context{make_deadline(environment_.options.tail_reader_timeout), Priority::kCommit,
+                            caller.stop_token};
+  node.get_tail_readers().wait_for_threads(
+      caller.thread_id, std::bind_front(&ProcessInspector::get_cpu_time_if_runnable, &processes_), context);
+}
+
 Status DataPath::apply_direct_change(KernelInode& node, ByteRange range, const PageCacheGuard::Apply& apply) {
-  // Before Linux 6.19 nothing else drops these pages.
-  if (TRY(node.get_page_cache().apply_direct_write(range, apply))) {
+  invalidate_changed_pages(node, range, TRY(node.get_page_cache().apply_direct_write(range, apply)));
+  return {};
+}
+
+// Before Linux 6.19 nothing else drops these pages.
+void DataPath::invalidate_changed_pages(KernelInode& node, ByteRange range, bool may_be_cached) {
+  if (may_be_cached) {
     kernel_cache_.invalidate_pages(node, range);
   } else {
     kernel_cache_.invalidate_retired_pages(node, range);
   }
-  return {};
 }
 
-bool DataPath::may_have_dirty_pages(KernelInode& node, ByteRange range) {
-  return mappable_files_.is_mappable(node) && node.get_page_cache().may_have_cached_pages(range);
+bool DataPath::may_have_dirty_pages(FileHandle& handle, ByteRange range) {
+  KernelInode& node = *handle.get_node();
+  return mappable_files_.may_have_dirty_pages() && mappable_files_.is_mappable(node) &&
+         range.offset < round_up_to_page(handle.get_file()->get_state().size) &&
+         node.get_page_cache().may_have_cached_pages(range);
 }
 
 // Stores to a mapping are unknown until their pages are written back, and forcing that would drop pinned pages. So the
@@ -390,7 +486,9 @@ Result<uint64_t> DataPath::find_hole_block(FileHandle& handle, uint64_t offset, 
   KernelInode& node = *handle.get_node();
   const auto file = handle.get_file();
   for (;; offset += kSeekBlockSize) {
+    if (caller.stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "SEEK_HOLE was cancelled");
     if (mappable_files_.is_mappable(node)) offset = node.get_page_cache().find_uncached_offset(offset);
+    if (offset >= file->get_state().size) return offset;
     offset = round_up_to_block(std::max(offset, TRY(file->find_hole(offset, caller.stop_token))));
     if (TRY(find_data_block(handle, offset, caller)) > offset) return offset;
   }

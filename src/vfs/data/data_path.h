@@ -50,6 +50,11 @@ class DataPath {
   // Drops the pages that write() calls through the page cache may have left stale. Each FSYNC must call it, which
   // follows every such call and holds the inode lock; and each FLUSH, because a killed caller sends no FSYNC.
   void finish_cached_writes(KernelInode& node, bool holds_inode_lock);
+  // These must begin each FSYNC and each FLUSH. They get the stores that the kernel's writeback has missed.
+  Status prepare_sync(FileHandle& handle, const Caller& caller);
+  void prepare_close(FileHandle& handle, const Caller& caller);
+  // For a GETATTR that names `handle`.
+  static void record_size_request(FileHandle& handle, const Caller& caller);
   // Must precede each FLUSH. Makes `closer` a writer if it has stored to a mapping, or fails as a write would.
   Status record_own_stores(FileHandle& handle, const Caller& closer);
   Status truncate_file(FileHandle& handle, uint64_t size, const Caller& caller);
@@ -70,6 +75,7 @@ class DataPath {
   // where the call ends, or that the request comes from a page fault.
   void announce_read_call(FileHandle& handle, ByteRange request, IoPath path, const Caller& caller);
   void record_page_read(FileHandle& handle, ByteRange range, const Caller& caller);
+  void record_cached_pages(KernelInode& node);
   // `bytes` are the result of a direct read at `source_offset`. The kernel has pinned the pages of the caller's buffer,
   // and still drops them on many calls. So the parts that lie in a mapping of this mount are also written to its file.
   Status write_mapped_buffers(KernelInode& source, uint64_t source_offset, ByteSpan bytes, const Caller& caller);
@@ -81,13 +87,22 @@ class DataPath {
   bool has_storing_inheritor(FileHandle& handle, const ProcessStatus& killed_process);
   // Takes `request.buffer`.
   Status stage_and_apply_write(FileHandle& handle, WriteRequest& request, const Caller& caller);
+  // Stages `data`, and applies it to `range`. `writer` is absent for the buffer of a read. The uploads that fall due
+  // are added to `work_after_reply`, if that is set and no page has to be invalidated.
+  Status apply_direct_write(FileHandle& handle, ByteRange range, overlay::WriteData data,
+                            std::optional<ThreadId> writer, overlay::DeferredWork* work_after_reply,
+                            const Caller& caller);
+  // Must lie between a write to `range` of a file of `previous_size` bytes and the change of the kernel's size.
+  void wait_for_tail_readers(KernelInode& node, ByteRange range, uint64_t previous_size, const Caller& caller);
   // Applies a change that bypasses the page cache.
   Status apply_direct_change(KernelInode& node, ByteRange range, const PageCacheGuard::Apply& apply);
-  bool may_have_dirty_pages(KernelInode& node, ByteRange range);
+  void invalidate_changed_pages(KernelInode& node, ByteRange range, bool may_be_cached);
+  bool may_have_dirty_pages(FileHandle& handle, ByteRange range);
   // These return the start of a 4 KiB block from `offset`, itself such a start, on; or at least the size.
   Result<uint64_t> find_data_block(FileHandle& handle, uint64_t offset, const Caller& caller);
   Result<uint64_t> find_hole_block(FileHandle& handle, uint64_t offset, const Caller& caller);
 
+  const Environment& environment_;
   KernelCache& kernel_cache_;
   WriteBarrier& barrier_;
   ProcessInspector& processes_;

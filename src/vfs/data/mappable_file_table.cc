@@ -5,14 +5,15 @@ namespace sparsefs::vfs {
 bool MappableFileTable::add_handle(const FileHandlePointer& handle) {
   if (!handle->is_mappable()) return false;
   KernelInode& node = *handle->get_node();
-  bool has_unaligned_clone = false;
-  {
-    MutexLock lock(mutex_);
-    handles_[node.get_id()].push_back(handle);
-    has_unaligned_clone = clone_targets_.contains(node.get_id());
+  MutexLock lock(mutex_);
+  std::vector<FileHandlePointer>& handles = handles_[node.get_id()];
+  if (handle->get_mode() == HandleMode::kPageCache) {
+    node.get_page_cache().include_cached_ranges_in_mappings();
+  } else if (handles.empty()) {
+    node.get_page_cache().exclude_cached_ranges_from_mappings();  // An mmap() of a direct handle drops every page.
   }
-  if (node.get_page_cache().may_have_cached_pages()) record_cached_pages(node);
-  return has_unaligned_clone;
+  handles.push_back(handle);
+  return clone_targets_.contains(node.get_id());
 }
 
 void MappableFileTable::remove_handle(const FileHandle& handle) {
@@ -27,14 +28,16 @@ void MappableFileTable::remove_handle(const FileHandle& handle) {
   std::erase_if(found->second, [&](const FileHandlePointer& other) { return other.get() == &handle; });
   if (!found->second.empty()) return;
   handles_.erase(found);
+  handle.get_node()->get_page_cache().include_cached_ranges_in_mappings();
   cached_files_.erase(id);
   cached_file_count_ = cached_files_.size();
 }
 
-void MappableFileTable::record_cached_pages(const KernelInode& node) {
+bool MappableFileTable::record_cached_pages(const KernelInode& node) {
   MutexLock lock(mutex_);
-  if (handles_.contains(node.get_id())) cached_files_.insert(node.get_id());
+  const bool is_new = handles_.contains(node.get_id()) && cached_files_.insert(node.get_id()).second;
   cached_file_count_ = cached_files_.size();
+  return is_new;
 }
 
 bool MappableFileTable::try_begin_unaligned_clone(const FileHandle& target) {
@@ -48,12 +51,6 @@ bool MappableFileTable::try_begin_unaligned_clone(const FileHandle& target) {
 bool MappableFileTable::is_mappable(const KernelInode& node) {
   MutexLock lock(mutex_);
   return handles_.contains(node.get_id());
-}
-
-bool MappableFileTable::has_page_cache_handle(const KernelInode& node) {
-  MutexLock lock(mutex_);
-  const auto found = handles_.find(node.get_id());
-  return found != handles_.end() && std::ranges::contains(found->second, HandleMode::kPageCache, &FileHandle::get_mode);
 }
 
 std::vector<FileHandlePointer> MappableFileTable::list_cached_files() {

@@ -15,13 +15,13 @@ class MappableFileTable {
   // Returns true if `handle` is O_RDWR and an unaligned clone into its file may still be running.
   bool add_handle(const FileHandlePointer& handle) EXCLUDES(mutex_);
   void remove_handle(const FileHandle& handle) EXCLUDES(mutex_);
-  // Must follow each change of the node's PageCacheGuard that can add pages.
-  void record_cached_pages(const KernelInode& node) EXCLUDES(mutex_);
+  // Must follow each change of the node's PageCacheGuard that can add pages. Returns true for the first pages of a
+  // mappable file.
+  bool record_cached_pages(const KernelInode& node) EXCLUDES(mutex_);
   // Fails if the file of `target` is mappable.
   bool try_begin_unaligned_clone(const FileHandle& target) EXCLUDES(mutex_);
 
   bool is_mappable(const KernelInode& node) EXCLUDES(mutex_);
-  bool has_page_cache_handle(const KernelInode& node) EXCLUDES(mutex_);
   // Whether any mappable file has cached pages. Takes no lock.
   bool may_have_dirty_pages() const { return cached_file_count_ > 0; }
   // One O_RDWR handle for each cache generation of each mappable file that has cached pages.

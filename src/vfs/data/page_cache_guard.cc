@@ -33,7 +33,10 @@ Result<bool> PageCacheGuard::apply_direct_write(ByteRange range, const Apply& ap
 Status PageCacheGuard::apply_cached_write(ByteRange range, const Apply& apply) {
   MutexLock lock(mutex_);
   const Status status = apply(range);
-  if (status && mark_stale(range)) add_bounded(deferred_, range);
+  // A write of a whole page fills it with no read, so no stale mark may remain on that page without an invalidation.
+  // Release 0.3.0, whose marks a handover carries, also marked ranges that were not cached.
+  const bool has_stale_marks = status && (mark_stale(range) || stale_.overlaps(range) || older_stale_.overlaps(range));
+  if (has_stale_marks) add_bounded(deferred_, range);
   mark_cached(range);
   return status;
 }
@@ -75,20 +78,45 @@ uint64_t PageCacheGuard::find_uncached_offset(uint64_t offset) {
   return range && range->offset == offset ? range->end() : offset;
 }
 
+void PageCacheGuard::exclude_cached_ranges_from_mappings() {
+  MutexLock lock(mutex_);
+  mappable_.emplace();
+}
+
+void PageCacheGuard::include_cached_ranges_in_mappings() {
+  MutexLock lock(mutex_);
+  mappable_.reset();
+}
+
+std::vector<ByteRange> PageCacheGuard::list_mappable_ranges(ByteRange range) {
+  std::vector<ByteRange> ranges;
+  MutexLock lock(mutex_);
+  (mappable_ ? *mappable_ : cached_).visit(range, [&](ByteRange part, Covered) { ranges.push_back(part); });
+  return ranges;
+}
+
+uint64_t PageCacheGuard::count_mappable_bytes() {
+  MutexLock lock(mutex_);
+  return (mappable_ ? *mappable_ : cached_).byte_count();
+}
+
 void PageCacheGuard::reset() {
   MutexLock lock(mutex_);
   cached_ = stale_ = older_stale_ = deferred_ = {};
+  mappable_.reset();
 }
 
 void PageCacheGuard::mark_cached(ByteRange range) {
   const uint64_t begin = range.offset / kMiB * kMiB;
-  add_bounded(cached_, {begin, (range.end() + kMiB - 1) / kMiB * kMiB - begin});
+  const ByteRange rounded_range{begin, (range.end() + kMiB - 1) / kMiB * kMiB - begin};
+  add_bounded(cached_, rounded_range);
+  if (mappable_) add_bounded(*mappable_, rounded_range);
 }
 
 bool PageCacheGuard::mark_stale(ByteRange range) {
   if (!cached_.overlaps(range)) return false;
   if (stale_.range_count() >= kMaxRangeCount) older_stale_ = std::exchange(stale_, {});
-  stale_.assign(range, {});
+  cached_.visit(range, [&](ByteRange part, Covered) REQUIRES(mutex_) { stale_.assign(part, {}); });
   return true;
 }
 

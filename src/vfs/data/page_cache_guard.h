@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "base/mutex.h"
@@ -40,6 +41,15 @@ class PageCacheGuard {
   // Return the first offset from `offset` on that may be cached, and the first that is not; INT64_MAX if there is none.
   uint64_t find_cached_offset(uint64_t offset) EXCLUDES(mutex_);
   uint64_t find_uncached_offset(uint64_t offset) EXCLUDES(mutex_);
+
+  // The mappable ranges are the cached ranges in which a shared mapping may have dirty pages, if the file has an O_RDWR
+  // handle. They are all cached ranges, except for those that were cached only before a call of the first function and
+  // with no later call of the second.
+  void exclude_cached_ranges_from_mappings() EXCLUDES(mutex_);
+  void include_cached_ranges_in_mappings() EXCLUDES(mutex_);
+  std::vector<ByteRange> list_mappable_ranges(ByteRange range) EXCLUDES(mutex_);
+  uint64_t count_mappable_bytes() EXCLUDES(mutex_);
+
   // Call once the kernel has dropped every page and can read no new one.
   void reset() EXCLUDES(mutex_);
 
@@ -47,11 +57,12 @@ class PageCacheGuard {
   friend StateCodec<PageCacheGuard>;
 
   void mark_cached(ByteRange range) REQUIRES(mutex_);
-  // Returns false if no page of `range` is cached.
+  // Marks the cached parts of `range`. Returns false if there is none.
   bool mark_stale(ByteRange range) REQUIRES(mutex_);
 
   Mutex mutex_;
-  RangeSet cached_ GUARDED_BY(mutex_);  // A superset of the kernel's pages.
+  RangeSet cached_ GUARDED_BY(mutex_);                   // A superset of the kernel's pages.
+  std::optional<RangeSet> mappable_ GUARDED_BY(mutex_);  // If absent, it equals `cached_`.
   // Two generations bound the memory. The older is dropped long after its pages were invalidated.
   RangeSet stale_ GUARDED_BY(mutex_);
   RangeSet older_stale_ GUARDED_BY(mutex_);

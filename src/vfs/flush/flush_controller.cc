@@ -618,7 +618,7 @@ void FlushController::resolve_failure() {
       inodes_.remove_reference(*node_);
     }
   }
-  services_.kernel_cache.invalidate_pages(*node_, kWholeFile);
+  io_.replace_pages_and_size();
 }
 
 Status FlushController::settle_failed_changes(std::optional<ThreadId> opener_id, const CallContext& context) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/stop_token_union.h"
+#include "vfs/data/missed_stores.h"
 #include "vfs/flush/death_rules.h"
 
 namespace sparsefs::vfs {
@@ -18,9 +19,19 @@ void FlushIo::write_back_pages(const std::stop_token& stop_token) const {
   if (!node_.get_page_cache().may_have_cached_pages()) return;
   const StopTokenUnion stop_tokens(environment_.contexts.get_stop_token(), stop_token);
   const CallContext context{Deadline::max(), Priority::kCommit, stop_tokens.get_token()};
+  if (!write_back_missed_stores(environment_, node_, kWholeFile, /*holds_inode_lock=*/false, context.stop_token))
+    return;
   if (!services_.barrier.write_back_pages(node_.get_id(), context) && !context.is_expired()) {
     services_.kernel_cache.invalidate_pages(node_, kWholeFile);
   }
+}
+
+// An invalidation leaves the kernel's size, which sendfile(), page faults and RWF_APPEND use without a request.
+void FlushIo::replace_pages_and_size() const {
+  services_.kernel_cache.invalidate_pages(node_, kWholeFile);
+  const CallContext context = environment_.contexts.make_context().with_timeout(environment_.options.root_lock_timeout);
+  const bool is_in_use = node_.get_handles().has_handle([](const FileHandle&) { return true; });
+  if (!is_in_use || !services_.barrier.refresh_size(node_.get_id(), context)) node_.mark_kernel_cache_stale();
 }
 
 std::optional<overlay::ChangeNumber> FlushIo::find_protected_base(std::span<const overlay::Edit> edits,

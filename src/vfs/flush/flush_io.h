@@ -15,6 +15,8 @@ class FlushIo {
   // See WriteBarrier.
   Status run_at_barrier(const std::function<void()>& action, const std::stop_token& stop_token = {}) const;
   void write_back_pages(const std::stop_token& stop_token = {}) const;
+  // Must follow a discard.
+  void replace_pages_and_size() const;
   // Returns the base of the first of `edits` for which is_checkpoint_edit() holds. Bytes that cannot be read count as
   // changed.
   std::optional<overlay::ChangeNumber> find_protected_base(std::span<const overlay::Edit> edits,

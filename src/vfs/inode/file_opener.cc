@@ -153,11 +153,12 @@ Status FileOpener::open_head(const KernelInodePointer& node, const CallContext& 
 
 Status FileOpener::open_revision(const KernelInodePointer& node, const CallContext& context) {
   if (inodes_.try_add_reference(*node)) return {};
-  const Inode inode = inodes_.get_inode(*node);
+  Inode inode = inodes_.get_inode(*node);
   metadata::PinnedInode base =
       TRY(is_snapshot_kind(node->get_kind()) ? snapshots_.pin_file(inode, context)
                                              : session_.pin_history(inode.id, inode.head.sequence, context));
-  base.inode = inode;
+  inode.head.revision = base.inode.head.revision;  // Compaction may have replaced the tree that the lookup saw.
+  base.inode = std::move(inode);
   inodes_.open_node(node, std::move(base), {}, create_file_);
   return {};
 }

@@ -68,6 +68,13 @@ class FileHandle : public Handle {
   bool is_mapped() const { return is_mapped_; }
   void mark_mapped();
 
+  // An FSYNC by the same thread follows each write() through the page cache. The second returns true for that FSYNC,
+  // unless another thread has written meanwhile.
+  void record_synchronous_write(ThreadId thread_id) { synchronous_writer_id_ = thread_id; }
+  bool take_synchronous_write(ThreadId thread_id) {
+    return thread_id != kUnknownThread && synchronous_writer_id_.compare_exchange_strong(thread_id, kUnknownThread);
+  }
+
   bool has_requested_lock() const { return has_requested_lock_; }
   void record_lock_request() { has_requested_lock_ = true; }
   // Whether an fcntl lock on part of the file was ever granted through this handle.
@@ -101,6 +108,7 @@ class FileHandle : public Handle {
   std::atomic<bool> is_active_ = false;
   std::atomic<bool> has_read_pages_ = false;
   std::atomic<bool> is_mapped_ = false;
+  std::atomic<ThreadId> synchronous_writer_id_ = kUnknownThread;
   std::atomic<bool> has_requested_lock_ = false;
   std::atomic<bool> has_taken_range_lock_ = false;
   std::atomic<bool> is_revoked_ = false;

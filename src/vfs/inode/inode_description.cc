@@ -1,5 +1,7 @@
 #include "vfs/inode/inode_description.h"
 
+#include "vfs/inode/handle.h"
+
 namespace sparsefs::vfs {
 namespace {
 
@@ -28,6 +30,13 @@ uint32_t get_visible_mode(KernelInodeKind kind, uint32_t mode) {
   }
 }
 
+// Stores to a mapping are unknown until their pages are written back, so every page that may have some counts as data.
+// GNU tar reads no byte of a file that has no blocks.
+uint64_t count_data_bytes(KernelInode& node, const overlay::FileState& file) {
+  if (file.data_bytes >= file.size || !node.get_handles().has_handle(&FileHandle::is_mappable)) return file.data_bytes;
+  return file.data_bytes + std::min(file.size - file.data_bytes, node.get_page_cache().count_mappable_bytes());
+}
+
 }  // namespace
 
 uint64_t make_snapshot_inode_number(InodeId id, etcd::Sequence snapshot_id) {
@@ -36,7 +45,7 @@ uint64_t make_snapshot_inode_number(InodeId id, etcd::Sequence snapshot_id) {
   return kVirtualInodeBit | kSnapshotInodeBit | ((id ^ snapshot_id * kOddMultiplier) & (kSnapshotInodeBit - 1));
 }
 
-struct stat make_attributes(const KernelInode& node, const InodeState& state, bool has_open_name) {
+struct stat make_attributes(KernelInode& node, const InodeState& state, bool has_open_name) {
   const Inode& inode = state.inode;
   overlay::FileState file{.size = inode.head.revision.size, .data_bytes = inode.head.revision.data_bytes};
   if (state.open.file) file = state.open.file->get_state();
@@ -57,7 +66,7 @@ struct stat make_attributes(const KernelInode& node, const InodeState& state, bo
   attributes.st_rdev = inode.device;
   attributes.st_blksize = kPreferredIoSize;
   attributes.st_size = S_ISREG(attributes.st_mode) ? file.size : inode.symlink_target.size();
-  attributes.st_blocks = S_ISREG(attributes.st_mode) ? (file.data_bytes + 511) / 512 : 0;
+  attributes.st_blocks = S_ISREG(attributes.st_mode) ? (count_data_bytes(node, file) + 511) / 512 : 0;
   attributes.st_atim = convert_to_timespec(inode.atime);
   attributes.st_mtim = convert_to_timespec(file.is_dirty ? file.mtime : inode.mtime);
   attributes.st_ctim = convert_to_timespec(std::max(inode.ctime, file.change_time));

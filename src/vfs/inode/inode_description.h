@@ -11,11 +11,12 @@ struct InodeDescription {
   KernelInodeId id = 0;  // 0 in a directory entry that is only a name; the kernel looks it up when it needs more.
   struct stat attributes{};
   SteadyClock::duration cache_timeout{};  // How long the kernel may keep the attributes. It keeps no name.
+  bool has_unstable_size = false;         // The kernel's size may differ, so the kernel must not apply `attributes`.
 };
 
 // The st_ino of an inode in a snapshot, which is the same on every host.
 uint64_t make_snapshot_inode_number(InodeId id, etcd::Sequence snapshot_id);
 
-struct stat make_attributes(const KernelInode& node, const InodeState& state, bool has_open_name);
+struct stat make_attributes(KernelInode& node, const InodeState& state, bool has_open_name);
 
 }  // namespace sparsefs::vfs

@@ -11,9 +11,15 @@ SteadyClock::time_point InodeTableState::get_cache_expiry(KernelInode& node) {
 InodeDescription InodeTableState::make_description(KernelInode& node) {
   const InodeState& state = access_state(node);
   const bool has_open_name = state.open.file && !index.get_names().list_names(node, NameUse::kReading).empty();
-  const struct stat attributes = make_attributes(node, state, has_open_name);
+  struct stat attributes = make_attributes(node, state, has_open_name);
   // A chmod of the real inode does not invalidate the kernel's attributes of its views.
   if (node.is_virtual()) return {node.get_current_id(), attributes};
+  // This must follow the read of the size. A size above the kernel's would give SIGBUS to a caller that maps it.
+  if (const std::optional<uint64_t> previous_size = node.get_size_before_extension()) {
+    attributes.st_size = static_cast<off_t>(*previous_size);
+    return {.id = node.get_current_id(), .attributes = attributes, .has_unstable_size = true};
+  }
+  if (node.get_tail_readers().needs_announcements()) return {node.get_current_id(), attributes};
   // The kernel applies the reply to a waiter's O_TRUNC even if an invalidation of the link count has overtaken it.
   if (state.open.has_lock_requests && attributes.st_size == 0) return {node.get_current_id(), attributes};
   return {node.get_current_id(), attributes, std::max(get_cache_expiry(node) - clock.now(), SteadyClock::duration{})};

@@ -11,6 +11,7 @@
 #include "vfs/data/page_cache_guard.h"
 #include "vfs/data/page_fault_table.h"
 #include "vfs/data/partial_write_table.h"
+#include "vfs/data/tail_reader_table.h"
 #include "vfs/inode/handle_set.h"
 
 namespace sparsefs::vfs {
@@ -108,6 +109,7 @@ class KernelInode {
   PageCacheGuard& get_page_cache() { return page_cache_; }
   PageFaultTable& get_page_faults() { return page_faults_; }
   PartialWriteTable& get_partial_writes() { return partial_writes_; }
+  TailReaderTable& get_tail_readers() { return tail_readers_; }
   HandleSet& get_handles() { return handles_; }
 
   bool has_active_handles() const { return handles_.has_active_handles(); }
@@ -133,6 +135,16 @@ class KernelInode {
   // The size changed without a successful reply that says so, and the kernel may append at the old size.
   bool has_unknown_kernel_size() const { return has_unknown_kernel_size_ || has_stale_kernel_cache_; }
   void mark_kernel_size_unknown() { has_unknown_kernel_size_ = true; }
+  // Makes the next open replace the kernel's pages and size.
+  void mark_kernel_cache_stale() { has_stale_kernel_cache_ = true; }
+  // The previous size, from before an extending direct write is applied until the kernel has the new size. The kernel's
+  // inode lock permits one such write at a time.
+  std::optional<uint64_t> get_size_before_extension() const {
+    const uint64_t size = size_before_extension_;
+    return size == kNoExtension ? std::nullopt : std::optional(size);
+  }
+  void begin_extension(uint64_t previous_size) { size_before_extension_ = previous_size; }
+  void end_extension() { size_before_extension_ = kNoExtension; }
 
  private:
   friend StateCodec<KernelInode>;
@@ -141,11 +153,14 @@ class KernelInode {
   friend struct InodeTableState;
   friend class NodeIndex;
 
+  static constexpr uint64_t kNoExtension = UINT64_MAX;
+
   const KernelInodeId id_;
   const KernelInodeKind kind_;
   PageCacheGuard page_cache_;
   PageFaultTable page_faults_;
   PartialWriteTable partial_writes_;
+  TailReaderTable tail_readers_;
   HandleSet handles_;
   std::atomic<size_t> page_read_count_ = 0;
   std::atomic<uint32_t> last_holder_id_ = 0;
@@ -154,6 +169,7 @@ class KernelInode {
   std::atomic<bool> has_positioned_writes_ = false;
   std::atomic<bool> has_set_id_bits_ = false;
   std::atomic<bool> has_unknown_kernel_size_ = false;
+  std::atomic<uint64_t> size_before_extension_ = kNoExtension;
   // The kernel's pages and size may be those of another revision. FileOpener clears it under `refresh_mutex_`.
   std::atomic<bool> has_stale_kernel_cache_ = false;
   TimedMutex refresh_mutex_;

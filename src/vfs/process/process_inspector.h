@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <optional>
 #include <vector>
 
@@ -94,6 +95,11 @@ class ProcessInspector {
   virtual bool is_in_exec(ThreadId thread_id) = 0;
   // Whether the thread is exiting or gone, or its process has a pending fatal signal. Never blocks. False if unknown.
   virtual bool is_thread_ending(ThreadId thread_id) = 0;
+  // The CPU time of a thread that runs or waits for a CPU, as of its last scheduler tick. Never blocks. Nothing for any
+  // other thread, and if unknown.
+  virtual std::optional<std::chrono::nanoseconds> get_cpu_time_if_runnable(ThreadId /*thread_id*/) {
+    return std::nullopt;
+  }
   // The supplementary groups. Empty if unknown.
   virtual std::vector<uint32_t> list_groups(ThreadId thread_id) = 0;
   // Whether the thread has CAP_FOWNER or CAP_CHOWN in a user namespace that maps `owner_uid`. False if unknown.

@@ -111,6 +111,14 @@ bool ProcfsInspector::is_thread_ending(ThreadId thread_id) {
       [](procfs::TaskId id) { return procfs::read_status(id).transform(has_pending_fatal_signal).value_or(false); });
 }
 
+std::optional<std::chrono::nanoseconds> ProcfsInspector::get_cpu_time_if_runnable(ThreadId thread_id) {
+  if (!can_inspect(thread_id)) return std::nullopt;
+  const auto status = procfs::read_status(thread_id);
+  if (!status || !status->is_runnable) return std::nullopt;
+  // On a kernel that does not count the time, a caller waits until the thread sleeps.
+  return procfs::read_cpu_time(thread_id).value_or(std::chrono::nanoseconds{});
+}
+
 std::vector<uint32_t> ProcfsInspector::list_groups(ThreadId thread_id) {
   if (!can_inspect(thread_id)) return {};
   return procfs::read_status(thread_id).value_or(procfs::TaskStatus{}).group_ids;

@@ -49,6 +49,26 @@ TEST(PageCacheGuardTest, CachedWriteToUncachedPageNeedsNoInvalidation) {
   EXPECT_TRUE(guard.may_have_cached_pages(kPage));
 }
 
+TEST(PageCacheGuardTest, DirectWriteMarksOnlyItsCachedPart) {
+  PageCacheGuard guard;
+  guard.record_page_read({kMiB, 4096});
+  EXPECT_TRUE(guard.apply_direct_write({0, 2 * kMiB}, accept_range).value());
+  EXPECT_TRUE(guard.apply_cached_write(kPage, accept_range));
+  EXPECT_EQ(write_back_page(guard), std::vector{kPage});
+}
+
+TEST(PageCacheGuardTest, ExcludedRangeIsMappableOnceItIsReadAgain) {
+  constexpr ByteRange kFile{0, 8 * kMiB};
+  PageCacheGuard guard;
+  guard.record_page_read({0, 2 * kMiB});
+  guard.exclude_cached_ranges_from_mappings();
+  EXPECT_EQ(guard.count_mappable_bytes(), 0U);
+  guard.record_page_read(kPage);
+  EXPECT_EQ(guard.list_mappable_ranges(kFile), (std::vector<ByteRange>{{0, kMiB}}));
+  guard.include_cached_ranges_in_mappings();
+  EXPECT_EQ(guard.list_mappable_ranges(kFile), (std::vector<ByteRange>{{0, 2 * kMiB}}));
+}
+
 TEST(PageCacheGuardTest, FindsTheBoundsOfCachedRanges) {
   PageCacheGuard guard;
   guard.record_page_read({2 * kMiB + 4096, 4096});

@@ -1,0 +1,123 @@
+#include "fuse/barrier_operations.h"
+
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+#include <span>
+#include <vector>
+
+#include "fuse/barrier.h"
+
+namespace sparsefs::fuse {
+namespace {
+
+constexpr int kPopulateRead = 22;  // MADV_POPULATE_READ of Linux 5.14, which the headers lack.
+constexpr uint64_t kMaxMappingLength = 256 * kMiB;
+constexpr int kMaxRefreshCount = 8;
+
+// Each function that returns an int returns an error number, or 0.
+
+int set_attribute(const BarrierRequest& request) {
+  const std::string name(kBarrierAttributeName);
+  return setxattr(request.path, name.c_str(), request.token, std::strlen(request.token), 0) == 0 ? 0 : errno;
+}
+
+// A close waits for the writeback of all the file's pages.
+int open_and_close(const char* path) { return File(open(path, O_RDONLY | O_CLOEXEC)).descriptor() < 0 ? errno : 0; }
+
+// The kernel ignores a reply that a write or an invalidation has overtaken, so this compares the size that it has kept.
+// If that differs every time, writes keep extending the file, and each of them sets the size.
+int refresh_size(const char* path) {
+  const File file(open(path, O_PATH | O_CLOEXEC));
+  if (file.descriptor() < 0) return errno;
+  for (int count = 0; count < kMaxRefreshCount; ++count) {
+    struct statx replied{};
+    struct statx cached{};
+    if (statx(file.descriptor(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &replied) != 0 ||
+        statx(file.descriptor(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &cached) != 0) {
+      return errno;
+    }
+    if (cached.stx_size == replied.stx_size) break;
+  }
+  return 0;
+}
+
+// A write fault holds the lock of its page until the page is dirty, and mapping a cached page needs that lock.
+int wait_for_write_faults(std::span<char> mapping) {
+  const auto page_size = static_cast<size_t>(getpagesize());
+  std::vector<unsigned char> residency((mapping.size() + page_size - 1) / page_size);
+  if (madvise(mapping.data(), mapping.size(), MADV_RANDOM) != 0 ||  // This disables read-ahead.
+      mincore(mapping.data(), mapping.size(), residency.data()) != 0) {
+    return errno;
+  }
+  const auto populate_pages = [&](size_t first_index, size_t count) {
+    return madvise(&mapping[first_index * page_size], count * page_size, kPopulateRead) == 0;
+  };
+  for (size_t begin = 0, end = 0; begin < residency.size(); begin = end + 1) {
+    for (end = begin; end < residency.size() && (residency[end] & 1) != 0;) ++end;
+    if (end == begin || populate_pages(begin, end - begin)) continue;
+    // EFAULT means that the kernel has dropped a page since, after its writeback. The mount fails the helper's reads.
+    for (size_t index = begin; index < end; ++index) {
+      if (!populate_pages(index, 1) && errno != EFAULT) return errno;
+    }
+  }
+  return 0;
+}
+
+int write_back_range(const File& file, ByteRange range, const BarrierCommand& command) {
+  const auto offset = static_cast<off_t>(range.offset);
+  void* const address = mmap(nullptr, range.length, PROT_READ, MAP_PRIVATE, file.descriptor(), offset);
+  if (address == MAP_FAILED) return errno;
+  const int error_number = wait_for_write_faults({static_cast<char*>(address), range.length});
+  // The mount records a failed writeback itself.
+  sync_file_range(file.descriptor(), offset, static_cast<off_t>(range.length),
+                  SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
+  // An O_DIRECT read waits for the mount's replies to the writeback of its range, under the inode lock. It then fails
+  // with no request, because its buffer is read-only.
+  if (command.has_early_writeback_end && !command.holds_inode_lock) {
+    std::ignore = pread(file.descriptor(), address, range.length, offset);
+  }
+  munmap(address, range.length);
+  return error_number;
+}
+
+int write_back_ranges(const File& file, const BarrierCommand& command) {
+  struct statx attributes{};
+  if (statx(file.descriptor(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &attributes) != 0) return errno;
+  for (const ByteRange range : std::span(command.ranges).first(command.range_count)) {
+    const uint64_t end = std::min<uint64_t>(range.end(), attributes.stx_size);
+    for (uint64_t offset = range.offset - range.offset % getpagesize(); offset < end; offset += kMaxMappingLength) {
+      const int error_number = write_back_range(file, {offset, std::min(end - offset, kMaxMappingLength)}, command);
+      if (error_number != 0) return error_number;
+    }
+  }
+  return 0;
+}
+
+}  // namespace
+
+void run_barrier_operation(const BarrierRequest& request, void (&send_reply)(const BarrierRequest&, int)) {
+  switch (request.command.operation) {
+    case BarrierOperation::kSetAttribute:
+      return send_reply(request, set_attribute(request));
+    case BarrierOperation::kCloseAndSetAttribute: {
+      const int error_number = open_and_close(request.path);
+      return send_reply(request, error_number == 0 ? set_attribute(request) : error_number);
+    }
+    case BarrierOperation::kRefreshSize:
+      return send_reply(request, refresh_size(request.path));
+    case BarrierOperation::kWriteBackFaultingPages: {
+      File file(open(request.path, O_RDONLY | O_CLOEXEC | kHelperMappingFlag));
+      const int error_number = file.descriptor() < 0 ? errno : write_back_ranges(file, request.command);
+      // An open file would fail an unmount that follows the reply. But before Linux 5.16 a close takes the inode lock.
+      if (!request.command.holds_inode_lock) file = {};
+      return send_reply(request, error_number);
+    }
+  }
+}
+
+}  // namespace sparsefs::fuse

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "vfs/environment.h"
+
+namespace sparsefs::vfs {
+
+// Returns once every completed store to a shared mapping of `range` has reached the mount, also one that the kernel's
+// writeback before an FSYNC, a FLUSH or a direct read has missed (journal/bugs/mapping-store-is-missed.md). The caller
+// must hold no lock of this module. `holds_inode_lock` refers to the kernel's lock of the current cache generation.
+Status write_back_missed_stores(const Environment& environment, KernelInode& node, ByteRange range,
+                                bool holds_inode_lock, const std::stop_token& stop_token);
+
+}  // namespace sparsefs::vfs

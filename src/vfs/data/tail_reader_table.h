@@ -1,0 +1,61 @@
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "base/call_context.h"
+#include "base/mutex.h"
+#include "vfs/process/caller.h"
+
+namespace sparsefs::vfs {
+
+class FileHandle;
+
+// The threads that may be reading the end of one file through the page cache
+// (journal/bugs/log-follower-reads-zeros.md).
+//
+// The kernel pads the last page with zeros. A cached read takes a reference to that page, and then compares its range
+// with the size. If a write drops the page and raises the size in between, the read copies the padding. The reader does
+// not sleep in that interval, so it has passed it once it sleeps, sends a GETATTR or uses some CPU time. Thread-safe.
+class TailReaderTable {
+ public:
+  using CpuTime = std::chrono::nanoseconds;
+  // The CPU time that a thread has used, as of its last scheduler tick. Nothing unless it runs or waits for a CPU.
+  using ReadCpuTime = std::function<std::optional<CpuTime>(ThreadId)>;
+
+  // For the opener of a readable page-cache handle, and for a thread that reads its last page.
+  void add_thread(const FileHandle& handle, ThreadId thread_id) EXCLUDES(mutex_);
+  // The GETATTR with which the kernel begins a read() that would end past the size, unless it has cached attributes.
+  void record_read_call(const FileHandle& handle, ThreadId thread_id) EXCLUDES(mutex_);
+  void remove_handle(const FileHandle& handle) EXCLUDES(mutex_);
+  // Whether the file has grown under its present readers. The kernel must then cache no attributes.
+  bool needs_announcements() const { return needs_announcements_; }
+
+  // Returns once no thread can hold a page that was dropped before this call, or when `context` expires.
+  void wait_for_threads(ThreadId writer_id, const ReadCpuTime& read_cpu_time, const CallContext& context)
+      EXCLUDES(mutex_);
+
+ private:
+  struct Thread {
+    uint64_t last_use = 0;   // The value of `use_count_` at its last request.
+    uint64_t last_call = 0;  // The same for its last GETATTR.
+    std::optional<CpuTime> cpu_time_after_use;
+  };
+
+  Thread& record_use(const FileHandle& handle, ThreadId thread_id) REQUIRES(mutex_);
+  // Returns false if the thread has begun a read call since `start`, a value of `use_count_`, or has ended its last
+  // one.
+  bool may_be_in_earlier_call(ThreadId thread_id, uint64_t start, CpuTime cpu_time) EXCLUDES(mutex_);
+
+  Mutex mutex_;
+  std::set<const FileHandle*> handles_ GUARDED_BY(mutex_);
+  std::map<ThreadId, Thread> threads_ GUARDED_BY(mutex_);
+  uint64_t use_count_ GUARDED_BY(mutex_) = 0;
+  std::atomic<bool> needs_announcements_ = false;
+};
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,170 @@
+"""The kernel's size of a file changes only with the file's, and never costs a cached page or a store."""
+
+import ctypes
+import errno
+import mmap
+import os
+import signal
+import time
+
+import pytest
+
+from harness.cluster import wait_until
+from support.file_model import (
+    KIB,
+    MIB,
+    Mapping,
+    assert_same_bytes,
+    check_libc_result,
+    generate_bytes,
+    libc,
+)
+from support.jobs import Job, publish_synced_file
+from support.scheduling import load_shared_cpu, use_shared_cpu
+
+RACE_SECONDS = 10
+LINE = b"L" * 99 + b"\n"
+RWF_APPEND = 0x10
+ATTRIBUTE_CALLS = {
+    "stat": lambda file: file.path.stat(),
+    "fstat": lambda file: file.get_size(),
+    "readdir": lambda file: os.listdir(file.path.parent),
+}
+
+
+def is_first_page_cached(mapping):
+    residency = ctypes.c_ubyte()
+    check_libc_result(libc.mincore(ctypes.c_void_p(mapping.address), 1, ctypes.byref(residency)))
+    return bool(residency.value & 1)
+
+
+@pytest.mark.parametrize("call_name", ATTRIBUTE_CALLS)
+def test_attributes_during_an_extending_write_truncate_no_page(testbed, call_name):
+    """The write waits between two requests, for a cold page of its buffer. A truncation would drop the dirty page."""
+    source, data = testbed.open_base_file(os.O_RDONLY, "source", 16 * MIB)
+    os.posix_fadvise(source.descriptor, 0, 0, os.POSIX_FADV_RANDOM)
+    file = testbed.open_file(testbed.local / "model", os.O_RDWR | os.O_CREAT)
+    file.truncate(4 * MIB)
+    with Mapping(file.descriptor, 4 * MIB) as mapping, Mapping(source.descriptor, 16 * MIB, mmap.MAP_PRIVATE) as cold:
+        buffers = [generate_bytes(2 * MIB), (ctypes.c_char * MIB).from_address(cold.address + 8 * MIB)]
+        with testbed.stall_call("gets", os.pwritev, file.descriptor, buffers, 4 * MIB):
+            mapping.store_random(file.expected, 0, 8)
+            time.sleep(1.1)  # The kernel's attributes expire.
+            ATTRIBUTE_CALLS[call_name](file)
+            is_cached = is_first_page_cached(mapping)
+        assert is_cached
+        mapping.msync()
+    testbed.assert_head(file.expected + buffers[0] + data[8 * MIB : 9 * MIB])
+
+
+def repeat_stat(connection, path):
+    use_shared_cpu(niceness=19)
+    while True:
+        path.stat()
+
+
+def test_growing_file_keeps_its_stores_beside_preempted_stat_calls(testbed):
+    record_size, size = 8000, 8000 * 500
+    file = testbed.open_file(testbed.local / "model", os.O_RDWR | os.O_CREAT)
+    for function, *arguments in [(load_shared_cpu,), (repeat_stat, file.path), (repeat_stat, file.path)]:
+        testbed.start_process(function, *arguments)
+    deadline = time.monotonic() + RACE_SECONDS
+    with Mapping(file.descriptor, size) as mapping:
+        while time.monotonic() < deadline:
+            file.truncate(0)
+            for end in range(record_size, size + 1, record_size):
+                os.pwrite(file.descriptor, b"S", end - 1)
+                mapping.store(end - record_size, b"S" * (record_size - 1))
+            mapping.msync()
+            assert_same_bytes(file.read(0, size), b"S" * size)
+    testbed.assert_head(b"S" * size)
+
+
+def follow_log(connection, path, call_name):
+    """Reports the offset of the first zero that it reads. Each call includes a known byte, and so gets the last page."""
+    descriptor = os.open(path, os.O_RDONLY)
+    pipe_output, pipe_input = os.pipe()
+    use_shared_cpu(niceness=5)
+    connection.send("ready")
+    offset = 0
+    while True:
+        if call_name == "pread":
+            data = os.pread(descriptor, 16 * KIB, offset)
+        else:
+            data = os.read(pipe_output, os.sendfile(pipe_input, descriptor, offset, 16 * KIB))
+        if 0 in data:
+            connection.send(offset + data.index(0))
+        offset += len(data) - 1
+
+
+@pytest.mark.parametrize("call_name", ["pread", "sendfile"])
+@pytest.mark.parametrize("flags", [0, os.O_APPEND, os.O_APPEND | os.O_DSYNC], ids=["plain", "O_APPEND", "O_DSYNC"])
+def test_preempted_followers_of_a_log_read_no_zeros(testbed, flags, call_name):
+    log = testbed.open_file(testbed.local / "log", os.O_WRONLY | os.O_CREAT | flags)
+    os.write(log.descriptor, LINE)
+    followers = [testbed.start_process(follow_log, log.path, call_name) for _ in range(3)]
+    assert [follower.receive_message() for follower in followers] == ["ready"] * 3
+    testbed.start_process(load_shared_cpu)
+    testbed.start_process(repeat_stat, log.path)
+    deadline = time.monotonic() + RACE_SECONDS / 2
+    while time.monotonic() < deadline:
+        os.write(log.descriptor, LINE)
+    assert [follower.receive_message() for follower in followers if follower.connection.poll()] == []
+
+
+def count_sent_bytes(descriptor):
+    """sendfile() trusts the kernel's size, and requests no attributes."""
+    with open(os.devnull, "wb") as output:
+        offset = 0
+        while count := os.sendfile(output.fileno(), descriptor, offset, 64 * MIB):
+            offset += count
+    return offset
+
+
+def kill_truncating_writer(testbed, has_orphan):
+    """An orphan keeps the descriptor, so that only the next open discards the changes."""
+    job = Job(testbed).run_statements(f"fd = os.open(path, os.O_WRONLY | os.O_TRUNC); os.write(fd, b'n' * {MIB})")
+    if has_orphan:
+        job.send_statements("result = subprocess.Popen(['sleep', '600'], pass_fds=[fd], stdout=subprocess.DEVNULL).pid")
+        testbed.child_stack.callback(os.kill, int(job.process.stdout.readline()), signal.SIGKILL)
+    job.kill_process()
+
+
+def test_open_reader_gets_the_size_of_the_base_after_a_discard(testbed):
+    base = publish_synced_file(testbed)
+    reader = testbed.open_file(testbed.local / "model", os.O_RDONLY)
+    kill_truncating_writer(testbed, has_orphan=False)
+    testbed.assert_draft(base, b"n" * MIB)
+    wait_until(lambda: count_sent_bytes(reader.descriptor) == len(base), "the size of the base", timeout=10)
+
+
+def test_open_that_discards_changes_gets_the_size_of_the_base(testbed):
+    base = publish_synced_file(testbed)
+    testbed.open_file(testbed.local / "model", os.O_RDONLY)
+    kill_truncating_writer(testbed, has_orphan=True)
+    assert count_sent_bytes(testbed.open_file(testbed.local / "model", os.O_RDONLY).descriptor) == len(base)
+
+
+def test_append_after_a_discard_goes_to_the_end_of_the_base(testbed):
+    base = publish_synced_file(testbed)
+    testbed.open_file(testbed.local / "model", os.O_RDONLY)
+    kill_truncating_writer(testbed, has_orphan=True)
+    Job(testbed).run_statements(
+        "fd = os.open(path, os.O_WRONLY); record = ctypes.create_string_buffer(b'record'); "
+        "vector = (ctypes.c_size_t * 2)(ctypes.addressof(record), 6); "
+        f"result = ctypes.CDLL(None).pwritev2(fd, vector, 1, ctypes.c_int64(0), {RWF_APPEND}); os.close(fd)",
+        expected=6,
+    )
+    testbed.assert_head(base + b"record")
+
+
+def test_write_past_the_maximum_size_fails_no_flush(testbed):
+    file, _ = testbed.open_base_file(size=MIB)
+    synchronous_file = testbed.open_file(file.path, os.O_RDWR | os.O_DSYNC)
+    expected = file.write_random(0, 100)
+    for _ in range(2):
+        with pytest.raises(OSError) as raised:
+            os.pwrite(synchronous_file.descriptor, b"x", 1 << 50)
+        assert raised.value.errno == errno.EFBIG
+    file.fsync()
+    testbed.assert_head(expected)

@@ -1,0 +1,179 @@
+"""Every completed store to a shared mapping reaches the next read, flush and archive."""
+
+import ctypes
+import io
+import mmap
+import os
+import signal
+import subprocess
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import REPOSITORY, wait_until
+from support.file_model import (
+    KIB,
+    MIB,
+    BackgroundCall,
+    Mapping,
+    assert_same_bytes,
+    check_libc_result,
+    libc,
+    requires_shared_mappings,
+    run_concurrently,
+)
+from support.jobs import Job, publish_synced_file
+from support.live_mounts import call_in_process
+
+FALLOC_FL_ZERO_RANGE = 16
+RACE_SECONDS = int(os.environ.get("SPARSEFS_TEST_RACE_SECONDS", 10))
+COMPILER = REPOSITORY / ".env/bin/x86_64-conda-linux-gnu-gcc"
+
+
+@pytest.fixture(scope="module")
+def race_program(tmp_path_factory):
+    program = tmp_path_factory.mktemp("race") / "write_fault_race"
+    source = Path(__file__).parents[1] / "support/write_fault_race.c"
+    call_in_process(subprocess.run, [COMPILER, "-O2", "-pthread", source, "-o", program], check=True)
+    return program
+
+
+@pytest.mark.parametrize("mode", ["free", "preempted"])
+@pytest.mark.parametrize("call_name", ["pread", "msync", "close", "unlock"])
+def test_store_during_the_write_fault_of_another_thread_is_not_missed(testbed, race_program, call_name, mode):
+    """Only a guest with preempt=full reaches the state reliably: `make test-write-faults`."""
+    if mode == "preempted" and "preempt=full" not in Path("/proc/cmdline").read_text().split():
+        pytest.skip("the kernel preempts no page fault")
+    arguments = [testbed.local / "model", testbed.remote / "model", str(RACE_SECONDS), call_name, mode]
+    result = call_in_process(subprocess.run, [race_program, *arguments], capture_output=True, text=True, check=True)
+    check_count, failure_count = map(int, result.stdout.split())
+    print(f"{failure_count} of {check_count} checks failed")
+    assert check_count > 0
+    assert failure_count == 0
+
+
+def test_fsync_of_a_mapped_file_ends_beside_a_rename_in_the_root_directory(testbed):
+    """The rename holds the root's lock, which the barrier helper may need, and waits for the file's."""
+    paths = [testbed.local.mountpoint / f"{testbed.local.directory.name}-{index}" for index in range(2)]
+    file = testbed.open_file(paths[0], os.O_RDWR | os.O_CREAT)
+    file.truncate(MIB)
+    with Mapping(file.descriptor, MIB) as mapping:
+        for index in range(20):
+            mapping.store_random(file.expected, index * KIB, 8)
+            run_concurrently(lambda call: call(), [mapping.msync, lambda: paths[0].rename(paths[1])])
+            paths.reverse()
+    paths[0].rename(testbed.local / "model")
+    testbed.assert_head(file.expected)
+
+
+def test_pages_that_were_cached_before_the_open_for_writing_are_not_checked(testbed):
+    """No mapping of the direct handle can have them, and the check takes time for each page."""
+    testbed.publish_file()
+    reader = testbed.open_file(testbed.local / "model", os.O_RDONLY)
+    file = testbed.open_file(reader.path, os.O_RDWR, reader.read(0, 64 * MIB))
+    expected = file.write_random()
+    file.assert_contents()
+    file.fsync()
+    file.close()
+    assert testbed.local.get_counter("write_fault_wait_seconds_count") == 0
+    testbed.assert_head(expected)
+
+
+def zero_range(file):
+    check_libc_result(libc.fallocate(file.descriptor, FALLOC_FL_ZERO_RANGE, MIB // 2, MIB))
+    file.expected[MIB // 2 : 3 * MIB // 2] = bytes(MIB)
+
+
+@pytest.mark.parametrize(
+    "change_range", [zero_range, lambda file: file.write_random(MIB // 2, MIB)], ids=["fallocate", "pwrite"]
+)
+def test_stores_are_kept_on_pages_that_a_synchronous_write_filled(testbed, change_range):
+    """The direct change spans a MiB with a cached page and one with none."""
+    file, _ = testbed.open_base_file(os.O_RDWR | os.O_DSYNC, size=4 * MIB)
+    with Mapping(file.descriptor, 4 * MIB) as mapping:
+        check_libc_result(libc.madvise(ctypes.c_void_p(mapping.address), 4 * MIB, mmap.MADV_RANDOM))
+        mapping.load(0, 1)
+        change_range(testbed.open_file(file.path, os.O_WRONLY, file.expected))
+        file.write_random(MIB + 64 * KIB, 8 * KIB)
+        mapping.store_random(file.expected, MIB + 64 * KIB, 8 * KIB)
+        mapping.msync()
+    testbed.assert_head(file.expected)
+
+
+def test_sparse_archive_has_the_stores_that_are_not_written_back(testbed):
+    file = testbed.open_file(testbed.local / "model", os.O_RDWR | os.O_CREAT)
+    file.truncate(8 * MIB)
+    assert os.fstat(file.descriptor).st_blocks == 0
+    with Mapping(file.descriptor, 8 * MIB) as mapping:
+        mapping.store_random(file.expected, MIB, 3 * MIB)
+        assert 3 * MIB <= os.fstat(file.descriptor).st_blocks * 512 <= 8 * MIB
+        command = ["tar", "--sparse", "--create", "--directory", testbed.local.directory, "model"]
+        archive = call_in_process(subprocess.check_output, command)
+    with tarfile.open(fileobj=io.BytesIO(archive)) as members:
+        assert_same_bytes(members.extractfile("model").read(), file.expected)
+    file.close()
+    wait_until(lambda: file.path.stat().st_blocks * 512 == 3 * MIB, "st_blocks to count the data alone")
+
+
+def test_seek_hole_returns_after_more_cached_ranges_than_the_mount_tracks(testbed):
+    size, range_count = 200 << 30, 66_000
+    testbed.use_private_mount()
+    file = testbed.open_file(testbed.local / "model", os.O_RDWR | os.O_CREAT)
+    os.ftruncate(file.descriptor, size)
+    reader = testbed.open_file(file.path, os.O_RDONLY)
+    os.posix_fadvise(reader.descriptor, 0, 0, os.POSIX_FADV_RANDOM)
+    for index in range(range_count):
+        reader.read(index * 2 * MIB, 1)
+    call = BackgroundCall(os.lseek, reader.descriptor, 0, os.SEEK_HOLE)
+    try:
+        assert call.result(30) == size
+    finally:
+        if not call.done():
+            testbed.kill_nodes(testbed.local.name)
+
+
+def test_parallel_reads_into_a_mapping_need_no_more_than_the_smallest_staging_area(testbed):
+    part_size, part_count = 2 * MIB, 16
+    testbed.use_private_mount({"mount.staging_size": "8MiB"})
+    source, data = testbed.open_base_file(os.O_RDWR, "source", part_count * part_size)
+    target = testbed.open_file(testbed.local / "model", os.O_RDWR | os.O_CREAT)
+    target.truncate(len(data))
+    mapping = Mapping(target.descriptor, len(data))
+
+    def read_part(offset):
+        assert libc.pread(source.descriptor, mapping.address + offset, part_size, offset) == part_size
+
+    call = BackgroundCall(run_concurrently, read_part, range(0, len(data), part_size))
+    try:
+        call.result(100)
+    finally:
+        if not call.done():
+            testbed.kill_nodes(testbed.local.name)
+    with mapping:
+        mapping.msync()
+    testbed.assert_head(data)
+
+
+@requires_shared_mappings
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the buffer's mapping names two cache generations")
+def test_read_into_a_mapping_succeeds_beside_the_mapping_of_an_orphan(testbed):
+    base = publish_synced_file(testbed)
+    shard = testbed.publish_file("shard", MIB)
+    job = Job(testbed).run_statements("fd = os.open(path, os.O_RDWR); mapping = mmap.mmap(fd, 0); mapping[0]")
+    job.send_statements("result = os.fork() or time.sleep(600)")
+    testbed.child_stack.callback(os.kill, int(job.process.stdout.readline()), signal.SIGKILL)
+    job.run_statements("os.pwrite(fd, b'half an edit', 0)").kill_process()
+    Job(testbed).run_statements(
+        "mapping = mmap.mmap(os.open(path, os.O_RDWR), 0); "
+        f"os.preadv(os.open({str(testbed.local / 'shard')!r}, os.O_RDWR), [mapping], 0); mapping.flush()"
+    )
+    testbed.assert_head(shard + base[MIB:])
+
+
+def test_direct_read_of_a_mapped_range_does_not_wait_for_an_fsync(testbed):
+    file, _ = testbed.open_base_file(size=64 * KIB)
+    with Mapping(file.descriptor, 64 * KIB) as mapping:
+        mapping.load(0, 1)
+        with testbed.stall_call("puts", lambda: (file.write_random(32 * KIB, 4 * KIB), file.fsync())):
+            BackgroundCall(file.assert_range, 32 * KIB, 4 * KIB).result(60)
