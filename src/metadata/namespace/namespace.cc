@@ -27,6 +27,8 @@ constexpr size_t kEntriesPerTransaction = etcd::kMaxOperationCount / 2;
 constexpr size_t kMaxPathStepCount = 16;
 constexpr size_t kListingConcurrency = 8;
 constexpr size_t kPrefetchThreadCount = 8;
+// Waiters cost a write and delay commits, but a file that is committed to continuously would starve an update without.
+constexpr size_t kAttemptsBeforeWaiters = 2;
 // The kernel holds a mount-wide lock during the move of a directory, so maintenance finishes a longer propagation.
 constexpr Duration kRenamePropagationTimeout{5000};
 
@@ -83,6 +85,7 @@ Result<Inode> plan_removal(NamespaceTransaction& transaction, const EntryName& n
     return make_error(ErrorCode::kIsDirectory, "{} is a directory", quote_name(name.name));
   if (!S_ISDIR(inode.mode) && expects_directory)
     return make_error(ErrorCode::kNotDirectory, "{} is not a directory", quote_name(name.name));
+  transaction.order_before_commits(inode);
   TRY(transaction.drop_link(inode));
   transaction.delete_entry(name);
   return inode;
@@ -124,6 +127,8 @@ Result<RenameResult> plan_rename(NamespaceTransaction& transaction, const EntryN
     if (result.target) TRY(check(TRY(transaction.get_inode(target.parent)), *result.target));
   }
 
+  transaction.order_before_commits(result.moved);
+  if (result.target) transaction.order_before_commits(*result.target);
   const RenameResult previous = result;
   bool moves_directory = TRY(plan_move(transaction, result.moved, target));
   if (mode == RenameMode::kExchange) {
@@ -235,13 +240,16 @@ struct Namespace::State {
   Result<Applied<Value>> apply_plan(const std::function<Result<Value>(NamespaceTransaction&)>& plan,
                                     const CallContext& context) {
     static auto& conflicts = get_counter("namespace_conflicts", "Namespace updates planned again after a conflict");
-    for (net::Backoff backoff;;) {
+    net::Backoff backoff;
+    for (size_t attempt = 0;; ++attempt) {
       NamespaceTransaction transaction(etcd, hints, context);
       Result<Value> value = plan(transaction);
       if (value) {
         Update update = transaction.take_update();
         if (update.writes.empty()) return Applied<Value>{*std::move(value)};
-        if (auto applied = TRY(applier.apply(std::move(update), context))) {
+        if (auto applied =
+                TRY(apply_before_later_commits(etcd, applier, std::move(update), transaction.get_ordered_files(),
+                                               attempt >= kAttemptsBeforeWaiters, context))) {
           transaction.record_success(applied->sequence);
           return Applied<Value>{*std::move(value), *std::move(applied)};
         }

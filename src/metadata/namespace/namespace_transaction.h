@@ -4,6 +4,7 @@
 #include <set>
 
 #include "metadata/history/history.h"
+#include "metadata/namespace/commit_ordering.h"
 #include "metadata/namespace/entry_hints.h"
 #include "metadata/session/update_applier.h"
 
@@ -12,7 +13,7 @@ namespace sparsefs::metadata {
 Status validate_name(const std::string& name);
 
 // Plans one namespace update optimistically: all reads see one revision, and the update is conditional on the entries
-// and attributes that were read. Heads and mtimes are not among the conditions, so commits never conflict with it.
+// and attributes that were read. Heads and mtimes are not among those conditions.
 class NamespaceTransaction {
  public:
   NamespaceTransaction(etcd::KeyValueStore& etcd, EntryHints& hints, const CallContext& context)
@@ -43,6 +44,11 @@ class NamespaceTransaction {
   // Removes one link, and the inode with its last link. A directory must be empty. If `successor_id` is not 0, that
   // regular file takes the name, and with it the history.
   Status drop_link(Inode& inode, InodeId successor_id = 0);
+  // Keeps a delayed copy of the update from taking a name of `inode` after a later commit to it.
+  void order_before_commits(const Inode& inode) {
+    if (S_ISREG(inode.mode)) ordered_file_ids_.push_back(inode.id);
+  }
+  OrderedFiles get_ordered_files() const { return {ordered_file_ids_, revision_}; }
   void set_final_read(etcd::Get get) { final_read_ = std::move(get); }
   void add_condition(etcd::Compare condition) { conditions_.push_back(std::move(condition)); }
   void add_write(etcd::Operation write) { writes_.push_back(std::move(write)); }
@@ -76,6 +82,7 @@ class NamespaceTransaction {
   std::vector<etcd::Operation> writes_;
   std::optional<etcd::Get> final_read_;
   std::vector<Inode> written_inodes_;
+  std::vector<InodeId> ordered_file_ids_;
 };
 
 }  // namespace sparsefs::metadata
