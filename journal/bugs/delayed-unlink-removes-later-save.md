@@ -1,0 +1,19 @@
+# A delayed unlink or rename removed a later save
+
+Found in 0.3.0 by a model that tested the release without having written it.
+
+**Symptom.** A host was cut off just as it sent an unlink or a rename, and the job was killed. Its successor saved the file on
+another host. The network then delivered the request, which removed or replaced the save.
+
+**Cause.** A namespace update was conditional on entries and attributes, and a commit changes neither.
+
+**Fix.** The update follows the [order of commits](../delayed-commits.md) for each regular file that loses a name. It requires
+the head that it has read. From its third attempt it writes a waiter key and requires that instead, so a file that is committed
+to continuously cannot starve it.
+
+**Limit.** The delayed rename of a directory still applies. It moves later saves, and removes none.
+
+**Cost.** An unlink or rename that races with a commit is repeated. If its host dies after writing a waiter, the file's next
+commit waits 2 s.
+
+**Tests.** `test_delayed_unlink_or_rename_never_takes_a_later_commit`, `test_commits_do_not_starve_an_unlink_or_rename`.

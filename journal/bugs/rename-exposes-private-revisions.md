@@ -1,0 +1,22 @@
+# A rename made private revisions readable
+
+Found in 0.3.0 by a model that tested the release without having written it.
+
+**Symptom.** After a rename of a public file over a private one, everyone could read the private revisions under
+`.sparsefs/revisions`.
+
+**Cause.** The history passed to the new file, and the view gave each revision the present owner and mode.
+
+**Fix.** From format version 4, the history link stores the replaced file's owner, group and mode. The view shows them, and
+`restore` needs read permission by them. Each further rename also removes the read bits that the file replaced then did not
+grant, or else a rename would undo a `chmod` that had hidden older revisions. Entries that are copied from a file with a
+second hard link carry their permissions themselves.
+
+**Rejected.** Dropping the history when the owners differ, which loses revisions that a rename promises to keep.
+
+**Limit.** A rename before format version 4 has stored nothing, so its revisions have the permissions of the file that
+replaced them. To drop them, copy the file, remove it, and rename the copy.
+
+**Cost.** `restore` lists the history once more. A later `chmod` or `chown` does not open up replaced revisions.
+
+**Test.** `test_replaced_revisions_keep_their_permissions`.
