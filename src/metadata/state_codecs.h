@@ -85,9 +85,12 @@ struct StateCodec<metadata::LockKey> {
     return std::make_unique<LockKey>(archive.get_context<metadata::ClusterLocks>(), holder, key);
   }
 
-  static void transfer(StateArchive& archive, LockKey& self) {
-    TRANSFER_MEMBER(may_have_delayed_put_);
-    TRANSFER_MEMBER(is_deleted_);
+  // Release 0.3.0 has these two members, and deletes a key in the background if they have these values.
+  static void transfer(StateArchive& archive, LockKey&) {
+    bool may_have_delayed_put = true;
+    bool is_deleted = false;
+    archive.transfer_field("may_have_delayed_put_", may_have_delayed_put);
+    archive.transfer_field("is_deleted_", is_deleted);
   }
 };
 

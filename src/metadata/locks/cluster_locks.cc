@@ -55,11 +55,12 @@ prometheus::Counter& get_revocation_counter() {
 
 }  // namespace
 
+// A key that release() has deleted, or that was never created, is dropped too: a proxy may repeat its transaction.
 LockKey::~LockKey() {
   decltype(locks_.held_locks_)::node_type held_lock;  // Its reclaimed key is destroyed after the mutex is released.
   const MutexLock lock(locks_.mutex_);
   held_lock = locks_.held_locks_.extract(key_);
-  if (!is_deleted_ || may_have_delayed_put_) locks_.dropped_keys_.push_back(key_);
+  locks_.dropped_keys_.push_back(key_);
 }
 
 ClusterLocks::ClusterLocks(etcd::KeyValueStore& etcd, Clock& clock, std::string host_name)
@@ -119,8 +120,7 @@ void ClusterLocks::release(std::vector<std::unique_ptr<LockKey>> lock_keys, cons
   }
   etcd::Transaction deletion;
   for (const auto& lock_key : lock_keys) deletion.on_success.emplace_back(etcd::Delete{lock_key->key_});
-  if (lock_keys.empty() || !etcd_.execute(deletion, context)) return;
-  for (const auto& lock_key : lock_keys) lock_key->is_deleted_ = true;
+  if (!lock_keys.empty()) std::ignore = etcd_.execute(deletion, context);
 }
 
 Result<bool> ClusterLocks::try_acquire_writer_key(InodeId id, const LockRange& range, LockWait* wait,
@@ -249,10 +249,8 @@ Result<std::unique_ptr<LockKey>> ClusterLocks::create_key(const KeyRequest& requ
     }
     auto lock_key = std::make_unique<LockKey>(*this, holder, key);
     const auto result = TRY(etcd_.execute(transaction, context));
-    lock_key->may_have_delayed_put_ = result.was_resent;
     if (result.succeeded) return lock_key;
 
-    lock_key->is_deleted_ = !result.was_resent;
     const std::vector<etcd::KeyValue>& stored = result.get_keys(stored_holder);
     if (stored.empty() || stored.front().create_revision != holder->create_revision ||
         stored.front().value != keys::kLiveHolderValue) {

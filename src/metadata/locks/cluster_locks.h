@@ -51,8 +51,6 @@ class LockKey {
   ClusterLocks& locks_;
   const std::shared_ptr<LockHolder> holder_;
   const std::string key_;
-  bool may_have_delayed_put_ = true;  // A copy of the transaction that creates the key may still be in flight.
-  bool is_deleted_ = false;
 };
 
 // The state of one blocking request, between its attempts.

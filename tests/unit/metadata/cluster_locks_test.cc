@@ -211,6 +211,16 @@ TEST_F(ClusterLocksTest, LostRepliesAndDelayedCopiesLeaveNoKey) {
   EXPECT_TRUE(read_keys(keys::kFileLocks).empty());
 }
 
+TEST_F(ClusterLocksTest, CopyThatAProxySendsAfterTheReleaseLeavesNoKey) {
+  auto held = try_acquire(host_a, LockMode::kExclusive);
+  release(host_a, held);
+  proxy.replay_writes(false);
+  EXPECT_FALSE(read_keys(keys::kFileLocks).empty());
+  run_hosts({&host_a}, seconds(1));
+  proxy.replay_writes(false);
+  EXPECT_TRUE(read_keys(keys::kFileLocks).empty());
+}
+
 TEST_F(ClusterLocksTest, HostWithoutLocksUnregisters) {
   auto held = try_acquire(host_b, LockMode::kShared);
   run_hosts({&host_b}, seconds(40));
