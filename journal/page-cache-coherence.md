@@ -125,9 +125,7 @@ daemon's descriptors open. `umount -f` by path was rejected because a late one c
 The helper must reach the inode while it is being renamed, and the closing descriptor is already gone from
 `/proc/PID/fd`. It looks up a secret name in the root directory, which resolves to the node as a hard link would.
 
-## Suspected, and not reproduced
+## The padded last page
 
-The kernel pads a cached last page with zeros. If a `stat` brings the new size of an append before the mount has dropped
-that page, a cached reader could copy the zeros. On Linux 7.3 none appeared: not in 24 s of readers following an
-appender, and not in 32 reads that were held on that page while the append was applied and a `stat` had its size. Those
-reads all returned the old length. The reason was not established, and older kernels were not tried.
+The kernel pads a cached last page with zeros. We suspected that a reader could copy them during an append, and failed to
+reproduce that: the reader must be preempted inside the kernel. It is [real](bugs/log-follower-reads-zeros.md).

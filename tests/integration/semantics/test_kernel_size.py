@@ -81,7 +81,7 @@ def test_growing_file_keeps_its_stores_beside_preempted_stat_calls(testbed):
 
 
 def follow_log(connection, path, call_name):
-    """Reports the offset of the first zero that it reads. Each call includes a known byte, and so gets the last page."""
+    """Reports the offset of the first zero that it reads. Each call includes a known byte of the last page."""
     descriptor = os.open(path, os.O_RDONLY)
     pipe_output, pipe_input = os.pipe()
     use_shared_cpu(niceness=5)
