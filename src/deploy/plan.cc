@@ -1,6 +1,7 @@
 #include "deploy/plan.h"
 
 #include <charconv>
+#include <ranges>
 #include <set>
 
 #include "config/config.h"
@@ -25,6 +26,9 @@ struct HostEntry {
   std::string rack;
   size_t instance = 0;  // Counts the earlier entries of the same host.
   size_t instance_count = 1;
+
+  // The nodes of one machine fail together.
+  const std::string& get_failure_domain() const { return rack.empty() ? host : rack; }
 };
 
 struct DeployOptions {
@@ -33,6 +37,7 @@ struct DeployOptions {
   std::string mountpoint = "/mnt/sparsefs";
   std::string listen_host;
   uint64_t base_port = 7400;
+  bool allows_machine_dependence = false;
 };
 
 std::optional<uint32_t> parse_range_bound(std::string_view text) {
@@ -125,6 +130,7 @@ DeployOptions parse_deploy_options(ConfigReader& reader) {
   reader.read_string("mount.mountpoint", options.mountpoint);
   reader.read_string("deploy.listen_host", options.listen_host);
   reader.read_integer("deploy.base_port", options.base_port, 1, UINT16_MAX - kPortCount);
+  reader.read_boolean("deploy.allow_machine_dependence", options.allows_machine_dependence);
   return options;
 }
 
@@ -147,11 +153,10 @@ PlannedProcess plan_node(const DeployOptions& options, Role role, const HostEntr
                      "meta_node.peer_address=" + format_address(options, entry.host, kMetaPeerPort),
                      "meta_node.listen_host=" + listen_host};
   } else if (role == Role::kStore) {
-    // The nodes of one machine fail together.
     node.settings = {"store_node.name=" + unique_name, "store_node.data_directory=" + data_directory,
                      "store_node.listen_address=" + format_address(options, listen_host, port),
                      "store_node.advertise_address=" + format_address(options, entry.host, port),
-                     "store_node.rack=" + (entry.rack.empty() ? entry.host : entry.rack)};
+                     "store_node.rack=" + entry.get_failure_domain()};
   } else if (role == Role::kMount) {
     const std::string suffix = entry.instance_count == 1 ? "" : std::format("/{}", entry.instance);
     node.settings = {"mount.host_name=" + unique_name, "mount.data_directory=" + data_directory,
@@ -172,12 +177,42 @@ std::vector<size_t> count_machines_by_rack(const DeployOptions& options) {
   if (!entries.empty() && entries.front().instance_count == entries.size()) return {entries.size()};
   std::map<std::string, std::set<std::string>> hosts_by_rack;
   for (const HostEntry& entry : entries) {
-    hosts_by_rack[entry.rack.empty() ? entry.host : entry.rack].insert(entry.host);
+    hosts_by_rack[entry.get_failure_domain()].insert(entry.host);
   }
   std::vector<size_t> counts;
   counts.reserve(hosts_by_rack.size());
   for (const auto& [rack, hosts] : hosts_by_rack) counts.push_back(hosts.size());
   return counts;
+}
+
+template <typename Projection>
+bool survives_loss_of_one(const std::vector<HostEntry>& entries, Projection get_domain, store::ErasureScheme code) {
+  std::map<std::string, size_t> node_counts;
+  for (const HostEntry& entry : entries) ++node_counts[std::invoke(get_domain, entry)];
+  return store::survives_rack_loss(node_counts | std::views::values | std::ranges::to<std::vector>(), code);
+}
+
+// The placement spreads a chunk over racks, and knows no machines within them. Fails if rack names thus let one machine
+// hold more fragments of a chunk than it can lose, while it would hold no more without them.
+Status check_machine_independence(const std::vector<HostEntry>& entries, store::ErasureScheme code) {
+  if (!survives_loss_of_one(entries, &HostEntry::host, code)) return {};
+  const bool has_enough_racks = survives_loss_of_one(entries, &HostEntry::get_failure_domain, code);
+  std::map<std::string, std::string> domains_by_host;
+  for (const HostEntry& entry : entries) {
+    const std::string& first_domain = domains_by_host.try_emplace(entry.host, entry.get_failure_domain()).first->second;
+    if (entry.instance_count <= code.parity_fragments ||
+        (has_enough_racks && first_domain == entry.get_failure_domain()))
+      continue;
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "deploy.store_hosts: the loss of {} would destroy data, because it has {} store nodes, and {} for "
+        "{}+{}. Omit the rack names, or list each machine in one of at least {} racks. For a cluster that "
+        "already runs with these racks, see deploy.allow_machine_dependence",
+        entry.host, entry.instance_count, has_enough_racks ? "is in too many racks" : "the racks are too few",
+        code.data_fragments, code.parity_fragments,
+        1 + (code.data_fragments + code.parity_fragments - 1) / code.parity_fragments);
+  }
+  return {};
 }
 
 // Returns the settings that every node shares, without those that the input sets itself.
@@ -215,6 +250,10 @@ Result<DeploymentPlan> plan_deployment(ConfigReader& reader, std::optional<store
   DeploymentPlan plan;
   plan.shared_config = TRY(local_cluster::merge_config(reader.format_toml(), local_cluster::kClusterConfigName,
                                                        plan_shared_settings(options, reader, current_code)));
+  if (!options.allows_machine_dependence) {
+    TRY(check_machine_independence(options.hosts_by_role.at(Role::kStore),
+                                   TRY(local_cluster::parse_code(plan.shared_config))));
+  }
   for (const auto& [role, entries] : options.hosts_by_role) {
     for (const HostEntry& entry : entries) {
       PlannedProcess& node = plan.nodes_by_host[entry.host].emplace_back(plan_node(options, role, entry));

@@ -53,7 +53,8 @@ Result<std::vector<EtcdMember>> EtcdAdmin::list_members(const CallContext& conte
     std::vector<EtcdMember> members;
     for (const Json& member : reply.at("members")) {
       members.push_back({get_integer(member, "ID"), get_first_address(member, "peerURLs"),
-                         get_first_address(member, "clientURLs"), member.value("isLearner", false)});
+                         get_first_address(member, "clientURLs"), member.value("isLearner", false),
+                         member.value("name", "")});
     }
     return members;
   });
@@ -73,6 +74,12 @@ Status EtcdAdmin::promote_learner(uint64_t id, const CallContext& context) const
 
 Status EtcdAdmin::remove_member(uint64_t id, const CallContext& context) const {
   TRY(call_gateway(http_, address_, "/v3/cluster/member/remove", {{"ID", std::to_string(id)}}, context));
+  return {};
+}
+
+Status EtcdAdmin::update_peer_address(uint64_t id, const std::string& peer_address, const CallContext& context) const {
+  const Json request = {{"ID", std::to_string(id)}, {"peerURLs", Json::array({"https://" + peer_address})}};
+  TRY(call_gateway(http_, address_, "/v3/cluster/member/update", request, context));
   return {};
 }
 

@@ -7,11 +7,17 @@ namespace sparsefs::etcd {
 // The prefix of one empty key for each member that had diverged, until an operator removes its old data.
 inline constexpr const char* kDivergedMembers = "sparsefs-diverged/";
 
+// The prefix of one empty key for each member, by name, whose supervisor has supported `format_version`.
+inline std::string format_member_version_prefix(uint64_t format_version) {
+  return std::format("sparsefs-member-version/{}/", format_version);
+}
+
 struct EtcdMember {
   uint64_t id = 0;
   std::string peer_address;
   std::string client_address;  // Empty until the member has first served.
   bool is_learner = false;
+  std::string name;  // Empty as long as `client_address`.
 };
 
 struct EtcdMemberStatus {
@@ -58,6 +64,7 @@ class EtcdAdmin {
   // Fails until the learner has caught up.
   Status promote_learner(uint64_t id, const CallContext& context) const;
   Status remove_member(uint64_t id, const CallContext& context) const;
+  Status update_peer_address(uint64_t id, const std::string& peer_address, const CallContext& context) const;
   // Only the leader accepts this.
   Status transfer_leadership(uint64_t successor_id, const CallContext& context) const;
 

@@ -105,7 +105,9 @@ Status run_mount(MountOptions options, const MountServices& services, std::optio
   };
   const auto host_cache = TRY(cache::HostCache::create(cache_options, options.data_directory, services.tls,
                                                        services.store, services.http, list_peers));
-  const auto session = metadata::create_session(services.etcd, {options.host_name, host_cache->get_peer_address()});
+  const auto session = metadata::create_session(services.etcd, {.name = options.host_name,
+                                                                .peer_address = host_cache->get_peer_address(),
+                                                                .parity_count = services.store.get_parity_count()});
   if (!takeover) TRY(session->start(context));
   if (!options.read_only) {
     reserve_buffer_memory(

@@ -145,6 +145,13 @@ Status prepare_local_cluster(const std::filesystem::path& directory, const Clust
   } else {
     state = TRY(load_cluster_state(directory));
     config_text = TRY(read_file(config_path));
+    // Its nodes have config files of their own.
+    if (state.host.empty() && !overrides.empty()) {
+      return make_error(ErrorCode::kUnsupported,
+                        "--set {}: `sparsefs deploy` wrote this directory; set the key in its config, or for single "
+                        "nodes with `sparsefs cluster restart --set`",
+                        overrides.front());
+    }
   }
   if (counts.meta_count && *counts.meta_count != state.count_nodes(Role::kMeta)) {
     return make_error(ErrorCode::kInvalidArgument, "--meta {}: the cluster has {} metadata nodes, which cannot change",

@@ -44,7 +44,11 @@ Result<ClusterState> load_cluster_state(const std::filesystem::path& directory) 
     }
     auto state = document.get<ClusterState>();
     const auto processes = parse_integer_json(read_file(directory / kProcessesName).value_or("{}"));
-    for (ClusterProcess& node : state.nodes) node.process = processes.value(node.name, ProcessIdentity());
+    for (ClusterProcess& node : state.nodes) {
+      if (!processes.contains(node.name)) continue;
+      node.process = processes.at(node.name);
+      node.process_code = processes.at(node.name).value("code", "");
+    }
     return state;
   } catch (const nlohmann::json::exception& error) {
     return make_error(ErrorCode::kCorrupt, "{} is damaged: {}", path.string(), error.what());
@@ -69,7 +73,10 @@ Status update_cluster_state(const std::filesystem::path& directory,
   ClusterState state = TRY(load_cluster_state(directory));
   Status status = update(state);
   nlohmann::json processes = nlohmann::json::object();
-  for (const ClusterProcess& node : state.nodes) processes[node.name] = node.process;
+  for (const ClusterProcess& node : state.nodes) {
+    processes[node.name] = node.process;
+    processes[node.name]["code"] = node.process_code;
+  }
   TRY(write_file(directory / kProcessesName, processes.dump(2) + "\n"));
   TRY(save_cluster_state(directory, state));
   return status;
@@ -92,6 +99,10 @@ ProcessDetails get_process_details(const std::filesystem::path& directory, const
     details.mountpoint = options.mountpoint;
     details.shutdown_timeout = options.shutdown_timeout;
     reader->read_string("cache.peer_advertise_address", details.address);
+  }
+  if (node.role == Role::kMount || node.role == Role::kMaintenance) {
+    const store::StoreOptions options = store::StoreOptions::parse(*reader);
+    if (!options.s3) details.code = std::format("{}+{}", options.data_fragments, options.parity_fragments);
   }
   return details;
 }

@@ -18,6 +18,7 @@ struct ClusterProcess {
   std::string config_file = kClusterConfigName;  // Relative to the cluster directory.
   std::vector<std::string> overrides;            // "key=value", on top of the config file.
   ProcessIdentity process;                       // The process that was started last.
+  std::string process_code;  // ProcessDetails::code at its start; empty if release 0.3.0 started it.
 };
 
 // The nodes that `sparsefs cluster` runs on this machine. It holds no absolute path, so the directory can be moved.
@@ -45,6 +46,7 @@ struct ProcessDetails {
   std::filesystem::path log_file;
   std::string address;
   std::string metrics_address;
+  std::string code;  // "k+m", for a node that writes to store nodes.
   Duration shutdown_timeout = std::chrono::seconds(30);
 };
 

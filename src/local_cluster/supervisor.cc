@@ -1,5 +1,7 @@
 #include "local_cluster/supervisor.h"
 
+#include <spdlog/spdlog.h>
+
 #include <csignal>
 #include <iostream>
 #include <map>
@@ -50,10 +52,15 @@ Result<Daemon> start_daemon(const std::filesystem::path& directory, const Cluste
   return Daemon::start(arguments, details.log_file);
 }
 
+void record_process(const std::filesystem::path& directory, const Daemon& daemon, ClusterProcess& node) {
+  node.process = daemon.get_identity();
+  node.process_code = get_process_details(directory, node).code;
+}
+
 Result<Daemon> start_node(const std::filesystem::path& directory, ClusterProcess& node) {
   TRY(kill_remaining_processes(directory, node));
   Daemon daemon = TRY(start_daemon(directory, node, /*takes_over=*/false));
-  node.process = daemon.get_identity();
+  record_process(directory, daemon, node);
   return daemon;
 }
 
@@ -65,7 +72,7 @@ Status hand_over_mount(const std::filesystem::path& directory, const ClusterProc
   const auto add_name = [&](const Error& error) { return Error{error.code, node.name + " " + error.message}; };
   while (!TRY(daemon.poll_readiness().transform_error(add_name))) sleep_unless_stopped(Duration(5), {});
   TRY(update_cluster_state(directory, [&](ClusterState& state) -> Status {
-    TRY(state.find_node(node.name))->process = daemon.get_identity();
+    record_process(directory, daemon, *TRY(state.find_node(node.name)));
     return {};
   }));
   if (old_process) old_process->wait_for_exit(make_deadline(kExitTimeout));
@@ -186,6 +193,17 @@ Status restart_nodes(const std::filesystem::path& directory, const std::vector<s
     TRY(hand_over_mount(directory, node));
   }
   return {};
+}
+
+Status apply_code_changes(const std::filesystem::path& directory, Duration timeout, const std::stop_token& stop_token) {
+  std::vector<std::string> names;
+  for (const ClusterProcess& node : TRY(load_cluster_state(directory)).nodes) {
+    const std::string code = get_process_details(directory, node).code;
+    if (node.process_code.empty() || code.empty() || code == node.process_code) continue;
+    spdlog::info("{} restarts to write {} instead of {}", node.name, code, node.process_code);
+    names.push_back(node.name);
+  }
+  return names.empty() ? Status() : restart_nodes(directory, names, RestartMode::kKeepMounts, timeout, stop_token);
 }
 
 std::vector<std::string> list_node_names(const ClusterState& state) {

@@ -26,6 +26,9 @@ enum class RestartMode {
 Status restart_nodes(const std::filesystem::path& directory, const std::vector<std::string>& names, RestartMode mode,
                      Duration timeout, const std::stop_token& stop_token);
 
+// A process reads its code once. Restarts those whose configured code has changed since, and hands the mounts over.
+Status apply_code_changes(const std::filesystem::path& directory, Duration timeout, const std::stop_token& stop_token);
+
 std::vector<std::string> list_node_names(const ClusterState& state);
 
 }  // namespace sparsefs::local_cluster

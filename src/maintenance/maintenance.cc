@@ -102,8 +102,9 @@ Status run_maintenance(const MaintenanceOptions& options, store::StoreBackend& s
                        etcd::KeyValueStore& etcd, const std::function<void()>& on_ready,
                        const std::stop_token& stop_token) {
   const ContextFactory contexts{options.io_timeout, Priority::kMaintenance, stop_token};
-  const auto session =
-      TRY(metadata::start_session(etcd, {.name = "maintenance", .role = Role::kMaintenance}, contexts.make_context()));
+  const auto session = TRY(metadata::start_session(
+      etcd, {.name = "maintenance", .role = Role::kMaintenance, .parity_count = store.get_parity_count()},
+      contexts.make_context()));
   on_ready();
   const Duration poll_interval = std::min(options.interval, kPollInterval);
   wait_for_filesystem(etcd, poll_interval, contexts);

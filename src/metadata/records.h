@@ -52,11 +52,12 @@ std::string encode_host(const HostInfo& host);
 Result<HostInfo> decode_host(const etcd::KeyValue& key);
 // A host record with the supported format version, and the current time. That is only displayed: fencing trusts no
 // clock.
-std::string encode_heartbeat(const HostInfo& host);
+std::string encode_heartbeat(const HostInfo& host, uint64_t format_version);
 struct Heartbeat {
   Timestamp time;
   Role role = Role::kMount;
   std::vector<std::string> problems;  // From list_problems().
+  std::optional<uint64_t> parity_count;
 };
 Result<Heartbeat> decode_heartbeat(const etcd::KeyValue& key);
 

@@ -99,22 +99,19 @@ Consistency classify_consistency(size_t member_count, size_t own_index, const Me
 
 Consistency check_consistency(const MemberEnvironment& environment) {
   const MetadataServerOptions& options = environment.options;
-  const auto members =
+  auto members =
       etcd::EtcdAdmin(environment.http, options.client_address).list_members(environment.make_context(kProbeTimeout));
   if (!members) return Consistency::kUnknown;
-  const auto find_member = [&](size_t index) {
-    return std::ranges::find(*members, options.members[index].peer_address, &etcd::EtcdMember::peer_address);
-  };
+  std::erase_if(*members, [](const etcd::EtcdMember& member) { return member.is_learner; });
+  std::ranges::sort(*members, {}, &etcd::EtcdMember::name);
   const auto compare_members = [&](size_t first_index, size_t second_index) -> std::optional<bool> {
-    const auto first = find_member(first_index);
-    const auto second = find_member(second_index);
-    if (first == members->end() || second == members->end()) return std::nullopt;
-    const Result<bool> is_equal = have_same_data(environment, *first, *second);
+    const Result<bool> is_equal = have_same_data(environment, (*members)[first_index], (*members)[second_index]);
     return is_equal ? std::optional(*is_equal) : std::nullopt;
   };
   const size_t own_index =
-      std::ranges::find(options.members, options.name, &MemberAddress::name) - options.members.begin();
-  const auto classify = [&] { return classify_consistency(options.members.size(), own_index, compare_members); };
+      std::ranges::find(*members, options.peer_address, &etcd::EtcdMember::peer_address) - members->begin();
+  if (own_index == members->size()) return Consistency::kUnknown;
+  const auto classify = [&] { return classify_consistency(members->size(), own_index, compare_members); };
   const Consistency consistency = classify();
   if (consistency == Consistency::kConsistent || consistency == Consistency::kUnknown) return consistency;
   return classify() == consistency ? consistency : Consistency::kUnknown;

@@ -22,7 +22,7 @@ using MemberComparator = std::function<std::optional<bool>(size_t, size_t)>;
 
 Consistency classify_consistency(size_t member_count, size_t own_index, const MemberComparator& compare_members);
 
-// Compares the running members. A difference counts only if a second comparison gives the same result.
+// Compares the running voters of etcd. A difference counts only if a second comparison gives the same result.
 Consistency check_consistency(const MemberEnvironment& environment);
 
 }  // namespace sparsefs::metadata_server

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "metadata/keys.h"
+
 namespace sparsefs::metadata_server {
 namespace {
 
@@ -13,16 +15,48 @@ constexpr const char* kPreviousData = "etcd.previous";
 constexpr const char* kDivergedData = "etcd.diverged";
 constexpr const char* kNoMajorityMarker = "no-majority";
 constexpr const char* kRecoveryMarker = "recovery";
+constexpr const char* kRecoveryBackup = "recovery.backup";
+constexpr const char* kPeerAddress = "peer-address";
 constexpr const char* kTrustDisk = "trust-disk";
 constexpr const char* kNewCluster = "new-cluster";
 
 bool is_present(const std::filesystem::path& path) { return access(path.c_str(), F_OK) == 0; }
 
+Result<bool> contains_text(const std::filesystem::path& path, uint64_t size, std::string_view text) {
+  const File file = TRY(File::open(path, O_RDONLY));
+  std::string buffer;
+  for (uint64_t offset = 0; offset < size; offset += kMiB) {
+    buffer.resize(std::min(kMiB + text.size(), size - offset));
+    TRY(file.read_at(offset, {reinterpret_cast<uint8_t*>(buffer.data()), buffer.size()}));
+    if (buffer.contains(text)) return true;
+  }
+  return false;
+}
+
+// etcd stores keys verbatim, so this needs no intact structure of its log or database.
+Result<bool> contains_filesystem_keys(const std::filesystem::path& directory) {
+  std::error_code error;
+  for (std::filesystem::recursive_directory_iterator
+           entry(directory, std::filesystem::directory_options::follow_directory_symlink, error),
+       end;
+       !error && entry != end; entry.increment(error)) {
+    // A running etcd may remove a file meanwhile.
+    std::error_code size_error;
+    const uint64_t size = entry->file_size(size_error);
+    if (!size_error && TRY(contains_text(entry->path(), size, metadata::keys::kAll))) return true;
+  }
+  if (!error || error == std::errc::no_such_file_or_directory) return false;
+  return make_error(ErrorCode::kIo, "cannot list {}: {}", directory.string(), error.message());
+}
+
 Result<DiskState> read_disk_state(const std::filesystem::path& path) {
   const LogSummary log = TRY(read_log_summary(path / kEtcdData));
   // The marker outlives the promotion by a moment, in which the member may acknowledge writes.
   const bool is_joining = is_present(path / kJoinMarker) && !log.was_promoted;
-  return is_joining ? DiskState{{.term = log.term}, true} : DiskState{log};
+  if (is_joining) return DiskState{{.term = log.term}, true};
+  return DiskState{.log = log,
+                   .has_unreadable_data = !log.position.has_data() && TRY(contains_filesystem_keys(path / kEtcdData)),
+                   .peer_address = read_file(path / kEtcdData / kPeerAddress).value_or("")};
 }
 
 }  // namespace
@@ -39,10 +73,13 @@ Result<MemberDirectory> MemberDirectory::open(const std::filesystem::path& path)
 
 std::filesystem::path MemberDirectory::get_etcd_path() const { return path_ / kEtcdData; }
 
+std::filesystem::path MemberDirectory::get_recovery_backup_path() const { return path_ / kRecoveryBackup; }
+
 Result<DiskState> MemberDirectory::read_state() const { return read_disk_state(path_); }
 
 Status MemberDirectory::discard_data() const {
-  if (TRY(read_log_summary(get_etcd_path())).position.has_data()) return move_data(path_ / kPreviousData);
+  if (TRY(read_log_summary(get_etcd_path())).position.has_data() || TRY(contains_filesystem_keys(get_etcd_path())))
+    return move_data(path_ / kPreviousData);
   return remove_durably(get_etcd_path());
 }
 
@@ -69,7 +106,8 @@ Status MemberDirectory::move_data(const std::filesystem::path& destination) cons
 }
 
 Status MemberDirectory::prepare_voter(const MemberIdentity& identity, uint64_t term) const {
-  if (TRY(read_log_summary(get_etcd_path())).identity != identity) {
+  const LogSummary log = TRY(read_log_summary(get_etcd_path()));
+  if (log.identity != identity || (!log.position.has_data() && TRY(contains_filesystem_keys(get_etcd_path())))) {
     TRY(discard_data());
     TRY(create_empty_log(get_etcd_path(), identity));
   }
@@ -83,6 +121,11 @@ Status MemberDirectory::begin_join() const {
 }
 
 Status MemberDirectory::finish_join() const { return remove_durably(path_ / kJoinMarker); }
+
+Status MemberDirectory::record_peer_address(const std::string& peer_address) const {
+  const std::filesystem::path path = get_etcd_path() / kPeerAddress;
+  return read_file(path).value_or("") == peer_address ? Status() : write_file(path, peer_address);
+}
 
 Status MemberDirectory::remove_defragmentation_files() const {
   std::error_code error;
@@ -102,8 +145,9 @@ std::optional<RecoveryMode> MemberDirectory::find_recovery_request() const {
 
 Status MemberDirectory::clear_recovery_request() const {
   TRY(remove_durably(path_ / kNoMajorityMarker));
-  TRY(remove_durably(path_ / kRecoveryMarker));
-  return remove_durably(get_recovery_backup_path());
+  // A backup that outlived its request would be restored by the next one.
+  TRY(remove_durably(get_recovery_backup_path()));
+  return remove_durably(path_ / kRecoveryMarker);
 }
 
 Status MemberDirectory::remove_durably(const std::filesystem::path& path) const {
@@ -118,6 +162,12 @@ Status request_recovery(const MetadataServerOptions& options, RecoveryMode mode)
   if (path.empty()) return make_error(ErrorCode::kInvalidArgument, "meta_node.data_directory is not set");
   if (!TRY(read_disk_state(path)).log.position.has_data()) {
     return make_error(ErrorCode::kNotFound, "{} has no complete etcd data to recover from", path.string());
+  }
+  if (mode == RecoveryMode::kTrustDisk && is_present(path / kRecoveryBackup)) {
+    return make_error(ErrorCode::kConflict,
+                      "--trust-disk: a recovery with --new-cluster is unfinished, and only {} has the complete data. "
+                      "Start this member to finish it",
+                      (path / kRecoveryBackup).string());
   }
   return write_file(path / kRecoveryMarker, mode == RecoveryMode::kTrustDisk ? kTrustDisk : kNewCluster);
 }

@@ -9,6 +9,10 @@ namespace sparsefs::metadata_server {
 struct DiskState {
   LogSummary log;           // Without position and cluster ID if `is_joining`: a learner's log decides no election.
   bool is_joining = false;  // The member gave up its data on purpose, and does not know that it votes again.
+  // etcd's files have keys of a filesystem although `log` has no data, so the start of the log is corrupt or missing.
+  bool has_unreadable_data = false;
+  std::string
+      peer_address;  // Of the member whose log this is. Empty until that has served under release 0.4.0 or later.
 
   bool operator==(const DiskState&) const = default;
 };
@@ -23,7 +27,7 @@ class MemberDirectory {
   std::filesystem::path get_etcd_path() const;
   Result<DiskState> read_state() const;
 
-  // Moves etcd's directory to "etcd.previous", or deletes it if its log has no data.
+  // Moves etcd's directory to "etcd.previous", or deletes it if neither its log nor any other file has data.
   Status discard_data() const;
   // Moves etcd's directory to "etcd.diverged", where it stays until an operator removes it.
   Status discard_diverged_data() const;
@@ -31,17 +35,20 @@ class MemberDirectory {
   // Makes check_start_allowed() fail until a recovery is requested or the directory is emptied.
   Status block_start() const;
   Status check_start_allowed() const;
-  // Leaves a log of the voter `identity` whose term is at least `term`. Data of another identity is discarded.
+  // Leaves a log of the voter `identity` whose term is at least `term`. Unreadable data, and that of another identity,
+  // is discarded.
   Status prepare_voter(const MemberIdentity& identity, uint64_t term) const;
   // Discards the data, and marks the directory as that of a learner until finish_join().
   Status begin_join() const;
   Status finish_join() const;
+  // Stores the address inside etcd's directory, so that a copy or a move of the log has it too.
+  Status record_peer_address(const std::string& peer_address) const;
   Status remove_defragmentation_files() const;
 
   std::optional<RecoveryMode> find_recovery_request() const;
   // Also removes the backup that a recovery made, and undoes block_start().
   Status clear_recovery_request() const;
-  std::filesystem::path get_recovery_backup_path() const { return path_ / "recovery.backup"; }
+  std::filesystem::path get_recovery_backup_path() const;
 
  private:
   MemberDirectory(std::filesystem::path path, File lock) : path_(std::move(path)), lock_(std::move(lock)) {}

@@ -14,17 +14,33 @@ constexpr int kMaxFailedStartCountPerDisk = 3;
 using Mode = StartupPlan::Mode;
 using Phase = StartupState::Phase;
 
+// Returns why the disk has data with which this member must not vote, or an empty string. Such a disk counts as lost,
+// but never as proof that there is no cluster.
+std::string explain_unusable_data(const MemberEnvironment& environment, const DiskState& disk) {
+  const std::string path = environment.directory.get_etcd_path().string();
+  if (disk.has_unreadable_data) return std::format("{} has metadata, but its log is corrupt or missing", path);
+  // A single member may change its address.
+  if (disk.peer_address.empty() || disk.peer_address == environment.options.peer_address ||
+      environment.member_list.get_members().size() == 1) {
+    return "";
+  }
+  return std::format("{} belongs to the member at {}, and meta_node.peer_address is {}", path, disk.peer_address,
+                     environment.options.peer_address);
+}
+
 // One wait of a member, from the stop of its etcd to the next start.
 class MemberStartup {
  public:
   MemberStartup(const MemberEnvironment& environment, DiskState disk, int failed_start_count, bool has_diverged)
       : environment_(environment),
-        disk_(disk),
+        disk_(std::move(disk)),
         failed_start_count_(failed_start_count),
-        has_diverged_(has_diverged && disk.log.position.has_data()) {}
+        has_diverged_(has_diverged && disk_.log.position.has_data()) {}
 
   Result<StartupPlan> wait_for_plan() {
     server_ = TRY(PeerStateServer::start(get_listen_address(options_, options_.peer_address), environment_.tls));
+    if (!unusable_data_reason_.empty())
+      spdlog::warn("{} counts as without data: {}", options_.name, unusable_data_reason_);
     Deadline next_log_time = environment_.clock.now() + 3 * options_.election_timeout;
     do {
       server_->publish_state(state_);
@@ -34,9 +50,8 @@ class MemberStartup {
       if (voter_address) server_->publish_state({});
       auto plan = TRY(voter_address ? try_start_beside_quorum(*voter_address) : try_start_without_quorum(view));
       if (plan) return *std::move(plan);
-      if (!voter_address && environment_.clock.now() >= next_log_time) {
-        spdlog::warn("etcd has no quorum; {}. Start every member, or see `sparsefs metadata recover --help`",
-                     format_cluster_view(options_, view));
+      if (environment_.clock.now() >= next_log_time) {
+        log_wait(view, voter_address.has_value());
         next_log_time = environment_.clock.now() + kLogInterval;
       }
     } while (environment_.clock.sleep_for(kPollInterval, environment_.stop_token));
@@ -46,7 +61,29 @@ class MemberStartup {
  private:
   CallContext make_context(Duration timeout = kProbeTimeout) const { return environment_.make_context(timeout); }
 
-  ClusterView query_view() const { return query_cluster_view(environment_.http, options_, state_, make_context()); }
+  ClusterView query_view() const {
+    return query_cluster_view(environment_.http, options_, environment_.member_list, state_, make_context());
+  }
+
+  void log_wait(const ClusterView& view, bool has_quorum) const {
+    if (!has_quorum) {
+      spdlog::warn("etcd has no quorum; {}. Start every member, or see `sparsefs metadata recover --help`",
+                   format_cluster_view(view));
+    }
+    const size_t reachable_count =
+        view.states.size() - std::ranges::count(view.states, Phase::kUnreachable, &StartupState::phase);
+    if (reachable_count > 1 && !server_->is_reached_by_peers()) {
+      spdlog::warn(
+          "{} waits, because no member reaches it at {}. If another machine has taken over that address, stop this one "
+          "for good; otherwise check meta_node.listen_host and the network",
+          options_.name, options_.peer_address);
+    }
+  }
+
+  bool has_data_of_other_cluster(uint64_t cluster_id) const {
+    return (disk_.log.position.has_data() || disk_.has_unreadable_data) && state_.cluster_id != 0 &&
+           state_.cluster_id != cluster_id;
+  }
 
   // The status is local, so it fails fast where a barrier would wait for its timeout.
   std::optional<std::string> find_member_with_leader(const ClusterView& view) const {
@@ -62,14 +99,16 @@ class MemberStartup {
     // etcd may report the term of the entry before, so only the second reply is sure to have the first one's.
     auto barrier = voter.commit_barrier(make_context());
     if (barrier) barrier = voter.commit_barrier(make_context());
-    if (!barrier || (disk_.log.position.has_data() && barrier->cluster_id != state_.cluster_id)) return std::nullopt;
+    if (!barrier || has_data_of_other_cluster(barrier->cluster_id)) return std::nullopt;
     const auto members = voter.list_members(make_context());
     if (!members) return std::nullopt;
     const auto self = std::ranges::find(*members, options_.peer_address, &etcd::EtcdMember::peer_address);
     if (self == members->end() || self->is_learner) return TRY(add_learner(voter_address, *members, *barrier));
+    // Otherwise a machine that was replaced would run under the ID of its replacement.
+    if (!server_->is_reached_by_peers()) return std::nullopt;
 
     if (!first_barrier_term_) first_barrier_term_ = barrier->term;
-    if (is_new_leader_needed(disk_.log.position, {*first_barrier_term_, barrier->term},
+    if (is_new_leader_needed(state_.log, {*first_barrier_term_, barrier->term},
                              failed_start_count_ > 0 || has_diverged_)) {
       if (const Status status = transfer_leadership(*members); !status) {
         spdlog::warn("{} waits for a new leader: {}", options_.name, status.error().message);
@@ -110,6 +149,15 @@ class MemberStartup {
   // For a member that is no voter, as after `metadata recover --new-cluster`.
   Result<StartupPlan> add_learner(const std::string& voter_address, const std::vector<etcd::EtcdMember>& members,
                                   const etcd::Barrier& barrier) const {
+    for (const etcd::EtcdMember& member : members) {
+      if (member.is_learner ||
+          std::ranges::contains(options_.members, member.peer_address, &MemberAddress::peer_address))
+        continue;
+      return make_error(ErrorCode::kConflict,
+                        "{0} does not join etcd, which has the voter {1}={2} that meta_node.members lacks. List it, or "
+                        "if it is gone for good, run `sparsefs metadata remove-member {2}`",
+                        options_.name, member.name, member.peer_address);
+    }
     spdlog::info("{} joins the cluster as a learner", options_.name);
     TRY(directory_.begin_join());
     const etcd::EtcdAdmin voter(environment_.http, voter_address);
@@ -142,14 +190,24 @@ class MemberStartup {
       listed_voter_ = voter;
       listing_time_ = environment_.clock.now();
     }
+    // A full stop says nothing about a voter that was unknown then.
+    if (!std::ranges::includes(full_stop_members_, view.members) && std::exchange(state_.has_seen_full_stop, false))
+      return std::nullopt;
     switch (choose_startup_step(view.states, view.own_index)) {
       case StartupStep::kWait:
         return std::nullopt;
       case StartupStep::kAgreeToBootstrap:
+        if (!unusable_data_reason_.empty()) {
+          return make_error(ErrorCode::kCorrupt,
+                            "{}, and no other member has usable data. It is left as it is: see \"When members are "
+                            "missing\" in docs/etcd.md",
+                            unusable_data_reason_);
+        }
         state_.bootstrap_token = choose_bootstrap_token(view.states, view.own_index);
         return std::nullopt;
       case StartupStep::kRecordFullStop:
         state_.has_seen_full_stop = true;
+        full_stop_members_ = view.members;
         full_stop_term_ = get_highest_term(view.states);
         return std::nullopt;
       case StartupStep::kBootstrap:
@@ -159,23 +217,30 @@ class MemberStartup {
         TRY(directory_.finish_join());
         return StartupPlan{Mode::kBootstrap, state_.bootstrap_token};
       case StartupStep::kStartFromDisk:
-        return try_start_after_full_stop();
+        return can_start_after_full_stop(view) ? try_start_after_full_stop() : std::nullopt;
     }
     std::unreachable();
   }
 
+  bool can_start_after_full_stop(const ClusterView& view) const {
+    if (!view.is_settled || !std::ranges::includes(full_stop_members_, view.members)) return false;
+    if (view.members.size() > 1 && !server_->is_reached_by_peers()) return false;
+    // While a member replays its log, it lists the voters of earlier times.
+    return state_.log.has_data() || (environment_.clock.now() >= listing_time_ + 2 * options_.election_timeout &&
+                                     !has_data_of_other_cluster(listed_voter_.cluster_id));
+  }
+
   // Two members can each be next in a view of their own. Each hides before it looks again, so at most one goes on.
   Result<std::optional<StartupPlan>> try_start_after_full_stop() const {
-    // While a member replays its log, it lists the voters of earlier times.
-    const bool has_data = disk_.log.position.has_data();
-    if (!has_data && environment_.clock.now() < listing_time_ + 2 * options_.election_timeout) return std::nullopt;
     server_->publish_state({});
     const ClusterView view = query_view();
-    if (choose_startup_step(view.states, view.own_index) != StartupStep::kStartFromDisk) return std::nullopt;
+    if (choose_startup_step(view.states, view.own_index) != StartupStep::kStartFromDisk ||
+        !can_start_after_full_stop(view))
+      return std::nullopt;
     TRY(check_disk_unchanged());
     spdlog::info("{} starts from its disk after a full stop", options_.name);
-    if (options_.members.size() > 1) {
-      TRY(directory_.prepare_voter(has_data ? disk_.log.identity : listed_voter_, full_stop_term_));
+    if (view.members.size() > 1) {
+      TRY(directory_.prepare_voter(state_.log.has_data() ? disk_.log.identity : listed_voter_, full_stop_term_));
     }
     return StartupPlan();
   }
@@ -191,13 +256,15 @@ class MemberStartup {
   const DiskState disk_;
   const int failed_start_count_;
   const bool has_diverged_;
+  const std::string unusable_data_reason_ = explain_unusable_data(environment_, disk_);
   StartupState state_{.phase = Phase::kWaiting,
-                      .log = disk_.log.position,
+                      .log = unusable_data_reason_.empty() ? disk_.log.position : LogPosition(),
                       .term = disk_.log.term,
                       .is_joining = disk_.is_joining,
                       .cluster_id = disk_.log.identity.cluster_id,
                       .member_id = disk_.log.identity.member_id};
   std::unique_ptr<PeerStateServer> server_;
+  std::vector<MemberAddress> full_stop_members_;
   uint64_t full_stop_term_ = 0;
   std::optional<uint64_t> first_barrier_term_;
   MemberIdentity listed_voter_;           // At this member's address, by the running members.

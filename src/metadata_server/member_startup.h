@@ -9,10 +9,11 @@ namespace sparsefs::metadata_server {
 
 // What the parts of a supervisor share.
 struct MemberEnvironment {
-  const MetadataServerOptions& options;  // With `members` sorted by name.
+  const MetadataServerOptions& options;
   const net::TlsOptions& tls;
   net::HttpClient& http;
   const MemberDirectory& directory;
+  MemberList& member_list;
   std::stop_token stop_token;
   Clock& clock = get_system_clock();
 

@@ -14,16 +14,11 @@ using Phase = StartupState::Phase;
 // etcd answers this target on its peer port with a JSON array, and a waiting supervisor with an object.
 constexpr const char* kStateTarget = "/members";
 constexpr const char* kWaitingField = "sparsefs_waiting_v2";
-
-struct ListedMember {
-  uint64_t voter_id = 0;  // 0 for a learner.
-  std::string peer_address;
-  std::string client_address;
-};
+constexpr Duration kMaxPeerRequestAge = std::chrono::seconds(5);
 
 struct PeerReply {
   StartupState state;
-  std::vector<ListedMember> members;  // If running.
+  std::vector<etcd::EtcdMember> members;  // If running.
 };
 
 PeerReply decode_reply(const Json& json) {
@@ -41,9 +36,9 @@ PeerReply decode_reply(const Json& json) {
   }
   PeerReply reply{{Phase::kRunning}};
   for (const Json& member : json) {
-    reply.members.push_back({member.value("isLearner", false) ? 0 : member.at("id").get<uint64_t>(),
-                             etcd::get_first_address(member, "peerURLs"),
-                             etcd::get_first_address(member, "clientURLs")});
+    reply.members.push_back({member.at("id").get<uint64_t>(), etcd::get_first_address(member, "peerURLs"),
+                             etcd::get_first_address(member, "clientURLs"), member.value("isLearner", false),
+                             member.value("name", "")});
   }
   return reply;
 }
@@ -61,13 +56,14 @@ PeerReply query_peer(net::HttpClient& http, const std::string& peer_address, con
   return *std::move(reply);
 }
 
-void add_listed_members(const MetadataServerOptions& options, const PeerReply& reply, ClusterView& view) {
-  for (const ListedMember& member : reply.members) {
-    const auto found = std::ranges::find(options.members, member.peer_address, &MemberAddress::peer_address);
-    if (found == options.members.end()) continue;
-    StartupState& state = view.states[found - options.members.begin()];
-    if (member.voter_id != 0) state.voter = {reply.state.cluster_id, member.voter_id};
-    if (state.phase == Phase::kRunning && !member.client_address.empty() && found->name != options.name &&
+void add_listed_members(const PeerReply& reply, ClusterView& view) {
+  for (const etcd::EtcdMember& member : reply.members) {
+    const auto found = std::ranges::find(view.members, member.peer_address, &MemberAddress::peer_address);
+    if (found == view.members.end()) continue;
+    const size_t index = found - view.members.begin();
+    StartupState& state = view.states[index];
+    if (!member.is_learner) state.voter = {reply.state.cluster_id, member.id};
+    if (state.phase == Phase::kRunning && !member.client_address.empty() && index != view.own_index &&
         !std::ranges::contains(view.client_addresses, member.client_address)) {
       view.client_addresses.push_back(member.client_address);
     }
@@ -76,35 +72,50 @@ void add_listed_members(const MetadataServerOptions& options, const PeerReply& r
 
 }  // namespace
 
-ClusterView query_cluster_view(net::HttpClient& http, const MetadataServerOptions& options,
-                               const StartupState& own_state, const CallContext& context) {
-  ClusterView view;
+ClusterView query_cluster_view(net::HttpClient& http, const MetadataServerOptions& options, MemberList& member_list,
+                               const std::optional<StartupState>& own_state, const CallContext& context) {
+  ClusterView view{member_list.get_members()};
   std::vector<std::future<PeerReply>> futures;
-  for (const MemberAddress& member : options.members) {
-    if (member.name == options.name) view.own_index = futures.size();
-    futures.push_back(std::async(std::launch::async, [&] {
-      return member.name == options.name ? PeerReply{own_state} : query_peer(http, member.peer_address, context);
+  for (const MemberAddress& member : view.members) {
+    const bool is_own = member.peer_address == options.peer_address;
+    if (is_own) view.own_index = futures.size();
+    futures.push_back(std::async(std::launch::async, [&, is_own] {
+      return is_own && own_state ? PeerReply{*own_state} : query_peer(http, member.peer_address, context);
     }));
   }
   std::vector<PeerReply> replies;
   replies.reserve(futures.size());
   for (auto& future : futures) view.states.push_back(replies.emplace_back(future.get()).state);
+  if (view.states[view.own_index].phase == Phase::kUnreachable) return view;
   exclude_foreign_members(view.states, view.own_index);
+  std::vector<etcd::EtcdMember> listed_members;
   for (size_t index = 0; index < replies.size(); ++index) {
-    if (view.states[index].phase == Phase::kRunning) add_listed_members(options, replies[index], view);
+    if (view.states[index].phase != Phase::kRunning) continue;
+    add_listed_members(replies[index], view);
+    std::ranges::copy(replies[index].members, std::back_inserter(listed_members));
   }
+  view.is_settled = member_list.observe_voters(listed_members) && member_list.get_members() == view.members;
   return view;
+}
+
+std::vector<etcd::EtcdMember> query_listed_members(net::HttpClient& http, const std::string& peer_address,
+                                                   const CallContext& context) {
+  return query_peer(http, peer_address, context).members;
+}
+
+bool is_peer_port_open(net::HttpClient& http, const std::string& peer_address, const CallContext& context) {
+  return http.send(peer_address, {.method = "GET", .target = kStateTarget}, context).has_value();
 }
 
 StartupState query_member_state(net::HttpClient& http, const std::string& peer_address, const CallContext& context) {
   return query_peer(http, peer_address, context).state;
 }
 
-std::string format_cluster_view(const MetadataServerOptions& options, const ClusterView& view) {
+std::string format_cluster_view(const ClusterView& view) {
   std::string text;
   for (size_t index = 0; index < view.states.size(); ++index) {
     const StartupState& state = view.states[index];
-    text += std::format("{}{} ", index == 0 ? "" : "; ", options.members[index].name);
+    text += std::format("{}{} ", index == 0 ? "" : "; ", view.members[index].name);
     if (state.phase == Phase::kWaiting) {
       text += std::format("waits with term {}, index {}", state.log.term, state.log.index);
     } else {
@@ -128,8 +139,14 @@ void PeerStateServer::publish_state(StartupState state) {
   state_ = std::move(state);
 }
 
+bool PeerStateServer::is_reached_by_peers() {
+  const MutexLock lock(mutex_);
+  return last_request_time_ && SteadyClock::now() < *last_request_time_ + kMaxPeerRequestAge;
+}
+
 net::HttpResponse PeerStateServer::make_response(const std::string& target) {
   const MutexLock lock(mutex_);
+  last_request_time_ = SteadyClock::now();
   // Any other target is Raft traffic of a running member.
   if (target != kStateTarget || state_.phase != Phase::kWaiting) return {.status = 503};
   const Json reply = {{kWaitingField,

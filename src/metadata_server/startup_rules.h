@@ -28,7 +28,7 @@ struct StartupState {
   std::string error;        // If unreachable.
 };
 
-// Without a quorum. `states` has every member, in an order that all of them use.
+// Without a quorum. `states` has every member of a MemberList, in an order that all of them use.
 
 enum class StartupStep { kWait, kAgreeToBootstrap, kBootstrap, kRecordFullStop, kStartFromDisk };
 

@@ -27,6 +27,7 @@ constexpr Duration kHealthyStatusInterval = std::chrono::seconds(1);
 constexpr Duration kRecoveryTimeout = std::chrono::minutes(30);
 constexpr Duration kVersionTimeout = std::chrono::minutes(1);
 constexpr int kMaxFailedStartCount = 8;
+constexpr uint64_t kRecoveryQuotaFactor = 4;
 
 Status validate_options(const MetadataServerOptions& options) {
   if (options.name.empty() || options.data_directory.empty() || options.client_address.empty() ||
@@ -42,6 +43,13 @@ Status validate_options(const MetadataServerOptions& options) {
                       options.peer_address);
   }
   return {};
+}
+
+// Keeps the newest revision, which etcd 3.4.16 must not compact.
+Status drop_old_revisions(const etcd::EtcdAdmin& admin, const CallContext& context) {
+  const uint64_t revision = TRY(admin.get_status(context)).revision;
+  TRY(admin.refresh_used_size(context));
+  return admin.compact_revisions(revision, context);
 }
 
 // Starts etcd when that is safe, and again whenever it exits.
@@ -90,12 +98,15 @@ class Supervisor {
     for (;;) {
       // The members of a new cluster still show as waiting for a moment.
       const Deadline full_stop_time = environment_.clock.now() + options_.election_timeout;
-      while (!self_.commit_barrier(environment_.make_context(kProbeTimeout))) {
+      Result<etcd::Barrier> barrier;
+      while (!(barrier = self_.commit_barrier(environment_.make_context(kProbeTimeout)))) {
         TRY(wait_while_running(kPollInterval));
         TRY(check_recovery_request());
         if (environment_.clock.now() >= full_stop_time) TRY(check_full_stop());
       }
       has_served_ = true;
+      TRY(follow_membership(barrier->member_id));
+      announce_version();
       consistency_.record_start();
       TRY(consistency_.check_if_due());
       spdlog::info("{} serves as a voter", options_.name);
@@ -115,10 +126,38 @@ class Supervisor {
       } else if (defragmentation_schedule_.claim_turn(*status)) {
         return status;
       } else {
+        TRY(follow_membership(status->member_id));
+        announce_version();
         TRY(consistency_.check_if_due());
         next_status_time = environment_.clock.now() + kHealthyStatusInterval;
       }
     }
+  }
+
+  // Call it only while etcd serves. Fails if etcd runs on the log of another member.
+  Status follow_membership(uint64_t own_id) const {
+    const CallContext context = environment_.make_context(kProbeTimeout);
+    std::vector<etcd::EtcdMember> members = query_listed_members(environment_.http, options_.peer_address, context);
+    const auto self = std::ranges::find(members, own_id, &etcd::EtcdMember::id);
+    if (self == members.end()) return {};
+    // A single member, as after a recovery, may have a new address, at which the others must find it.
+    if (members.size() == 1 && self->peer_address != options_.peer_address) {
+      if (!self_.update_peer_address(own_id, options_.peer_address, context)) return {};
+      self->peer_address = options_.peer_address;
+    }
+    // A full disk must not stop the member. The next call tries again.
+    std::ignore = directory_.record_peer_address(self->peer_address);
+    if (self->peer_address != options_.peer_address) {
+      return make_error(ErrorCode::kUnavailable, "etcd runs as the member at {}", self->peer_address);
+    }
+    environment_.member_list.confirm_voters(members);
+    return {};
+  }
+
+  void announce_version() {
+    const std::string key = etcd::format_member_version_prefix(etcd::kSupportedFormatVersion) + options_.name;
+    has_announced_version_ =
+        has_announced_version_ || self_.put_empty_key(key, environment_.make_context(kProbeTimeout));
   }
 
   Status promote_learner(const StartupPlan& plan) {
@@ -139,7 +178,9 @@ class Supervisor {
   Status defragment_database(const etcd::EtcdMemberStatus& status) {
     spdlog::info("defragmenting {}: it uses {} of its {} bytes", options_.name, status.used_database_size,
                  status.database_size);
-    const Status result = etcd::is_online_defragmentation_safe(status.version, options_.members.size())
+    // A member that is configured may join meanwhile.
+    const size_t member_count = std::max(options_.members.size(), environment_.member_list.get_members().size());
+    const Status result = etcd::is_online_defragmentation_safe(status.version, member_count)
                               ? self_.defragment_database(environment_.make_context(kRecoveryTimeout))
                               : defragment_offline();
     if (!result) spdlog::warn("defragmentation failed: {}", result.error().message);
@@ -169,10 +210,14 @@ class Supervisor {
     spdlog::warn("{} starts a new cluster from its own data, as requested", options_.name);
     const auto now = std::chrono::duration_cast<std::chrono::seconds>(get_wall_time().time_since_epoch());
     TRY(commit_whole_log(directory_.get_etcd_path(), choose_recovery_term(TRY(directory_.read_state()).log.term, now)));
+    // The log may come from another address, which follow_membership() replaces in etcd.
+    TRY(directory_.record_peer_address(options_.peer_address));
     // On other ports, which neither clients nor members know.
     MetadataServerOptions private_options = options_;
     private_options.client_address = TRY(choose_free_port(options_.client_address));
     private_options.peer_address = TRY(choose_free_port(options_.peer_address));
+    // The restore keeps the old revision of every key beside the new one.
+    private_options.quota = kRecoveryQuotaFactor * options_.quota;
     std::vector<std::string> arguments = make_arguments(private_options);
     arguments.emplace_back("--force-new-cluster=true");
     TRY(start_etcd(std::move(arguments)));
@@ -183,6 +228,8 @@ class Supervisor {
       TRY(wait_while_running(kPollInterval));
     }
 
+    TRY(admin.disarm_space_alarms(context));
+    TRY(drop_old_revisions(admin, context));
     const etcd::EtcdOptions etcd_options{{private_options.client_address}, true};
     const std::filesystem::path backup_path = directory_.get_recovery_backup_path();
     // After an interrupted restore, only the backup is complete.
@@ -191,6 +238,11 @@ class Supervisor {
       TRY(metadata::write_backup(etcd, backup_path, context));
     }
     TRY(metadata::restore_backup(environment_.http, etcd_options, backup_path, true, context));
+    TRY(drop_old_revisions(admin, context));
+    if (TRY(admin.get_status(context)).database_size > options_.quota / 2) {
+      // After a failure, the member defragments once it serves.
+      std::ignore = admin.defragment_database(context);
+    }
     process_.reset();
     return {};
   }
@@ -220,11 +272,10 @@ class Supervisor {
 
   // Fails if etcd has to stop so that the other members can start.
   Status check_full_stop() const {
-    const CallContext context = environment_.make_context(kProbeTimeout);
-    const StartupState state = query_member_state(environment_.http, options_.peer_address, context);
-    if (state.phase != StartupState::Phase::kRunning) return {};
-    const ClusterView view = query_cluster_view(environment_.http, options_, state, context);
-    if (!is_full_stop_needed(view.states)) return {};
+    const ClusterView view = query_cluster_view(environment_.http, options_, environment_.member_list, std::nullopt,
+                                                environment_.make_context(kProbeTimeout));
+    if (view.states[view.own_index].phase != StartupState::Phase::kRunning || !is_full_stop_needed(view.states))
+      return {};
     // A single voter, as after a recovery, is a minority of `members` and yet has a quorum.
     if (self_.commit_barrier(environment_.make_context(kProbeTimeout / 4))) return {};
     return make_error(ErrorCode::kUnavailable, "etcd has no quorum, and stops so that all members can compare logs");
@@ -252,6 +303,7 @@ class Supervisor {
   ConsistencyMonitor consistency_{environment_};
   std::unique_ptr<EtcdProcess> process_;
   bool has_served_ = false;  // Since the last wait for a start.
+  bool has_announced_version_ = false;
   int failed_start_count_ = 0;
 };
 
@@ -261,13 +313,12 @@ Status run_metadata_server(const MetadataServerOptions& options, const net::TlsO
                            const std::filesystem::path& program_directory, const std::function<void()>& on_ready,
                            const std::stop_token& stop_token) {
   TRY(validate_options(options));
-  MetadataServerOptions sorted_options = options;
-  std::ranges::sort(sorted_options.members, {}, &MemberAddress::name);
   const MemberDirectory directory = TRY(MemberDirectory::open(options.data_directory));
   const etcd::SpaceManagerOptions space_options{
       .endpoints = {options.client_address}, .retention = options.compaction_retention, .is_supervisor = true};
   const std::jthread space_manager(etcd::run_space_manager, std::ref(http), std::cref(space_options));
-  const MemberEnvironment environment{sorted_options, tls, http, directory, stop_token};
+  MemberList member_list(options, get_system_clock());
+  const MemberEnvironment environment{options, tls, http, directory, member_list, stop_token};
   return Supervisor(environment, program_directory, on_ready).supervise_until_stopped();
 }
 

@@ -13,6 +13,8 @@ namespace sparsefs::metadata_server {
 struct MemberAddress {
   std::string name;
   std::string peer_address;  // "host:port"
+
+  auto operator<=>(const MemberAddress&) const = default;
 };
 
 // The [meta_node] section.

@@ -38,6 +38,8 @@ class ChunkStore {
   virtual std::unique_ptr<PreparedChunk> prepare_chunk(const BufferList& data);
   // True while a new put would only wait behind others that have not started. Does not block.
   virtual bool has_put_backlog() const { return false; }
+  // The parity count of the configured code, if the store has one.
+  virtual std::optional<uint64_t> get_parity_count() const { return std::nullopt; }
 
   // Returns align_to_blocks(range, chunk.length). Fails with kNotFound or kCorrupt only if every place that could
   // hold the chunk has answered.

@@ -18,10 +18,23 @@ class IndexSummarizer::Classifier {
       is_writable_[node] = is_active(node) && !std::ranges::contains(request.unwritable_nodes, node);
       writable_count_ += is_writable_[node];
     }
+    for (size_t parity_count = 0; parity_count < max_data_counts_.size(); ++parity_count) {
+      uint8_t& data_count = max_data_counts_[parity_count];
+      while (data_count < store::kMaxDataFragments && map.can_survive_rack_loss(data_count + 1, parity_count))
+        ++data_count;
+    }
   }
 
   // `cache` is that of `group`.
   uint8_t compute_flags(uint32_t group, FragmentShape shape, std::vector<Candidates>& cache) const {
+    const auto [data_count, parity_count] = shape.scheme;
+    return compute_placement_flags(group, shape, cache) |
+           (parity_count < request_.scheme.parity_fragments ? store::kLowParityFlag : 0) |
+           (data_count > max_data_counts_.at(parity_count) ? store::kTooFewRacksFlag : 0);
+  }
+
+ private:
+  uint8_t compute_placement_flags(uint32_t group, FragmentShape shape, std::vector<Candidates>& cache) const {
     if (self_ == store::kNoNode || map_.version() != request_.placement_version)
       return store::kMovableFlag | store::kRackRiskFlag;
     const Hash chunk_id{{static_cast<uint8_t>(group >> 8), static_cast<uint8_t>(group)}};
@@ -40,7 +53,6 @@ class IndexSummarizer::Classifier {
            (std::ranges::any_of(candidates, shares_rack) ? 0 : store::kRackRiskFlag);
   }
 
- private:
   bool is_active(store::NodeIndex node) const { return map_.members()[node].state == store::ServerState::kActive; }
 
   bool is_convertible(const store::ChunkLayout& layout) const {
@@ -62,6 +74,8 @@ class IndexSummarizer::Classifier {
   const store::NodeIndex self_;
   std::vector<uint8_t> is_writable_;
   size_t writable_count_ = 0;
+  // By parity count: the most data fragments with which a chunk can survive the loss of a rack.
+  std::array<uint8_t, store::kMaxParityFragments + 1> max_data_counts_{};
 };
 
 Result<std::vector<store::Summary>> IndexSummarizer::summarize_index(const store::SummaryRequest& request,

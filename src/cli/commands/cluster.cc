@@ -93,6 +93,7 @@ class UpCommand : public ClusterCommand {
     TRY(local_cluster::prepare_local_cluster(directory_, shape_, overrides_));
     const local_cluster::ClusterState state = TRY(local_cluster::load_cluster_state(directory_));
     TRY(start_all_or_none(local_cluster::list_node_names(state), context));
+    TRY(local_cluster::apply_code_changes(directory_, timeout_, context.stop_token));
     const store::StoreOptions store = TRY(load_config({directory_ / local_cluster::kClusterConfigName})).store;
     std::cout << std::format("Running: {} metadata, {} store, {} maintenance, {} mount\n",
                              state.count_nodes(Role::kMeta), state.count_nodes(Role::kStore),
@@ -102,7 +103,7 @@ class UpCommand : public ClusterCommand {
     if (store.s3) {
       std::cout << "Chunks: " << store.s3->format_location() << '\n';
     } else {
-      std::cout << std::format("Redundancy: {}+{} ({}); data survives the loss of {} of the store nodes\n",
+      std::cout << std::format("Redundancy: {}+{} ({}); new data survives the loss of {} of the store nodes\n",
                                store.data_fragments, store.parity_fragments, scheme, store.parity_fragments);
     }
     for (const local_cluster::ClusterProcess& node : state.nodes) {

@@ -1,6 +1,7 @@
 #include <iostream>
 
 #include "cli/connection.h"
+#include "metadata_server/member_removal.h"
 
 namespace sparsefs::cli {
 namespace {
@@ -39,6 +40,28 @@ class RecoverCommand : public Command {
   bool starts_new_cluster_ = false;
 };
 
+class RemoveMemberCommand : public Command {
+ public:
+  void define_arguments(Arguments& arguments) override {
+    config_arguments_.define(arguments);
+    arguments.add_required("NAME", &name_, "The member's meta_node.name or meta_node.peer_address");
+  }
+
+  Status run(const std::stop_token& stop_token) override {
+    const config::Config config = TRY(load_config(config_arguments_));
+    const Connection connection = TRY(create_clients(config));
+    TRY(metadata_server::remove_stopped_member(*connection.http, config.etcd.endpoints, name_, stop_token));
+    std::cout << std::format("{} is no longer a member of etcd.\n", name_);
+    return {};
+  }
+
+ private:
+  ConfigArguments config_arguments_;
+  std::string name_;
+};
+
+const CommandRegistration<RemoveMemberCommand> remove_member_registration(
+    "metadata remove-member", "Remove a metadata node that is gone for good from etcd's voters");
 const CommandRegistration<RecoverCommand> recover_registration(
     "metadata recover", "Let this machine's metadata node start although members are missing");
 

@@ -1,12 +1,10 @@
 #include <spdlog/fmt/ranges.h>
 
-#include <future>
-#include <nlohmann/json.hpp>
 #include <ranges>
 
 #include "cli/connection.h"
+#include "cli/metadata_health.h"
 #include "cli/output.h"
-#include "etcd/space_policy.h"
 #include "maintenance/audit/redundancy_check.h"
 #include "metadata/filesystem_binding.h"
 #include "metadata/format_version.h"
@@ -16,41 +14,13 @@
 namespace sparsefs::cli {
 namespace {
 
-constexpr Duration kMemberTimeout = std::chrono::seconds(5);
 constexpr Duration kRedundancyScanTimeout = std::chrono::minutes(10);
 constexpr Duration kMaxHeartbeatAge = std::chrono::seconds(20);  // Four heartbeats.
 
-struct HealthReport {
-  nlohmann::json details = {{"meta", nlohmann::json::array()}, {"store", nlohmann::json::array()}};
-  std::vector<std::string> summary;
-  std::vector<std::string> problems;
-  uint64_t etcd_token = 0;  // The sum of the member IDs. A recovery from one member gives the others new ones.
+struct RedundancyFindings {
+  std::string problem;  // Empty if the data has its full redundancy.
+  bool has_scheme_with_too_few_racks = false;
 };
-
-struct MemberHealth {
-  etcd::EtcdMemberStatus status;
-  bool is_caught_up = false;
-  std::optional<uint64_t> quota;
-};
-
-Result<MemberHealth> query_member_health(const etcd::EtcdAdmin& admin, const CallContext& context) {
-  MemberHealth health{TRY(admin.get_status(context))};
-  health.is_caught_up = health.status.leader_id != 0 && admin.commit_barrier(context);
-  if (const auto quota = admin.get_quota(context)) health.quota = *quota;
-  return health;
-}
-
-void check_member_space(const std::string& address, const MemberHealth& health, HealthReport& report) {
-  const uint64_t quota = health.quota.value_or(UINT64_MAX);
-  const bool is_full = etcd::is_database_full(health.status, quota);
-  if (!is_full && health.status.used_database_size < quota / 100 * etcd::kNearlyFullPercent) return;
-  report.problems.push_back(std::format(
-      "Metadata node {} is {}: {} of its {} file are in use{}. Old revisions are dropped automatically; if this lasts, "
-      "see \"Space\" in docs/etcd.md.",
-      address, is_full ? "full and refuses updates" : "nearly full", format_byte_size(health.status.used_database_size),
-      format_byte_size(health.status.database_size),
-      health.quota ? ", and its quota is " + format_byte_size(quota) : ""));
-}
 
 Status check_diverged_members(etcd::KeyValueStore& etcd, const CallContext& context, HealthReport& report) {
   const std::string prefix = etcd::kDivergedMembers;
@@ -62,43 +32,6 @@ Status check_diverged_members(etcd::KeyValueStore& etcd, const CallContext& cont
     return Status();
   };
   return etcd.scan(prefix, 0, add_problem, context);
-}
-
-// Returns whether any member has a leader.
-bool check_metadata(const config::Config& config, net::HttpClient& http, const CallContext& context,
-                    HealthReport& report) {
-  std::vector<std::future<Result<MemberHealth>>> replies;
-  replies.reserve(config.etcd.endpoints.size());
-  for (const std::string& address : config.etcd.endpoints) {
-    replies.push_back(std::async(std::launch::async, query_member_health, etcd::EtcdAdmin(http, address),
-                                 context.with_timeout(kMemberTimeout)));
-  }
-  size_t serving_count = 0;
-  for (size_t index = 0; index < replies.size(); ++index) {
-    const std::string& address = config.etcd.endpoints[index];
-    const auto health = replies[index].get();
-    nlohmann::json& entry =
-        report.details["meta"].emplace_back(nlohmann::json{{"address", address}, {"up", health.has_value()}});
-    if (!health) {
-      report.problems.push_back(std::format("Metadata node {} is unreachable: {}", address, health.error().message));
-      continue;
-    }
-    const etcd::EtcdMemberStatus& status = health->status;
-    entry.update({{"is_leader", status.is_leader()},
-                  {"version", status.version},
-                  {"database_bytes", status.database_size},
-                  {"used_database_bytes", status.used_database_size}});
-    if (health->quota) entry["quota_bytes"] = *health->quota;
-    report.etcd_token += status.member_id;
-    if (status.leader_id != 0) ++serving_count;
-    if (!health->is_caught_up) {
-      report.problems.push_back(std::format("Metadata node {} has {}.", address,
-                                            status.leader_id == 0 ? "no leader" : "not caught up, or has no quorum"));
-    }
-    check_member_space(address, *health, report);
-  }
-  report.summary.push_back(std::format("Metadata: {} of {} nodes are serving.", serving_count, replies.size()));
-  return serving_count > 0;
 }
 
 void check_store_node(const store::NodeReport& node, HealthReport& report) {
@@ -134,10 +67,9 @@ Status check_bucket(const store::StoreOptions& options, const std::string& locat
   return {};
 }
 
-// Returns an empty string if the data has its full redundancy.
-Result<std::string> find_redundancy_problem(const config::Config& config, const Connection& connection,
-                                            const store::PlacementMap& map, uint64_t etcd_token,
-                                            const std::stop_token& stop_token) {
+Result<RedundancyFindings> find_redundancy_problem(const config::Config& config, const Connection& connection,
+                                                   const store::PlacementMap& map, uint64_t etcd_token,
+                                                   const std::stop_token& stop_token) {
   const auto make_context = [&] {
     return CallContext{make_deadline(kRedundancyScanTimeout), Priority::kDemandRead, stop_token};
   };
@@ -151,37 +83,42 @@ Result<std::string> find_redundancy_problem(const config::Config& config, const 
   const auto find_absent_chunks = [&](std::vector<format::ChunkRef> chunks) {
     return store::find_absent_chunks(client, std::move(chunks), make_context());
   };
-  return maintenance::explain_redundancy_scan(scan, etcd_token, *connection.etcd, *store, find_absent_chunks,
-                                              {config.connect_timeout, Priority::kMaintenance, stop_token});
+  const auto find_unreadable_chunks = [&](const std::vector<format::ChunkRef>& chunks) {
+    return store::find_unreadable_chunks(client, chunks, make_context());
+  };
+  std::string problem = TRY(maintenance::explain_redundancy_scan(
+      scan, etcd_token, *connection.etcd, *store, {find_absent_chunks, find_unreadable_chunks},
+      {config.connect_timeout, Priority::kMaintenance, stop_token}));
+  return RedundancyFindings{std::move(problem), scan.has_scheme_with_too_few_racks};
 }
 
 // Too few racks are the operator's choice, which no repair can change, so they are no problem.
-void describe_racks(const store::StoreOptions& options, const store::PlacementMap& map, HealthReport& report) {
-  const bool has_enough_racks = map.can_survive_rack_loss(options.data_fragments, options.parity_fragments);
+void describe_racks(const store::StoreOptions& options, const store::PlacementMap& map,
+                    bool has_scheme_with_too_few_racks, HealthReport& report) {
+  const bool suits_new_data = map.can_survive_rack_loss(options.data_fragments, options.parity_fragments);
+  const bool has_enough_racks = suits_new_data && !has_scheme_with_too_few_racks;
   report.details["has_enough_racks"] = has_enough_racks;
   const auto has_rack = [&](store::NodeIndex node) { return !map.members()[node].rack.empty(); };
   if (has_enough_racks || std::ranges::none_of(map.list_serving_nodes(), has_rack)) return;
   report.summary.push_back(
-      std::format("Racks: too few for {}+{} to survive the loss of one. Take down nodes, not racks.",
-                  options.data_fragments, options.parity_fragments));
+      std::format("Racks: too few for {} to survive the loss of one. Take down nodes, not racks or machines.",
+                  suits_new_data ? "the earlier code of some chunks"
+                                 : std::format("{}+{}", options.data_fragments, options.parity_fragments)));
 }
 
-void check_redundancy(const config::Config& config, const Connection& connection, const store::PlacementMap& map,
-                      const CallContext& context, HealthReport& report) {
-  const Result<std::string> problem =
-      find_redundancy_problem(config, connection, map, report.etcd_token, context.stop_token);
-  report.details["is_fully_redundant"] = problem && problem->empty();
-  if (!problem) {
-    report.problems.push_back("The redundancy of the data is unknown: " + problem.error().message);
-  } else if (problem->empty()) {
+void report_redundancy(const Result<RedundancyFindings>& findings, HealthReport& report) {
+  report.details["is_fully_redundant"] = findings && findings->problem.empty();
+  if (!findings) {
+    report.problems.push_back("The redundancy of the data is unknown: " + findings.error().message);
+  } else if (findings->problem.empty()) {
     report.summary.emplace_back("Data: every chunk has all its fragments.");
   } else {
-    report.problems.push_back(*problem);
+    report.problems.push_back(findings->problem);
   }
 }
 
-Status check_store(const config::Config& config, const Connection& connection, const CallContext& context,
-                   HealthReport& report) {
+Status check_store(const config::Config& config, const Connection& connection, uint64_t etcd_token,
+                   const CallContext& context, HealthReport& report) {
   if (config.store.s3)
     return check_bucket(config.store, config.store.s3->format_location(), connection, context, report);
   const std::vector<store::NodeReport> nodes =
@@ -216,14 +153,19 @@ Status check_store(const config::Config& config, const Connection& connection, c
         std::format("More than {} store nodes are down, so some data may be unreadable.", parity_count));
   }
   const store::PlacementMap map = TRY(store::read_placement_map(*connection.etcd, context));
-  describe_racks(config.store, map, report);
   const auto is_working = [](const store::NodeReport& node) { return node.status && node.status->disk_error.empty(); };
   if (up_count == nodes.size()) report.details["is_fully_redundant"] = false;
-  if (std::ranges::all_of(nodes, is_working)) check_redundancy(config, connection, map, context, report);
+  Result<RedundancyFindings> findings;
+  if (std::ranges::all_of(nodes, is_working)) {
+    findings = find_redundancy_problem(config, connection, map, etcd_token, context.stop_token);
+    report_redundancy(findings, report);
+  }
+  describe_racks(config.store, map, findings && findings->has_scheme_with_too_few_racks, report);
   return {};
 }
 
-Status check_clients(etcd::KeyValueStore& etcd, const CallContext& context, HealthReport& report) {
+Status check_clients(const store::StoreOptions& options, etcd::KeyValueStore& etcd, const CallContext& context,
+                     HealthReport& report) {
   std::vector<metadata::HostRegistration> hosts = TRY(metadata::list_hosts(etcd, context));
   // A killed process stays registered until maintenance fences it, and a killed maintenance node fences nobody.
   const size_t stale_heartbeat_count =
@@ -243,6 +185,12 @@ Status check_clients(etcd::KeyValueStore& etcd, const CallContext& context, Heal
   for (const metadata::HostRegistration& host : hosts) {
     for (const std::string& problem : host.problems) {
       report.problems.push_back(std::format("Host {}: {}", host.name, problem));
+    }
+    if (host.parity_count && *host.parity_count < options.parity_fragments) {
+      report.problems.push_back(
+          std::format("Host {} writes {} parity fragments, and store.parity_fragments is {}. Restart or reload it with "
+                      "that setting.",
+                      host.name, *host.parity_count, options.parity_fragments));
     }
   }
   if (maintenance_count == 0)
@@ -266,6 +214,27 @@ Status check_format(etcd::KeyValueStore& etcd, const CallContext& context, Healt
   return {};
 }
 
+// The format version does not wait for metadata nodes.
+void report_outdated_members(const MetadataHealth& members, net::HttpClient& http, const CallContext& context,
+                             HealthReport& report) {
+  const std::string prefix = etcd::format_member_version_prefix(etcd::kSupportedFormatVersion);
+  const auto keys =
+      etcd::EtcdAdmin(http, members.serving_address).list_keys(prefix, context.with_timeout(kMemberTimeout));
+  if (!keys) {
+    report.problems.push_back("The releases of the metadata nodes are unknown: " + keys.error().message);
+    return;
+  }
+  std::vector<std::string> names;
+  for (const etcd::EtcdMember& voter : members.voters) {
+    if (std::ranges::contains(*keys, prefix + voter.name, &etcd::KeyRevisions::key)) continue;
+    names.push_back(voter.name);
+    if (report.details.contains("format"))
+      report.details["format"]["outdated_processes"].push_back("metadata node " + voter.name);
+  }
+  if (!names.empty())
+    report.summary.push_back(fmt::format("Metadata nodes of an earlier release: {}.", fmt::join(names, ", ")));
+}
+
 class StatusCommand : public Command {
  public:
   void define_arguments(Arguments& arguments) override {
@@ -276,16 +245,18 @@ class StatusCommand : public Command {
   Status run(const std::stop_token& stop_token) override {
     const config::Config config = TRY(load_config(config_arguments_));
     const Connection connection = TRY(create_clients(config));
-    const CallContext context{make_deadline(kMemberTimeout + config.connect_timeout), Priority::kDemandRead,
+    const CallContext context{make_deadline(2 * kMemberTimeout + config.connect_timeout), Priority::kDemandRead,
                               stop_token};
     HealthReport report;
     Status status = make_error(ErrorCode::kUnavailable, "no metadata node has a leader");
-    if (check_metadata(config, *connection.http, context, report))
-      status = check_clients(*connection.etcd, context, report);
+    const MetadataHealth members = check_metadata(config.etcd.endpoints, *connection.http, context, report);
+    if (!members.serving_address.empty()) status = check_clients(config.store, *connection.etcd, context, report);
     if (status) status = metadata::check_filesystem_not_replaced(*connection.etcd, context);
     if (status) status = check_diverged_members(*connection.etcd, context, report);
     if (status) status = check_format(*connection.etcd, context, report);
-    if (status) status = check_store(config, connection, context, report);
+    if (status && !config.meta_node.members.empty())
+      report_outdated_members(members, *connection.http, context, report);
+    if (status) status = check_store(config, connection, members.etcd_token, context, report);
     if (!status) report.problems.push_back("Files cannot be opened or committed: " + status.error().message);
     print_report(report);
     if (!report.problems.empty()) return make_error(ErrorCode::kUnavailable, "the cluster is not healthy");

@@ -5,15 +5,17 @@
 namespace sparsefs::maintenance {
 namespace {
 
-// A chunk is lost if it is absent, or if `redundancy scan` found it incomplete.
-LostChunkFinder make_lost_chunk_finder(const store::RedundancyScanReport& scan,
-                                       const LostChunkFinder& find_absent_chunks) {
+// A chunk is lost if it is absent, or if `scan` found it incomplete and it still is: the scan is older than the roots
+// that the audit reads, so a slow put may have been completed and committed in between.
+LostChunkFinder make_lost_chunk_finder(const store::RedundancyScanReport& scan, const ChunkLookups& lookups) {
   std::set<format::ChunkRef> incomplete_chunks(scan.incomplete_chunks.begin(), scan.incomplete_chunks.end());
-  return [find_absent_chunks, incomplete_chunks = std::move(incomplete_chunks)](
+  return [lookups, incomplete_chunks = std::move(incomplete_chunks)](
              const std::vector<format::ChunkRef>& chunks) -> Result<std::vector<format::ChunkRef>> {
-    std::vector<format::ChunkRef> lost_chunks = TRY(find_absent_chunks(chunks));
-    std::ranges::copy_if(chunks, std::back_inserter(lost_chunks),
+    std::vector<format::ChunkRef> lost_chunks = TRY(lookups.find_absent_chunks(chunks));
+    std::vector<format::ChunkRef> suspect_chunks;
+    std::ranges::copy_if(chunks, std::back_inserter(suspect_chunks),
                          [&](const format::ChunkRef& chunk) { return incomplete_chunks.contains(chunk); });
+    std::ranges::copy(TRY(lookups.find_unreadable_chunks(suspect_chunks)), std::back_inserter(lost_chunks));
     std::ranges::sort(lost_chunks);
     return lost_chunks;
   };
@@ -23,10 +25,16 @@ LostChunkFinder make_lost_chunk_finder(const store::RedundancyScanReport& scan,
 
 Result<std::string> explain_redundancy_scan(const store::RedundancyScanReport& scan, uint64_t etcd_token,
                                             etcd::KeyValueStore& etcd, store::ChunkStore& store,
-                                            const LostChunkFinder& find_absent_chunks, const ContextFactory& contexts) {
+                                            const ChunkLookups& lookups, const ContextFactory& contexts) {
   if (scan.degraded_chunk_count > 0) {
     return std::format("At least {} chunks lack full redundancy. Take no store node down until repair has restored it.",
                        scan.degraded_chunk_count);
+  }
+  if (scan.low_parity_chunk_count > 0) {
+    return std::format(
+        "At least {} chunks have fewer parity fragments than store.parity_fragments. Take no store node down until "
+        "repair has converted them, which needs that setting on a maintenance node.",
+        scan.low_parity_chunk_count);
   }
   if (scan.rack_dependent_chunk_count > 0) {
     return std::format(
@@ -42,8 +50,7 @@ Result<std::string> explain_redundancy_scan(const store::RedundancyScanReport& s
   AuditRecord record = previous.value_or(AuditRecord());
   // While a record holds, a stored chunk has lost one fragment at most. So an incomplete one is not retained.
   if (!record.is_conclusive) {
-    const AuditReport audit =
-        TRY(audit_retained_chunks(etcd, store, make_lost_chunk_finder(scan, find_absent_chunks), contexts));
+    const AuditReport audit = TRY(audit_retained_chunks(etcd, store, make_lost_chunk_finder(scan, lookups), contexts));
     if (!audit.loss.empty()) return std::format("Data is lost: {}. `sparsefs fsck` names the files.", audit.loss);
     if (!previous) record.sequence = audit.sequence;
     record.is_conclusive = audit.are_base_pins_whole && audit.min_pinned_upload_id > record.sequence;

@@ -24,6 +24,7 @@ class ReclaimingStore final : public store::ChunkStore {
     return store_.is_stored(chunk, context);
   }
   bool has_put_backlog() const override { return store_.has_put_backlog(); }
+  std::optional<uint64_t> get_parity_count() const override { return store_.get_parity_count(); }
   Result<store::StoreUsage> get_usage(const CallContext& context) override { return store_.get_usage(context); }
 
  private:

@@ -10,6 +10,7 @@ struct HostInfo {
   std::string peer_address;  // Where this host serves cached blocks; empty if it does not.
   Duration heartbeat_interval = std::chrono::seconds(5);
   Role role = Role::kMount;
+  std::optional<uint64_t> parity_count;  // Of the code that this process writes, if the store has one.
 };
 
 // Registers the host and sends heartbeats. Destruction removes the registration and every pin, within a few seconds

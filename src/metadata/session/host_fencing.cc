@@ -11,7 +11,7 @@ Result<std::vector<HostRegistration>> list_hosts(etcd::KeyValueStore& etcd, cons
     const HostInfo host = TRY(decode_host(key));
     Heartbeat heartbeat = TRY(decode_heartbeat(key));
     hosts.push_back({key.key.substr(keys::kHosts.size()), host.name, host.peer_address, key.mod_revision,
-                     heartbeat.time, heartbeat.role, std::move(heartbeat.problems)});
+                     heartbeat.time, heartbeat.role, std::move(heartbeat.problems), heartbeat.parity_count});
     return {};
   };
   TRY(etcd.scan(std::string(keys::kHosts), 0, add_host, context));

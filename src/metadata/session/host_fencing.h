@@ -13,6 +13,7 @@ struct HostRegistration {
   Timestamp heartbeat_time;      // By that host's clock.
   Role role = Role::kMount;
   std::vector<std::string> problems;
+  std::optional<uint64_t> parity_count;  // As in HostInfo; absent below format version 4.
 };
 
 Result<std::vector<HostRegistration>> list_hosts(etcd::KeyValueStore& etcd, const CallContext& context);

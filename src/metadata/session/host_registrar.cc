@@ -22,7 +22,8 @@ Status HostRegistrar::replace_registration(const Registration& fenced, const Cal
   const std::string session_id = std::format("{}-{:x}", process_id_, fenced.create_revision);
   const std::string key = keys::format_host(session_id);
   if (get_registration() != fenced) return {};
-  etcd::Transaction transaction{{etcd::require_absent(key)}, {etcd::Put{key, encode_heartbeat(host_)}}};
+  etcd::Transaction transaction{{etcd::require_absent(key)},
+                                {etcd::Put{key, encode_heartbeat(host_, etcd_.get_format_version())}}};
   const auto stored_host = transaction.add_get({key}, etcd::Branch::kBoth);
   const auto result = TRY(etcd_.execute(transaction, context));
   const MutexLock lock(mutex_);
@@ -37,7 +38,8 @@ Status HostRegistrar::replace_registration(const Registration& fenced, const Cal
 
 Status HostRegistrar::send_heartbeat(const CallContext& context) {
   const Registration registration = get_registration();
-  const etcd::Put heartbeat{keys::format_host(registration.session_id), encode_heartbeat(host_)};
+  const etcd::Put heartbeat{keys::format_host(registration.session_id),
+                            encode_heartbeat(host_, etcd_.get_format_version())};
   const auto result = TRY(etcd_.execute({{registration.make_condition()}, {heartbeat}}, context));
   observed_revision_ = result.revision;
   return result.succeeded ? Status() : replace_registration(registration, context);

@@ -34,11 +34,9 @@ LocatedFragments locate_fragments(NodeClient& client, const std::shared_ptr<cons
   return located;
 }
 
-std::expected<ErasureScheme, std::string> check_redundancy(NodeClient& client,
-                                                           const std::shared_ptr<const PlacementMap>& map,
-                                                           const format::ChunkRef& chunk,
-                                                           std::span<const NodeIndex> nodes,
-                                                           const CallContext& context) {
+std::expected<void, std::string> check_redundancy(NodeClient& client, const std::shared_ptr<const PlacementMap>& map,
+                                                  const format::ChunkRef& chunk, size_t parity_count,
+                                                  std::span<const NodeIndex> nodes, const CallContext& context) {
   auto [holders, reasons] = locate_fragments(client, map, chunk, nodes, context);
   RequestGroup checks(client, map, context);
   for (const auto& [fragment, node] : holders) {
@@ -52,9 +50,13 @@ std::expected<ErasureScheme, std::string> check_redundancy(NodeClient& client,
   }
   if (holders.empty()) return std::unexpected("no fragment was found" + reasons);
   const Redundancy redundancy = assess_redundancy(holders);
-  if (redundancy.is_full()) {
+  if (redundancy.tolerates_losses(parity_count)) {
     if (depends_on_one_rack(*map, holders)) return std::unexpected("it would not survive the loss of a rack");
-    return redundancy.layout.scheme;
+    return {};
+  }
+  if (redundancy.is_full()) {
+    return std::unexpected(std::format("it has {} parity fragments, and store.parity_fragments is {}{}",
+                                       redundancy.layout.scheme.parity_fragments, parity_count, reasons));
   }
   return std::unexpected(std::format("{} of {} fragments are intact on distinct nodes{}", redundancy.intact_count,
                                      redundancy.layout.count_fragments(), reasons));

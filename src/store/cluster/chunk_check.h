@@ -17,12 +17,11 @@ LocatedFragments locate_fragments(NodeClient& client, const std::shared_ptr<cons
                                   const format::ChunkRef& chunk, std::span<const NodeIndex> nodes,
                                   const CallContext& context);
 
-// Has each of `nodes` read back its fragments of `chunk`. Returns a scheme of which every fragment is intact on a node
-// of its own, provided that the chunk does not depend on one rack, or else a description of what is wrong.
-std::expected<ErasureScheme, std::string> check_redundancy(NodeClient& client,
-                                                           const std::shared_ptr<const PlacementMap>& map,
-                                                           const format::ChunkRef& chunk,
-                                                           std::span<const NodeIndex> nodes,
-                                                           const CallContext& context);
+// Has each of `nodes` read back its fragments of `chunk`. Succeeds if every fragment of a scheme with at least
+// `parity_count` parity fragments is intact on a node of its own, and the chunk does not depend on one rack. Otherwise
+// returns a description of what is wrong.
+std::expected<void, std::string> check_redundancy(NodeClient& client, const std::shared_ptr<const PlacementMap>& map,
+                                                  const format::ChunkRef& chunk, size_t parity_count,
+                                                  std::span<const NodeIndex> nodes, const CallContext& context);
 
 }  // namespace sparsefs::store

@@ -13,6 +13,14 @@ constexpr size_t kRankedRoundCount = 8;
 constexpr size_t kBroadcastRoundCount = 2;
 constexpr size_t kConcurrency = 16;
 
+Result<std::vector<FragmentHolder>> list_holders(NodeClient& client, const std::shared_ptr<const PlacementMap>& map,
+                                                 const format::ChunkRef& chunk, std::span<const NodeIndex> nodes,
+                                                 const CallContext& context) {
+  LocatedFragments located = locate_fragments(client, map, chunk, nodes, context);
+  if (!located.errors.empty()) return make_error(ErrorCode::kUnavailable, "cannot locate a chunk{}", located.errors);
+  return std::move(located.holders);
+}
+
 class ChunkFinder {
  public:
   ChunkFinder(NodeClient& client, std::vector<format::ChunkRef> chunks, CallContext context)
@@ -90,10 +98,7 @@ class ChunkFinder {
   Status send_locates(const Query& query, std::vector<uint8_t>& is_found) {
     return pool_.run_parallel(query.chunk_indexes.size(), kConcurrency, [&](size_t position) -> Status {
       const size_t index = query.chunk_indexes[position];
-      const LocatedFragments located = locate_fragments(client_, map_, chunks_[index], {&query.node, 1}, context_);
-      if (!located.errors.empty())
-        return make_error(ErrorCode::kUnavailable, "cannot locate a chunk{}", located.errors);
-      is_found[index] = !located.holders.empty();
+      is_found[index] = !TRY(list_holders(client_, map_, chunks_[index], {&query.node, 1}, context_)).empty();
       return {};
     });
   }
@@ -110,6 +115,19 @@ class ChunkFinder {
 Result<std::vector<format::ChunkRef>> find_absent_chunks(NodeClient& client, std::vector<format::ChunkRef> chunks,
                                                          const CallContext& context) {
   return ChunkFinder(client, std::move(chunks), context).run();
+}
+
+Result<std::vector<format::ChunkRef>> find_unreadable_chunks(NodeClient& client,
+                                                             std::span<const format::ChunkRef> chunks,
+                                                             const CallContext& context) {
+  const auto map = client.placement().get_map();
+  std::vector<format::ChunkRef> unreadable_chunks;
+  for (const format::ChunkRef& chunk : chunks) {
+    const std::vector<FragmentHolder> holders =
+        TRY(list_holders(client, map, chunk, map->list_serving_nodes(), context));
+    if (holders.empty() || !assess_redundancy(holders).is_readable()) unreadable_chunks.push_back(chunk);
+  }
+  return unreadable_chunks;
 }
 
 }  // namespace sparsefs::store

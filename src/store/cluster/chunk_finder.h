@@ -9,4 +9,10 @@ namespace sparsefs::store {
 Result<std::vector<format::ChunkRef>> find_absent_chunks(NodeClient& client, std::vector<format::ChunkRef> chunks,
                                                          const CallContext& context);
 
+// Returns those of `chunks` that have too few fragments to be read. Asks every serving node about each, and fails
+// unless all answer.
+Result<std::vector<format::ChunkRef>> find_unreadable_chunks(NodeClient& client,
+                                                             std::span<const format::ChunkRef> chunks,
+                                                             const CallContext& context);
+
 }  // namespace sparsefs::store

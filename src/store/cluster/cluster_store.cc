@@ -176,8 +176,7 @@ bool ClusterStore::is_stored(const format::ChunkRef& chunk, const CallContext& c
   const ChunkLayout layout{chunk, std::max(write_scheme_, scheme_predictor_.predict_scheme(chunk))};
   std::vector<NodeIndex> nodes = map->place_chunk(chunk.key.id, layout.count_fragments()).list_candidates();
   std::erase_if(nodes, [&](NodeIndex node) { return client_.health().get_condition(node).is_unresponsive; });
-  const auto scheme = check_redundancy(client_, map, chunk, nodes, context);
-  return scheme && scheme->parity_fragments >= write_scheme_.parity_fragments;
+  return check_redundancy(client_, map, chunk, write_scheme_.parity_fragments, nodes, context).has_value();
 }
 
 Result<StoreUsage> ClusterStore::get_usage(const CallContext& context) {
@@ -208,15 +207,16 @@ Result<ChunkHealth> ClusterStore::verify(const format::ChunkRef& chunk, const Ca
 
   const std::vector<NodeIndex> candidates =
       placement_.get_map()->place_chunk(chunk.key.id, layout.count_fragments()).list_candidates();
-  auto scheme = check_redundancy(client_, placement_.get_map(), chunk, candidates, context);
+  const size_t parity_count = write_scheme_.parity_fragments;
+  auto redundancy = check_redundancy(client_, placement_.get_map(), chunk, parity_count, candidates, context);
   // The second search of all nodes covers a fragment that moved during the first.
-  for (int search = 0; search < 2 && !scheme; ++search) {
+  for (int search = 0; search < 2 && !redundancy; ++search) {
     std::ignore = placement_.refresh(1s, context);  // A stale map can only understate the redundancy.
     const auto map = placement_.get_map();
-    scheme = check_redundancy(client_, map, chunk, map->list_serving_nodes(), context);
+    redundancy = check_redundancy(client_, map, chunk, parity_count, map->list_serving_nodes(), context);
   }
-  if (!scheme && context.is_expired()) return make_expiry_error(context, scheme.error());
-  return ChunkHealth{true, scheme.has_value(), scheme.error_or("")};
+  if (!redundancy && context.is_expired()) return make_expiry_error(context, redundancy.error());
+  return ChunkHealth{true, redundancy.has_value(), redundancy.error_or("")};
 }
 
 std::vector<format::ChunkRef> ClusterStore::find_suspect_chunks(std::span<const format::ChunkRef> chunks,

@@ -25,6 +25,10 @@ uint64_t compute_group_digest(std::span<const StoredFragment> fragments);
 inline constexpr uint8_t kMovableFlag = 1;
 // A fragment may be one of too many in its rack. Without this flag on any node, no complete chunk depends on a rack.
 inline constexpr uint8_t kRackRiskFlag = 2;
+// A fragment's scheme has fewer parity fragments than the configured one. Nodes set it from release 0.4.0 on.
+inline constexpr uint8_t kLowParityFlag = 4;
+// The racks are too few for a fragment's scheme to survive the loss of one. Likewise.
+inline constexpr uint8_t kTooFewRacksFlag = 8;
 
 struct SummaryRequest {
   std::vector<uint16_t> groups;  // Empty for all.

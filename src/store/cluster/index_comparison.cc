@@ -63,6 +63,7 @@ std::vector<bool> IndexComparison::compare_summaries(std::span<const uint16_t> g
   std::vector<bool> is_suspect;
   is_suspect.reserve(sums.size());
   for (const auto& [flags, digests] : sums) {
+    seen_flags_ |= flags;
     const bool is_balanced = std::ranges::contains(std::span(digests).first(request.count_digests()), uint64_t{0});
     is_suspect.push_back(!is_balanced || (flags & options_.suspect_flags) != 0);
   }

@@ -35,6 +35,8 @@ class IndexComparison {
 
   // Those that failed to answer a request. They are asked no more, and count as empty.
   const std::vector<NodeIndex>& failed_nodes() const { return failed_nodes_; }
+  // The union of the flags of all summaries so far.
+  uint8_t get_seen_flags() const { return seen_flags_; }
 
  private:
   void query_nodes(Operation operation, const Buffer& body,
@@ -47,6 +49,7 @@ class IndexComparison {
   std::vector<NodeIndex> nodes_;
   const Options options_;
   std::vector<NodeIndex> failed_nodes_;
+  uint8_t seen_flags_ = 0;
 };
 
 IndexComparison::Options make_repair_comparison_options(const RepairRequest& request);

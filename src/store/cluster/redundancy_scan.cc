@@ -45,6 +45,7 @@ class RedundancyScan {
       : client_(client),
         map_(std::move(map)),
         comparison_(client, map_, nodes_, options),
+        parity_count_(options.request.scheme.parity_fragments),
         fragment_count_(fragment_count),
         context_(std::move(context)) {}
 
@@ -55,7 +56,8 @@ class RedundancyScan {
     std::vector<GroupCells> cells;                      // Not yet listed.
     const auto is_finished = [&] { return groups.empty() && cells.empty(); };
     RedundancyScanReport report;
-    while (!is_finished() && report.degraded_chunk_count + report.rack_dependent_chunk_count == 0) {
+    while (!is_finished() &&
+           report.degraded_chunk_count + report.rack_dependent_chunk_count + report.low_parity_chunk_count == 0) {
       DeficientChunks chunks;
       while (!is_finished() && chunks.size() < kRecheckBatchSize) {
         if (cells.empty()) {
@@ -66,8 +68,10 @@ class RedundancyScan {
       }
       TRY(recheck_chunks(chunks));
       for (const auto& [chunk, redundancy] : chunks) {
-        if (redundancy.is_readable()) {
-          ++(redundancy.is_full() ? report.rack_dependent_chunk_count : report.degraded_chunk_count);
+        if (redundancy.tolerates_losses(parity_count_)) {
+          ++report.rack_dependent_chunk_count;
+        } else if (redundancy.is_readable()) {
+          ++(redundancy.is_full() ? report.low_parity_chunk_count : report.degraded_chunk_count);
         } else {
           report.incomplete_chunks.push_back(chunk);
         }
@@ -77,6 +81,7 @@ class RedundancyScan {
       }
     }
     TRY(check_all_nodes_answered());
+    report.has_scheme_with_too_few_racks = (comparison_.get_seen_flags() & kTooFewRacksFlag) != 0;
     return report;
   }
 
@@ -114,7 +119,7 @@ class RedundancyScan {
     DeficientChunks chunks;
     for (const auto chunk_holders : holders | std::views::chunk_by(have_same_chunk)) {
       const Redundancy redundancy = assess_redundancy(chunk_holders);
-      if (!redundancy.is_full() || depends_on_one_rack(*map_, chunk_holders))
+      if (!redundancy.tolerates_losses(parity_count_) || depends_on_one_rack(*map_, chunk_holders))
         chunks.emplace(redundancy.layout.chunk, redundancy);
     }
     return chunks;
@@ -140,6 +145,7 @@ class RedundancyScan {
   const std::shared_ptr<const PlacementMap> map_;
   const std::vector<NodeIndex> nodes_ = map_->list_serving_nodes();
   IndexComparison comparison_;
+  const size_t parity_count_;  // Of the configured scheme.
   const uint64_t fragment_count_;
   const CallContext context_;
 };
@@ -153,9 +159,10 @@ Result<RedundancyScanReport> run_redundancy_scan(NodeClient& client, etcd::KeyVa
   std::vector<uint64_t> tokens;
   bool has_chunks_without_parity = configured_scheme.parity_fragments == 0;
   const std::vector<NodeReport> reports = query_node_statuses(client, map, context);
-  IndexComparison::Options options{.has_summaries = true};
+  IndexComparison::Options options{
+      .request = {.scheme = configured_scheme}, .suspect_flags = kLowParityFlag, .has_summaries = true};
   options.request.sweep_cutoffs = TRY(select_sweep_cutoffs(reports, etcd, context));
-  if (can_depend_on_rack(*map, configured_scheme)) options.suspect_flags = kRackRiskFlag;
+  if (can_depend_on_rack(*map, configured_scheme)) options.suspect_flags |= kRackRiskFlag;
   for (const NodeReport& report : reports) {
     const NodeStatus status = TRY(report.status);
     options.has_summaries = options.has_summaries && status.has_summaries;

@@ -10,8 +10,10 @@ namespace sparsefs::store {
 // Stops at the first few thousand degraded chunks, so the numbers of chunks are lower bounds.
 struct RedundancyScanReport {
   uint64_t fragment_count = 0;
-  uint64_t degraded_chunk_count = 0;        // Readable, but short of full redundancy.
-  uint64_t rack_dependent_chunk_count = 0;  // Complete, but see depends_on_one_rack().
+  uint64_t degraded_chunk_count = 0;           // Readable, but short of full redundancy.
+  uint64_t rack_dependent_chunk_count = 0;     // Complete, but see depends_on_one_rack().
+  uint64_t low_parity_chunk_count = 0;         // Complete, but with fewer parity fragments than the configured scheme.
+  bool has_scheme_with_too_few_racks = false;  // Some stored scheme cannot survive the loss of a rack.
   // Have too few fragments to be read: abandoned puts, garbage or losses.
   std::vector<format::ChunkRef> incomplete_chunks;
   uint64_t placement_version = 0;

@@ -8,7 +8,7 @@ namespace sparsefs::store {
 // those to the other nodes. Thread-safe; passes run one at a time.
 class RepairCoordinator {
  public:
-  // Chunks with the parity count of `scheme` and fewer data fragments are converted to it.
+  // Chunks of a lesser scheme are converted to `scheme`.
   RepairCoordinator(NodeClient& client, etcd::KeyValueStore& etcd, ErasureScheme scheme)
       : client_(client), etcd_(etcd), scheme_(scheme) {}
 

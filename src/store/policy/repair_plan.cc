@@ -91,11 +91,18 @@ class TargetSelector {
     return has_absent_candidate(index) && !list_indexes(holders_, true).contains(index);
   }
 
+  // Counts a damaged copy too.
+  bool has_copy(size_t index, NodeIndex node) const {
+    return std::ranges::any_of(holders_, [&](const FragmentHolder& holder) {
+      return holder.node == node && holder.fragment.id.index == index;
+    });
+  }
+
   NodeIndex find_holding_candidate(size_t index) const {
-    for (const NodeIndex node : placement_.get_candidates(index)) {
-      if (holds_fragment(holders_, index, node)) return node;
-    }
-    return kNoNode;
+    const auto [primary, alternate] = placement_.get_candidates(index);
+    // A primary node refuses to delete a damaged copy, so that is overwritten even if the alternate has an intact one.
+    if (holds_fragment(holders_, index, primary) || (is_writable(primary) && has_copy(index, primary))) return primary;
+    return holds_fragment(holders_, index, alternate) ? alternate : kNoNode;
   }
 
   bool can_use_alternate(size_t index) const {
@@ -109,13 +116,7 @@ class TargetSelector {
     const auto [primary, alternate] = placement_.get_candidates(index);
     if (!can_use_alternate(index)) return is_writable(primary) ? primary : kNoNode;
     if (!is_writable(primary)) return alternate;
-    // A damaged copy is overwritten, because a primary node refuses to delete it.
-    for (const NodeIndex node : {primary, alternate}) {
-      const auto is_copy = [&](const FragmentHolder& holder) {
-        return holder.node == node && holder.fragment.id.index == index;
-      };
-      if (std::ranges::any_of(holders_, is_copy)) return node;
-    }
+    if (has_copy(index, alternate)) return alternate;  // Overwrites a damaged copy.
     if (availability_[primary] != availability_[alternate]) {
       return availability_[primary] < availability_[alternate] ? primary : alternate;
     }
@@ -206,8 +207,11 @@ bool is_readable_without_domain(const PlacementMap& map, std::span<const Fragmen
 }  // namespace
 
 bool should_convert_layout(const ChunkLayout& layout, ErasureScheme configured_scheme) {
-  return configured_scheme.parity_fragments == layout.scheme.parity_fragments && configured_scheme > layout.scheme &&
-         configured_scheme.data_fragments <= kMaxDataFragments &&
+  if (configured_scheme <= layout.scheme || configured_scheme.data_fragments > kMaxDataFragments ||
+      configured_scheme.parity_fragments > kMaxParityFragments) {
+    return false;
+  }
+  return configured_scheme.parity_fragments > layout.scheme.parity_fragments ||
          ChunkLayout{layout.chunk, configured_scheme}.count_fragments() > layout.count_fragments();
 }
 

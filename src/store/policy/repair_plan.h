@@ -62,8 +62,8 @@ class GroupPlacements {
 };
 
 // `holders` are the sorted fragments of one chunk on the reachable nodes; `availability` is by node index. The plan is
-// for the greatest scheme that can be completed. That may be `configured_scheme`, if the chunk has the same parity
-// count and fewer data fragments.
+// for the greatest scheme that can be completed. That may be `configured_scheme`, if the chunk has fewer parity
+// fragments, or as many and fewer data fragments.
 RepairPlan plan_repair(const PlacementMap& map, std::span<const NodeAvailability> availability,
                        std::span<const FragmentHolder> holders, ErasureScheme configured_scheme = {});
 RepairPlan plan_repair(GroupPlacements& placements, std::span<const NodeAvailability> availability,
@@ -78,6 +78,7 @@ struct Redundancy {
   size_t index_count = 0;   // With the damaged ones, whose intact blocks may be enough.
 
   bool is_full() const { return intact_count == layout.count_fragments(); }
+  bool tolerates_losses(size_t node_count) const { return is_full() && layout.scheme.parity_fragments >= node_count; }
   bool is_readable() const { return index_count >= layout.count_data_fragments(); }
 };
 

@@ -22,7 +22,7 @@ class RedundancyCheckTest : public testing::Test, public MemoryCluster {
   }
 
   std::string find_problem() {
-    return unwrap(explain_redundancy_scan(scan, etcd_token, etcd, store, finder, contexts));
+    return unwrap(explain_redundancy_scan(scan, etcd_token, etcd, store, {finder, find_unreadable_chunks}, contexts));
   }
 
   bool needs_audit() {
@@ -43,6 +43,7 @@ class RedundancyCheckTest : public testing::Test, public MemoryCluster {
   std::atomic<int> lookup_count = 0;
   std::function<void()> before_lookup;
   const LostChunkFinder finder = [this](Chunks chunks) { return find_absent_chunks(std::move(chunks)); };
+  LostChunkFinder find_unreadable_chunks = [](Chunks chunks) { return chunks; };
 };
 
 TEST_F(RedundancyCheckTest, VanishedDataChunkIsALossAtAnyStoreSize) {
@@ -92,6 +93,13 @@ TEST_F(RedundancyCheckTest, RemnantsNeedAnAuditOnlyIfTwoNodesCanHaveLostFragment
   ++scan.continuity_tokens[0];
   ++scan.continuity_tokens[1];
   EXPECT_TRUE(find_problem().starts_with("Data is lost"));
+}
+
+TEST_F(RedundancyCheckTest, ChunkThatWasCompletedAfterTheScanIsNoLoss) {
+  scan.incomplete_chunks = {unwrap(session->pin_head(file_id, {}, context)).inode.head.revision.root.value()};
+  EXPECT_TRUE(find_problem().starts_with("Data is lost"));
+  find_unreadable_chunks = [](const Chunks&) { return Chunks(); };
+  EXPECT_EQ(find_problem(), "");
 }
 
 TEST_F(RedundancyCheckTest, OneRestartNeedsAnAuditIfAChunkMayBeOnOneNode) {

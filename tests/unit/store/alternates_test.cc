@@ -110,6 +110,18 @@ TEST_F(AlternateRepairTest, CopyJustifiesDeletingOnlyThoseOfALowerRank) {
   EXPECT_EQ(plan.surplus[1].node, placement.fallback_nodes.back());
 }
 
+TEST_F(AlternateRepairTest, DamagedCopyOnThePrimaryNodeIsOverwrittenFromTheAlternate) {
+  for (size_t index = 0; index < 6; ++index) add_holder(index, placement.primary_nodes[index]);
+  holders.front().fragment.is_damaged = true;
+  add_holder(0, placement.alternate_nodes[0]);
+  const RepairPlan plan = make_plan();
+  ASSERT_EQ(plan.transfers.size(), 1);
+  EXPECT_EQ(plan.transfers[0].source, placement.alternate_nodes[0]);
+  EXPECT_EQ(plan.transfers[0].target, placement.primary_nodes[0]);
+  availability[placement.primary_nodes[0]] = NodeAvailability::kFull;
+  EXPECT_FALSE(make_plan().has_work());
+}
+
 TEST_F(AlternateRepairTest, WaitsForEitherAbsentCandidateAndRebuildsOnTheOtherOnceItIsDead) {
   for (size_t index = 1; index < 6; ++index) add_holder(index, placement.primary_nodes[index]);
   for (const size_t choice : {0, 1}) {

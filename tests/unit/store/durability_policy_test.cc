@@ -100,10 +100,14 @@ TEST(RepairPlan, NeverConvertsToAnotherParityCountOrFewerDataFragments) {
   for (const NodeIndex node : map.place_chunk(kChunk.key.id, 5).primary_nodes) {
     holders.push_back({{{layout, static_cast<uint8_t>(holders.size())}}, node});
   }
-  for (const ErasureScheme scheme : {ErasureScheme{1, 2}, {3, 2}, {6, 1}, {6, 3}}) {
+  for (const ErasureScheme scheme : {ErasureScheme{1, 2}, {3, 2}, {6, 1}}) {
     EXPECT_FALSE(plan_repair(map, availability, holders, scheme).has_work());
   }
-  EXPECT_EQ(plan_repair(map, availability, holders, {4, 2}).superseded.size(), 5);
+  for (const ErasureScheme scheme : {ErasureScheme{4, 2}, {6, 3}, {1, 3}}) {
+    const RepairPlan plan = plan_repair(map, availability, holders, scheme);
+    EXPECT_EQ(plan.layout.scheme, scheme);
+    EXPECT_EQ(plan.superseded.size(), 5);
+  }
 }
 
 TEST(RepairPlan, SlowNodeIsTheLastChoiceForARebuild) {

@@ -1,0 +1,179 @@
+"""Quorums, starts and `status` follow etcd's voters, whatever the config files list."""
+
+import base64
+import shutil
+
+import pytest
+
+from harness.processes import wait_until
+from support.deployment import Deployment
+from support.etcd_members import (
+    MEMBERS,
+    get_data_directory,
+    kill_members,
+    list_metadata_problems,
+    replace_disk,
+    request_recovery,
+    run_status,
+    wait_for_log,
+)
+
+CONTENTS = b"weights"
+
+
+@pytest.fixture
+def deployment(tmp_path):
+    """Three members on the machines 1 to 3, with a file."""
+    with Deployment(tmp_path) as deployment:
+        deployment.deploy(meta=[1, 2, 3])
+        deployment.start_machines()
+        (deployment.get_mountpoint(21) / "file").write_bytes(CONTENTS)
+        yield deployment
+
+
+def assert_serving(deployment, member_count):
+    assert len(deployment.wait_until_healthy()["meta"]) == member_count
+    assert (deployment.get_mountpoint(21) / "file").read_bytes() == CONTENTS
+
+
+def test_full_stop_that_adds_members_starts_only_a_quorum_of_the_voters(deployment):
+    """With all three voters running, an old disk and a lagging member could elect a leader without the newest log."""
+    deployment.kill_members([1, 2, 3])
+    deployment.config["meta_node.election_timeout"] = "3s"
+    deployment.deploy(meta=[1, 2, 3, 4, 5])
+    deployment.restart_members([1, 2, 3, 4, 5])
+    assert deployment.count_in_member_logs([1, 2, 3], "after a full stop") == 2
+    assert_serving(deployment, 5)
+
+
+def test_members_that_were_not_restarted_after_growth_take_part_in_a_full_stop(deployment):
+    deployment.deploy(meta=[1, 2, 3, 4, 5])
+    deployment.start_machines()
+    assert_serving(deployment, 5)
+    deployment.kill_members([3, 4, 5])
+    deployment.restart_members([3, 4, 5])
+    assert_serving(deployment, 5)
+
+
+def test_member_with_a_new_address_joins_only_after_the_removal_of_the_dead_one(deployment):
+    def remove_member(number):
+        return deployment.run_with_config("metadata", "remove-member", deployment.get_host(number), check=False)
+
+    deployment.kill_members([3])
+    deployment.deploy(meta=[1, 2, 4])
+    (join,) = deployment.run_on_machines([4], "up", check=False)
+    assert join.returncode != 0 and f"remove-member {deployment.get_host(3)}" in join.stderr
+    assert any(f"remove-member {deployment.get_host(3)}" in text for text in deployment.get_status()["problems"])
+    assert "would join again" in remove_member(2).stderr
+    assert "has no member" in remove_member(4).stderr
+
+    assert remove_member(3).returncode == 0
+    deployment.start_machines([4])
+    assert_serving(deployment, 3)
+    # Member 2 still has the first list.
+    deployment.kill_members([1, 4])
+    deployment.restart_members([1, 4])
+    assert_serving(deployment, 3)
+    assert "does not join" in deployment.run_on_machines([3], "up", check=False)[0].stderr
+
+
+@pytest.mark.parametrize("is_full_stop", [False, True])
+def test_replaced_machine_does_not_start_beside_its_replacement(deployment, is_full_stop):
+    deployment.kill_members([3])
+    old_machine = deployment.get_machine(9)
+    deployment.get_machine(3).directory.rename(old_machine.directory)
+    deployment.deploy(meta=[1, 2, 3])
+    deployment.start_machines([3])
+    (old_machine.directory / "logs/meta-0.log").write_text("")
+    if is_full_stop:
+        deployment.kill_members([1, 2, 3])
+    # It has another IP address now, as if its host name had moved.
+    host = deployment.get_host(9)
+    settings = [f"--set=meta_node.listen_host={host}", f"--set=metrics.listen_address={host}:7402"]
+    old_machine.run_cluster_command("restart", "meta-0", "--timeout=1ms", *settings, check=False)
+    if is_full_stop:
+        deployment.restart_members([1, 2, 3])
+
+    def count_lines(text):
+        return deployment.count_in_member_logs([9], text)
+
+    wait_until(lambda: count_lines("no member reaches it") or count_lines("starts from its disk"), "its decision")
+    assert count_lines("starts from its disk") == 0
+    assert_serving(deployment, 3)
+
+
+def test_survivor_with_a_new_address_is_found_by_the_other_members(deployment):
+    deployment.kill_members([1, 2, 3])
+    deployment.deploy(meta=[4, 5, 6])
+    shutil.copytree(deployment.get_member_directory(1), deployment.get_member_directory(4))
+    survivor = deployment.get_machine(4)
+    survivor.run("metadata", "recover", "--new-cluster", "--config", survivor.directory / "meta-0.toml")
+    deployment.restart_members([4, 5, 6])
+    deployment.run_on_machines([21, 11], "down", "--force")
+    deployment.start_machines([11])
+    deployment.start_machines([21])
+    assert_serving(deployment, 3)
+
+
+def test_copy_of_another_members_directory_counts_as_a_lost_disk(start_members):
+    cluster, etcd = start_members()
+    etcd.write_keys("meta-1")
+    kill_members(cluster, MEMBERS[2:])
+    etcd.write_keys("meta-1")
+    kill_members(cluster, MEMBERS[:2])
+    replace_disk(cluster, "meta-0", get_data_directory(cluster, "meta-1"))
+    result = cluster.run_cluster_command("restart", *MEMBERS, check=False)
+    assert result.returncode == 0, result.stderr
+    assert "belongs to the member at" in cluster.read_node_log("meta-0")
+    assert len({etcd.get_member_id(name) for name in MEMBERS}) == 3
+    etcd.assert_complete()
+
+
+def test_swapped_disks_are_kept_until_they_are_swapped_back(start_members, tmp_path):
+    cluster, etcd = start_members()
+    etcd.write_keys("meta-0")
+
+    def swap_disks():
+        kill_members(cluster, MEMBERS)
+        first, second = (get_data_directory(cluster, name) for name in MEMBERS[:2])
+        shutil.move(first, tmp_path / "disk")
+        shutil.move(second, first)
+        shutil.move(tmp_path / "disk", second)
+
+    swap_disks()
+    cluster.run_cluster_command("restart", *MEMBERS, "--timeout=1ms", check=False)
+    for name in MEMBERS[:2]:
+        wait_for_log(cluster, name, "belongs to the member at")
+        wait_for_log(cluster, name, "meta-2 runs etcd")
+        assert "starts from its disk" not in cluster.read_node_log(name)
+    swap_disks()
+    cluster.restart(*MEMBERS)
+    etcd.assert_complete()
+
+
+def test_status_reports_two_clusters_that_were_recovered_from_one(start_members):
+    cluster, etcd = start_members(mounts=1)
+    etcd.write_keys("meta-0")
+    kill_members(cluster, MEMBERS)
+    replace_disk(cluster, "meta-2")
+    # Neither survivor may see the other lead, or it would join that one.
+    for name in MEMBERS[:2]:
+        request_recovery(cluster, name, "--new-cluster")
+        cluster.restart(name)
+        cluster.pause(name)
+    for name in MEMBERS[:2]:
+        cluster.resume(name)
+    cluster.restart("meta-2")
+    wait_until(lambda: all(member["up"] for member in run_status(cluster)["meta"]), "every member")
+    assert any("separate etcd clusters" in problem for problem in list_metadata_problems(cluster))
+
+
+def test_status_lists_a_member_that_has_not_announced_this_release(start_members):
+    cluster, etcd = start_members(mounts=1)
+    wait_until(lambda: len(etcd.list_keys("meta-0", b"sparsefs-member-version")) == 3, "the announcements")
+    assert run_status(cluster)["format"]["outdated_processes"] == []
+    key = next(
+        key for key in etcd.list_keys("meta-0", b"sparsefs-member-version") if base64.b64decode(key).endswith(b"meta-1")
+    )
+    etcd.call_until_success("meta-0", "kv/deleterange", key=key)
+    assert run_status(cluster)["format"]["outdated_processes"] == ["metadata node meta-1"]

@@ -1,0 +1,80 @@
+"""A member that cannot use its data keeps it, and a recovery from one member has the space that it needs."""
+
+import os
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support.etcd_members import MEMBERS, get_data_directory, kill_members, replace_disk, request_recovery
+
+
+def flip_bit_in_log_header(directory):
+    (path,) = directory.glob("etcd/member/wal/*.wal")
+    with path.open("r+b", buffering=0) as file:
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, 40)[0] ^ 1]), 40)
+
+
+def remove_log(directory):
+    shutil.rmtree(directory / "etcd/member/wal")
+
+
+@pytest.mark.parametrize("damage", [flip_bit_in_log_header, remove_log])
+def test_single_member_with_an_unreadable_log_keeps_its_database(start_members, damage):
+    cluster, _ = start_members(meta=1)
+    cluster.down()
+    directory = get_data_directory(cluster, "meta-0")
+    database = (directory / "etcd/member/snap/db").read_bytes()
+    damage(directory)
+    result = cluster.run_cluster_command("restart", "meta-0", check=False)
+    assert result.returncode != 0 and "its log is corrupt or missing" in result.stderr
+    is_unchanged = (directory / "etcd/member/snap/db").read_bytes() == database
+    assert is_unchanged
+
+
+@pytest.mark.parametrize("stopped_names", [MEMBERS[:1], MEMBERS])
+def test_member_with_an_unreadable_log_sets_its_data_aside_and_copies_the_others(start_members, stopped_names):
+    cluster, etcd = start_members()
+    etcd.write_keys("meta-0")
+    kill_members(cluster, stopped_names)
+    directory = get_data_directory(cluster, "meta-0")
+    flip_bit_in_log_header(directory)
+    cluster.restart(*stopped_names)
+    assert (directory / "etcd.previous/member/snap/db").exists()
+    etcd.assert_complete()
+
+
+def test_new_cluster_recovers_metadata_of_over_half_the_quota(start_members):
+    quota = 16 * 2**20
+    cluster, etcd = start_members(mounts=1, quota=quota, compaction_retention="1s")
+    target = "x" * 3000
+
+    def create_links(name):
+        (cluster.mounts[0] / name).mkdir()
+        for index in range(25):
+            (cluster.mounts[0] / name / str(index)).symlink_to(target)
+
+    names = []
+    with ThreadPoolExecutor(4) as pool:
+        while int(etcd.get_status("meta-0")["dbSizeInUse"]) < 0.75 * quota:
+            names += [str(len(names) + index) for index in range(4)]
+            list(pool.map(create_links, names[-4:]))
+    kill_members(cluster, MEMBERS[1:])
+    for name in MEMBERS[1:]:
+        replace_disk(cluster, name)
+    cluster.kill("meta-0")
+    request_recovery(cluster, "meta-0", "--new-cluster")
+    result = cluster.run_cluster_command("restart", *MEMBERS, check=False)
+    assert result.returncode == 0, result.stderr
+    with cluster.open_cold_mount() as mountpoint:
+        assert sorted(os.listdir(mountpoint), key=int) == names
+        assert os.readlink(mountpoint / names[0] / "0") == target
+
+
+def test_trust_disk_is_refused_during_an_unfinished_recovery(start_members):
+    cluster, _ = start_members(meta=1)
+    cluster.kill("meta-0")
+    request_recovery(cluster, "meta-0", "--new-cluster")
+    (get_data_directory(cluster, "meta-0") / "recovery.backup").touch()
+    result = request_recovery(cluster, "meta-0", "--trust-disk", check=False)
+    assert result.returncode != 0 and "is unfinished" in result.stderr
