@@ -109,6 +109,7 @@ Status Barrier::run_helper() {
     MutexLock lock(mutex_);
     if (reply.token[0] != '\0') {
       if (const auto request = requests_.find(reply.token); request != requests_.end()) {
+        request->second->error_number = reply.error_number;
         if (reply.error_number == 0 && !request->second->result) request->second->result.emplace();
         fail_request(*request->second, std::generic_category().message(reply.error_number));
       }
@@ -184,6 +185,25 @@ Status Barrier::write_back_faulting_pages(vfs::KernelInodeId node_id, std::span<
   return wait_for_queued_writebacks(node_id, [&] { return refresh_size(node_id, context); }, context);
 }
 
+Status Barrier::resolve_directory(const std::filesystem::path& path, const CallContext& context) {
+  const std::string absolute_path = mountpoint_ / path;
+  if (absolute_path.size() >= PATH_MAX) {
+    return make_error(ErrorCode::kUnsupported, "a path has {} bytes, and the limit is {}", absolute_path.size(),
+                      PATH_MAX - 1);
+  }
+  const std::function<void()> no_action;
+  Request request{/*node_id=*/0, no_action};
+  const Status status = run_request(request, absolute_path, {BarrierOperation::kResolveDirectory}, context);
+  if (status) return {};
+  // The kernel gives ESTALE if it must move a directory while any rename between two directories is running.
+  if (request.error_number == 0 || request.error_number == ESTALE)
+    return make_error(ErrorCode::kStale, "{}", status.error().message);
+  const bool is_absent =
+      request.error_number == ENOENT || request.error_number == ENOTDIR || request.error_number == ELOOP;
+  return make_error(is_absent ? ErrorCode::kNotFound : ErrorCode::kUnsupported,
+                    "the helper cannot resolve the path: {}", std::generic_category().message(request.error_number));
+}
+
 bool Barrier::is_helper_thread(pid_t thread_id) const {
   return syscall(SYS_tgkill, helper_pid_.load(), thread_id, 0) == 0;
 }
@@ -194,15 +214,20 @@ std::string Barrier::make_alias_path(vfs::KernelInodeId node_id) const {
 
 Status Barrier::run_request(vfs::KernelInodeId node_id, const BarrierCommand& command,
                             const std::function<void()>& action, const CallContext& context) {
-  const std::string token = generate_random_id();
   Request request{node_id, action};
+  return run_request(request, make_alias_path(node_id), command, context);
+}
+
+Status Barrier::run_request(Request& request, const std::string& path, const BarrierCommand& command,
+                            const CallContext& context) {
+  const std::string token = generate_random_id();
   MutexLock lock(mutex_);
   while (!is_helper_ready_ && !context.is_expired()) helper_changed_.wait_until(mutex_, make_deadline(kStopPollPeriod));
   if (!is_helper_ready_) return make_error(ErrorCode::kIo, "the barrier helper is not running");
   requests_[token] = &request;
   const std::shared_ptr<File> socket = socket_;
   mutex_.unlock();
-  const bool is_sent = send_request(*socket, token, make_alias_path(node_id), command);
+  const bool is_sent = send_request(*socket, token, path, command);
   mutex_.lock();
   if (!is_sent) fail_request(request, "the helper process exited");
   while (!request.result && !context.is_expired()) request.completed.wait_until(mutex_, make_deadline(kStopPollPeriod));

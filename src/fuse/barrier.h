@@ -37,6 +37,7 @@ class Barrier final : public vfs::WriteBarrier {
   Status refresh_size(vfs::KernelInodeId node_id, const CallContext& context) override EXCLUDES(mutex_);
   Status write_back_faulting_pages(vfs::KernelInodeId node_id, std::span<const ByteRange> ranges, bool holds_inode_lock,
                                    const CallContext& context) override EXCLUDES(mutex_);
+  Status resolve_directory(const std::filesystem::path& path, const CallContext& context) override EXCLUDES(mutex_);
   // For a kernel that ends the writeback of a page before the mount has replied.
   void record_early_writeback_end() { has_early_writeback_end_ = true; }
 
@@ -54,10 +55,13 @@ class Barrier final : public vfs::WriteBarrier {
     const std::function<void()>& action;
     std::optional<Status> result;
     ConditionVariable completed;
+    int error_number = 0;  // Of the helper's reply.
   };
 
   std::string make_alias_path(vfs::KernelInodeId node_id) const;
   Status run_request(vfs::KernelInodeId node_id, const BarrierCommand& command, const std::function<void()>& action,
+                     const CallContext& context) EXCLUDES(mutex_);
+  Status run_request(Request& request, const std::string& path, const BarrierCommand& command,
                      const CallContext& context) EXCLUDES(mutex_);
   void supervise_helper(const std::stop_token& stop_token) EXCLUDES(mutex_);
   Status run_helper() EXCLUDES(mutex_);

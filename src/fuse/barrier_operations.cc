@@ -1,7 +1,9 @@
 #include "fuse/barrier_operations.h"
 
+#include <linux/openat2.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
@@ -98,6 +100,13 @@ int write_back_ranges(const File& file, const BarrierCommand& command) {
   return 0;
 }
 
+// Any user may have replaced a component with a symlink.
+int resolve_directory(const char* path) {
+  const open_how options{.flags = O_PATH | O_DIRECTORY | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS};
+  const File directory(static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path, &options, sizeof options)));
+  return directory.descriptor() < 0 ? errno : 0;
+}
+
 }  // namespace
 
 void run_barrier_operation(const BarrierRequest& request, void (&send_reply)(const BarrierRequest&, int)) {
@@ -108,6 +117,8 @@ void run_barrier_operation(const BarrierRequest& request, void (&send_reply)(con
       const int error_number = open_and_close(request.path);
       return send_reply(request, error_number == 0 ? set_attribute(request) : error_number);
     }
+    case BarrierOperation::kResolveDirectory:
+      return send_reply(request, resolve_directory(request.path));
     case BarrierOperation::kRefreshSize:
       return send_reply(request, refresh_size(request.path));
     case BarrierOperation::kWriteBackFaultingPages: {

@@ -19,6 +19,7 @@ enum class BarrierOperation : uint8_t {
   kCloseAndSetAttribute,  // The helper first opens and closes the file.
   kRefreshSize,
   kWriteBackFaultingPages,
+  kResolveDirectory,
 };
 
 struct BarrierCommand {
@@ -30,7 +31,7 @@ struct BarrierCommand {
   std::array<ByteRange, 256> ranges{};
 };
 
-// The first request has the mountpoint as its path; each later one has the alias of a file.
+// The first request has the mountpoint as its path; each later one has the alias of a file, or the path of a directory.
 struct BarrierRequest {
   char token[33];
   BarrierCommand command;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <functional>
 #include <span>
 
@@ -70,6 +71,12 @@ class WriteBarrier {
   // file.
   virtual Status write_back_faulting_pages(KernelInodeId id, std::span<const ByteRange> ranges, bool holds_inode_lock,
                                            const CallContext& context) = 0;
+
+  // Makes the kernel look up the directory `path`, which is relative to the mount's root. Fails with kNotFound if there
+  // is none, with kStale if a later attempt may succeed, and otherwise with kUnsupported.
+  virtual Status resolve_directory(const std::filesystem::path& /*path*/, const CallContext& /*context*/) {
+    return make_error(ErrorCode::kUnsupported, "there is no helper process");
+  }
 };
 
 }  // namespace sparsefs::vfs

@@ -14,6 +14,8 @@ InodeDescription InodeTableState::make_description(KernelInode& node) {
   struct stat attributes = make_attributes(node, state, has_open_name);
   // A chmod of the real inode does not invalidate the kernel's attributes of its views.
   if (node.is_virtual()) return {node.get_current_id(), attributes};
+  // The next GETATTR corrects the parent.
+  if (index.has_outdated_parent(node)) return {node.get_current_id(), attributes};
   // This must follow the read of the size. A size above the kernel's would give SIGBUS to a caller that maps it.
   if (const std::optional<uint64_t> previous_size = node.get_size_before_extension()) {
     attributes.st_size = static_cast<off_t>(*previous_size);

@@ -85,6 +85,10 @@ struct InodeState {
   Open open;
   // When a fetch last failed. The cached attributes are used as if fetched then, but every later reply replaces them.
   SteadyClock::time_point extension_time;
+  // Of a directory: the parent under which the kernel is known to have it. 0 if an earlier release created the node.
+  InodeId kernel_parent_id = 0;
+  // The last thread whose rename found the directory under another parent than that.
+  std::optional<uint32_t> renaming_thread_id;
 
   // The owner, group and write bits that admitted the file's writers, with its present read bits.
   metadata::Permissions get_authorized_permissions() const {

@@ -138,7 +138,9 @@ void NameBindings::record_rename(const EntryName& source, const EntryName& targe
     if (!binding) return;
     // Another host may have replaced the file just before the rename.
     binding->fetch_time = binding->extension_time = {};
-    table_.access_state(*binding->node).last_name = name;
+    InodeState& state = table_.access_state(*binding->node);
+    state.last_name = name;
+    if (state.kernel_parent_id == (name == target ? source : target).parent) state.kernel_parent_id = name.parent;
     table_.index.get_names().bind_name(name, *std::move(binding));
   };
   std::optional<NameTable::Binding> moved = table_.index.get_names().unbind_name(source);
@@ -152,6 +154,27 @@ void NameBindings::record_rename(const EntryName& source, const EntryName& targe
   rebind(target, std::move(moved));
   record_entry_change(source);
   record_entry_change(target);
+}
+
+bool NameBindings::has_outdated_parent(KernelInode& node) {
+  MutexLock lock(table_.mutex);
+  return table_.index.has_outdated_parent(node);
+}
+
+void NameBindings::record_kernel_parent(KernelInode& node, InodeId parent_id) {
+  MutexLock lock(table_.mutex);
+  table_.access_state(node).kernel_parent_id = parent_id;
+  table_.access_state(node).renaming_thread_id.reset();
+}
+
+bool NameBindings::is_repeated_rename(const Inode& directory, uint32_t thread_id) {
+  MutexLock lock(table_.mutex);
+  const KernelInodePointer node = table_.index.find_current_node(directory.id);
+  if (!node) return false;
+  InodeState& state = table_.access_state(*node);
+  if (state.kernel_parent_id == 0) state.kernel_parent_id = state.inode.parent;
+  if (state.kernel_parent_id == directory.parent) return false;
+  return std::exchange(state.renaming_thread_id, thread_id) == thread_id;
 }
 
 void NameBindings::record_entry_change(const EntryName& name) {

@@ -56,6 +56,13 @@ class NameBindings {
   void record_rename(const EntryName& source, const EntryName& target, metadata::RenameMode mode,
                      const metadata::RenameResult& result) EXCLUDES(table_.mutex);
 
+  // Directories that another host has moved. See DirectoryRelocator.
+  bool has_outdated_parent(KernelInode& node) EXCLUDES(table_.mutex);
+  void record_kernel_parent(KernelInode& node, InodeId parent_id) EXCLUDES(table_.mutex);
+  // Records that a rename has found `directory`. Returns true if the thread has just done so before, and the kernel may
+  // still have it under another parent.
+  bool is_repeated_rename(const Inode& directory, uint32_t thread_id) EXCLUDES(table_.mutex);
+
  private:
   void record_entry_change(const EntryName& name) REQUIRES(table_.mutex);
 

@@ -21,6 +21,8 @@ class NodeIndex {
   KernelInodePointer find_current_node(InodeId id);
   KernelInodePointer find_by_open_name(const EntryName& name);
   bool is_current(KernelInode& node);
+  // Whether the node is a directory that the kernel may have under a parent which it has left.
+  bool has_outdated_parent(KernelInode& node);
 
   // The result is not current.
   KernelInodePointer create_node(KernelInodeKind kind, const Inode& inode);

@@ -15,14 +15,17 @@ AttributeOperations::AttributeOperations(const Environment& environment, InodeTa
       processes_(environment.services.processes),
       inodes_(inodes),
       name_locks_(name_locks),
-      lookups_(lookups) {}
+      lookups_(lookups),
+      relocator_(environment, inodes) {}
 
 Result<InodeDescription> AttributeOperations::get_attributes(KernelInode& node, const Caller& caller) {
   if (!node.is_virtual()) {
     if (node.get_id() == kRootKernelInodeId || inodes_.get_file(node)) {
       refresh_open_node(node);
     } else {
-      TRY(fetch_attributes(node, contexts_.make_caller_context(caller.stop_token)));
+      const CallContext context = contexts_.make_caller_context(caller.stop_token);
+      TRY(fetch_attributes(node, context));
+      TRY(relocator_.relocate_if_moved(node, context));
     }
   } else if (std::ranges::contains(kViewDirectoryKinds, node.get_kind())) {
     TRY(refresh_view_directory(node, contexts_.make_caller_context(caller.stop_token)));

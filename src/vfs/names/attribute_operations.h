@@ -2,6 +2,7 @@
 
 #include "vfs/environment.h"
 #include "vfs/inode/inode_table.h"
+#include "vfs/names/directory_relocator.h"
 #include "vfs/names/lookup_history.h"
 #include "vfs/names/name_locks.h"
 
@@ -44,6 +45,7 @@ class AttributeOperations {
   InodeTable& inodes_;
   NameLocks& name_locks_;
   LookupHistory& lookups_;
+  DirectoryRelocator relocator_;
 };
 
 }  // namespace sparsefs::vfs

@@ -137,6 +137,11 @@ Result<InodeDescription> NameResolver::bind_entry(const Request& request, Fetch 
   if (may_be_renaming && inode && lookups_.is_rename_source(request.thread_id, inode->id, request.name)) {
     return inodes_.lookup_alias(*inode, fetch.entry.fetch_time);
   }
+  // The kernel cannot move its entry of a directory during a rename between two directories. It repeats the call once.
+  if (request.call == PathCall::kRename && inode && S_ISDIR(inode->mode) &&
+      inodes_.get_names().is_repeated_rename(*inode, request.thread_id)) {
+    return inodes_.lookup_alias(*inode, fetch.entry.fetch_time);
+  }
   const InodeDescription description =
       TRY(inodes_.get_names().lookup_fetched_name(request.name, fetch.entry, is_valid));
   if (request.call == PathCall::kAttributeRead) return description;
