@@ -12,11 +12,9 @@ void InodeLockTable::record_lock_grant(KernelInode& node, const std::optional<In
   MutexLock lock(table_.mutex);
   table_.record_fetch(node, inode, fetch_time);
   InodeState& state = table_.access_state(node);
-  state.lock_time = fetch_time;
-  // SQLite calls stat on its journal under each new lock, to find out whether the previous holder was killed.
-  if (const KernelInodePointer parent = table_.index.find_current_node(state.last_name.parent)) {
-    table_.access_state(*parent).lock_time = std::max(table_.access_state(*parent).lock_time, fetch_time);
-  }
+  // The holder calls stat on the lock file's path, and SQLite on its journal, to find out what the previous one did.
+  InodeState& root = table_.access_state(*table_.index.find_node(kRootKernelInodeId));
+  root.lock_time = std::max(root.lock_time, fetch_time);
   if (inode) return;
   state.open.is_locked_after_removal = state.open.file != nullptr;
   table_.index.get_names().unbind_node(node);
@@ -35,6 +33,14 @@ void InodeLockTable::wait_for_reopen(KernelInode& node, Deadline deadline) {
     if (SteadyClock::now() >= wake_time) return;
     table_.node_closed.wait_until(table_.mutex, wake_time);
   }
+}
+
+bool InodeLockTable::try_make_current(const KernelInodePointer& node) {
+  MutexLock lock(table_.mutex);
+  const KernelInodePointer current = table_.index.find_current_node(table_.access_state(*node).inode.id);
+  if (current && current != node && table_.access_state(*current).open.file) return false;
+  table_.index.make_current(node);
+  return true;
 }
 
 void InodeLockTable::set_lock_key(KernelInode& node, std::string lock_key) {

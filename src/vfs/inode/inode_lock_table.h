@@ -19,6 +19,8 @@ class InodeLockTable {
   void record_stale_lock_request(KernelInode& node, Duration timeout) EXCLUDES(table_.mutex);
   // Returns when the node is closed, at the end of the last such timeout, or at `deadline`.
   void wait_for_reopen(KernelInode& node, Deadline deadline) EXCLUDES(table_.mutex);
+  // Makes later opens of the file share the open `node`. Fails if they share another open node.
+  bool try_make_current(const KernelInodePointer& node) EXCLUDES(table_.mutex);
   // See InodeState::Open::lock_key.
   void set_lock_key(KernelInode& node, std::string lock_key) EXCLUDES(table_.mutex);
   // The lock ends while the file is dirty. Its key stays until clear_released_lock_key().

@@ -63,9 +63,7 @@ std::optional<InodeDescription> NameBindings::lookup_cached_name(const EntryName
   const NameTable::Binding* binding = table_.index.get_names().find_binding(name);
   if (binding == nullptr) return std::nullopt;
   const auto start_time = std::max(binding->fetch_time, binding->extension_time);
-  if (start_time < table_.access_state(*binding->node).lock_time) return std::nullopt;
-  const KernelInodePointer parent = table_.index.find_current_node(name.parent);
-  if (parent && start_time < table_.access_state(*parent).lock_time) return std::nullopt;
+  if (start_time < table_.access_state(*table_.index.find_node(kRootKernelInodeId)).lock_time) return std::nullopt;
   const auto expiry = std::min(start_time + table_.cache_timeout, table_.get_cache_expiry(*binding->node));
   return table_.clock.now() < expiry ? std::optional(table_.count_lookup(*binding->node)) : std::nullopt;
 }

@@ -55,6 +55,14 @@ bool has_exclusive_lock(const LocalLocks& locks, const FileHandle& handle) {
   });
 }
 
+// Whether `owner` holds a lock that it took through a handle of another kernel inode than `node`.
+bool has_lock_elsewhere(const LocalLocks& locks, const FileLock& owner, KernelInode& node) {
+  return std::ranges::any_of(locks.list_locks(), [&](const FileLock& lock) {
+    return lock.has_same_owner(owner) &&
+           !node.get_handles().has_handle([&](const FileHandle& handle) { return &handle == lock.handle; });
+  });
+}
+
 // With `commit=fsync`, a close that releases a lock may be that of an interrupted save.
 bool is_flushed_by_close(const FileHandle& handle) {
   return handle.get_node()->get_commit_policy() != metadata::CommitPolicy::kFsync;
@@ -420,7 +428,13 @@ Result<bool> FileLocks::try_change(LockedFile& file, Attempt& attempt) {
     if (TRY(convert_io_result(is_wal_database_lock(attempt.handle, request, attempt.caller.stop_token)))) {
       scope = LockScope::kSingleHost;
     }
-    const Result<bool> is_granted = try_extend_grant(file, attempt, locks.get_cluster_range(request, scope));
+    Result<bool> is_granted = try_extend_grant(file, attempt, locks.get_cluster_range(request, scope));
+    // A connection locks the database only once, so no later call would show it the writes to another kernel inode.
+    if (is_granted.value_or(false) && scope == LockScope::kSingleHost &&
+        has_open_visibility(inodes_.get_inode(*attempt.handle.get_node()).policy) &&
+        !inodes_.get_locks().try_make_current(attempt.handle.get_node())) {
+      is_granted = make_error(ErrorCode::kStale, "this host has opened the database in inode {} again", file.inode_id);
+    }
     if (!is_granted.value_or(false)) {
       apply_change(file, {}, /*has_failed_flush=*/true);  // Returns a key that was acquired for the request.
       return has_error_code(is_granted, ErrorCode::kDeadlock) ? is_granted : convert_io_result(is_granted);
@@ -485,7 +499,8 @@ Result<bool> FileLocks::try_extend_grant(LockedFile& file, Attempt& attempt, con
   // Another node of the file may have committed under this grant.
   const bool may_be_behind = has_open_visibility(state.inode.policy) && file.validated_nodes.size() > 1;
   if (may_be_behind || !file.validated_nodes.contains(node->get_id())) {
-    TRY(validator_.validate_base(attempt.handle, file.inode_id, attempt.caller));
+    TRY(validator_.validate_base(attempt.handle, file.inode_id,
+                                 has_lock_elsewhere(get_locks(file), attempt.request, *node), attempt.caller));
   }
   file.validated_nodes.insert(node->get_id());
   inodes_.get_locks().set_lock_key(*node, file.fencing_key);
@@ -537,7 +552,9 @@ void FileLocks::replace_fencing_key(LockedFile& file, bool has_failed_flush, con
   for (const KernelInodePointer& node : nodes) {
     const InodeState::Open open = inodes_.get_state(*node).open;
     if (open.lock_key != previous_key) continue;
-    if (keeps_previous_key && open.file->get_state().is_dirty) {
+    // The truncation of an empty lock file has no byte that could overwrite the next holder's.
+    const overlay::FileState contents = open.file->get_state();
+    if (keeps_previous_key && contents.is_dirty && (contents.size > 0 || contents.committed_size > 0)) {
       inodes_.get_locks().record_lock_release(*node);
       if (open.file->get_state().is_dirty) continue;  // Otherwise a discard has overtaken the call.
     }

@@ -26,12 +26,14 @@ LockValidator::LockValidator(const Environment& environment, InodeTable& inodes,
       clock_(environment.services.clock),
       directory_tree_(environment.services.directory_tree),
       kernel_cache_(environment.services.kernel_cache),
+      processes_(environment.services.processes),
       inodes_(inodes),
       name_locks_(name_locks),
       opener_(opener),
       data_path_(data_path) {}
 
-Status LockValidator::validate_base(const FileHandle& handle, InodeId locked_id, const Caller& caller) {
+Status LockValidator::validate_base(const FileHandle& handle, InodeId locked_id, bool has_lock_elsewhere,
+                                    const Caller& caller) {
   const KernelInodePointer& node = handle.get_node();
   const CallContext context = contexts_.make_caller_context(caller.stop_token);
   // Otherwise a commit of this host that has applied, but is not recorded yet, would look like another host's.
@@ -48,7 +50,7 @@ Status LockValidator::validate_base(const FileHandle& handle, InodeId locked_id,
   Status status = current.transform([](const Inode&) {});
   if (current && current->head.get_order() > state.inode.head.get_order() &&
       current->head.revision != state.inode.head.revision) {
-    status = move_to_head(handle, caller);
+    status = move_to_head(handle, has_lock_elsewhere, caller);
   }
   const bool is_removed = has_error_code(status, ErrorCode::kNotFound);
   TRY(is_removed ? check_replacement(state, context) : status);
@@ -77,18 +79,25 @@ void LockValidator::replace_lock_key(KernelInode& node, const std::string& next_
   std::ignore = name_locks_.lock_name(inodes_.get_names().get_commit_name(node), context);
 }
 
+bool LockValidator::may_have_read_cache(const FileHandle& handle, const Caller& caller) {
+  if (handle.has_requested_lock() || handle.get_mode() != HandleMode::kPageCache || !is_readable(handle)) return false;
+  const ProcessId process_id = processes_.get_process_status(caller.thread_id).id;
+  return process_id == kUnknownProcess || process_id != processes_.get_process_status(handle.get_opener().thread_id).id;
+}
+
 // Fails with kNotFound if the file was removed meanwhile.
-Status LockValidator::move_to_head(const FileHandle& locking_handle, const Caller& caller) {
+Status LockValidator::move_to_head(const FileHandle& locking_handle, bool has_lock_elsewhere, const Caller& caller) {
   const KernelInodePointer& node = locking_handle.get_node();
   HandleSet& handles = node->get_handles();
-  const bool is_visibility_open = has_open_visibility(inodes_.get_inode(*node).policy);
+  const bool is_visibility_open = !has_lock_elsewhere && has_open_visibility(inodes_.get_inode(*node).policy);
+  const bool has_cached_pages = node->get_page_cache().may_have_cached_pages();
   // Cached pages count as read by every readable handle, also by one that is opened during this call.
-  const bool has_unused_pages =
-      !is_visibility_open && node->get_page_cache().may_have_cached_pages() && !handles.has_handle(is_readable);
+  const bool has_unused_pages = !is_visibility_open && has_cached_pages && !handles.has_handle(is_readable);
   const bool may_replace_pages = is_visibility_open || has_unused_pages;
   const auto keeps_revision = [&](const FileHandle& handle) {
     if (is_locking_appender(handle)) return false;
     if (has_unused_pages && is_readable(handle)) return true;
+    if (has_cached_pages && may_have_read_cache(handle, caller)) return true;
     return must_keep_revision({.has_open_visibility = is_visibility_open,
                                .has_accessed = handle.has_accessed(),
                                .has_requested_lock = handle.has_requested_lock(),

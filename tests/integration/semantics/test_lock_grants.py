@@ -1,0 +1,101 @@
+"""What a process sees, and what others keep, once a lock is granted."""
+
+import errno
+import fcntl
+import os
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from support.file_model import BackgroundCall
+from support.jobs import Job
+
+
+def set_policy(testbed, setting):
+    testbed.cluster.run("policy", "set", testbed.remote / "", setting)
+
+
+def connect(host):
+    return closing(sqlite3.connect(host / "database", isolation_level=None, timeout=30))
+
+
+def run_script(host, script):
+    with connect(host) as connection:
+        connection.executescript(script)
+
+
+def list_rows(connection):
+    return [number for (number,) in connection.execute("SELECT * FROM rows")]
+
+
+@pytest.mark.parametrize("is_locked_first", [False, True])
+def test_wal_connections_of_one_host_share_one_revision_with_visibility_open(testbed, is_locked_first):
+    set_policy(testbed, "visibility=open")
+    run_script(testbed.local, "PRAGMA journal_mode=WAL; CREATE TABLE rows (number)")
+    first = Job(testbed, "database").run_statements("import sqlite3; connection = sqlite3.connect(path, timeout=30)")
+    select_rows = (
+        "try: result = connection.execute('SELECT * FROM rows').fetchall()\n"
+        "except sqlite3.OperationalError as error: result = str(error)"
+    )
+    run_script(testbed.remote, "INSERT INTO rows VALUES (1)")
+    if is_locked_first:
+        (testbed.local / "database").read_bytes()
+        first.run_statements(select_rows, [[1]])
+    with connect(testbed.local) as second:
+        assert list_rows(second) == [1]
+        first.run_statements(select_rows, [[1]] if is_locked_first else "disk I/O error")
+        second.executescript("INSERT INTO rows VALUES (2); PRAGMA wal_checkpoint")
+        first.run_statements(select_rows, [[1], [2]] if is_locked_first else "disk I/O error")
+
+
+def test_connection_that_has_read_an_old_revision_under_a_shared_lock_cannot_write(testbed):
+    """SQLite makes no lock call for a connection while another one of its process has a query running."""
+    set_policy(testbed, "visibility=open")
+    run_script(testbed.local, "CREATE TABLE rows (number); INSERT INTO rows VALUES (1), (2)")
+    with connect(testbed.local) as first:
+        assert list_rows(first) == [1, 2]
+        run_script(testbed.remote, "INSERT INTO rows VALUES (3)")
+        with connect(testbed.local) as second, closing(second.execute("SELECT * FROM rows")):
+            first.execute("BEGIN")
+            with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+                first.execute("INSERT INTO rows VALUES (4)")
+            first.rollback()
+        first.execute("INSERT INTO rows VALUES (4)")
+    with connect(testbed.remote) as connection:
+        assert list_rows(connection) == [1, 2, 3, 4]
+
+
+def test_lock_never_moves_a_reader_of_cached_pages_with_visibility_open(testbed):
+    set_policy(testbed, "visibility=open")
+    (testbed.remote / "model").write_bytes(b"old")
+    assert (testbed.local / "model").read_bytes() == b"old"
+    waiter = Job(testbed).run_statements("fd = os.open(path, os.O_RDONLY)")
+    with (testbed.local / "model").open("rb", 0) as reader:
+        assert reader.read(1) == b"o"
+        (testbed.remote / "model").write_bytes(b"new")
+        waiter.run_statements("fcntl.flock(fd, fcntl.LOCK_SH)", errno.ESTALE)
+        assert reader.read() == b"ld"
+
+
+def test_path_is_current_after_a_lock_whose_previous_holder_changed_a_symlink(testbed):
+    for name in ("first", "second"):
+        (testbed.remote / name).mkdir()
+        (testbed.remote / name / "lock").touch()
+        (testbed.remote / f"{name}.link").symlink_to(name)
+    path = testbed.local / "first.link/lock"
+    with path.open("rb") as waiter:
+        assert os.path.samestat(os.fstat(waiter.fileno()), path.stat())
+        (testbed.remote / "second.link").replace(testbed.remote / "first.link")
+        fcntl.flock(waiter, fcntl.LOCK_EX)
+        assert not os.path.samestat(os.fstat(waiter.fileno()), path.stat())
+
+
+def test_close_of_a_truncated_lock_file_admits_the_next_holder_with_commit_fsync(testbed):
+    set_policy(testbed, "commit=fsync")
+    (testbed.remote / "lock").touch()
+    holder, waiter = (testbed.open_file(testbed.local / "lock", os.O_WRONLY | os.O_TRUNC) for _ in range(2))
+    fcntl.flock(holder.descriptor, fcntl.LOCK_EX)
+    lock_call = BackgroundCall(fcntl.flock, waiter.descriptor, fcntl.LOCK_EX).wait_until_blocked()
+    holder.close()
+    lock_call.result()
