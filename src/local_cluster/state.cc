@@ -49,6 +49,12 @@ Result<ClusterState> load_cluster_state(const std::filesystem::path& directory) 
       node.process = processes.at(node.name);
       node.process_code = processes.at(node.name).value("code", "");
     }
+    for (const auto& [name, process] : processes.items()) {
+      const std::optional<Role> role = parse_role(name.substr(0, name.find('-')));
+      if (!role || state.find_node(name) || !Process::open(process)) continue;
+      state.nodes.push_back(
+          {.name = name, .role = *role, .config_file = name + ".toml", .process = process, .is_listed = false});
+    }
     return state;
   } catch (const nlohmann::json::exception& error) {
     return make_error(ErrorCode::kCorrupt, "{} is damaged: {}", path.string(), error.what());
@@ -56,7 +62,9 @@ Result<ClusterState> load_cluster_state(const std::filesystem::path& directory) 
 }
 
 Status save_cluster_state(const std::filesystem::path& directory, const ClusterState& state) {
-  nlohmann::json document = state;
+  ClusterState listed = state;
+  std::erase_if(listed.nodes, [](const ClusterProcess& node) { return !node.is_listed; });
+  nlohmann::json document = listed;
   document["version"] = kStateVersion;
   return write_file(directory / kClusterStateName, document.dump(2) + "\n");
 }

@@ -19,6 +19,7 @@ struct ClusterProcess {
   std::vector<std::string> overrides;            // "key=value", on top of the config file.
   ProcessIdentity process;                       // The process that was started last.
   std::string process_code;  // ProcessDetails::code at its start; empty if release 0.3.0 started it.
+  bool is_listed = true;     // False for a process that still runs although a new deployment has dropped its node.
 };
 
 // The nodes that `sparsefs cluster` runs on this machine. It holds no absolute path, so the directory can be moved.

@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "base/progress_line.h"
+#include "fuse/kernel_session.h"
 #include "fuse/mount.h"
 
 namespace sparsefs::local_cluster {
@@ -204,6 +205,16 @@ Status apply_code_changes(const std::filesystem::path& directory, Duration timeo
     names.push_back(node.name);
   }
   return names.empty() ? Status() : restart_nodes(directory, names, RestartMode::kKeepMounts, timeout, stop_token);
+}
+
+Status check_mounted(const std::filesystem::path& directory, const ClusterProcess& node) {
+  const std::filesystem::path mountpoint = get_process_details(directory, node).mountpoint;
+  const auto resolved = fuse::resolve_mountpoint(mountpoint);
+  if (resolved && fuse::get_device(*resolved) != fuse::get_device(resolved->parent_path())) return {};
+  return make_error(ErrorCode::kConflict,
+                    "{} runs, but nothing is mounted at {}: it was started with another config. Run `sparsefs cluster "
+                    "down`, and then `sparsefs cluster up` again",
+                    node.name, mountpoint.string());
 }
 
 std::vector<std::string> list_node_names(const ClusterState& state) {

@@ -29,6 +29,10 @@ Status restart_nodes(const std::filesystem::path& directory, const std::vector<s
 // A process reads its code once. Restarts those whose configured code has changed since, and hands the mounts over.
 Status apply_code_changes(const std::filesystem::path& directory, Duration timeout, const std::stop_token& stop_token);
 
+// Fails unless a filesystem is mounted at the configured mountpoint of the running mount `node`, which may have been
+// started with another config.
+Status check_mounted(const std::filesystem::path& directory, const ClusterProcess& node);
+
 std::vector<std::string> list_node_names(const ClusterState& state);
 
 }  // namespace sparsefs::local_cluster

@@ -18,6 +18,29 @@ std::string escape_bytes(std::string_view text, Predicate is_selected) {
   return escaped;
 }
 
+// JSON must be valid UTF-8.
+std::string escape_for_json(std::string_view text) {
+  return escape_bytes(text, [](unsigned char byte) { return byte >= 0x80; });
+}
+
+std::string add_slash(const std::string& path) { return path.ends_with('/') ? path : path + '/'; }
+
+// Escapes as /proc/PID/mountinfo does, and adds a trailing slash.
+std::string escape_directory(std::string_view directory) {
+  return add_slash(escape_bytes(directory, [](char byte) { return std::string_view(" \t\n\\").contains(byte); }));
+}
+
+// `path` is a result of escape_directory().
+const procfs::Mount* find_mount(const std::vector<procfs::Mount>& mounts, std::string_view path) {
+  const procfs::Mount* found = nullptr;
+  for (const procfs::Mount& mount : mounts) {
+    // Of two mounts at one point, the later hides the earlier.
+    const bool is_as_deep = found == nullptr || mount.mount_point.size() >= found->mount_point.size();
+    if (is_as_deep && path.starts_with(add_slash(mount.mount_point))) found = &mount;
+  }
+  return found;
+}
+
 }  // namespace
 
 Result<DataDirectory> DataDirectory::open(const std::filesystem::path& path) {
@@ -37,8 +60,13 @@ Result<DataDirectory> DataDirectory::open(const std::filesystem::path& path) {
     directory.identity_ = text->substr(kIdentityPrefix.size());
   }
   std::error_code error;
-  directory.path_in_filesystem_ =
-      find_path_in_filesystem(procfs::list_mounts(procfs::kSelf), canonical(path, error).string());
+  const std::string canonical_path = canonical(path, error).string();
+  const std::vector<procfs::Mount> mounts = procfs::list_mounts(procfs::kSelf);
+  directory.path_in_filesystem_ = find_path_in_filesystem(mounts, canonical_path);
+  directory.escaped_path_ = escape_for_json(escape_directory(canonical_path));
+  if (const procfs::Mount* mount = find_mount(mounts, escape_directory(canonical_path))) {
+    directory.mount_point_ = escape_for_json(add_slash(mount->mount_point));
+  }
   return directory;
 }
 
@@ -48,21 +76,17 @@ Status DataDirectory::write_identity(const std::string& identity) {
   return {};
 }
 
+bool DataDirectory::is_below_unused_mount_point(std::string_view mount_point) const {
+  return !mount_point_.empty() && mount_point_.size() < mount_point.size() && escaped_path_.starts_with(mount_point);
+}
+
 std::string find_path_in_filesystem(const std::vector<procfs::Mount>& mounts, std::string_view directory) {
-  const std::string path =
-      escape_bytes(directory, [](char byte) { return std::string_view(" \t\n\\").contains(byte); }) + "/";
-  std::string result;
-  size_t longest_size = 0;
-  for (const procfs::Mount& mount : mounts) {
-    const std::string mount_point = mount.mount_point.ends_with('/') ? mount.mount_point : mount.mount_point + '/';
-    // Of two mounts at one point, the later hides the earlier.
-    if (!path.starts_with(mount_point) || mount_point.size() < longest_size) continue;
-    longest_size = mount_point.size();
-    result = (mount.root.ends_with('/') ? mount.root : mount.root + '/') + path.substr(mount_point.size());
-  }
+  const std::string path = escape_directory(directory);
+  const procfs::Mount* mount = find_mount(mounts, path);
+  if (mount == nullptr) return "";
+  std::string result = add_slash(mount->root) + path.substr(add_slash(mount->mount_point).size());
   if (result.size() > 1) result.pop_back();
-  // The result goes into JSON, which must be valid UTF-8.
-  return escape_bytes(result, [](unsigned char byte) { return byte >= 0x80; });
+  return escape_for_json(result);
 }
 
 bool is_under_missing_mount(std::string_view registered_path, std::string_view current_path) {

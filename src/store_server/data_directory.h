@@ -18,12 +18,18 @@ class DataDirectory {
   // The directory's path from the root of its filesystem: "/data" for /mnt/disk/data if a disk is mounted at
   // /mnt/disk. Empty if /proc does not tell.
   const std::string& path_in_filesystem() const { return path_in_filesystem_; }
+  // The mount point of the mount that holds the directory, escaped likewise and with a trailing slash.
+  const std::string& mount_point() const { return mount_point_; }
+  // Whether the directory is at or below `mount_point`, an earlier mount_point(), at which nothing is mounted now.
+  bool is_below_unused_mount_point(std::string_view mount_point) const;
 
  private:
   std::filesystem::path path_;
   File lock_;
   std::string identity_;
   std::string path_in_filesystem_;
+  std::string escaped_path_;  // Canonical, with a trailing slash.
+  std::string mount_point_;
 };
 
 // Returns the path of the canonical `directory` from the root of its filesystem, with the escapes that `mounts` use.

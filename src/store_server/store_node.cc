@@ -22,6 +22,7 @@ constexpr Duration kStateRefreshInterval = 200ms;
 constexpr Duration kDiskIdleTime = 1s;
 constexpr Duration kDiskProbeInterval = 5s;
 constexpr uint64_t kMinDurableMarkFormatVersion = 3;
+constexpr uint64_t kMinMountPointFormatVersion = 4;
 constexpr size_t kMaxLabelSize = 255;
 
 // These values go into HTTP headers and JSON unescaped.
@@ -51,7 +52,9 @@ Status validate_options(const StoreNodeOptions& options) {
 }
 
 Status register_node(store::PlacementMap& map, store::StoreMember member, const StoreNodeOptions& options,
-                     const std::string& identity) {
+                     const DataDirectory& directory, uint64_t format_version) {
+  const std::string& identity = directory.identity();
+  if (format_version >= kMinMountPointFormatVersion) member.mount_point = directory.mount_point();
   // Another cluster's collector would sweep every fragment on this disk.
   const std::string expected_identity = store::format_node_identity(map.cluster_id(), member.name);
   if (!identity.empty() && identity != expected_identity) {
@@ -65,7 +68,8 @@ Status register_node(store::PlacementMap& map, store::StoreMember member, const 
                         member.name, registered.rack);
     }
     if (identity.empty() && registered.state != store::ServerState::kRemoved &&
-        is_under_missing_mount(registered.path_in_filesystem, member.path_in_filesystem)) {
+        (is_under_missing_mount(registered.path_in_filesystem, member.path_in_filesystem) ||
+         directory.is_below_unused_mount_point(registered.mount_point))) {
       return make_error(
           ErrorCode::kConflict,
           "{0} is empty, and the disk that store node {1} had there is not mounted. Mount that disk or a new one. "
@@ -76,7 +80,9 @@ Status register_node(store::PlacementMap& map, store::StoreMember member, const 
       spdlog::warn("{0} is {1}; `sparsefs nodes activate {0}` returns it to service", member.name,
                    store::get_member_state_name(registered.state));
     }
-    if (registered.address == member.address && registered.path_in_filesystem == member.path_in_filesystem) return {};
+    if (registered.address == member.address && registered.path_in_filesystem == member.path_in_filesystem &&
+        registered.mount_point == member.mount_point)
+      return {};
     member.state = registered.state;
   }
   map.update_member(member);
@@ -85,17 +91,45 @@ Status register_node(store::PlacementMap& map, store::StoreMember member, const 
 
 Result<store::PlacementMap> join_cluster(etcd::KeyValueStore& etcd, RecoveryAgent& recovery_agent,
                                          const store::StoreMember& member, const StoreNodeOptions& options,
-                                         const std::string& identity, const CallContext& context) {
+                                         const DataDirectory& directory, const CallContext& context) {
   if (auto saved_map = TRY(recovery_agent.offer_record_if_etcd_is_empty(context))) {
     store::PlacementMap checked_map = *saved_map;  // Only etcd may give the map a new version.
-    TRY(register_node(checked_map, member, options, identity));
+    TRY(register_node(checked_map, member, options, directory, etcd.get_format_version()));
     return *std::move(saved_map);
   }
   // A node with an empty disk would found a new cluster.
   TRY(metadata::check_filesystem_not_lost(etcd, context));
   TRY(metadata::announce_store_version(etcd, options.name, context));
   return store::update_placement_map(
-      etcd, [&](store::PlacementMap& current) { return register_node(current, member, options, identity); }, context);
+      etcd,
+      [&](store::PlacementMap& current) {
+        return register_node(current, member, options, directory, etcd.get_format_version());
+      },
+      context);
+}
+
+// For a node that started before the cluster had the format version for it.
+void register_mount_point(etcd::KeyValueStore& etcd, const store::PlacementCache& placement, const std::string& name,
+                          const std::string& mount_point, const std::stop_token& stop_token) {
+  const std::string cluster_id = placement.get_map()->cluster_id();
+  const auto find_incomplete_member = [&](const store::PlacementMap& map) -> std::optional<store::StoreMember> {
+    const std::optional<store::NodeIndex> node = map.find_member(name);
+    if (!node || map.cluster_id() != cluster_id || !map.members()[*node].mount_point.empty()) return std::nullopt;
+    return map.members()[*node];
+  };
+  const auto update = [&](store::PlacementMap& map) -> Status {
+    if (std::optional<store::StoreMember> member = find_incomplete_member(map)) {
+      member->mount_point = mount_point;
+      map.update_member(*member);
+    }
+    return {};
+  };
+  if (mount_point.empty() || !find_incomplete_member(*placement.get_map())) return;
+  while (sleep_unless_stopped(1s, stop_token)) {
+    const CallContext context{make_deadline(kRegistrationTimeout), Priority::kMaintenance, stop_token};
+    if (etcd.get_format_version() >= kMinMountPointFormatVersion && store::update_placement_map(etcd, update, context))
+      return;
+  }
 }
 
 // Needs a thread of its own, which a hung disk blocks. The disk's health keeps the errors.
@@ -155,7 +189,7 @@ Status run_store_node(const StoreNodeOptions& options, const net::TlsOptions& tl
   }
   const CallContext context{make_deadline(kRegistrationTimeout), Priority::kCommit, stop_token};
   RecoveryAgent recovery_agent(options.name, options.data_directory, http, etcd, options.meta_endpoints);
-  auto map = join_cluster(etcd, recovery_agent, member, options, identity, context);
+  auto map = join_cluster(etcd, recovery_agent, member, options, directory, context);
   if (stop_token.stop_requested()) return {};
   placement.emplace(etcd, TRY(std::move(map)), kPlacementPollInterval);
   service.emplace(options, *disk, http, etcd, *placement);
@@ -164,8 +198,12 @@ Status run_store_node(const StoreNodeOptions& options, const net::TlsOptions& tl
   }
   is_serving = true;
   const std::jthread disk_monitor([&](const std::stop_token& token) { run_disk_monitor(*disk, etcd, token); });
-  const std::jthread scrubber(
-      [&](const std::stop_token& token) { run_scrubber(*disk, options.scrub_interval, token); });
+  const std::jthread scrubber([&](const std::stop_token& token) {
+    run_scrubber(*disk, options.data_directory, options.scrub_interval, token);
+  });
+  const std::jthread registrar([&](const std::stop_token& token) {
+    register_mount_point(etcd, *placement, options.name, directory.mount_point(), token);
+  });
   const std::jthread recovery_thread(
       [&](const std::stop_token& token) { recovery_agent.run_until_stopped(*placement, token); });
   spdlog::info("store node {} serves {} fragments at {}", options.name, disk->get_usage().fragment_count,

@@ -1,3 +1,5 @@
+#include <spdlog/spdlog.h>
+
 #include <iostream>
 #include <nlohmann/json.hpp>
 
@@ -93,6 +95,14 @@ class UpCommand : public ClusterCommand {
     TRY(local_cluster::prepare_local_cluster(directory_, shape_, overrides_));
     const local_cluster::ClusterState state = TRY(local_cluster::load_cluster_state(directory_));
     TRY(start_all_or_none(local_cluster::list_node_names(state), context));
+    for (const local_cluster::ClusterProcess& node : state.nodes) {
+      if (!node.is_listed) {
+        spdlog::warn("{} still runs, although this deployment has no such node; `sparsefs cluster down` stops it",
+                     node.name);
+      } else if (node.role == Role::kMount) {
+        TRY(local_cluster::check_mounted(directory_, node));
+      }
+    }
     TRY(local_cluster::apply_code_changes(directory_, timeout_, context.stop_token));
     const store::StoreOptions store = TRY(load_config({directory_ / local_cluster::kClusterConfigName})).store;
     std::cout << std::format("Running: {} metadata, {} store, {} maintenance, {} mount\n",
@@ -107,7 +117,7 @@ class UpCommand : public ClusterCommand {
                                store.data_fragments, store.parity_fragments, scheme, store.parity_fragments);
     }
     for (const local_cluster::ClusterProcess& node : state.nodes) {
-      if (node.role == Role::kMount)
+      if (node.role == Role::kMount && node.is_listed)
         std::cout << "Mounted: " << local_cluster::get_process_details(directory_, node).mountpoint.string() << '\n';
     }
     return {};

@@ -111,7 +111,8 @@ void report_redundancy(const Result<RedundancyFindings>& findings, HealthReport&
   if (!findings) {
     report.problems.push_back("The redundancy of the data is unknown: " + findings.error().message);
   } else if (findings->problem.empty()) {
-    report.summary.emplace_back("Data: every chunk has all its fragments.");
+    report.summary.emplace_back(
+        "Data: every chunk has all its fragments. Before you erase a disk, have `sparsefs fsck` read them.");
   } else {
     report.problems.push_back(findings->problem);
   }

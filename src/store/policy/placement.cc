@@ -61,7 +61,7 @@ Result<PlacementMap> PlacementMap::parse(std::string_view text) {
       if (state == kServerStateNames.end()) return make_error(ErrorCode::kCorrupt, "placement map: unknown node state");
       map.members_.push_back({member.at("name"), member.at("address"), member.at("rack"),
                               static_cast<ServerState>(state - kServerStateNames.begin()),
-                              member.value("path_in_filesystem", "")});
+                              member.value("path_in_filesystem", ""), member.value("mount_point", "")});
     }
   } catch (const nlohmann::json::exception& exception) {
     return make_error(ErrorCode::kCorrupt, "malformed placement map: {}", exception.what());
@@ -81,6 +81,7 @@ std::string PlacementMap::serialize() const {
                        {"rack", member.rack},
                        {"state", get_member_state_name(member.state)},
                        {"path_in_filesystem", member.path_in_filesystem}});
+    if (!member.mount_point.empty()) members.back()["mount_point"] = member.mount_point;
   }
   return nlohmann::json{{"format", kPlacementFormatVersion},
                         {"cluster_id", cluster_id_},

@@ -40,6 +40,7 @@ struct StoreMember {
   std::string rack;  // Empty: the node is its own failure domain.
   ServerState state = ServerState::kActive;
   std::string path_in_filesystem;  // The data directory's path, which shows if the node's disk is not mounted.
+  std::string mount_point;  // Of the data directory; shows that for a bind mount too. Empty below format version 4.
 };
 
 // A fragment is in place on either of its two candidates: its primary node and its alternate. All candidates of a chunk

@@ -1,8 +1,12 @@
 """The etcd members keep the same data, and a member with other data stops serving it."""
 
+import base64
+import errno
 import os
 import shutil
 import signal
+
+import pytest
 
 from harness.processes import wait_until
 from support.etcd_members import (
@@ -153,3 +157,25 @@ def test_mount_reads_a_corrupt_commit_record_from_another_member(start_members):
         return cluster.get_metric("mount-1", "etcd_corrupt_records_total")
 
     wait_until(read_past_corruption, "a read of the corrupt record")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="directory entries have no checksum")
+def test_corrupt_directory_entry_hides_no_file(start_members):
+    cluster, etcd = start_members(mounts=2)
+    (cluster.mounts[0] / "file").write_bytes(b"contents")
+    inode = (cluster.mounts[0] / "file").stat().st_ino
+    original, replacement = (b'"inode":%d,"is_directory"' % number for number in (inode, inode ^ 1))
+
+    def is_entry_corrupt(name):
+        replace_database_bytes(cluster, name, original, replacement)
+        reply = etcd.call_until_success(
+            name, "kv/range", key=encode(b"sparsefs/entry/"), range_end=encode(b"sparsefs/entry0")
+        )
+        return any(replacement in base64.b64decode(entry["value"]) for entry in reply["kvs"])
+
+    # With no intact copy, the only right answer is EIO.
+    for name in MEMBERS:
+        wait_until(lambda name=name: is_entry_corrupt(name), "the corruption")
+    with pytest.raises(OSError) as failure:
+        (cluster.mounts[1] / "file").read_bytes()
+    assert failure.value.errno == errno.EIO

@@ -2,11 +2,13 @@
 
 import os
 import shutil
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support.etcd_members import MEMBERS, get_data_directory, kill_members, replace_disk, request_recovery
+from harness.disk import Disk
+from support.etcd_members import MEMBERS, encode, get_data_directory, kill_members, replace_disk, request_recovery
 
 
 def flip_bit_in_log_header(directory):
@@ -78,3 +80,25 @@ def test_trust_disk_is_refused_during_an_unfinished_recovery(start_members):
     (get_data_directory(cluster, "meta-0") / "recovery.backup").touch()
     result = request_recovery(cluster, "meta-0", "--trust-disk", check=False)
     assert result.returncode != 0 and "is unfinished" in result.stderr
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="etcd 3.4.16 races its reply with the sync of its log")
+@pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/dev/loop-control"), reason="a loop device needs root")
+def test_single_member_acknowledges_no_write_before_it_is_on_disk(start_members, tmp_path):
+    cluster, etcd = start_members(meta=1)
+    cluster.kill("meta-0")
+    directory = get_data_directory(cluster, "meta-0")
+    disk = Disk(directory, tmp_path / "disk")
+    try:
+        cluster.restart("meta-0")
+        for _ in range(3):
+            etcd.write_keys("meta-0")
+            subprocess.run(["fsfreeze", "--freeze", directory.resolve().parent], check=True)
+            try:
+                reply = etcd.call("meta-0", "kv/put", key=encode(b"key"))
+            finally:
+                subprocess.run(["fsfreeze", "--unfreeze", directory.resolve().parent], check=True)
+            assert reply is None
+    finally:
+        cluster.kill_all()
+        disk.unmount()

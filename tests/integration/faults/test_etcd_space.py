@@ -1,5 +1,6 @@
 """etcd stays under its quota, and recovers by itself if it does not, under `sparsefs meta` or on its own."""
 
+import itertools
 import os
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -120,3 +121,23 @@ def test_maintenance_compacts_and_recovers_an_etcd_without_a_supervisor(start_me
     wait_until(lambda: not etcd.call("meta-0", "kv/range", key=encode(b"key"), revision=revision), "a compaction")
     assert list_metadata_problems(cluster) == []
     etcd.assert_complete()
+
+
+def test_quota_limits_the_updates_of_a_mount(start_members):
+    """etcd 3.5 passes a nested transaction whatever the size of its database."""
+    cluster, etcd = start_members(meta=1, mounts=1, quota=QUOTA)
+    cluster.restart("mount-0", config={"mount.io_timeout": "3s"})
+    names = map(str, itertools.count())
+
+    def is_link_refused():
+        try:
+            (cluster.mounts[0] / next(names)).symlink_to("x" * 3000)
+        except OSError:
+            # A timeout on a loaded machine is no refusal.
+            return int(etcd.get_status("meta-0")["dbSize"]) >= QUOTA * 0.9
+        return False
+
+    wait_until(is_link_refused, "a refusal", interval=0)
+    cluster.restart("meta-0", config={"meta_node.quota": 256 * QUOTA})
+    wait_until(lambda: not list_metadata_problems(cluster), "a healthy status")
+    wait_until(lambda: not is_link_refused(), "a new link")

@@ -10,6 +10,7 @@
 
 #include "base/range_map.h"
 #include "store/cluster/erasure_code.h"
+#include "store_server/scrubber.h"
 #include "support/etcd_fixture.h"
 #include "support/random_chunk.h"
 
@@ -316,6 +317,28 @@ TEST_F(FragmentDiskTest, ReadThatRacesWithReplacementReportsNoDamage) {
     while (!stop_token.stop_requested()) ASSERT_TRUE(disk->read(fragments[0].id, {0, format::kBlockSize}));
   });
   for (int count = 0; count < 200; ++count) unwrap(write_fragment(fragments[count % 2]));
+}
+
+TEST_F(FragmentDiskTest, ScrubContinuesWhereItStopped) {
+  constexpr size_t kFragmentCount = 128;
+  for (uint64_t seed = 0; seed < kFragmentCount; ++seed) unwrap(write_fragment({100, seed}));
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    if (!entry.path().filename().string().starts_with("data.")) continue;
+    const std::string garbage(std::min<uint64_t>(entry.file_size(), 4 * kMiB), 'x');
+    unwrap(unwrap(File::open(entry.path(), O_WRONLY)).write_at(0, as_byte_span(garbage)));
+  }
+  for (int start = 0; start < 4; ++start) {
+    const uint64_t expected_count = std::min(disk->get_usage().damaged_fragment_count + 4, kFragmentCount);
+    const std::jthread scrubber(
+        [&](const std::stop_token& token) { run_scrubber(*disk, directory, std::chrono::seconds(1), token); });
+    wait_until([&] { return disk->get_usage().damaged_fragment_count >= expected_count; });
+  }
+  // The fragments that were read, and so marked, are one run in the cyclic order of the groups.
+  const std::vector<store::StoredFragment> fragments = disk->list({});
+  size_t boundary_count = 0;
+  for (size_t index = 0; index < kFragmentCount; ++index)
+    boundary_count += fragments.at(index).is_damaged != fragments.at((index + 1) % kFragmentCount).is_damaged;
+  EXPECT_LE(boundary_count, 2);
 }
 
 }  // namespace
