@@ -131,7 +131,9 @@ Status run_mount(MountOptions options, const MountServices& services, std::optio
                                           .kernel_cache = notifier,
                                           .barrier = barrier,
                                           .processes = processes,
-                                          .clock = get_system_clock()};
+                                          .clock = get_system_clock(),
+                                          .host_name = options.host_name,
+                                          .discard_log_path = options.data_directory / "discards.jsonl"};
   vfs::Filesystem filesystem({.io_timeout = options.io_timeout,
                               .shutdown_timeout = options.shutdown_timeout,
                               .is_read_only = options.read_only,

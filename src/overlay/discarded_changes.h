@@ -17,8 +17,10 @@ class DiscardedChanges {
   // outcome is unknown; if that commit had applied and has every change, it succeeds without a draft. Gives up when
   // `context` expires, and at once if the store is full. Call it at most once.
   // If the file was removed, the draft goes to the file that has `fallback.name`, unless that is empty.
-  Status save_draft(const CallContext& context, const metadata::CommitFallback& fallback = {}) {
-    return pipeline_->save_draft(context, fallback);
+  // Returns the sequence of the draft, or 0 without one.
+  Result<etcd::Sequence> save_draft(const CallContext& context, const metadata::CommitFallback& fallback = {},
+                                    DraftTimeout timeout = DraftTimeout::kFixed) {
+    return pipeline_->save_draft(context, fallback, timeout);
   }
 
  private:

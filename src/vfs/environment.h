@@ -1,5 +1,7 @@
 #pragma once
 
+#include <filesystem>
+
 #include "base/clock.h"
 #include "base/context_factory.h"
 #include "metadata/locks/cluster_locks.h"
@@ -23,6 +25,8 @@ struct Services {
   WriteBarrier& barrier;
   ProcessInspector& processes;
   Clock& clock;
+  std::string host_name;                   // That of `session`.
+  std::filesystem::path discard_log_path;  // See DiscardLog.
 };
 
 // The argument from which each class of this module takes what it uses.

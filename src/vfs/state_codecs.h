@@ -224,7 +224,7 @@ struct StateCodec<vfs::HandleList> {
 };
 
 // Not carried: tasks_, deaths_, running_change_count_, is_resolution_postponed_, is_stopped_.
-// last_author_ is a cache.
+// last_author_ and marker_ are caches.
 template <>
 struct StateCodec<vfs::FlushController> {
   using FlushController = vfs::FlushController;
@@ -251,15 +251,24 @@ struct StateCodec<vfs::FlushController> {
     archive.transfer_field("release_timeout", release_timeout);
     if (archive.is_loading()) self.release_deadline_ = SteadyClock::now() + release_timeout;
     archive.transfer_field("partial_writes", self.node_->get_partial_writes());
+    TRANSFER_MEMBER(discards_);
     if (archive.is_loading()) StateCodec<vfs::HandleList>::set_controller(self.handles_, self);
   }
 };
 
 template <>
+struct StateCodec<vfs::DiscardRecorder> {
+  static void transfer(StateArchive& archive, vfs::DiscardRecorder& self) { TRANSFER_MEMBER(changes_); }
+};
+
+// Not carried: log_ is written again, because release 0.3.0 has none.
+template <>
 struct StateCodec<vfs::DiscardTable> {
   static void transfer(StateArchive& archive, vfs::DiscardTable& self) WHILE_IDLE {
     TRANSFER_MEMBER(entries_);
     TRANSFER_MEMBER(unsynced_close_count_);
+    TRANSFER_MEMBER(dirty_files_);
+    if (archive.should_create()) self.store_all_records();
   }
 };
 
@@ -352,7 +361,7 @@ struct StateCodec<vfs::DataPath> {
 };
 
 // Needs the OpenHandles as a context. Not carried, because they have no state while the mount is idle: name_locks_,
-// close_detector_, opener_, attributes_, resolver_, names_, lock_validator_, control_queries_, authors_.
+// close_detector_, opener_, publisher_, attributes_, resolver_, names_, lock_validator_, control_queries_, authors_.
 //
 // snapshots_ and prefetcher_ are caches.
 template <>

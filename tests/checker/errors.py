@@ -1,4 +1,4 @@
-"""Which calls may fail: those near a fault, and one after each discard of a killed writer's changes."""
+"""Which calls may fail: those near a fault, and those that report a discard of acknowledged changes."""
 
 import math
 from collections import defaultdict
@@ -48,9 +48,27 @@ class Discard:
         return call.get("process_start", -math.inf) > self.end and self.next_write_time < call["start"]
 
 
-def check_discard_errors(calls: list[Call], discards: list[Discard], faults: FaultLog, report: Report) -> None:
-    """Sets `is_discard_error` in the one call that reports each discard. `calls` are those of one file on one host.
+def is_close(call: Call) -> bool:
+    return (
+        call["kind"] == "close"
+        or call.get("release") == "close"
+        or (call["kind"] == "save" and not call.get("is_sync"))
+    )
 
+
+def is_unexplained_eio(call: Call, faults: FaultLog) -> bool:
+    return call["error"] == "EIO" and not faults.may_affect_cluster(call["start"], call["end"])
+
+
+def mark_discard_error(call: Call, report: Report) -> None:
+    call["is_discard_error"] = True
+    report.counts["errors that reported a discard"] += 1
+
+
+def check_discard_errors(calls: list[Call], discards: list[Discard], faults: FaultLog, report: Report) -> None:
+    """Sets `is_discard_error` in the calls that report each discard: the closes of one session, and then one other call.
+
+    `calls` are those of one file on one host.
     An fsync, a rename and a writer's close have `reports_discard`. It is False if the call may not have reached the
     file, so that its success proves nothing.
     """
@@ -58,6 +76,7 @@ def check_discard_errors(calls: list[Call], discards: list[Discard], faults: Fau
     for discard, successor in zip(discards, [*discards[1:], None], strict=False):
         end_time = math.inf  # By then the error was reported, or there was none.
         is_required = discard.is_certain
+        failed_close: Call | None = None
         for call in flushes:
             if call["end"] < discard.start or discard.exempts_call(call) or call.get("is_discard_error"):
                 continue
@@ -65,10 +84,14 @@ def check_discard_errors(calls: list[Call], discards: list[Discard], faults: Fau
                 break
             if faults.may_affect_cluster(discard.start, call["end"]) or call["error"] == "UNFINISHED":
                 is_required = False
-            if call["error"] == "EIO" and not faults.may_affect_cluster(call["start"], call["end"]):
-                call["is_discard_error"] = True
-                report.counts["errors that reported a discard"] += 1
+            if is_unexplained_eio(call, faults) and not is_close(call):
+                mark_discard_error(call, report)
                 break
+            if is_unexplained_eio(call, faults) and (failed_close or call).get("session") == call.get("session"):
+                mark_discard_error(call, report)
+                failed_close = call
+            if failed_close and is_close(call):
+                continue
             if not call["error"] and call["reports_discard"] and call["start"] > discard.end:
                 end_time = min(end_time, call["end"])
                 if is_required:
@@ -86,9 +109,28 @@ def check_worker_kills(calls: list[Call], faults: FaultLog, report: Report) -> N
         check_discard_errors(file_calls, [Discard(kill["start"], kill["end"]) for kill in kills], faults, report)
 
 
+def check_failed_sessions(calls: list[Call], faults: FaultLog, report: Report) -> None:
+    """A session with a failed call may end in a discard, which the file's next fsync or rename on that host reports."""
+    files_by_session = {call["session"]: call["file"] for call in calls if "session" in call and "file" in call}
+    failure_times: dict[tuple[int, str | None], float] = {}
+    for call in calls:
+        key = get_process_index(call["id"]), call.get("file", files_by_session.get(call.get("session")))
+        is_sync = "reports_discard" in call and not is_close(call)
+        if is_sync and key in failure_times:
+            if is_unexplained_eio(call, faults):
+                if not call.get("is_discard_error"):
+                    mark_discard_error(call, report)
+                del failure_times[key]
+            elif not call["error"] and call["reports_discard"] and call["start"] > failure_times[key]:
+                del failure_times[key]
+        if call["error"] and call["kind"] not in ("open", "lock") and not (is_sync and call.get("is_discard_error")):
+            failure_times[key] = max(call["end"], failure_times.get(key, 0))
+
+
 def check_errors(workload: str, calls: list[Call], faults: FaultLog, report: Report) -> None:
     """Apart from discard errors, a call may fail only with an I/O error, in a session that overlaps a fault."""
     check_worker_kills(calls, faults, report)
+    check_failed_sessions(calls, faults, report)
     session_starts = {call.get("session"): call["start"] for call in calls if call["kind"] == "open"}
     session_starts.pop(None, None)
     for call in calls:

@@ -72,7 +72,7 @@ struct HandleModel {
   size_t last_store = 0;
   bool has_killed_closer = false;
   Certainty has_killed_last_closer;  // And its close did not count as a death.
-  StepIndex last_event_step = 0;     // Of the last change, attempted change or failure that involved the handle.
+  Certainty has_discard_error;       // A close has failed for an earlier discard.
   bool is_revoked = false;
   bool is_released = false;
 };

@@ -20,20 +20,16 @@ void OpenFileModel::record_change(HandleModel& handle, ProcessId process_id, Cha
                "a change failed, although no fault was injected");
   require_rule(!contents || !is_refused.is_certain, "abandoned", "an inheritor wrote to abandoned changes");
   if (is_refused.is_certain) return;
-  handle.last_event_step = step_;
   discard_error_.record_write(kUnknown | (contents && change.kind != ChangeKind::kTruncation));
   // A living holder, such as a mapping, may have made the change.
   handle.has_killed_last_closer = handle.has_killed_last_closer & kUnknown;
   if (contents) {
+    if (change.kind == ChangeKind::kTruncation && contents->empty()) discard_error_.record_report(true);
     contents_ = *contents;
     changes_.push_back(change);
     handle.last_change = changes_.size();
   }
   if (change.kind == ChangeKind::kStore) {
-    // Writeback does not say whose mapping the stores came from.
-    for (HandleModel& other : handles_.list_handles()) {
-      if (other.is_mappable) other.last_event_step = step_;
-    }
     if (contents) handle.last_store = changes_.size();
     has_lost_stores_ |= !contents;
     if (!contents) possible_failed_close_step_ = step_;
@@ -57,11 +53,21 @@ Flush OpenFileModel::begin_sync(HandleModel& handle, ProcessId process_id) {
   return flush;
 }
 
+Flush OpenFileModel::begin_path_truncation(HandleModel& handle, ProcessId process_id) {
+  Flush flush = begin_flush(handle, process_id);
+  flush.is_close = true;
+  flush.reports_discard = discard_error_.applies_to_close(host_, process_id, /*has_failed_before=*/false);
+  flush.is_refused = flush.is_refused | flush.reports_discard;
+  flush.commits = !flush.is_refused.is_certain;
+  discard_error_.record_close_report(flush.reports_discard);
+  return flush;
+}
+
 Flush OpenFileModel::begin_close(HandleModel& handle, ProcessId process_id) {
   Flush flush = begin_flush(handle, process_id);
   flush.is_close = true;
   flush.is_refused = handle.is_revoked;
-  if (handle.is_revoked) discard_error_.record_report(discard_error_.applies_to_process(host_, process_id) & kUnknown);
+  if (handle.is_revoked) discard_error_.record_close_report(kUnknown);
   if (handle.is_revoked || !handle.is_writable) return flush;
   const ProcessState state = host_.processes.at(process_id).state;
   if (state == ProcessState::kKilled) {
@@ -87,12 +93,14 @@ Flush OpenFileModel::begin_close(HandleModel& handle, ProcessId process_id) {
   flush.is_refused = (is_abandoned_ & (is_writer | handles_.is_opener(process_id, handle))) |
                      (flush.commits & (has_lost_stores_ && handle.is_mappable)) |
                      (kUnknown & (may_have_failed_close() && use.last_write <= progress.applied_count));
-  flush.reports_discard = discard_error_.applies_to_process(host_, process_id) & (kUnknown | !flush.is_refused) &
-                          flush.commits & (kUnknown | (use.last_write > progress.applied_count));
+  flush.reports_discard = discard_error_.applies_to_close(host_, process_id, handle.has_discard_error) &
+                          (kUnknown | !flush.is_refused) & flush.commits &
+                          (kUnknown | (use.last_write > progress.applied_count));
   flush.is_refused = flush.is_refused | flush.reports_discard;
   flush.commits = flush.commits & !(flush.is_refused.is_certain || is_abandoned_.is_certain);
+  handle.has_discard_error = handle.has_discard_error | flush.reports_discard;
   if (state == ProcessState::kRunning || !host_.has_visible_processes) {
-    discard_error_.record_report(flush.reports_discard);
+    discard_error_.record_close_report(flush.reports_discard);
   } else {  // An exit sees no error.
     has_failed_in_background_ = has_failed_in_background_ | flush.reports_discard;
   }
@@ -119,10 +127,6 @@ void OpenFileModel::end_flush(const Flush& flush, bool has_succeeded) {
     if (host_.has_faults || flush.is_refused.is_possible) possible_failed_close_step_ = step_;
   } else if (!has_succeeded) {
     record_failed_close(flush);
-  }
-  for (HandleModel& other : handles_.list_handles()) {
-    const bool is_closed = &other == &handle || (state != ProcessState::kRunning && other.is_participant(id));
-    if (is_closed && (!has_succeeded || state == ProcessState::kKilled)) other.last_event_step = step_;
   }
   if (state == ProcessState::kRunning || !(flush.commits | flush.is_refused).is_possible) return;
   // The first flush of an exit stands for the others.
@@ -160,7 +164,6 @@ Certainty OpenFileModel::record_rename() {
 void OpenFileModel::record_stop() {
   is_stopped_ = true;
   effects_.discards_abandoned_changes = true;
-  for (HandleModel& handle : handles_.list_handles()) handle.last_event_step = step_;
   const auto has_handle = [&](bool is_committed_at_death) {
     return handles_.has_usable_handle([&](const HandleModel& handle) {
       return handle.is_writable && handle.is_committed_at_death() == is_committed_at_death;
@@ -210,14 +213,18 @@ void OpenFileModel::check_flush_result(const Flush& flush, bool has_succeeded) {
 void OpenFileModel::check_observation(const Observation& observation) {
   require_rule(is_dirty() || !observation.is_dirty, "exact-revision", "the file has changes that no call made");
   for (const HandleModel* handle : observation.revoked_handles) {
-    require_rule(handle->is_writable && (is_abandoned_.is_possible || handle->last_event_step >= last_sync_step_),
-                 "revoked", "a handle was revoked that shared nothing with a failed writer");
+    require_rule(handle->is_writable, "revoked", "a read-only handle was revoked");
   }
   if (is_dirty() && !observation.is_dirty) {
     check_end_of_changes(observation);
   } else {
     require_rule(observation.revoked_handles.empty() || has_lost_stores_, "revoked",
                  "a handle was revoked, although no change was discarded");
+  }
+  // Stores were lost, although the file has no other change.
+  if (has_lost_stores_ && !is_dirty()) {
+    const Certainty is_discarded = kUnknown | !observation.revoked_handles.empty();
+    discard_error_.record_discard(is_discarded, kUnknown, first_death_step_, step_, step_);
   }
   for (HandleModel* handle : observation.revoked_handles) handle->is_revoked = true;
   if (!is_dirty() && (!observation.revoked_handles.empty() || !handles_.has_usable_handle(&HandleModel::is_mappable))) {
@@ -351,8 +358,8 @@ void OpenFileModel::check_end_of_changes(const Observation& observation) {
   // Without a handle, a commit whose reply was lost cannot be told from a discard.
   const Certainty is_discarded{host_.has_faults, !is_committed};
   if (is_discarded.is_possible) head_.permit_draft(contents_, /*is_required=*/!host_.has_faults);
-  discard_error_.record_discard(is_discarded & (is_abandoned_ | has_failed_in_background_), first_death_step_,
-                                has_failed_in_background_.is_possible ? step_ : last_death_step_);
+  discard_error_.record_discard(is_discarded, is_abandoned_ | has_failed_in_background_, first_death_step_,
+                                has_failed_in_background_.is_possible ? step_ : last_death_step_, step_);
   if (is_committed) {
     committed_ = *cuts_.back();
   } else {
@@ -384,10 +391,9 @@ void OpenFileModel::check_discard(const Observation& observation) {
   require_rule(observation.contents.value_or(committed_.contents) == committed_.contents, "exact-read",
                "after a discard the file is not at a commit of this host or at its base");
   for (HandleModel& handle : handles_.list_handles()) {
-    const bool is_affected = handle.last_change > committed_.change_count ||
-                             (handle.is_writable && is_abandoned_.is_certain && !is_stopped_);
-    require_rule(!handle.is_usable() || !is_affected || std::ranges::contains(observation.revoked_handles, &handle),
-                 "revoked", "a handle is still usable after its changes were discarded");
+    require_rule(
+        !handle.is_usable() || !handle.is_writable || std::ranges::contains(observation.revoked_handles, &handle),
+        "revoked", "a writable handle is still usable after a discard");
   }
   contents_ = committed_.contents;
   // An unreadable file does not show which revision it is at.

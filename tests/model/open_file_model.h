@@ -59,6 +59,8 @@ class OpenFileModel {
   // `contents` is absent if the call failed.
   void record_change(HandleModel& handle, ProcessId process_id, Change change, const std::optional<Bytes>& contents);
   Flush begin_sync(HandleModel& handle, ProcessId process_id);
+  // It is reported like a close, and commits like an fsync.
+  Flush begin_path_truncation(HandleModel& handle, ProcessId process_id);
   // The caller has removed the descriptor.
   Flush begin_close(HandleModel& handle, ProcessId process_id);
   // The flush may commit the contents as they are now.

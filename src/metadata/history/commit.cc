@@ -6,6 +6,7 @@
 
 #include "base/metrics.h"
 #include "metadata/history/synced_mark.h"
+#include "metadata/history/unsynced_writes.h"
 #include "metadata/keys.h"
 #include "metadata/session/commit_waiter.h"
 #include "net/retry.h"
@@ -302,6 +303,7 @@ class Committer {
     writes.emplace_back(make_mtime_put(id, request_.mtime, record.entry.time));
     writes.emplace_back(etcd::Put{keys::format_last_commit(pin_id), encode_commit(record)});
     writes.emplace_back(etcd::Put{keys::format_base_pin(pin_id), encode_base_pin({id, record.entry.head})});
+    add_unsynced_write_deletion(etcd_, id, writes);
     if (id != base_.inode_id) {
       writes.emplace_back(etcd::Delete{keys::format_reader(base_.inode_id, pin_id)});
       writes.emplace_back(etcd::Put{keys::format_reader(id, pin_id), encode_host(environment_.host)});

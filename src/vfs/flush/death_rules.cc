@@ -26,8 +26,22 @@ bool is_checkpoint_edit(const EditFacts& facts, const std::function<bool()>& cha
 }
 
 bool must_report_discard(const DiscardFacts& facts) {
-  return !facts.was_written_since ||
-         (facts.is_unsynced_close ? facts.has_empty_base : !facts.caller_started_after_death);
+  if (!facts.was_written_since || (facts.is_unsynced_close && facts.has_empty_base)) return true;
+  if (facts.caller_has_seen_failure) return false;
+  return facts.applies_to_later_processes || !facts.caller_started_after_death;
+}
+
+bool must_fail_close(const DiscardFacts& facts) {
+  DiscardFacts close_facts = facts;
+  close_facts.applies_to_later_processes = false;
+  return !facts.is_reported_by_close && must_report_discard(close_facts);
+}
+
+DiscardFacts merge_discard_facts(const DiscardFacts& earlier, const DiscardFacts& later) {
+  return {.is_unsynced_close = earlier.is_unsynced_close || later.is_unsynced_close,
+          .has_empty_base = earlier.has_empty_base || later.has_empty_base,
+          .applies_to_later_processes = earlier.applies_to_later_processes || later.applies_to_later_processes,
+          .is_reported_by_close = earlier.is_reported_by_close && later.is_reported_by_close};
 }
 
 bool is_draft_publishable(const DiscardFacts& facts) {

@@ -41,18 +41,28 @@ struct EditFacts {
 // called only if nothing else decides.
 bool is_checkpoint_edit(const EditFacts& facts, const std::function<bool()>& changes_committed_data);
 
-// An fsync, a rename or a writer's close of a file, after a discard whose error no call has returned.
+// An fsync, a rename, a link or a writer's close of a file, after a discard that none of the first three has reported.
 struct DiscardFacts {
   bool caller_started_after_death = false;
   bool was_written_since = false;
-  bool is_unsynced_close = false;  // No writer was killed: the file has `commit=fsync`, and was closed without one.
-  bool has_empty_base = false;     // At the close, and at each write since.
+  bool is_unsynced_close = false;  // The file has `commit=fsync`, and was closed without one.
+  bool has_empty_base = false;     // At that close, and at each write since.
   bool has_saved_draft = false;
+  // A close failed, and no process is known to have seen that, so a later one may be the next step of the same save.
+  bool applies_to_later_processes = false;
+  bool is_reported_by_close = false;
+  bool caller_has_seen_failure = false;  // Its own flush of the discarded changes returned an error.
+
+  bool operator==(const DiscardFacts&) const = default;
 };
 
 // False only for a restarted job or a repeated save, which has made its own changes. A write to a file that an unsynced
 // close has left empty may continue that save, so only a truncation to 0 shows that it is repeated.
 bool must_report_discard(const DiscardFacts& facts);
+// A close that fails is a discard too, so at most one close fails for each discard, and none for that of a close.
+bool must_fail_close(const DiscardFacts& facts);
+// The facts of a file after two discards.
+DiscardFacts merge_discard_facts(const DiscardFacts& earlier, const DiscardFacts& later);
 // Whether a rename or an fsync commits the draft, as for a temporary file. With a base that has bytes, a rename may
 // instead be the rotation of a checkpoint whose last save was interrupted.
 bool is_draft_publishable(const DiscardFacts& facts);

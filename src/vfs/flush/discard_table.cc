@@ -1,118 +1,195 @@
 #include "vfs/flush/discard_table.h"
 
-namespace sparsefs::vfs {
+#include <spdlog/spdlog.h>
 
-void DiscardTable::record_discard(InodeId inode_id, ProcessTime death_time) {
-  MutexLock lock(mutex_);
-  add_entry(inode_id, {.death_time = death_time});
+namespace sparsefs::vfs {
+namespace {
+
+DiscardFacts get_caller_facts(const DiscardEntry& entry, ProcessId process_id) {
+  DiscardFacts facts = entry.facts;
+  facts.caller_started_after_death = !entry.survivors.contains(process_id);
+  facts.caller_has_seen_failure = entry.informed_processes.contains(process_id);
+  return facts;
 }
 
-std::function<void()> DiscardTable::record_unsynced_close(InodeId inode_id, InodeId directory_id,
-                                                          const overlay::FileState& file, ProcessTime time) {
-  if (file.size == 0 && file.committed_size == 0) return nullptr;  // No byte is lost.
+// The result applies to each call that either entry applies to.
+DiscardEntry merge_entries(const DiscardEntry& earlier, DiscardEntry later) {
+  std::erase_if(later.informed_processes,
+                [&](ProcessId process_id) { return must_report_discard(get_caller_facts(earlier, process_id)); });
+  later.death_time = std::max(later.death_time, earlier.death_time);
+  later.survivors = earlier.survivors;
+  later.facts = merge_discard_facts(earlier.facts, later.facts);
+  return later;
+}
+
+std::unexpected<Error> make_discard_error(InodeId inode_id) {
+  return make_error(ErrorCode::kIo,
+                    "acknowledged writes to inode {} were discarded: their writer or the mount had ended, or their "
+                    "close had failed or needed an fsync",
+                    inode_id);
+}
+
+}  // namespace
+
+DiscardTable::DiscardTable(const Environment& environment)
+    : max_entry_count_(environment.options.max_discard_record_count),
+      processes_(environment.services.processes),
+      log_(environment.services.discard_log_path) {
+  // Writes nothing, because the previous process still owns the file during a handover.
+  for (auto& [inode_id, record] : log_.read_records()) {
+    if (record.entry) entries_[inode_id] = *std::move(record.entry);
+    if (!record.dirty_directory_id) continue;
+    add_entry(inode_id, {.death_time = processes_.get_current_time(),
+                         .facts = {.is_reported_by_close = true},
+                         .directory_id = *record.dirty_directory_id});
+  }
+}
+
+DiscardTable::DraftCallback DiscardTable::record_discard(InodeId inode_id, DiscardEntry entry) {
   MutexLock lock(mutex_);
-  const uint64_t close_number = ++unsynced_close_count_;
-  const bool lacks_earlier_writes = was_left_empty(inode_id);
-  const DiscardFacts facts{.is_unsynced_close = true, .has_empty_base = file.committed_size == 0};
-  add_entry(inode_id, {time, facts, file.mtime, close_number, {}, directory_id});
+  const bool lacks_earlier_writes = entries_.contains(inode_id);
+  const uint64_t close_number = entry.close_number = ++unsynced_close_count_;
+  add_entry(inode_id, std::move(entry));
+  store_record(inode_id);
+  if (entries_.size() > max_entry_count_) {
+    const auto oldest =
+        std::ranges::min_element(entries_, {}, [](const auto& other) { return other.second.death_time; });
+    const InodeId oldest_id = entries_.extract(oldest).key();
+    spdlog::warn("no call will report the discard of inode {}: {} later ones are pending", oldest_id, entries_.size());
+    store_record(oldest_id);
+  }
   if (lacks_earlier_writes) return nullptr;
-  return [this, inode_id, close_number] {
-    MutexLock saved_lock(mutex_);
-    const auto found = entries_.find(inode_id);
-    if (found != entries_.end() && found->second.close_number == close_number)
-      found->second.facts.has_saved_draft = true;
+  return [this, inode_id, close_number](etcd::Sequence sequence) {
+    update_entry(inode_id, [&](DiscardEntry& saved) {
+      if (saved.close_number != close_number) return false;
+      saved.draft_sequence = sequence;
+      saved.facts.has_saved_draft = true;
+      return true;
+    });
   };
 }
 
-bool DiscardTable::has_unsynced_close(InodeId inode_id) {
+void DiscardTable::add_dirty_file(InodeId inode_id, InodeId directory_id) {
   MutexLock lock(mutex_);
-  const auto found = entries_.find(inode_id);
-  return found != entries_.end() && found->second.facts.is_unsynced_close;
+  DirtyFile& file = dirty_files_[inode_id];
+  file = {directory_id, file.node_count + 1};
+  store_record(inode_id);
 }
 
-std::map<InodeId, std::vector<InodeId>> DiscardTable::list_unsynced_closes() {
+void DiscardTable::remove_dirty_file(InodeId inode_id) {
+  MutexLock lock(mutex_);
+  if (--dirty_files_.at(inode_id).node_count > 0) return;
+  dirty_files_.erase(inode_id);
+  store_record(inode_id);
+}
+
+std::optional<DiscardEntry> DiscardTable::find_entry(InodeId inode_id) {
+  MutexLock lock(mutex_);
+  const auto found = entries_.find(inode_id);
+  return found == entries_.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::map<InodeId, std::vector<InodeId>> DiscardTable::list_files() {
   MutexLock lock(mutex_);
   std::map<InodeId, std::vector<InodeId>> files;
-  for (const auto& [inode_id, entry] : entries_) {
-    if (entry.facts.is_unsynced_close) files[entry.directory_id].push_back(inode_id);
-  }
+  for (const auto& [inode_id, entry] : entries_) files[entry.directory_id].push_back(inode_id);
   return files;
-}
-
-std::optional<Timestamp> DiscardTable::find_publishable_draft(InodeId inode_id) {
-  MutexLock lock(mutex_);
-  const auto found = entries_.find(inode_id);
-  if (found == entries_.end() || !is_draft_publishable(found->second.facts)) return std::nullopt;
-  return found->second.mtime;
 }
 
 void DiscardTable::remove_entry(InodeId inode_id) {
   MutexLock lock(mutex_);
-  entries_.erase(inode_id);
+  if (entries_.erase(inode_id) > 0) store_record(inode_id);
 }
 
-void DiscardTable::add_entry(InodeId inode_id, Entry entry) {
-  entries_[inode_id] = std::move(entry);
-  if (entries_.size() <= max_entry_count_) return;
-  entries_.erase(std::ranges::min_element(entries_, {}, [](const auto& other) { return other.second.death_time; }));
+void DiscardTable::record_publication(InodeId inode_id, uint64_t close_number) {
+  MutexLock lock(mutex_);
+  const auto found = entries_.find(inode_id);
+  if (found == entries_.end() || found->second.close_number != close_number) return;
+  entries_.erase(found);
+  store_record(inode_id);
+}
+
+void DiscardTable::record_move(InodeId inode_id, InodeId directory_id) {
+  update_entry(inode_id,
+               [&](DiscardEntry& entry) { return std::exchange(entry.directory_id, directory_id) != directory_id; });
 }
 
 void DiscardTable::record_write(InodeId inode_id, bool has_empty_base) {
-  MutexLock lock(mutex_);
-  const auto found = entries_.find(inode_id);
-  if (found == entries_.end()) return;
-  found->second.facts.was_written_since = true;
-  if (!has_empty_base) found->second.facts.has_empty_base = false;
-}
-
-void DiscardTable::record_truncation_to_zero(InodeId inode_id) {
-  MutexLock lock(mutex_);
-  if (was_left_empty(inode_id)) entries_.erase(inode_id);
-}
-
-bool DiscardTable::was_left_empty(InodeId inode_id) {
-  const auto found = entries_.find(inode_id);
-  return found != entries_.end() && found->second.facts.is_unsynced_close && found->second.facts.has_empty_base;
+  update_entry(inode_id, [&](DiscardEntry& entry) {
+    const DiscardFacts previous = entry.facts;
+    entry.facts.was_written_since = true;
+    entry.facts.has_empty_base &= has_empty_base;
+    return entry.facts != previous;
+  });
 }
 
 void DiscardTable::record_writer(InodeId inode_id, ProcessId process_id) {
   if (!has_entry(inode_id)) return;
   const std::optional<ProcessTime> start_time = processes_.get_start_time(process_id);
-  MutexLock lock(mutex_);
-  const auto found = entries_.find(inode_id);
-  if (found == entries_.end()) return;
-  Entry& entry = found->second;
-  if (start_time && *start_time > entry.death_time) {
-    entry.survivors.erase(process_id);  // The ID was reused.
-  } else {
-    entry.survivors.insert(process_id);
-  }
+  update_entry(inode_id, [&](DiscardEntry& entry) {
+    if (start_time && *start_time > entry.death_time) {
+      entry.survivors.erase(process_id);  // The ID was reused.
+      entry.informed_processes.erase(process_id);
+    } else {
+      entry.survivors.insert(process_id);
+    }
+    return false;
+  });
 }
 
 Status DiscardTable::take_error(InodeId inode_id, ThreadId thread_id) {
   if (!has_entry(inode_id)) return {};
   const ProcessId process_id = processes_.get_process_status(thread_id).id;
   record_writer(inode_id, process_id);
-  return take_writer_error(inode_id, process_id);
-}
-
-Status DiscardTable::take_writer_error(InodeId inode_id, ProcessId process_id, ProcessPhase phase) {
   MutexLock lock(mutex_);
   const auto found = entries_.find(inode_id);
-  if (found == entries_.end()) return {};
-  DiscardFacts facts = found->second.facts;
-  facts.caller_started_after_death = !found->second.survivors.contains(process_id);
-  if (!must_report_discard(facts)) return {};
-  if (phase == ProcessPhase::kRunning) entries_.erase(found);
-  return make_error(
-      ErrorCode::kIo,
-      "acknowledged writes to inode {} were discarded after their writer had ended, or had closed it without fsync",
-      inode_id);
+  if (found == entries_.end() || !must_report_discard(get_caller_facts(found->second, process_id))) return {};
+  entries_.erase(found);
+  store_record(inode_id);
+  return make_discard_error(inode_id);
+}
+
+Status DiscardTable::check_close(InodeId inode_id, ProcessId process_id, ProcessPhase phase, bool is_repeated) {
+  Status status;
+  update_entry(inode_id, [&](DiscardEntry& entry) {
+    DiscardFacts facts = get_caller_facts(entry, process_id);
+    facts.is_reported_by_close &= !is_repeated;
+    if (!must_fail_close(facts)) return false;
+    status = make_discard_error(inode_id);
+    return phase == ProcessPhase::kRunning && !std::exchange(entry.facts.is_reported_by_close, true);
+  });
+  return status;
+}
+
+void DiscardTable::add_entry(InodeId inode_id, DiscardEntry entry) {
+  if (const auto earlier = entries_.extract(inode_id)) entry = merge_entries(earlier.mapped(), std::move(entry));
+  entries_[inode_id] = std::move(entry);
 }
 
 bool DiscardTable::has_entry(InodeId inode_id) {
   MutexLock lock(mutex_);
   return entries_.contains(inode_id);
+}
+
+void DiscardTable::update_entry(InodeId inode_id, const std::function<bool(DiscardEntry&)>& update) {
+  MutexLock lock(mutex_);
+  const auto found = entries_.find(inode_id);
+  if (found != entries_.end() && update(found->second)) store_record(inode_id);
+}
+
+void DiscardTable::store_record(InodeId inode_id) {
+  DiscardLog::Record record;
+  if (entries_.contains(inode_id)) record.entry = entries_.at(inode_id);
+  if (dirty_files_.contains(inode_id)) record.dirty_directory_id = dirty_files_.at(inode_id).directory_id;
+  log_.append_record(inode_id, record);
+  if (log_.needs_rewrite(entries_.size() + dirty_files_.size())) store_all_records();
+}
+
+void DiscardTable::store_all_records() {
+  DiscardLog::Records records;
+  for (const auto& [inode_id, entry] : entries_) records[inode_id].entry = entry;
+  for (const auto& [inode_id, file] : dirty_files_) records[inode_id].dirty_directory_id = file.directory_id;
+  log_.replace_records(records);
 }
 
 }  // namespace sparsefs::vfs

@@ -1,66 +1,71 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "base/state_codec.h"
 #include "vfs/environment.h"
-#include "vfs/flush/death_rules.h"
+#include "vfs/flush/discard_log.h"
 
 namespace sparsefs::vfs {
 
-// The files whose changes on this host were discarded with no error to their writer, until a call returns that error.
-// An entry outlives the handles of its file. Past max_discard_record_count, the oldest is removed. Thread-safe.
+// The files whose acknowledged changes this host has discarded, until an fsync, a rename or a link returns an error for
+// that, or a truncation to 0 makes them irrelevant. An entry outlives the handles of its file, and the mount's process.
+// Past max_discard_record_count, the oldest is removed. Thread-safe.
 class DiscardTable {
  public:
-  explicit DiscardTable(const Environment& environment)
-      : max_entry_count_(environment.options.max_discard_record_count), processes_(environment.services.processes) {}
+  // Receives the sequence of a draft.
+  using DraftCallback = std::function<void(etcd::Sequence)>;
 
-  void record_discard(InodeId inode_id, ProcessTime death_time) EXCLUDES(mutex_);
-  // For ClosePhase::kUnsynced. Returns the function to call once the changes are the newest draft of the file, or
-  // null if that draft must never be published.
-  std::function<void()> record_unsynced_close(InodeId inode_id, InodeId directory_id, const overlay::FileState& file,
-                                              ProcessTime time) EXCLUDES(mutex_);
-  bool has_unsynced_close(InodeId inode_id) EXCLUDES(mutex_);
+  // The changes that were uncommitted when the previous process ended count as discarded now.
+  explicit DiscardTable(const Environment& environment);
+
+  // Adds `entry` to that of the file. Returns the function to call once the changes are a draft, or null if that draft
+  // must never be published.
+  DraftCallback record_discard(InodeId inode_id, DiscardEntry entry) EXCLUDES(mutex_);
+  // A crash between these two calls is a discard. Several kernel inodes of one file may be dirty at once.
+  void add_dirty_file(InodeId inode_id, InodeId directory_id) EXCLUDES(mutex_);
+  void remove_dirty_file(InodeId inode_id) EXCLUDES(mutex_);
+
+  std::optional<DiscardEntry> find_entry(InodeId inode_id) EXCLUDES(mutex_);
   // The inode IDs, by the ID of the directory that each file was in.
-  std::map<InodeId, std::vector<InodeId>> list_unsynced_closes() EXCLUDES(mutex_);
-  // Returns the mtime of the discarded changes if is_draft_publishable().
-  std::optional<Timestamp> find_publishable_draft(InodeId inode_id) EXCLUDES(mutex_);
+  std::map<InodeId, std::vector<InodeId>> list_files() EXCLUDES(mutex_);
   void remove_entry(InodeId inode_id) EXCLUDES(mutex_);
+  // Keeps an entry that a later discard has changed.
+  void record_publication(InodeId inode_id, uint64_t close_number) EXCLUDES(mutex_);
+  void record_move(InodeId inode_id, InodeId directory_id) EXCLUDES(mutex_);
   void record_write(InodeId inode_id, bool has_empty_base) EXCLUDES(mutex_);
-  void record_truncation_to_zero(InodeId inode_id) EXCLUDES(mutex_);
   // For each process that opens the file for writing or changes it: a FLUSH cannot read its caller's start time.
   void record_writer(InodeId inode_id, ProcessId process_id) EXCLUDES(mutex_);
 
-  // These fail with kIo, and remove the entry, if must_report_discard() says so.
-  // For an fsync or a rename.
+  // For an fsync, a rename or a link. Fails with kIo, and removes the entry, if must_report_discard() says so.
   Status take_error(InodeId inode_id, ThreadId thread_id) EXCLUDES(mutex_);
-  // For a process that was passed to record_writer(). Does not read /proc. An exit sees no error, so it leaves the
-  // entry.
-  Status take_writer_error(InodeId inode_id, ProcessId process_id, ProcessPhase phase = ProcessPhase::kRunning)
-      EXCLUDES(mutex_);
+  // For a process that was passed to record_writer(). Does not read /proc, and keeps the entry, because many programs
+  // never see the result of a close. Fails with kIo if must_fail_close() says so, which ends with the first failure of
+  // a running process; with `is_repeated`, also after that.
+  Status check_close(InodeId inode_id, ProcessId process_id, ProcessPhase phase, bool is_repeated) EXCLUDES(mutex_);
 
  private:
   friend StateCodec<DiscardTable>;
 
-  struct Entry {
-    ProcessTime death_time;
-    DiscardFacts facts;  // Without those of the caller.
-    Timestamp mtime;
-    uint64_t close_number = 0;      // Tells the unsynced closes of one file apart.
-    std::set<ProcessId> survivors;  // The writers that started before `death_time`, or at an unknown time.
-    InodeId directory_id = 0;       // Only for an unsynced close.
+  struct DirtyFile {
+    InodeId directory_id = 0;
+    size_t node_count = 0;
   };
 
-  void add_entry(InodeId inode_id, Entry entry) REQUIRES(mutex_);
-  bool was_left_empty(InodeId inode_id) REQUIRES(mutex_);
+  void add_entry(InodeId inode_id, DiscardEntry entry) REQUIRES(mutex_);
   bool has_entry(InodeId inode_id) EXCLUDES(mutex_);
+  // Applies `update` to the file's entry, if any. It returns whether it has changed a stored member.
+  void update_entry(InodeId inode_id, const std::function<bool(DiscardEntry&)>& update) EXCLUDES(mutex_);
+  void store_record(InodeId inode_id) REQUIRES(mutex_);
+  void store_all_records() REQUIRES(mutex_);
 
   const size_t max_entry_count_;
   ProcessInspector& processes_;
   Mutex mutex_;
-  std::map<InodeId, Entry> entries_ GUARDED_BY(mutex_);
-  uint64_t unsynced_close_count_ GUARDED_BY(mutex_) = 0;
+  std::map<InodeId, DiscardEntry> entries_ GUARDED_BY(mutex_);
+  uint64_t unsynced_close_count_ GUARDED_BY(mutex_) = 0;  // The last `close_number`.
+  std::map<InodeId, DirtyFile> dirty_files_ GUARDED_BY(mutex_);
+  DiscardLog log_ GUARDED_BY(mutex_);
 };
 
 }  // namespace sparsefs::vfs

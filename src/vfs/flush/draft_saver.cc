@@ -43,14 +43,18 @@ void DraftSaver::save_draft(Discard discard, std::unique_ptr<overlay::DiscardedC
                   discard.file_description);
     return;
   }
-  if (pending_drafts_.contains(discard.inode_id)) discard.on_saved = nullptr;
   const auto draft = pending_drafts_.emplace(discard.inode_id, make_deadline(options_.draft_wait_timeout));
   // The timeout includes the time in the queue, during which the changes hold staging space.
   CallContext context{make_deadline(options_.draft_timeout), Priority::kCommit, contexts_.get_stop_token()};
   pool_.submit([this, draft, changes = std::move(changes), discard = std::move(discard),
                 context = std::move(context)]() mutable {
-    const Status status = std::exchange(changes, nullptr)->save_draft(context, discard.fallback);
-    if (status && discard.on_saved) discard.on_saved();
+    // The draft of an unsynced close is the only copy of writes whose close has succeeded.
+    const auto timeout = discard.cause == ClosePhase::kUnsynced ? overlay::DraftTimeout::kWithoutProgress
+                                                                : overlay::DraftTimeout::kFixed;
+    const Result<etcd::Sequence> sequence =
+        std::exchange(changes, nullptr)->save_draft(context, discard.fallback, timeout);
+    if (sequence.value_or(0) != 0 && discard.on_saved) discard.on_saved(*sequence);
+    const Status status = sequence.transform([](etcd::Sequence) {});
     MutexLock result_lock(mutex_);
     record_result(status, discard.file_description);
     pending_drafts_.erase(draft);

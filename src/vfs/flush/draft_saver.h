@@ -17,9 +17,8 @@ class DraftSaver {
     InodeId inode_id = 0;
     std::string file_description;  // For the log.
     ClosePhase cause = ClosePhase::kAbandoned;
-    // Called once the draft is saved, unless an earlier draft of the file may follow it in the history. May be empty.
-    std::function<void()> on_saved;
-    metadata::CommitFallback fallback;  // See DiscardedChanges::save_draft().
+    std::function<void(etcd::Sequence)> on_saved;  // Receives the sequence of the draft. May be empty.
+    metadata::CommitFallback fallback;             // See DiscardedChanges::save_draft().
   };
 
   explicit DraftSaver(const Environment& environment);

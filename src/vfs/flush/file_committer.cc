@@ -1,6 +1,5 @@
 #include "vfs/flush/file_committer.h"
 
-#include "vfs/flush/draft_publisher.h"
 #include "vfs/io_error.h"
 
 namespace sparsefs::vfs {
@@ -19,21 +18,34 @@ Status FileCommitter::check_abandoned_changes(KernelInode& node, const Caller& c
   return controller ? controller->check_abandoned_changes(caller) : Status{};
 }
 
-Status FileCommitter::publish_closed_file(InodeId inode_id, metadata::CommitKind kind, const Caller& caller) {
-  if (!shared_.discards.has_unsynced_close(inode_id)) return {};
-  const Services& services = shared_.environment.services;
-  const CallContext context = shared_.environment.contexts.make_caller_context(caller.stop_token, Priority::kCommit);
+Status FileCommitter::detect_unsynced_close(KernelInode& node, FirstSaveAction action) {
+  const auto controller = find_controller(node);
+  return controller ? controller->detect_unsynced_close(action) : Status{};
+}
+
+// The last RELEASE may be on its way. The timeout is short, because a flush that delays the discard may need the
+// caller's inode lock.
+Status FileCommitter::settle_published_file(KernelInode& node, FirstSaveAction action, const Caller& caller) {
+  const Environment& environment = shared_.environment;
+  TRY(check_abandoned_changes(node, caller));
+  TRY(detect_unsynced_close(node, action));
+  const CallContext context = environment.contexts.make_caller_context(caller.stop_token);
+  return settle_failed_changes(node, std::nullopt, context.with_timeout(environment.options.resolution_timeout));
+}
+
+bool FileCommitter::may_need_discard(KernelInode& node) {
+  const auto controller = find_controller(node);
+  return controller && (node.get_commit_policy() == metadata::CommitPolicy::kFsync || controller->has_failed_changes());
+}
+
+Status FileCommitter::wait_until_draft_is_saved(InodeId inode_id, const CallContext& context) {
   shared_.drafts.wait_until_saved(inode_id, context);
-  TRY(metadata::check_context(context, "waiting for a draft"));
-  const std::optional<Timestamp> mtime = shared_.discards.find_publishable_draft(inode_id);
-  if (!mtime) return {};
-  const Status status = publish_newest_draft(services.directory_tree, services.session, inode_id,
-                                             {.mtime = *mtime, .kind = kind}, context);
-  if (has_error_code(status, ErrorCode::kStale)) return {};  // The caller then gets the error of the discard.
-  TRY(convert_io_result(status));
-  shared_.discards.remove_entry(inode_id);
-  published_counter_.Increment();
-  return {};
+  return metadata::check_context(context, "waiting for a draft");
+}
+
+void FileCommitter::record_truncation_to_zero(KernelInode& node) {
+  shared_.discards.remove_entry(shared_.inodes.get_inode(node).id);
+  if (const auto controller = find_controller(node)) controller->record_truncation_to_zero();
 }
 
 void FileCommitter::write_back_unlocked_stores(FileHandle& handle, const Caller& caller) {
@@ -50,32 +62,6 @@ bool FileCommitter::has_only_foreign_edit(FileHandle& handle, const Caller& call
   const ProcessIdentity process{processes_.get_process_status(caller.thread_id).id};
   return handle.get_flush_controller().query_writers(
       [&](const WriterTable& writers) { return writers.has_only_foreign_edit(handle, process); });
-}
-
-Status FileCommitter::publish_closed_files(InodeId id, const Caller& caller) {
-  const Environment& environment = shared_.environment;
-  metadata::Namespace& directory_tree = environment.services.directory_tree;
-  const auto make_context = [&] { return environment.contexts.make_caller_context(caller.stop_token); };
-  SubtreeFilter filter(directory_tree, id);
-  for (const KernelInodePointer& node : shared_.inodes.list_open_nodes()) {
-    if (node->get_commit_policy() != metadata::CommitPolicy::kFsync || node->has_active_handles()) continue;
-    if (!TRY(filter.contains_directory(shared_.inodes.get_state(*node).last_name.parent, make_context()))) continue;
-    // The last RELEASE may be on its way.
-    TRY(settle_failed_changes(*node, std::nullopt,
-                              make_context().with_timeout(environment.options.resolution_timeout)));
-  }
-  Status status;
-  for (const auto& [directory_id, file_ids] : shared_.discards.list_unsynced_closes()) {
-    if (!TRY(filter.contains_directory(directory_id, make_context()))) continue;
-    for (const InodeId file_id : file_ids) {
-      if (has_error_code(directory_tree.get_inode(file_id, make_context()), ErrorCode::kNotFound)) {
-        shared_.discards.remove_entry(file_id);
-      }
-      TRY(publish_closed_file(file_id, metadata::CommitKind::kClose, caller));
-      if (Status file_status = take_discard_error(file_id, caller); !file_status) status = std::move(file_status);
-    }
-  }
-  return status;
 }
 
 Status FileCommitter::add_handle(const FileHandlePointer& handle) {
@@ -119,9 +105,6 @@ Status FileCommitter::sync_file(FileHandle& handle, const Caller& caller) {
     controller.record_killed_thread(handle, {processes_.get_process_status(caller.thread_id).id},
                                     processes_.get_current_time());
     return make_error(ErrorCode::kIo, "a synchronous write() ended before its last byte");
-  }
-  if (!handle.get_node()->is_virtual() && handle.check_usable()) {
-    TRY(publish_closed_file(shared_.inodes.get_inode(*handle.get_node()).id, metadata::CommitKind::kSync, caller));
   }
   return controller.flush_file(&handle, caller, is_retired ? CutMode::kUseBarrier : CutMode::kInodeIsLocked,
                                metadata::CommitKind::kSync);
@@ -173,13 +156,19 @@ Status FileCommitter::run_close(FileHandle& handle, const Caller& caller, Closer
   }
   const ProcessStatus status = closer_status.get_process_status();
   Closer closer{{status.id, caller.lock_owner}, status.phase, caller};
-  if (status.phase != ProcessPhase::kRunning) closer.end_time = processes_.get_current_time();
+  const bool needs_fsync = handle.get_node()->get_commit_policy() == metadata::CommitPolicy::kFsync;
+  if (status.phase != ProcessPhase::kRunning || needs_fsync) closer.end_time = processes_.get_current_time();
   if (torn_writes_.take_torn_write(*handle.get_node(), caller)) {
     controller.record_killed_thread(handle, closer.process, processes_.get_current_time());
   }
-  const CloseAction action =
-      choose_close_action(controller.get_close_facts(handle, closer), [&] { return has_duplicate(handle, closer); });
-  if (action != CloseAction::kCommit) return controller.close_without_flush(handle, closer, action);
+  const CloseFacts facts = controller.get_close_facts(handle, closer);
+  const CloseAction action = choose_close_action(facts, [&] { return has_duplicate(handle, closer); });
+  if (action != CloseAction::kCommit) {
+    const bool leaves_writes = needs_fsync && facts.role == ProcessRole::kWriter;
+    Status announcement = leaves_writes ? controller.announce_unsynced_close(closer) : Status();
+    TRY(controller.close_without_flush(handle, closer, action));
+    return announcement;
+  }
   Status result = controller.commit_close(handle, closer, CutMode::kUseBarrier);
   if (result) return {};
   // A process that was killed during its close will flush no duplicate.

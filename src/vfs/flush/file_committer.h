@@ -25,17 +25,18 @@ class FileCommitter {
   void wait_for_drafts(KernelInode& node) { shared_.drafts.wait_for_file(shared_.inodes.get_inode(node).id); }
   // Fails if `node` has abandoned changes that a process which certainly holds the file could still sync.
   Status check_abandoned_changes(KernelInode& node, const Caller& caller) EXCLUDES(mutex_);
-  // Fails once after a discard that no process has been told of.
-  Status take_discard_error(InodeId inode_id, const Caller& caller) {
-    return shared_.discards.take_error(inode_id, caller.thread_id);
-  }
-  // Commits the draft of a file that was closed without fsync, if is_draft_publishable().
-  Status publish_closed_file(InodeId inode_id, metadata::CommitKind kind, const Caller& caller);
-  // For the rename of directory `id`: does that for each such file below it, and fails once if any is not published.
-  Status publish_closed_files(InodeId id, const Caller& caller) EXCLUDES(mutex_);
-  void record_truncation_to_zero(KernelInode& node) {
-    shared_.discards.record_truncation_to_zero(shared_.inodes.get_inode(node).id);
-  }
+  // With `commit=fsync`, the next settle_failed_changes() discards the changes if only inheritors hold them. Fails if
+  // that is unknown.
+  Status detect_unsynced_close(KernelInode& node, FirstSaveAction action) EXCLUDES(mutex_);
+  // The three above, for a call that publishes `node` and may hold the kernel's inode and directory locks.
+  Status settle_published_file(KernelInode& node, FirstSaveAction action, const Caller& caller) EXCLUDES(mutex_);
+  // False if settle_published_file() would do nothing. Does not wait.
+  bool may_need_discard(KernelInode& node) EXCLUDES(mutex_);
+  // Returns once each draft of the file is saved or lost.
+  Status wait_until_draft_is_saved(InodeId inode_id, const CallContext& context);
+  DiscardTable& get_discards() { return shared_.discards; }
+  // The file no longer depends on any change that was discarded.
+  void record_truncation_to_zero(KernelInode& node) EXCLUDES(mutex_);
   // Whether the file has changes that a killed writer or a failed close left.
   bool has_failed_changes(FileHandle& handle) { return handle.get_flush_controller().has_failed_changes(); }
   bool has_written(FileHandle& handle) {
@@ -106,8 +107,6 @@ class FileCommitter {
 
   ProcessInspector& processes_;
   TornWriteDetector torn_writes_{processes_};
-  prometheus::Counter& published_counter_ =
-      get_counter("published_drafts", "Unsynced closes whose changes a later rename or fsync has committed");
   Mutex mutex_;
   std::map<KernelInodeId, std::weak_ptr<FlushController>> controllers_ GUARDED_BY(mutex_);
   size_t cleanup_threshold_ GUARDED_BY(mutex_) = 0;

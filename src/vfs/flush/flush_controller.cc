@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "vfs/io_error.h"
+#include "vfs/process/holder_search.h"
 
 namespace sparsefs::vfs {
 namespace {
@@ -26,6 +27,7 @@ FlushController::FlushController(Shared& shared, KernelInodePointer node)
       inodes_(shared.inodes),
       node_(std::move(node)),
       io_(shared.environment, inodes_, *node_),
+      marker_(shared.environment, inodes_, *node_),
       tasks_(shared.pool, inodes_, *node_),
       writers_(state_, options_.max_tracked_process_count) {}
 
@@ -66,6 +68,7 @@ void FlushController::release_writable_handle(FileHandle& handle) {
   if (action == ReleaseAction::kCommitIfNoWriteRuns) {
     if (auto cut = file->try_take_cut(kUnknownThread)) start_commit(*std::move(cut));
   }
+  update_dirty_state();
   start_resolution();
 }
 
@@ -76,6 +79,8 @@ void FlushController::exempt_from_flush(FileHandle& handle) {
 }
 
 Status FlushController::begin_change(FileHandle& handle, const Caller& caller, ChangeKind kind) {
+  TRY(handle.check_usable());
+  TRY(marker_.mark_first_save(caller));
   for (std::optional<ProcessId> process_id;; process_id = identify_writer(caller).id) {
     const bool is_ring_writer = process_id && watch_ring_writer(handle, caller.thread_id, *process_id);
     MutexLock lock(mutex_);
@@ -94,6 +99,7 @@ Status FlushController::begin_change(FileHandle& handle, const Caller& caller, C
       return make_failed_writer_error();
     }
     if (process_id) record_first_write(handle);  // Each discard clears `process_by_thread_`.
+    discards_.record_change();
     writers_.record_change(handle, process, kind);
     record_author(handle);
     node_->set_positioned_writes(writers_.has_positioned_write());
@@ -121,11 +127,13 @@ Result<RunningChange> FlushController::begin_writeback(FileHandle& handle) {
   TRY(handle.check_usable());
   if (is_stopped_) return make_stopped_error();
   if (!writers_.has_pending_writeback()) record_first_write(handle);
+  discards_.record_change();
   writers_.record_writeback(handle);
   record_author(handle);
   ++running_change_count_;
   return RunningChange([this, &handle] {
     MutexLock end_lock(mutex_);
+    discards_.record_change();
     writers_.record_writeback(handle);  // A flush that began meanwhile may have taken its cut before the stores.
     end_running_change();
   });
@@ -149,6 +157,18 @@ void FlushController::end_running_change() {
   if (--running_change_count_ == 0 && std::exchange(is_resolution_postponed_, false)) start_resolution();
 }
 
+void FlushController::update_dirty_state() {
+  const auto has_no_changes = [&] {
+    const overlay::FileState file = inodes_.get_file(*node_)->get_state();
+    return !file.is_dirty || file.is_unlinked;
+  };
+  if (state_.get_phase() == ClosePhase::kWritebackFailed) return;
+  if (!writers_.is_pending(writers_.get_last_change_epoch()) ||
+      (writers_.get_handle_count() == 0 && has_no_changes())) {
+    discards_.record_clean_file();
+  }
+}
+
 void FlushController::record_failed_writeback() {
   node_->mark_kernel_size_unknown();
   MutexLock lock(mutex_);
@@ -165,8 +185,26 @@ Status FlushController::flush_file(const FileHandle* handle, const Caller& calle
                       : Status();
   if (!flush) return std::unexpected(flush.error());
   if (status) status = run_flush(*flush, caller, mode);
+  if (!status) record_failed_flush(caller);
   MutexLock lock(mutex_);
   end_flush(*flush, status);
+  return status;
+}
+
+void FlushController::record_failed_flush(const Caller& caller) {
+  const ProcessStatus process = services_.processes.get_process_status(caller.thread_id);
+  if (process.id == kUnknownProcess || process.phase != ProcessPhase::kRunning || caller.stop_token.stop_requested()) {
+    return;
+  }
+  MutexLock lock(mutex_);
+  discards_.record_failed_flush(process.id);
+}
+
+Status FlushController::check_discards(FileHandle& handle, const Closer& closer) {
+  MutexLock lock(mutex_);
+  Status status =
+      shared_.discards.check_close(get_inode_id(), closer.process.id, closer.phase, writers_.has_discard_error(handle));
+  if (!status && writers_.has_handle(handle)) writers_.record_discard_error(handle);
   return status;
 }
 
@@ -187,6 +225,7 @@ void FlushController::run_periodic_commit() {
 
 Status FlushController::sync_and_close(FileHandle& handle, const Caller& caller) {
   Status status = commit_close(handle, {.process = identify_writer(caller), .caller = caller}, CutMode::kInodeIsLocked);
+  if (!status) record_failed_flush(caller);
   // As settle_failed_close(), but the discard may need the caller's inode lock, so this does not wait for it.
   MutexLock lock(mutex_);
   if (!status && state_.get_phase() != ClosePhase::kAbandoned) request_discard();
@@ -227,8 +266,10 @@ Status FlushController::close_without_flush(FileHandle& handle, const Closer& cl
     TRY(handle.check_usable());
     if (!writers_.has_handle(handle)) return {};
     if (is_killed) last_kill_time_ = closer.end_time;
-    if (node_->get_commit_policy() == CommitPolicy::kFsync)
+    if (node_->get_commit_policy() == CommitPolicy::kFsync) {
       release_deadline_ = make_deadline(options_.resolution_timeout);
+      if (writers_.get_role(closer.process) != ProcessRole::kInheritor) discards_.record_close(closer.end_time);
+    }
     if (action == CloseAction::kRecordDeath) {
       writers_.record_failed_writer(handle, closer.process, /*is_ending=*/true);
       record_death(get_death_policy(handle, closer.process));
@@ -240,7 +281,7 @@ Status FlushController::close_without_flush(FileHandle& handle, const Closer& cl
     record_close(handle, closer, state_.get_epoch(),
                  /*covers_all_handles=*/action != CloseAction::kIgnore && action != CloseAction::kDefer);
   }
-  if (action == CloseAction::kConfirm) return shared_.discards.take_writer_error(get_inode_id(), closer.process.id);
+  if (action == CloseAction::kConfirm) return check_discards(handle, closer);
   if (action == CloseAction::kIgnore || action == CloseAction::kDefer) return {};
   // Whoever waits for this process should find the outcome, but an outage must not keep a killed process alive.
   tasks_.wait_until_idle(shared_.process_registry.get_exit_deadline(closer.process.id));
@@ -251,11 +292,10 @@ Status FlushController::close_without_flush(FileHandle& handle, const Closer& cl
 
 Status FlushController::commit_close(FileHandle& handle, const Closer& closer, CutMode mode) {
   Result<Flush> flush = begin_flush(&handle, CommitKind::kClose, closer.caller);
-  Status status = flush.and_then([&](const Flush&) {
-    return shared_.discards.take_writer_error(get_inode_id(), closer.process.id, closer.phase);
-  });
+  Status status = flush.and_then([&](const Flush&) { return check_discards(handle, closer); });
   const bool has_discard_error = flush && !status;
   if (status) status = run_flush(*flush, closer.caller, mode);
+  const ProcessTime failure_time = status ? ProcessTime() : services_.processes.get_current_time();
   MutexLock lock(mutex_);
   if (!writers_.has_handle(handle) || (!flush && is_stopped_)) {
     if (flush) end_flush(*flush, status);
@@ -273,6 +313,8 @@ Status FlushController::commit_close(FileHandle& handle, const Closer& closer, C
     const bool is_exiting = closer.phase != ProcessPhase::kRunning;
     writers_.record_failed_writer(handle, closer.process, is_exiting);
     state_.record_failure(ClosePhase::kCloseFailed);
+    // After a conflict or an earlier discard, a later process begins a new save.
+    discards_.record_close(failure_time, !has_discard_error && status.error().code != ErrorCode::kStale);
     is_discard_requested_ = false;  // Until settle_failed_close() knows whether the closer holds a duplicate.
     // An exit sees no error.
     if (has_discard_error && is_exiting) record_unreported_failure(closer.end_time, state_.get_epoch());
@@ -355,6 +397,11 @@ void FlushController::end_flush(Flush& flush, const Status& status) {
   decide_deaths();
   if (status && !state_.is_pending(unreported_failure_epoch_)) unreported_failure_time_.reset();
   if (state_.get_phase() == ClosePhase::kNormal) is_discard_requested_ = false;
+  if (status) {
+    discards_.record_successful_flush();
+    marker_.reset();
+    update_dirty_state();
+  }
   start_resolution();
   state_changed_.notify_all();
 }
@@ -573,8 +620,7 @@ void FlushController::start_resolution() {
 }
 
 void FlushController::resolve_failure() {
-  const bool needs_fsync = node_->get_commit_policy() == CommitPolicy::kFsync;
-  const ProcessTime close_time = needs_fsync ? services_.processes.get_current_time() : ProcessTime();
+  const ProcessTime current_time = services_.processes.get_current_time();
   const auto file = inodes_.get_file(*node_);
   {
     MutexLock lock(mutex_);
@@ -584,7 +630,7 @@ void FlushController::resolve_failure() {
     state_changed_.notify_all();
     const ClosePhase phase = state_.get_phase();
     const bool is_abandoned = phase == ClosePhase::kAbandoned;
-    const std::vector<FileHandle*> affected_handles =
+    std::vector<FileHandle*> affected_handles =
         is_abandoned ? writers_.list_handles() : writers_.list_affected_handles();
     // The last RELEASE of these handles settles the changes, unless an open comes first.
     const bool may_be_flushed =
@@ -592,19 +638,19 @@ void FlushController::resolve_failure() {
     const FailureAction resolution = state_.resolve(file->get_state(), may_be_flushed && !is_stopped_);
     if (state_.get_phase() != ClosePhase::kNormal) return;
     const std::optional<ProcessTime> failure_time = std::exchange(unreported_failure_time_, std::nullopt);
-    if (resolution != FailureAction::kDiscard) return;
+    if (resolution != FailureAction::kDiscard) return update_dirty_state();
 
     DraftSaver::Discard discard{get_inode_id(), io_.describe_file(), phase};
     const InodeState node_state = inodes_.get_state(*node_);
     if (node_state.inode.policy.conflict == metadata::ConflictPolicy::kRefuse)
       discard.fallback = {node_state.last_name, node_state.get_authorized_permissions()};
-    if (failure_time) {
-      shared_.discards.record_discard(discard.inode_id, *failure_time);
-    } else if (phase == ClosePhase::kUnsynced) {
-      discard.on_saved = shared_.discards.record_unsynced_close(discard.inode_id, node_state.last_name.parent,
-                                                                file->get_state(), close_time);
-    } else if (needs_fsync) {  // No close has reported the failure.
-      shared_.discards.record_discard(discard.inode_id, close_time);
+    discard.on_saved = discards_.record_discard(phase, failure_time, current_time);
+    marker_.reset();
+    // Any other writable handle may have read the changes, or have them in a dirty page, and its next flush would
+    // confirm the file without them. Only one that was opened after an unsynced close, and is unused, has no part.
+    for (FileHandle* handle : writers_.list_handles()) {
+      const bool is_new = phase == ClosePhase::kUnsynced && !handle->has_accessed();
+      if (!is_new && !std::ranges::contains(affected_handles, handle)) affected_handles.push_back(handle);
     }
     process_by_thread_.clear();
     // First, so that a read which finds the changes gone also finds its handle revoked.
@@ -639,6 +685,32 @@ Status FlushController::settle_failed_changes(std::optional<ThreadId> opener_id,
   }
   // A task's reference keeps the file at its old base, which an open must not get.
   if (!tasks_.wait_for_resolutions(context) && opener_id) return make_failed_writer_error();
+  return {};
+}
+
+Status FlushController::detect_unsynced_close(FirstSaveAction action) {
+  if (node_->get_commit_policy() != CommitPolicy::kFsync) return {};
+  wait_for_last_release();
+  bool may_be_mapped = false;
+  const auto list_holders = [&]() REQUIRES(mutex_) -> std::optional<std::set<ProcessId>> {
+    const std::vector<FileHandle*> handles = writers_.list_handles();
+    if (handles.empty() || has_failure() || !ring_writers_.empty()) return std::nullopt;
+    const overlay::FileState file = handles.front()->get_file()->get_state();
+    const bool is_kept = file.committed_size == 0 && (action == FirstSaveAction::kKeep || file.size == 0);
+    // An inheritor that stores to a mapping becomes a writer only at its close.
+    if (!file.is_dirty || is_kept || node_->get_page_faults().has_processes()) return std::nullopt;
+    may_be_mapped = std::ranges::any_of(handles, &FileHandle::is_mappable);
+    return writers_.list_possible_holders();
+  };
+  std::optional<std::set<ProcessId>> holder_ids;
+  {
+    MutexLock lock(mutex_);
+    holder_ids = list_holders();
+  }
+  if (!holder_ids) return {};
+  const Result<bool> is_held = has_writable_holder(services_.processes, *holder_ids, get_inode_id(), may_be_mapped);
+  MutexLock lock(mutex_);
+  if (list_holders() == holder_ids && !TRY(is_held)) state_.record_failure(ClosePhase::kUnsynced);
   return {};
 }
 

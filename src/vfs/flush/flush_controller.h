@@ -3,16 +3,23 @@
 #include "base/state_codec.h"
 #include "vfs/flush/close_rules.h"
 #include "vfs/flush/death_table.h"
-#include "vfs/flush/discard_table.h"
+#include "vfs/flush/discard_recorder.h"
 #include "vfs/flush/draft_saver.h"
 #include "vfs/flush/file_tasks.h"
 #include "vfs/flush/flush_io.h"
+#include "vfs/flush/unsynced_write_marker.h"
 #include "vfs/flush/writer_table.h"
 #include "vfs/inode/handle_list.h"
 #include "vfs/inode/running_change.h"
 #include "vfs/process/process_registry.h"
 
 namespace sparsefs::vfs {
+
+// What a call does with the first save of a file with `commit=fsync` that only inheritors still hold.
+enum class FirstSaveAction {
+  kKeep,     // The call flushes or joins it.
+  kDiscard,  // The call can only publish a draft.
+};
 
 // Applies the flush rules of docs/semantics.md to one kernel inode: it feeds each request to a CloseState and a
 // WriterTable, and carries out what close_rules.h and death_rules.h decide. FileCommitter documents the flushes.
@@ -41,7 +48,7 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
     ProcessIdentity process;
     ProcessPhase phase = ProcessPhase::kRunning;
     Caller caller;
-    ProcessTime end_time;  // Unless it is running.
+    ProcessTime end_time;  // Of a running one, that of its close, and only with `commit=fsync`.
   };
 
   FlushController(Shared& shared, KernelInodePointer node);
@@ -84,6 +91,14 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
     return query(std::as_const(writers_));
   }
   Status settle_failed_changes(std::optional<ThreadId> opener_id, const CallContext& context) EXCLUDES(mutex_);
+  // With `commit=fsync`, records an unsynced close if only inheritors hold the changes. Fails if that is unknown.
+  Status detect_unsynced_close(FirstSaveAction action) EXCLUDES(mutex_);
+  // Must follow each truncation to 0, under the kernel's inode lock.
+  void record_truncation_to_zero() EXCLUDES(mutex_) { marker_.remove_first_save(); }
+  // Must precede the reply to a close that leaves the changes of a file with `commit=fsync` uncommitted.
+  Status announce_unsynced_close(const Closer& closer) EXCLUDES(mutex_) {
+    return marker_.mark_overwrite(closer.caller, closer.phase);
+  }
   Status check_abandoned_changes(const Caller& caller) EXCLUDES(mutex_);
   bool has_failed_changes() EXCLUDES(mutex_);
   void run_after_pending_tasks(std::function<void()> callback) { tasks_.run_when_idle(std::move(callback)); }
@@ -108,6 +123,11 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   void release_writable_handle(FileHandle& handle) REQUIRES(mutex_);
   void record_first_write(FileHandle& handle) REQUIRES(mutex_);
   void end_running_change() REQUIRES(mutex_);
+  // Tells `discards_` if no change is left that a crash could lose.
+  void update_dirty_state() REQUIRES(mutex_);
+  // Fails if the close of `handle` must report an earlier discard.
+  Status check_discards(FileHandle& handle, const Closer& closer) EXCLUDES(mutex_);
+  void record_failed_flush(const Caller& caller) EXCLUDES(mutex_);
   void record_author(const FileHandle& handle) REQUIRES(mutex_);
 
   // With `covers_all_handles`, the later closes of an exit are those of an inheritor.
@@ -173,6 +193,7 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   InodeTable& inodes_;
   const KernelInodePointer node_;
   const FlushIo io_;
+  UnsyncedWriteMarker marker_;
   FileTasks tasks_;
   HandleList handles_;  // Read-only ones too.
 
@@ -181,6 +202,7 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   CloseState state_ GUARDED_BY(mutex_);
   WriterTable writers_ GUARDED_BY(mutex_);
   DeathTable deaths_ GUARDED_BY(mutex_){state_};
+  DiscardRecorder discards_ GUARDED_BY(mutex_){shared_.discards, inodes_, *node_};
   // By thread ID and lock owner. Saves a read of /proc for each write.
   std::map<std::pair<ThreadId, uint64_t>, ProcessId> process_by_thread_ GUARDED_BY(mutex_);
   std::shared_ptr<const metadata::Author> last_author_ GUARDED_BY(mutex_);  // Saves a copy for each write.

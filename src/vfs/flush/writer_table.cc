@@ -182,6 +182,19 @@ bool WriterTable::has_unclosed_process(FileHandle& handle) const {
   return !std::ranges::all_of(handles_.at(&handle).processes, &ProcessRecord::has_closed);
 }
 
+std::optional<std::set<ProcessId>> WriterTable::list_possible_holders() const {
+  std::set<ProcessId> process_ids;
+  for (const auto& [handle, record] : handles_) {
+    for (const ProcessRecord& other : record.processes) {
+      // An open names no lock owner, so no close can be attributed to an unidentified opener.
+      const bool is_close_known = other.process.id != kUnknownProcess || other.process.lock_owner != 0;
+      if (is_close_known ? !other.has_closed : handle->is_active()) return std::nullopt;
+      process_ids.insert(other.process.id);
+    }
+  }
+  return process_ids;
+}
+
 bool WriterTable::has_pending_change(FileHandle& handle) const {
   return state_.is_pending(handles_.at(&handle).change_epoch);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/state_codec.h"
@@ -49,6 +50,9 @@ class WriterTable {
   void record_duplicate(FileHandle& handle, ProcessIdentity process);
   // The close of a duplicate left a truncation uncommitted.
   void record_deferred_close(FileHandle& handle);
+  // A close of `handle` has failed for an earlier discard. It may be that of a duplicate, whose result is often
+  // ignored.
+  void record_discard_error(FileHandle& handle) { handles_.at(&handle).has_discard_error = true; }
   void record_ignored_close(FileHandle& handle, bool is_killed);
   // Marks `handle` as shared with a writer that died or whose close failed; with `is_ending`, all handles of `process`.
   void record_failed_writer(FileHandle& handle, ProcessIdentity process, bool is_ending);
@@ -71,6 +75,12 @@ class WriterTable {
   // A handle that the process certainly still holds or may have mapped, or null.
   FileHandle* find_held_handle(ProcessId process_id) const;
   bool has_unclosed_process(FileHandle& handle) const;
+  // The openers and writers that have not ended, with kUnknownProcess for any that is unidentified. Nothing if one of
+  // them certainly still holds the file.
+  std::optional<std::set<ProcessId>> list_possible_holders() const;
+  bool has_discard_error(FileHandle& handle) const {
+    return has_handle(handle) && handles_.at(&handle).has_discard_error;
+  }
   bool has_pending_change(FileHandle& handle) const;
   bool has_pending_writeback() const { return state_.is_pending(writeback_epoch_); }
   // Whether a write through a handle without O_APPEND is pending.
@@ -78,7 +88,7 @@ class WriterTable {
   // Whether the pending changes began while the file had no lock, their writer still holds it, and none can be from
   // `handle` or from `process`.
   bool has_only_foreign_edit(FileHandle& handle, ProcessIdentity process) const;
-  // The handles that must not be used after a discard: their own changes would be missing from their next flush.
+  // The handles that have a part in the pending changes, or in their failure.
   std::vector<FileHandle*> list_affected_handles() const;
   // Of any handle, released ones included.
   FlushGeneration get_last_change_epoch() const { return last_change_epoch_; }
@@ -105,6 +115,7 @@ class WriterTable {
     FlushGeneration killed_holder_epoch = 0;
     FlushGeneration deferred_close_epoch = 0;
     FlushGeneration killed_command_epoch = 0;
+    bool has_discard_error = false;
   };
 
   // Writeback does not say whose mapping the stores came from.

@@ -269,6 +269,18 @@ void InodeTable::record_commit(const KernelInodePointer& node, const metadata::C
   ++table_.change_count;
 }
 
+KernelInodePointer InodeTable::record_publication(const Inode& inode) {
+  MutexLock lock(table_.mutex);
+  ++access_base_version(inode.id);
+  ++table_.change_count;
+  KernelInodePointer node = table_.index.find_current_node(inode.id);
+  if (!node) return nullptr;
+  InodeState& state = table_.access_state(*node);
+  state.min_base_order = std::max(state.min_base_order, inode.head.get_order());
+  NodeIndex::update_inode(*node, inode, state.fetch_time);
+  return node;
+}
+
 void InodeTable::mark_base_synced(KernelInode& node, etcd::Sequence sequence) {
   MutexLock lock(table_.mutex);
   metadata::Head& head = table_.access_state(node).inode.head;

@@ -79,6 +79,9 @@ class InodeTable {
                                  bool follows_commits = false) EXCLUDES(table_.mutex);
   void record_commit(const KernelInodePointer& node, const metadata::CommitRequest& request,
                      const Result<metadata::CommitResult>& result) EXCLUDES(table_.mutex);
+  // This host has committed `inode.head` without an OpenFile. No later open gets an earlier base. Returns the current
+  // node of the file, or null.
+  KernelInodePointer record_publication(const Inode& inode) EXCLUDES(table_.mutex);
   void mark_base_synced(KernelInode& node, etcd::Sequence sequence) EXCLUDES(table_.mutex);
 
   // Counts this host's metadata changes, which make directory pages read before them unusable as lookups.

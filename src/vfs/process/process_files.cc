@@ -71,6 +71,15 @@ std::optional<size_t> count_writable_descriptors(TaskId id, procfs::FileIdentity
   return descriptor_count;
 }
 
+std::optional<bool> has_writable_mapping(TaskId id, procfs::FileIdentity file) {
+  const TaskId thread_id = find_running_thread(id);
+  if (procfs::is_absent(id)) return false;
+  if (const auto status = procfs::read_status(thread_id); status && !status->has_address_space) return false;
+  const auto mappings = procfs::list_shared_writable_mappings(thread_id);
+  if (!mappings) return procfs::is_absent(id) ? std::optional(false) : std::nullopt;
+  return std::ranges::contains(*mappings, file, &procfs::Mapping::file);
+}
+
 // Many kernels are built without /proc/PID/task/TID/children.
 std::vector<ProcessId> list_descendants(ProcessId process_id) {
   std::multimap<ProcessId, ProcessId> children_by_parent;

@@ -119,6 +119,8 @@ class ProcessInspector {
   virtual std::optional<ProcessTime> get_start_time(ProcessId process_id) = 0;
   // For the file `inode_id` of this mount. 0 if the process is gone, and nothing if unknown.
   virtual std::optional<size_t> count_writable_descriptors(ProcessId process_id, metadata::InodeId inode_id) = 0;
+  // Whether the process has a shared writable mapping of that file. False if it is gone, and nothing if unknown.
+  virtual std::optional<bool> has_writable_mapping(ProcessId process_id, metadata::InodeId inode_id) = 0;
   // Whether a descendant has a writable descriptor of the file that survives exec. Reads the status of every process.
   // False if unknown.
   virtual bool has_inheriting_descendant(ProcessId process_id, metadata::InodeId inode_id) = 0;

@@ -154,6 +154,12 @@ std::optional<size_t> ProcfsInspector::count_writable_descriptors(ProcessId proc
   return vfs::count_writable_descriptors(process_id, {kernel_cache_.get_device(), inode_id}, /*excluded_flags=*/0);
 }
 
+std::optional<bool> ProcfsInspector::has_writable_mapping(ProcessId process_id, metadata::InodeId inode_id) {
+  if (!can_inspect(process_id)) return std::nullopt;
+  const procfs::FileIdentity file{kernel_cache_.get_device(), inode_id};
+  return read_caller_memory(memory_pool_, [=] { return vfs::has_writable_mapping(process_id, file); });
+}
+
 bool ProcfsInspector::has_inheriting_descendant(ProcessId process_id, metadata::InodeId inode_id) {
   return can_inspect(process_id) && std::ranges::any_of(list_descendants(process_id), [&](ProcessId descendant) {
            return vfs::count_writable_descriptors(descendant, {kernel_cache_.get_device(), inode_id}, O_CLOEXEC)

@@ -63,6 +63,7 @@ class ProcfsInspector final : public ProcessInspector {
   ProcessTime get_current_time() override;
   std::optional<ProcessTime> get_start_time(ProcessId process_id) override;
   std::optional<size_t> count_writable_descriptors(ProcessId process_id, metadata::InodeId inode_id) override;
+  std::optional<bool> has_writable_mapping(ProcessId process_id, metadata::InodeId inode_id) override;
   bool has_inheriting_descendant(ProcessId process_id, metadata::InodeId inode_id) override;
 
  private:

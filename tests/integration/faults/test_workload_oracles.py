@@ -152,6 +152,7 @@ RESIZED = {"protected_bases": "synced"}
 COMMITTED = {"checksum": "abandoned"}
 SURVIVOR = {"process_start": 0}
 FAILED = {"error": "EIO"}
+SYNC = {"is_sync": True}
 
 
 @pytest.mark.parametrize(
@@ -168,7 +169,10 @@ FAILED = {"error": "EIO"}
         ({8: {"kind": "read"}}, {"errors"}),
         ({9: SURVIVOR | FAILED, 10: SURVIVOR}, set()),
         ({9: SURVIVOR, 10: SURVIVOR}, {"errors"}),
-        ({9: SURVIVOR | FAILED, 10: SURVIVOR | FAILED}, {"errors"}),
+        ({9: SURVIVOR | FAILED | SYNC, 10: SURVIVOR | FAILED | SYNC}, {"errors"}),
+        ({9: SURVIVOR | FAILED | SYNC, 10: SURVIVOR | FAILED}, {"errors"}),
+        ({9: SURVIVOR | FAILED, 10: SURVIVOR | FAILED | SYNC}, set()),
+        ({9: SURVIVOR | FAILED, 10: SURVIVOR | SYNC}, {"errors"}),  # A close does not use up the error.
         ({6: RESIZED, 7: COMMITTED, 9: SURVIVOR | FAILED}, {"errors"}),  # Nothing was discarded.
     ],
 )

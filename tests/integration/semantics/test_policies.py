@@ -173,7 +173,11 @@ def test_next_save_never_joins_an_unsynced_close(testbed):
     for index in range(20):
         with path.open("r+b") as file:
             file.write(b"xx")
-        write_synced_file(path, bytes([index]), "r+b")
+        with path.open("r+b", buffering=0) as file:
+            file.write(bytes([index]))
+            with expect_errno(errno.EIO):  # It reports the unsynced close of the same process.
+                os.fsync(file)
+            os.fsync(file)
         assert (testbed.remote / "model").read_bytes() == bytes([index]) + b"0"
 
 

@@ -47,14 +47,6 @@ def test_hard_link_publishes_no_unsynced_overwrite(testbed):
     assert (testbed.remote / "backup").read_bytes() == b"complete"
 
 
-def test_rename_on_another_host_moves_the_last_commit(testbed):
-    (testbed.local / "temporary").write_bytes(b"complete")
-    (testbed.remote / "temporary").rename(testbed.remote / "model")
-    assert (testbed.remote / "model").read_bytes() == b""
-    sync_path(testbed.local / "model")
-    testbed.assert_head(b"complete")
-
-
 def test_rename_of_a_directory_reports_its_overwritten_files_once(testbed):
     (testbed.local / "run").mkdir()
     for name in ("run/0", "run/1"):

@@ -79,7 +79,7 @@ TEST_F(DiscardedChangesTest, DraftAfterANewerCommitNeedsItsBaseInTheHistory) {
 TEST_F(DiscardedChangesTest, DraftEndsAtItsDeadline) {
   backend.store.stalls_puts = true;
   write(0, generate_bytes(10));
-  const Status status = discard_changes()->save_draft({make_deadline(Duration(20))});
+  const auto status = discard_changes()->save_draft({make_deadline(Duration(20))});
   ASSERT_TRUE(has_error_code(status, ErrorCode::kUnavailable));
   EXPECT_FALSE(status.error().message.contains("io_timeout"));
 }

@@ -6,11 +6,6 @@
 
 namespace sparsefs::vfs {
 
-// Commits the newest history entry of file `id`, with the `mtime` and `kind` of `request`. Fails with kStale unless
-// that entry is a draft whose base is the head.
-Status publish_newest_draft(metadata::Namespace& directory_tree, metadata::Session& session, metadata::InodeId id,
-                            metadata::CommitRequest request, const CallContext& context);
-
 // Tells which directories are at or below one directory, and reads none twice.
 class SubtreeFilter {
  public:

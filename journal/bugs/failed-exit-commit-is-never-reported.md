@@ -1,0 +1,47 @@
+# A commit that failed at an exit was reported to no call
+
+## Found by
+
+A model that tested release 0.3.0 without having written it.
+
+## Symptom
+
+`job > tmp && sync tmp && mv tmp model` succeeded and left an empty `model`, if the store was unreachable at the job's
+exit.
+
+## Cause
+
+The mount took an error that it had returned to a FLUSH for one that the program had seen, and kept no record of the
+discard. The kernel drops that error at `exit`, `exec` and `dup2`, and `torch.save` and NumPy do not check their
+`close`. Giving the one `EIO` to a close was a mistake in the design.
+
+## Fix
+
+`FlushController::resolve_failure` now treats every discard alike. It revokes all writable handles, and leaves an entry
+in `DiscardTable` with the file's directory. Only a failed `fsync`, rename or link, or a truncation to 0, removes the
+entry. A second discard merges with it.
+
+Once the file has been written again, the error does not apply to:
+
+- a process whose own `fsync`, unlock or rename of the discarded changes had failed. It knows, and is repeating its
+  save;
+- a process that started after the discard, which is a restarted job. That does not hold after a close that failed in an
+  outage with no failed `fsync` before it: `a >> f; b >> f; mv f model` must not lose the part of `a`.
+
+## Rejected options
+
+- To fail a close for the entry of a failed close. That is a discard too, so every retry would fail.
+- A rename error that lasts. A supervisor could never move a failed run aside, and `shutil.move` answers any error by
+  copying the source. That copy is still not refused: it reads the file's last commit.
+
+## Cost
+
+A process that saw its `close` fail, and repeats an edit in place, gets one `EIO` from its next `fsync`. The mount
+cannot tell it from one that ignored the result. Idle writable handles must be reopened after another handle's failed
+close.
+
+## Test
+
+`test_failed_close_that_no_program_sees_fails_the_next_publication`,
+`test_later_process_does_not_complete_a_save_whose_close_failed`,
+`test_retry_after_a_failed_fsync_gets_no_further_error` in `tests/integration/semantics/test_discard_errors.py`.

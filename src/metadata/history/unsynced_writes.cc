@@ -1,0 +1,65 @@
+#include "metadata/history/unsynced_writes.h"
+
+#include "etcd/etcd_gateway.h"
+#include "metadata/keys.h"
+
+namespace sparsefs::metadata {
+namespace {
+
+// The commits of an older release would not delete the keys.
+constexpr uint64_t kMinFormatVersion = 4;
+constexpr std::string_view kUnsyncedWrites = "sparsefs/unsynced/";
+
+bool has_unsynced_write_keys(etcd::KeyValueStore& etcd) { return etcd.get_format_version() >= kMinFormatVersion; }
+std::string format_file_prefix(InodeId inode_id) { return keys::format_prefix(kUnsyncedWrites, inode_id); }
+
+Result<UnsyncedWrite> decode_unsynced_write(const etcd::KeyValue& key) {
+  const InodeId inode_id = TRY(keys::parse_number(key.key, kUnsyncedWrites));
+  return etcd::decode_json(key.value, key.key, [&](const etcd::Json& json) {
+    return UnsyncedWrite{inode_id, key.key.substr(format_file_prefix(inode_id).size()),
+                         json.at("directory").get<InodeId>(), json.at("base_sequence").get<etcd::Sequence>()};
+  });
+}
+
+}  // namespace
+
+Status put_unsynced_write(etcd::KeyValueStore& etcd, const UnsyncedWrite& write, const CallContext& context) {
+  if (!has_unsynced_write_keys(etcd)) return {};
+  const etcd::Json value{{"directory", write.directory_id}, {"base_sequence", write.base_sequence}};
+  TRY(etcd.execute({{etcd::require_present(keys::format_head(write.inode_id))},
+                    {etcd::Put{format_file_prefix(write.inode_id) + write.host_name, value.dump()}}},
+                   context));
+  return {};
+}
+
+Result<std::vector<UnsyncedWrite>> list_unsynced_writes(etcd::KeyValueStore& etcd, std::optional<InodeId> inode_id,
+                                                        const CallContext& context) {
+  std::vector<UnsyncedWrite> writes;
+  if (!has_unsynced_write_keys(etcd)) return writes;
+  const auto add_write = [&](const etcd::KeyValue& key) -> Status {
+    writes.push_back(TRY(decode_unsynced_write(key)));
+    return {};
+  };
+  TRY(etcd.scan(inode_id ? format_file_prefix(*inode_id) : std::string(kUnsyncedWrites), 0, add_write, context));
+  return writes;
+}
+
+Status delete_unsynced_writes(etcd::KeyValueStore& etcd, InodeId inode_id, std::optional<std::string> host_name,
+                              const CallContext& context) {
+  if (!has_unsynced_write_keys(etcd)) return {};
+  const std::string prefix = format_file_prefix(inode_id);
+  etcd::Transaction read;
+  const auto stored_keys = read.add_get(host_name ? etcd::Get{prefix + *host_name} : etcd::make_prefix_get(prefix));
+  const auto result = TRY(etcd.execute(read, context));
+  // The condition keeps a delayed copy from deleting the key of a later write.
+  for (const etcd::KeyValue& key : result.get_keys(stored_keys)) {
+    TRY(etcd.execute({{etcd::require_mod_revision(key.key, key.mod_revision)}, {etcd::Delete{key.key}}}, context));
+  }
+  return {};
+}
+
+void add_unsynced_write_deletion(etcd::KeyValueStore& etcd, InodeId inode_id, std::vector<etcd::Operation>& writes) {
+  if (has_unsynced_write_keys(etcd)) writes.emplace_back(etcd::make_prefix_delete(format_file_prefix(inode_id)));
+}
+
+}  // namespace sparsefs::metadata

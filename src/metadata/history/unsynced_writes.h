@@ -1,0 +1,29 @@
+#pragma once
+
+#include "metadata/inode.h"
+
+// The keys by which a host tells the others that a file with `commit=fsync` has writes which are not in its head
+// (docs/metadata.md). Each commit and the removal of the file delete them. Below format version 4 there are none, and
+// these functions make no request.
+
+namespace sparsefs::metadata {
+
+struct UnsyncedWrite {
+  InodeId inode_id = 0;
+  std::string host_name;
+  InodeId directory_id = 0;
+  etcd::Sequence base_sequence = 0;  // The key has no effect once the file has another head.
+};
+
+// Does nothing if the file was removed.
+Status put_unsynced_write(etcd::KeyValueStore& etcd, const UnsyncedWrite& write, const CallContext& context);
+// Those of file `inode_id`, or of every file if it is absent.
+Result<std::vector<UnsyncedWrite>> list_unsynced_writes(etcd::KeyValueStore& etcd, std::optional<InodeId> inode_id,
+                                                        const CallContext& context);
+// That of one host, or those of every host if `host_name` is absent.
+Status delete_unsynced_writes(etcd::KeyValueStore& etcd, InodeId inode_id, std::optional<std::string> host_name,
+                              const CallContext& context);
+// Adds the deletion of all those of file `inode_id` to `writes`.
+void add_unsynced_write_deletion(etcd::KeyValueStore& etcd, InodeId inode_id, std::vector<etcd::Operation>& writes);
+
+}  // namespace sparsefs::metadata

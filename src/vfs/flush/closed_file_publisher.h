@@ -1,0 +1,46 @@
+#pragma once
+
+#include "metadata/history/unsynced_writes.h"
+#include "vfs/flush/commit_router.h"
+#include "vfs/flush/file_committer.h"
+
+namespace sparsefs::vfs {
+
+// Precedes each fsync, rename and link, so that none succeeds on a file that lacks acknowledged writes of its closed
+// handles, on this host or another. It publishes the first save of a file with `commit=fsync`, and otherwise gives kIo
+// (docs/policies.md). The caller may hold the kernel's inode and directory locks. Thread-safe.
+class ClosedFilePublisher {
+ public:
+  ClosedFilePublisher(const Environment& environment, InodeTable& inodes, FileCommitter& committer,
+                      CommitRouter& commits);
+
+  // `kind` is that of the commit which publishes a draft.
+  Status publish_file(const Inode& inode, metadata::CommitKind kind, const Caller& caller);
+  // Does that for each file below the directory, with one error for all.
+  Status publish_directory(InodeId directory_id, const Caller& caller);
+
+ private:
+  // Publishes the draft of this host, or reports its discard.
+  Status settle_discard(InodeId inode_id, metadata::CommitKind kind, const Caller& caller);
+  // Fails with kStale if the draft is gone, or its base is no longer the head.
+  Status publish_draft(InodeId inode_id, const DiscardEntry& entry, metadata::CommitKind kind,
+                       const CallContext& context);
+  // Moves this host's open file from the empty base to `head`, or else refuses its commits.
+  void move_open_file(const metadata::PinnedInode& head);
+  Status check_unsynced_writes(std::span<const metadata::UnsyncedWrite> writes, const Caller& caller);
+  bool has_local_changes(InodeId inode_id);
+  CallContext make_context(const Caller& caller) const {
+    return environment_.contexts.make_caller_context(caller.stop_token, Priority::kCommit);
+  }
+
+  const Environment& environment_;
+  const Services& services_;
+  etcd::KeyValueStore& etcd_;
+  InodeTable& inodes_;
+  FileCommitter& committer_;
+  CommitRouter& commits_;
+  prometheus::Counter& published_counter_ =
+      get_counter("published_drafts", "Unsynced closes whose changes a later rename or fsync has committed");
+};
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <set>
+
+#include "metadata/inode.h"
+#include "vfs/flush/death_rules.h"
+#include "vfs/process/process_inspector.h"
+
+namespace sparsefs::vfs {
+
+// The discards of one file on this host that no fsync, rename or link has reported. Part of the handover state.
+struct DiscardEntry {
+  ProcessTime death_time;  // Of the writer's death, or of its close.
+  DiscardFacts facts;      // Without those of the caller.
+  Timestamp mtime;
+  uint64_t close_number = 0;      // Tells the discards of one file apart.
+  std::set<ProcessId> survivors;  // The writers that started before `death_time`, or at an unknown time.
+  metadata::InodeId directory_id = 0;
+  // If `facts.has_saved_draft`. 0 in an entry of release 0.3.0, which means the newest draft of this host.
+  etcd::Sequence draft_sequence = 0;
+  // The inode's mtime in the metadata at the discard. Another value there is from a later utime(2).
+  std::optional<Timestamp> stored_mtime;
+  std::set<ProcessId> informed_processes;  // Those whose flush of the discarded changes has returned an error.
+};
+
+}  // namespace sparsefs::vfs

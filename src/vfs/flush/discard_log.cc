@@ -1,0 +1,140 @@
+#include "vfs/flush/discard_log.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+#include "base/procfs.h"
+#include "etcd/etcd_gateway.h"
+
+namespace sparsefs::vfs {
+namespace {
+
+using etcd::Json;
+using metadata::InodeId;
+
+constexpr size_t kMinRewrittenLineCount = 4096;
+constexpr Duration kRetryInterval{1000};
+
+constexpr auto kStoredFacts = std::to_array<std::pair<const char*, bool DiscardFacts::*>>(
+    {{"was_written_since", &DiscardFacts::was_written_since},
+     {"is_unsynced_close", &DiscardFacts::is_unsynced_close},
+     {"has_empty_base", &DiscardFacts::has_empty_base},
+     {"has_saved_draft", &DiscardFacts::has_saved_draft},
+     {"applies_to_later_processes", &DiscardFacts::applies_to_later_processes},
+     {"is_reported_by_close", &DiscardFacts::is_reported_by_close}});
+
+Timestamp decode_time(const Json& json) { return Timestamp(Timestamp::duration(json.get<int64_t>())); }
+
+Json encode_entry(const DiscardEntry& entry, const std::string& boot_id) {
+  Json json{{"boot_id", boot_id},
+            {"tick_count", entry.death_time.tick_count},
+            {"last_process_id", entry.death_time.last_process_id},
+            {"informed_processes", entry.informed_processes},
+            {"directory", entry.directory_id},
+            {"draft_sequence", entry.draft_sequence},
+            {"mtime", entry.mtime.time_since_epoch().count()}};
+  if (entry.stored_mtime) json["stored_mtime"] = entry.stored_mtime->time_since_epoch().count();
+  for (const auto& [name, member] : kStoredFacts) json[name] = entry.facts.*member;
+  return json;
+}
+
+DiscardEntry decode_entry(const Json& json, const std::string& boot_id) {
+  DiscardEntry entry{.mtime = decode_time(json.at("mtime")),
+                     .directory_id = json.at("directory").get<InodeId>(),
+                     .draft_sequence = json.at("draft_sequence").get<etcd::Sequence>()};
+  // Every process of a later boot has started after the discard.
+  if (json.at("boot_id").get<std::string>() == boot_id) {
+    entry.death_time = {json.at("tick_count").get<uint64_t>(), json.at("last_process_id").get<ProcessId>()};
+    json.at("informed_processes").get_to(entry.informed_processes);
+  }
+  if (json.contains("stored_mtime")) entry.stored_mtime = decode_time(json.at("stored_mtime"));
+  for (const auto& [name, member] : kStoredFacts) entry.facts.*member = json.at(name).get<bool>();
+  return entry;
+}
+
+// The newline comes first, so that it ends an incomplete line.
+std::string encode_line(InodeId inode_id, const DiscardLog::Record& record, const std::string& boot_id) {
+  Json json{{"inode", inode_id}};
+  if (record.entry) json["discard"] = encode_entry(*record.entry, boot_id);
+  if (record.dirty_directory_id) json["dirty_directory"] = *record.dirty_directory_id;
+  return '\n' + json.dump();
+}
+
+std::pair<InodeId, DiscardLog::Record> decode_line(const Json& json, const std::string& boot_id) {
+  DiscardLog::Record record;
+  if (json.contains("discard")) record.entry = decode_entry(json.at("discard"), boot_id);
+  if (json.contains("dirty_directory")) record.dirty_directory_id = json.at("dirty_directory").get<InodeId>();
+  return {json.at("inode").get<InodeId>(), std::move(record)};
+}
+
+// Opens the file each time, because the other process of a handover may have replaced it.
+Status append_text(const std::filesystem::path& path, std::string_view text) {
+  return TRY(File::open(path, O_WRONLY | O_CREAT | O_APPEND)).write_at(0, as_byte_span(text));
+}
+
+}  // namespace
+
+DiscardLog::DiscardLog(std::filesystem::path path) : path_(std::move(path)), boot_id_(procfs::read_boot_id()) {}
+
+DiscardLog::Records DiscardLog::read_records() {
+  Records records;
+  const Result<std::string> text = path_.empty() ? std::string() : read_file(path_);
+  if (!text && text.error().code != ErrorCode::kNotFound) {
+    spdlog::error("no call will report the discards of the previous mount process: {}", text.error().message);
+  }
+  if (!text) return records;
+  for (const auto line : std::views::split(*text, '\n')) {
+    if (line.empty()) continue;
+    ++line_count_;
+    auto decoded = etcd::decode_json(std::string_view(line), path_.string(),
+                                     [&](const Json& json) { return decode_line(json, boot_id_); });
+    if (decoded) {
+      records[decoded->first] = std::move(decoded->second);
+    } else {
+      spdlog::warn("skipping a line: {}", decoded.error().message);
+    }
+  }
+  std::erase_if(records, [](const auto& record) { return !record.second.entry && !record.second.dirty_directory_id; });
+  return records;
+}
+
+void DiscardLog::append_record(InodeId inode_id, const Record& record) {
+  if (path_.empty()) return;
+  ++line_count_;
+  record_result(append_text(path_, encode_line(inode_id, record, boot_id_)));
+}
+
+void DiscardLog::replace_records(const Records& records) {
+  if (path_.empty()) return;
+  std::string text;
+  for (const auto& [inode_id, record] : records) text += encode_line(inode_id, record, boot_id_);
+  const std::filesystem::path temporary_path = path_.string() + ".tmp";
+  std::error_code error;
+  std::filesystem::remove(temporary_path, error);
+  Status status = append_text(temporary_path, text);
+  if (status && ::rename(temporary_path.c_str(), path_.c_str()) != 0) {
+    status = make_system_error("cannot replace " + path_.string());
+  }
+  if (status) {
+    line_count_ = records.size();
+    retry_time_.reset();
+  } else if (retry_time_) {
+    retry_time_ = make_deadline(kRetryInterval);
+  }
+  record_result(status);
+}
+
+bool DiscardLog::needs_rewrite(size_t record_count) const {
+  if (retry_time_) return SteadyClock::now() >= *retry_time_;
+  return line_count_ > std::max(kMinRewrittenLineCount, 2 * record_count);
+}
+
+void DiscardLog::record_result(const Status& status) {
+  if (status || retry_time_) return;
+  retry_time_ = make_deadline(kRetryInterval);
+  spdlog::error("a restart of this mount may forget which writes it has discarded: {}", status.error().message);
+}
+
+}  // namespace sparsefs::vfs

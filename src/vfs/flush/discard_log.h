@@ -1,0 +1,41 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "vfs/flush/discard_entry.h"
+
+namespace sparsefs::vfs {
+
+// The local file in which DiscardTable outlives its process (docs/operations.md). It is never synced: a crash of the
+// machine also ends every job that could publish a file. Not thread-safe.
+class DiscardLog {
+ public:
+  struct Record {
+    std::optional<DiscardEntry> entry;  // `survivors` and `close_number` are not stored.
+    // Present while the file has uncommitted changes: the ID of its directory.
+    std::optional<metadata::InodeId> dirty_directory_id;
+  };
+  using Records = std::map<metadata::InodeId, Record>;
+
+  // With an empty `path`, nothing is stored.
+  explicit DiscardLog(std::filesystem::path path);
+
+  // Returns the last record of each file, unless that is empty. Skips a line that is incomplete.
+  Records read_records();
+  // A failure is logged, and makes needs_rewrite() true.
+  void append_record(metadata::InodeId inode_id, const Record& record);
+  void replace_records(const Records& records);
+  // `record_count` is at least the number of files that have a record.
+  bool needs_rewrite(size_t record_count) const;
+
+ private:
+  void record_result(const Status& status);
+
+  const std::filesystem::path path_;
+  const std::string boot_id_;
+  size_t line_count_ = 0;
+  std::optional<Deadline> retry_time_;  // Present if the file lacks a record.
+};
+
+}  // namespace sparsefs::vfs

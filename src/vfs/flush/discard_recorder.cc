@@ -1,0 +1,61 @@
+#include "vfs/flush/discard_recorder.h"
+
+namespace sparsefs::vfs {
+namespace {
+
+// A process past this limit gets one more error.
+constexpr size_t kMaxInformedProcessCount = 256;
+
+}  // namespace
+
+void DiscardRecorder::record_change() {
+  if (changes_.inode_id != 0) return;
+  const InodeState state = inodes_.get_state(node_);
+  changes_ = {.inode_id = state.inode.id};
+  table_.add_dirty_file(state.inode.id, state.last_name.parent);
+}
+
+void DiscardRecorder::record_close(ProcessTime time, bool may_be_continued) {
+  changes_.close_time = std::max(time, changes_.close_time.value_or(time));
+  changes_.may_be_continued |= may_be_continued;
+}
+
+void DiscardRecorder::record_failed_flush(ProcessId process_id) {
+  if (changes_.informed_processes.size() < kMaxInformedProcessCount) changes_.informed_processes.insert(process_id);
+}
+
+void DiscardRecorder::record_successful_flush() {
+  changes_.informed_processes.clear();
+  changes_.may_be_continued = false;
+}
+
+void DiscardRecorder::record_clean_file() {
+  if (const InodeId inode_id = std::exchange(changes_, {}).inode_id; inode_id != 0) table_.remove_dirty_file(inode_id);
+}
+
+DiscardTable::DraftCallback DiscardRecorder::record_discard(ClosePhase phase, std::optional<ProcessTime> death_time,
+                                                            ProcessTime current_time) {
+  // In this order, so that a concurrent utime(2) shows in the file or differs from `stored_mtime`.
+  const InodeState state = inodes_.get_state(node_);
+  const overlay::FileState file = state.open.file->get_state();
+  const bool is_unsynced_close = phase == ClosePhase::kUnsynced && !death_time;
+  const ProcessTime close_time =
+      phase == ClosePhase::kWritebackFailed ? current_time : changes_.close_time.value_or(current_time);
+  DiscardEntry entry{.death_time = death_time.value_or(close_time),
+                     .facts = {.is_unsynced_close = is_unsynced_close,
+                               .has_empty_base = is_unsynced_close && file.committed_size == 0,
+                               .applies_to_later_processes =
+                                   !death_time && changes_.may_be_continued && changes_.informed_processes.empty(),
+                               .is_reported_by_close = !death_time && !is_unsynced_close},
+                     .mtime = file.mtime,
+                     .directory_id = state.last_name.parent,
+                     .stored_mtime = state.inode.mtime};
+  if (!death_time) entry.informed_processes = changes_.informed_processes;
+  const bool loses_no_byte = is_unsynced_close && file.size == 0 && file.committed_size == 0;
+  DiscardTable::DraftCallback on_saved =
+      loses_no_byte ? nullptr : table_.record_discard(state.inode.id, std::move(entry));
+  record_clean_file();
+  return on_saved;
+}
+
+}  // namespace sparsefs::vfs

@@ -1,0 +1,46 @@
+#include "vfs/flush/unsynced_write_marker.h"
+
+#include "metadata/history/unsynced_writes.h"
+#include "vfs/io_error.h"
+
+namespace sparsefs::vfs {
+
+using metadata::CommitPolicy;
+
+Status UnsyncedWriteMarker::mark_first_save(const Caller& caller) {
+  if (node_.get_commit_policy() != CommitPolicy::kFsync || is_first_save_checked_) return {};
+  const InodeState state = inodes_.get_state(node_);
+  if (state.inode.head.revision.size == 0) {
+    TRY(put_key(state, environment_.contexts.make_caller_context(caller.stop_token, Priority::kCommit)));
+  }
+  is_first_save_checked_ = true;
+  return {};
+}
+
+Status UnsyncedWriteMarker::mark_overwrite(const Caller& caller, ProcessPhase phase) {
+  const InodeState state = inodes_.get_state(node_);
+  if (state.inode.head.revision.size == 0 || !state.open.file->get_state().is_dirty) return {};
+  const ContextFactory& contexts = environment_.contexts;
+  // An outage must not keep a killed process alive.
+  return put_key(state, phase == ProcessPhase::kKilled
+                            ? contexts.make_context().with_timeout(environment_.options.resolution_timeout)
+                            : contexts.make_caller_context(caller.stop_token, Priority::kCommit));
+}
+
+// A key that is not deleted fails a later call, and loses nothing.
+void UnsyncedWriteMarker::remove_first_save() {
+  const Inode inode = inodes_.get_inode(node_);
+  if (node_.get_commit_policy() != CommitPolicy::kFsync || inode.head.revision.size > 0) return;
+  std::ignore = metadata::delete_unsynced_writes(environment_.services.directory_tree.get_etcd(), inode.id,
+                                                 std::nullopt, environment_.contexts.make_context());
+  reset();
+}
+
+Status UnsyncedWriteMarker::put_key(const InodeState& state, const CallContext& context) {
+  const Services& services = environment_.services;
+  const metadata::UnsyncedWrite write{state.inode.id, services.host_name, state.last_name.parent,
+                                      state.inode.head.sequence};
+  return convert_io_result(metadata::put_unsynced_write(services.directory_tree.get_etcd(), write, context));
+}
+
+}  // namespace sparsefs::vfs

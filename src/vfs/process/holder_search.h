@@ -1,0 +1,12 @@
+#pragma once
+
+#include "vfs/process/process_inspector.h"
+
+namespace sparsefs::vfs {
+
+// Whether one of the processes has a writable descriptor of the file or, with `may_be_mapped`, a shared writable
+// mapping. Fails with kIo if /proc does not show that.
+Result<bool> has_writable_holder(ProcessInspector& processes, const std::set<ProcessId>& process_ids,
+                                 metadata::InodeId inode_id, bool may_be_mapped);
+
+}  // namespace sparsefs::vfs

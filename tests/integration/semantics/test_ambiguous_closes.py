@@ -1,0 +1,33 @@
+"""Programs whose closes look like those of others that need the opposite result. Only a policy tells them apart."""
+
+import subprocess
+
+import pytest
+
+from harness.cluster import wait_until
+from support.jobs import WRITE_DELTA, Job, publish_synced_file
+
+
+def list_policies(exact_policy, reason):
+    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    return [pytest.param("commit=close", marks=mark), exact_policy]
+
+
+@pytest.mark.parametrize("policy", list_policies("commit=fsync", "journal/bugs/numpy-tofile-publishes-half-edit.md"))
+def test_killed_job_that_closed_duplicates_keeps_a_synced_head(testbed, policy):
+    """`ndarray.tofile` makes these calls for each array."""
+    testbed.cluster.run("policy", "set", testbed.remote / "", policy)
+    base = publish_synced_file(testbed)
+    Job(testbed).run_statements(f"{WRITE_DELTA}; os.close(os.dup(fd))").kill_process()
+    testbed.assert_head(base)
+
+
+@pytest.mark.parametrize("policy", list_policies("commit=always", "journal/bugs/killed-helper-cancels-truncation.md"))
+def test_script_that_kills_its_helper_empties_its_output_file(testbed, policy):
+    testbed.cluster.run("policy", "set", testbed.remote / "", policy)
+    publish_synced_file(testbed)
+    revision_count = len(testbed.get_log())
+    script = "sh -c 'kill -KILL $$'; exit 0"
+    subprocess.run(["bash", "-c", 'bash -c "$0" > "$1"; exit $?', script, testbed.local / "model"], check=True)
+    wait_until(lambda: len(testbed.get_log()) > revision_count, "a commit or a draft")
+    testbed.assert_head(b"")

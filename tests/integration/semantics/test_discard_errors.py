@@ -1,0 +1,161 @@
+"""After a discard, the next call that confirms or publishes the file fails, also after a restart of the mount."""
+
+import errno
+import os
+import subprocess
+
+import pytest
+
+from harness.cluster import wait_until
+from support.file_model import MIB, expect_errno, requires_shared_mappings
+from support.jobs import WRITE_DELTA, Job, apply_delta, publish_synced_file, sync_path
+from support.live_mounts import SHORT_TIMEOUT_CONFIG
+
+PUBLICATION_COMMANDS = ["sync run/tmp", "mv run/tmp model", "ln run/tmp link", "mv run step"]
+
+
+def run_shell(host, script):
+    return subprocess.run(["bash", "-c", script], cwd=host / "", check=False).returncode
+
+
+def wait_for_draft(testbed, name="model"):
+    wait_until(lambda: not testbed.get_log(name)[-1]["was_head"], f"a draft of {name}")
+
+
+@pytest.mark.parametrize("command", PUBLICATION_COMMANDS)
+@pytest.mark.parametrize("save", ["printf new > run/tmp", "bash -c 'printf new' > run/tmp"], ids=["dup2", "exit"])
+def test_failed_close_that_no_program_sees_fails_the_next_publication(testbed, save, command):
+    testbed.use_private_mount(SHORT_TIMEOUT_CONFIG)
+    base = publish_synced_file(testbed)
+    (testbed.local / "run").mkdir()
+    with testbed.stall_store("puts"):
+        assert run_shell(testbed.local, save) == 0
+    assert run_shell(testbed.local, command) != 0
+    testbed.assert_head(base)
+    assert run_shell(testbed.local, command) == 0
+
+
+def test_later_process_does_not_complete_a_save_whose_close_failed(testbed):
+    testbed.use_private_mount(SHORT_TIMEOUT_CONFIG)
+    assert run_shell(testbed.local, "printf first > tmp") == 0
+    with testbed.stall_store("puts"):
+        assert run_shell(testbed.local, "printf second >> tmp") == 0
+    assert run_shell(testbed.local, "printf third >> tmp && mv tmp model") != 0
+    assert (testbed.remote / "tmp").read_bytes() == b"firstthird"
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_retry_after_a_failed_fsync_gets_no_further_error(testbed, is_restarted):
+    testbed.use_private_mount(SHORT_TIMEOUT_CONFIG)
+    base = publish_synced_file(testbed)
+    with testbed.stall_store("puts"):
+        job = Job(testbed).run_statements(WRITE_DELTA).run_statements("os.fsync(fd)", expected=errno.EIO)
+        job.run_statements("os.close(fd)", expected=errno.EIO)
+    (Job(testbed) if is_restarted else job).run_statements(f"{WRITE_DELTA}; os.fsync(fd); os.close(fd)")
+    testbed.assert_head(apply_delta(base))
+
+
+def test_complete_rewrite_after_a_killed_save_is_committed(testbed):
+    publish_synced_file(testbed)
+    Job(testbed).run_statements(WRITE_DELTA).kill_process()
+    (testbed.local / "model").write_bytes(b"whole")
+    sync_path(testbed.local / "model")
+    testbed.assert_head(b"whole")
+
+
+@pytest.mark.parametrize("last_call", [os.fsync, os.close])
+def test_unchecked_close_of_a_duplicate_does_not_use_up_the_error(testbed, last_call):
+    base = publish_synced_file(testbed)
+    Job(testbed).run_statements(WRITE_DELTA).kill_process()
+    parent = testbed.open_file(testbed.local / "model", os.O_RDWR, base)
+    parent.write(0, b"header")
+    with expect_errno(errno.EIO):
+        parent.close_duplicate()
+    with expect_errno(errno.EIO):
+        parent.fsync() if last_call is os.fsync else parent.close()
+    testbed.assert_head(base)
+
+
+def test_failed_close_of_a_worker_fails_the_fsync_of_its_parent(testbed):
+    testbed.cluster.run("policy", "set", testbed.remote / "", "conflict=refuse")
+    testbed.publish_file()
+    parent = Job(testbed).run_statements("fd = os.open(path, os.O_RDWR)")
+    worker = Job(testbed).run_statements(WRITE_DELTA)
+    remote_contents = testbed.publish_file()
+    worker.run_statements("os.close(fd)", expected=errno.ESTALE)
+    for _ in range(2):
+        parent.run_statements("os.fsync(fd)", expected=errno.EIO)
+    testbed.assert_head(remote_contents)
+
+
+@requires_shared_mappings
+def test_dirty_page_commits_no_part_of_a_discarded_write(testbed):
+    testbed.use_private_mount(SHORT_TIMEOUT_CONFIG)
+    base = testbed.publish_file()
+    assert (testbed.local / "model").read_bytes() == base  # The block cache serves the page fault.
+    mapper = Job(testbed).run_statements("mapping = mmap.mmap(os.open(path, os.O_RDWR), 0)")
+    with testbed.stall_store("puts") as wait_for_stall:
+        writer = Job(testbed).run_statements(f"fd = os.open(path, os.O_WRONLY); os.write(fd, b'x' * {MIB + 3000})")
+        writer.send_statements("os.close(fd)")
+        wait_for_stall()
+        mapper.run_statements(f"mapping[{MIB + 3008}] = 1")
+        assert int(writer.process.stdout.readline()) == errno.EIO
+    mapper.run_statements("mapping.flush()", expected=errno.EIO)
+    testbed.assert_head(base)
+
+
+@pytest.mark.parametrize("policy", ["commit=close", "commit=fsync"])
+@pytest.mark.parametrize("has_orphan", [False, True])
+def test_rename_of_a_directory_reports_a_killed_writer(testbed, policy, has_orphan):
+    testbed.cluster.run("policy", "set", testbed.remote / "", policy)
+    (testbed.local / "run").mkdir()
+    assert run_shell(testbed.local, "printf base > run/shard && sync run/shard") == 0
+    job = Job(testbed, "run/shard").run_statements(WRITE_DELTA)
+    if has_orphan:
+        job.run_statements("subprocess.Popen('cat', pass_fds=[fd])")
+    job.kill_process()
+    with expect_errno(errno.EIO):
+        (testbed.local / "run").rename(testbed.local / "step")
+    (testbed.local / "run").rename(testbed.local / "step")
+    testbed.assert_head(b"base", "step/shard")
+
+
+def test_later_close_does_not_hide_a_killed_writer(testbed):
+    testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")
+    Job(testbed, "tmp").run_statements("os.write(os.open(path, os.O_WRONLY | os.O_CREAT), b'first')").kill_process()
+    Job(testbed, "tmp").run_statements("fd = os.open(path, os.O_WRONLY); os.pwrite(fd, b'second', 5); os.close(fd)")
+    with expect_errno(errno.EIO):
+        (testbed.local / "tmp").rename(testbed.local / "model")
+    testbed.assert_head(b"", "tmp")
+
+
+@pytest.mark.parametrize("is_crash", [False, True])
+def test_discard_error_survives_a_restart_of_the_mount(testbed, is_crash):
+    testbed.use_private_mount()
+    base = publish_synced_file(testbed)
+    Job(testbed).run_statements(WRITE_DELTA).kill_process()
+    wait_for_draft(testbed)
+    if is_crash:
+        testbed.cluster.kill(testbed.local.name)
+    testbed.cluster.restart(testbed.local.name, is_cold=True)
+    Job(testbed).run_statements("fd = os.open(path, os.O_RDWR); os.write(fd, b'job'); os.fsync(fd); os.close(fd)")
+    with expect_errno(errno.EIO):
+        sync_path(testbed.local / "model")  # This process is older than the death.
+    testbed.cluster.restart(testbed.local.name, is_cold=True)
+    sync_path(testbed.local / "model")
+    testbed.assert_head(apply_delta(base, b"job"))
+
+
+def test_writes_that_a_crash_of_the_mount_lost_fail_the_next_rename(testbed):
+    testbed.use_private_mount()
+    base = publish_synced_file(testbed)
+    assert run_shell(testbed.local, "printf whole > closed") == 0
+    job = Job(testbed, "tmp").run_statements("os.write(os.open(path, os.O_WRONLY | os.O_CREAT), b'new')")
+    testbed.cluster.kill(testbed.local.name)
+    testbed.cluster.restart(testbed.local.name, is_cold=True)
+    job.exit_process()
+    with expect_errno(errno.EIO):
+        (testbed.local / "tmp").rename(testbed.local / "model")
+    testbed.assert_head(base)
+    (testbed.local / "closed").rename(testbed.local / "model")
+    testbed.assert_head(b"whole")

@@ -1,0 +1,175 @@
+"""With `commit=fsync`, a rename, link or fsync of a closed file publishes exactly its writes on any host, or fails."""
+
+import errno
+import json
+import os
+import time
+
+import pytest
+
+from harness.cluster import wait_until
+from support.file_model import expect_errno, requires_shared_mappings
+from support.jobs import Job, sync_path
+
+OPEN_FILE = "fd = os.open(path, os.O_RDWR | os.O_CREAT)"
+START_IDLE_CHILD = "subprocess.Popen('cat', stdin=subprocess.PIPE, pass_fds=[fd])"
+CALL_NAMES = ["rename", "rename of the directory", "link", "fsync"]
+
+
+@pytest.fixture(autouse=True)
+def set_commit_policy(testbed):
+    testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")
+    (testbed.remote / "run").mkdir()
+
+
+def publish_file(host, call_name):
+    """Publishes run/tmp, and returns its name afterwards."""
+    if call_name == "fsync":
+        sync_path(host / "run/tmp")
+        return "run/tmp"
+    if call_name == "rename of the directory":
+        (host / "run").rename(host / "step")
+        return "step/tmp"
+    (os.rename if call_name == "rename" else os.link)(host / "run/tmp", host / "model")
+    return "model"
+
+
+def save_synced_file(host, contents):
+    (host / "run/tmp").write_bytes(contents)
+    sync_path(host / "run/tmp")
+
+
+def wait_for_drafts(testbed, draft_count):
+    wait_until(lambda: len(testbed.get_log("run/tmp")) == draft_count, f"{draft_count} drafts")
+
+
+@pytest.mark.parametrize("call_name", CALL_NAMES)
+def test_open_handles_follow_a_published_draft(testbed, call_name):
+    (testbed.local / "run/tmp").write_bytes(b"body")
+    reader = testbed.open_file(testbed.local / "run/tmp", os.O_RDONLY, b"body")
+    appender = Job(testbed, "run/tmp").run_statements("fd = os.open(path, os.O_WRONLY | os.O_APPEND)")
+    name = publish_file(testbed.local, call_name)
+    reader.assert_contents()
+    appender.run_statements("os.write(fd, b'+trailer'); os.fsync(fd)")
+    assert (testbed.local / name).read_bytes() == b"body+trailer"
+    testbed.assert_head(b"body+trailer", name)
+
+
+@pytest.mark.parametrize("call_name", CALL_NAMES)
+def test_draft_of_another_host_is_not_published(testbed, call_name):
+    (testbed.local / "run/tmp").write_bytes(b"complete")
+    wait_for_drafts(testbed, 1)
+    Job(testbed, testbed.remote / "run/tmp").run_statements(f"{OPEN_FILE}; os.write(fd, b'half')").kill_process()
+    wait_for_drafts(testbed, 2)
+    testbed.assert_head(b"complete", publish_file(testbed.local, call_name))
+
+
+@pytest.mark.parametrize("call_name", CALL_NAMES)
+def test_idle_inheritor_does_not_hide_a_closed_new_file(testbed, call_name):
+    job = Job(testbed, "run/tmp")
+    job.run_statements(f"{OPEN_FILE}; child = {START_IDLE_CHILD}; os.write(fd, b'complete'); os.close(fd)")
+    testbed.assert_head(b"complete", publish_file(testbed.local, call_name))
+
+
+@pytest.mark.parametrize("call_name", [*CALL_NAMES, "restart"])
+def test_idle_inheritor_does_not_publish_an_interrupted_save(testbed, call_name):
+    save_synced_file(testbed.local, b"oooooooo")
+    job = Job(testbed, "run/tmp")
+    job.run_statements(f"{OPEN_FILE}; child = {START_IDLE_CHILD}; os.write(fd, b'KKKK'); os.close(fd)")
+    if call_name == "restart":
+        Job(testbed, "run/tmp").run_statements(f"{OPEN_FILE}; os.pwrite(fd, b'N', 7); os.fsync(fd)")
+        testbed.assert_head(b"oooooooN", "run/tmp")
+    else:
+        with expect_errno(errno.EIO):
+            publish_file(testbed.local, call_name)
+        testbed.assert_head(b"oooooooo", publish_file(testbed.local, call_name))
+
+
+@pytest.mark.parametrize("holder", ["duplicate", pytest.param("mapping", marks=requires_shared_mappings)])
+def test_writer_that_still_holds_the_file_keeps_its_changes(testbed, holder):
+    save_synced_file(testbed.local, b"oooooooo")
+    job = Job(testbed, "run/tmp").run_statements(f"{OPEN_FILE}; os.write(fd, b'KKKK')")
+    if holder == "duplicate":
+        job.run_statements("os.close(os.dup(fd))")
+    else:
+        job.run_statements(
+            "ctypes.CDLL(None).mmap(None, ctypes.c_size_t(8), mmap.PROT_WRITE, mmap.MAP_SHARED, fd, ctypes.c_long(0));"
+            "os.close(fd)"
+        )
+    Job(testbed, "run/tmp").run_statements(f"{OPEN_FILE}; os.pwrite(fd, b'N', 7); os.fsync(fd)")
+    testbed.assert_head(b"KKKKoooN", "run/tmp")
+
+
+@pytest.mark.parametrize("call_name", CALL_NAMES)
+@pytest.mark.parametrize("is_crash", [False, True])
+def test_draft_is_published_after_a_restart_of_the_mount(testbed, call_name, is_crash):
+    testbed.use_private_mount()
+    (testbed.local / "run/tmp").write_bytes(b"complete")
+    wait_until(lambda: testbed.local.get_counter("saved_drafts") == 1, "the draft")
+    if is_crash:
+        testbed.cluster.kill(testbed.local.name)
+    testbed.cluster.restart(testbed.local.name, is_cold=True)
+    testbed.assert_head(b"complete", publish_file(testbed.local, call_name))
+
+
+@pytest.mark.parametrize("call_name", CALL_NAMES)
+def test_another_host_cannot_publish_a_new_file_without_its_writes(testbed, call_name):
+    (testbed.local / "run/tmp").write_bytes(b"complete")
+    for _ in range(2):
+        with expect_errno(errno.EIO):
+            publish_file(testbed.remote, call_name)
+    sync_path(testbed.local / "run/tmp")
+    testbed.assert_head(b"complete", publish_file(testbed.remote, call_name))
+
+
+@pytest.mark.parametrize("call_name", CALL_NAMES)
+def test_another_host_gets_one_error_for_an_unsynced_overwrite(testbed, call_name):
+    save_synced_file(testbed.local, b"old")
+    (testbed.local / "run/tmp").write_bytes(b"new")
+    with expect_errno(errno.EIO):
+        publish_file(testbed.remote, call_name)
+    testbed.assert_head(b"old", publish_file(testbed.remote, call_name))
+
+
+@pytest.mark.parametrize("remedy", ["truncate", "remove", "restore"])
+def test_another_host_can_end_the_error_for_a_new_file(testbed, remedy):
+    (testbed.local / "run/tmp").write_bytes(b"complete")
+    wait_for_drafts(testbed, 1)
+    if remedy == "truncate":
+        (testbed.remote / "run/tmp").write_bytes(b"")
+    elif remedy == "remove":
+        (testbed.remote / "run/tmp").unlink()
+    else:
+        testbed.cluster.run("restore", testbed.remote / "run/tmp", testbed.get_log("run/tmp")[0]["sequence"])
+    (testbed.remote / "run").rename(testbed.remote / "step")
+    expected = {"truncate": [b""], "remove": [], "restore": [b"complete"]}[remedy]
+    assert [path.read_bytes() for path in (testbed.cold / "step").iterdir()] == expected
+
+
+def test_fsync_of_a_reopened_file_reports_the_changes_that_were_closed(testbed):
+    save_synced_file(testbed.local, b"old header old block")
+    job = Job(testbed, "run/tmp").run_statements(f"{OPEN_FILE}; os.pwrite(fd, b'new block', 11); os.close(fd)")
+    job.run_statements(f"{OPEN_FILE}; os.write(fd, b'new header'); os.fsync(fd)", expected=errno.EIO)
+    testbed.assert_head(b"old header old block", "run/tmp")
+
+
+def test_closed_file_outlasts_an_outage_shorter_than_the_io_timeout(testbed):
+    with testbed.stall_store("puts"):
+        (testbed.local / "run/tmp").write_bytes(b"complete")
+        time.sleep(65)  # Any other draft has 60 seconds.
+    testbed.assert_head(b"complete", publish_file(testbed.local, "rename"))
+
+
+def test_publication_keeps_an_mtime_that_was_set_after_the_close(testbed):
+    (testbed.local / "run/tmp").write_bytes(b"complete")
+    wait_for_drafts(testbed, 1)
+    os.utime(testbed.local / "run/tmp", (10**9, 10**9))
+    name = publish_file(testbed.local, "rename")
+    assert [(host / name).stat().st_mtime for host in (testbed.local, testbed.cold)] == [10**9] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the draft stays in the history")
+def test_published_draft_leaves_the_history(testbed):
+    (testbed.local / "run/tmp").write_bytes(b"complete")
+    testbed.assert_history(b"complete", name=publish_file(testbed.local, "rename"))
+    assert json.loads(testbed.cluster.run("drafts", testbed.cold / "", "--json").stdout) == []
