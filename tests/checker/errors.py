@@ -66,7 +66,7 @@ def mark_discard_error(call: Call, report: Report) -> None:
 
 
 def check_discard_errors(calls: list[Call], discards: list[Discard], faults: FaultLog, report: Report) -> None:
-    """Sets `is_discard_error` in the calls that report each discard: the closes of one session, and then one other call.
+    """Sets `is_discard_error` in the calls that report each discard: the closes of one session, then one other call.
 
     `calls` are those of one file on one host.
     An fsync, a rename and a writer's close have `reports_discard`. It is False if the call may not have reached the
