@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <functional>
 #include <optional>
 
 #include "base/hash.h"
@@ -36,9 +37,37 @@ void make_writable(const OpenDirectory& directory) {
   }
 }
 
+std::unexpected<Error> make_mount_point_error(const std::filesystem::path& path) {
+  return make_error(ErrorCode::kConflict, "{} is a mount point, which a restore cannot change: unmount it",
+                    path.string());
+}
+
+// A rename keeps the history of a regular file only if another regular file replaces it.
+Status check_type_change(const std::filesystem::path& path, mode_t old_mode, mode_t new_mode, bool may_delete) {
+  if (may_delete || (S_ISDIR(old_mode) == S_ISDIR(new_mode) && (!S_ISREG(old_mode) || S_ISREG(new_mode)))) return {};
+  return make_error(ErrorCode::kExists, "{} has another file type in the snapshot; --delete replaces it",
+                    path.string());
+}
+
+Status check_no_mount_point(const OpenDirectory& parent, const std::string& name, const struct stat& attributes) {
+  if (TRY(parent.is_mount_point(name))) return make_mount_point_error(parent.path / name);
+  if (!S_ISDIR(attributes.st_mode)) return {};
+  const OpenDirectory directory = TRY(parent.open_subdirectory(name));
+  for (const auto& [child_name, child] : TRY(directory.list_entries())) {
+    TRY(check_no_mount_point(directory, child_name, child));
+  }
+  return {};
+}
+
+Result<bool> is_empty_entry(const OpenDirectory& parent, const std::string& name, const struct stat& attributes) {
+  if (!S_ISDIR(attributes.st_mode)) return S_ISREG(attributes.st_mode) && attributes.st_size == 0;
+  return TRY(TRY(parent.open_subdirectory(name)).list_names()).empty();
+}
+
 Status remove_tree(const OpenDirectory& parent, const std::string& name) {
   const int return_value = ::unlinkat(parent.file.descriptor(), name.c_str(), 0);
   if (return_value == 0 || errno != EISDIR) return parent.check_call(return_value, "remove", name);
+  if (TRY(parent.is_mount_point(name))) return make_mount_point_error(parent.path / name);
   const OpenDirectory directory = TRY(parent.open_subdirectory(name));
   make_writable(directory);
   for (const auto& [child_name, attributes] : TRY(directory.list_entries())) TRY(remove_tree(directory, child_name));
@@ -127,10 +156,16 @@ class RestorePlanner {
       const auto old_entry = old_entries.extract(name);
       PlannedEntry entry{name, attributes};
       entry.removes_old_entry = old_entry && S_ISDIR(old_entry.mapped().st_mode) != S_ISDIR(attributes.st_mode);
-      if (entry.removes_old_entry && !deletes_extra_entries_) {
-        return make_error(ErrorCode::kExists, "{} has another file type in the snapshot; --delete replaces it",
-                          (target->path / name).string());
+      if (old_entry && TRY(target->is_mount_point(name))) {
+        // A snapshot has what is below a mount point, which is normally nothing.
+        if (TRY(is_empty_entry(source, name, attributes))) continue;
+        return make_mount_point_error(target->path / name);
       }
+      if (old_entry) {
+        TRY(check_type_change(target->path / name, old_entry.mapped().st_mode, attributes.st_mode,
+                              deletes_extra_entries_));
+      }
+      if (entry.removes_old_entry) TRY(check_no_mount_point(*target, name, old_entry.mapped()));
       const bool has_counterpart = old_entry && !entry.removes_old_entry;
       if (S_ISDIR(attributes.st_mode)) {
         std::optional<OpenDirectory> subdirectory;
@@ -149,7 +184,9 @@ class RestorePlanner {
       plan.children.push_back(std::move(entry));
     }
     for (const auto& [name, attributes] : old_entries) {
-      if (name != staging_.path.filename()) plan.extra_names.push_back(name);
+      if (name == staging_.path.filename()) continue;
+      if (deletes_extra_entries_) TRY(check_no_mount_point(*target, name, attributes));
+      plan.extra_names.push_back(name);
     }
     return {};
   }
@@ -232,6 +269,25 @@ Result<RestoreReport> restore_directory(const OpenDirectory& source, const OpenD
   return report;
 }
 
+using StageFunction = std::function<Status(const OpenDirectory& staging, const std::string& name)>;
+
+// Renames the entry that `stage_entry` creates, with the `attributes` of `source`, to `target`.
+Status replace_entry(const std::filesystem::path& source, const struct stat& attributes,
+                     const std::filesystem::path& target, const StageFunction& stage_entry) {
+  const OpenDirectory parent = TRY(open_parent_directory(target));
+  TRY(check_same_mount(source, attributes, TRY(parent.read_attributes())));
+  const OpenDirectory staging = TRY(create_private_subdirectory(parent, ".restore-" + generate_random_id()));
+  const std::string name = target.filename();
+  const Status status = [&]() -> Status {
+    TRY(stage_entry(staging, name));
+    TRY(copy_attributes(staging, name, attributes));
+    return parent.check_call(
+        ::renameat(staging.file.descriptor(), name.c_str(), parent.file.descriptor(), name.c_str()), "replace", name);
+  }();
+  const Status removal = remove_tree(parent, staging.path.filename());
+  return status ? removal : status;
+}
+
 }  // namespace
 
 // Skips holes, so the time follows the data and not the size.
@@ -273,18 +329,24 @@ Status restore_file(const std::filesystem::path& source, const std::filesystem::
   const File file = TRY(File::open(source, O_RDONLY));
   struct stat attributes{};
   if (::fstat(file.descriptor(), &attributes) != 0) return make_system_error("fstat");
-  const OpenDirectory parent = TRY(open_parent_directory(target));
-  TRY(check_same_mount(source, attributes, TRY(parent.read_attributes())));
-  const OpenDirectory staging = TRY(create_private_subdirectory(parent, ".restore-" + generate_random_id()));
-  const std::string name = target.filename();
-  const Status status = [&]() -> Status {
-    TRY(stage_file(file, source, staging, name, stop_token));
-    TRY(copy_attributes(staging, name, attributes));
-    return parent.check_call(
-        ::renameat(staging.file.descriptor(), name.c_str(), parent.file.descriptor(), name.c_str()), "replace", name);
-  }();
-  const Status removal = remove_tree(parent, staging.path.filename());
-  return status ? removal : status;
+  return replace_entry(source, attributes, target, [&](const OpenDirectory& staging, const std::string& name) {
+    return stage_file(file, source, staging, name, stop_token);
+  });
+}
+
+Status restore_symlink(const std::filesystem::path& source, const std::filesystem::path& target, bool may_delete) {
+  const OpenDirectory source_directory = TRY(open_parent_directory(source));
+  const struct stat attributes = TRY(source_directory.read_entry_attributes(source.filename()));
+  const std::string contents = TRY(source_directory.read_symlink(source.filename()));
+  if (struct stat old_attributes{}; ::lstat(target.c_str(), &old_attributes) == 0) {
+    if (S_ISDIR(old_attributes.st_mode)) {
+      return make_error(ErrorCode::kIsDirectory, "{} is a directory, and a symlink in the snapshot", target.string());
+    }
+    TRY(check_type_change(target, old_attributes.st_mode, attributes.st_mode, may_delete));
+  }
+  return replace_entry(source, attributes, target, [&](const OpenDirectory& staging, const std::string& name) {
+    return staging.check_call(::symlinkat(contents.c_str(), staging.file.descriptor(), name.c_str()), "create", name);
+  });
 }
 
 Status copy_effective_policy(const std::filesystem::path& source, const std::filesystem::path& target) {

@@ -20,6 +20,9 @@ Status clone_tree(const std::filesystem::path& source, const std::filesystem::pa
 Status restore_file(const std::filesystem::path& source, const std::filesystem::path& target,
                     const std::stop_token& stop_token);
 
+// The same for a symlink, which is not followed. It replaces a regular file, with its history, only if `may_delete`.
+Status restore_symlink(const std::filesystem::path& source, const std::filesystem::path& target, bool may_delete);
+
 // Sets on the directory `target` every policy key that is in effect for `source`, also the inherited ones.
 Status copy_effective_policy(const std::filesystem::path& source, const std::filesystem::path& target);
 
@@ -30,7 +33,8 @@ struct RestoreReport {
 
 // Makes the existing directory `target` a copy of `source`. It first clones every entry that differs, and only then
 // renames them over the old ones. Without `deletes_extra_entries`, it keeps what only `target` has, and refuses to
-// replace a directory by a file or the reverse. Only the directories that it creates get the policy of their source.
+// replace a directory or a regular file by another type, or anything by a directory. It never enters a mount point.
+// Only the directories that it creates get the policy of their source.
 Result<RestoreReport> restore_tree(const std::filesystem::path& source, const std::filesystem::path& target,
                                    bool deletes_extra_entries, const std::stop_token& stop_token);
 

@@ -1,6 +1,7 @@
 #include "cli/tree_entry.h"
 
 #include <dirent.h>
+#include <fcntl.h>
 #include <unistd.h>
 
 #include "cli/user_attributes.h"
@@ -63,6 +64,13 @@ Result<struct stat> OpenDirectory::read_entry_attributes(const std::string& name
   struct stat attributes{};
   TRY(check_call(::fstatat(file.descriptor(), name.c_str(), &attributes, AT_SYMLINK_NOFOLLOW), "stat", name));
   return attributes;
+}
+
+Result<bool> OpenDirectory::is_mount_point(const std::string& name) const {
+  constexpr uint64_t kMountRootAttribute = 0x2000;  // STATX_ATTR_MOUNT_ROOT, which the build's kernel headers lack.
+  struct statx attributes{};
+  TRY(check_call(::statx(file.descriptor(), name.c_str(), AT_SYMLINK_NOFOLLOW, 0, &attributes), "stat", name));
+  return (attributes.stx_attributes & kMountRootAttribute) != 0;
 }
 
 Result<std::string> OpenDirectory::read_symlink(const std::string& name) const {

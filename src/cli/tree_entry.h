@@ -20,6 +20,8 @@ struct OpenDirectory {
   Result<File> open_file(const std::string& name, int flags) const;
   Result<struct stat> read_attributes() const;
   Result<struct stat> read_entry_attributes(const std::string& name) const;
+  // Also true of a bind mount within one filesystem.
+  Result<bool> is_mount_point(const std::string& name) const;
   Result<std::string> read_symlink(const std::string& name) const;
   Result<std::set<std::string>> list_names() const;
   Result<std::map<std::string, struct stat>> list_entries() const;

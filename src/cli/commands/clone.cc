@@ -6,6 +6,7 @@
 #include "base/hash.h"
 #include "cli/command.h"
 #include "cli/tree_copy.h"
+#include "cli/user_attributes.h"
 #include "fuse/control_client.h"
 
 namespace sparsefs::cli {
@@ -19,6 +20,19 @@ Status check_target(const std::filesystem::path& path, dev_t source_device) {
     return make_system_error("cannot create " + path.string());
   if (attributes.st_dev == source_device) return {};
   return make_error(ErrorCode::kInvalidArgument, "{} is not on the mount of SOURCE; use cp", path.string());
+}
+
+// Setting an attribute needs write permission by the mode, also through a writable descriptor.
+Status copy_user_attributes(const File& source, const std::filesystem::path& source_path, const File& target,
+                            const std::filesystem::path& target_path) {
+  const metadata::ExtendedAttributes user_attributes = TRY(read_user_attributes(source, source_path));
+  if (user_attributes.empty()) return {};
+  struct stat attributes{};
+  if (fstat(target.descriptor(), &attributes) != 0) return make_system_error("fstat");
+  if (fchmod(target.descriptor(), S_IRUSR | S_IWUSR) != 0) return make_system_error("fchmod");
+  TRY(replace_user_attributes(target, target_path, user_attributes));
+  if (fchmod(target.descriptor(), attributes.st_mode & ALLPERMS) != 0) return make_system_error("fchmod");
+  return {};
 }
 
 class CloneCommand : public Command {
@@ -39,7 +53,9 @@ class CloneCommand : public Command {
     // TARGET appears whole or not at all.
     const std::filesystem::path temporary_path = target_path_.parent_path() / (".clone-" + generate_random_id());
     const File target = TRY(File::open(temporary_path, O_WRONLY | O_CREAT | O_EXCL, attributes.st_mode & 0777));
-    Status status = clone_contents(source, target, stop_token);
+    Status status = clone_contents(source, target, stop_token).and_then([&] {
+      return copy_user_attributes(source, source_path_, target, temporary_path);
+    });
     if (status && renameat2(AT_FDCWD, temporary_path.c_str(), AT_FDCWD, target_path_.c_str(), RENAME_NOREPLACE) != 0) {
       status = make_system_error("cannot create " + target_path_.string());
     }
