@@ -21,6 +21,22 @@ Result<etcd::Sequence> decode_sequence(const etcd::KeyValue& key) {
 
 std::string encode_sequence(etcd::Sequence sequence) { return etcd::Json{{"sequence", sequence}}.dump(); }
 
+// `segment.entries` is sorted by sequence. A segment of copies has the commits of several inodes, with gaps.
+void set_replaced_sequences(HistorySegment& segment) {
+  std::map<InodeId, etcd::Sequence> previous_heads;
+  for (StoredHistoryEntry& stored : segment.entries) {
+    HistoryEntry& entry = stored.entry;
+    etcd::Sequence& previous_head = previous_heads[entry.inode_id];
+    if (entry.inode_id != segment.link.segment_id) {
+      previous_head = std::max(previous_head, entry.base_sequence);
+    } else if (segment.trimmed_head < entry.head.sequence) {
+      previous_head = std::max(previous_head, segment.trimmed_head.value_or(0));
+    }
+    entry.replaced_sequence = previous_head != 0 ? previous_head : entry.base_sequence;
+    if (entry.was_head) previous_head = entry.head.sequence;
+  }
+}
+
 // Reads the segments that can be reached from one inode, all at one revision.
 class SegmentReader {
  public:
@@ -85,7 +101,6 @@ class SegmentReader {
   Result<HistorySegment> read_segment(const HistoryLink& link, const etcd::TransactionResult& result,
                                       const PrefixRead& read) {
     HistorySegment segment{link};
-    std::optional<etcd::Sequence> previous_head;
     TRY(visit_keys(result, read, [&](const etcd::KeyValue& key) -> Status {
       if (keys::is_trimmed_head(key.key)) {
         segment.trimmed_head_revision = key.mod_revision;
@@ -99,12 +114,7 @@ class SegmentReader {
       return {};
     }));
     std::ranges::sort(segment.entries, {}, [](const StoredHistoryEntry& stored) { return stored.entry.head.sequence; });
-    for (StoredHistoryEntry& stored : segment.entries) {
-      if (segment.trimmed_head < stored.entry.head.sequence)
-        previous_head = std::max(previous_head, segment.trimmed_head);
-      stored.entry.replaced_sequence = previous_head.value_or(stored.entry.base_sequence);
-      if (stored.entry.was_head) previous_head = stored.entry.head.sequence;
-    }
+    set_replaced_sequences(segment);
     std::ranges::reverse(segment.entries);
     return segment;
   }

@@ -1,5 +1,6 @@
 #include "metadata/history/retention.h"
 
+#include <ranges>
 #include <set>
 
 #include "etcd/etcd_gateway.h"
@@ -59,39 +60,43 @@ RetentionPolicy apply_file_policy(RetentionPolicy cluster_retention, const Polic
   return cluster_retention;
 }
 
+std::vector<size_t> rank_entries(std::span<const HistoryEntry> history) {
+  auto indexes = std::views::iota(size_t{0}, history.size()) | std::ranges::to<std::vector>();
+  std::ranges::stable_sort(indexes, std::greater(), [&](size_t index) { return history[index].head.sequence; });
+  const auto move_to_front = [&](auto position) {
+    if (position != indexes.end()) std::ranges::rotate(indexes.begin(), position, position + 1);
+  };
+  move_to_front(std::ranges::find_if(indexes, [&](size_t index) { return history[index].head.is_synced; }));
+  const size_t head_index = std::ranges::find_if(history, &HistoryEntry::was_head) - history.begin();
+  move_to_front(std::ranges::find(indexes, head_index));
+  return indexes;
+}
+
 std::vector<bool> select_retained_entries(std::span<const HistoryEntry> history, const RetentionPolicy& policy) {
+  const std::vector<size_t> ranked_indexes = rank_entries(history);
   std::vector<bool> is_retained(history.size());
   std::set<etcd::Sequence> head_sequences;
-  std::vector<size_t> draft_indexes;
   uint64_t draft_budget = policy.min_draft_budget;
-  const auto synced = std::ranges::find_if(history, [](const HistoryEntry& entry) { return entry.head.is_synced; });
-  for (size_t index = 0; index < history.size() && head_sequences.size() < policy.keep_revisions; ++index) {
-    // The newest synced revision replaces the oldest retained one, unless that is the head.
-    const bool is_oldest =
-        history[index].was_head && !head_sequences.empty() && head_sequences.size() + 1 == policy.keep_revisions;
-    if (is_oldest && synced != history.end()) index = std::max<size_t>(index, synced - history.begin());
+  for (const size_t index : ranked_indexes) {
     const HistoryEntry& entry = history[index];
-    if (entry.was_head) {
-      is_retained[index] = head_sequences.insert(entry.head.sequence).second;
-      draft_budget = std::max(draft_budget, entry.head.revision.data_bytes);
-    } else if (draft_indexes.size() < std::min(policy.keep_drafts, policy.keep_revisions)) {
-      draft_indexes.push_back(index);
-    }
+    const bool is_recent = entry.time > policy.keep_after && head_sequences.size() < kMaxPolicyRevisionCount;
+    if (!entry.was_head || (head_sequences.size() >= policy.keep_revisions && !is_recent)) continue;
+    is_retained[index] = head_sequences.insert(entry.head.sequence).second;
+    draft_budget = std::max(draft_budget, entry.head.revision.data_bytes);
   }
+  const etcd::Sequence min_draft_sequence = head_sequences.size() < policy.keep_revisions ? 0 : *head_sequences.begin();
+  std::set<etcd::Sequence> draft_sequences;
   uint64_t draft_bytes = 0;
-  for (const size_t index : draft_indexes) {
+  for (const size_t index : ranked_indexes) {
     const HistoryEntry& draft = history[index];
+    if (draft_sequences.size() == std::min(policy.keep_drafts, policy.keep_revisions)) break;
+    if (draft.was_head || draft.head.sequence < min_draft_sequence) continue;
+    if (!draft_sequences.insert(draft.head.sequence).second) continue;
     const uint64_t data_bytes = draft.head.revision.data_bytes;
     // A draft shares what it did not write only with its base.
     const bool is_base_retained = head_sequences.contains(draft.base_sequence);
     draft_bytes += is_base_retained ? std::min(draft.written_bytes.value_or(data_bytes), data_bytes) : data_bytes;
-    is_retained[index] = index == draft_indexes.front() || draft_bytes <= draft_budget;
-  }
-  for (size_t index = 0; index < history.size() && head_sequences.size() < kMaxPolicyRevisionCount; ++index) {
-    const HistoryEntry& entry = history[index];
-    if (entry.was_head && entry.time > policy.keep_after && head_sequences.insert(entry.head.sequence).second) {
-      is_retained[index] = true;
-    }
+    is_retained[index] = draft_sequences.size() == 1 || draft_bytes <= draft_budget;
   }
   return is_retained;
 }

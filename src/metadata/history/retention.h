@@ -26,9 +26,13 @@ struct RetentionPolicy {
 // Returns `cluster_retention` with the `keep_revisions` and `keep_for` of a file's policy applied.
 RetentionPolicy apply_file_policy(RetentionPolicy cluster_retention, const Policy& policy, Timestamp now);
 
-// Returns for each entry of `history`, which is in the order of Namespace::list_history, whether `policy` keeps it.
-// With a `keep_revisions` of at least 2, the newest synced revision is among those kept. A draft also expires once
-// `keep_revisions` newer heads exist.
+// Returns the indexes of `history`, which is in the order of Namespace::list_history, in the order of their claim to be
+// kept: the head, the newest synced revision, and the others by descending sequence. After a rename, the order of
+// `history` says which entry is the head, and nothing about time.
+std::vector<size_t> rank_entries(std::span<const HistoryEntry> history);
+
+// Returns for each entry of such a `history` whether `policy` keeps it. Once `keep_revisions` heads exist, a draft
+// expires if it is older than every retained one.
 std::vector<bool> select_retained_entries(std::span<const HistoryEntry> history, const RetentionPolicy& policy);
 
 // The cluster's number of revisions per file.

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "metadata/history/retention.h"
 #include "metadata/keys.h"
 
 namespace sparsefs::metadata {
@@ -254,7 +255,9 @@ Status NamespaceTransaction::copy_history(InodeId id, InodeId successor_id,
   if (history.empty()) return {};
   const InodeId segment_id = generate_inode_id();
   add_write(make_link_put({successor_id, segment_id, revision_, permissions}));
-  for (const StoredHistoryEntry& stored : history | std::views::take(kMaxCopiedEntryCount)) {
+  const auto entries = history | std::views::transform(&StoredHistoryEntry::entry) | std::ranges::to<std::vector>();
+  for (const size_t index : rank_entries(entries) | std::views::take(kMaxCopiedEntryCount)) {
+    const StoredHistoryEntry& stored = history[index];
     const std::string commit_id = std::to_string(stored.entry.head.sequence);
     // The chunks of an entry that was trimmed or compacted meanwhile may be gone.
     conditions_.push_back(etcd::require_mod_revision(stored.key, stored.mod_revision));

@@ -77,7 +77,11 @@ class EtcdSession final : public TransferableSession {
   std::optional<PreparedPin> prepare_pin(InodeId new_file_id) override { return base_pins_.prepare_pin(new_file_id); }
 
   Result<PinnedInode> pin_history(InodeId id, etcd::Sequence sequence, const CallContext& context) override {
-    return base_pins_.pin_history(id, sequence, context);
+    Result<PinnedInode> entry = base_pins_.pin_history(id, sequence, context);
+    if (!has_error_code(entry, ErrorCode::kNotFound)) return entry;
+    // The empty head of a new file has no entry.
+    PinnedInode head = TRY(pin_head(id, {}, context));
+    return head.inode.head.sequence == sequence ? head : entry;
   }
 
   Result<std::shared_ptr<BasePin>> pin_image_revision(const std::string& root_key, InodeId id, const Head& head,

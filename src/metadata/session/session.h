@@ -97,7 +97,7 @@ class Session {
   }
   // Makes no request. Returns nothing if the caller must use pin_head() after the creation.
   virtual std::optional<PreparedPin> prepare_pin(InodeId new_file_id) = 0;
-  // Pins a retained revision. Fails with kNotFound if it is no longer in the history.
+  // Pins the head or a retained revision. Fails with kNotFound if it is no longer in the history.
   virtual Result<PinnedInode> pin_history(InodeId id, etcd::Sequence sequence, const CallContext& context) = 0;
   // Pins a revision of inode `id` that the image of `root_key` references. `head.sequence` is that of the image root.
   // Fails with kNotFound if that root has been deleted.

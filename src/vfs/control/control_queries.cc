@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/metrics.h"
+#include "metadata/history/revision_list.h"
 #include "metadata/records.h"
 #include "metadata/session/file_holders.h"
 #include "vfs/flush/retained_chunks.h"
@@ -79,7 +80,7 @@ bool ControlQueries::lacks_write_token(const KernelInode& node, std::string_view
 Result<json> ControlQueries::describe_history(InodeId inode_id, const CallContext& context) {
   json history = json::array();
   std::map<std::string, json> later_head_sequences;  // By revision ID.
-  for (const metadata::HistoryEntry& entry : TRY(directory_tree_.list_history(inode_id, context))) {
+  for (const metadata::HistoryEntry& entry : TRY(metadata::list_file_revisions(directory_tree_, inode_id, context))) {
     const std::string revision_id = encode_hex(format::compute_revision_id(entry.head.revision).bytes);
     if (entry.was_head) later_head_sequences[revision_id] = entry.head.sequence;
     history.push_back({{"revision", revision_id},

@@ -1,5 +1,7 @@
 #include "vfs/control/history_view.h"
 
+#include "metadata/history/revision_list.h"
+
 namespace sparsefs::vfs {
 
 HistoryView::HistoryView(const Environment& environment, InodeTable& inodes, SnapshotView& snapshots)
@@ -44,8 +46,8 @@ Result<InodeDescription> HistoryView::lookup_entry(KernelInode& parent, std::str
 
 Result<std::vector<metadata::DirectoryEntry>> HistoryView::list_revisions(const Inode& inode, const Caller& caller) {
   std::vector<metadata::DirectoryEntry> entries;
-  for (const metadata::HistoryEntry& entry :
-       TRY(directory_tree_.list_history(inode.id, contexts_.make_caller_context(caller.stop_token)))) {
+  for (const metadata::HistoryEntry& entry : TRY(metadata::list_file_revisions(
+           directory_tree_, inode.id, contexts_.make_caller_context(caller.stop_token)))) {
     Inode& revision = entries.emplace_back(std::to_string(entry.head.sequence), inode).inode;
     revision.head = entry.head;
     revision.mtime = revision.ctime = entry.time;
