@@ -42,8 +42,10 @@ auto call_with_socket_address(const std::string& name, Call call) {
   return call(reinterpret_cast<const sockaddr*>(&address), offsetof(sockaddr_un, sun_path) + length);
 }
 
-// Starts `command` in a new session with no input, and with `output` as its standard output and error.
-Result<pid_t> spawn_daemon(std::vector<std::string> command, const File& output, std::vector<std::string> environment) {
+}  // namespace
+
+Result<pid_t> spawn_daemon(std::vector<std::string> command, int output_descriptor, int error_descriptor,
+                           std::vector<std::string> environment) {
   // An inherited pipe or lock would otherwise stay open for the life of the daemon.
   for (const int descriptor : procfs::list_descriptors(procfs::kSelf).value_or(std::vector<int>{})) {
     if (descriptor > STDERR_FILENO) ::fcntl(descriptor, F_SETFD, FD_CLOEXEC);
@@ -52,12 +54,10 @@ Result<pid_t> spawn_daemon(std::vector<std::string> command, const File& output,
   const File input = TRY(File::open("/dev/null", O_RDONLY));
   return spawn_process(std::move(command), {.environment = std::move(environment),
                                             .redirections = {{input.descriptor(), STDIN_FILENO},
-                                                             {output.descriptor(), STDOUT_FILENO},
-                                                             {output.descriptor(), STDERR_FILENO}},
+                                                             {output_descriptor, STDOUT_FILENO},
+                                                             {error_descriptor, STDERR_FILENO}},
                                             .is_session_leader = true});
 }
-
-}  // namespace
 
 std::optional<Process> Process::open(const ProcessIdentity& identity) {
   // The start time is compared after the pidfd is open, which proves that the pidfd is that process.
@@ -108,7 +108,8 @@ Result<Daemon> Daemon::start(const std::vector<std::string>& arguments, const st
   std::vector<std::string> command{TRY(get_executable_path())};
   command.insert(command.end(), arguments.begin(), arguments.end());
   ::unsetenv("NOTIFY_SOCKET");
-  daemon.identity_.pid = TRY(spawn_daemon(std::move(command), log, {"NOTIFY_SOCKET=" + socket_name}));
+  daemon.identity_.pid =
+      TRY(spawn_daemon(std::move(command), log.descriptor(), log.descriptor(), {"NOTIFY_SOCKET=" + socket_name}));
   daemon.identity_.start_time = read_start_time(daemon.identity_.pid);
   return daemon;
 }

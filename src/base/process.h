@@ -39,6 +39,11 @@ class Process {
   File descriptor_;
 };
 
+// Starts `command` in a new session, which no signal of the caller's terminal reaches. It has no input, and no other
+// descriptors than the given standard output and error. `environment` adds to that of this process.
+Result<pid_t> spawn_daemon(std::vector<std::string> command, int output_descriptor, int error_descriptor,
+                           std::vector<std::string> environment = {});
+
 // This executable, started in a session of its own, which reports readiness with systemd's notification protocol.
 class Daemon {
  public:

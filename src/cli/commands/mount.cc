@@ -9,6 +9,7 @@
 #include "base/process.h"
 #include "base/spawn.h"
 #include "cli/server_command.h"
+#include "fuse/start_checks.h"
 #include "maintenance/collection/reclaiming_store.h"
 #include "metadata/filesystem_binding.h"
 
@@ -49,6 +50,7 @@ class MountCommand : public ServerCommand {
  private:
   Status prepare_start(const config::Config& config, const ReadinessNotifier& notifier,
                        const std::stop_token& stop_token) override {
+    TRY(fuse::check_no_descriptor_on_mount(config.mount.mountpoint));
     if (!takes_over_) return {};
     if (auto directory_lock = TRY(fuse::contact_running_mount(config.mount, stop_token))) {
       takeover_.emplace(*std::move(directory_lock), [&notifier] { notifier.notify_main_process(); });
@@ -101,8 +103,7 @@ class MountCommand : public ServerCommand {
     std::array<int, 2> descriptors{};
     if (pipe2(descriptors.data(), O_CLOEXEC) != 0) return make_system_error("pipe2");
     const File output(descriptors[0]);
-    const pid_t pid =
-        TRY(spawn_process(command, {.redirections = {{File(descriptors[1]).descriptor(), STDOUT_FILENO}}}));
+    const pid_t pid = TRY(spawn_daemon(command, File(descriptors[1]).descriptor(), STDERR_FILENO));
     std::array<char, 16> line{};
     if (TEMP_FAILURE_RETRY(read(output.descriptor(), line.data(), line.size())) > 0) return {};
     int status = 0;

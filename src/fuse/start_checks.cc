@@ -1,0 +1,42 @@
+#include "fuse/start_checks.h"
+
+#include "base/procfs.h"
+#include "fuse/control_client.h"
+#include "fuse/kernel_session.h"
+
+namespace sparsefs::fuse {
+namespace {
+
+// Returns the device of the sparsefs mount, running or crashed, whose root is at `mountpoint`.
+std::optional<dev_t> find_mounted_device(const std::filesystem::path& mountpoint) {
+  const auto path = resolve_mountpoint(mountpoint);
+  if (!path) return std::nullopt;
+  const std::optional<dev_t> device = get_device(*path);
+  if (device == get_device(path->parent_path())) return std::nullopt;
+  return has_stale_mount(*path) || query_mount(*path, {{"command", "stats"}}) ? device : std::nullopt;
+}
+
+}  // namespace
+
+Status check_no_descriptor_on_mount(const std::filesystem::path& mountpoint) {
+  const std::optional<dev_t> mountpoint_device = get_device(mountpoint);
+  for (const int descriptor : TRY(procfs::list_descriptors(procfs::kSelf))) {
+    const std::optional<dev_t> device = get_device(std::format("/proc/self/fd/{}", descriptor));
+    if (!device || device != mountpoint_device || device != find_mounted_device(mountpoint)) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "descriptor {} of this process is a file on {}, which would deadlock the mount: redirect the "
+                      "output to another filesystem",
+                      descriptor, mountpoint.string());
+  }
+  return {};
+}
+
+Status check_no_running_mount(const MountOptions& options) {
+  if (has_stale_mount(options.mountpoint) || !find_mounted_device(options.mountpoint)) return {};
+  return make_error(
+      ErrorCode::kConflict,
+      "{} has a running mount whose data directory is not {}: a change of mount.data_directory needs a cold restart",
+      options.mountpoint.string(), options.data_directory.string());
+}
+
+}  // namespace sparsefs::fuse
