@@ -35,7 +35,8 @@ def create_tls_contexts(tls_files: Mapping[str, Path]) -> tuple[ssl.SSLContext, 
 
 def send_request(
     address: str, request: Request, tls: ssl.SSLContext | None, timeout_seconds: float
-) -> tuple[int, bytes]:
+) -> tuple[int, bytes, dict[str, str]]:
+    """Returns the status, the body and, of the headers, the ETag."""
     connection = (
         http.client.HTTPSConnection(address, timeout=timeout_seconds, context=tls)
         if tls
@@ -44,7 +45,8 @@ def send_request(
     with contextlib.closing(connection):
         connection.request(request.method, request.target, request.body, request.headers)
         response = connection.getresponse()
-        return response.status, response.read()
+        etag = response.getheader("ETag")
+        return response.status, response.read(), {"ETag": etag} if etag else {}
 
 
 class RequestHandler(BaseHTTPRequestHandler):
@@ -98,4 +100,7 @@ class HttpProxy(ThreadingHTTPServer, ABC):
         """None closes the connection."""
 
     def forward_request(self, request: Request) -> tuple[int, bytes]:
+        return self.forward_with_etag(request)[:2]
+
+    def forward_with_etag(self, request: Request) -> tuple[int, bytes, dict[str, str]]:
         return send_request(self._target_address, request, self._client_tls, TIMEOUT_SECONDS)

@@ -22,4 +22,4 @@ class S3Proxy(HttpProxy):
 
     def compute_reply(self, request: Request) -> Reply:
         self.requests.append(request)
-        return self.intercept(request) or self.forward_request(request)
+        return self.intercept(request) or self.forward_with_etag(request)

@@ -40,6 +40,18 @@ Result<TransactionResult> verify_checksums(TransactionResult result, const std::
   return result;
 }
 
+// An etcd cluster that a restore has filled would answer such a read with no keys.
+Status check_read_sequences(const Transaction& transaction, const RestoreGeneration& generation) {
+  for (const auto* branch : {&transaction.on_success, &transaction.on_failure}) {
+    for (const Operation& operation : *branch) {
+      const auto* get = std::get_if<Get>(&operation);
+      if (get == nullptr || get->revision == 0 || get->revision > generation.sequence_offset) continue;
+      return make_error(ErrorCode::kConflict, "sequence {} is from before a metadata restore", get->revision);
+    }
+  }
+  return {};
+}
+
 // The attempts of one transaction.
 struct Attempts {
   // Returns whether to try again after `error` from the member at `index`.
@@ -115,7 +127,9 @@ struct EtcdClient::State {
     const std::string& endpoint = options.endpoints[attempt.index];
     for (;;) {
       TRY(check_availability());
-      const TransactionCodec codec(get_generation());
+      const KnownGeneration known = get_generation();
+      TRY(check_read_sequences(transaction, known.generation));
+      const TransactionCodec codec(known);
       const net::HttpResponse response =
           TRY(transport.send_transaction(attempt, codec.encode_request(transaction, attempt.proposes_reads), context));
       TransactionCodec::Reply reply = TRY(codec.decode_reply(TRY(decode_grpc_response(endpoint, response))));

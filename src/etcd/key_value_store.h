@@ -20,8 +20,9 @@ class KeyValueStore {
 
   // Resends `transaction` after a lost reply, and an earlier copy may still arrive later. An update therefore needs a
   // condition that its own success makes false, and a failure branch from which the caller recognizes that success.
-  // Reading at a compacted revision is kConflict, and a reply over 4 MiB is kTooLarge. A full database is kNoSpace if
-  // nothing was applied, and kUnavailable if that is unknown. Compare no value for which needs_record_checksum() holds.
+  // Reading at a compacted revision, or one from before a restore, is kConflict. A reply over 4 MiB is kTooLarge. A
+  // full database is kNoSpace if nothing was applied, and kUnavailable if that is unknown. Compare no value for which
+  // needs_record_checksum() holds.
   virtual Result<TransactionResult> execute(const Transaction& transaction, const CallContext& context) = 0;
 
   // Runs `operations` unconditionally, in as many transactions as etcd's limit requires. The result has the revision

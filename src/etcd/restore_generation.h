@@ -15,7 +15,7 @@ struct RestoreGeneration {
   Sequence sequence_offset = 0;
   bool is_restoring = false;
   uint64_t min_format_version = 1;  // Every request of a client that supports less fails.
-  std::string random_id;            // Distinguishes the first generations of two filesystems. Empty after a restore.
+  std::string random_id;            // Distinguishes two filesystems, and two restores of one backup.
 
   // A client that knows a generation without an identity follows any other.
   bool has_identity() const { return sequence_offset != 0 || !random_id.empty(); }
@@ -28,6 +28,9 @@ struct RestoreGeneration {
 std::string encode_restore_generation(const RestoreGeneration& generation);
 // An empty `value` stands for the absent key.
 Result<RestoreGeneration> decode_restore_generation(std::string_view value);
+Result<RestoreGeneration> read_restore_generation(KeyValueStore& etcd, const CallContext& context);
+// Returns a digest, never 0, of the identity of the current generation. Two generations can issue the same sequence.
+Result<uint32_t> read_generation_tag(KeyValueStore& etcd, const CallContext& context);
 // Fails with kUnsupported if `version` exceeds kSupportedFormatVersion.
 Status check_format_version(uint64_t version);
 

@@ -80,7 +80,7 @@ Result<TransactionCodec::Reply> TransactionCodec::decode_reply(const ProtobufMes
   return reply;
 }
 
-// A sequence of an earlier generation becomes revision 1, which no key has and which is compacted or empty.
+// A sequence of an earlier generation becomes revision 1, which no key has.
 uint64_t TransactionCodec::encode_sequence(Sequence sequence) const {
   if (sequence == 0) return 0;
   return sequence > known_.generation.sequence_offset ? sequence - known_.generation.sequence_offset : 1;

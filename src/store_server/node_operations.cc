@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/metrics.h"
+#include "etcd/restore_generation.h"
 #include "store/cluster/sweep_filter.h"
 
 namespace sparsefs::store_server {
@@ -42,6 +43,16 @@ Result<store::FragmentId> verify_whole_record(const Buffer& record) {
   const store::FragmentId id = TRY(store::read_record_id(record.span()));
   TRY(store::verify_record(id, {0, id.get_payload_size()}, TRY(store::split_record(id, record))));
   return id;
+}
+
+// A backup that is restored into a second etcd cluster names this node too, and its collector knows no later commit.
+Status check_sweep_generation(etcd::KeyValueStore& etcd, const store::SweepFilter& filter, const CallContext& context) {
+  constexpr uint64_t kMinGenerationTagFormatVersion = 4;
+  const uint32_t tag = TRY(etcd::read_generation_tag(etcd, context));
+  TRY(etcd.check_sequence(filter.max_upload_id(), context));
+  const bool may_lack_tag = etcd.get_format_version() < kMinGenerationTagFormatVersion;
+  if (filter.get_generation_tag() == tag || (filter.get_generation_tag() == 0 && may_lack_tag)) return {};
+  return make_error(ErrorCode::kConflict, "the sweep is from another etcd cluster than this store node uses");
 }
 
 }  // namespace
@@ -192,8 +203,10 @@ Result<net::HttpBody> NodeOperations::find_chunks(const Buffer& body) const {
 
 Result<net::HttpBody> NodeOperations::sweep_groups(const Buffer& body, const std::stop_token& stop_token) {
   const store::SweepFilter filter = TRY(store::SweepFilter::decode(body));
-  // A backup that is restored into a second etcd cluster names this node too, and its collector knows no later commit.
-  TRY(etcd_.check_sequence(filter.max_upload_id(), {make_deadline(kEtcdTimeout), Priority::kMaintenance, stop_token}));
+  const auto check_generation = [&] {
+    return check_sweep_generation(etcd_, filter, {make_deadline(kEtcdTimeout), Priority::kMaintenance, stop_token});
+  };
+  TRY(check_generation());
   const Deadline deadline = make_deadline(kSweepDuration);
   const uint32_t end_group = filter.groups().end;
   store::SweepReply reply{filter.groups().begin};
@@ -206,6 +219,7 @@ Result<net::HttpBody> NodeOperations::sweep_groups(const Buffer& body, const std
       }
       reply.next_group = groups.end;
     }
+    if (reply.deleted_fragment_count > 0 && !garbage.empty()) TRY(check_generation());
     const SteadyClock::time_point start = SteadyClock::now();
     reply.deleted_bytes += TRY(disk_.remove(garbage, filter.max_upload_id()));
     if (const auto load = deletion_monitor_.record_batch(garbage.size(), start, SteadyClock::now())) {

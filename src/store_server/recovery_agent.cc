@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/file.h"
+#include "etcd/restore_generation.h"
 #include "metadata/filesystem_binding.h"
 #include "metadata/format_version.h"
 #include "metadata/keys.h"
@@ -22,6 +23,12 @@ bool have_common_member(const store::PlacementMap& first, const store::Placement
     const std::optional<store::NodeIndex> index = second.find_member(member.name);
     return index && second.members()[*index].address == member.address;
   });
+}
+
+bool is_earlier_version(const store::PlacementMap& earlier, const store::PlacementMap& later) {
+  constexpr auto kName = &store::StoreMember::name;
+  return earlier.cluster_id() == later.cluster_id() && earlier.version() < later.version() &&
+         std::ranges::mismatch(earlier.members(), later.members(), {}, kName, kName).in1 == earlier.members().end();
 }
 
 }  // namespace
@@ -56,9 +63,13 @@ Result<std::optional<store::PlacementMap>> RecoveryAgent::offer_record_if_etcd_i
     // A member with an empty disk that starts before any offer is made creates a foreign map. A filesystem on other
     // nodes means that meta.endpoints is wrong, and an offer would stop that cluster's mounts.
     const store::PlacementMap map = TRY(store::PlacementMap::parse(stored_map->value));
-    if (map.cluster_id() == own_map.cluster_id() || (has_filesystem && !have_common_member(map, own_map))) {
+    if (map.cluster_id() == own_map.cluster_id()) {
+      // The restore that must be run again reads its backup from this node.
+      if (TRY(etcd::read_restore_generation(unbound_etcd_, context)).is_restoring) return map;
+      TRY(restore_lost_members(*stored_map, context));
       return std::nullopt;
     }
+    if (has_filesystem && !have_common_member(map, own_map)) return std::nullopt;
   }
   if (state.get_count(offer) == 0) {
     TRY(unbound_etcd_.execute(
@@ -75,6 +86,20 @@ Result<std::optional<store::PlacementMap>> RecoveryAgent::offer_record_if_etcd_i
   return make_error(ErrorCode::kConflict, "{} belongs to store node {}, and etcd holds another filesystem. {}",
                     path_.parent_path().string(), store::format_node_identity(own_map.cluster_id(), node_name_),
                     metadata::kReplacedFilesystemRemedy);
+}
+
+// The order of the members defines the placement, so the nodes that a recovery has dropped cannot just register again.
+Status RecoveryAgent::restore_lost_members(const etcd::KeyValue& stored_map, const CallContext& context) {
+  if (!record_) return {};
+  const store::PlacementMap own_map = TRY(store::PlacementMap::parse(record_->placement_map));
+  if (!is_earlier_version(TRY(store::PlacementMap::parse(stored_map.value)), own_map)) return {};
+  const etcd::Transaction update{{etcd::require_present(keys::kBackupImport),
+                                  etcd::require_mod_revision(keys::kStorePlacement, stored_map.mod_revision)},
+                                 {etcd::Put{keys::kStorePlacement, record_->placement_map}}};
+  if (TRY(unbound_etcd_.execute(update, context)).succeeded) {
+    spdlog::warn("the recovered metadata had an earlier placement map; restored version {}", own_map.version());
+  }
+  return {};
 }
 
 Status RecoveryAgent::report_record(etcd::Sequence import_revision, const CallContext& context) {
@@ -106,6 +131,7 @@ Result<bool> RecoveryAgent::copy_record(const std::string& cluster_id, const Cal
     placement_version_ = map.version();
   }
   if (const etcd::KeyValue* key = state.find_key(import_key)) {
+    if (changed_map != nullptr) TRY(restore_lost_members(*changed_map, context));
     TRY(report_record(key->mod_revision, context));
     return true;
   }

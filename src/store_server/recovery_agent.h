@@ -17,8 +17,9 @@ class RecoveryAgent {
                 etcd::KeyValueStore& etcd, std::vector<std::string> endpoints);
 
   // If the node has a record and etcd has lost the cluster, makes the offer and returns the record's map. The node must
-  // then serve with that map, so that a restore can read the backup. If a mount has meanwhile created a new
-  // filesystem on another member of that map, it makes the offer and fails with kConflict.
+  // then serve with that map, so that a restore can read the backup; so it must during an unfinished restore. If a
+  // mount has meanwhile created a new filesystem on another member of that map, it makes the offer and fails with
+  // kConflict.
   Result<std::optional<store::PlacementMap>> offer_record_if_etcd_is_empty(const CallContext& context);
 
   // Polls etcd until a stop is requested. It never copies a placement map with another cluster ID than that of
@@ -28,6 +29,8 @@ class RecoveryAgent {
  private:
   // Returns false if etcd has no placement map with that ID.
   Result<bool> copy_record(const std::string& cluster_id, const CallContext& context);
+  // While an import is pending, replaces `stored_map` by this node's copy if that is a later version of it.
+  Status restore_lost_members(const etcd::KeyValue& stored_map, const CallContext& context);
   // For the pending import whose key has `import_revision`.
   Status report_record(etcd::Sequence import_revision, const CallContext& context);
 

@@ -43,6 +43,17 @@ struct BackupConnection {
   std::unique_ptr<maintenance::BackupCatalog> catalog;
 };
 
+Result<maintenance::RecoverySource> read_recovery_source(const BackupConnection& connection,
+                                                         const CallContext& context) {
+  maintenance::RecoverySource source = TRY(connection.catalog->read_recovery_source(kNodeReportTimeout, context));
+  if (!source.is_complete) {
+    spdlog::warn(
+        "the store nodes that have not reported may list newer backups; those stay, and `sparsefs metadata backups "
+        "--from-store` shows them once the nodes run");
+  }
+  return source;
+}
+
 std::string format_file_label(const std::filesystem::path& path) {
   std::array<char, HOST_NAME_MAX + 1> host_name{};
   gethostname(host_name.data(), HOST_NAME_MAX);
@@ -130,7 +141,7 @@ class ListBackupsCommand : public Command {
                                                         const std::stop_token& stop_token) const {
     const BackupConnection connection = TRY(BackupConnection::open(config, stop_token));
     const CallContext context = connection.contexts.make_context();
-    if (is_from_store_) return TRY(connection.catalog->read_recovery_source(kNodeReportTimeout, context)).backups;
+    if (is_from_store_) return TRY(read_recovery_source(connection, context)).backups;
     return TRY(metadata::list_image_roots(*connection.cluster.etcd, metadata::kBackupRootPrefix, context)).roots;
   }
 
@@ -189,7 +200,7 @@ class RestoreBackupCommand : public Command {
                                fmt::join(summary->newer_backup_ids, ", "));
     }
     if (config.store.s3) {
-      std::cout << "If this etcd cluster replaces a lost one, delete the object owner.json under s3.prefix: until then "
+      std::cout << "If this etcd cluster replaces a lost one, run `sparsefs metadata claim-bucket`: until then "
                    "it neither collects nor takes backups.\n";
     }
     return {};
@@ -208,7 +219,7 @@ class RestoreBackupCommand : public Command {
 
   Result<metadata::BackupContents> read_from_store(const BackupConnection& connection) const {
     const maintenance::RecoverySource source =
-        TRY(connection.catalog->read_recovery_source(kNodeReportTimeout, connection.contexts.make_context()));
+        TRY(read_recovery_source(connection, connection.contexts.make_context()));
     metadata::BackupContents backup = TRY(maintenance::read_stored_backup(source, id_, connection.contexts));
     TRY(maintenance::add_store_state(source, backup));
     return backup;
@@ -217,8 +228,8 @@ class RestoreBackupCommand : public Command {
   // A file restores without the chunk store too. Maintenance then imports the store's list of backups.
   Result<metadata::BackupContents> read_from_file(const BackupConnection& connection) const {
     metadata::BackupContents backup = TRY(metadata::read_backup(path_));
-    const auto source = connection.catalog->read_recovery_source(
-        kNodeReportTimeout, connection.contexts.make_context().with_timeout(2 * kNodeReportTimeout));
+    const auto source =
+        read_recovery_source(connection, connection.contexts.make_context().with_timeout(2 * kNodeReportTimeout));
     if (source) {
       TRY(maintenance::add_store_state(*source, backup));
     } else {

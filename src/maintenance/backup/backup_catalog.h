@@ -10,6 +10,8 @@ struct RecoverySource {
   std::vector<metadata::ImageRoot> backups;  // Finished ones, oldest first.
   std::vector<etcd::Put> store_keys;         // Newer than the same keys in any backup.
   std::unique_ptr<store::ChunkStore> store;  // Can be read while etcd is empty.
+  etcd::Sequence sequence = 0;               // The highest that the store is known to have recorded.
+  bool is_complete = true;                   // Otherwise a store node that has not reported may list other backups.
 };
 
 // The chunk store's own copy of the list of backups, which outlives etcd. Thread-safe.

@@ -98,7 +98,9 @@ Result<ImageRoot> BackupManager::take_backup(metadata::Session& session, const I
   TRY(etcd::retry_with_compaction_hold(
       etcd_, context, [&](const CallContext& attempt) { return metadata::raise_format_version(etcd_, attempt); }));
   // Fails if the store is not this cluster's, or does not list the last backup yet, so that backups cannot pile up.
-  TRY(catalog_.publish_backups(TRY(list_backups()), context));
+  const Status publication = catalog_.publish_backups(TRY(list_backups()), context);
+  is_store_full = has_error_code(publication, ErrorCode::kNoSpace);
+  TRY(publication);
   ImageRoot backup = TRY(etcd::retry_with_compaction_hold(etcd_, context, [&](const CallContext& attempt) {
     return create_backup_root(session, prototype, path, is_store_full, attempt);
   }));

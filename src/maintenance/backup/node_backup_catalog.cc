@@ -44,12 +44,10 @@ class NodeBackupCatalog final : public BackupCatalog {
 
   Result<std::vector<metadata::ImageRoot>> read_backups(const CallContext& context) override {
     const size_t node_count = TRY(store::read_placement_map(etcd_, context)).list_serving_nodes().size();
-    // These include one of the nodes that confirmed the newest backup.
-    const size_t max_missing_count = std::min<size_t>(scheme_.parity_fragments, (node_count - 1) / 2);
     for (const CallContext wait_context = context.with_timeout(kConfirmationTimeout);;) {
       const std::vector<RecoveryRecord> records = TRY(read_records(metadata::keys::kBackupReports, context));
       const bool is_last_poll = wait_context.is_expired();
-      if (!records.empty() && records.size() + (is_last_poll ? max_missing_count : 0) >= node_count) {
+      if (!records.empty() && (records.size() >= node_count || (is_last_poll && is_quorum(records, node_count)))) {
         return std::ranges::max_element(records, {}, &RecoveryRecord::sequence)->backups;
       }
       // Another process may have completed the import, which deletes the reports.
@@ -72,8 +70,11 @@ class NodeBackupCatalog final : public BackupCatalog {
         const RecoveryRecord& newest = *std::ranges::max_element(records, {}, &RecoveryRecord::sequence);
         PlacementMap map = TRY(PlacementMap::parse(newest.placement_map));
         TRY(check_same_cluster(records, map.cluster_id()));
-        if (records.size() >= map.list_serving_nodes().size() || wait_context.is_expired()) {
-          return make_source(newest, std::move(map));
+        if (const size_t node_count = map.list_serving_nodes().size();
+            records.size() >= node_count || wait_context.is_expired()) {
+          RecoverySource source = make_source(newest, std::move(map));
+          source.is_complete = records.size() >= node_count;
+          return source;
         }
       } else if (const auto placement = TRY(etcd_.get(metadata::keys::kStorePlacement, context));
                  placement && (wait_context.is_expired() || TRY(etcd_.get(metadata::keys::kFormat, context)))) {
@@ -90,6 +91,12 @@ class NodeBackupCatalog final : public BackupCatalog {
   }
 
  private:
+  // Whether `records` includes that of a node that confirmed the newest backup. A node with an empty disk knows none.
+  bool is_quorum(const std::vector<RecoveryRecord>& records, size_t node_count) const {
+    const size_t record_count = records.size() - std::ranges::count(records, 0, &RecoveryRecord::sequence);
+    return record_count + std::min<size_t>(scheme_.parity_fragments, (node_count - 1) / 2) >= node_count;
+  }
+
   Result<metadata::ImageRootList> list_finished_backups(const CallContext& context) {
     metadata::ImageRootList list = TRY(metadata::list_image_roots(etcd_, metadata::kBackupRootPrefix, context));
     std::erase_if(list.roots, [](const metadata::ImageRoot& backup) { return !backup.image; });
@@ -149,7 +156,8 @@ class NodeBackupCatalog final : public BackupCatalog {
   RecoverySource make_source(const RecoveryRecord& record, PlacementMap map) {
     return {record.backups,
             {{metadata::keys::kStorePlacement, record.placement_map}},
-            std::make_unique<store::ClusterStore>(http_, etcd_, std::move(map), scheme_)};
+            std::make_unique<store::ClusterStore>(http_, etcd_, std::move(map), scheme_),
+            record.sequence};
   }
 
   net::HttpClient& http_;

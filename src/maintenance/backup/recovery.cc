@@ -1,8 +1,18 @@
 #include "maintenance/backup/recovery.h"
 
 #include "maintenance/backup/metadata_image.h"
+#include "metadata/keys.h"
+#include "store/policy/placement.h"
 
 namespace sparsefs::maintenance {
+namespace {
+
+Result<uint64_t> get_placement_version(std::span<const etcd::Put> keys) {
+  const auto key = std::ranges::find(keys, metadata::keys::kStorePlacement, &etcd::Put::key);
+  return key == keys.end() ? 0 : TRY(store::PlacementMap::parse(key->value)).version();
+}
+
+}  // namespace
 
 Result<metadata::BackupContents> read_stored_backup(const RecoverySource& source, std::optional<etcd::Sequence> id,
                                                     const ContextFactory& contexts) {
@@ -31,12 +41,18 @@ Status add_store_state(const RecoverySource& source, metadata::BackupContents& b
       TRY(metadata::get_store_identity(source.store_keys)) != TRY(metadata::get_store_identity(backup.keys))) {
     return {};
   }
-  for (const etcd::Put& key : source.store_keys) {
+  // The nodes that have reported may all have been down since before the backup.
+  const bool is_outdated = TRY(get_placement_version(source.store_keys)) < TRY(get_placement_version(backup.keys));
+  for (const etcd::Put& key : is_outdated ? std::vector<etcd::Put>() : source.store_keys) {
     std::erase_if(backup.keys, [&](const etcd::Put& older) { return older.key == key.key; });
     backup.keys.push_back(key);
   }
-  for (const metadata::ImageRoot& root : source.backups) backup.keys.push_back(metadata::make_image_root_put(root));
-  backup.has_backup_list = true;
+  backup.store_sequence = source.sequence;
+  for (const metadata::ImageRoot& root : source.backups) {
+    backup.keys.push_back(metadata::make_image_root_put(root));
+    backup.store_sequence = std::max(backup.store_sequence, root.sequence);
+  }
+  backup.has_backup_list = source.is_complete && !is_outdated;
   return {};
 }
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "etcd/etcd_gateway.h"
+#include "metadata/keys.h"
 #include "net/retry.h"
 #include "store/s3/s3_binding.h"
 #include "store/s3/s3_store.h"
@@ -52,6 +53,8 @@ class S3BackupCatalog final : public BackupCatalog {
 
   Result<RecoverySource> read_recovery_source(Duration /*node_timeout*/, const CallContext& context) override {
     RecoverySource source{.store = TRY(store::open_unbound_s3_store(options_, etcd_, context))};
+    source.store_keys = {
+        {metadata::keys::kS3Binding, TRY(store::read_prefix_marker(*bucket_, options_.format_location(), context))}};
     source.backups = TRY(read_backups(context));
     return source;
   }

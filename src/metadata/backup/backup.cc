@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/file.h"
+#include "base/hash.h"
 #include "etcd/compaction_hold.h"
 #include "etcd/etcd_gateway.h"
 #include "etcd/restore_generation.h"
@@ -38,11 +39,13 @@ bool is_excluded_key(std::string_view key) {
 
 // Returns an offset above every sequence issued so far, by a lost cluster too. No cluster makes an update per
 // microsecond, so the time in microseconds exceeds the sequences of any generation that began earlier, such as that of
-// an earlier restore of the same backup. The margin covers the generation of the backup whatever the clock says.
+// an earlier restore of the same backup. An offset ahead of the clock would break that for the next restore,
+// so the margin applies only if the clock is behind already.
 etcd::Sequence choose_sequence_offset(etcd::Sequence highest_known) {
   constexpr etcd::Sequence kMargin = etcd::Sequence{1} << 32;
-  const auto now = std::chrono::duration_cast<std::chrono::microseconds>(get_wall_time().time_since_epoch());
-  return std::max(static_cast<etcd::Sequence>(now.count()), highest_known + kMargin);
+  const etcd::Sequence now =
+      std::chrono::duration_cast<std::chrono::microseconds>(get_wall_time().time_since_epoch()).count();
+  return now > highest_known ? now : highest_known + kMargin;
 }
 
 // The prefixes, in order, whose keys describe the present contents of the chunk store rather than the filesystem.
@@ -246,7 +249,9 @@ Result<BackupSummary> restore_contents(net::HttpClient& http, etcd::EtcdOptions 
   }
   // The chunk store and the backups that stay may have the newer format.
   generation.min_format_version = std::max(generation.min_format_version, previous_generation.min_format_version);
-  generation.sequence_offset = choose_sequence_offset(std::max(backup.sequence, current.revision));
+  generation.sequence_offset =
+      choose_sequence_offset(std::max({backup.sequence, backup.store_sequence, current.revision}));
+  generation.random_id = generate_random_id();
 
   BackupSummary summary{backup.sequence, backup.keys.size()};
   const auto retained_keys = TRY(list_retained_keys(etcd, backup, context));

@@ -18,7 +18,8 @@ struct BackupContents {
   std::vector<etcd::Put> keys;
   std::optional<std::string> root_key;           // The key of its image root, if etcd had one before `keys` were read.
   std::optional<etcd::Sequence> start_sequence;  // The target cluster's sequence before `keys` were read.
-  bool has_backup_list = false;                  // `keys` includes the chunk store's list of backups.
+  bool has_backup_list = false;                  // `keys` includes the chunk store's whole list of backups.
+  etcd::Sequence store_sequence = 0;             // The highest that the chunk store has recorded.
 };
 
 using BackupKeyVisitor = std::function<Status(const etcd::Put&)>;

@@ -1,6 +1,7 @@
 #include "store/cluster/sweep_dispatcher.h"
 
 #include "base/problem_registry.h"
+#include "etcd/restore_generation.h"
 #include "store/cluster/request_group.h"
 
 namespace sparsefs::store {
@@ -27,7 +28,8 @@ SweepDispatcher::~SweepDispatcher() {
 }
 
 Result<SweepResult> SweepDispatcher::sweep_nodes(const SweepRequest& request, const CallContext& context) {
-  const auto plan = std::make_shared<const SweepPlan>(request);
+  const uint32_t generation_tag = TRY(etcd::read_generation_tag(etcd_, context.with_timeout(timeouts_.request)));
+  const auto plan = std::make_shared<const SweepPlan>(request, SweepFilter::kMaxKeyCount, generation_tag);
   const MutexLock call_lock(call_mutex_);
   TRY(client_.placement().refresh(Duration::zero(), context));
   const auto map = client_.placement().get_map();

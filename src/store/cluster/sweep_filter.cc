@@ -17,11 +17,11 @@ constexpr size_t kMinFilterSize = 256 * kKiB;
 
 }  // namespace
 
-SweepFilter::SweepFilter(const SweepRequest& request, size_t key_count)
+SweepFilter::SweepFilter(const SweepRequest& request, size_t key_count, uint32_t generation_tag)
     : min_upload_id_(request.min_upload_id),
       max_upload_id_(request.max_upload_id),
       pinned_upload_ids_(request.pinned_upload_ids),
-      seed_(std::random_device{}()),
+      seed_(uint64_t{generation_tag} << 32 | std::random_device{}()),
       bits_(Buffer::allocate(std::clamp(key_count * kBytesPerKey, kMinFilterSize, kMaxKeyCount * kBytesPerKey))) {
   std::ranges::sort(pinned_upload_ids_);
   std::ranges::fill(bits_.span(), 0);
@@ -81,10 +81,11 @@ bool SweepFilter::is_garbage(const format::ChunkKey& key) const {
          !std::ranges::all_of(compute_bit_indexes(key), is_set);
 }
 
-SweepPlan::SweepPlan(const SweepRequest& request, size_t max_filter_key_count) {
+SweepPlan::SweepPlan(const SweepRequest& request, size_t max_filter_key_count, uint32_t generation_tag) {
   const size_t shard_count = std::min<size_t>(kGroupCount, request.marked_keys.size() / max_filter_key_count + 1);
   for (size_t shard = 0; shard < shard_count; ++shard) {
-    filters_.try_emplace(get_group_shard(shard, shard_count).end, request, request.marked_keys.size() / shard_count);
+    filters_.try_emplace(get_group_shard(shard, shard_count).end, request, request.marked_keys.size() / shard_count,
+                         generation_tag);
   }
   std::vector<SweepFilter*> filters_by_group;
   for (auto& [end_group, filter] : filters_) filters_by_group.resize(end_group, &filter);

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "etcd/restore_generation.h"
 #include "metadata/keys.h"
 #include "net/retry.h"
 #include "store/s3/s3_object.h"
@@ -54,21 +55,24 @@ Status create_marker(S3Bucket& bucket, const char* key, const nlohmann::json& ma
   return has_error_code(status, ErrorCode::kExists) ? Status() : status;
 }
 
-// Makes this etcd cluster the one that may delete chunks, unless the prefix names another.
-Status claim_prefix(S3Bucket& bucket, etcd::KeyValueStore& etcd, const CallContext& context) {
-  const nlohmann::json claim = {
-      {"version", kS3FormatVersion},
-      {"etcd_id", TRY(put_if_absent(etcd, metadata::keys::kEtcdId, generate_random_id(), context))}};
+Result<nlohmann::json> make_owner_claim(etcd::KeyValueStore& etcd, const CallContext& context) {
+  return nlohmann::json{{"version", kS3FormatVersion},
+                        {"etcd_id", TRY(put_if_absent(etcd, metadata::keys::kEtcdId, generate_random_id(), context))}};
+}
+
+// Every copy of the metadata comes from a restore, so only an etcd cluster that had none takes a prefix with no owner.
+Status check_owner(S3Bucket& bucket, etcd::KeyValueStore& etcd, const CallContext& context) {
+  const nlohmann::json claim = TRY(make_owner_claim(etcd, context));
   std::optional<std::string> owner = TRY(read_marker(bucket, context, kOwnerObjectKey));
-  if (!owner) {
+  if (!owner && TRY(etcd::read_restore_generation(etcd, context)).sequence_offset == 0) {
     TRY(create_marker(bucket, kOwnerObjectKey, claim, context));
     owner = TRY(read_marker(bucket, context, kOwnerObjectKey));
   }
   if (owner == claim.dump()) return {};
   return make_error(ErrorCode::kConflict,
-                    "nothing was deleted, because another etcd cluster owns s3.prefix. If this restored copy has "
-                    "replaced it for good, delete the object {} under s3.prefix",
-                    kOwnerObjectKey);
+                    "nothing was deleted, because {} s3.prefix. If this restored copy has replaced the original for "
+                    "good, run `sparsefs metadata claim-bucket`",
+                    owner ? "another etcd cluster owns" : "another etcd cluster may own");
 }
 
 std::unexpected<Error> make_other_prefix_error(const std::string& location, const std::string& binding) {
@@ -109,7 +113,7 @@ Result<std::string> bind_s3_prefix(S3Bucket& bucket, const std::string& location
   }
   std::string binding = TRY(put_if_absent(etcd, metadata::keys::kS3Binding, *marker, context));
   if (binding != *marker) return make_other_prefix_error(location, binding);
-  TRY(claim_prefix(bucket, etcd, context));
+  TRY(check_owner(bucket, etcd, context));
   return binding;
 }
 
@@ -119,7 +123,23 @@ Status check_s3_binding(S3Bucket& bucket, etcd::KeyValueStore& etcd, const std::
     return make_error(ErrorCode::kConflict, "etcd no longer holds the S3 marker {}: the metadata was replaced", marker);
   }
   if (TRY(read_marker(bucket, context)) != marker) return make_other_prefix_error("the bucket", marker);
-  return claim_prefix(bucket, etcd, context);
+  return check_owner(bucket, etcd, context);
+}
+
+Result<std::string> read_prefix_marker(S3Bucket& bucket, const std::string& location, const CallContext& context) {
+  if (auto marker = TRY(read_marker(bucket, context))) return *std::move(marker);
+  return make_error(ErrorCode::kNotFound, "{} has no object {}: check s3.endpoint, s3.bucket and s3.prefix", location,
+                    kMarkerObjectKey);
+}
+
+Status claim_s3_prefix(S3Bucket& bucket, const std::string& location, etcd::KeyValueStore& etcd,
+                       const CallContext& context) {
+  const std::optional<std::string> binding = TRY(read_s3_binding(etcd, context));
+  if (!binding) return make_error(ErrorCode::kConflict, "etcd is bound to no bucket: restore its metadata first");
+  if (TRY(read_marker(bucket, context)) != binding) return make_other_prefix_error(location, *binding);
+  const Buffer claim = Buffer::copy_from(as_byte_span(TRY(make_owner_claim(etcd, context)).dump()));
+  return net::retry_while_unavailable(
+      context, [&] { return bucket.put_object(kOwnerObjectKey, claim, /*only_if_absent=*/false, context); });
 }
 
 }  // namespace sparsefs::store

@@ -20,4 +20,12 @@ Result<std::string> bind_s3_prefix(S3Bucket& bucket, const std::string& location
 Status check_s3_binding(S3Bucket& bucket, etcd::KeyValueStore& etcd, const std::string& marker,
                         const CallContext& context);
 
+// Returns the marker in the prefix. Fails with kNotFound if it has none.
+Result<std::string> read_prefix_marker(S3Bucket& bucket, const std::string& location, const CallContext& context);
+
+// Makes this etcd cluster the owner of the prefix that it is bound to. Only an operator knows that the previous owner
+// is gone.
+Status claim_s3_prefix(S3Bucket& bucket, const std::string& location, etcd::KeyValueStore& etcd,
+                       const CallContext& context);
+
 }  // namespace sparsefs::store

@@ -64,8 +64,8 @@ bool is_transient_error_name(std::string_view name) {
 
 // Time or a reload of the credentials cures these. The SDK corrects its signing clock from the reply's Date header.
 bool is_expiry_error_name(std::string_view name) {
-  constexpr std::array<std::string_view, 5> kNames = {"ExpiredToken", "TokenRefreshRequired", "InvalidToken",
-                                                      "RequestExpired", "RequestTimeTooSkewed"};
+  constexpr std::array<std::string_view, 6> kNames = {"ExpiredToken",   "TokenRefreshRequired", "InvalidToken",
+                                                      "InvalidTokenId", "RequestExpired",       "RequestTimeTooSkewed"};
   return std::ranges::contains(kNames, name);
 }
 
@@ -78,7 +78,12 @@ std::pair<ErrorCode, std::string_view> classify_error(const Aws::S3::S3Error& er
   const int status = static_cast<int>(error.GetResponseCode());
   const std::string& name = error.GetExceptionName();
   if (error.GetErrorType() == Aws::S3::S3Errors::NETWORK_CONNECTION) return {ErrorCode::kUnavailable, "s3.endpoint"};
-  if (status == 507 || name.contains("QuotaExceeded")) return {ErrorCode::kNoSpace, ""};
+  // MinIO answers 507 only once its disk has no byte left.
+  if (status == 507 || name.contains("QuotaExceeded") || error.GetMessage().contains("no space left on device")) {
+    return {ErrorCode::kNoSpace, ""};
+  }
+  // The SDK's name for a successful reply whose body is not XML, such as a truncated listing.
+  if (name == "Xml Parse Error") return {ErrorCode::kUnavailable, "s3.endpoint"};
   if (name == "NoSuchKey") return {ErrorCode::kNotFound, ""};
   if (name == "NoSuchBucket") return {ErrorCode::kIo, "s3.bucket"};
   if (status == 301 || name == "AuthorizationHeaderMalformed") return {ErrorCode::kIo, "s3.region"};
@@ -136,8 +141,12 @@ class SdkBucket : public S3Bucket {
     request.SetBody(std::make_shared<std::spanstream>(std::span(reinterpret_cast<char*>(body.data()), body.size()),
                                                       std::ios_base::in));
     if (only_if_absent) request.SetIfNoneMatch("*");
-    TRY(send_request("PutObject", key, context, [&] { return client_.PutObject(request); }));
-    return {};
+    const auto reply = TRY(send_request("PutObject", key, context, [&] { return client_.PutObject(request); }));
+    // A gateway may answer with a page of its own and status 200, also after a redirect.
+    const std::string& checksum = reply.GetChecksumCRC32C();
+    if (!reply.GetETag().empty() && (checksum.empty() || checksum == request.GetChecksumCRC32C())) return {};
+    return make_error(ErrorCode::kUnavailable,
+                      "S3 PutObject of {}: the reply has no ETag, or another checksum (check s3.endpoint)", key);
   }
 
   Result<Buffer> get_object(const std::string& key, ByteRange range, const CallContext& context) override {
@@ -228,11 +237,11 @@ class SdkBucket : public S3Bucket {
   // one that is no longer accepted was rotated.
   void handle_rejection(std::string_view error_name, Error& error) {
     const bool was_accepted = access_state_ != AccessState::kUntested;
+    credentials_->invalidate();
     if (!is_expiry_error_name(error_name) && !(was_accepted && is_wrong_key_error_name(error_name))) {
       return;
     }
     error.code = ErrorCode::kUnavailable;
-    credentials_->invalidate();
     if (!was_accepted) return;
     set_problem(kProblemComponent, error.message);
     access_state_ = AccessState::kRejected;

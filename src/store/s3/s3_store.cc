@@ -67,7 +67,7 @@ class S3Store : public StoreBackend {
 
   Result<SweepResult> sweep(const SweepRequest& request, const CallContext& context) override {
     TRY(check_s3_binding(*bucket_, etcd_, marker_, context.with_timeout(kMaintenanceReadTimeout)));
-    return sweep_bucket(*bucket_, request, context);
+    return sweep_bucket(*bucket_, etcd_, request, context);
   }
 
   Result<ChunkHealth> verify(const format::ChunkRef& chunk, const CallContext& context) override {

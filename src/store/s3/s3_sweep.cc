@@ -18,8 +18,9 @@ constexpr Duration kRetryTimeout = std::chrono::minutes(2);
 
 class BucketSweep {
  public:
-  BucketSweep(S3Bucket& bucket, const SweepRequest& request, const CallContext& context)
+  BucketSweep(S3Bucket& bucket, etcd::KeyValueStore& etcd, const SweepRequest& request, const CallContext& context)
       : bucket_(bucket),
+        etcd_(etcd),
         context_(context),
         min_upload_id_(request.min_upload_id),
         max_upload_id_(request.max_upload_id),
@@ -77,13 +78,18 @@ class BucketSweep {
     if (garbage_keys.empty()) return {};
     const CallContext context = context_.with_timeout(kRetryTimeout);
     const size_t garbage_count = garbage_keys.size();
-    TRY(net::retry_while_unavailable(context, [&] { return bucket_.delete_objects(garbage_keys, context); }));
+    TRY(net::retry_while_unavailable(context, [&]() -> Status {
+      // A metadata restore brings back roots that the mark did not know.
+      TRY(etcd_.check_sequence(max_upload_id_, context));
+      return bucket_.delete_objects(garbage_keys, context);
+    }));
     deleted_object_count_ += garbage_count;
     deleted_bytes_ += garbage_bytes;
     return {};
   }
 
   S3Bucket& bucket_;
+  etcd::KeyValueStore& etcd_;
   const CallContext& context_;
   const format::UploadId min_upload_id_;
   const format::UploadId max_upload_id_;
@@ -96,8 +102,9 @@ class BucketSweep {
 
 }  // namespace
 
-Result<SweepResult> sweep_bucket(S3Bucket& bucket, const SweepRequest& request, const CallContext& context) {
-  return BucketSweep(bucket, request, context).run();
+Result<SweepResult> sweep_bucket(S3Bucket& bucket, etcd::KeyValueStore& etcd, const SweepRequest& request,
+                                 const CallContext& context) {
+  return BucketSweep(bucket, etcd, request, context).run();
 }
 
 }  // namespace sparsefs::store

@@ -1,7 +1,6 @@
 """Backups retain their file data, and bring a cluster back after the loss of every etcd disk."""
 
 import errno
-import json
 import os
 import random
 import shutil
@@ -10,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from harness.cluster import wait_until
+from support.backups import list_backups, lose_etcd_disks, take_backup
 from support.cold_files import MIB, publish_file
 from support.maintenance_support import (
     assert_committed,
@@ -24,14 +24,6 @@ CONFIG = {"maintenance.interval": "100ms", "maintenance.collection_interval": "1
 STORE_NODES = ["store-0", "store-1", "store-2"]
 
 
-def list_backups(cluster, *arguments):
-    return json.loads(cluster.run_with_config("metadata", "backups", "--json", *arguments).stdout)
-
-
-def take_backup(cluster, *arguments):
-    return json.loads(cluster.run_with_config("metadata", "backup", "--json", *arguments).stdout)["id"]
-
-
 def wait_for_new_automatic_backup(cluster):
     """Returns once the store lists an automatic backup that began after this call."""
     # The first one may have begun earlier, and a backup is deleted only after its successor is published.
@@ -43,16 +35,6 @@ def wait_for_new_automatic_backup(cluster):
             return ids and not ids & known_ids
 
         wait_until(has_only_new_backups, "an automatic backup")
-
-
-def lose_etcd_disks(cluster):
-    nodes = cluster.list_nodes("meta")
-    for node in nodes:
-        if node["running"]:
-            cluster.kill(node["name"])
-    for node in nodes:
-        shutil.rmtree(node["data_dir"])
-    cluster.restart(*(node["name"] for node in nodes))
 
 
 def count_collections(cluster, outcome):
@@ -110,7 +92,7 @@ def test_running_mounts_recover_from_the_store_alone(start_cluster, backend):
 
     cluster.run_with_config("metadata", "restore", "--from-store")
     if cluster.minio:
-        cluster.minio.send_request("DELETE", "sparsefs/owner.json")
+        cluster.run_with_config("metadata", "claim-bucket")
     for path in (directory, remote_directory):
         wait_until(lambda path=path: has_contents(path / "model", second), "the restored revision")
         assert os.listdir(path) == ["model"]

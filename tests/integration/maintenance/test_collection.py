@@ -1,19 +1,17 @@
 """Collection deletes garbage and nothing else; fsck names what is damaged."""
 
-import contextlib
 import json
 import os
 import random
 import shutil
-import socket
-import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from harness.cluster import format_overrides, wait_until
+from harness.cluster import wait_until
+from support.backups import run_second_etcd
 from support.cold_files import MIB, check_range, compute_digest, publish_file
 from support.detached_writer import DetachedWriter
 from support.maintenance_support import (
@@ -257,22 +255,6 @@ def test_lost_tree_is_named_and_collection_resumes_once_the_file_is_replaced(man
     assert_committed(manual_cluster, "model", contents)
 
 
-@contextlib.contextmanager
-def run_second_etcd(cluster, directory):
-    """Yields the arguments that make a command use it. It has the cluster's CA."""
-    host = cluster.get_node("meta-0")["address"].partition(":")[0]
-    with socket.create_server((host, 0)) as first, socket.create_server((host, 0)) as second:
-        client_address, peer_address = (f"{host}:{server.getsockname()[1]}" for server in (first, second))
-    settings = {"name": "second", "data_directory": directory, "members": [f"second={peer_address}"]}
-    settings |= {"client_address": client_address, "peer_address": peer_address}
-    overrides = format_overrides({f"meta_node.{key}": value for key, value in settings.items()})
-    with subprocess.Popen([cluster.binary, "meta", "--config", cluster.config_path, *overrides]) as process:
-        try:
-            yield format_overrides({"meta.endpoints": [client_address], "meta.connect_timeout": "2m"})
-        finally:
-            process.terminate()
-
-
 def test_backup_in_a_second_etcd_cluster_can_be_checked_and_deletes_nothing(manual_cluster, tmp_path):
     mount = manual_cluster.mounts[0]
     publish_file(mount / "old", MIB)
@@ -287,7 +269,7 @@ def test_backup_in_a_second_etcd_cluster_can_be_checked_and_deletes_nothing(manu
         assert "another etcd cluster" in result.stderr
         collect_garbage(manual_cluster)
         if manual_cluster.minio:
-            manual_cluster.minio.send_request("DELETE", "sparsefs/owner.json")
+            manual_cluster.run_with_config("metadata", "claim-bucket", *arguments)
             assert collect_garbage(manual_cluster, *arguments)["deleted_bytes"] > len(contents)
             (mount / "new").unlink()
             wait_until(lambda: "another etcd" in manual_cluster.run_with_config("gc", check=False).stderr, "a refusal")

@@ -91,6 +91,10 @@ def encode(data):
     return base64.b64encode(data).decode()
 
 
+def decode(text):
+    return base64.b64decode(text)
+
+
 @pytest.fixture
 def start_members(start_cluster):
     """A function that starts a cluster of metadata nodes, and returns it with a client."""

@@ -1,6 +1,7 @@
 // What a restore must leave alone: the work of a later restore, and newer backups.
 
 #include "etcd/etcd_gateway.h"
+#include "etcd/restore_generation.h"
 #include "metadata/backup/backup.h"
 #include "metadata/backup/image_roots.h"
 #include "metadata/keys.h"
@@ -75,6 +76,22 @@ TEST_F(RestoreTest, NewerAutomaticBackupOfTheStoreIsPreservedInAnEmptyEtcd) {
   unwrap(restore_directly());
   EXPECT_FALSE(list_backups().roots.at(0).is_automatic);
   EXPECT_FALSE(list_backups().pending_import);
+}
+
+TEST_F(RestoreTest, ReadFromBeforeARestoreIsAConflictAndNotEmpty) {
+  unwrap(restore_directly());
+  const etcd::Get old_read = etcd::make_prefix_get(std::string(keys::kEntries), backup.sequence);
+  EXPECT_ERROR(etcd.execute({.on_success = {old_read}}, context), kConflict);
+}
+
+TEST_F(RestoreTest, GenerationBeginsAboveTheSequencesOfTheStore) {
+  backup.store_sequence = etcd::Sequence{1} << 60;
+  unwrap(restore_directly());
+  EXPECT_GT(list_backups().sequence, backup.store_sequence);
+}
+
+TEST_F(RestoreTest, FirstReleaseCannotParseTheGeneration) {
+  EXPECT_FALSE(etcd::Json::accept(unwrap(etcd.get(etcd::kRestoreGenerationKey, context)).value().value));
 }
 
 TEST_F(RestoreTest, PendingImportSurvivesAnotherRestore) {

@@ -1,6 +1,7 @@
 #include "store/cluster/sweep_dispatcher.h"
 
 #include "base/problem_registry.h"
+#include "etcd/restore_generation.h"
 #include "store_server/cluster_fixture.h"
 #include "support/memory_key_value_store.h"
 
@@ -52,9 +53,11 @@ TEST_F(SweepDispatcherTest, SlowNodeDelaysNoSweepAndFinishesLater) {
 
 TEST_F(SweepDispatcherTest, PlanIsDroppedOnceEtcdIsBehindItsSnapshot) {
   MemoryKeyValueStore older_etcd;
+  const std::string generation = unwrap(etcd.get(etcd::kRestoreGenerationKey, context)).value().value;
+  unwrap(older_etcd.execute({.on_success = {etcd::Put{etcd::kRestoreGenerationKey, generation}}}, context));
   store::SweepDispatcher dispatcher(*client, older_etcd, {.retry_interval = 20ms, .problem = 0ms});
   stop_node(0);
-  unwrap(dispatcher.sweep_nodes({.max_upload_id = 2, .continues_in_background = true}, context));
+  unwrap(dispatcher.sweep_nodes({.max_upload_id = 3, .continues_in_background = true}, context));
   wait_until([] { return !list_problems().at(0).contains("store node store-0"); });
   start_node(0);
   std::this_thread::sleep_for(200ms);

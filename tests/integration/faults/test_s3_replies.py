@@ -1,0 +1,74 @@
+"""Replies of a bucket, or of a gateway before it, that are not what their status says."""
+
+import pytest
+
+from harness.cluster import wait_until
+from harness.s3_proxy import format_error_document
+from support.backups import list_backups
+from support.cold_files import MIB, publish_file
+from support.maintenance_support import assert_committed, collect_garbage
+
+
+@pytest.mark.parametrize(
+    "reply",
+    [
+        (200, b"<html>Down for maintenance</html>"),
+        (200, b""),
+        (200, b"", {"ETag": '"1"', "x-amz-checksum-crc32c": "AAAAAA=="}),
+    ],
+    ids=["page", "empty", "other checksum"],
+)
+def test_put_needs_more_than_status_200(start_s3_cluster, proxy, reply):
+    cluster = start_s3_cluster(mounts=1)
+    replies = [reply] * 3
+    proxy.intercept = lambda request: replies.pop() if replies and request.method == "PUT" else None
+    assert_committed(cluster, "model", publish_file(cluster.mounts[0] / "model", 8 * MIB))
+    assert not replies
+
+
+def test_truncated_listing_is_retried(start_s3_cluster, proxy):
+    cluster = start_s3_cluster(mounts=1)
+    truncated_targets = set()
+
+    def truncate_first_listing(request):
+        if "list-type" in request.target and request.target not in truncated_targets:
+            truncated_targets.add(request.target)
+            status, body = proxy.forward_request(request)
+            return status, body[: len(body) // 2]
+
+    proxy.intercept = truncate_first_listing
+    for command in (["gc"], ["metadata", "backup"]):
+        result = cluster.run_with_config(*command, check=False)
+        assert result.returncode == 0, result.stderr
+    assert len(truncated_targets) == 2
+
+
+def test_token_that_minio_refuses_is_retried(start_s3_cluster, proxy):
+    cluster = start_s3_cluster()
+    contents = publish_file(cluster.mounts[0] / "model", MIB)
+    replies = [(403, format_error_document("InvalidTokenId"))] * 5
+    proxy.intercept = lambda request: replies.pop() if replies else None
+    assert (cluster.mounts[1] / "model").read_bytes() == contents
+
+
+FULL_DISK_DOCUMENT = b"<Error><Code>InternalError</Code><Message>write: no space left on device</Message></Error>"
+
+
+@pytest.mark.parametrize("is_backup_listed", [True, False], ids=["full disk", "unlisted backup"])
+def test_full_bucket_releases_the_automatic_backup(start_s3_cluster, proxy, is_backup_listed):
+    cluster = start_s3_cluster({"maintenance.io_timeout": "4s"}, mounts=1)
+    publish_file(cluster.mounts[0] / "model", 8 * MIB)
+    refusal = (500, FULL_DISK_DOCUMENT) if is_backup_listed else (507, format_error_document("XMinioStorageFull"))
+
+    def is_list_entry_put(request):
+        return request.method == "PUT" and "/backups/" in request.target
+
+    proxy.intercept = lambda request: refusal if is_list_entry_put(request) and not is_backup_listed else None
+    cluster.add_node("maintenance")
+    wait_until(lambda: any(map(is_list_entry_put, list(proxy.requests))), "the automatic backup")
+    wait_until(lambda: len(list_backups(cluster, "--from-store")) == int(is_backup_listed), "the list in the bucket")
+    cluster.kill("maintenance-0")
+    proxy.intercept = lambda request: refusal if request.method == "PUT" else None
+    (cluster.mounts[0] / "model").unlink()
+    cluster.restart("mount-0", is_cold=True)  # Releases the pins.
+    assert collect_garbage(cluster)["deleted_bytes"] > 8 * MIB

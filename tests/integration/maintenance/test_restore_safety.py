@@ -1,0 +1,206 @@
+"""A recovery deletes nothing, and reports nothing absent, on the word of an outdated list or another generation."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import threading
+import time
+
+import pytest
+
+from harness.cluster import wait_until
+from harness.s3_proxy import format_error_document
+from support.backups import list_backups, lose_etcd_disks, run_second_etcd, take_backup
+from support.cold_files import MIB, publish_file
+from support.etcd_members import Etcd, copy_disk, decode, encode, replace_disk, request_recovery
+from support.file_model import BackgroundCall
+from support.maintenance_support import assert_committed, collect_garbage, run_fsck
+
+EPOCH_KEY = encode(b"sparsefs-epoch")
+STORE_NODES = ["store-0", "store-1", "store-2"]
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(meta=1, mounts=1, maintenance=0, backend="nodes", config={"mount.io_timeout": "20s"})
+
+
+def restore_metadata(cluster, *arguments, **options):
+    return cluster.run_with_config("metadata", "restore", *arguments, **options)
+
+
+def read_recovery_record(cluster, name):
+    with open(f"{cluster.get_node(name)['data_dir']}/recovery.json") as file:
+        return file.read()
+
+
+def read_generation(cluster):
+    (key,) = Etcd(cluster).call_until_success("meta-0", "kv/range", key=EPOCH_KEY)["kvs"]
+    return json.loads(decode(key["value"]).splitlines()[-1])
+
+
+@pytest.mark.parametrize("source", ["file", "store"])
+def test_restore_beside_one_outdated_store_node_keeps_newer_backups(cluster, tmp_path, source):
+    take_backup(cluster, tmp_path / "backup")
+    cluster.kill("store-0")
+    contents = publish_file(cluster.mounts[0] / "model", MIB)
+    newest_id = take_backup(cluster)
+    for name in cluster.get_running_pids():
+        cluster.kill(name)
+    lose_etcd_disks(cluster)
+    cluster.restart("store-0")
+    result = restore_metadata(cluster, tmp_path / "backup" if source == "file" else "--from-store")
+    cluster.restart("store-1", "store-2", "mount-0")
+    take_backup(cluster)
+    collect_garbage(cluster)
+    assert newest_id in [backup["id"] for backup in list_backups(cluster)]
+    restore_metadata(cluster, "--from-store", "--id", newest_id, "--overwrite")
+    assert_committed(cluster, "model", contents)
+    assert "may list newer backups" in result.stderr
+
+
+def test_store_node_with_an_empty_disk_does_not_complete_an_import(cluster, tmp_path):
+    take_backup(cluster, tmp_path / "backup")
+    cluster.kill("store-0")
+    newest_id = take_backup(cluster)
+    for name in cluster.get_running_pids():
+        cluster.kill(name)
+    lose_etcd_disks(cluster)
+    shutil.rmtree(cluster.get_node("store-1")["data_dir"])
+    restore_metadata(cluster, tmp_path / "backup")
+    cluster.restart("store-0", "store-1")
+    assert cluster.run_with_config("metadata", "backup", check=False).returncode == 1
+    cluster.restart("store-2")
+    take_backup(cluster)
+    assert newest_id in [backup["id"] for backup in list_backups(cluster)]
+
+
+def test_generation_after_two_rollbacks_and_a_loss_is_the_highest(cluster):
+    contents = publish_file(cluster.mounts[0] / "model", MIB)
+    backup_id = take_backup(cluster)
+    for _ in range(2):
+        restore_metadata(cluster, "--from-store", "--id", backup_id, "--overwrite")
+    assert (cluster.mounts[0] / "model").read_bytes() == contents
+    previous_offset = read_generation(cluster)["sequence_offset"]
+    lose_etcd_disks(cluster)
+    restore_metadata(cluster, "--from-store", "--id", backup_id)
+    assert read_generation(cluster)["sequence_offset"] > previous_offset
+    assert (cluster.mounts[0] / "model").read_bytes() == contents
+
+
+def test_second_etcd_with_overlapping_sequences_deletes_nothing(cluster, tmp_path):
+    """The sequences of a busy cluster reach those of an idle copy that was restored a little later."""
+    take_backup(cluster, tmp_path / "backup")
+    restore_metadata(cluster, tmp_path / "backup", "--overwrite")
+    contents = publish_file(cluster.mounts[0] / "model", MIB)
+    model_sequence = cluster.get_log(cluster.mounts[0] / "model")[0]["sequence"]
+    Etcd(cluster).append_log_entries("meta-0", 300)
+    with run_second_etcd(cluster, tmp_path / "etcd") as arguments:
+        restore_metadata(cluster, tmp_path / "backup", *arguments)
+        second_etcd = Etcd(cluster)
+        (second_etcd.addresses["meta-0"],) = json.loads(arguments[0].partition("endpoints=")[2])
+        (key,) = second_etcd.call_until_success("meta-0", "kv/range", key=EPOCH_KEY)["kvs"]
+        generation = json.loads(decode(key["value"]).splitlines()[-1]) | {"sequence_offset": model_sequence}
+        second_etcd.call_until_success("meta-0", "kv/put", key=EPOCH_KEY, value=encode(json.dumps(generation).encode()))
+        second_etcd.call_until_success("meta-0", "kv/deleterange", key=encode(b"sparsefs/store/backup-import"))
+        result = cluster.run_with_config("gc", *arguments, check=False)
+    assert_committed(cluster, "model", contents)
+    assert (result.returncode, "another etcd cluster" in result.stderr) == (1, True), result.stderr
+
+
+def test_store_nodes_start_during_an_unfinished_restore(cluster):
+    contents = publish_file(cluster.mounts[0] / "model", MIB)
+    for index in range(400):
+        os.mknod(cluster.mounts[0] / f"file-{index}")
+    arguments = ["--from-store", "--id", str(take_backup(cluster)), "--overwrite"]
+    command = [cluster.binary, "metadata", "restore", "--config", cluster.config_path, *arguments]
+    etcd = Etcd(cluster)
+
+    def is_restoring():
+        (key,) = etcd.call_until_success("meta-0", "kv/range", key=EPOCH_KEY)["kvs"]
+        return b'"is_restoring":true' in decode(key["value"])
+
+    def interrupt_restore():
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
+            while process.poll() is None and not is_restoring():
+                process.send_signal(signal.SIGCONT)
+                time.sleep(0.001)
+                process.send_signal(signal.SIGSTOP)
+            process.kill()
+        return is_restoring()
+
+    wait_until(interrupt_restore, "an interrupted restore")
+    for name in cluster.get_running_pids():
+        cluster.kill(name)
+    cluster.restart("meta-0")
+    cluster.restart(*STORE_NODES)
+    restore_metadata(cluster, *arguments)
+    cluster.restart("mount-0")
+    assert_committed(cluster, "model", contents)
+
+
+def test_new_cluster_from_a_lagging_member_keeps_the_added_store_nodes(cluster, tmp_path):
+    old_disk = copy_disk(cluster, "meta-0", tmp_path / "etcd")
+    names = STORE_NODES + [cluster.add_node("store")["name"] for _ in range(2)]
+    wait_until(lambda: names[-1] in read_recovery_record(cluster, names[-1]), "the node's copy of the placement map")
+    cluster.kill("meta-0")
+    replace_disk(cluster, "meta-0", old_disk)
+    request_recovery(cluster, "meta-0", "--new-cluster")
+    cluster.restart("meta-0")
+
+    def lists_every_node():
+        output = cluster.run_with_config("nodes", "list", check=False).stdout
+        return all(name in output for name in names)
+
+    wait_until(lists_every_node, "the placement map with the added nodes")
+    take_backup(cluster)
+    assert_committed(cluster, "model", publish_file(cluster.mounts[0] / "model", 32 * MIB))
+    assert run_fsck(cluster) == []
+
+
+def test_second_etcd_does_not_claim_a_bucket_without_an_owner(start_s3_cluster, minio, prefix, tmp_path):
+    cluster = start_s3_cluster(mounts=1)
+    take_backup(cluster, tmp_path / "backup")
+    contents = publish_file(cluster.mounts[0] / "model", MIB)
+    with run_second_etcd(cluster, tmp_path / "etcd") as arguments:
+        restore_metadata(cluster, tmp_path / "backup", *arguments)
+        minio.send_request("DELETE", f"{prefix}/owner.json")
+        result = cluster.run_with_config("gc", *arguments, check=False)
+    assert_committed(cluster, "model", contents)
+    assert (result.returncode, "claim-bucket" in result.stderr) == (1, True)
+
+
+def test_restore_with_a_wrong_prefix_keeps_the_backups(start_s3_cluster, minio, prefix, tmp_path):
+    cluster = start_s3_cluster(mounts=1)
+    backup_ids = {take_backup(cluster, tmp_path / "backup"), take_backup(cluster)}
+    lose_etcd_disks(cluster)
+    result = restore_metadata(cluster, tmp_path / "backup", f"--set=s3.prefix={prefix}-mistyped")
+    assert "check s3.endpoint, s3.bucket and s3.prefix" in result.stderr
+    cluster.run_with_config("metadata", "claim-bucket")
+    backup_ids.add(take_backup(cluster))
+    assert {backup["id"] for backup in list_backups(cluster, "--from-store")} == backup_ids
+
+
+def test_sweep_of_a_bucket_ends_at_a_restore(start_s3_cluster, proxy, tmp_path):
+    cluster = start_s3_cluster(mounts=1)
+    contents = publish_file(cluster.mounts[0] / "model", MIB)
+    cluster.run_with_config("metadata", "delete-backup", take_backup(cluster, tmp_path / "backup"))
+    (cluster.mounts[0] / "model").unlink()
+    cluster.restart("mount-0", is_cold=True)  # Releases the pins.
+    has_sweep_begun = threading.Event()
+
+    def throttle_listing(request):
+        if "list-type" in request.target and "chunks%2F" in request.target:
+            has_sweep_begun.set()
+            return 503, format_error_document("SlowDown")
+
+    proxy.intercept = throttle_listing
+    collection = BackgroundCall(lambda: cluster.run_with_config("gc", check=False))
+    wait_until(has_sweep_begun.is_set, "the sweep")
+    restore_metadata(cluster, tmp_path / "backup", "--overwrite")
+    proxy.intercept = lambda request: None
+    return_code = collection.result().returncode
+    assert_committed(cluster, "model", contents)
+    assert return_code == 1
