@@ -25,6 +25,12 @@ struct RangeEdit {
 // Two uploads of the same bytes have one ID and two keys, and one of them may be lost.
 enum class ChunkEquality { kSameId, kSameKey };
 
+// The first `max_count` differences from `offset` on.
+struct DifferencePage {
+  uint64_t offset = 0;
+  size_t max_count = SIZE_MAX;
+};
+
 // Reads and composes the copy-on-write Merkle B+trees of all revisions, through one bounded, single-flight cache of
 // decoded nodes. Nodes of one level are loaded in parallel. Thread-safe.
 class ExtentTrees {
@@ -50,7 +56,8 @@ class ExtentTrees {
   // offset of equal chunks are equal, and so are a hole and the bytes past the end of a revision.
   Result<std::vector<ByteRange>> find_differences(const Revision& left, const Revision& right,
                                                   const CallContext& context,
-                                                  ChunkEquality equality = ChunkEquality::kSameId);
+                                                  ChunkEquality equality = ChunkEquality::kSameId,
+                                                  DifferencePage page = {});
 
  private:
   struct State;

@@ -17,6 +17,7 @@ inline void append_range(std::vector<ByteRange>& ranges, ByteRange range) {
 
 // Implements ExtentTrees::find_differences().
 Result<std::vector<ByteRange>> find_tree_differences(TreeNodeCache& cache, const Revision& left, const Revision& right,
-                                                     const CallContext& context, ChunkEquality equality);
+                                                     const CallContext& context, ChunkEquality equality,
+                                                     DifferencePage page);
 
 }  // namespace sparsefs::format

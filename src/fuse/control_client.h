@@ -16,8 +16,8 @@ namespace sparsefs::fuse {
 //   {"command": "chunks"} the data chunks of the file's history, as the parallel arrays fingerprints and lengths
 //   {"command": "holders", "inode": ST_INO}
 //                         the hosts that have that file open or locked: host, is_open, locks
-//   {"command": "diff", "from": SEQUENCE, "to": SEQUENCE}
-//                         the ranges in which two retained revisions differ: offset, length
+//   {"command": "diff", "from": SEQUENCE, "to": SEQUENCE, "offset": OFFSET}
+//                         the next ranges from OFFSET on in which two retained revisions differ: offset, length
 //   {"command": "restore", "sequence": SEQUENCE}
 //                         commits that revision again, as another host would, and returns the new sequence; needs
 //                         an `access_mode` that can write

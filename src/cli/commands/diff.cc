@@ -27,7 +27,7 @@ class DiffCommand : public Command {
     if (is_directory_argument(path_)) return print_tree_changes(stop_token);
     const etcd::Sequence from = TRY(resolve_revision_argument(path_, from_.empty() ? "head~1" : from_));
     const etcd::Sequence to = TRY(resolve_revision_argument(path_, to_.empty() ? "head" : to_));
-    const nlohmann::json ranges = TRY(fuse::query_mount(path_, {{"command", "diff"}, {"from", from}, {"to", to}}));
+    const nlohmann::json ranges = TRY(query_ranges(from, to));
     if (is_json_) {
       std::println("{}", ranges.dump());
       return {};
@@ -44,6 +44,19 @@ class DiffCommand : public Command {
   }
 
  private:
+  Result<nlohmann::json> query_ranges(etcd::Sequence from, etcd::Sequence to) const {
+    const File file = TRY(File::open(path_, O_RDONLY | O_NONBLOCK));
+    nlohmann::json ranges = nlohmann::json::array();
+    for (uint64_t offset = 0;;) {
+      const nlohmann::json page = TRY(
+          fuse::query_open_file(file, path_, {{"command", "diff"}, {"from", from}, {"to", to}, {"offset", offset}}));
+      // A mount of 0.3.0 ignores the offset, and returns every range each time.
+      if (page.empty() || page.front()["offset"].get<uint64_t>() < offset) return ranges;
+      ranges.insert(ranges.end(), page.begin(), page.end());
+      offset = page.back()["offset"].get<uint64_t>() + page.back()["length"].get<uint64_t>();
+    }
+  }
+
   Status print_tree_changes(const std::stop_token& stop_token) const {
     if (from_.empty()) return make_error(ErrorCode::kInvalidArgument, "for a directory, give a snapshot as FROM");
     const SnapshotDirectory directory(path_);

@@ -1,15 +1,32 @@
 #include "vfs/inode/handle.h"
 
 namespace sparsefs::vfs {
+namespace {
+
+constexpr uint64_t kMaxTotalReplyBytes = 128 * kMiB;
+// Up to this size, so that one user's unread replies do not fail `sparsefs stats` or the changes of others.
+constexpr uint64_t kMaxUnreservedReplySize = 32 * kKiB;
+
+std::atomic<uint64_t> total_reply_bytes = 0;
+
+}  // namespace
+
+Handle::Handle(KernelInodePointer node)
+    : node_(std::move(node)), reply_memory_(total_reply_bytes, kMaxTotalReplyBytes) {}
 
 void Handle::set_control_reply(std::string reply) {
   MutexLock lock(control_mutex_);
-  control_reply_ = std::move(reply);
+  const bool has_memory = reply_memory_.try_reserve(reply.size()) || reply.size() <= kMaxUnreservedReplySize;
+  std::string error = R"({"error": "the unread replies to other queries fill the mount's limit of 128 MiB"})";
+  control_reply_.swap(has_memory ? reply : error);
 }
 
 std::string Handle::read_control_reply(ByteRange range) {
   MutexLock lock(control_mutex_);
-  return control_reply_.substr(std::min(range.offset, control_reply_.size()), range.length);
+  if (range.offset < control_reply_.size()) return control_reply_.substr(range.offset, range.length);
+  std::string().swap(control_reply_);
+  reply_memory_.release();
+  return {};
 }
 
 FileHandle::FileHandle(KernelInodePointer node, std::shared_ptr<overlay::OpenFile> file, const Caller& opener,

@@ -4,6 +4,7 @@
 
 #include "base/state_codec.h"
 #include "vfs/inode/kernel_inode.h"
+#include "vfs/inode/memory_reservation.h"
 #include "vfs/process/caller.h"
 
 namespace sparsefs::vfs {
@@ -16,12 +17,13 @@ inline constexpr int kExecOpenFlag = 0x20;
 // An open file or directory: one open file description, however many descriptors and mappings share it. Thread-safe.
 class Handle {
  public:
-  explicit Handle(KernelInodePointer node) : node_(std::move(node)) {}
+  explicit Handle(KernelInodePointer node);
   virtual ~Handle() = default;
 
   const KernelInodePointer& get_node() const { return node_; }
 
-  // The reply to the last control query, which the client reads in parts.
+  // The reply to the last control query, which the client reads in parts. An empty part, at its end, frees it. While
+  // the unread replies of other handles fill a limit, a large one is replaced by an error.
   void set_control_reply(std::string reply) EXCLUDES(control_mutex_);
   std::string read_control_reply(ByteRange range) EXCLUDES(control_mutex_);
 
@@ -31,6 +33,7 @@ class Handle {
   const KernelInodePointer node_;
   Mutex control_mutex_;
   std::string control_reply_ GUARDED_BY(control_mutex_);
+  MemoryReservation reply_memory_ GUARDED_BY(control_mutex_);
 };
 
 // Whether the reads and writes of a handle bypass the kernel's page cache.

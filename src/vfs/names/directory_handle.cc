@@ -4,6 +4,20 @@ namespace sparsefs::vfs {
 namespace {
 
 constexpr uint64_t kDotEntryCount = 2;
+// For the pages of all handles. Beyond it, each reply reads its page again.
+constexpr uint64_t kMaxTotalPageBytes = 64 * kMiB;
+constexpr uint64_t kMapNodeSize = 128;
+
+std::atomic<uint64_t> total_page_bytes = 0;
+
+uint64_t estimate_memory(const std::vector<metadata::DirectoryEntry>& page) {
+  uint64_t byte_count = page.capacity() * sizeof(metadata::DirectoryEntry);
+  for (const auto& [name, inode] : page) {
+    byte_count += name.size() + inode.symlink_target.size();
+    for (const auto& [key, value] : inode.extended_attributes) byte_count += kMapNodeSize + key.size() + value.size();
+  }
+  return byte_count;
+}
 
 }  // namespace
 
@@ -16,17 +30,20 @@ DirectoryHandle::DirectoryHandle(const Environment& environment, InodeTable& ino
       directory_tree_(environment.services.directory_tree),
       inodes_(inodes),
       history_(history),
-      inode_(inodes.get_inode(*get_node())) {}
+      inode_(inodes.get_inode(*get_node())),
+      page_memory_(total_page_bytes, kMaxTotalPageBytes) {}
 
 Status DirectoryHandle::list_entries(uint64_t first_index, DirectoryOutput& output, const Caller& caller) {
   MutexLock lock(mutex_);
   // A reply stays within one page. The kernel may use only part of it, and asks for the rest again.
-  for (uint64_t index = first_index; index == first_index || index < page_index_ + page_.size(); ++index) {
+  uint64_t index = first_index;
+  for (; index == first_index || index < page_index_ + page_.size(); ++index) {
     const metadata::DirectoryEntry* entry = TRY(seek_entry(index, caller));
     if (entry == nullptr || !output.has_capacity(entry->name)) break;
     const bool counts_as_lookup = output.includes_attributes() && index >= kDotEntryCount;
     output.append_entry(entry->name, describe_entry(*entry, counts_as_lookup), index + 1);
   }
+  if (is_over_limit_) trim_page(first_index, index);
   return {};
 }
 
@@ -48,7 +65,7 @@ Result<const metadata::DirectoryEntry*> DirectoryHandle::seek_entry(uint64_t ind
 Status DirectoryHandle::fetch_next_page(const Caller& caller) {
   const KernelInodeKind kind = get_node()->get_kind();
   page_index_ += page_.size();
-  page_.clear();
+  page_ = std::vector<metadata::DirectoryEntry>();  // Frees the capacity too.
   fetch_time_ = clock_.now();
   change_count_ = inodes_.get_change_count();
   if (page_index_ == 0) {
@@ -65,12 +82,13 @@ Status DirectoryHandle::fetch_next_page(const Caller& caller) {
     if (!is_at_end_) last_name_ = page_.back().name;
   } else if (kind == KernelInodeKind::kHistoryDirectory) {
     page_ = TRY(history_.list_revisions(inode_, caller));
+    page_.erase(page_.begin(), page_.begin() + std::min(page_index_ - kDotEntryCount, page_.size()));
     is_at_end_ = true;
   } else {
     page_ = TRY(read_stored_page(caller));
     is_at_end_ = page_.empty();
     if (!is_at_end_) last_name_ = page_.back().name;
-    if (page_.size() == metadata::kDirectoryPageSize) {
+    if (page_.size() == metadata::kDirectoryPageSize && page_memory_.try_reserve(0)) {
       prefetch_ = {.fetch_time = clock_.now(), .change_count = inodes_.get_change_count()};
       prefetch_->page = directory_tree_.start_listing(inode_.id, last_name_,
                                                       contexts_.make_context().with_timeout(options_.cache_timeout));
@@ -80,7 +98,29 @@ Status DirectoryHandle::fetch_next_page(const Caller& caller) {
       for (metadata::DirectoryEntry& entry : page_) entry.inode.mode = S_IFDIR;
     }
   }
+  is_over_limit_ = !page_memory_.try_reserve(estimate_memory(page_) * (prefetch_ ? 2 : 1));
   return {};
+}
+
+void DirectoryHandle::trim_page(uint64_t first_index, uint64_t end_index) {
+  is_over_limit_ = false;
+  prefetch_.reset();
+  // The entries of these pages cannot be read again by name, and are few.
+  if (page_index_ == 0 || get_node()->get_kind() == KernelInodeKind::kControlDirectory) return;
+  if (first_index >= page_index_ + page_.size()) {
+    page_index_ += std::exchange(page_, {}).size();
+    return;
+  }
+  std::vector<metadata::DirectoryEntry> entries;
+  for (uint64_t index = first_index; index < std::max(end_index, first_index + 1); ++index) {
+    const auto& [name, inode] = page_[index - page_index_];
+    entries.push_back({name, {.id = inode.id, .mode = inode.mode}});
+  }
+  page_ = std::move(entries);
+  page_index_ = first_index;
+  last_name_ = page_.back().name;
+  is_at_end_ = false;
+  fetch_time_ = {};  // The entries can no longer serve as lookups.
 }
 
 // A prefetch is used only while its attributes may be cached. That also bounds the wait of a caller that is killed.
