@@ -1,6 +1,6 @@
 # Rooflines for `make bench`.
 add_library(roofline STATIC bench/roofline/fragment_channel.cc bench/roofline/minimal_fs.cc
-  src/fuse/write_poller.cc src/fuse/write_receiver.cc)
+  src/fuse/write_poller.cc src/fuse/write_receiver.cc src/fuse/writeback_tracker.cc)
 target_link_libraries(roofline PUBLIC sparsefs_net PkgConfig::fuse3)
 foreach(name discard_fs pipeline_fs pipeline_sink)
   add_executable(${name} bench/roofline/${name}.cc)
