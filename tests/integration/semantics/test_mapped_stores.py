@@ -6,6 +6,7 @@ import mmap
 import os
 import signal
 import subprocess
+import sys
 import tarfile
 from pathlib import Path
 
@@ -14,6 +15,7 @@ import pytest
 from harness.cluster import REPOSITORY, wait_until
 from support.file_model import (
     KIB,
+    MAPPING_OPEN_FLAGS,
     MIB,
     BackgroundCall,
     Mapping,
@@ -23,7 +25,7 @@ from support.file_model import (
     requires_shared_mappings,
     run_concurrently,
 )
-from support.jobs import Job, publish_synced_file
+from support.jobs import Job, apply_delta, publish_synced_file
 from support.live_mounts import call_in_process
 
 FALLOC_FL_ZERO_RANGE = 16
@@ -177,3 +179,27 @@ def test_direct_read_of_a_mapped_range_does_not_wait_for_an_fsync(testbed):
         mapping.load(0, 1)
         with testbed.stall_call("puts", lambda: (file.write_random(32 * KIB, 4 * KIB), file.fsync())):
             BackgroundCall(file.assert_range, 32 * KIB, 4 * KIB).result(60)
+
+
+def start_mapping_job(testbed):
+    return Job(testbed).run_statements(
+        f"sys.path[:0] = {sys.path!r}; from support.file_model import Mapping; "
+        f"fd = os.open(path, {MAPPING_OPEN_FLAGS}); mapping = Mapping(fd, {2 * MIB})"
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="writeback names the handle that was mapped last")
+def test_stores_after_a_close_are_committed_at_the_exit_beside_a_later_idle_mapping(testbed):
+    base = testbed.publish_file()
+    writer = start_mapping_job(testbed).run_statements("os.close(fd)")
+    start_mapping_job(testbed).run_statements("mapping.load(0, 8)")
+    writer.run_statements(f"mapping.store(0, b'x' * {MIB})").exit_process()
+    wait_until(lambda: (testbed.remote / "model").read_bytes() == apply_delta(base), "the commit", timeout=10)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any O_RDWR handle may have made the stores")
+def test_close_by_an_idle_opener_does_not_publish_the_stores_of_another_process(testbed):
+    base = publish_synced_file(testbed)
+    start_mapping_job(testbed).run_statements(f"mapping.store(0, b'x' * {MIB})")
+    Job(testbed).run_statements(f"os.close(os.open(path, {MAPPING_OPEN_FLAGS}))")
+    testbed.assert_head(base)

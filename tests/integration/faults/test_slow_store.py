@@ -1,0 +1,93 @@
+"""A store that is slow, partly dead or refuses requests fails a call only as docs/semantics.md says."""
+
+import errno
+import os
+import signal
+import time
+
+import pytest
+
+from harness.cluster import wait_until
+from harness.s3_proxy import format_error_document
+from support.file_model import KIB, MIB, BackgroundCall, copy_range, generate_bytes
+
+
+def get_errno(function, *arguments):
+    try:
+        function(*arguments)
+    except OSError as error:
+        return error.errno
+    return 0
+
+
+def test_read_of_a_collected_chunk_is_resolved_again_beside_a_dead_node(testbed):
+    """The read queues behind others. Commits release its chunk, which is collected before the get is sent."""
+    other_read_count = 40
+    testbed.use_private_mount()
+    file, _ = testbed.open_base_file(size=MIB)
+    other_file, _ = testbed.open_base_file(name="other", size=4 * MIB * other_read_count)
+    for descriptor in (file.descriptor, other_file.descriptor):
+        os.lseek(descriptor, 0, os.SEEK_HOLE)  # Loads the tree.
+    testbed.kill_nodes("store-2")
+    testbed.cluster.run_cluster_command("fault", "--stall-gets")
+    reads = [BackgroundCall(other_file.read, index * 4 * MIB, MIB) for index in range(other_read_count)]
+    for read in reads:
+        read.wait_until_blocked()
+    time.sleep(0.5)
+    read = BackgroundCall(file.read, 0, MIB).wait_until_blocked()
+    time.sleep(0.5)
+    versions = [bytes(file.expected)]
+    for _ in range(9):
+        versions.append(file.write_random(0, MIB))
+        file.fsync()
+    testbed.cluster.send_signal(testbed.local.name, signal.SIGSTOP)
+    testbed.set_faults()
+    collection = BackgroundCall(lambda: testbed.cluster.run_with_config("gc", check=False, timeout=15))
+    collection.exception(60)  # It waits for the dead node, after the others have deleted the chunk.
+    testbed.cluster.send_signal(testbed.local.name, signal.SIGCONT)
+    wait_until(read.done, "the read to end long before mount.io_timeout", timeout=100)
+    assert read.result() in versions
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="read-ahead times out and is sent again from its start")
+def test_sequential_reader_of_a_throttled_store_gets_no_error(start_cluster):
+    cluster = start_cluster(meta=1, maintenance=0, config={"mount.io_timeout": "30s", "cache.use_peers": False})
+    (cluster.mounts[1] / "model").write_bytes(generate_bytes(128 * MIB))
+    cluster.set_faults(bandwidth_mibps=0.25)
+    with (cluster.mounts[0] / "model").open("r+b", buffering=0) as file:
+        for index in range(12):
+            assert get_errno(file.read, MIB) == 0, f"the read at {index} MiB"
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="all loads of one composition share a deadline")
+def test_flush_that_composes_for_longer_than_the_timeout_succeeds(start_cluster):
+    stride, extent_count, copy_count = 4 * KIB, 16384, 256
+    cluster = start_cluster(meta=1, maintenance=0, config={"store_node.io_thread_count": 2})
+    with (cluster.mounts[1] / "seed").open("w+b", buffering=0) as seed:
+        for index in range(extent_count):
+            os.pwrite(seed.fileno(), generate_bytes(8), index * stride)
+        seed.truncate(extent_count * stride)
+        os.fsync(seed.fileno())
+        with (cluster.mounts[1] / "model").open("wb") as target:
+            for index in range(copy_count):
+                copy_range(seed.fileno(), target.fileno(), extent_count * stride, 0, index * extent_count * stride)
+    mountpoint = cluster.add_mount({"mount.io_timeout": "5s"})
+    cluster.set_faults(bandwidth_mibps=2, latency_ms=20)
+    descriptor = os.open(mountpoint / "model", os.O_RDWR)
+    for index in range(0, extent_count * copy_count, 1024):
+        os.pwrite(descriptor, b"new", index * stride + 100)
+    assert get_errno(os.close, descriptor) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the uploader retries every error until the timeout")
+def test_access_denied_fails_fsync_long_before_the_timeout(start_s3_cluster, proxy):
+    cluster = start_s3_cluster()
+    with (cluster.mounts[0] / "file").open("wb", buffering=0) as file:
+        proxy.intercept = lambda request: (403, format_error_document("AccessDenied"))
+        file.write(generate_bytes(100 * KIB))
+        call = BackgroundCall(get_errno, os.fsync, file.fileno())
+        try:
+            wait_until(call.done, "the fsync to fail", timeout=15)
+        finally:
+            proxy.intercept = lambda request: None
+        assert call.result() == errno.EIO
