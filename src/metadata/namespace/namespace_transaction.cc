@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "metadata/history/retention.h"
+#include "metadata/history/unsynced_writes.h"
 #include "metadata/keys.h"
 
 namespace sparsefs::metadata {
@@ -196,6 +197,7 @@ Status NamespaceTransaction::drop_link(Inode& inode, InodeId successor_id) {
   add_write(etcd::make_prefix_delete(keys::format_prefix(keys::kInodes, inode.id)));
   if (S_ISREG(inode.mode)) {
     add_write(etcd::make_prefix_delete(keys::format_prefix(keys::kCommitWaiters, inode.id)));
+    add_unsynced_write_deletion(etcd_, inode.id, writes_);
     add_write(etcd::Put{keys::format_change(inode.id)});
   }
   return {};
