@@ -14,6 +14,8 @@ namespace {
 
 using nlohmann::json;
 
+constexpr size_t kMaxDifferenceCount = 65536;  // In one reply.
+
 json describe_metrics() {
   json metrics = json::object();
   for (const auto& [name, value] : collect_metric_totals()) {
@@ -100,9 +102,11 @@ Result<json> ControlQueries::describe_history(InodeId inode_id, const CallContex
 }
 
 // An inode ID has 61 random bits, so a caller knows it only from a directory that it may list or search.
-Result<json> ControlQueries::describe_holders(const json& inode_id, const CallContext& context) {
+Result<json> ControlQueries::describe_holders(const json& inode_id, const Caller& caller, const CallContext& context) {
   if (!inode_id.is_number_unsigned()) return make_error(ErrorCode::kInvalidArgument, "'inode' must be an inode number");
-  const InodeId id = TRY(directory_tree_.get_inode(inode_id.get<InodeId>(), context)).id;
+  InodeId id = inode_id.get<InodeId>();
+  if (const KernelInodePointer node = inodes_.find_open_node(id)) id = TRY(resolve_inode(*node, 0, caller, context)).id;
+  TRY(directory_tree_.get_inode(id, context));
   json holders = json::array();
   for (const auto& [host, holder] : TRY(metadata::list_file_holders(directory_tree_.get_etcd(), id, context))) {
     holders.push_back({{"host", host}, {"is_open", holder.is_open}, {"locks", holder.lock_kinds}});
@@ -111,7 +115,7 @@ Result<json> ControlQueries::describe_holders(const json& inode_id, const CallCo
 }
 
 Result<json> ControlQueries::describe_differences(InodeId inode_id, const json& from, const json& to,
-                                                  const CallContext& context) {
+                                                  const json& offset, const CallContext& context) {
   if (!from.is_number_unsigned() || !to.is_number_unsigned()) {
     return make_error(ErrorCode::kInvalidArgument, "'from' and 'to' must be sequence numbers");
   }
@@ -119,14 +123,23 @@ Result<json> ControlQueries::describe_differences(InodeId inode_id, const json& 
   const metadata::PinnedInode right = TRY(session_.pin_history(inode_id, to, context));
   const format::Revision& left_revision = left.inode.head.revision;
   const format::Revision& right_revision = right.inode.head.revision;
-  RangeSet changed;
-  for (const ByteRange range : TRY(trees_.find_differences(left_revision, right_revision, context))) {
-    changed.assign(range, {});
+  const format::DifferencePage page{offset.is_number_unsigned() ? offset.get<uint64_t>() : 0, kMaxDifferenceCount};
+  const auto differences =
+      TRY(trees_.find_differences(left_revision, right_revision, context, format::ChunkEquality::kSameId, page));
+  const bool is_full = differences.size() == page.max_count;
+  if (is_full && !offset.is_number_unsigned()) {
+    return make_error(ErrorCode::kTooLarge,
+                      "a diff of {} or more ranges needs the sparsefs command of release 0.4.0 or later",
+                      page.max_count);
   }
+  RangeSet changed;
+  for (const ByteRange range : differences) changed.assign(range, {});
   const auto [smaller_size, larger_size] = std::minmax(left_revision.size, right_revision.size);
-  changed.assign({smaller_size, larger_size - smaller_size}, {});
+  if (page.offset >= larger_size) return json::array();
+  if (!is_full || differences.back().end() >= smaller_size)
+    changed.assign({smaller_size, larger_size - smaller_size}, {});
   json ranges = json::array();
-  changed.visit({0, larger_size}, [&](ByteRange range, Covered) {
+  changed.visit({page.offset, larger_size - page.offset}, [&](ByteRange range, Covered) {
     ranges.push_back({{"offset", range.offset}, {"length", range.length}});
   });
   return ranges;
@@ -150,8 +163,12 @@ Result<json> ControlQueries::restore_revision(Handle& handle, InodeId inode_id, 
     return make_error(ErrorCode::kPermissionDenied, "revision {} is that of a replaced file which uid {} may not read",
                       entry->head.sequence, caller.uid);
   }
+  const metadata::PinnedInode head = TRY(session_.pin_head(inode_id, {}, context));
+  if (caller.uid != 0 && metadata::get_cleared_set_id_bits(head.inode.mode) != 0) {
+    TRY(directory_tree_.set_attributes(inode_id, {.clears_set_id_bits = true}, context));
+  }
   metadata::CommitRequest request{.commit_id = generate_random_id(),
-                                  .base_pin = TRY(session_.pin_head(inode_id, {}, context)).pin,
+                                  .base_pin = head.pin,
                                   .revision = source.inode.head.revision,
                                   .mtime = get_wall_time(),
                                   .source_pins = {source.pin},
@@ -170,23 +187,40 @@ Result<json> ControlQueries::set_policy(KernelInode& node, const json& values, u
                                                         values.get<metadata::PolicyValues>(), caller_uid, context)));
 }
 
+Result<Inode> ControlQueries::resolve_inode(KernelInode& node, uint32_t access_bits, const Caller& caller,
+                                            const CallContext& context) {
+  const InodeState state = inodes_.get_state(node);
+  if (state.inode.link_count > 0 || inodes_.get_names().find_open_node(state.last_name).get() != &node)
+    return state.inode;
+  const Inode replacement = TRY(directory_tree_.lookup(state.last_name, context));
+  if (!S_ISREG(replacement.mode)) return make_error(ErrorCode::kNotFound, "another host has removed the file");
+  if (!PermissionChecker(environment_.services.processes, caller)
+           .has_access(replacement.get_permissions(), access_bits)) {
+    return make_error(ErrorCode::kPermissionDenied, "another host has replaced the file with one that refuses uid {}",
+                      caller.uid);
+  }
+  return replacement;
+}
+
 Result<json> ControlQueries::run_query(Handle& handle, std::string_view text, const Caller& caller) {
   const CallContext context = contexts_.make_caller_context(caller.stop_token);
   json query = json::parse(text, nullptr, false);
   if (!query.is_object()) return make_error(ErrorCode::kInvalidArgument, "the query is not a JSON object");
   if (query["command"] == "stats") return describe_metrics();
-  const Inode inode = inodes_.get_inode(*handle.get_node());
+  const uint32_t access_bits = query["command"] == "restore" ? S_IROTH | S_IWOTH : S_IROTH;
+  const Inode inode = TRY(resolve_inode(*handle.get_node(), access_bits, caller, context));
   const KernelInodeKind kind = handle.get_node()->get_kind();
   if (query["command"] == "snapshot") return snapshot_queries_.run_query(kind, inode, text, caller);
   if (is_snapshot_kind(kind))
     return make_error(ErrorCode::kInvalidArgument, "the command does not apply to a snapshot");
   if (query["command"] == "policy") return describe_policy(TRY(directory_tree_.get_inode(inode.id, context)));
   if (query["command"] == "set_policy") return set_policy(*handle.get_node(), query["values"], caller.uid, context);
-  if (query["command"] == "holders") return describe_holders(query["inode"], context);
+  if (query["command"] == "holders") return describe_holders(query["inode"], caller, context);
   if (!S_ISREG(inode.mode)) return make_error(ErrorCode::kInvalidArgument, "only a regular file has revisions");
   if (query["command"] == "log") return describe_history(inode.id, context);
   if (query["command"] == "chunks") return describe_chunks(TRY(list_retained_chunks(environment_, inode.id, caller)));
-  if (query["command"] == "diff") return describe_differences(inode.id, query["from"], query["to"], context);
+  if (query["command"] == "diff")
+    return describe_differences(inode.id, query["from"], query["to"], query["offset"], context);
   if (query["command"] == "restore") return restore_revision(handle, inode.id, query["sequence"], caller, context);
   return make_error(ErrorCode::kInvalidArgument, "unknown command");
 }

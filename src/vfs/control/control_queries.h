@@ -22,12 +22,17 @@ class ControlQueries {
  private:
   bool lacks_write_token(const KernelInode& node, std::string_view text);
   Result<nlohmann::json> run_query(Handle& handle, std::string_view text, const Caller& caller);
+  // Returns the inode that a query on `node` describes. If another host has replaced the file and its name still leads
+  // to `node`, that is the replacement, to which the history has passed. Its mode must grant `access_bits`.
+  Result<Inode> resolve_inode(KernelInode& node, uint32_t access_bits, const Caller& caller,
+                              const CallContext& context);
   Result<nlohmann::json> set_policy(KernelInode& node, const nlohmann::json& values, uint32_t caller_uid,
                                     const CallContext& context);
   Result<nlohmann::json> describe_history(InodeId inode_id, const CallContext& context);
-  Result<nlohmann::json> describe_holders(const nlohmann::json& inode_id, const CallContext& context);
+  Result<nlohmann::json> describe_holders(const nlohmann::json& inode_id, const Caller& caller,
+                                          const CallContext& context);
   Result<nlohmann::json> describe_differences(InodeId inode_id, const nlohmann::json& from, const nlohmann::json& to,
-                                              const CallContext& context);
+                                              const nlohmann::json& offset, const CallContext& context);
   Result<nlohmann::json> restore_revision(Handle& handle, InodeId inode_id, const nlohmann::json& sequence,
                                           const Caller& caller, const CallContext& context);
 

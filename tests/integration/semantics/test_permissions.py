@@ -266,3 +266,34 @@ def test_view_follows_a_later_chmod(testbed, view):
     user.call(os.listdir)
     (testbed.remote / name).chmod(0o700)
     wait_until(lambda: user.get_errno(os.listdir) == errno.EACCES, "the remote chmod to apply", timeout=10)
+
+
+def test_history_commands_check_the_permissions_of_a_replacement(testbed):
+    path = testbed.local / "model"
+    create_owned_file(testbed.remote / "model", b"old", 0o644, FIRST_UID)
+    testbed.open_file(path, os.O_RDONLY)
+    replace_file(testbed.remote / "model", b"public", 0o644, SECOND_UID)
+    assert run_as_user(testbed, FIRST_UID, "log", path).returncode == 0
+    assert "refuses uid" in run_as_user(testbed, FIRST_UID, "restore", path, "head~1").stderr
+    replace_file(testbed.remote / "model", PRIVATE_CONTENTS, 0o600, SECOND_UID)
+    assert "refuses uid" in run_as_user(testbed, FIRST_UID, "log", path).stderr
+    testbed.assert_head(PRIVATE_CONTENTS)
+
+
+def test_restore_by_another_user_clears_set_id_bits(testbed):
+    path = testbed.local / "program"
+    path.write_bytes(b"old")
+    create_owned_file(path, b"new", 0o6777, 0)
+    assert run_as_user(testbed, FIRST_UID, "restore", path, "head~1").returncode == 0
+    assert get_mode(testbed.cold / "program") == 0o777
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a write does not read the stored mode")
+def test_write_clears_a_set_id_bit_that_another_host_has_set(testbed):
+    user = UserProcess(testbed, FIRST_UID)
+    create_owned_file(testbed.remote / "program", b"old", 0o777, 0)
+    descriptor = user.call(os.open, testbed.local / "program", os.O_WRONLY)
+    (testbed.remote / "program").chmod(0o4777)
+    user.call(os.write, descriptor, b"new")
+    user.call(os.close, descriptor)
+    assert get_mode(testbed.cold / "program") == 0o777

@@ -4,6 +4,7 @@ import base64
 import errno
 import json
 import os
+import re
 import shutil
 import stat
 import subprocess
@@ -117,3 +118,17 @@ def test_running_program_does_not_hide_its_replacement(testbed):
     finally:
         instance.kill()
         instance.wait()
+
+
+def test_history_commands_describe_the_replacement_of_an_open_file(testbed):
+    cluster, path = testbed.cluster, testbed.local / "model"
+    _, first = testbed.open_base_file(os.O_RDONLY, size=100)
+    for contents in (b"second", b"third"):
+        replace_on_remote_host(testbed, contents)
+    assert [entry["size"] for entry in cluster.get_log(path)] == [5, 6, 100]
+    assert (
+        re.findall(r'"stored_bytes": *(\d+)', cluster.run("du", testbed.local.directory, "--json").stdout)[0] == "111"
+    )
+    cluster.run("holders", path)
+    cluster.run("restore", path, "head~1")
+    testbed.assert_history(first, b"second", b"third", b"second")
