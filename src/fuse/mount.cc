@@ -139,7 +139,8 @@ Status run_mount(MountOptions options, const MountServices& services, std::optio
                               .is_read_only = options.read_only,
                               .direct_read_min_size = options.direct_read_min_size,
                               .direct_read_all_files = options.direct_read_all_files,
-                              .prefill = {.thread_count = options.prefill_thread_count}},
+                              .prefill = {.thread_count = options.prefill_thread_count},
+                              .exact_lock_ranges = options.exact_lock_ranges},
                              filesystem_services, root);
   const MountIdentity identity{get_device(options.mountpoint).value_or(0), root.id, options.read_only,
                                options.allow_other, read_namespaces()};

@@ -33,6 +33,7 @@ MountOptions MountOptions::parse(ConfigReader& reader) {
   reader.read_byte_size("mount.write_memory_size", options.write_memory_size, kMiB, 1024 * kGiB);
   reader.read_byte_size("mount.direct_read_min_size", options.direct_read_min_size, 0, format::kMaxFileSize);
   reader.read_boolean("mount.direct_read_all_files", options.direct_read_all_files);
+  reader.read_boolean("mount.exact_lock_ranges", options.exact_lock_ranges);
   reader.read_boolean("mount.path_prefetch", options.path_prefetch);
   reader.read_integer("mount.prefill_thread_count", options.prefill_thread_count, 0, 16);
   return options;

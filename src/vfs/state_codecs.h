@@ -293,7 +293,7 @@ template <>
 struct StateCodec<vfs::FileCommitter> {
   static void transfer(StateArchive& archive, vfs::FileCommitter& self) WHILE_IDLE {
     archive.set_context(self.shared_);
-    if (self.is_stopped_) archive.record_failure("the mount is shutting down");
+    if (self.shared_.is_stopped) archive.record_failure("the mount is shutting down");
     TRANSFER_MEMBER(controllers_);
     TRANSFER_MEMBER(shared_.discards);
     TRANSFER_MEMBER(periodic_commits_);

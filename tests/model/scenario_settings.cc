@@ -25,7 +25,6 @@ ScenarioSettings draw_settings(RandomSource& random) {
                   .close_thread_count = random.draw_between(1, 3),
                   .max_tracked_process_count = random.draw_between(1, 4),
                   .draft_timeout = io_timeout * 2,
-                  .max_pending_draft_count = host.has_faults ? random.draw_between(1, 2) : 8,
                   .draft_thread_count = 1};
   host.options.draft_wait_timeout = short_timeout;
   host.overlay_options = {.io_timeout = io_timeout,

@@ -263,6 +263,7 @@ class Committer {
     if (requires_lock()) read.conditions = {etcd::require_present(request_.lock_key)};
     const auto head = read.add_get({keys::format_head(base_.inode_id)});
     const auto fallback_entry = read.add_get({entry_key});
+    const auto guarded_entry = read.add_get({keys::format_entry(request_.guarded_name)});
     const auto result = TRY(etcd_.execute(read, context_));
     if (!result.succeeded) return make_error(ErrorCode::kStale, "the lock on inode {} was lost", base_.inode_id);
     if (requires_base()) {
@@ -271,7 +272,15 @@ class Committer {
         return make_error(ErrorCode::kStale, "commit {} is no longer the head of inode {}", base_.head.sequence,
                           base_.inode_id);
       }
-      return CommitTarget{base_.inode_id, {etcd::require_mod_revision(stored->key, stored->mod_revision)}};
+      CommitTarget target{base_.inode_id, {etcd::require_mod_revision(stored->key, stored->mod_revision)}};
+      if (const etcd::KeyValue* entry = result.find_key(guarded_entry)) {
+        if (TRY(decode_entry(*entry)).id != base_.inode_id) {
+          return make_error(ErrorCode::kStale, "another file has replaced inode {} as {}", base_.inode_id,
+                            quote_name(request_.guarded_name.name));
+        }
+        target.conditions.push_back(etcd::require_mod_revision(entry->key, entry->mod_revision));
+      }
+      return target;
     }
     if (result.find_key(head) != nullptr) return CommitTarget{base_.inode_id};
     if (request_.is_draft && request_.conflict != ConflictPolicy::kRefuse) {

@@ -70,6 +70,8 @@ struct CommitRequest {
   std::optional<Author> author;
   // What authorized the writes. The file at `fallback_name` receives them only if can_redirect_change() allows it.
   Permissions fallback_permissions;
+  // If not empty, and `conflict` is not kReplace, the commit also fails with kStale if another inode has this name.
+  EntryName guarded_name;
 };
 
 struct RevisionPinRequest {

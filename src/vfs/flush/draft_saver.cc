@@ -38,11 +38,6 @@ void DraftSaver::save_draft(Discard discard, std::unique_ptr<overlay::DiscardedC
   }
   if (!changes) return;
   MutexLock lock(mutex_);
-  if (pending_drafts_.size() >= options_.max_pending_draft_count) {
-    record_result(make_error(ErrorCode::kUnavailable, "{} other drafts are being saved", pending_drafts_.size()),
-                  discard.file_description);
-    return;
-  }
   const auto draft = pending_drafts_.emplace(discard.inode_id, make_deadline(options_.draft_wait_timeout));
   // The timeout includes the time in the queue, during which the changes hold staging space.
   CallContext context{make_deadline(options_.draft_timeout), Priority::kCommit, contexts_.get_stop_token()};

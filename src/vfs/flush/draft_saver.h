@@ -9,8 +9,8 @@
 
 namespace sparsefs::vfs {
 
-// Saves discarded changes as drafts in the background. Best effort: one attempt each, within draft_timeout, and for at
-// most max_pending_draft_count at a time. Thread-safe.
+// Saves discarded changes as drafts in the background. Best effort: one attempt each, within draft_timeout. That
+// timeout and the staging space that the changes hold bound the queue. Thread-safe.
 class DraftSaver {
  public:
   struct Discard {

@@ -64,14 +64,10 @@ bool FileCommitter::has_only_foreign_edit(FileHandle& handle, const Caller& call
       [&](const WriterTable& writers) { return writers.has_only_foreign_edit(handle, process); });
 }
 
-Status FileCommitter::add_handle(const FileHandlePointer& handle) {
+void FileCommitter::add_handle(const FileHandlePointer& handle) {
   const KernelInodePointer& node = handle->get_node();
   {
     MutexLock lock(mutex_);
-    if (is_stopped_ && is_open_for_writing(handle->get_open_flags())) {
-      shared_.inodes.remove_reference(*node);
-      return make_error(ErrorCode::kReadOnly, "the mount is shutting down");
-    }
     if (controllers_.size() > cleanup_threshold_) {
       std::erase_if(controllers_, [](const auto& entry) { return entry.second.expired(); });
       cleanup_threshold_ = 2 * controllers_.size();
@@ -84,7 +80,6 @@ Status FileCommitter::add_handle(const FileHandlePointer& handle) {
   if (node->get_commit_policy() == metadata::CommitPolicy::kAlways) {
     periodic_commits_.add_file(handle->get_flush_controller().shared_from_this());
   }
-  return {};
 }
 
 void FileCommitter::release_handle(FileHandle& handle) { handle.get_flush_controller().release_handle(handle); }
@@ -119,6 +114,26 @@ Status FileCommitter::flush_file(FileHandle& handle, const Caller& caller) {
   return handle.get_flush_controller().flush_file(&handle, caller, CutMode::kUseBarrier, metadata::CommitKind::kClose);
 }
 
+Status FileCommitter::flush_node(KernelInode& node, const Caller& caller) {
+  const auto controller = find_controller(node);
+  if (!controller || !shared_.inodes.try_add_reference(node)) return {};
+  controller->write_back_pages(caller.stop_token);
+  Status status = controller->flush_file(nullptr, caller, CutMode::kUseBarrier, metadata::CommitKind::kClose);
+  shared_.inodes.remove_reference(node);
+  return status;
+}
+
+std::vector<KernelInodePointer> FileCommitter::list_writable_nodes(InodeId id) {
+  std::vector<KernelInodePointer> nodes;
+  for (const auto& controller : list_controllers()) {
+    if (controller->query_writers(std::mem_fn(&WriterTable::get_handle_count)) > 0 &&
+        shared_.inodes.get_inode(*controller->get_node()).id == id) {
+      nodes.push_back(controller->get_node());
+    }
+  }
+  return nodes;
+}
+
 Status FileCommitter::flush_for_rename(KernelInode& node, const Caller& caller) {
   const auto controller = find_controller(node);
   if (!controller || !shared_.inodes.try_add_reference(node)) return {};
@@ -133,9 +148,10 @@ Status FileCommitter::flush_for_rename(KernelInode& node, const Caller& caller) 
 }
 
 Status FileCommitter::close_descriptor(FileHandle& handle, const Caller& caller, CloserStatus& closer_status) {
-  Status status = run_close(handle, caller, closer_status);
+  const Status stop_status = is_open_for_writing(handle.get_open_flags()) ? check_not_stopped() : Status();
+  const Status status = run_close(handle, caller, closer_status);
   handle.mark_inactive();
-  return status;
+  return status ? stop_status : status;
 }
 
 // Each handle's own FLUSH follows, and is then like that of a duplicate.
@@ -217,10 +233,7 @@ void FileCommitter::run_after_all_tasks(std::function<void()> callback) {
 }
 
 void FileCommitter::stop_files(bool is_connected) {
-  {
-    MutexLock lock(mutex_);
-    is_stopped_ = true;
-  }
+  shared_.is_stopped = true;
   for (const auto& controller : list_controllers()) controller->stop_file(is_connected);
 }
 

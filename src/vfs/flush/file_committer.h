@@ -47,8 +47,8 @@ class FileCommitter {
   static void write_back_unlocked_stores(FileHandle& handle, const Caller& caller);
   // Whether the caller has no part in the file's changes, which another process began outside any lock and may finish.
   bool has_only_foreign_edit(FileHandle& handle, const Caller& caller);
-  // Takes over the caller's reference to the handle's node, also if it fails.
-  Status add_handle(const FileHandlePointer& handle) EXCLUDES(mutex_);
+  // Takes over the caller's reference to the handle's node.
+  void add_handle(const FileHandlePointer& handle) EXCLUDES(mutex_);
   // RELEASE. Never waits: what the handle leaves dirty is committed or discarded in the background.
   void release_handle(FileHandle& handle);
   // The newest usable handle of `node` that `thread_id` opened, or null.
@@ -64,6 +64,10 @@ class FileCommitter {
   // A flush that the caller asked for in a request that does not hold the inode lock. It includes the stores to
   // mappings. The caller must hold no lock.
   Status flush_file(FileHandle& handle, const Caller& caller);
+  // The same for a node of which the caller has no handle. Does nothing if it is not open.
+  Status flush_node(KernelInode& node, const Caller& caller) EXCLUDES(mutex_);
+  // The kernel inodes of file `id` that have a writable handle.
+  std::vector<KernelInodePointer> list_writable_nodes(InodeId id) EXCLUDES(mutex_);
   // RENAME of `node` over another file, which includes the stores to mappings. The kernel holds the inode lock
   // exclusively, and those of both directories. The caller must hold no lock.
   Status flush_for_rename(KernelInode& node, const Caller& caller) EXCLUDES(mutex_);
@@ -81,6 +85,8 @@ class FileCommitter {
 
   // Refuses changes from now on, and treats every open file as if its writers had been killed. Does not wait.
   void stop_files(bool is_connected) EXCLUDES(mutex_);
+  // Fails after stop_files(). A request that confirms or publishes data must check it first.
+  Status check_not_stopped() const { return shared_.is_stopped ? FlushController::make_stopped_error() : Status(); }
   // Whether no commit, discard or draft is running in the background.
   bool is_idle() EXCLUDES(mutex_) {
     return periodic_commits_.is_idle() &&
@@ -110,7 +116,6 @@ class FileCommitter {
   Mutex mutex_;
   std::map<KernelInodeId, std::weak_ptr<FlushController>> controllers_ GUARDED_BY(mutex_);
   size_t cleanup_threshold_ GUARDED_BY(mutex_) = 0;
-  bool is_stopped_ GUARDED_BY(mutex_) = false;
   FlushController::Shared shared_;
   PeriodicCommitter periodic_commits_{shared_.environment.options};
 };

@@ -2,11 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "vfs/flush/policy_rules.h"
 #include "vfs/io_error.h"
 #include "vfs/process/holder_search.h"
 
 namespace sparsefs::vfs {
 namespace {
+
+constexpr Duration kExitPollInterval{10};
 
 std::unexpected<Error> make_writeback_error() {
   return make_error(ErrorCode::kIo, "stores to a mapping of the file were lost in a failed page writeback");
@@ -39,6 +42,7 @@ void FlushController::add_handle(const FileHandlePointer& handle) {
   if (is_writable && writers_.get_handle_count() == 0) {
     node_->set_commit_policy(inodes_.get_inode(*node_).policy.commit.value_or(CommitPolicy::kClose));
   }
+  if (is_writable) inodes_.record_writable_open(*node_, /*is_first=*/writers_.get_handle_count() == 0);
   if (is_writable) writers_.add_handle(*handle, opener);
   handle->mark_active();
 }
@@ -336,25 +340,23 @@ void FlushController::record_close(FileHandle& handle, const Closer& closer, Flu
 
 void FlushController::stop_file(bool is_connected) {
   MutexLock lock(mutex_);
-  is_stopped_ = writers_.get_handle_count() == 0;
+  is_stopped_ |= writers_.get_handle_count() == 0;
   if (is_stopped_) return;
   start_task([this, is_connected] {
     if (is_connected) io_.write_back_pages();
-    if (is_connected && io_.run_at_barrier([&] { record_stop(is_connected, /*may_have_torn_write=*/false); })) return;
+    if (is_connected && io_.run_at_barrier([&] { record_stop(/*may_have_torn_write=*/false); })) return;
     // An abort may have cut a write() short, unless every handle had been closed.
-    record_stop(is_connected, /*may_have_torn_write=*/node_->has_active_handles());
+    record_stop(/*may_have_torn_write=*/node_->has_active_handles());
   });
 }
 
-void FlushController::record_stop(bool is_connected, bool may_have_torn_write) {
+void FlushController::record_stop(bool may_have_torn_write) {
   MutexLock lock(mutex_);
   is_stopped_ = true;
   if (may_have_torn_write) state_.record_failure(ClosePhase::kCloseFailed);
   DeathPolicy policy =
       node_->get_commit_policy() == CommitPolicy::kFsync ? DeathPolicy::kAbandon : DeathPolicy::kCommitAtOnce;
   for (FileHandle* handle : writers_.list_affected_handles()) {
-    // An unmount drops the RELEASE that would commit the stores of a handle whose descriptors were closed.
-    if (!is_connected && writers_.has_pending_writeback() && !writers_.has_unclosed_process(*handle)) continue;
     if (!may_have_torn_write) policy = std::min(policy, get_death_policy(*handle));
   }
   record_death(policy);
@@ -383,8 +385,8 @@ Result<FlushController::Flush> FlushController::begin_flush(const FileHandle* ha
   if (kind != CommitKind::kSync) TRY(wait_for_classification(caller.stop_token));
   if (handle != nullptr) TRY(handle->check_usable());
   if (state_.get_phase() == ClosePhase::kAbandoned && kind != CommitKind::kSync) return make_failed_writer_error();
-  // The caller may have seen a write fail because of the stop, so its changes are not known to be whole.
-  if (is_stopped_ && inodes_.get_file(*node_)->get_state().is_dirty) return make_stopped_error();
+  // The stop may have refused a write or a page writeback, so even a clean file can lack changes of the caller.
+  if (is_stopped_) return make_stopped_error();
   const std::optional<FlushGeneration> epoch = state_.begin_flush();
   if (!epoch) return make_writeback_error();
   return Flush{*epoch, kind, inodes_.get_file(*node_)};
@@ -393,6 +395,7 @@ Result<FlushController::Flush> FlushController::begin_flush(const FileHandle* ha
 void FlushController::end_flush(Flush& flush, const Status& status) {
   flush.cut.reset();
   state_.end_flush(flush.epoch, status.has_value());
+  node_->set_positioned_writes(writers_.has_positioned_write());
   deaths_.remove_cut(flush.epoch, status.has_value());
   decide_deaths();
   if (status && !state_.is_pending(unreported_failure_epoch_)) unreported_failure_time_.reset();
@@ -551,6 +554,39 @@ void FlushController::record_ring_deaths() {
   }
 }
 
+Status FlushController::wait_for_dying_writers(bool includes_logs, const CallContext& context) {
+  while (true) {
+    std::set<ProcessId> process_ids;
+    {
+      MutexLock lock(mutex_);
+      for (FileHandle* handle : writers_.list_handles()) {
+        if (includes_logs || get_death_policy(*handle) <= DeathPolicy::kProtectCheckpoint) {
+          process_ids.merge(writers_.list_possible_writers(*handle));
+        }
+      }
+    }
+    if (std::ranges::none_of(process_ids, std::bind_front(&ProcessInspector::is_process_dying, &services_.processes))) {
+      return {};
+    }
+    if (context.is_expired()) return make_failed_writer_error();
+    MutexLock lock(mutex_);
+    state_changed_.wait_until(mutex_, make_deadline(kExitPollInterval));
+  }
+}
+
+Status FlushController::wait_for_outdated_commits(const CallContext& context) {
+  const auto is_held_only_by_tasks = [&] { return !tasks_.is_idle() && !node_->has_active_handles(); };
+  if (!is_held_only_by_tasks()) return {};
+  const Inode base = inodes_.get_inode(*node_);
+  const Result<Inode> current = services_.directory_tree.get_inode(base.id, context);
+  if (current && current->head.get_order() <= base.head.get_order()) return {};
+  while (is_held_only_by_tasks()) {
+    if (context.is_expired()) return make_failed_writer_error();
+    tasks_.wait_until_idle(context.with_timeout(kStopPollInterval).deadline);
+  }
+  return {};
+}
+
 void FlushController::decide_deaths() {
   for (const Death& death : deaths_.decide_deaths()) {
     state_.record_failure(ClosePhase::kAbandoned, death.epoch);
@@ -642,8 +678,9 @@ void FlushController::resolve_failure() {
 
     DraftSaver::Discard discard{get_inode_id(), io_.describe_file(), phase};
     const InodeState node_state = inodes_.get_state(*node_);
-    if (node_state.inode.policy.conflict == metadata::ConflictPolicy::kRefuse)
-      discard.fallback = {node_state.last_name, node_state.get_authorized_permissions()};
+    if (choose_conflict_policy(node_state.inode.policy, node_state.open.conflict_policy) ==
+        metadata::ConflictPolicy::kRefuse)
+      discard.fallback = {node_state.open.opened_name, node_state.get_authorized_permissions()};
     discard.on_saved = discards_.record_discard(phase, failure_time, current_time);
     marker_.reset();
     // Any other writable handle may have read the changes, or have them in a dirty page, and its next flush would
@@ -668,8 +705,10 @@ void FlushController::resolve_failure() {
 }
 
 Status FlushController::settle_failed_changes(std::optional<ThreadId> opener_id, const CallContext& context) {
+  TRY(wait_for_dying_writers(/*includes_logs=*/opener_id.has_value(), context));
   record_ring_deaths();
   wait_for_last_release();
+  if (opener_id) TRY(wait_for_outdated_commits(context));
   const ProcessId process_id =
       opener_id && has_failed_changes() ? services_.processes.get_process_status(*opener_id).id : kUnknownProcess;
   {

@@ -36,6 +36,8 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
     DiscardTable discards{environment};
     DraftSaver drafts{environment};
     ThreadPool pool{"close", environment.options.close_thread_count};
+    std::atomic<bool> is_stopped =
+        false;  // Set before any controller is stopped. Later ones are stopped from the start.
   };
 
   using CommitKind = metadata::CommitKind;
@@ -53,6 +55,9 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
 
   FlushController(Shared& shared, KernelInodePointer node);
 
+  static std::unexpected<Error> make_stopped_error();
+
+  const KernelInodePointer& get_node() const { return node_; }
   void add_handle(const FileHandlePointer& handle) EXCLUDES(mutex_);
   void release_handle(FileHandle& handle) EXCLUDES(mutex_);
   FileHandlePointer find_opened_handle(ThreadId thread_id) { return handles_.find_opened_handle(thread_id); }
@@ -117,7 +122,6 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
     std::optional<overlay::Cut> cut;
   };
 
-  static std::unexpected<Error> make_stopped_error();
   static std::unexpected<Error> make_failed_writer_error();
 
   void release_writable_handle(FileHandle& handle) REQUIRES(mutex_);
@@ -143,6 +147,11 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   void record_ring_deaths() EXCLUDES(mutex_);
   // Returns false if the write cannot be from a ring.
   bool watch_ring_writer(const FileHandle& handle, ThreadId thread_id, ProcessId process_id) EXCLUDES(mutex_);
+  // A death is recorded at its FLUSH, which follows the kill by as long as the kernel takes to free the process's
+  // memory. With `includes_logs`, also waits for those whose changes will certainly be committed.
+  Status wait_for_dying_writers(bool includes_logs, const CallContext& context) EXCLUDES(mutex_);
+  // Waits for the background tasks of a file that no process uses, unless its base is the head.
+  Status wait_for_outdated_commits(const CallContext& context);
   void decide_deaths() REQUIRES(mutex_);
   void commit_at_barrier(const Death& death) EXCLUDES(mutex_);
   // Returns false if a commit is due, and its cut needs a barrier.
@@ -172,7 +181,7 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   void resolve_failure() EXCLUDES(mutex_);
   // The next resolution does not wait for RELEASE.
   void request_discard() REQUIRES(mutex_);
-  void record_stop(bool is_connected, bool may_have_torn_write) EXCLUDES(mutex_);
+  void record_stop(bool may_have_torn_write) EXCLUDES(mutex_);
   bool has_failure() const REQUIRES(mutex_) {
     return state_.get_phase() != ClosePhase::kNormal || deaths_.has_unclassified_death();
   }
@@ -216,7 +225,7 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   size_t running_change_count_ GUARDED_BY(mutex_) = 0;
   bool is_resolution_postponed_ GUARDED_BY(mutex_) = false;  // Until no RunningChange is left.
   bool may_miss_close_ GUARDED_BY(mutex_) = false;
-  bool is_stopped_ GUARDED_BY(mutex_) = false;
+  bool is_stopped_ GUARDED_BY(mutex_) = shared_.is_stopped;
 };
 
 }  // namespace sparsefs::vfs

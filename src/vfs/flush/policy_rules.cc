@@ -2,6 +2,11 @@
 
 namespace sparsefs::vfs {
 
+metadata::ConflictPolicy choose_conflict_policy(const metadata::Policy& policy, metadata::ConflictPolicy previous) {
+  const metadata::ConflictPolicy current = policy.conflict.value_or(metadata::ConflictPolicy::kReplace);
+  return current == metadata::ConflictPolicy::kReplace ? previous : current;
+}
+
 metadata::ConflictPolicy choose_conflict_action(const ConflictFacts& facts) {
   using enum metadata::ConflictPolicy;
   if (facts.is_moved_append || (facts.policy.conflict == kAppend && facts.is_append)) return kAppend;
@@ -9,6 +14,7 @@ metadata::ConflictPolicy choose_conflict_action(const ConflictFacts& facts) {
   if (facts.is_under_range_lock && has_open_visibility(facts.policy)) return kRefuse;
   // A truncation to 0 removes the other writer's bytes on a local disk too.
   if (facts.may_have_concurrent_writer && !facts.was_emptied) return kRefuse;
+  if (facts.policy.conflict == kAppend && !facts.was_emptied && !facts.is_truncating_creation) return kRefuse;
   return facts.policy.conflict == kRefuse ? kRefuse : kReplace;
 }
 

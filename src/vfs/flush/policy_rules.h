@@ -11,13 +11,17 @@ inline bool has_open_visibility(const metadata::Policy& policy) {
   return policy.visibility == metadata::VisibilityPolicy::kOpen;
 }
 
+// The `conflict` of an open file. `previous` stays if the file has lost it, as by a move to another directory.
+metadata::ConflictPolicy choose_conflict_policy(const metadata::Policy& policy, metadata::ConflictPolicy previous);
+
 struct ConflictFacts {
-  metadata::Policy policy;
+  metadata::Policy policy;       // With the result of choose_conflict_policy().
   bool is_append = false;        // The commit only adds bytes after its base, all written with O_APPEND.
   bool is_moved_append = false;  // See metadata::CommitRequest.
   bool is_under_range_lock = false;
   bool may_have_concurrent_writer = false;  // See FileLocks.
   bool was_emptied = false;                 // See overlay::FileState.
+  bool is_truncating_creation = false;      // See InodeState::Open.
 };
 
 // What a commit does if its base is no longer the head.

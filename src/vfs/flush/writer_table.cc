@@ -158,6 +158,11 @@ bool WriterTable::may_have_pending_stores(FileHandle& handle) const {
   return has_pending_writeback() && can_be_mapped_for_writing(handle);
 }
 
+bool WriterTable::may_have_stores(FileHandle& handle) const {
+  return can_be_mapped_for_writing(handle) &&
+         (has_pending_writeback() || handle.get_node()->get_page_cache().may_have_cached_pages());
+}
+
 size_t WriterTable::count_other_open_handles(FileHandle& handle, ProcessIdentity process) const {
   const auto is_holding_opener = [&](const ProcessRecord& other) {
     return other.is_opener && !other.has_closed && !other.may_have_closed && is_same_process(other.process, process);
@@ -169,13 +174,23 @@ size_t WriterTable::count_other_open_handles(FileHandle& handle, ProcessIdentity
 
 FileHandle* WriterTable::find_held_handle(ProcessId process_id) const {
   for (const auto& [handle, record] : handles_) {
-    const bool may_be_mapped = has_pending_writeback() && can_be_mapped_for_writing(*handle);
+    const bool may_be_mapped = may_have_stores(*handle);
     const auto is_holder = [&](const ProcessRecord& other) {
       return other.process.id == process_id && (!other.has_closed || may_be_mapped);
     };
     if (std::ranges::any_of(record.processes, is_holder)) return handle;
   }
   return nullptr;
+}
+
+std::set<ProcessId> WriterTable::list_possible_writers(FileHandle& handle) const {
+  const bool may_be_mapped = may_have_stores(handle);
+  std::set<ProcessId> process_ids;
+  if (!may_be_mapped && !has_pending_change(handle)) return process_ids;
+  for (const ProcessRecord& record : handles_.at(&handle).processes) {
+    if (!can_forget(record) || (may_be_mapped && record.is_opener)) process_ids.insert(record.process.id);
+  }
+  return process_ids;
 }
 
 bool WriterTable::has_unclosed_process(FileHandle& handle) const {
@@ -211,6 +226,7 @@ bool WriterTable::has_only_foreign_edit(FileHandle& handle, ProcessIdentity proc
   };
   return std::ranges::none_of(handles_, [&](const auto& entry) {
     FileHandle& other = *entry.first;
+    if (state_.is_pending(entry.second.failure_epoch)) return true;  // The record of a killed writer is gone.
     return (&other == &handle || std::ranges::any_of(entry.second.processes, may_be_process)) &&
            (has_pending_change(other) || (other.is_mappable() && other.has_read_pages()));
   });

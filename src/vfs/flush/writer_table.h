@@ -74,6 +74,8 @@ class WriterTable {
   size_t count_other_open_handles(FileHandle& handle, ProcessIdentity process) const;
   // A handle that the process certainly still holds or may have mapped, or null.
   FileHandle* find_held_handle(ProcessId process_id) const;
+  // The processes of `handle` that may have made a pending change through it, or stores that are not written back.
+  std::set<ProcessId> list_possible_writers(FileHandle& handle) const;
   bool has_unclosed_process(FileHandle& handle) const;
   // The openers and writers that have not ended, with kUnknownProcess for any that is unidentified. Nothing if one of
   // them certainly still holds the file.
@@ -120,6 +122,8 @@ class WriterTable {
 
   // Writeback does not say whose mapping the stores came from.
   bool may_have_pending_stores(FileHandle& handle) const;
+  // Also counts stores that have not arrived: before Linux 6.16, munmap and exit only queue their writeback.
+  bool may_have_stores(FileHandle& handle) const;
   bool is_writer(const HandleRecord& handle, const ProcessRecord& process) const;
   // A process with a pending change may still hold a duplicate, whose close must be a flush.
   bool can_forget(const ProcessRecord& process) const;

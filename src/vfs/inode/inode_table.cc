@@ -1,6 +1,7 @@
 #include "vfs/inode/inode_table.h"
 
 #include "metadata/records.h"
+#include "vfs/flush/policy_rules.h"
 
 namespace sparsefs::vfs {
 
@@ -256,7 +257,9 @@ void InodeTable::record_commit(const KernelInodePointer& node, const metadata::C
   InodeState& state = table_.access_state(*node);
   if (!state.open.file) return;
   if (has_error_code(result, ErrorCode::kStale) && state.is_unlinked) state.open.file->mark_unlinked();
+  state.open.conflict_policy = choose_conflict_policy(state.inode.policy, state.open.conflict_policy);
   if (!result) return;
+  state.open.is_truncating_creation = false;
   if (result->inode_id != state.inode.id) table_.index.move_to_inode(node, result->inode_id);
   // The open file does not have the contents of a moved append, so it stays behind the head.
   if (!request.is_moved_append) {
@@ -281,6 +284,23 @@ KernelInodePointer InodeTable::record_publication(const Inode& inode) {
   return node;
 }
 
+void InodeTable::record_writable_open(KernelInode& node, bool is_first) {
+  MutexLock lock(table_.mutex);
+  InodeState& state = table_.access_state(node);
+  if (is_first) {
+    const std::vector<EntryName> names = table_.index.get_names().list_names(node, NameUse::kWriting);
+    state.open.opened_name = names.size() == 1 ? names.front() : state.last_name;
+    state.open.conflict_policy = metadata::ConflictPolicy::kReplace;
+    state.open.is_truncating_creation = false;
+  }
+  state.open.conflict_policy = choose_conflict_policy(state.inode.policy, state.open.conflict_policy);
+}
+
+void InodeTable::record_truncating_creation(KernelInode& node) {
+  MutexLock lock(table_.mutex);
+  table_.access_state(node).open.is_truncating_creation = true;
+}
+
 void InodeTable::mark_base_synced(KernelInode& node, etcd::Sequence sequence) {
   MutexLock lock(table_.mutex);
   metadata::Head& head = table_.access_state(node).inode.head;
@@ -290,6 +310,7 @@ void InodeTable::mark_base_synced(KernelInode& node, etcd::Sequence sequence) {
 // A lookup may have seen a later head than `base`, which was pinned before it.
 void InodeTable::set_base(KernelInode& node, const Inode& base) {
   InodeState& state = table_.access_state(node);
+  state.open.is_truncating_creation = false;
   if (base.head.get_order() != state.inode.head.get_order()) {
     node.has_stale_kernel_cache_ = true;
     state.inode.mtime = base.mtime;

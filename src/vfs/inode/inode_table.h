@@ -82,6 +82,9 @@ class InodeTable {
   // This host has committed `inode.head` without an OpenFile. No later open gets an earlier base. Returns the current
   // node of the file, or null.
   KernelInodePointer record_publication(const Inode& inode) EXCLUDES(table_.mutex);
+  // See InodeState::Open::conflict_policy, and the members after it.
+  void record_writable_open(KernelInode& node, bool is_first) EXCLUDES(table_.mutex);
+  void record_truncating_creation(KernelInode& node) EXCLUDES(table_.mutex);
   void mark_base_synced(KernelInode& node, etcd::Sequence sequence) EXCLUDES(table_.mutex);
 
   // Counts this host's metadata changes, which make directory pages read before them unusable as lookups.

@@ -71,12 +71,18 @@ struct InodeState {
     // The owner and group at the opens for writing, with every mode bit that one of them saw. If those differed in
     // owner or group, the uid is kNoUserId.
     std::optional<metadata::Permissions> writer_permissions;
+    // The next three are reset by a writable open that finds no other writable handle.
+    // The last `conflict` other than kReplace that a writable open or a commit has seen.
+    metadata::ConflictPolicy conflict_policy = metadata::ConflictPolicy::kReplace;
+    // The name of that open. It follows this host's renames and removals, but unlike a binding no other host's.
+    EntryName opened_name;
+    bool is_truncating_creation = false;  // The file was created with O_TRUNC, and has had no commit from this host.
   };
 
   Inode inode;  // Of a virtual inode: the inode that it describes.
   SteadyClock::time_point fetch_time;
   SteadyClock::time_point change_time;  // When this host last changed the entries of the directory.
-  SteadyClock::time_point lock_time;    // When this host last got a lock on the file, which expires its cached names.
+  SteadyClock::time_point lock_time;  // Of the root: when this host last got any lock, which expires all cached names.
   uint64_t lookup_count = 0;
   EntryName last_name;                        // The most recent name, kept after it is removed.
   etcd::Sequence min_base_order = 0;          // The newest head that this host has opened or committed.

@@ -139,6 +139,7 @@ void NameBindings::record_rename(const EntryName& source, const EntryName& targe
     InodeState& state = table_.access_state(*binding->node);
     state.last_name = name;
     if (state.kernel_parent_id == (name == target ? source : target).parent) state.kernel_parent_id = name.parent;
+    if (state.open.opened_name == (name == target ? source : target)) state.open.opened_name = name;
     table_.index.get_names().bind_name(name, *std::move(binding));
   };
   std::optional<NameTable::Binding> moved = table_.index.get_names().unbind_name(source);

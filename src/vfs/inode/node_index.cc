@@ -131,6 +131,7 @@ void NodeIndex::record_removal(const EntryName& name, const std::optional<Inode>
   const std::optional<NameTable::Binding> binding = names_.unbind_name(name);
   if (!binding) return;
   InodeState& state = access_state(*binding->node);
+  if (state.open.opened_name == name) state.open.opened_name = {};
   const bool is_own_inode = removed && removed->id == state.inode.id;
   if (is_own_inode ? removed->link_count > 0 : !names_.list_names(*binding->node, NameUse::kReading).empty()) return;
   state.is_unlinked = true;

@@ -63,9 +63,11 @@ bool has_lock_elsewhere(const LocalLocks& locks, const FileLock& owner, KernelIn
   });
 }
 
+bool has_changes(const InodeState::Open& open) { return open.file && open.file->get_state().is_dirty; }
+
 // With `commit=fsync`, a close that releases a lock may be that of an interrupted save.
-bool is_flushed_by_close(const FileHandle& handle) {
-  return handle.get_node()->get_commit_policy() != metadata::CommitPolicy::kFsync;
+bool is_flushed_by_close(const KernelInodePointer& node) {
+  return node->get_commit_policy() != metadata::CommitPolicy::kFsync;
 }
 
 // Whether `owner` waits, directly or through other owners, for `target`.
@@ -100,6 +102,7 @@ FileLocks::~FileLocks() { cluster_locks_.set_idle_writer_predicate({}); }
 
 // close() returns before the RELEASE that ends its flock, so a conflict counts only once it has lasted a moment.
 Status FileLocks::try_set_lock(FileHandle& handle, FileLock request, const Caller& caller) {
+  TRY(committer_.check_not_stopped());
   LockedFilePointer file = request.mode ? get_or_add_file(handle.get_node()) : find_file(*handle.get_node());
   if (!file) return {};
   Attempt attempt{handle, request, caller};
@@ -112,6 +115,7 @@ Status FileLocks::wait_for_lock(FileHandle& handle, FileLock request, const Call
                                 const std::stop_token& interrupt_token) {
   static auto& wait_time = get_latency_histogram("lock_wait_seconds", "Time to get a file lock in a blocking call");
   if (!request.mode) return try_set_lock(handle, request, caller);
+  TRY(committer_.check_not_stopped());
   LockedFilePointer file = get_or_add_file(handle.get_node());
   const LocalLocks locks = get_locks(*file);
   const bool is_release = locks.releases_exclusive_lock(request);
@@ -152,6 +156,16 @@ Result<std::optional<FileLock>> FileLocks::find_conflict(FileHandle& handle, con
                : std::nullopt;
 }
 
+void FileLocks::add_handle(FileHandle& handle) {
+  LockedFilePointer file = is_open_for_writing(handle.get_open_flags()) ? find_file(*handle.get_node()) : nullptr;
+  if (!file) return;
+  {
+    MutexLock lock(mutex_);
+    fence_node(*file, handle.get_node());
+  }
+  remove_if_unused(std::move(file));
+}
+
 Status FileLocks::close_descriptor(FileHandle& handle, const Caller& caller, CloserStatus& closer_status,
                                    Status close_status) {
   LockedFilePointer file = find_file(*handle.get_node());
@@ -159,23 +173,33 @@ Status FileLocks::close_descriptor(FileHandle& handle, const Caller& caller, Clo
   const FileLock unlock{LockFamily::kRecord, caller.lock_owner};
   const LocalLocks locks = get_locks(*file);
   const ProcessStatus process = closer_status.get_process_status();
+  const bool has_handle_lock = std::ranges::contains(locks.list_locks(), &handle, &FileLock::handle);
+  const bool excludes_other_hosts =
+      locks.releases_exclusive_lock(unlock) || has_exclusive_lock(locks, handle) ||
+      (get_scope(*file) == LockScope::kSingleHost && (has_handle_lock || holds_any_lock(locks, unlock)));
   // An exit closes descriptors in the order of their numbers, and the lock may protect the files that come later.
-  if (process.phase != ProcessPhase::kRunning &&
-      (locks.releases_exclusive_lock(unlock) || has_exclusive_lock(locks, handle)))
-    committer_.close_remaining_files(caller, closer_status);
-  // A process that is killed during this request leaves commits running too.
-  const bool is_killed = process.phase == ProcessPhase::kKilled || caller.stop_token.stop_requested();
-  const bool is_idle = !is_killed && close_status && committer_.has_only_foreign_edit(handle, caller);
-  const bool may_flush = !is_killed && !is_idle && is_flushed_by_close(handle);
-  if (may_flush && close_status && locks.releases_exclusive_lock(unlock)) close_status = flush_changes(handle, caller);
-  const CloseOutcome outcome = is_killed                   ? CloseOutcome::kKilled
-                               : is_idle                   ? CloseOutcome::kIdle
-                               : close_status && may_flush ? CloseOutcome::kSucceeded
-                                                           : CloseOutcome::kFailed;
-  if (std::ranges::contains(locks.list_locks(), &handle, &FileLock::handle)) {
+  const bool closes_all_files = process.phase != ProcessPhase::kRunning && excludes_other_hosts;
+  if (closes_all_files) committer_.close_remaining_files(caller, closer_status);
+  // A process that is killed during this request leaves commits running too, and so does the stop of the mount.
+  const bool is_killed =
+      process.phase == ProcessPhase::kKilled || caller.stop_token.stop_requested() || !committer_.check_not_stopped();
+  const bool waits_for_all_files = is_killed || closes_all_files;
+  const std::vector<KernelInodePointer> other_nodes = list_other_fenced_nodes(*file, handle);
+  const bool is_idle = close_status && committer_.has_only_foreign_edit(handle, caller);
+  const bool may_flush = !is_killed && (is_idle || is_flushed_by_close(handle.get_node())) &&
+                         std::ranges::all_of(other_nodes, is_flushed_by_close);
+  if (may_flush && close_status && locks.releases_exclusive_lock(unlock)) {
+    if (!is_idle) close_status = flush_changes(handle, caller);
+    if (close_status) close_status = flush_nodes(other_nodes, caller);
+  }
+  CloseOutcome outcome = is_killed ? CloseOutcome::kKilled : CloseOutcome::kFailed;
+  if (close_status && (may_flush || (is_idle && other_nodes.empty()))) {
+    outcome = is_idle ? CloseOutcome::kIdle : CloseOutcome::kSucceeded;
+  }
+  if (has_handle_lock) {
     MutexLock lock(mutex_);
     ClosedHandle& closed_handle = file->closed_handles[&handle];
-    closed_handle = {outcome, closed_handle.had_killed_process || is_killed};
+    closed_handle = {outcome, closed_handle.had_killed_process || waits_for_all_files};
   }
   if (!holds_any_lock(locks, unlock)) {
     remove_if_unused(std::move(file));
@@ -183,10 +207,10 @@ Status FileLocks::close_descriptor(FileHandle& handle, const Caller& caller, Clo
   }
   const auto is_selected = [&](const FileLock& lock) { return lock.has_same_owner(unlock); };
   std::function<void()> release_locks = detach_locks(std::move(file), is_selected, outcome);
-  if (outcome == CloseOutcome::kSucceeded || is_idle) {
-    release_locks();
-  } else if (is_killed) {
+  if (waits_for_all_files || !other_nodes.empty()) {
     committer_.run_after_all_tasks(std::move(release_locks));
+  } else if (outcome != CloseOutcome::kFailed) {
+    release_locks();
   } else {
     committer_.run_after_pending_tasks(*handle.get_node(), std::move(release_locks));
   }
@@ -207,9 +231,12 @@ void FileLocks::release_handle(FileHandle& handle) {
   const LocalLocks locks = get_locks(*file);
   // The close of a handle that wrote was a flush already, but a mapping may have outlived it.
   const bool needs_flush = !committer_.has_written(handle) || node->get_page_cache().may_have_cached_pages();
-  if (has_exclusive_lock(locks, handle) && outcome == CloseOutcome::kSucceeded && needs_flush &&
-      !flush_changes(handle, {.stop_token = contexts_.get_stop_token()})) {
-    outcome = CloseOutcome::kFailed;
+  const std::vector<KernelInodePointer> other_nodes = list_other_fenced_nodes(*file, handle);
+  if (has_exclusive_lock(locks, handle) && (outcome == CloseOutcome::kSucceeded || outcome == CloseOutcome::kIdle)) {
+    const Caller caller{.stop_token = contexts_.get_stop_token()};
+    const bool is_flushed = (outcome == CloseOutcome::kIdle || !needs_flush || flush_changes(handle, caller)) &&
+                            std::ranges::all_of(other_nodes, is_flushed_by_close) && flush_nodes(other_nodes, caller);
+    if (!is_flushed) outcome = CloseOutcome::kFailed;
   }
   if (std::ranges::none_of(locks.list_locks(), is_selected)) {
     remove_if_unused(std::move(file));
@@ -218,21 +245,25 @@ void FileLocks::release_handle(FileHandle& handle) {
   std::function<void()> release_locks = detach_locks(std::move(file), is_selected, outcome);
   committer_.release_handle(handle);
   // The lock may protect other files, whose commits on behalf of a killed process must precede the next holder's.
-  if (closed_handle.had_killed_process) return committer_.run_after_all_tasks(std::move(release_locks));
+  if (closed_handle.had_killed_process || !other_nodes.empty())
+    return committer_.run_after_all_tasks(std::move(release_locks));
   committer_.run_after_pending_tasks(*node, std::move(release_locks));
 }
 
 bool FileLocks::may_have_concurrent_writer(KernelInode& node) {
+  const bool may_have_reader_table = inodes_.get_state(node).last_name.name.ends_with("mdb");
   std::set<ProcessId> process_ids;
   {
     MutexLock lock(mutex_);
     const auto own_id = file_ids_.find(node.get_id());
     for (const auto& [id, file] : files_) {
       const bool is_reader_table = file->scope == LockScope::kReaderTable;
+      const bool is_fenced = std::ranges::contains(file->fenced_nodes, &node, &KernelInodePointer::get);
+      if (is_fenced && file->had_several_fenced_nodes) return true;
       if (own_id != file_ids_.end() && own_id->second == id && (is_reader_table || file->had_write_range)) {
         return file->had_write_range;
       }
-      if (!is_reader_table && !file->had_write_range) continue;
+      if (!(is_reader_table && may_have_reader_table) && !file->had_write_range) continue;
       for (const FileLock& held_lock : file->locks.list_locks()) {
         if (is_reader_table || held_lock.mode == LockMode::kExclusive) process_ids.insert(held_lock.process_id);
       }
@@ -283,9 +314,15 @@ InodeId FileLocks::get_locked_inode_number(KernelInode& node) {
 }
 
 FileLocks::LockedFilePointer FileLocks::find_file(KernelInode& node) {
+  {
+    MutexLock lock(mutex_);
+    if (const auto id = file_ids_.find(node.get_id()); id != file_ids_.end()) return files_.at(id->second);
+    if (files_.empty() || node.is_virtual()) return nullptr;
+  }
+  const InodeId inode_number = get_locked_inode_number(node);  // Another kernel inode of the file may have the locks.
   MutexLock lock(mutex_);
-  const auto found = file_ids_.find(node.get_id());
-  return found == file_ids_.end() ? nullptr : files_.at(found->second);
+  const auto found = files_.find(inode_number);
+  return found == files_.end() || found->second->inode_id == 0 ? nullptr : found->second;
 }
 
 FileLocks::LockedFilePointer FileLocks::get_or_add_file(const KernelInodePointer& node) {
@@ -317,12 +354,21 @@ LocalLocks FileLocks::get_locks(LockedFile& file) {
   return file.locks;
 }
 
-// Programs that map a file for writing and lock parts of it, as SQLite does with its WAL index, expect the other
-// holders to see their stores at once.
+LockScope FileLocks::get_scope(LockedFile& file) {
+  MutexLock lock(mutex_);
+  return file.scope;
+}
+
 LockScope FileLocks::choose_scope(KernelInode& node) {
   if (session_.get_format_version() < metadata::kMinRangeLockFormatVersion) return LockScope::kWholeFile;
   if (is_reader_table_name(inodes_.get_state(node).last_name.name)) return LockScope::kReaderTable;
-  return node.get_handles().has_handle(may_have_writable_mapping) ? LockScope::kWholeFile : LockScope::kByteRange;
+  return can_lock_ranges(node) ? LockScope::kByteRange : LockScope::kWholeFile;
+}
+
+// Programs that map a file for writing and lock parts of it, as SQLite does with its WAL index, expect the other
+// holders to see their stores at once.
+bool FileLocks::can_lock_ranges(KernelInode& node) const {
+  return options_.exact_lock_ranges && !node.get_handles().has_handle(may_have_writable_mapping);
 }
 
 bool FileLocks::is_idle_writer(InodeId id) {
@@ -423,8 +469,8 @@ Result<bool> FileLocks::try_change(LockedFile& file, Attempt& attempt) {
     return make_error(ErrorCode::kTooLarge, "a file can have at most {} locks on one host", kMaxLockCount);
   }
   if (file.inode_id != 0 && request.mode && !request.is_host_local(file.scope)) {
-    const bool is_mapped = attempt.handle.get_node()->get_handles().has_handle(may_have_writable_mapping);
-    LockScope scope = file.scope == LockScope::kByteRange && is_mapped ? LockScope::kWholeFile : file.scope;
+    LockScope scope = file.scope;
+    if (scope == LockScope::kByteRange && !can_lock_ranges(*attempt.handle.get_node())) scope = LockScope::kWholeFile;
     if (TRY(convert_io_result(is_wal_database_lock(attempt.handle, request, attempt.caller.stop_token)))) {
       scope = LockScope::kSingleHost;
     }
@@ -445,9 +491,13 @@ Result<bool> FileLocks::try_change(LockedFile& file, Attempt& attempt) {
   if (request.mode == LockMode::kExclusive && previous_locks.list_locks().empty()) {
     FileCommitter::write_back_unlocked_stores(attempt.handle, attempt.caller);
   }
-  const bool needs_flush = previous_locks.releases_exclusive_lock(request) &&
-                           !committer_.has_only_foreign_edit(attempt.handle, attempt.caller);
-  const Status flushed = needs_flush ? flush_changes(attempt.handle, attempt.caller) : Status();
+  Status flushed;
+  if (previous_locks.releases_exclusive_lock(request)) {
+    if (!committer_.has_only_foreign_edit(attempt.handle, attempt.caller)) {
+      flushed = flush_changes(attempt.handle, attempt.caller);
+    }
+    if (flushed) flushed = flush_nodes(list_other_fenced_nodes(file, attempt.handle), attempt.caller);
+  }
   if (file.scope == LockScope::kReaderTable && is_building_table(previous_locks)) {
     inodes_.get_locks().record_table_init(*attempt.handle.get_node());
   }
@@ -490,21 +540,67 @@ Result<bool> FileLocks::try_extend_grant(LockedFile& file, Attempt& attempt, con
     return make_error(ErrorCode::kStale, "this host has lost its lock on inode {}", file.inode_id);
 
   TRY(attempt.handle.check_usable());
-  if (file.fencing_key.empty()) file.fencing_key = grant.find_exclusive_key();
+  const bool becomes_exclusive = file.fencing_key.empty() && !grant.find_exclusive_key().empty();
+  bool had_several_fenced_nodes = false;
+  {
+    MutexLock lock(mutex_);
+    if (becomes_exclusive) file.fencing_key = grant.find_exclusive_key();
+    had_several_fenced_nodes = file.had_several_fenced_nodes;
+  }
   const InodeState state = inodes_.get_state(*node);
   const InodeState::Open& open = state.open;
   if (!open.lock_key.empty() && open.lock_key != file.fencing_key && open.file->get_state().is_dirty) {
     return make_error(ErrorCode::kStale, "inode {} has changes that were made under an earlier lock", file.inode_id);
   }
   // Another node of the file may have committed under this grant.
-  const bool may_be_behind = has_open_visibility(state.inode.policy) && file.validated_nodes.size() > 1;
+  const bool may_be_behind =
+      has_open_visibility(state.inode.policy) && (file.validated_nodes.size() > 1 || had_several_fenced_nodes);
   if (may_be_behind || !file.validated_nodes.contains(node->get_id())) {
     TRY(validator_.validate_base(attempt.handle, file.inode_id,
                                  has_lock_elsewhere(get_locks(file), attempt.request, *node), attempt.caller));
   }
   file.validated_nodes.insert(node->get_id());
   inodes_.get_locks().set_lock_key(*node, file.fencing_key);
+  std::vector<KernelInodePointer> writable_nodes;
+  if (becomes_exclusive) writable_nodes = committer_.list_writable_nodes(file.inode_id);
+  MutexLock lock(mutex_);
+  fence_node(file, node);
+  for (const KernelInodePointer& writable_node : writable_nodes) {
+    if (!has_changes(inodes_.get_state(*writable_node).open)) fence_node(file, writable_node);
+  }
   return true;
+}
+
+void FileLocks::fence_node(LockedFile& file, const KernelInodePointer& node) {
+  const InodeState::Open open = inodes_.get_state(*node).open;
+  if (file.fencing_key.empty() || (!open.lock_key.empty() && open.lock_key != file.fencing_key && has_changes(open)))
+    return;
+  inodes_.get_locks().set_lock_key(*node, file.fencing_key);
+  node->set_locked(true);
+  file.fenced_nodes.insert(node);
+  file.had_several_fenced_nodes |= file.fenced_nodes.size() > 1;
+  std::erase_if(file.fenced_nodes, [&](const KernelInodePointer& other) {
+    if (inodes_.get_file(*other)) return false;
+    other->set_locked(false);
+    return true;
+  });
+}
+
+std::vector<KernelInodePointer> FileLocks::list_other_fenced_nodes(LockedFile& file, const FileHandle& handle) {
+  std::vector<KernelInodePointer> nodes;
+  MutexLock lock(mutex_);
+  const LocalLocks& locks = file.locks;
+  const auto is_holder = [&](const FileHandle& other) { return has_exclusive_lock(locks, other); };
+  for (const KernelInodePointer& node : file.fenced_nodes) {
+    if (node == handle.get_node() || inodes_.get_state(*node).open.lock_key != file.fencing_key) continue;
+    if (!is_holder(handle) || !node->get_handles().has_handle(is_holder)) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+Status FileLocks::flush_nodes(std::span<const KernelInodePointer> nodes, const Caller& caller) {
+  for (const KernelInodePointer& node : nodes) TRY(committer_.flush_node(*node, caller));
+  return {};
 }
 
 Status FileLocks::flush_changes(FileHandle& handle, const Caller& caller) {
@@ -541,14 +637,20 @@ void FileLocks::apply_change(LockedFile& file, std::initializer_list<FileLock> r
 }
 
 void FileLocks::replace_fencing_key(LockedFile& file, bool has_failed_flush, const CallContext& context) {
-  const std::string previous_key = std::exchange(file.fencing_key, file.grant.find_exclusive_key());
-  const bool keeps_previous_key =
-      file.fencing_key.empty() && (std::exchange(file.had_failed_flush, false) || has_failed_flush);
+  std::string previous_key;
   std::set<KernelInodePointer> nodes;
   {
     MutexLock lock(mutex_);
-    nodes = file.nodes;
+    previous_key = std::exchange(file.fencing_key, file.grant.find_exclusive_key());
+    nodes = file.list_all_nodes();
+    if (file.fencing_key.empty()) {
+      for (const KernelInodePointer& node : std::exchange(file.fenced_nodes, {}))
+        node->set_locked(file.nodes.contains(node));
+      file.had_several_fenced_nodes = false;
+    }
   }
+  const bool keeps_previous_key =
+      file.fencing_key.empty() && (std::exchange(file.had_failed_flush, false) || has_failed_flush);
   for (const KernelInodePointer& node : nodes) {
     const InodeState::Open open = inodes_.get_state(*node).open;
     if (open.lock_key != previous_key) continue;
@@ -571,7 +673,7 @@ std::function<void()> FileLocks::detach_locks(LockedFilePointer file,
     MutexLock lock(mutex_);
     owner = ++detached_owner_count_;  // The kernel's owners are random 64-bit numbers.
     file->locks.transfer_locks(is_selected, owner);
-    if (outcome == CloseOutcome::kFailed || outcome == CloseOutcome::kKilled) unflushed_nodes = file->nodes;
+    if (outcome == CloseOutcome::kFailed || outcome == CloseOutcome::kKilled) unflushed_nodes = file->list_all_nodes();
   }
   // A restarted job can write before the release, and those writes are not the holder's.
   std::vector<std::function<bool()>> watchers;

@@ -33,13 +33,16 @@ class FileLocks {
   Result<std::optional<FileLock>> find_conflict(FileHandle& handle, const FileLock& request, const Caller& caller)
       EXCLUDES(mutex_);
 
+  // Must follow FileCommitter::add_handle(): the changes through a new handle of a locked file depend on that lock.
+  void add_handle(FileHandle& handle) EXCLUDES(mutex_);
   // FLUSH, after FileCommitter's `close_status`: releases the caller's record locks. Returns the result of the close.
   Status close_descriptor(FileHandle& handle, const Caller& caller, CloserStatus& closer_status, Status close_status)
       EXCLUDES(mutex_);
   // RELEASE: releases the locks that were taken through `handle`, and calls FileCommitter::release_handle().
   void release_handle(FileHandle& handle) EXCLUDES(mutex_);
   // Whether the changes to `node` may rely on a lock that admits writers on other hosts: a write lock on part of the
-  // file, or on part of another file if its holder or a descendant opened `node` for writing.
+  // file, or on part of another file if its holder or a descendant opened `node` for writing. Also true under a write
+  // lock that has covered another kernel inode of the file, which commits like another host.
   bool may_have_concurrent_writer(KernelInode& node) EXCLUDES(mutex_);
   // Whether `node` is the data file of an LMDB reader table in use, and has reached another host's commit since that
   // table was built. The table then names an older transaction, and a writer would overwrite the newer one.
@@ -59,7 +62,7 @@ class FileLocks {
 
   struct ClosedHandle {
     CloseOutcome outcome = CloseOutcome::kFailed;  // Of its last close.
-    bool had_killed_process = false;
+    bool had_killed_process = false;               // Or another one that may have left commits of other files running.
   };
 
   struct LockedFile {
@@ -67,8 +70,8 @@ class FileLocks {
     // Held from the check for conflicts until the change is complete, across requests to the cluster.
     TimedMutex change_mutex;
     LockGrant grant GUARDED_BY(change_mutex);
-    // The exclusive key of `grant` on which commits are conditional, or "".
-    std::string fencing_key GUARDED_BY(change_mutex);
+    // The exclusive key of `grant` on which commits are conditional, or "". Changes only under FileLocks::mutex_ too.
+    std::string fencing_key;
     std::set<KernelInodeId> validated_nodes GUARDED_BY(change_mutex);
     bool had_failed_flush GUARDED_BY(change_mutex) = false;  // At the end of any lock since the grant became exclusive.
     // The rest is guarded by FileLocks::mutex_; `locks` and `scope` change only under both.
@@ -79,8 +82,17 @@ class FileLocks {
     // the contents.
     Deadline writer_idle_time = Deadline::max();
     bool was_accessed = false;
-    std::set<KernelInodePointer> nodes;
+    std::set<KernelInodePointer> nodes;                  // Those through which a lock was requested.
     std::map<const void*, ClosedHandle> closed_handles;  // Those that hold a lock.
+    // The kernel inodes that have got `fencing_key`. With `visibility=open`, a file can be open at several revisions.
+    std::set<KernelInodePointer> fenced_nodes;
+    bool had_several_fenced_nodes = false;  // Since the grant became exclusive.
+
+    std::set<KernelInodePointer> list_all_nodes() const {
+      std::set<KernelInodePointer> all_nodes = nodes;
+      all_nodes.insert(fenced_nodes.begin(), fenced_nodes.end());
+      return all_nodes;
+    }
   };
   // The last pointer to a file that has no lock removes it.
   using LockedFilePointer = std::shared_ptr<LockedFile>;
@@ -100,7 +112,9 @@ class FileLocks {
   LockedFilePointer get_or_add_file(const KernelInodePointer& node) EXCLUDES(mutex_);
   void remove_if_unused(LockedFilePointer file) EXCLUDES(mutex_);
   LocalLocks get_locks(LockedFile& file) EXCLUDES(mutex_);
+  LockScope get_scope(LockedFile& file) EXCLUDES(mutex_);
   LockScope choose_scope(KernelInode& node);
+  bool can_lock_ranges(KernelInode& node) const;
   bool is_idle_writer(InodeId id) EXCLUDES(mutex_);
 
   Status retry_until_granted(LockedFile& file, Attempt& attempt) EXCLUDES(mutex_);
@@ -111,6 +125,13 @@ class FileLocks {
   Result<bool> try_extend_grant(LockedFile& file, Attempt& attempt, const LockRange& range) REQUIRES(file.change_mutex);
   Result<LockKeyPointer> try_acquire_key(LockedFile& file, Attempt& attempt, const LockRange& range)
       REQUIRES(file.change_mutex) EXCLUDES(mutex_);
+  // Makes the commits of `node` conditional on the fencing key, if there is one, unless it has changes from an earlier
+  // lock.
+  void fence_node(LockedFile& file, const KernelInodePointer& node) REQUIRES(mutex_);
+  // The open kernel inodes whose changes an unlock through `handle` covers, besides its own. One with a write lock of
+  // its own is left to the release of that lock.
+  std::vector<KernelInodePointer> list_other_fenced_nodes(LockedFile& file, const FileHandle& handle) EXCLUDES(mutex_);
+  Status flush_nodes(std::span<const KernelInodePointer> nodes, const Caller& caller);
   // Call before the release of the fencing key. Commits become conditional on another key, if one is left.
   void replace_fencing_key(LockedFile& file, bool has_failed_flush, const CallContext& context)
       REQUIRES(file.change_mutex) EXCLUDES(mutex_);

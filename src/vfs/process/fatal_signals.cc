@@ -32,10 +32,14 @@ bool was_process_sent_sigkill(const procfs::TaskStatus& thread) {
 bool has_pending_fatal_signal(const procfs::TaskStatus& thread) {
   if (was_process_sent_sigkill(thread)) return true;
   if (!thread.has_address_space) return false;
-  if ((thread.thread_pending_signals & kKillSignal) != 0) return true;
+  if (has_pending_kill_signal(thread)) return true;
   // A tracer can suppress any other signal, and the first process of a PID namespace discards it.
   const bool is_namespace_init = !thread.namespace_process_ids.empty() && thread.namespace_process_ids.back() == 1;
   return thread.tracer_id == 0 && !is_namespace_init && has_unhandled_signal(thread);
+}
+
+bool has_pending_kill_signal(const procfs::TaskStatus& thread) {
+  return ((thread.thread_pending_signals | thread.process_pending_signals) & kKillSignal) != 0;
 }
 
 // The thread that closes the descriptors may block every signal, as those of io_uring do.

@@ -10,6 +10,9 @@ namespace sparsefs::vfs {
 // thread that is in its exit already, only a SIGKILL that was sent to its process counts.
 bool has_pending_fatal_signal(const procfs::TaskStatus& thread);
 
+// Whether SIGKILL is pending for the thread or its process. Unlike another signal, that also ends a stopped thread.
+bool has_pending_kill_signal(const procfs::TaskStatus& thread);
+
 // Whether a signal caused the exit of `thread`, for a mount that may not read its wait status. A signal that dumps core
 // leaves no trace, and neither does one that found another signal pending.
 bool shows_exit_by_signal(const procfs::TaskStatus& thread, const procfs::TaskStatus& main_thread);

@@ -52,6 +52,18 @@ ProcessStatus read_process_status(ThreadId thread_id) {
   return {process_id, is_killed ? ProcessPhase::kKilled : ProcessPhase::kExiting, status.parent_id};
 }
 
+// An exit frees the memory before it closes the descriptors, and the main thread can be a zombie before the others.
+bool is_process_dying(ProcessId process_id) {
+  const auto status = procfs::read_status(process_id);
+  if (!status) return false;
+  if (status->has_address_space) return has_pending_kill_signal(*status);
+  const auto is_alive = [](TaskId id) {
+    return !procfs::read_status(id).value_or(TaskStatus{.is_zombie = true}).is_zombie;
+  };
+  return read_process_status(process_id).phase == ProcessPhase::kKilled &&
+         std::ranges::any_of(procfs::list_threads(process_id).value_or(std::vector<TaskId>{}), is_alive);
+}
+
 // Does not use list_open_files(), because the caller may be in an exec.
 std::optional<size_t> count_writable_descriptors(TaskId id, procfs::FileIdentity file, int excluded_flags) {
   const TaskId thread_id = find_running_thread(id);

@@ -8,6 +8,7 @@
 namespace sparsefs::vfs {
 
 ProcessStatus read_process_status(ThreadId thread_id);
+bool is_process_dying(ProcessId process_id);
 // `id` is a thread or a process. Leaves out descriptors that have one of `excluded_flags`.
 std::optional<size_t> count_writable_descriptors(procfs::TaskId id, procfs::FileIdentity file, int excluded_flags);
 // Waits for an exec and for the mmap lock.

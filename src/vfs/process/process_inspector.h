@@ -100,6 +100,8 @@ class ProcessInspector {
   virtual std::optional<std::chrono::nanoseconds> get_cpu_time_if_runnable(ThreadId /*thread_id*/) {
     return std::nullopt;
   }
+  // Whether a signal is ending the process, and it may still have descriptors to close. Never blocks. False if unknown.
+  virtual bool is_process_dying(ProcessId process_id) = 0;
   // The supplementary groups. Empty if unknown.
   virtual std::vector<uint32_t> list_groups(ThreadId thread_id) = 0;
   // Whether the thread has CAP_FOWNER or CAP_CHOWN in a user namespace that maps `owner_uid`. False if unknown.

@@ -49,6 +49,9 @@ class ProcfsInspector final : public ProcessInspector {
   bool is_in_exec(ThreadId thread_id) override;
   bool is_thread_ending(ThreadId thread_id) override;
   std::optional<std::chrono::nanoseconds> get_cpu_time_if_runnable(ThreadId thread_id) override;
+  bool is_process_dying(ProcessId process_id) override {
+    return can_inspect(process_id) && vfs::is_process_dying(process_id);
+  }
   std::vector<uint32_t> list_groups(ThreadId thread_id) override;
   bool can_override_owner(ThreadId thread_id, uint32_t owner_uid) override {
     return can_inspect(thread_id) && procfs::can_override_owner(thread_id, owner_uid);

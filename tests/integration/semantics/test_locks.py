@@ -17,7 +17,7 @@ from support.file_model import BackgroundCall, Mapping, assert_same_bytes, expec
 from support.interceptors import use_intercepted_mount
 from support.jobs import sync_path
 from support.live_mounts import SHORT_TIMEOUT_CONFIG
-from support.locks import find_conflict, lock_description, try_lock
+from support.locks import find_conflict, lock_description, try_lock, use_exact_ranges
 
 DEAD_HOST_SECONDS = 30
 MAX_LOCK_COUNT = 4096
@@ -48,6 +48,8 @@ def test_locks_exclude_across_hosts(testbed, set_lock):
 
 @pytest.mark.parametrize("host_name", ["local", "remote"])
 def test_byte_ranges_are_exact(testbed, host_name):
+    if host_name == "remote":
+        use_exact_ranges(testbed)
     file, _ = testbed.open_base_file(size=1000)
     other = testbed.open_file(getattr(testbed, host_name) / "model").descriptor
     lock_description(file.descriptor, fcntl.LOCK_EX, 100, 100)

@@ -10,7 +10,7 @@ import sqlite3
 import pytest
 
 from support.file_model import BackgroundCall, expect_errno
-from support.locks import find_conflict, lock_description, try_lock
+from support.locks import find_conflict, lock_description, try_lock, use_exact_ranges
 
 RECORD_SIZE = 8
 
@@ -27,7 +27,10 @@ def increment_record(connection, path, index, count):
             os.pwrite(file.fileno(), b"%08d" % (value + 1), index * RECORD_SIZE)
 
 
-def test_updates_of_different_records_all_succeed(testbed):
+@pytest.mark.parametrize("has_exact_ranges", [False, True])
+def test_updates_of_different_records_all_succeed(testbed, has_exact_ranges):
+    if has_exact_ranges:
+        use_exact_ranges(testbed)
     hosts = [testbed.local, testbed.remote] * 2
     (testbed.remote / "records").write_bytes(b"%08d" % 0 * len(hosts))
     children = [
@@ -38,6 +41,7 @@ def test_updates_of_different_records_all_succeed(testbed):
 
 
 def test_first_write_lock_waits_only_for_a_host_that_uses_the_file(testbed):
+    use_exact_ranges(testbed)
     base = testbed.publish_file(size=30)
     local, remote = open_on_each_host(testbed, "model")
     lock_description(local, fcntl.LOCK_EX, 0, 10)
@@ -51,11 +55,12 @@ def test_first_write_lock_waits_only_for_a_host_that_uses_the_file(testbed):
     assert os.pread(local, 30, 0) == base[:10] + b"R" + base[11:]
 
 
-@pytest.mark.parametrize("lock_name", ["model", "lock", "lock.mdb"])
-def test_second_of_two_concurrent_writers_gets_estale(testbed, lock_name):
+@pytest.mark.parametrize(("lock_name", "name"), [("model", "model"), ("lock", "model"), ("lock.mdb", "data.mdb")])
+def test_second_of_two_concurrent_writers_gets_estale(testbed, lock_name, name):
+    use_exact_ranges(testbed)
     (testbed.remote / lock_name).touch()
-    base = testbed.publish_file(size=30)
-    descriptors = open_on_each_host(testbed, "model")
+    base = testbed.publish_file(name, 30)
+    descriptors = open_on_each_host(testbed, name)
     for offset, descriptor in enumerate(open_on_each_host(testbed, lock_name)):
         lock_description(descriptor, fcntl.LOCK_SH, 100, 1)  # A holder's further locks do not wait for other writers.
         assert try_lock(lock_description, descriptor, fcntl.LOCK_EX, offset, 1)
@@ -64,7 +69,7 @@ def test_second_of_two_concurrent_writers_gets_estale(testbed, lock_name):
     os.fsync(descriptors[0])
     with expect_errno(errno.ESTALE):
         os.fsync(descriptors[1])
-    testbed.assert_head(bytes([base[0] ^ 1]) + base[1:])
+    testbed.assert_head(bytes([base[0] ^ 1]) + base[1:], name)
 
 
 def write_and_expect_estale(connection, path):
@@ -77,6 +82,7 @@ def write_and_expect_estale(connection, path):
 
 
 def test_child_of_a_range_holder_does_not_replace_a_concurrent_commit(testbed):
+    use_exact_ranges(testbed)
     (testbed.remote / "lock").touch()
     testbed.publish_file(size=30)
     fcntl.lockf(testbed.open_file(testbed.local / "lock").descriptor, fcntl.LOCK_EX, 1)
@@ -107,6 +113,7 @@ def test_lmdb_commit_fails_if_the_reader_table_predates_the_data(testbed, is_cha
 
 
 def test_further_range_is_not_granted_on_stale_contents(testbed):
+    use_exact_ranges(testbed)
     testbed.publish_file(size=30)
     local, remote = open_on_each_host(testbed, "model")
     lock_description(local, fcntl.LOCK_SH, 0, 10)
@@ -118,7 +125,10 @@ def test_further_range_is_not_granted_on_stale_contents(testbed):
         lock_description(local, fcntl.LOCK_SH, 10, 10)
 
 
-def test_lock_file_that_was_truncated_before_a_commit_can_be_written(testbed):
+@pytest.mark.parametrize("has_exact_ranges", [False, True])
+def test_lock_file_that_was_truncated_before_a_commit_can_be_written(testbed, has_exact_ranges):
+    if has_exact_ranges:
+        use_exact_ranges(testbed)
     testbed.publish_file("lock", size=10)
     file = testbed.open_file(testbed.local / "lock", os.O_WRONLY | os.O_TRUNC)
     testbed.publish_file("lock", size=20)

@@ -49,7 +49,7 @@ class RangeLocksTest : public FileCommitterTest {
         .has_value();
   }
 
-  static constexpr Options kNoWaitOptions{.release_timeout = {}, .writer_key_timeout = {}};
+  static constexpr Options kNoWaitOptions{.release_timeout = {}, .exact_lock_ranges = true, .writer_key_timeout = {}};
 
   SimulatedHost first_host{*names, *session, locks, store, kNoWaitOptions, kOverlayOptions};
   SimulatedHost second_host{*names, *observer_session, observer_locks, store, kNoWaitOptions, kOverlayOptions};

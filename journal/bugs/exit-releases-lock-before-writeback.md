@@ -1,0 +1,18 @@
+# An exit released a lock before its stores were committed
+
+**Found by.** A model that tested release 0.3.0 without having written it.
+
+**Symptom.** On Linux 6.12, a job held a lock file, stored to a mapping whose descriptor it had closed, and exited.
+Another job had queued many pages for writeback. The next holder read the old value, and an update was lost.
+
+**Cause.** Before Linux 6.16 an exit only queues the writeback, and the lock file's FLUSH overtakes it. The mount closed
+the process's mapped files first only if it had already seen a writeback. The same mistake had a second form on every
+kernel: after `munmap`, the commit runs in the background, and an exit did not wait for it.
+
+**Fix.** The exit writes back and closes each of its handles that can be mapped for writing while the file has cached
+pages. Its write locks then wait for the mount's background commits, as those of a killed process do.
+
+**Cost.** An exit that holds a write lock can release it later, by the time of an unrelated background commit.
+
+**Test.** `test_exit_keeps_its_lock_until_its_queued_stores_are_committed`, in a guest, and
+`test_exit_keeps_its_lock_until_the_stores_of_an_unmapped_file_are_committed`.

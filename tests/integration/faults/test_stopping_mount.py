@@ -1,0 +1,108 @@
+"""A mount that is stopping still serves requests, but confirms and publishes nothing."""
+
+import contextlib
+import errno
+import os
+import signal
+import subprocess
+
+import pytest
+
+from harness.processes import wait_until
+from support.file_model import MAPPING_OPEN_FLAGS, MIB, expect_errno
+from support.jobs import Job, apply_delta, publish_synced_file
+from support.live_mounts import call_in_process
+
+MAP_FILE = f"fd = os.open(path, {MAPPING_OPEN_FLAGS}); mapping = mmap.mmap(fd, 0)"
+
+
+def wait_for_mount_exit(testbed):
+    wait_until(lambda: not testbed.cluster.get_node(testbed.local.name)["running"], "the mount to exit", timeout=120)
+
+
+@contextlib.contextmanager
+def hold_mount_in_shutdown(testbed):
+    """The block runs while the local mount waits for its last upload, and has saved the file `model`."""
+    logger = Job(testbed, "log").run_statements("file = open(path, 'ab', 0)")
+
+    def is_write_refused():
+        logger.send_statements("file.write(b'row')")
+        return logger.process.stdout.readline() == f"{errno.EIO}\n"
+
+    with testbed.stall_store("puts"):
+        assert not is_write_refused()
+        os.kill(testbed.local.get_pid(), signal.SIGTERM)
+        wait_until(is_write_refused, "the mount to refuse writes")
+        yield
+    wait_for_mount_exit(testbed)
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "mapping.flush()",
+        "os.fsync(fd)",
+        "os.close(fd)",
+        "fcntl.flock(fd, fcntl.LOCK_UN)",
+        "os.replace(path, path + '.final')",
+        "os.link(path, path + '.link')",
+    ],
+)
+def test_stopping_mount_confirms_no_refused_store(testbed, call):
+    testbed.use_private_mount()
+    base, final = testbed.publish_file(size=100), testbed.publish_file("model.final", 100)
+    job = Job(testbed).run_statements(f"{MAP_FILE}; fcntl.flock(fd, fcntl.LOCK_EX); mapping[0]")
+
+    def is_store_refused():
+        job.send_statements("mapping[:] = mapping[:]; mapping.flush()")
+        return job.process.stdout.readline() == f"{errno.EIO}\n"
+
+    with hold_mount_in_shutdown(testbed):
+        wait_until(is_store_refused, "the mount to refuse page writeback")
+        job.run_statements("mapping[:3] = b'new'; mapping.flush()", errno.EIO)
+        job.run_statements(call, errno.EIO)
+    testbed.assert_head(base)
+    testbed.assert_head(final, "model.final")
+    assert not (testbed.remote / "model.link").exists()
+
+
+def test_stopping_mount_creates_no_file(testbed):
+    testbed.use_private_mount()
+    with hold_mount_in_shutdown(testbed), expect_errno(errno.EROFS):
+        os.open(testbed.local / "model", os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+    assert not (testbed.remote / "model").exists()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can unmount")
+def test_forced_unmount_leaves_the_stores_of_a_live_mapping_as_a_draft(testbed):
+    testbed.use_private_mount()
+    base = publish_synced_file(testbed)
+    job = Job(testbed).run_statements(f"{MAP_FILE}; os.close(fd); mapping[:{MIB}] = b'x' * {MIB}")
+    os.close(os.open(testbed.local / "model", os.O_RDONLY))  # Writes the pages back.
+    wait_until(lambda: testbed.local.get_counter("written_bytes") >= MIB, "the page writeback")
+    job.run_statements(f"mapping[{MIB}] ^= 1")
+    call_in_process(subprocess.run, ["umount", "--force", testbed.local.mountpoint], capture_output=True)
+    wait_for_mount_exit(testbed)
+    testbed.assert_head(base)
+    testbed.assert_draft(base, apply_delta(base))
+
+
+def test_sigterm_saves_a_draft_of_each_of_many_files(testbed):
+    file_count = 1200
+    testbed.use_private_mount({"mount.shutdown_timeout": "100s"})
+    testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")
+    Job(testbed, "shard").run_statements(
+        f"import resource; resource.setrlimit(resource.RLIMIT_NOFILE, ({2 * file_count},) * 2)\n"
+        f"files = [open(path + str(index), 'wb', 0) for index in range({file_count})]"
+        "\nfor file in files: file.write(b'unsynced')"
+    )
+    with testbed.stall_store("puts"):
+        os.kill(testbed.local.get_pid(), signal.SIGTERM)
+        wait_until(lambda: count_log_lines(testbed, "are not committed") == file_count, "every discard")
+    wait_for_mount_exit(testbed)
+    assert count_log_lines(testbed, "are in its history") == file_count
+
+
+def count_log_lines(testbed, text):
+    lines = testbed.cluster.read_node_log(testbed.local.name).splitlines()
+    return sum('"shard' in line and text in line for line in lines)

@@ -1,0 +1,112 @@
+"""A file that was opened with `conflict=append` or `refuse` never replaces a head that it has not read."""
+
+import errno
+import os
+
+import pytest
+
+from support.file_model import BackgroundCall, expect_errno
+from support.interceptors import use_intercepted_mount
+
+APPEND_FLAGS = os.O_WRONLY | os.O_APPEND
+
+
+def create_directory(testbed, name, conflict):
+    (testbed.remote / name).mkdir()
+    testbed.cluster.run("policy", "set", testbed.remote / name, f"conflict={conflict}")
+
+
+def append_row(path, row):
+    with path.open("ab") as file:
+        file.write(row)
+
+
+def sync_row(descriptor, row):
+    os.write(descriptor, row)
+    os.fsync(descriptor)
+
+
+@pytest.mark.parametrize("has_second_open", [False, True])
+def test_log_keeps_its_policy_after_a_move_to_another_directory(testbed, has_second_open):
+    create_directory(testbed, "logs", "append")
+    (testbed.remote / "logs/log").touch()
+    descriptor = testbed.open_file(testbed.local / "logs/log", APPEND_FLAGS).descriptor
+    append_row(testbed.remote / "logs/log", b"remote\n")
+    (testbed.remote / "logs/log").rename(testbed.remote / "archive")
+    testbed.open_file(testbed.local / "archive", APPEND_FLAGS if has_second_open else os.O_RDONLY)
+    sync_row(descriptor, b"local\n")
+    testbed.assert_head(b"remote\nlocal\n", "archive")
+
+
+def test_checkpoint_keeps_its_policy_after_a_move_to_another_directory(testbed):
+    create_directory(testbed, "run", "refuse")
+    file, _ = testbed.open_base_file(name="run/model", size=10)
+    contents = testbed.publish_file("run/model", 10)
+    (testbed.local / "run/model").rename(testbed.local / "model")
+    with expect_errno(errno.ESTALE):
+        sync_row(file.descriptor, b"hung job")
+    testbed.assert_head(contents)
+
+
+def test_row_that_is_appended_during_a_rewrite_goes_to_the_end_of_the_head(testbed):
+    interceptor = use_intercepted_mount(testbed)
+    create_directory(testbed, "logs", "append")
+    (testbed.remote / "logs/log").touch()
+    logger = testbed.open_file(testbed.local / "logs/log", APPEND_FLAGS).descriptor
+    header_file = testbed.open_file(testbed.local / "logs/log", os.O_WRONLY | os.O_TRUNC)
+    header_file.write(0, b"header\n")
+    with interceptor.hold_commits(is_applied=False) as wait_for_commit:
+        close_call = BackgroundCall(header_file.close)
+        wait_for_commit()
+        os.write(logger, b"local\n")
+    close_call.result()
+    append_row(testbed.remote / "logs/log", b"remote\n")
+    os.fsync(logger)
+    testbed.assert_head(b"header\nremote\nlocal\n", "logs/log")
+
+
+@pytest.mark.parametrize("local_row", [b"", b"local\n"])
+def test_overwrite_of_a_log_that_lacks_rows_gives_estale(testbed, local_row):
+    create_directory(testbed, "logs", "append")
+    (testbed.remote / "logs/log").write_bytes(b"header\n")
+    logger = testbed.open_file(testbed.local / "logs/log", APPEND_FLAGS).descriptor
+    append_row(testbed.remote / "logs/log", b"remote\n")
+    sync_row(logger, local_row)
+    with expect_errno(errno.ESTALE):
+        sync_row(testbed.open_file(testbed.local / "logs/log", os.O_WRONLY).descriptor, b"H")
+    testbed.assert_head(b"header\nremote\n" + local_row, "logs/log")
+
+
+def test_overwrite_of_a_current_log_succeeds(testbed):
+    create_directory(testbed, "logs", "append")
+    (testbed.remote / "logs/log").write_bytes(b"header\n")
+    sync_row(testbed.open_file(testbed.local / "logs/log", os.O_WRONLY).descriptor, b"H")
+    testbed.assert_head(b"Header\n", "logs/log")
+
+
+@pytest.mark.parametrize("keep_file", [os.link, os.rename])
+@pytest.mark.parametrize("has_lookup", [False, True])
+def test_flush_gives_estale_if_another_file_has_its_name_with_conflict_refuse(testbed, keep_file, has_lookup):
+    create_directory(testbed, "run", "refuse")
+    file, base = testbed.open_base_file(name="run/latest", size=10)
+    keep_file(testbed.remote / "run/latest", testbed.remote / "run/best")
+    contents = testbed.publish_file("run/temporary", 10)
+    (testbed.remote / "run/temporary").replace(testbed.remote / "run/latest")
+    if has_lookup:
+        (testbed.local / "run/latest").read_bytes()
+    with expect_errno(errno.ESTALE):
+        sync_row(file.descriptor, b"hung job")
+    testbed.assert_head(base, "run/best")
+    testbed.assert_head(contents, "run/latest")
+
+
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_flush_succeeds_after_its_own_host_has_freed_the_name_with_conflict_refuse(testbed, is_renamed):
+    create_directory(testbed, "run", "refuse")
+    file, _ = testbed.open_base_file(name="run/temporary", size=10)
+    (os.rename if is_renamed else os.link)(file.path, testbed.local / "run/model")
+    file.path.unlink(missing_ok=True)
+    testbed.publish_file("run/temporary", 10)
+    file.write_random(0, 5)
+    file.fsync()
+    testbed.assert_head(file.expected, "run/model")

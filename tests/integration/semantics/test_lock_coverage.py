@@ -1,0 +1,225 @@
+"""A lock's flush and fencing cover every change that began under it, and no other."""
+
+import contextlib
+import errno
+import fcntl
+import mmap
+import os
+import sqlite3
+from pathlib import Path
+
+import pytest
+
+from harness.processes import wait_until
+from support.file_model import KERNEL_VERSION, MAPPING_OPEN_FLAGS, MIB, BackgroundCall, Mapping, expect_errno, libc
+from support.jobs import Job
+from support.locks import lock_description, try_lock
+
+DEAD_HOST_SECONDS = 30
+SYNC_FILE_RANGE_WRITE = 2
+
+
+def open_outdated_file(testbed, flags=os.O_RDONLY):
+    """Returns a descriptor of `model` whose kernel inode is not that of later opens."""
+    testbed.cluster.run("policy", "set", testbed.remote / "", "visibility=open")
+    (testbed.remote / "model").write_bytes(b"00")
+    file = testbed.open_file(testbed.local / "model", flags)
+    (testbed.remote / "model").write_bytes(b"11")
+    assert (testbed.local / "model").read_bytes() == b"11"
+    return file
+
+
+def read_under_lock(path):
+    with path.open("rb") as file:
+        BackgroundCall(fcntl.flock, file, fcntl.LOCK_EX).result()
+        return file.read()
+
+
+@pytest.mark.parametrize("is_opened_first", [False, True])
+@pytest.mark.parametrize("is_closed", [False, True])
+@pytest.mark.parametrize("set_lock", [fcntl.flock, fcntl.lockf])
+def test_unlock_flushes_a_descriptor_of_another_revision(testbed, set_lock, is_closed, is_opened_first):
+    holder = open_outdated_file(testbed, os.O_RDWR)
+    writer = testbed.open_file(holder.path) if is_opened_first else None
+    set_lock(holder.descriptor, fcntl.LOCK_EX)
+    (writer or testbed.open_file(holder.path)).write(0, b"2")
+    holder.close() if is_closed else set_lock(holder.descriptor, fcntl.LOCK_UN)
+    assert read_under_lock(testbed.remote / "model") == b"21"
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_descriptor_of_another_revision_releases_a_record_lock(testbed, is_closed):
+    holder = open_outdated_file(testbed, os.O_RDWR)
+    other = testbed.open_file(holder.path)
+    fcntl.lockf(holder.descriptor, fcntl.LOCK_EX)
+    holder.write(0, b"2")
+    other.close() if is_closed else fcntl.lockf(other.descriptor, fcntl.LOCK_UN)
+    with (testbed.remote / "model").open("rb") as file:
+        wait_until(lambda: try_lock(fcntl.flock, file), "the release", timeout=DEAD_HOST_SECONDS)
+        assert file.read() == b"21"
+
+
+def test_older_descriptor_does_not_overwrite_an_update_under_its_lock(testbed):
+    holder = open_outdated_file(testbed, os.O_RDWR)
+    fcntl.flock(holder.descriptor, fcntl.LOCK_EX)
+    writer = testbed.open_file(holder.path)
+    writer.write(0, b"2")
+    writer.close()
+    holder.write(1, b"3")
+    with expect_errno(errno.ESTALE):
+        fcntl.flock(holder.descriptor, fcntl.LOCK_UN)
+    testbed.assert_head(b"21")
+
+
+def test_host_that_lost_its_lock_cannot_commit_through_a_new_open(testbed):
+    testbed.use_private_mount()
+    holder = open_outdated_file(testbed)
+    fcntl.flock(holder.descriptor, fcntl.LOCK_EX)
+    testbed.cluster.pause(testbed.local.name)
+    try:
+        with (testbed.remote / "model").open("r+b") as file:
+            wait_until(lambda: try_lock(fcntl.flock, file), "the lock", timeout=2 * DEAD_HOST_SECONDS)
+            file.write(b"22")
+    finally:
+        testbed.cluster.resume(testbed.local.name)
+    with expect_errno(errno.ESTALE):
+        holder.path.write_bytes(b"33")
+    testbed.assert_head(b"22")
+
+
+@pytest.mark.parametrize("contents", [b"", b"0123456789"])
+@pytest.mark.parametrize("operation", [fcntl.LOCK_SH, fcntl.LOCK_EX])
+def test_write_range_excludes_other_hosts_from_the_whole_file(testbed, operation, contents):
+    """The ranges may stand for records of another file, of which only one host at a time can commit an update."""
+    (testbed.remote / "lock").write_bytes(contents)
+    local, remote = (testbed.open_file(host / "lock").descriptor for host in (testbed.local, testbed.remote))
+    lock_description(local, fcntl.LOCK_EX, 0, 1)
+    assert not try_lock(lock_description, remote, operation, 1, 1)
+    assert try_lock(lock_description, testbed.open_file(testbed.local / "lock").descriptor, operation, 1, 1)
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_lock_on_a_wal_database_outlasts_the_commit_of_its_log(testbed, is_killed):
+    with contextlib.closing(sqlite3.connect(testbed.local / "database", isolation_level=None)) as connection:
+        connection.executescript("PRAGMA journal_mode=WAL; CREATE TABLE rows (number)")
+    job = Job(testbed, "database").run_statements(
+        "import sqlite3; connection = sqlite3.connect(path, isolation_level=None)\n"
+        "connection.executescript('PRAGMA synchronous=NORMAL; INSERT INTO rows VALUES (1), (2)')"
+    )
+    with (testbed.remote / "database").open("rb") as file, testbed.stall_store("puts") as wait_for_stall:
+        job.kill_process() if is_killed else job.send_statements("os._exit(0)")
+        wait_for_stall()
+        assert not any(try_lock(fcntl.flock, file, fcntl.LOCK_SH) for _ in range(4))
+    read_under_lock(testbed.remote / "database")
+    with contextlib.closing(sqlite3.connect(testbed.remote / "database", timeout=60)) as connection:
+        assert connection.execute("SELECT * FROM rows").fetchall() == [(1,), (2,)]
+
+
+def store_under_lock(connection, directory, set_lock, is_unmapped):
+    set_lock(os.open(directory / "lock", os.O_RDWR), fcntl.LOCK_EX)
+    descriptor = os.open(directory / "model", MAPPING_OPEN_FLAGS)
+    mapping = Mapping(descriptor, 1)
+    os.close(descriptor)
+    connection.send(mapping.load())
+    connection.recv()
+    mapping.store(0, b"1")
+    if is_unmapped:
+        mapping.__exit__()
+        connection.recv()
+    os._exit(0)
+
+
+def start_storing_holder(testbed, set_lock, *, is_unmapped):
+    (testbed.remote / "lock").touch()
+    (testbed.remote / "model").write_bytes(b"0")
+    holder = testbed.start_process(store_under_lock, testbed.local.directory, set_lock, is_unmapped)
+    assert holder.receive_message() == b"0"
+    return holder
+
+
+@pytest.mark.parametrize("set_lock", [fcntl.flock, fcntl.lockf])
+def test_exit_keeps_its_lock_until_the_stores_of_an_unmapped_file_are_committed(testbed, set_lock):
+    holder = start_storing_holder(testbed, set_lock, is_unmapped=True)
+    with (testbed.remote / "lock").open("rb") as file, testbed.stall_store("puts") as wait_for_stall:
+        holder.connection.send("store")
+        wait_for_stall()
+        holder.connection.send("exit")
+        assert not any(try_lock(fcntl.flock, file) for _ in range(4))
+    read_under_lock(testbed.remote / "lock")
+    assert (testbed.remote / "model").read_bytes() == b"1"
+
+
+def queue_page_writeback(connection, path, holder_connection):
+    size = 96 * MIB
+    descriptor = os.open(path, MAPPING_OPEN_FLAGS | os.O_CREAT)
+    os.ftruncate(descriptor, size)
+    mapping = mmap.mmap(descriptor, size)
+    for offset in range(0, size, 2 * mmap.PAGESIZE):
+        mapping[offset] = 1
+    assert libc.sync_file_range(descriptor, 0, 0, SYNC_FILE_RANGE_WRITE) == 0
+    holder_connection.send("store")
+    mapping.flush()
+
+
+@pytest.mark.skipif(KERNEL_VERSION >= (6, 16), reason="an exit waits for its page writeback")
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can raise the limit on dirty pages")
+def test_exit_keeps_its_lock_until_its_queued_stores_are_committed(testbed):
+    """Before Linux 6.16, the FLUSH of the lock file overtakes the writeback that the exit has queued."""
+    testbed.use_private_mount()
+    limits = Path(f"/sys/class/bdi/0:{os.minor(testbed.local.mountpoint.stat().st_dev)}")
+    (limits / "max_ratio").write_text("100")
+    (limits / "min_ratio").write_text("30")
+    holder = start_storing_holder(testbed, fcntl.flock, is_unmapped=False)
+    with (testbed.remote / "lock").open("rb") as file:
+        other_job = testbed.start_process(queue_page_writeback, testbed.local / "other", holder.connection)
+        fcntl.flock(file, fcntl.LOCK_EX)
+        assert (testbed.remote / "model").read_bytes() == b"1"
+    assert other_job.wait_for_exit() == 0
+
+
+def test_killed_holder_does_not_fail_an_edit_that_began_before_its_lock(testbed):
+    testbed.publish_file(size=2)
+    editor = Job(testbed).run_statements("fd = os.open(path, os.O_RDWR); os.write(fd, b'1')")
+    Job(testbed).run_statements("fcntl.flock(os.open(path, os.O_RDONLY), fcntl.LOCK_EX)").kill_process()
+    read_under_lock(testbed.remote / "model")
+    editor.run_statements("os.write(fd, b'2'); os.fsync(fd)")
+    testbed.assert_head(b"12")
+
+
+def test_lmdb_reader_does_not_make_its_other_commits_stale(testbed):
+    (testbed.remote / "lock.mdb").touch()
+    fcntl.lockf(testbed.open_file(testbed.local / "lock.mdb").descriptor, fcntl.LOCK_SH, 1)
+    file, _ = testbed.open_base_file(size=10)
+    file.write_random(0, 5)
+    testbed.publish_file(size=10)
+    file.fsync()
+    testbed.assert_head(file.expected)
+
+
+def increment_counter(directory):
+    with (directory / "lock").open("rb") as lock_file:
+        wait_until(lambda: try_lock(fcntl.flock, lock_file), "the lock", timeout=2 * DEAD_HOST_SECONDS)
+        with (directory / "counter").open("r+b", buffering=0) as file:
+            os.pwrite(file.fileno(), b"%d" % (int(file.read()) + 1), 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lock does not cover the other files that it guards")
+@pytest.mark.parametrize("is_lock_lost", [False, True])
+def test_update_of_a_file_that_a_lock_file_guards_is_kept_or_fails(testbed, is_lock_lost):
+    testbed.use_private_mount()
+    (testbed.remote / "lock").touch()
+    (testbed.remote / "counter").write_bytes(b"0")
+    holder = testbed.open_file(testbed.local / "lock")
+    fcntl.flock(holder.descriptor, fcntl.LOCK_EX)
+    file = testbed.open_file(testbed.local / "counter")
+    file.write(0, b"1")
+    with contextlib.ExitStack() as stack:
+        if is_lock_lost:
+            testbed.cluster.pause(testbed.local.name)
+            stack.callback(testbed.cluster.resume, testbed.local.name)
+        else:
+            fcntl.flock(holder.descriptor, fcntl.LOCK_UN)
+        increment_counter(testbed.remote)
+    with contextlib.suppress(OSError):
+        file.close()
+        testbed.assert_head(b"2", "counter")
