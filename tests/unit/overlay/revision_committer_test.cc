@@ -55,6 +55,20 @@ TEST_F(RevisionCommitterTest, AnyNumberOfFailedFlushesJoinsOneCommit) {
   EXPECT_EQ(backend.get_history(kInodeId), std::vector<Bytes>{Bytes(41, 1)});
 }
 
+TEST_F(RevisionCommitterTest, RefusedFlushesKeepFewPinsAndJoinOneCommit) {
+  backend.session.commit_error = ErrorCode::kStale;
+  for (uint8_t index = 0; index < 40; ++index) {
+    EXPECT_TRUE(has_error_code(commit_and_release(write_byte(index, 1)), ErrorCode::kStale));
+  }
+  wait_until([&] {
+    const auto roots = backend.session.list_roots();
+    return roots.pinned_upload_ids.size() + roots.revisions.size() < 10;
+  });
+  backend.session.commit_error = std::nullopt;
+  ASSERT_TRUE(commit_and_release(write_byte(40, 1)));
+  EXPECT_EQ(backend.get_history(kInodeId), std::vector<Bytes>{Bytes(41, 1)});
+}
+
 TEST_F(RevisionCommitterTest, BackgroundFoldPinsItsTreeAndCommitsNothing) {
   for (size_t index = 0; index < kSmallLimits.max_uploaded_range_count; ++index) release_cut(write_byte(index, index));
   committer->schedule_fold();
