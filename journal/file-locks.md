@@ -7,6 +7,8 @@ updates, and SQLite lost transactions, with no error.
 
 ## Byte ranges
 
+Exact ranges [lost updates](bugs/range-lock-file-loses-update.md), and need a setting since 0.4.0.
+
 0.2.0 held one lock per host and file, because the last commit wins as a whole: two hosts that write disjoint ranges still lose
 one's changes. An LMDB reader keeps a write lock on the byte at its PID, so it blocked every other host. Exact ranges remove
 an exclusion that programs had relied on without knowing it.

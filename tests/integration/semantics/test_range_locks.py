@@ -6,10 +6,11 @@ import fcntl
 import mmap
 import os
 import sqlite3
+from concurrent.futures import FIRST_COMPLETED, wait
 
 import pytest
 
-from support.file_model import BackgroundCall, expect_errno
+from support.file_model import TIMEOUT_SECONDS, BackgroundCall, expect_errno
 from support.locks import find_conflict, lock_description, try_lock, use_exact_ranges
 
 RECORD_SIZE = 8
@@ -186,3 +187,19 @@ def test_hosts_append_under_a_lock_without_reopening(testbed, set_lock):
         set_lock(descriptor, fcntl.LOCK_UN)
     assert (testbed.local / "results").read_bytes() == b"header\n0\n1\n2\n3\n4\n"
     testbed.assert_head(b"header\n0\n1\n2\n3\n4\n5\n", "results")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check for a deadlock takes a host for one owner")
+def test_waiters_without_a_cycle_get_their_ranges(testbed):
+    use_exact_ranges(testbed)
+    testbed.publish_file(size=30)
+    readers, waiters = (open_on_each_host(testbed, "model") for _ in range(2))
+    for index, (reader, waiter) in enumerate(zip(readers, waiters, strict=True)):
+        lock_description(reader, fcntl.LOCK_SH, 10 + index, 1)
+        lock_description(waiter, fcntl.LOCK_SH, 0, 1)
+    first_call = BackgroundCall(lock_description, waiters[0], fcntl.LOCK_EX, 11, 1).wait_until_blocked()
+    calls = [first_call, BackgroundCall(lock_description, waiters[1], fcntl.LOCK_EX, 10, 1)]
+    wait(calls, timeout=20, return_when=FIRST_COMPLETED)
+    for reader in readers:
+        lock_description(reader, fcntl.LOCK_UN)
+    assert [call.exception(TIMEOUT_SECONDS) for call in calls] == [None, None]
