@@ -1,0 +1,13 @@
+# A later, idle mapping delays the commit of another process's stores
+
+**Open.** Found by a model that tested release 0.3.0 without having written it.
+
+**Symptom.** A writer maps a file and closes its descriptor. A reader then maps it through `O_RDWR`. The writer stores and exits with no
+`msync`. Nothing is committed while the reader lives, and its death makes the complete edit a draft.
+
+**Cause.** The kernel's writeback names the handle that was mapped last, so the release of the writer's handle finds no change of its own.
+
+**Rejected.** Committing at the release of any handle that may be mapped would let an idle reader's exit publish half of an edit. The two
+cases send the same requests.
+
+**Test.** `test_stores_after_a_close_are_committed_at_the_exit_beside_a_later_idle_mapping`, an expected failure.
