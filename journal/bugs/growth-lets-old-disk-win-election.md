@@ -14,9 +14,8 @@ lists the voters of earlier times, so a differing list counts only after two ele
 member starts meanwhile. A member that learns of a further voter forgets the full stop that it has seen. The comparison
 of the databases counts voters too.
 
-**Not chosen, or left.** Reading the voters from each disk would need a parser of etcd's snapshots, and a stored list
-would make an old disk wait for a member that was removed long ago. Not covered: a disk from the time when its member
-was the only voter can elect itself.
+**Not chosen, or left.** Taking the list from the member's own disk would make an old disk wait for a member that was
+removed long ago. This fix missed [a disk from before the growth](disk-from-single-member-elects-itself.md).
 
 **Cost.** A full stop takes two election timeouts longer if the config files and etcd disagree.
 

@@ -7,6 +7,10 @@ namespace sparsefs::etcd {
 // The prefix of one empty key for each member that had diverged, until an operator removes its old data.
 inline constexpr const char* kDivergedMembers = "sparsefs-diverged/";
 
+// An empty key that exists while the leader's database has reached its quota. etcd 3.5 does not refuse a nested
+// transaction then, so every update is conditional on its absence. It must be the next key after kRestoreGenerationKey.
+inline constexpr const char* kFullDatabaseKey = "sparsefs-epoch-full";
+
 // The prefix of one empty key for each member, by name, whose supervisor has supported `format_version`.
 inline std::string format_member_version_prefix(uint64_t format_version) {
   return std::format("sparsefs-member-version/{}/", format_version);

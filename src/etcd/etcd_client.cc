@@ -134,6 +134,9 @@ struct EtcdClient::State {
           TRY(transport.send_transaction(attempt, codec.encode_request(transaction, attempt.proposes_reads), context));
       TransactionCodec::Reply reply = TRY(codec.decode_reply(TRY(decode_grpc_response(endpoint, response))));
       transport.get_selector().report_reply(attempt, reply.term);
+      if (!reply.changed_generation && reply.has_failed_outer_condition && !is_read_only(transaction)) {
+        return make_error(ErrorCode::kNoSpace, "etcd at {}: the database has reached meta_node.quota", endpoint);
+      }
       if (!reply.changed_generation) return verify_checksums(std::move(reply.result), endpoint);
       KnownGeneration current{TRY(decode_restore_generation(*reply.changed_generation)), *reply.changed_generation};
       TRY(check_format_version(current.generation.min_format_version));

@@ -67,6 +67,14 @@ std::vector<std::string_view> ProtobufMessage::list_bytes(uint64_t number) const
   return elements;
 }
 
+std::vector<uint64_t> ProtobufMessage::list_integers(uint64_t number) const {
+  std::vector<uint64_t> elements;
+  for (const Field& field : fields_) {
+    if (field.number == number) elements.push_back(field.integer);
+  }
+  return elements;
+}
+
 std::optional<ProtobufMessage::Field> ProtobufMessage::find_field(uint64_t number) const {
   for (const Field& field : std::views::reverse(fields_)) {
     if (field.number == number) return field;

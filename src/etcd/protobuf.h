@@ -34,6 +34,8 @@ class ProtobufMessage {
   bool has_field(uint64_t number) const { return find_field(number).has_value(); }
   // The elements of a repeated field of messages.
   std::vector<std::string_view> list_bytes(uint64_t number) const;
+  // The elements of a repeated field of integers that is not packed.
+  std::vector<uint64_t> list_integers(uint64_t number) const;
 
  private:
   struct Field {

@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "etcd/etcd_admin.h"
 #include "etcd/grpc_call.h"
 #include "etcd/record_checksum.h"
 #include "etcd/rpc_fields.h"
@@ -53,10 +54,12 @@ std::string TransactionCodec::encode_request(const Transaction& transaction, boo
     ProtobufWriter nested = std::exchange(request, {});
     request.add_bytes(kSuccess, wrap_operation(rpc::operation::kTxn, nested));
   }
-  const Compare is_same_generation =
+  Compare is_same_generation =
       known_.value.empty()
           ? require_absent(kRestoreGenerationKey)
           : Compare{.key = kRestoreGenerationKey, .target = Compare::Target::kValue, .value = known_.value};
+  // A comparison must hold for every key of its range. A second one would lower kMaxOperationCount.
+  if (!is_read_only(transaction)) is_same_generation.range_end = std::string(kFullDatabaseKey) + '\0';
   request.add_bytes(kCompare, encode_compare(is_same_generation));
   request.add_bytes(kFailure, encode_operation(Get{kRestoreGenerationKey}));
   return request.take_message();
@@ -75,6 +78,7 @@ Result<TransactionCodec::Reply> TransactionCodec::decode_reply(const ProtobufMes
   if (result.results.empty()) return make_error(ErrorCode::kCorrupt, "an etcd reply lacks {}", kRestoreGenerationKey);
   const std::string value = result.results.back().empty() ? "" : result.results.back().front().value;
   if (value != known_.value) reply.changed_generation = value;
+  reply.has_failed_outer_condition = true;
   result.results.pop_back();
   result.counts.pop_back();
   return reply;

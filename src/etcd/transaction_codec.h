@@ -22,6 +22,8 @@ class TransactionCodec {
     TransactionResult result;
     // If set, the transaction was not run, because the generation key now has this value.
     std::optional<std::string> changed_generation;
+    // For an update without `changed_generation`, this means that it was not run because kFullDatabaseKey exists.
+    bool has_failed_outer_condition = false;
   };
 
   explicit TransactionCodec(KnownGeneration known) : known_(std::move(known)) {}

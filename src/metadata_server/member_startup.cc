@@ -10,9 +10,21 @@ namespace {
 constexpr Duration kLogInterval = std::chrono::seconds(10);
 // The first failure of an old disk is cured by a new leader.
 constexpr int kMaxFailedStartCountPerDisk = 3;
+// The prefix of one empty key for each member ID that was the only voter when another member joined.
+constexpr const char* kSingleVoters = "sparsefs-single-voter/";
 
 using Mode = StartupPlan::Mode;
 using Phase = StartupState::Phase;
+
+std::string format_single_voter_key(uint64_t member_id) { return std::format("{}{:016x}", kSingleVoters, member_id); }
+
+std::set<uint64_t> collect_voter_ids(const std::vector<etcd::EtcdMember>& members) {
+  std::set<uint64_t> ids;
+  for (const etcd::EtcdMember& member : members) {
+    if (!member.is_learner) ids.insert(member.id);
+  }
+  return ids;
+}
 
 // Returns why the disk has data with which this member must not vote, or an empty string. Such a disk counts as lost,
 // but never as proof that there is no cluster.
@@ -106,6 +118,11 @@ class MemberStartup {
     if (self == members->end() || self->is_learner) return TRY(add_learner(voter_address, *members, *barrier));
     // Otherwise a machine that was replaced would run under the ID of its replacement.
     if (!server_->is_reached_by_peers()) return std::nullopt;
+    if (TRY(needs_new_identity(voter, *members, self->id))) {
+      spdlog::warn("{} takes a new ID, because its log has or would pass through other voters", options_.name);
+      TRY(check_disk_unchanged());
+      return TRY(add_learner(voter_address, *members, *barrier));
+    }
 
     if (!first_barrier_term_) first_barrier_term_ = barrier->term;
     if (is_new_leader_needed(state_.log, {*first_barrier_term_, barrier->term},
@@ -117,8 +134,7 @@ class MemberStartup {
     }
     TRY(check_disk_unchanged());
     if (has_diverged_) {
-      spdlog::error("{} has diverged: its data moves to etcd.diverged, and it copies the leader's", options_.name);
-      TRY(directory_.discard_diverged_data());
+      TRY(discard_diverged_data());
     } else if (failed_start_count_ >= kMaxFailedStartCountPerDisk) {
       spdlog::warn("etcd rejects the data of {}, which moves to etcd.previous", options_.name);
       TRY(directory_.discard_data());
@@ -126,6 +142,17 @@ class MemberStartup {
     spdlog::info("{} starts from its disk beside a quorum", options_.name);
     TRY(directory_.prepare_voter({barrier->cluster_id, self->id}, barrier->term));
     return StartupPlan();
+  }
+
+  // Under its ID, the member could elect a leader of earlier voters if it were cut off before it has caught up.
+  Result<bool> needs_new_identity(const etcd::EtcdAdmin& voter, const std::vector<etcd::EtcdMember>& members,
+                                  uint64_t own_id) const {
+    if (disk_.log.position.has_data() && disk_.log.identity.member_id == own_id) {
+      if (has_outdated_voters(disk_.log.voter_ids, collect_voter_ids(members))) return true;
+      if (!has_diverged_ && failed_start_count_ < kMaxFailedStartCountPerDisk) return false;
+    }
+    // Without data, it may receive the log from its start.
+    return !TRY(voter.list_keys(format_single_voter_key(own_id), make_context())).empty();
   }
 
   // Moves the leadership to another voter that has just applied a new entry.
@@ -146,7 +173,7 @@ class MemberStartup {
     return make_error(ErrorCode::kUnavailable, "the leader or its followers do not answer");
   }
 
-  // For a member that is no voter, as after `metadata recover --new-cluster`.
+  // For a member that is no voter, as after `metadata recover --new-cluster`, or that gives up its ID after a barrier.
   Result<StartupPlan> add_learner(const std::string& voter_address, const std::vector<etcd::EtcdMember>& members,
                                   const etcd::Barrier& barrier) const {
     for (const etcd::EtcdMember& member : members) {
@@ -159,13 +186,17 @@ class MemberStartup {
                         options_.name, member.name, member.peer_address);
     }
     spdlog::info("{} joins the cluster as a learner", options_.name);
+    if (has_diverged_) TRY(discard_diverged_data());
     TRY(directory_.begin_join());
     const etcd::EtcdAdmin voter(environment_.http, voter_address);
     for (const etcd::EtcdMember& member : members) {
       // etcd allows one learner, so one that died during its join would block every other join.
-      if (member.is_learner && (member.peer_address == options_.peer_address || is_stopped(member))) {
+      if (member.peer_address == options_.peer_address || (member.is_learner && is_stopped(member))) {
         TRY(voter.remove_member(member.id, make_context(kMembershipTimeout)));
       }
+    }
+    if (const std::set<uint64_t> ids = collect_voter_ids(members); ids.size() == 1) {
+      TRY(voter.put_empty_key(format_single_voter_key(*ids.begin()), make_context(kMembershipTimeout)));
     }
     const uint64_t learner_id = TRY(voter.add_learner(options_.peer_address, make_context(kMembershipTimeout)));
     TRY(create_empty_log(directory_.get_etcd_path(), {barrier.cluster_id, learner_id}));
@@ -190,6 +221,8 @@ class MemberStartup {
       listed_voter_ = voter;
       listing_time_ = environment_.clock.now();
     }
+    // The view still has the previous position.
+    if (const LogPosition log = get_usable_position(view); std::exchange(state_.log, log) != log) return std::nullopt;
     // A full stop says nothing about a voter that was unknown then.
     if (!std::ranges::includes(full_stop_members_, view.members) && std::exchange(state_.has_seen_full_stop, false))
       return std::nullopt;
@@ -222,8 +255,19 @@ class MemberStartup {
     std::unreachable();
   }
 
+  // A log with outdated voters may start first, if it is the newest. Once another has, it counts as a lost disk.
+  LogPosition get_usable_position(const ClusterView& view) const {
+    std::set<uint64_t> listed_ids;
+    for (const StartupState& state : view.states) listed_ids.insert(state.voter.member_id);
+    listed_ids.erase(0);
+    const bool is_outdated = view.is_settled && has_outdated_voters(disk_.log.voter_ids, listed_ids);
+    return is_outdated || !unusable_data_reason_.empty() ? LogPosition() : disk_.log.position;
+  }
+
   bool can_start_after_full_stop(const ClusterView& view) const {
-    if (!view.is_settled || !std::ranges::includes(full_stop_members_, view.members)) return false;
+    if (!view.is_settled || get_usable_position(view) != state_.log ||
+        !std::ranges::includes(full_stop_members_, view.members))
+      return false;
     if (view.members.size() > 1 && !server_->is_reached_by_peers()) return false;
     // While a member replays its log, it lists the voters of earlier times.
     return state_.log.has_data() || (environment_.clock.now() >= listing_time_ + 2 * options_.election_timeout &&
@@ -239,10 +283,16 @@ class MemberStartup {
       return std::nullopt;
     TRY(check_disk_unchanged());
     spdlog::info("{} starts from its disk after a full stop", options_.name);
+    if (!state_.log.has_data() && disk_.log.position.has_data()) TRY(directory_.discard_data());
     if (view.members.size() > 1) {
       TRY(directory_.prepare_voter(state_.log.has_data() ? disk_.log.identity : listed_voter_, full_stop_term_));
     }
     return StartupPlan();
+  }
+
+  Status discard_diverged_data() const {
+    spdlog::error("{} has diverged: its data moves to etcd.diverged, and it copies the leader's", options_.name);
+    return directory_.discard_diverged_data();
   }
 
   Status check_disk_unchanged() const {

@@ -4,8 +4,9 @@
 #include <unistd.h>
 
 #include <cstring>
+#include <map>
 #include <optional>
-#include <set>
+#include <ranges>
 
 #include "base/checksum.h"
 #include "base/file.h"
@@ -24,6 +25,7 @@ constexpr uint64_t kSnapshotRecord = 5;
 // Values of raftpb.EntryType and raftpb.ConfChangeType. A promotion is an addition of the learner's ID.
 constexpr uint64_t kMembershipEntry = 1;
 constexpr uint64_t kAddVoter = 0;
+constexpr uint64_t kRemoveMember = 1;
 
 // The `data` fields of walpb.Record and raftpb.Entry.
 constexpr uint64_t kRecordData = 3;
@@ -61,6 +63,11 @@ std::string encode_record(uint64_t type, const std::string& data, uint32_t& chec
   return std::string(reinterpret_cast<const char*>(&header), sizeof header) + record + std::string(padding_size, 0);
 }
 
+struct VoterChange {
+  uint64_t member_id = 0;
+  bool is_addition = false;
+};
+
 struct ReplayedLog {
   LogSummary summary;
   // etcd's HardState.
@@ -69,6 +76,7 @@ struct ReplayedLog {
   uint64_t commit_index = 0;
   LogPosition snapshot;
   std::optional<uint64_t> promotion_index;
+  std::map<uint64_t, VoterChange> voter_changes;  // By index.
   // The end of the intact records.
   std::filesystem::path last_segment;
   uint64_t end_offset = 0;
@@ -80,11 +88,14 @@ void replay_entry(const Message& entry, ReplayedLog& log) {
   // An entry also discards any earlier records with the same or a higher index.
   log.summary.position = {.term = entry.get_integer(2), .index = index};
   if (log.promotion_index >= index) log.promotion_index.reset();
+  log.voter_changes.erase(log.voter_changes.lower_bound(index), log.voter_changes.end());
   if (entry.get_integer(1) != kMembershipEntry) return;
   const auto change = Message::parse(entry.get_bytes(kEntryData));
-  if (change && change->get_integer(2) == kAddVoter && change->get_integer(3) == log.summary.identity.member_id) {
-    log.promotion_index = index;
-  }
+  if (!change) return;
+  const uint64_t type = change->get_integer(2);
+  const uint64_t member_id = change->get_integer(3);
+  if (type == kAddVoter || type == kRemoveMember) log.voter_changes[index] = {member_id, type == kAddVoter};
+  if (type == kAddVoter && member_id == log.summary.identity.member_id) log.promotion_index = index;
 }
 
 void replay_record(uint64_t type, const Message& fields, ReplayedLog& log) {
@@ -117,19 +128,54 @@ void replay_segment(std::string_view segment, ReplayedLog& log) {
   }
 }
 
-Result<ReplayedLog> replay_log(const std::filesystem::path& etcd_directory) {
-  const std::filesystem::path directory = etcd_directory / "member" / "wal";
-  std::set<std::filesystem::path> segments;
+// The names of the log's files and of the snapshots sort from the oldest to the newest.
+Result<std::set<std::filesystem::path>> list_files(const std::filesystem::path& directory, std::string_view extension) {
+  std::set<std::filesystem::path> paths;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
        entry.increment(error)) {
-    if (entry->path().extension() == ".wal") segments.insert(entry->path());
+    if (entry->path().extension() == extension) paths.insert(entry->path());
   }
   if (error && error != std::errc::no_such_file_or_directory) {
     return make_error(ErrorCode::kIo, "cannot list {}: {}", directory.string(), error.message());
   }
+  return paths;
+}
+
+// Returns the raftpb.SnapshotMetadata in `contents`, which is a snappb.Snapshot.
+std::optional<Message> parse_snapshot_metadata(std::string_view contents) {
+  const auto file = Message::parse(contents);
+  if (!file || compute_crc32c(as_byte_span(file->get_bytes(2))) != file->get_integer(1)) return std::nullopt;
+  return Message::parse(file->get_bytes(2)).and_then([](const Message& snapshot) {
+    return Message::parse(snapshot.get_bytes(2));
+  });
+}
+
+// Applies the log's later changes to the voters of the newest intact snapshot.
+Result<std::set<uint64_t>> read_voter_ids(const std::filesystem::path& etcd_directory, const ReplayedLog& log) {
+  std::set<uint64_t> ids;
+  uint64_t snapshot_index = 0;
+  const std::set<std::filesystem::path> paths = TRY(list_files(etcd_directory / "member" / "snap", ".snap"));
+  for (const std::filesystem::path& path : paths | std::views::reverse) {
+    const std::string contents = read_file(path).value_or("");
+    const auto metadata = parse_snapshot_metadata(contents);
+    if (!metadata || metadata->get_integer(2) == 0 || metadata->get_integer(2) > log.summary.position.index) continue;
+    snapshot_index = metadata->get_integer(2);
+    for (const uint64_t id : Message::parse(metadata->get_bytes(1)).value_or(Message()).list_integers(1))
+      ids.insert(id);
+    break;
+  }
+  for (const auto& [index, change] : log.voter_changes) {
+    if (index <= snapshot_index) continue;
+    ids.erase(change.member_id);
+    if (change.is_addition) ids.insert(change.member_id);
+  }
+  return ids;
+}
+
+Result<ReplayedLog> replay_log(const std::filesystem::path& etcd_directory) {
   ReplayedLog log;
-  for (const std::filesystem::path& segment : segments) {
+  for (const std::filesystem::path& segment : TRY(list_files(etcd_directory / "member" / "wal", ".wal"))) {
     log.last_segment = segment;
     replay_segment(TRY(read_file(segment)), log);
   }
@@ -152,7 +198,9 @@ Status append_state(ReplayedLog& log, uint64_t term) {
 }  // namespace
 
 Result<LogSummary> read_log_summary(const std::filesystem::path& etcd_directory) {
-  return TRY(replay_log(etcd_directory)).summary;
+  ReplayedLog log = TRY(replay_log(etcd_directory));
+  log.summary.voter_ids = TRY(read_voter_ids(etcd_directory, log));
+  return log.summary;
 }
 
 LogSummary summarize_log_segment(std::string_view segment) {

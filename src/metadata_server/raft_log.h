@@ -3,6 +3,7 @@
 #include <compare>
 #include <cstdint>
 #include <filesystem>
+#include <set>
 
 #include "base/result.h"
 
@@ -30,7 +31,8 @@ struct LogSummary {
   LogPosition position;
   uint64_t term = 0;  // The highest that the member has seen, which may be past that of its last entry.
   MemberIdentity identity;
-  bool was_promoted = false;  // The log has a committed entry that makes this member a voter.
+  bool was_promoted = false;     // The log has a committed entry that makes this member a voter.
+  std::set<uint64_t> voter_ids;  // As of the last entry, whether or not that is committed.
 
   bool operator==(const LogSummary&) const = default;
 };
@@ -39,7 +41,7 @@ struct LogSummary {
 // such a log: corruption at its start must not make the disk look empty. With no log, it returns zeros.
 Result<LogSummary> read_log_summary(const std::filesystem::path& etcd_directory);
 
-// Like read_log_summary(), for the bytes of one file of the log.
+// Like read_log_summary(), for the bytes of one file of the log, and without `voter_ids`.
 LogSummary summarize_log_segment(std::string_view segment);
 
 // Durably creates a log without entries, from which etcd starts as the member `identity`.

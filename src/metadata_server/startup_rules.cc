@@ -43,6 +43,14 @@ std::optional<size_t> find_next_member(std::span<const StartupState> states) {
 
 }  // namespace
 
+bool has_outdated_voters(const std::set<uint64_t>& log_ids, const std::set<uint64_t>& current_ids) {
+  if (log_ids.empty() || current_ids.empty()) return false;
+  const size_t shared_count = std::ranges::count_if(log_ids, [&](uint64_t id) { return current_ids.contains(id); });
+  // A single voter elects itself, so it would not wait for the vote of the newest log either.
+  if (log_ids.size() == 1) return current_ids.size() > 1;
+  return (log_ids.size() / 2 + 1) + (current_ids.size() / 2 + 1) <= log_ids.size() + current_ids.size() - shared_count;
+}
+
 void exclude_foreign_members(std::span<StartupState> states, size_t own_index) {
   const uint64_t own_cluster_id = states[own_index].cluster_id;
   if (is_without_data(states[own_index])) return;

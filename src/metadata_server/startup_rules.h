@@ -28,6 +28,10 @@ struct StartupState {
   std::string error;        // If unreachable.
 };
 
+// Whether a member must not run on a log with the voters `log_ids`, because these could form a quorum that shares no
+// member with a quorum of `current_ids`. Raft guarantees a shared one only across a single change.
+bool has_outdated_voters(const std::set<uint64_t>& log_ids, const std::set<uint64_t>& current_ids);
+
 // Without a quorum. `states` has every member of a MemberList, in an order that all of them use.
 
 enum class StartupStep { kWait, kAgreeToBootstrap, kBootstrap, kRecordFullStop, kStartFromDisk };

@@ -121,6 +121,7 @@ class Supervisor {
       TRY(check_recovery_request());
       if (environment_.clock.now() < next_status_time) continue;
       auto status = self_.get_status(environment_.make_context(kProbeTimeout));
+      publish_fullness(status);
       if (!status || status->leader_id == 0) {
         TRY(check_full_stop());
       } else if (defragmentation_schedule_.claim_turn(*status)) {
@@ -152,6 +153,18 @@ class Supervisor {
     }
     environment_.member_list.confirm_voters(members);
     return {};
+  }
+
+  // Reads the key each time, because an earlier leader may have changed it at any time.
+  void publish_fullness(const Result<etcd::EtcdMemberStatus>& status) const {
+    if (!status || !status->is_leader() || status->version.starts_with("3.4.")) return;
+    const CallContext context = environment_.make_context(kProbeTimeout);
+    const bool is_full = status->database_size >= options_.quota;
+    const auto keys = self_.list_keys(etcd::kFullDatabaseKey, context);
+    if (!keys || keys->empty() != is_full) return;
+    // After a failure, the next call tries again.
+    std::ignore = is_full ? self_.put_empty_key(etcd::kFullDatabaseKey, context)
+                          : self_.delete_key(etcd::kFullDatabaseKey, context);
   }
 
   void announce_version() {
@@ -229,6 +242,7 @@ class Supervisor {
     }
 
     TRY(admin.disarm_space_alarms(context));
+    TRY(admin.delete_key(etcd::kFullDatabaseKey, context));
     TRY(drop_old_revisions(admin, context));
     const etcd::EtcdOptions etcd_options{{private_options.client_address}, true};
     const std::filesystem::path backup_path = directory_.get_recovery_backup_path();

@@ -5,6 +5,7 @@
 #include "metadata/filesystem_binding.h"
 #include "metadata/format_version.h"
 #include "net/socket.h"
+#include "store/cluster/request_group.h"
 #include "store_server/data_directory.h"
 #include "store_server/recovery_agent.h"
 #include "store_server/scrubber.h"
@@ -19,6 +20,7 @@ constexpr Duration kRegistrationTimeout = 60s;
 // The recovery agent reports a change within a second, unless a stalled disk blocks it.
 constexpr Duration kPlacementPollInterval = 10s;
 constexpr Duration kStateRefreshInterval = 200ms;
+constexpr Duration kPingTimeout = 3s;
 constexpr Duration kDiskIdleTime = 1s;
 constexpr Duration kDiskProbeInterval = 5s;
 constexpr uint64_t kMinDurableMarkFormatVersion = 3;
@@ -89,9 +91,26 @@ Status register_node(store::PlacementMap& map, store::StoreMember member, const 
   return {};
 }
 
-Result<store::PlacementMap> join_cluster(etcd::KeyValueStore& etcd, RecoveryAgent& recovery_agent,
-                                         const store::StoreMember& member, const StoreNodeOptions& options,
-                                         const DataDirectory& directory, const CallContext& context) {
+// A node that moves takes its name to the new address. That would hide the fragments of a node that still runs.
+Status check_name_unused(net::HttpClient& http, etcd::KeyValueStore& etcd, const store::StoreMember& member,
+                         const CallContext& context) {
+  const store::PlacementMap map = TRY(store::read_placement_map(etcd, context));
+  const std::optional<store::NodeIndex> node = map.find_member(member.name);
+  if (!node || map.members()[*node].address == member.address) return {};
+  store::PlacementCache placement(etcd, map, kPlacementPollInterval);
+  store::NodeClient client(http, placement);
+  if (!store::call_node(client, placement.get_map(), {*node, store::Operation::kPing},
+                        context.with_timeout(kPingTimeout)))
+    return {};
+  return make_error(ErrorCode::kConflict,
+                    "store_node.name: a store node {} runs at {}. Stop it, or choose another name", member.name,
+                    map.members()[*node].address);
+}
+
+Result<store::PlacementMap> join_cluster(net::HttpClient& http, etcd::KeyValueStore& etcd,
+                                         RecoveryAgent& recovery_agent, const store::StoreMember& member,
+                                         const StoreNodeOptions& options, const DataDirectory& directory,
+                                         const CallContext& context) {
   if (auto saved_map = TRY(recovery_agent.offer_record_if_etcd_is_empty(context))) {
     store::PlacementMap checked_map = *saved_map;  // Only etcd may give the map a new version.
     TRY(register_node(checked_map, member, options, directory, etcd.get_format_version()));
@@ -99,6 +118,7 @@ Result<store::PlacementMap> join_cluster(etcd::KeyValueStore& etcd, RecoveryAgen
   }
   // A node with an empty disk would found a new cluster.
   TRY(metadata::check_filesystem_not_lost(etcd, context));
+  TRY(check_name_unused(http, etcd, member, context));
   TRY(metadata::announce_store_version(etcd, options.name, context));
   return store::update_placement_map(
       etcd,
@@ -189,7 +209,7 @@ Status run_store_node(const StoreNodeOptions& options, const net::TlsOptions& tl
   }
   const CallContext context{make_deadline(kRegistrationTimeout), Priority::kCommit, stop_token};
   RecoveryAgent recovery_agent(options.name, options.data_directory, http, etcd, options.meta_endpoints);
-  auto map = join_cluster(etcd, recovery_agent, member, options, directory, context);
+  auto map = join_cluster(http, etcd, recovery_agent, member, options, directory, context);
   if (stop_token.stop_requested()) return {};
   placement.emplace(etcd, TRY(std::move(map)), kPlacementPollInterval);
   service.emplace(options, *disk, http, etcd, *placement);

@@ -20,7 +20,7 @@ test-etcd-3.5: $(ETCD)
 
 # The part of test-etcd-3.5 that CI runs.
 test-etcd-3.5-sample:
-	$(MAKE) test-etcd-3.5 PYTEST_ARGUMENTS='-k "upgrade or old_or_empty_disk or default_timers"'
+	$(MAKE) test-etcd-3.5 PYTEST_ARGUMENTS='-k "upgrade or old_or_empty_disk or default_timers or quota_limits"'
 
 $(DEBIAN_ETCD):
 	tests/integration/fetch_debian_package.sh etcd-server $(CURDIR)/.env-etcd

@@ -162,8 +162,10 @@ class RestartCommand : public ClusterCommand {
  private:
   Status run_in_directory(const CallContext& context) override {
     TRY(local_cluster::update_cluster_state(directory_, [&](local_cluster::ClusterState& state) -> Status {
+      local_cluster::ClusterState changed = state;
       for (const std::string& name : names_)
-        TRY(local_cluster::add_node_overrides(directory_, *TRY(state.find_node(name)), overrides_));
+        TRY(local_cluster::add_node_overrides(directory_, *TRY(changed.find_node(name)), overrides_));
+      state = std::move(changed);
       return {};
     }));
     // A node that is not ready in time keeps running: an etcd member may be waiting for the others.

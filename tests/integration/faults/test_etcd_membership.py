@@ -102,6 +102,52 @@ def test_replaced_machine_does_not_start_beside_its_replacement(deployment, is_f
     assert_serving(deployment, 3)
 
 
+@pytest.mark.parametrize(("disk", "snapshot_count"), [("old", 10), ("old", 10000), ("empty", 10000)])
+def test_former_single_member_cannot_elect_itself_from_an_old_or_empty_disk(tmp_path, disk, snapshot_count):
+    """Its log has, or would pass through, a list of voters with only its ID. A new ID is in no such list."""
+    with Deployment(tmp_path, {"meta_node.snapshot_count": snapshot_count}) as deployment:
+        deployment.deploy(meta=[1])
+        deployment.start_machines()
+        for _ in range(10):
+            (deployment.get_mountpoint(21) / "file").write_bytes(b"before the growth")
+        deployment.kill_members([1])
+        directory = deployment.get_member_directory(1)
+        old_copy = shutil.copytree(directory, tmp_path / "old")
+        assert any(old_copy.glob("etcd/member/snap/*.snap")) == (snapshot_count == 10)
+        deployment.deploy(meta=[1, 2, 3])
+        deployment.restart_members([1, 2, 3])
+        (deployment.get_mountpoint(21) / "file").write_bytes(CONTENTS)
+        for number in (1, 2, 3):
+            deployment.restart_members([number])
+        assert deployment.count_in_member_logs([1, 2, 3], "takes a new ID") == 0
+
+        deployment.kill_members([1])
+        shutil.rmtree(directory)
+        if disk == "old":
+            shutil.copytree(old_copy, directory)
+        deployment.restart_members([1])
+        assert deployment.count_in_member_logs([1], "joins the cluster as a learner") > 0
+        assert_serving(deployment, 3)
+
+
+def test_disk_of_a_single_member_counts_as_lost_after_a_full_stop(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        deployment.deploy(meta=[1])
+        deployment.start_machines()
+        deployment.kill_members([1])
+        directory = deployment.get_member_directory(1)
+        old_copy = shutil.copytree(directory, tmp_path / "old")
+        deployment.deploy(meta=[1, 2])
+        deployment.restart_members([1, 2])
+        (deployment.get_mountpoint(21) / "file").write_bytes(CONTENTS)
+        deployment.kill_members([1, 2])
+        shutil.rmtree(directory)
+        shutil.copytree(old_copy, directory)
+        deployment.restart_members([1, 2])
+        assert (directory / "etcd.previous").exists()
+        assert_serving(deployment, 2)
+
+
 def test_survivor_with_a_new_address_is_found_by_the_other_members(deployment):
     deployment.kill_members([1, 2, 3])
     deployment.deploy(meta=[4, 5, 6])

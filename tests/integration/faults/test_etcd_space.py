@@ -130,6 +130,7 @@ def test_quota_limits_the_updates_of_a_mount(start_members):
     names = map(str, itertools.count())
 
     def is_link_refused():
+        assert int(etcd.get_status("meta-0")["dbSize"]) < 16 * QUOTA
         try:
             (cluster.mounts[0] / next(names)).symlink_to("x" * 3000)
         except OSError:

@@ -1,8 +1,9 @@
-"""Store disks that are missing at a start, or have damage that nothing has read."""
+"""Store disks that are missing at a start, that a rebuild fills, or that have damage which nothing has read."""
 
 import os
 import shutil
 import subprocess
+import time
 
 import pytest
 
@@ -57,3 +58,32 @@ def test_status_leaves_the_erasure_of_a_disk_to_fsck_which_finds_bit_rot(rotten_
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="status reads no file data")
 def test_status_finds_bit_rot(rotten_cluster):
     assert not run_status(rotten_cluster)["is_fully_redundant"]
+
+
+def test_node_does_not_take_the_name_of_a_running_node(start_cluster):
+    cluster = start_cluster(stores=1, mounts=0, meta=1, maintenance=0)
+    address = cluster.get_node("store-0")["address"]
+    result = cluster.run_cluster_command("add", "store", "--set=store_node.name=store-0", check=False)
+    assert result.returncode != 0 and f"store-0 runs at {address}" in result.stderr
+    cluster.kill("store-0")
+    cluster.restart("store-1")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="repair keeps no space for the hosts")
+def test_rebuild_leaves_space_for_a_small_save(start_cluster):
+    config = {"store_node.capacity": "50MiB", "mount.io_timeout": "15s", "mount.chunk_size": "512KiB"}
+    config |= {"maintenance.interval": "1s", "maintenance.dead_node_timeout": "2s"}
+    cluster = start_cluster(stores=4, mounts=1, meta=1, config=config)
+    cluster.skip_test_if_store_nodes_are_absent()
+    publish_file(cluster.mounts[0] / "checkpoint", 52 * MIB)
+    cluster.kill("store-3")
+
+    def list_free_bytes():
+        return [node["available_bytes"] for node in run_status(cluster)["store"] if node["up"]]
+
+    wait_until(lambda: "repair rebuilt" in cluster.read_node_log("maintenance-0"), "the rebuild")
+    # The rebuild takes several passes, and cannot complete.
+    deadline = time.monotonic() + 120
+    while time.monotonic() < deadline:
+        assert min(list_free_bytes()) >= 2 * MIB
+        time.sleep(0.5)

@@ -139,6 +139,9 @@ std::string format_outcome(const Result<TransactionResult>& result) {
 TEST(MemoryKeyValueStoreTest, AnswersRandomTransactionsAsEtcdDoes) {
   EtcdBackend real;
   MemoryBackend fake;
+  // The supervisor announces its version in a key, which takes a revision.
+  const std::string prefix = format_member_version_prefix(kSupportedFormatVersion);
+  unwrap(fake.store.execute({.on_success = {Put{prefix + real.server.options.name}}}, make_context()));
   TransactionGenerator generator(1);
   for (int step = 1; step <= 2000; ++step) {
     const Transaction transaction = generator.generate_transaction(fake.store.get_revision());

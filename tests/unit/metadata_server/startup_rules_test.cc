@@ -67,6 +67,17 @@ TEST(StartupRulesTest, BootstrapUsesTheTokenOfTheFirstMember) {
   EXPECT_EQ(choose_steps(states), Steps(3, kBootstrap));
 }
 
+TEST(StartupRulesTest, VotersAreOutdatedIfTwoQuorumsCanBeDisjoint) {
+  EXPECT_FALSE(has_outdated_voters({1, 2, 3}, {1, 2, 3}));
+  EXPECT_FALSE(has_outdated_voters({1, 2, 3}, {1, 2, 3, 4}));
+  EXPECT_FALSE(has_outdated_voters({1, 2, 3}, {1, 2}));
+  EXPECT_FALSE(has_outdated_voters({1}, {1}));
+  EXPECT_TRUE(has_outdated_voters({1}, {1, 2}));
+  EXPECT_TRUE(has_outdated_voters({1, 2, 3}, {1, 2, 4}));
+  EXPECT_TRUE(has_outdated_voters({1, 2, 3}, {1, 2, 3, 4, 5}));
+  EXPECT_TRUE(has_outdated_voters({1, 2, 3, 4, 5}, {1, 2, 3}));
+}
+
 TEST(StartupRulesTest, OnlyAMemberWithoutDataAcceptsAnotherCluster) {
   const auto list_phases = [](std::vector<StartupState> states) {
     exclude_foreign_members(states, 0);
