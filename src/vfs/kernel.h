@@ -68,7 +68,7 @@ class WriteBarrier {
   // A write fault makes a page writable for all threads of its process before it marks the page dirty, so writeback
   // can miss a completed store. This waits for such faults in `ranges`, and returns once their stores have reached the
   // mount. It may take the kernel's inode lock unless the caller has it. It fails if the mount's user may not read the
-  // file.
+  // file. With `holds_inode_lock` it also waits for all queued writeback, and with no `ranges` it needs no permission.
   virtual Status write_back_faulting_pages(KernelInodeId id, std::span<const ByteRange> ranges, bool holds_inode_lock,
                                            const CallContext& context) = 0;
 

@@ -160,6 +160,7 @@ struct StateCodec<vfs::FileHandle> {
     TRANSFER_MEMBER(is_revoked_);
     TRANSFER_MEMBER(has_requested_lock_);
     TRANSFER_MEMBER(author_);
+    TRANSFER_MEMBER(is_appending_);
     if (archive.should_create() && self.is_mapped_) self.mark_mapped();
   }
 };

@@ -375,6 +375,7 @@ Status DataPath::stage_and_apply_write(FileHandle& handle, WriteRequest& request
     if (handle.get_mode() == HandleMode::kDirect && (request.flags & O_DSYNC) != 0) {
       return make_error(ErrorCode::kUnsupported, "RWF_DSYNC and RWF_SYNC need a handle opened with O_DSYNC");
     }
+    handle.set_appending((request.flags & O_APPEND) != 0);
     TRY(handle.get_flush_controller().begin_change(handle, caller));
     TRY(attributes_.clear_set_id_bits(node, caller));
     if (node.has_unknown_kernel_size() && (request.flags & O_APPEND) != 0) {

@@ -23,6 +23,8 @@ void FlushIo::write_back_pages(const std::stop_token& stop_token) const {
     return;
   if (!services_.barrier.write_back_pages(node_.get_id(), context) && !context.is_expired()) {
     services_.kernel_cache.invalidate_pages(node_, kWholeFile);
+    // The invalidation can overtake a writeback that has begun. This variant waits for it without opening the file.
+    std::ignore = services_.barrier.write_back_faulting_pages(node_.get_id(), {}, /*holds_inode_lock=*/true, context);
   }
 }
 

@@ -26,7 +26,7 @@ void WriterTable::record_change(FileHandle& handle, ProcessIdentity process, Cha
   HandleRecord& record = handles_.at(&handle);
   last_change_epoch_ = record.change_epoch = state_.get_epoch();
   if (kind == ChangeKind::kWrite) record.deferred_close_epoch = record.killed_command_epoch = 0;
-  if ((handle.get_open_flags() & O_APPEND) == 0) positioned_write_epoch_ = record.change_epoch;
+  if (!handle.is_appending()) positioned_write_epoch_ = record.change_epoch;
   if (!handle.get_node()->is_locked()) unlocked_change_epoch_ = record.change_epoch;
   record.killed_holder_epoch = 0;
   auto& processes = record.processes;
@@ -148,7 +148,7 @@ std::vector<HandleFacts> WriterTable::describe_handles(FileHandle& handle, Proce
   for (const auto& [other_handle, record] : handles_) {
     if (other_handle != &handle && std::ranges::none_of(record.processes, is_process)) continue;
     facts.push_back({.has_changes = has_pending_change(*other_handle) || may_have_pending_stores(*other_handle),
-                     .appends = (other_handle->get_open_flags() & O_APPEND) != 0,
+                     .appends = other_handle->is_appending(),
                      .has_taken_range_lock = other_handle->has_taken_range_lock()});
   }
   return facts;

@@ -52,6 +52,11 @@ class FileHandle : public Handle {
   bool has_accessed() const { return has_accessed_; }
   const Caller& get_opener() const { return opener_; }
   int get_open_flags() const { return open_flags_; }
+  // Whether its last write had O_APPEND, which fcntl(2) can change. Until then, whether its open had.
+  bool is_appending() const { return is_appending_; }
+  void set_appending(bool is_appending) {
+    if (is_appending_ != is_appending) is_appending_ = is_appending;
+  }
   HandleMode get_mode() const { return mode_; }
   // Whether a mapping of this handle can dirty pages.
   bool is_mappable() const { return (open_flags_ & O_ACCMODE) == O_RDWR; }
@@ -108,6 +113,7 @@ class FileHandle : public Handle {
   const int open_flags_;
   const HandleMode mode_;
   const CacheGeneration generation_;
+  std::atomic<bool> is_appending_ = (open_flags_ & O_APPEND) != 0;
   std::atomic<bool> is_active_ = false;
   std::atomic<bool> has_read_pages_ = false;
   std::atomic<bool> is_mapped_ = false;

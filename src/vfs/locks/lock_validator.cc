@@ -14,7 +14,7 @@ bool is_readable(const FileHandle& handle) { return (handle.get_open_flags() & O
 
 // Such a handle cannot have read the file, and its writes name no offset, so it depends on no revision.
 bool is_locking_appender(const FileHandle& handle) {
-  return !is_readable(handle) && (handle.get_open_flags() & O_APPEND) != 0 && handle.has_requested_lock();
+  return !is_readable(handle) && handle.is_appending() && handle.has_requested_lock();
 }
 
 }  // namespace

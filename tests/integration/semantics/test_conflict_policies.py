@@ -1,6 +1,7 @@
 """A file that was opened with `conflict=append` or `refuse` never replaces a head that it has not read."""
 
 import errno
+import fcntl
 import os
 
 import pytest
@@ -110,3 +111,13 @@ def test_flush_succeeds_after_its_own_host_has_freed_the_name_with_conflict_refu
     file.write_random(0, 5)
     file.fsync()
     testbed.assert_head(file.expected, "run/model")
+
+
+def test_o_append_from_fcntl_appends_to_the_head(testbed):
+    create_directory(testbed, "logs", "append")
+    (testbed.remote / "logs/log").touch()
+    descriptor = testbed.open_file(testbed.local / "logs/log", os.O_WRONLY).descriptor
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
+    append_row(testbed.remote / "logs/log", b"remote\n")
+    sync_row(descriptor, b"local\n")
+    testbed.assert_head(b"remote\nlocal\n", "logs/log")

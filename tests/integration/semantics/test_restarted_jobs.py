@@ -6,7 +6,7 @@ import os
 import pytest
 
 from support.file_model import MAPPING_OPEN_FLAGS, MIB, BackgroundCall, assert_same_bytes, expect_errno
-from support.jobs import WRITE_DELTA, Job, apply_delta, publish_synced_file
+from support.jobs import WRITE_DELTA, Job, apply_delta, assert_unpublished, publish_synced_file
 
 STORE_DELTA = f"mapping = mmap.mmap(os.open(path, {MAPPING_OPEN_FLAGS}), 0); mapping[:{MIB}] = b'x' * {MIB}"
 
@@ -48,3 +48,10 @@ def test_open_during_the_commit_of_a_killed_writer_gets_the_head(testbed):
         job.run_statements("file.write(b'killed')").kill_process()
         read_call = BackgroundCall((testbed.local / "model").read_bytes).wait_until_blocked()
     assert_same_bytes(read_call.result(), contents)
+
+
+def test_killed_edit_is_not_committed_after_fcntl_has_cleared_o_append(testbed):
+    base = publish_synced_file(testbed)
+    job = Job(testbed).run_statements("fd = os.open(path, os.O_RDWR | os.O_APPEND); fcntl.fcntl(fd, fcntl.F_SETFL, 0)")
+    job.run_statements(f"os.pwrite(fd, b'x' * {MIB}, 0)").kill_process()
+    assert_unpublished(testbed, base, apply_delta(base))
