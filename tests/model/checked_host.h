@@ -131,6 +131,7 @@ class CheckedHost {
   metadata::ClusterLocks locks_;
   std::unique_ptr<vfs::SimulatedHost> host_;
   std::map<const CheckedFile*, DiscardErrorModel> discard_errors_;
+  std::set<std::pair<ProcessId, const CheckedFile*>> refused_renames_;  // The ID is 0 if the mount does not see it.
   std::list<CheckedOpenFile> open_files_;
   std::list<CheckedHandle> handles_;
   std::list<RunningFlush> flushes_;

@@ -175,7 +175,8 @@ void OpenFileModel::record_stop() {
 void OpenFileModel::permit_background_commit() {
   if (has_lost_stores_) is_abandoned_ = is_abandoned_ & kUnknown;  // The rule for a failed writeback may apply instead.
   Certainty& commits = effects_.commits_in_background;
-  const Certainty has_failed_close{may_have_failed_close(), failed_close_change_ > get_progress().applied_count};
+  const Certainty has_failed_close{may_have_failed_close(), failed_close_change_ > get_progress().applied_count &&
+                                                                !effects_.may_commit_failed_close};
   commits = commits & is_dirty() & !(is_abandoned_ | has_failed_close);
   if (commits.is_possible) {
     add_cut(/*is_awaited=*/false);
@@ -281,6 +282,7 @@ void OpenFileModel::record_killed_close(HandleModel& handle, ProcessId process_i
              other.is_committed_at_death() == is_committed_at_death;
     });
   };
+  effects_.may_commit_failed_close = is_death.is_possible;
   handle.has_killed_closer = true;
   handle.has_killed_last_closer = (kUnknown | !is_death) & is_dirty();
   record_death(is_death, {has_handle(true), !has_handle(false)});

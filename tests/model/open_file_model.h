@@ -84,6 +84,7 @@ class OpenFileModel {
     Certainty commits_in_background;
     Certainty discards_abandoned_changes;
     bool resolves_failed_close = false;
+    bool may_commit_failed_close = false;  // A writer that was killed had kept those changes.
   };
 
   CommitProgress get_progress() const;

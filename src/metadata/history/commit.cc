@@ -313,6 +313,7 @@ class Committer {
     writes.emplace_back(etcd::Put{keys::format_last_commit(pin_id), encode_commit(record)});
     writes.emplace_back(etcd::Put{keys::format_base_pin(pin_id), encode_base_pin({id, record.entry.head})});
     add_unsynced_write_deletion(etcd_, id, writes);
+    if (!request_.published_draft_key.empty()) writes.emplace_back(etcd::Delete{request_.published_draft_key});
     if (id != base_.inode_id) {
       writes.emplace_back(etcd::Delete{keys::format_reader(base_.inode_id, pin_id)});
       writes.emplace_back(etcd::Put{keys::format_reader(id, pin_id), encode_host(environment_.host)});

@@ -72,6 +72,8 @@ struct CommitRequest {
   Permissions fallback_permissions;
   // If not empty, and `conflict` is not kReplace, the commit also fails with kStale if another inode has this name.
   EntryName guarded_name;
+  // If not empty, the history key of the draft that `revision` comes from. The commit deletes it.
+  std::string published_draft_key;
 };
 
 struct RevisionPinRequest {

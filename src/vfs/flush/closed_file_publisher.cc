@@ -33,13 +33,15 @@ Status ClosedFilePublisher::publish_file(const Inode& inode, CommitKind kind, co
   if (!S_ISREG(inode.mode) || environment_.options.is_read_only) return {};
   // The flush of an fsync reports a discard itself, in order with its cut.
   if (kind == CommitKind::kSync && has_local_changes(inode.id)) return {};
-  TRY(settle_discard(inode.id, kind, caller));
+  if (kind != CommitKind::kSync) copy_guard_.clear_refusals(caller.thread_id);
+  TRY(settle_discard(inode, kind, caller));
   if (inode.policy.commit != CommitPolicy::kFsync || has_local_changes(inode.id)) return {};
   const auto writes = TRY(convert_io_result(metadata::list_unsynced_writes(etcd_, inode.id, make_context(caller))));
-  return check_unsynced_writes(writes, caller);
+  return check_unsynced_writes(writes, kind, caller);
 }
 
 Status ClosedFilePublisher::publish_directory(InodeId directory_id, const Caller& caller) {
+  copy_guard_.clear_refusals(caller.thread_id);
   SubtreeFilter filter(services_.directory_tree, directory_id);
   for (const KernelInodePointer& node : inodes_.list_open_nodes()) {
     if (node->is_virtual() || !committer_.may_need_discard(*node)) continue;
@@ -55,8 +57,7 @@ Status ClosedFilePublisher::publish_directory(InodeId directory_id, const Caller
         committer_.get_discards().remove_entry(file_id);
         continue;
       }
-      TRY(inode);
-      if (Status file_status = settle_discard(file_id, CommitKind::kClose, caller); !file_status) {
+      if (Status file_status = settle_discard(TRY(inode), CommitKind::kClose, caller); !file_status) {
         status = std::move(file_status);
       }
     }
@@ -66,11 +67,18 @@ Status ClosedFilePublisher::publish_directory(InodeId directory_id, const Caller
     if (has_local_changes(write.inode_id)) continue;
     if (TRY(filter.contains_directory(write.directory_id, make_context(caller)))) writes.push_back(std::move(write));
   }
-  TRY(check_unsynced_writes(writes, caller));
+  TRY(check_unsynced_writes(writes, CommitKind::kClose, caller));
   return status;
 }
 
-Status ClosedFilePublisher::settle_discard(InodeId inode_id, CommitKind kind, const Caller& caller) {
+Status ClosedFilePublisher::check_read_only_open(KernelInode& node, const Caller& caller) {
+  const Inode inode = inodes_.get_inode(node);
+  if (node.is_virtual() || inode.head.revision.size > 0 || has_local_changes(inode.id)) return {};
+  return copy_guard_.check_open(caller.thread_id, inode.id);
+}
+
+Status ClosedFilePublisher::settle_discard(const Inode& inode, CommitKind kind, const Caller& caller) {
+  const InodeId inode_id = inode.id;
   DiscardTable& discards = committer_.get_discards();
   std::optional<DiscardEntry> entry = discards.find_entry(inode_id);
   if (!entry) return {};
@@ -89,7 +97,7 @@ Status ClosedFilePublisher::settle_discard(InodeId inode_id, CommitKind kind, co
   }
   Status status = discards.take_error(inode_id, caller.thread_id);
   if (status) return {};
-  spdlog::warn("an fsync, a rename or a link fails: {}", status.error().message);
+  record_refusal(inode, kind, caller, status.error());
   // If this fails, the key gives one more error.
   if (!has_local_changes(inode_id)) {
     const CallContext context = make_context(caller).with_timeout(environment_.options.resolution_timeout);
@@ -123,7 +131,8 @@ Status ClosedFilePublisher::publish_draft(InodeId inode_id, const DiscardEntry& 
                                   .source_pins = {draft->pin},
                                   .kind = kind,
                                   .conflict = metadata::ConflictPolicy::kRefuse,
-                                  .author = found->author};
+                                  .author = found->author,
+                                  .published_draft_key = draft->pin->get_state().history_key};
   if (const KernelInodePointer node = inodes_.find_open_node(inode_id)) {
     const InodeState::Open open = inodes_.get_state(*node).open;
     if (!open.is_lock_released) request.lock_key = open.lock_key;
@@ -157,7 +166,8 @@ void ClosedFilePublisher::move_open_file(const metadata::PinnedInode& head) {
 }
 
 // The writer's host can still publish a first save, so the error for that lasts. Any other is given once.
-Status ClosedFilePublisher::check_unsynced_writes(std::span<const UnsyncedWrite> writes, const Caller& caller) {
+Status ClosedFilePublisher::check_unsynced_writes(std::span<const UnsyncedWrite> writes, CommitKind kind,
+                                                  const Caller& caller) {
   Status status;
   for (const UnsyncedWrite& write : writes) {
     const Result<Inode> inode = services_.directory_tree.get_inode(write.inode_id, make_context(caller));
@@ -169,7 +179,7 @@ Status ClosedFilePublisher::check_unsynced_writes(std::span<const UnsyncedWrite>
                           "inode {} has the policy commit=fsync, and host {} has written it without an fsync. Sync "
                           "the file there, restore its draft, truncate it to 0 or remove it",
                           write.inode_id, metadata::quote_name(write.host_name));
-      spdlog::warn("an fsync, a rename or a link fails: {}", status.error().message);
+      record_refusal(*inode, kind, caller, status.error());
     }
     if (!is_current || head.revision.size > 0 || write.host_name == services_.host_name) {
       TRY(convert_io_result(
@@ -177,6 +187,13 @@ Status ClosedFilePublisher::check_unsynced_writes(std::span<const UnsyncedWrite>
     }
   }
   return status;
+}
+
+void ClosedFilePublisher::record_refusal(const Inode& inode, CommitKind kind, const Caller& caller,
+                                         const Error& error) {
+  spdlog::warn("an fsync, a rename or a link fails: {}", error.message);
+  if (kind != CommitKind::kSync && inode.head.revision.size == 0)
+    copy_guard_.record_refusal(caller.thread_id, inode.id);
 }
 
 bool ClosedFilePublisher::has_local_changes(InodeId inode_id) {

@@ -2,6 +2,7 @@
 
 #include "metadata/history/unsynced_writes.h"
 #include "vfs/flush/commit_router.h"
+#include "vfs/flush/copy_fallback_guard.h"
 #include "vfs/flush/file_committer.h"
 
 namespace sparsefs::vfs {
@@ -18,16 +19,20 @@ class ClosedFilePublisher {
   Status publish_file(const Inode& inode, metadata::CommitKind kind, const Caller& caller);
   // Does that for each file below the directory, with one error for all.
   Status publish_directory(InodeId directory_id, const Caller& caller);
+  // See CopyFallbackGuard.
+  Status check_read_only_open(KernelInode& node, const Caller& caller);
 
  private:
   // Publishes the draft of this host, or reports its discard.
-  Status settle_discard(InodeId inode_id, metadata::CommitKind kind, const Caller& caller);
+  Status settle_discard(const Inode& inode, metadata::CommitKind kind, const Caller& caller);
   // Fails with kStale if the draft is gone, or its base is no longer the head.
   Status publish_draft(InodeId inode_id, const DiscardEntry& entry, metadata::CommitKind kind,
                        const CallContext& context);
   // Moves this host's open file from the empty base to `head`, or else refuses its commits.
   void move_open_file(const metadata::PinnedInode& head);
-  Status check_unsynced_writes(std::span<const metadata::UnsyncedWrite> writes, const Caller& caller);
+  Status check_unsynced_writes(std::span<const metadata::UnsyncedWrite> writes, metadata::CommitKind kind,
+                               const Caller& caller);
+  void record_refusal(const Inode& inode, metadata::CommitKind kind, const Caller& caller, const Error& error);
   bool has_local_changes(InodeId inode_id);
   CallContext make_context(const Caller& caller) const {
     return environment_.contexts.make_caller_context(caller.stop_token, Priority::kCommit);
@@ -39,6 +44,7 @@ class ClosedFilePublisher {
   InodeTable& inodes_;
   FileCommitter& committer_;
   CommitRouter& commits_;
+  CopyFallbackGuard copy_guard_;
   prometheus::Counter& published_counter_ =
       get_counter("published_drafts", "Unsynced closes whose changes a later rename or fsync has committed");
 };

@@ -3,14 +3,25 @@
 #include <algorithm>
 
 namespace sparsefs::vfs {
+namespace {
+
+bool is_journal_name(std::string_view file_name) {
+  return file_name.ends_with("-wal") || file_name.ends_with("-journal");
+}
+
+}  // namespace
+
+metadata::CommitPolicy choose_commit_policy(const metadata::Policy& policy, std::string_view file_name) {
+  using enum metadata::CommitPolicy;
+  return policy.commit == kFsync && is_journal_name(file_name) ? kClose : policy.commit.value_or(kClose);
+}
 
 DeathPolicy choose_death_policy(metadata::CommitPolicy commit_policy, std::string_view file_name,
                                 std::span<const HandleFacts> handles) {
   if (commit_policy == metadata::CommitPolicy::kFsync) return DeathPolicy::kAbandon;
   if (commit_policy == metadata::CommitPolicy::kAlways) return DeathPolicy::kCommitAtOnce;
   // SQLite locks single bytes of a database, through any one of a process's descriptors, and no byte of its journal.
-  if (file_name.ends_with("-wal") || file_name.ends_with("-journal") ||
-      std::ranges::any_of(handles, &HandleFacts::has_taken_range_lock)) {
+  if (is_journal_name(file_name) || std::ranges::any_of(handles, &HandleFacts::has_taken_range_lock)) {
     return DeathPolicy::kCommitAtOnce;
   }
   const auto may_have_edited = [](const HandleFacts& handle) { return handle.has_changes && !handle.appends; };

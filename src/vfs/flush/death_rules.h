@@ -25,6 +25,10 @@ struct HandleFacts {
   bool has_taken_range_lock = false;
 };
 
+// The `commit` that applies to a file whose directories set `policy`. SQLite commits a transaction by a change of its
+// journal that it may never sync, so a journal that only an fsync published would roll the database back.
+metadata::CommitPolicy choose_commit_policy(const metadata::Policy& policy, std::string_view file_name);
+
 DeathPolicy choose_death_policy(metadata::CommitPolicy commit_policy, std::string_view file_name,
                                 std::span<const HandleFacts> handles);
 

@@ -13,6 +13,8 @@ struct Death {
   DeathPolicy policy = DeathPolicy::kProtectCheckpoint;
   FlushGeneration epoch = 0;
   ProcessTime time;
+  // The writer had kept the changes of a failed close from their discard, and its own flush would have committed them.
+  bool follows_failed_close = false;
 };
 
 // The undecided deaths of one file's writers, and their order among the cuts of the running flushes.

@@ -40,7 +40,8 @@ void FlushController::add_handle(const FileHandlePointer& handle) {
   handles_.add_handle(handle);
   MutexLock lock(mutex_);
   if (is_writable && writers_.get_handle_count() == 0) {
-    node_->set_commit_policy(inodes_.get_inode(*node_).policy.commit.value_or(CommitPolicy::kClose));
+    const InodeState state = inodes_.get_state(*node_);
+    node_->set_commit_policy(choose_commit_policy(state.inode.policy, state.last_name.name));
   }
   if (is_writable) inodes_.record_writable_open(*node_, /*is_first=*/writers_.get_handle_count() == 0);
   if (is_writable) writers_.add_handle(*handle, opener);
@@ -221,7 +222,11 @@ void FlushController::run_periodic_commit() {
     inodes_.copy_reference(*node_);
   }
   if (may_have_stores) io_.write_back_pages();
-  if (inodes_.get_file(*node_)->get_state().is_dirty && !has_failed_changes()) {
+  const auto may_commit = [&] {
+    MutexLock lock(mutex_);
+    return !has_failure() || (state_.get_phase() == ClosePhase::kCloseFailed && writers_.has_active_writer());
+  };
+  if (inodes_.get_file(*node_)->get_state().is_dirty && may_commit()) {
     std::ignore = flush_file(nullptr, {}, CutMode::kUseBarrier, CommitKind::kClose);
   }
   inodes_.remove_reference(*node_);
@@ -275,8 +280,9 @@ Status FlushController::close_without_flush(FileHandle& handle, const Closer& cl
       if (writers_.get_role(closer.process) != ProcessRole::kInheritor) discards_.record_close(closer.end_time);
     }
     if (action == CloseAction::kRecordDeath) {
+      const bool is_active_writer = writers_.has_active_writer(closer.process.id);
       writers_.record_failed_writer(handle, closer.process, /*is_ending=*/true);
-      record_death(get_death_policy(handle, closer.process));
+      record_death(get_death_policy(handle, closer.process), is_active_writer);
     } else if (action == CloseAction::kDefer) {
       writers_.record_deferred_close(handle);
     } else if (action != CloseAction::kRefuse) {
@@ -493,8 +499,9 @@ DeathPolicy FlushController::get_death_policy(FileHandle& handle, ProcessIdentit
                              writers_.describe_handles(handle, process));
 }
 
-void FlushController::record_death(DeathPolicy policy) {
-  const Death death{policy, state_.get_epoch(), last_kill_time_};
+void FlushController::record_death(DeathPolicy policy, bool is_active_writer) {
+  const Death death{policy, state_.get_epoch(), last_kill_time_,
+                    is_active_writer && state_.get_phase() == ClosePhase::kCloseFailed};
   std::vector<overlay::Edit> edits;
   if (policy == DeathPolicy::kProtectCheckpoint) edits = inodes_.get_file(*node_)->list_edits();
   for (overlay::Edit& edit : edits) edit.is_base_cut_by_sync |= deaths_.has_sync_cut(edit.base_change);
@@ -611,7 +618,11 @@ void FlushController::commit_at_barrier(const Death& death) {
 
 // Decides at the instant of the cut, so that the commit has no part of a save that began after the death.
 bool FlushController::try_commit_after_death(const Death& death, CutMode mode) {
-  if (death.policy == DeathPolicy::kAbandon || state_.get_phase() != ClosePhase::kNormal) return true;
+  const ClosePhase phase = state_.get_phase();
+  // A flush that has begun since the death may have failed too.
+  const bool is_earlier_failure = phase == ClosePhase::kCloseFailed && death.follows_failed_close &&
+                                  state_.get_epoch() == death.epoch && !is_stopped_;
+  if (death.policy == DeathPolicy::kAbandon || (phase != ClosePhase::kNormal && !is_earlier_failure)) return true;
   const bool may_have_writer = writers_.get_handle_count() > 0 && !is_stopped_;
   const bool is_left_to_writer = death.policy != DeathPolicy::kCommitAtOnce && writers_.has_active_writer();
   if (may_have_writer && (is_left_to_writer || !state_.is_pending(death.epoch))) return true;

@@ -141,7 +141,7 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   // Of `handle` and the other handles of `process`.
   DeathPolicy get_death_policy(FileHandle& handle, ProcessIdentity process = {}) REQUIRES(mutex_);
   // Commits or abandons the changes as they are now. That runs in the background, because it may read the base.
-  void record_death(DeathPolicy policy) REQUIRES(mutex_);
+  void record_death(DeathPolicy policy, bool is_active_writer = false) REQUIRES(mutex_);
   bool has_lock_holder() REQUIRES(mutex_);
   // A ring drops a registered file with no FLUSH, so the death of such a writer must be looked up.
   void record_ring_deaths() EXCLUDES(mutex_);

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import shutil
 import subprocess
 
 import pytest
@@ -33,6 +34,32 @@ def test_failed_close_that_no_program_sees_fails_the_next_publication(testbed, s
     assert run_shell(testbed.local, command) != 0
     testbed.assert_head(base)
     assert run_shell(testbed.local, command) == 0
+
+
+@pytest.mark.parametrize("source_name", ["run/tmp", "run"])
+def test_move_does_not_copy_an_empty_file_whose_rename_was_refused(testbed, source_name):
+    testbed.use_private_mount(SHORT_TIMEOUT_CONFIG)
+    (testbed.local / "run").mkdir()
+    with testbed.stall_store("puts"):
+        assert run_shell(testbed.local, "printf new > run/tmp") == 0
+    with pytest.raises(OSError, match="Input/output error"):
+        shutil.move(testbed.local / source_name, testbed.local / "model")
+    assert not (testbed.remote / "model").is_file()
+    assert (testbed.local / "run/tmp").read_bytes() == b""
+
+
+@pytest.mark.parametrize("policy", ["commit=close", "commit=always"])
+def test_failed_close_does_not_end_the_commits_of_a_living_appender(testbed, policy):
+    testbed.use_private_mount(SHORT_TIMEOUT_CONFIG)
+    testbed.cluster.run("policy", "set", testbed.remote / "", policy)
+    append_row = "fd = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT); os.write(fd, b'row')"
+    with testbed.stall_store("puts"):
+        logger = Job(testbed).run_statements(append_row)
+        Job(testbed).run_statements(append_row).run_statements("os.close(fd)", expected=errno.EIO)
+        logger.run_statements("os.write(fd, b'last')")
+    if policy == "commit=close":
+        logger.kill_process()
+    wait_until(lambda: (testbed.remote / "model").read_bytes() == b"rowrowlast", "the commit of all rows")
 
 
 def test_later_process_does_not_complete_a_save_whose_close_failed(testbed):

@@ -168,7 +168,18 @@ def test_publication_keeps_an_mtime_that_was_set_after_the_close(testbed):
     assert [(host / name).stat().st_mtime for host in (testbed.local, testbed.cold)] == [10**9] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the draft stays in the history")
+@pytest.mark.parametrize("journal_mode", ["TRUNCATE", "PERSIST", "WAL"])
+def test_sqlite_keeps_a_transaction_whose_journal_it_does_not_sync(testbed, journal_mode):
+    Job(testbed).run_statements(
+        "import sqlite3; connection = sqlite3.connect(path); connection.executescript('"
+        f"PRAGMA journal_mode={journal_mode}; PRAGMA synchronous=NORMAL; CREATE TABLE steps(number);"
+        "INSERT INTO steps VALUES (1); INSERT INTO steps VALUES (2);'); connection.close()"
+    )
+    Job(testbed, testbed.remote / "model").run_statements(
+        "import sqlite3; result = sqlite3.connect(path).execute('SELECT count(*) FROM steps').fetchone()[0]", expected=2
+    )
+
+
 def test_published_draft_leaves_the_history(testbed):
     (testbed.local / "run/tmp").write_bytes(b"complete")
     testbed.assert_history(b"complete", name=publish_file(testbed.local, "rename"))

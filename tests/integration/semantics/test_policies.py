@@ -163,6 +163,8 @@ def test_killed_save_of_a_new_name_stays_empty_with_commit_fsync(testbed):
     Job(testbed).run_statements("file = open(path, 'wb', 0); file.write(b'half')").kill_process()
     with expect_errno(errno.EIO):
         (testbed.local / "model").rename(testbed.local / "final")
+    with expect_errno(errno.EIO):  # As the copy by which shutil.move answers that error.
+        (testbed.local / "model").read_bytes()
     assert_unpublished(testbed, b"", b"half")
 
 

@@ -89,8 +89,7 @@ def test_drafts_omits_those_that_a_rename_or_a_restore_has_published(testbed):
     (testbed.local / "temporary").write_bytes(b"renamed")
     (testbed.local / "temporary").rename(testbed.local / "model")
     assert run_query(testbed, "drafts", testbed.remote / ".") == []
-    head, _ = run_query(testbed, "log", testbed.remote / "model")
-    assert f"draft: published as {head['sequence']}" in testbed.cluster.run("log", testbed.remote / "model").stdout
+    assert [entry["was_head"] for entry in run_query(testbed, "log", testbed.remote / "model")] == [True]
 
     (testbed.local / "model").write_bytes(b"unsynced")
     wait_until(lambda: run_query(testbed, "drafts", testbed.remote / "."), "the draft")
@@ -98,6 +97,8 @@ def test_drafts_omits_those_that_a_rename_or_a_restore_has_published(testbed):
     testbed.cluster.run("restore", draft["path"], draft["sequence"])
     assert (testbed.remote / "model").read_bytes() == b"unsynced"
     assert run_query(testbed, "drafts", testbed.remote / ".") == []
+    head, *_ = run_query(testbed, "log", testbed.remote / "model")
+    assert f"draft: published as {head['sequence']}" in testbed.cluster.run("log", testbed.remote / "model").stdout
 
 
 def test_holders_lists_open_files_and_locks(testbed):
