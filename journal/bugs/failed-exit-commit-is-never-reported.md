@@ -32,7 +32,7 @@ Once the file has been written again, the error does not apply to:
 
 - To fail a close for the entry of a failed close. That is a discard too, so every retry would fail.
 - A rename error that lasts. A supervisor could never move a failed run aside, and `shutil.move` answers any error by
-  copying the source. That copy is still not refused: it reads the file's last commit.
+  [copying the source](move-copies-empty-file-after-refused-rename.md).
 
 ## Cost
 
