@@ -4,7 +4,7 @@ import errno
 import fcntl
 import os
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 
@@ -99,3 +99,27 @@ def test_close_of_a_truncated_lock_file_admits_the_next_holder_with_commit_fsync
     lock_call = BackgroundCall(fcntl.flock, waiter.descriptor, fcntl.LOCK_EX).wait_until_blocked()
     holder.close()
     lock_call.result()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lock moves the cached readers of its own process")
+def test_lock_never_moves_a_reader_of_its_own_process_with_visibility_open(testbed):
+    set_policy(testbed, "visibility=open")
+    (testbed.remote / "model").write_bytes(b"old")
+    assert (testbed.local / "model").read_bytes() == b"old"
+    with (testbed.local / "model").open("rb", 0) as reader, (testbed.local / "model").open("rb") as holder:
+        (testbed.remote / "model").write_bytes(b"new")
+        contents = reader.read(1)
+        with suppress(OSError):
+            fcntl.flock(holder, fcntl.LOCK_SH)
+        assert contents + reader.read() == b"old"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite makes no lock call for the older connection")
+def test_older_connection_reads_the_head_beside_a_query_of_its_process(testbed):
+    set_policy(testbed, "visibility=open")
+    run_script(testbed.local, "CREATE TABLE rows (number); INSERT INTO rows VALUES (1), (2)")
+    with connect(testbed.local) as first:
+        list_rows(first)
+        run_script(testbed.remote, "INSERT INTO rows VALUES (3)")
+        with connect(testbed.local) as second, closing(second.execute("SELECT * FROM rows")):
+            assert list_rows(first) == [1, 2, 3]
