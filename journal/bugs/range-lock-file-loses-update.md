@@ -24,4 +24,12 @@ need it.
 each rank keeps its own byte locked needs the setting. [The design of the locks](../file-locks.md#byte-ranges) has the
 rates of both rules.
 
+Loops of open, transaction and close on two mounts did not get slower. These are the successes in 5 s, in three alternating
+runs on a loaded machine.
+
+| Processes | 0.3.0 | Whole files |
+|---|---|---|
+| 4 updaters of different records | 244 to 263 | 358 to 392 |
+| 1 SQLite writer, beside a reader on the other host | 35 to 39 | 48 to 51 |
+
 **Test.** `test_write_range_excludes_other_hosts_from_the_whole_file`.
