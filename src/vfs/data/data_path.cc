@@ -170,7 +170,8 @@ Status DataPath::truncate_file(FileHandle& handle, uint64_t size, const Caller& 
     }
   }
   const HandleSet::PendingOpen pending_open(handle.get_node()->get_handles());
-  const RunningChange change = TRY(handle.get_flush_controller().begin_truncation(handle, caller));
+  const RunningChange change =
+      TRY(handle.get_flush_controller().begin_application(handle, caller, ChangeKind::kTruncation));
   handle_modes_.record_file_size(handle, size);
   // The kernel drops the pages itself. The guard's lock only excludes write_mapped_buffer(), which has no inode lock.
   const auto apply = [&](ByteRange) { return handle.get_file()->truncate(size); };
@@ -198,6 +199,7 @@ Status DataPath::allocate_range(FileHandle& handle, ByteRange range, int mode, c
     return handle.get_file()->allocate_range(range, clear, (mode & FALLOC_FL_KEEP_SIZE) == 0);
   };
   TRY(convert_io_result(handle.get_file()->wait_for_backlog(caller.stop_token)));
+  const RunningChange change = TRY(handle.get_flush_controller().begin_application(handle, caller));
   if (clear) return convert_io_result(apply_direct_change(*handle.get_node(), range, apply));
   TRY(convert_io_result(apply(range)));
   kernel_cache_.invalidate_retired_pages(*handle.get_node(), range);
@@ -244,7 +246,10 @@ Result<uint64_t> DataPath::clone_range(FileHandle& source, ByteRange source_rang
   for (uint64_t offset = range.offset;;) {
     const auto apply = [&](ByteRange) { return file->apply_clone(*clone, offset); };
     const uint64_t previous_size = file->get_state().size;
-    TRY(convert_io_result(apply_direct_change(*target.get_node(), {offset, clone->range.length}, apply)));
+    {
+      const RunningChange change = TRY(target.get_flush_controller().begin_application(target, caller));
+      TRY(convert_io_result(apply_direct_change(*target.get_node(), {offset, clone->range.length}, apply)));
+    }
     wait_for_tail_readers(*target.get_node(), {offset, clone->range.length}, previous_size, caller);
     offset += clone->range.length;
     if (offset == range.end()) return range.length;
@@ -408,8 +413,12 @@ Status DataPath::stage_and_apply_write(FileHandle& handle, WriteRequest& request
   overlay::DeferredWork own_work;  // Every write needs the lock of the page cache guard.
   overlay::DeferredWork& work = request.work_after_reply != nullptr ? *request.work_after_reply : own_work;
   const auto apply = [&](ByteRange part) { return convert_io_result(apply_part(*file, write, part, writer, work)); };
-  const Status status = writeback ? node.get_page_cache().apply_writeback(range, std::ref(apply))
-                                  : node.get_page_cache().apply_cached_write(range, std::ref(apply));
+  const auto apply_cached_write = [&]() -> Status {
+    const RunningChange change = TRY(handle.get_flush_controller().begin_application(handle, caller));
+    return node.get_page_cache().apply_cached_write(range, std::ref(apply));
+  };
+  const Status status =
+      writeback ? node.get_page_cache().apply_writeback(range, std::ref(apply)) : apply_cached_write();
   if (!writeback) record_cached_pages(node);
   kernel_cache_.invalidate_retired_pages(node, range);
   if (!writeback) wait_for_tail_readers(node, range, previous_size, caller);
@@ -429,6 +438,8 @@ Status DataPath::apply_direct_write(FileHandle& handle, ByteRange range, overlay
     overlay::DeferredWork own_work;
     overlay::DeferredWork& work =
         work_after_reply == nullptr || may_have_dirty_pages(handle, range) ? own_work : *work_after_reply;
+    std::optional<RunningChange> change;
+    if (writer) change.emplace(TRY(handle.get_flush_controller().begin_application(handle, caller)));
     may_be_cached = TRY(node.get_page_cache().apply_direct_write(range, [&](ByteRange) -> Status {
       // A mapping cannot extend its file.
       const uint64_t end = writer ? range.end() : std::min(range.end(), file->get_state().size);

@@ -83,7 +83,12 @@ void FlushController::exempt_from_flush(FileHandle& handle) {
   release_writable_handle(handle);
 }
 
-Status FlushController::begin_change(FileHandle& handle, const Caller& caller, ChangeKind kind) {
+Status FlushController::begin_change(FileHandle& handle, const Caller& caller) {
+  TRY(record_change(handle, caller, ChangeKind::kWrite));
+  return {};
+}
+
+Result<ProcessIdentity> FlushController::record_change(FileHandle& handle, const Caller& caller, ChangeKind kind) {
   TRY(handle.check_usable());
   TRY(marker_.mark_first_save(caller));
   for (std::optional<ProcessId> process_id;; process_id = identify_writer(caller).id) {
@@ -109,21 +114,29 @@ Status FlushController::begin_change(FileHandle& handle, const Caller& caller, C
     record_author(handle);
     node_->set_positioned_writes(writers_.has_positioned_write());
     handle.mark_active();
-    return {};
+    return process;
   }
 }
 
-Result<RunningChange> FlushController::begin_truncation(FileHandle& handle, const Caller& caller) {
+Result<RunningChange> FlushController::begin_application(FileHandle& handle, const Caller& caller, ChangeKind kind) {
+  FlushGeneration epoch = 0;
   {
     MutexLock lock(mutex_);
     TRY(handle.check_usable());
     ++running_change_count_;
+    epoch = state_.get_epoch();
   }
-  RunningChange change([this] {
+  const Result<ProcessIdentity> process = record_change(handle, caller, kind);
+  RunningChange change([this, &handle, process, kind, epoch] {
     MutexLock lock(mutex_);
+    // A flush that began meanwhile may have taken its cut before the change.
+    if (process && state_.get_epoch() != epoch && writers_.has_handle(handle)) {
+      writers_.record_change(handle, *process, kind);
+      node_->set_positioned_writes(writers_.has_positioned_write());
+    }
     end_running_change();
   });
-  TRY(begin_change(handle, caller, ChangeKind::kTruncation));
+  TRY(process);
   return change;
 }
 

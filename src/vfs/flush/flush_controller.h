@@ -63,10 +63,12 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   FileHandlePointer find_opened_handle(ThreadId thread_id) { return handles_.find_opened_handle(thread_id); }
   void exempt_from_flush(FileHandle& handle) EXCLUDES(mutex_);
 
-  // Must precede each write, fallocate and clone by a process.
-  Status begin_change(FileHandle& handle, const Caller& caller, ChangeKind kind = ChangeKind::kWrite) EXCLUDES(mutex_);
-  // The result of these two must live until the change has been applied or has failed.
-  Result<RunningChange> begin_truncation(FileHandle& handle, const Caller& caller) EXCLUDES(mutex_);
+  // Must precede the waits of each write, fallocate and clone by a process.
+  Status begin_change(FileHandle& handle, const Caller& caller) EXCLUDES(mutex_);
+  // The result of these two must live until the change has been applied or has failed. The first must follow those
+  // waits, during which the handle may have been revoked or its changes committed.
+  Result<RunningChange> begin_application(FileHandle& handle, const Caller& caller,
+                                          ChangeKind kind = ChangeKind::kWrite) EXCLUDES(mutex_);
   Result<RunningChange> begin_writeback(FileHandle& handle) EXCLUDES(mutex_);
   bool has_pending_writeback() EXCLUDES(mutex_);
   // The kernel has marked the pages clean, so every flush of the file fails until its changes are discarded.
@@ -125,6 +127,8 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   static std::unexpected<Error> make_failed_writer_error();
 
   void release_writable_handle(FileHandle& handle) REQUIRES(mutex_);
+  // Returns the process of `caller`.
+  Result<ProcessIdentity> record_change(FileHandle& handle, const Caller& caller, ChangeKind kind) EXCLUDES(mutex_);
   void record_first_write(FileHandle& handle) REQUIRES(mutex_);
   void end_running_change() REQUIRES(mutex_);
   // Tells `discards_` if no change is left that a crash could lose.

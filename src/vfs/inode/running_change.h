@@ -5,8 +5,8 @@
 
 namespace sparsefs::vfs {
 
-// Held from the start of a page writeback or a truncation until it has been applied. Its process may not count as a
-// living writer, so without this the changes before it could be discarded, and it would land on the clean file.
+// Held from the last check of a change's handle until the change has been applied. Without this, the changes before it
+// could be discarded in between, and it would land on the clean file.
 class [[nodiscard]] RunningChange {
  public:
   explicit RunningChange(std::function<void()> on_end) : on_end_(std::move(on_end)) {}
