@@ -16,7 +16,8 @@ struct MountOptions {
   std::string subdirectory;
   bool read_only = false;
   bool allow_other = false;  // On by default for root.
-  bool parallel_writes = true;
+  // Off, because the kernel's mmap() with MAP_SHARED can deadlock with a parallel write of the same process.
+  bool parallel_writes = false;
   Duration io_timeout = std::chrono::minutes(5);
   Duration shutdown_timeout = std::chrono::seconds(30);
   Duration handover_timeout = std::chrono::minutes(1);

@@ -64,7 +64,7 @@ def download_kernel(metapackage: str, cache_directory: Path) -> Path:
 
 def format_guest_command(command: list[str]) -> str:
     variables = {name: value for name, value in os.environ.items() if name == "PATH" or name.startswith("SPARSEFS_")}
-    variables |= {"TMPDIR": "/var/tmp", "PYTHONDONTWRITEBYTECODE": "1"}
+    variables |= {"TMPDIR": "/var/tmp", "PYTHONDONTWRITEBYTECODE": "1", "SPARSEFS_TEST_GUEST": "1"}
     arguments = ["/usr/bin/env", *(f"{name}={value}" for name, value in variables.items()), *command]
     return f"cd {shlex.quote(os.getcwd())} && {shlex.join(arguments)}; printf '\\n{STATUS_PREFIX}%s\\n' $?"
 

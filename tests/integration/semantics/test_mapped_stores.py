@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import tarfile
+import time
 from pathlib import Path
 
 import pytest
@@ -21,6 +22,7 @@ from support.file_model import (
     Mapping,
     assert_same_bytes,
     check_libc_result,
+    generate_bytes,
     libc,
     requires_shared_mappings,
     run_concurrently,
@@ -203,3 +205,24 @@ def test_close_by_an_idle_opener_does_not_publish_the_stores_of_another_process(
     start_mapping_job(testbed).run_statements(f"mapping.store(0, b'x' * {MIB})")
     Job(testbed).run_statements(f"os.close(os.open(path, {MAPPING_OPEN_FLAGS}))")
     testbed.assert_head(base)
+
+
+def map_during_write(connection, source_path, target_path):
+    with source_path.open("rb") as source, target_path.open("w+b", buffering=0) as target:
+        buffer = mmap.mmap(source.fileno(), 0, access=mmap.ACCESS_READ)
+        target.truncate(2 * len(buffer))
+        write = BackgroundCall(os.pwrite, target.fileno(), buffer, 0)
+        time.sleep(0.003)
+        with Mapping(target.fileno(), len(buffer), offset=len(buffer)):
+            write.result()
+
+
+@requires_shared_mappings
+@pytest.mark.skipif("SPARSEFS_TEST_GUEST" not in os.environ, reason="the deadlock blocks every reader of /proc")
+def test_shared_mapping_during_a_write_from_a_nonresident_buffer_does_not_deadlock(testbed, tmp_path):
+    data = generate_bytes(16 * MIB)
+    (tmp_path / "source").write_bytes(data)
+    for index in range(3):
+        job = testbed.start_process(map_during_write, tmp_path / "source", testbed.local / f"model-{index}")
+        assert job.wait_for_exit() == 0
+    testbed.assert_head(data + bytes(len(data)), "model-0")

@@ -13,7 +13,7 @@ from support.live_mounts import call_in_process
 
 pytestmark = pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="parallel writes need Linux 6.9")
 
-CONFIG = {"mount.direct_read_min_size": "2MiB", "mount.staging_size": "8MiB"}
+CONFIG = {"mount.parallel_writes": True, "mount.direct_read_min_size": "2MiB", "mount.staging_size": "8MiB"}
 READ_LENGTH = 256 * KIB
 
 

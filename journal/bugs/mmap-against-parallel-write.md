@@ -1,0 +1,18 @@
+# A shared mapping deadlocked with a write of its own process
+
+**Found by** an earlier review of the kernel's source. The manual admitted it, and a model that tested release 0.3.0 without having written it
+reproduced it with default settings.
+
+**Symptom.** From Linux 6.9 on, one thread overwrote a file from a buffer that was not resident while another mapped the file `MAP_SHARED`.
+Both blocked for ever, and so did every reader of the process's `/proc/PID/cmdline`.
+
+**Cause.** `fuse_file_mmap` holds the mmap lock while it waits for parallel writes, and the write needs that lock to fault its buffer in.
+No request is outstanding, so the mount cannot end it.
+
+**Fix.** `mount.parallel_writes` is off by default. Keeping it for `O_WRONLY` handles is unsafe, since their process may map another
+descriptor, and the delta cycle opens `O_RDWR` anyway.
+
+**Cost.** [Measured earlier](../../docs/performance.md#the-delta-cycle) with nodes that discard: 1.99 GiB/s for one file against 3.97.
+`mount.direct_read_min_size` has no effect without the key. A write that waits for staging space delays the other writes to its file.
+
+**Test.** `test_shared_mapping_during_a_write_from_a_nonresident_buffer_does_not_deadlock`, which runs only in a guest: `make test-kernels`.
