@@ -18,5 +18,5 @@ to root they would admit the former owner's descriptor to root's next file.
 **Cost.** If two users save one name in turn by rename, a commit of the first to its replaced file now fails, even where
 that user may write the replacement. So does one that would make a private file's bytes readable.
 
-**Tests.** `test_commit_goes_only_to_a_replacement_with_the_same_permissions`,
+**Tests.** `test_commit_goes_only_to_a_replacement_that_admits_its_writers`,
 `test_commit_is_judged_by_the_permissions_at_its_open`.

@@ -42,7 +42,7 @@ class Barrier final : public vfs::WriteBarrier {
   void record_early_writeback_end() { has_early_writeback_end_ = true; }
 
   // The helper's opens need no handle, because it reads and writes no byte.
-  bool is_helper_thread(pid_t thread_id) const;
+  bool is_helper_thread(pid_t thread_id) const override;
   // Returns nothing unless `thread_id` is the helper's: an alias bypasses the permissions of the file's directories,
   // and inotify shows its name to every user who may read the root.
   std::optional<vfs::KernelInodeId> parse_alias(std::string_view name, pid_t thread_id) const;

@@ -27,6 +27,7 @@ struct WriteState {
   static WriteState create(const OverlayOptions& options, const CommittedBase& base);
 
   CommittedBase get_committed_base() const;
+  Timestamp get_commit_mtime() const { return layers.get_cut_mtime().value_or(mtime); }
   bool needs_background_fold(const RangeLimits& limits) const {
     return !permanent_error && !is_fold_scheduled && (discarded_commit || layers.needs_fold(limits));
   }

@@ -72,6 +72,7 @@ class WriteBarrier {
   virtual Status write_back_faulting_pages(KernelInodeId id, std::span<const ByteRange> ranges, bool holds_inode_lock,
                                            const CallContext& context) = 0;
 
+  virtual bool is_helper_thread(pid_t /*thread_id*/) const { return false; }
   // Makes the kernel look up the directory `path`, which is relative to the mount's root. Fails with kNotFound if there
   // is none, with kStale if a later attempt may succeed, and otherwise with kUnsupported.
   virtual Status resolve_directory(const std::filesystem::path& /*path*/, const CallContext& /*context*/) {

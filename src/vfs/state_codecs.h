@@ -123,6 +123,7 @@ struct StateCodec<vfs::InodeTable> {
   }
 };
 
+// Not carried: reply_memory_ is reserved by the next query.
 template <>
 struct StateCodec<vfs::Handle> {
   static vfs::KernelInodePointer transfer_node(StateArchive& archive, const vfs::Handle* saved) {
@@ -165,7 +166,7 @@ struct StateCodec<vfs::FileHandle> {
   }
 };
 
-// Not carried: prefetch_ is read again.
+// Not carried: prefetch_ is read again, and the next page sets page_memory_ and is_over_limit_.
 template <>
 struct StateCodec<vfs::DirectoryHandle> {
   using DirectoryHandle = vfs::DirectoryHandle;

@@ -186,23 +186,31 @@ class Committer {
     return conditions;
   }
 
+  // A short deadline must also leave time for an attempt after the eviction.
+  Deadline make_eviction_time() const {
+    const auto remaining_time = std::chrono::duration_cast<Duration>(context_.deadline - SteadyClock::now());
+    return make_deadline(std::min(kWaiterTimeout, remaining_time / 4));
+  }
+
   // Each attempt is conditional on the head that it has read, so it needs no waiter, and evicts those of others. Most
   // such commits to a contended file fail, and their waiters would obstruct the one that can succeed.
   Result<AppliedCommit> commit_on_base() {
+    const Deadline eviction_time = make_eviction_time();
     net::Backoff backoff;
     for (size_t round = 0;; ++round) {
       if (auto applied = TRY(update_target())) return *std::move(applied);
       if (!target_.conditions.empty()) {
-        if (auto applied = TRY(send_attempt({}, /*evicts_waiters=*/true))) return *std::move(applied);
+        std::vector<etcd::Compare> conditions;
+        if (SteadyClock::now() < eviction_time)
+          conditions = {etcd::require_no_keys(format_removal_waiter_prefix(target_.inode_id))};
+        if (auto applied = TRY(send_attempt(conditions, /*evicts_waiters=*/true))) return *std::move(applied);
       }
       if (round > 0 && !backoff.wait(context_)) TRY(check_context(context_, "committing to a contended file"));
     }
   }
 
   Result<AppliedCommit> commit_as_waiter(bool needs_check) {
-    // A short deadline must also leave time for an attempt after the eviction.
-    const auto remaining_time = std::chrono::duration_cast<Duration>(context_.deadline - SteadyClock::now());
-    const Deadline eviction_time = make_deadline(std::min(kWaiterTimeout, remaining_time / 4));
+    const Deadline eviction_time = make_eviction_time();
     net::Backoff backoff;
     for (size_t round = 0;; ++round) {
       if (needs_check) {
@@ -291,7 +299,8 @@ class Committer {
       const StoredInode stored = TRY(read_inode(etcd_, id, result.revision, context_));
       if (S_ISREG(stored.inode.mode)) {
         if (!can_redirect_change(request_.fallback_permissions, stored.inode.get_permissions())) {
-          return make_error(ErrorCode::kStale, "inode {} was removed, and the file {} has another owner, group or mode",
+          return make_error(ErrorCode::kStale,
+                            "inode {} was removed, and the file {} refuses a writer or has further readers",
                             base_.inode_id, quote_name(request_.fallback_name.name));
         }
         return CommitTarget{id,

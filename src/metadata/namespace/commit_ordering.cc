@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "metadata/keys.h"
+#include "metadata/session/commit_waiter.h"
 
 namespace sparsefs::metadata {
 
@@ -18,7 +19,7 @@ Result<std::optional<AppliedUpdate>> apply_before_later_commits(etcd::KeyValueSt
   // With the update's conditions, no waiter outlives its file.
   etcd::Transaction creation{update.conditions};
   for (const InodeId id : files.ids) {
-    waiter_keys.push_back(keys::format_prefix(keys::kCommitWaiters, id) + generate_random_id());
+    waiter_keys.push_back(format_removal_waiter_prefix(id) + generate_random_id());
     creation.on_success.emplace_back(etcd::Put{waiter_keys.back()});
   }
   const auto created = TRY(etcd.execute(creation, context));

@@ -29,6 +29,9 @@ constexpr size_t kListingConcurrency = 8;
 constexpr size_t kPrefetchThreadCount = 8;
 // Waiters cost a write and delay commits, but a file that is committed to continuously would starve an update without.
 constexpr size_t kAttemptsBeforeWaiters = 2;
+// A mount of an earlier format version deletes waiters at once under a `conflict` policy, and could starve the update.
+constexpr uint64_t kMinRemovalWaiterFormatVersion = 4;
+constexpr size_t kMaxOrderedAttemptsBeforeUpgrade = 6;
 // The kernel holds a mount-wide lock during the move of a directory, so maintenance finishes a longer propagation.
 constexpr Duration kRenamePropagationTimeout{5000};
 
@@ -247,9 +250,11 @@ struct Namespace::State {
       if (value) {
         Update update = transaction.take_update();
         if (update.writes.empty()) return Applied<Value>{*std::move(value)};
-        if (auto applied =
-                TRY(apply_before_later_commits(etcd, applier, std::move(update), transaction.get_ordered_files(),
-                                               attempt >= kAttemptsBeforeWaiters, context))) {
+        const bool is_ordered =
+            attempt < kMaxOrderedAttemptsBeforeUpgrade || etcd.get_format_version() >= kMinRemovalWaiterFormatVersion;
+        if (auto applied = TRY(apply_before_later_commits(etcd, applier, std::move(update),
+                                                          is_ordered ? transaction.get_ordered_files() : OrderedFiles(),
+                                                          attempt >= kAttemptsBeforeWaiters, context))) {
           transaction.record_success(applied->sequence);
           return Applied<Value>{*std::move(value), *std::move(applied)};
         }

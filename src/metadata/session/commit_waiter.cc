@@ -11,6 +11,10 @@ std::vector<etcd::Compare> make_uncontended_conditions(InodeId id, etcd::Sequenc
           etcd::require_no_keys(keys::format_prefix(keys::kCommitWaiters, id))};
 }
 
+std::string format_removal_waiter_prefix(InodeId id) {
+  return keys::format_prefix(keys::kCommitWaiters, id) + "removal-";
+}
+
 CommitWaiter::CommitWaiter(PinRegistry& registry, InodeId id)
     : registry_(registry),
       inode_id_(id),

@@ -9,10 +9,14 @@
 // has no waiter. Any other commit writes a waiter key before each attempt. The attempt requires that write to be the
 // latest of its key, and every waiter of the file to have been written since the commit began. So a commit applies
 // only once each attempt sent before it began has applied or become impossible, while simultaneous commits do not
-// obstruct one another. A commit with a `conflict` policy instead requires its base, and deletes every waiter.
+// obstruct one another. A commit with a `conflict` policy instead requires its base, and deletes every waiter. It
+// first gives those of an unlink or a rename some time.
 namespace sparsefs::metadata {
 
 std::vector<etcd::Compare> make_uncontended_conditions(InodeId id, etcd::Sequence observed_revision);
+
+// Of the waiter keys of unlink and rename.
+std::string format_removal_waiter_prefix(InodeId id);
 
 // The waiter key of one commit. Destruction deletes it in the background, before any pin that is released later.
 class CommitWaiter {

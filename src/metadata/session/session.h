@@ -36,7 +36,7 @@ enum class CommitKind {
 // CommitRequest::fallback_name and CommitRequest::fallback_permissions.
 struct CommitFallback {
   EntryName name;
-  Permissions permissions;
+  WriteAuthorization permissions;
 };
 
 struct CommitRequest {
@@ -69,7 +69,7 @@ struct CommitRequest {
 
   std::optional<Author> author;
   // What authorized the writes. The file at `fallback_name` receives them only if can_redirect_change() allows it.
-  Permissions fallback_permissions;
+  WriteAuthorization fallback_permissions;
   // If not empty, and `conflict` is not kReplace, the commit also fails with kStale if another inode has this name.
   EntryName guarded_name;
   // If not empty, the history key of the draft that `revision` comes from. The commit deletes it.

@@ -53,7 +53,7 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
     }
     request.lock_key = open.lock_key;
     request.fallback_permissions = state.get_authorized_permissions();
-    if (open.file) request.mtime = open.file->get_state().mtime;
+    if (open.file) request.mtime = open.file->get_state().commit_mtime;
     // The truncation of a lock file must not reach the next holder's file.
     const bool is_empty = request.revision.size == 0;
     if (is_empty && open.has_lock_requests) request.fallback_name = {};

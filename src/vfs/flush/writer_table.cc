@@ -109,7 +109,7 @@ bool WriterTable::record_failed_writeback() {
   return has_marked_handle;
 }
 
-ProcessRole WriterTable::get_role(ProcessIdentity process) const {
+ProcessRole WriterTable::get_role(ProcessIdentity process, const FileHandle* closed_handle) const {
   bool is_opener = false;
   bool may_be_opener = false;
   bool has_other_writer = false;
@@ -118,9 +118,10 @@ ProcessRole WriterTable::get_role(ProcessIdentity process) const {
       if (!other.is_opener && can_forget(other)) continue;  // Another process may have its ID by now.
       const std::optional<bool> is_same = compare_processes(other.process, process);
       if (is_same.has_value() ? *is_same && is_writer(record, other) : other.has_written) return ProcessRole::kWriter;
+      has_other_writer |= other.has_written && !other.has_closed;
+      if (closed_handle != nullptr && handle != closed_handle) continue;
       is_opener |= is_same == true;
       may_be_opener |= !is_same.has_value();
-      has_other_writer |= other.has_written && !other.has_closed;
     }
   }
   return is_opener || (may_be_opener && !has_other_writer) ? ProcessRole::kOpener : ProcessRole::kInheritor;
@@ -234,7 +235,7 @@ bool WriterTable::has_only_foreign_edit(FileHandle& handle, ProcessIdentity proc
 
 CloseFacts WriterTable::get_close_facts(FileHandle& handle, ProcessIdentity process, ProcessPhase phase) const {
   const overlay::FileState file = handle.get_file()->get_state();
-  return {.role = get_role(process),
+  return {.role = get_role(process, &handle),
           .process_phase = phase,
           .file_phase = state_.get_phase(),
           .is_dirty = file.is_dirty,

@@ -60,7 +60,8 @@ class WriterTable {
   bool record_failed_writeback();
 
   // An unidentified process counts as a writer unless it certainly is none.
-  ProcessRole get_role(ProcessIdentity process) const;
+  // With `closed_handle`, the opener of another handle is an inheritor: a worker may open its parent's file to read it.
+  ProcessRole get_role(ProcessIdentity process, const FileHandle* closed_handle = nullptr) const;
   CloseFacts get_close_facts(FileHandle& handle, ProcessIdentity process, ProcessPhase phase) const;
   // `may_miss_close`: a page writeback has failed.
   ReleaseFacts get_release_facts(FileHandle& handle, bool has_failure, bool may_miss_close) const;

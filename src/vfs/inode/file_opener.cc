@@ -3,6 +3,7 @@
 #include "base/metrics.h"
 #include "vfs/flush/policy_rules.h"
 #include "vfs/inode/handle.h"
+#include "vfs/names/permission_checker.h"
 
 namespace sparsefs::vfs {
 namespace {
@@ -63,6 +64,7 @@ Result<OpenedNode> FileOpener::open_created_node(const KernelInodePointer& node,
   opened.pending_open.try_join_generation(std::nullopt, is_open_for_writing(open_flags));
   const bool is_pinned = created.pin && created.inode.id == inodes_.get_inode(*node).id;
   if (!is_pinned || !inodes_.open_node(node, created, {}, create_file_)) TRY(open_head(node, make_context(caller)));
+  if (is_open_for_writing(open_flags)) record_writer(*node, caller, /*is_after_removal=*/false);
   inodes_.get_names().record_open(*node, name, get_name_use(open_flags), /*replacement_id=*/std::nullopt);
   return opened;
 }
@@ -121,7 +123,7 @@ Result<OpenedNode> FileOpener::open_by_path(const KernelInodePointer& node, Cach
     if (lookup && lookup->pinned_head && inodes_.open_node(node, *lookup->pinned_head, {}, create_file_)) {
       status = {};
     } else if (has_no_name) {
-      status = open_replaced_file(node, context);
+      status = open_replaced_file(node, caller, context);
     } else {
       return request_retry(status.error().message);
     }
@@ -136,9 +138,17 @@ Result<OpenedNode> FileOpener::open_by_path(const KernelInodePointer& node, Cach
     inodes_.remove_reference(*node);
     return make_error(ErrorCode::kStale, "the file was replaced, and can only be read");
   }
+  if (is_open_for_writing(open_flags)) record_writer(*node, caller, lookup && lookup->is_removed);
   inodes_.get_names().record_open(*node, lookup ? std::optional(lookup->name) : std::nullopt, get_name_use(open_flags),
                                   lookup && lookup->is_removed ? std::optional(lookup->replacement_id) : std::nullopt);
   return opened;
+}
+
+void FileOpener::record_writer(KernelInode& node, const Caller& caller, bool is_after_removal) {
+  std::vector<uint32_t> group_ids;
+  if (caller.uid != 0) group_ids = processes_.list_groups(caller.thread_id);
+  group_ids.push_back(caller.gid);
+  inodes_.get_names().record_writer(node, caller.uid, std::move(group_ids), is_after_removal);
 }
 
 Status FileOpener::open_head(const KernelInodePointer& node, const CallContext& context) {
@@ -164,12 +174,18 @@ Status FileOpener::open_revision(const KernelInodePointer& node, const CallConte
 }
 
 // A rename over a file keeps its revisions in the history of the file that has its name.
-Status FileOpener::open_replaced_file(const KernelInodePointer& node, const CallContext& context) {
+Status FileOpener::open_replaced_file(const KernelInodePointer& node, const Caller& caller,
+                                      const CallContext& context) {
   const InodeState state = inodes_.get_state(*node);
   const auto pin_last_head = [&]() -> Result<metadata::PinnedInode> {
     const InodeId successor_id = TRY(directory_tree_.lookup(state.last_name, context)).id;
     for (const metadata::HistoryEntry& entry : TRY(directory_tree_.list_history(successor_id, context))) {
       if (entry.inode_id != state.inode.id || !entry.was_head) continue;
+      // The kernel has checked the last mode that this host saw, which may predate this revision.
+      if (entry.permissions && !PermissionChecker(processes_, caller).has_access(*entry.permissions, S_IROTH)) {
+        return make_error(ErrorCode::kPermissionDenied, "uid {} may not read the replaced inode {}", caller.uid,
+                          state.inode.id);
+      }
       return session_.pin_history(successor_id, entry.head.sequence, context);
     }
     return make_error(ErrorCode::kNotFound, "no revision of inode {} is retained", state.inode.id);

@@ -48,7 +48,9 @@ class FileOpener {
   // Each of these adds a reference.
   Status open_head(const KernelInodePointer& node, const CallContext& context);
   Status open_revision(const KernelInodePointer& node, const CallContext& context);
-  Status open_replaced_file(const KernelInodePointer& node, const CallContext& context);
+  Status open_replaced_file(const KernelInodePointer& node, const Caller& caller, const CallContext& context);
+
+  void record_writer(KernelInode& node, const Caller& caller, bool is_after_removal);
 
   void wait_for_pending_release(KernelInode& node, const CallContext& context);
   Status refresh_kernel_cache(KernelInode& node, bool is_for_writing, const CallContext& context);

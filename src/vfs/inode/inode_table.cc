@@ -222,7 +222,7 @@ void InodeTable::extend_attributes(KernelInode& node) {
 }
 
 Status InodeTable::record_attribute_change(KernelInode& node, const metadata::AttributeChange& change,
-                                           Result<Inode> inode, bool follows_commits) {
+                                           Result<Inode> inode) {
   MutexLock lock(table_.mutex);
   InodeState& state = table_.access_state(node);
   Inode changed = state.inode;
@@ -234,9 +234,6 @@ Status InodeTable::record_attribute_change(KernelInode& node, const metadata::At
   } else if (TRY(inode).id == state.inode.id) {
     changed = *inode;
   } else {
-    // The change must not keep the commit from the file that has received it.
-    auto& writer_permissions = state.open.writer_permissions;
-    if (writer_permissions && follows_commits) writer_permissions = inode->get_permissions();
     metadata::AttributeChange other_change = change;
     other_change.extended_attribute.reset();
     TRY(metadata::apply_attribute_change(changed, other_change));

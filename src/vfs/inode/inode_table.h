@@ -74,9 +74,9 @@ class InodeTable {
   // Extends the cache timeout of the attributes.
   void extend_attributes(KernelInode& node) EXCLUDES(table_.mutex);
   // `inode` is the result of applying `change` in the metadata, to the node's inode or to the file that has replaced
-  // it. With `follows_commits`, that replacement could receive the node's commits before the change.
-  Status record_attribute_change(KernelInode& node, const metadata::AttributeChange& change, Result<Inode> inode,
-                                 bool follows_commits = false) EXCLUDES(table_.mutex);
+  // it.
+  Status record_attribute_change(KernelInode& node, const metadata::AttributeChange& change, Result<Inode> inode)
+      EXCLUDES(table_.mutex);
   void record_commit(const KernelInodePointer& node, const metadata::CommitRequest& request,
                      const Result<metadata::CommitResult>& result) EXCLUDES(table_.mutex);
   // This host has committed `inode.head` without an OpenFile. No later open gets an earlier base. Returns the current

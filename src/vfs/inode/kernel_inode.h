@@ -24,7 +24,6 @@ inline constexpr KernelInodeId kRootKernelInodeId = 1;
 inline constexpr uint32_t kPermissionBits = 07777;
 inline constexpr uint32_t kReadBits = 0444;
 inline constexpr uint32_t kWriteBits = 0222;
-inline constexpr uint32_t kNoUserId = UINT32_MAX;  // No file has it.
 
 enum class KernelInodeKind {
   kInode,
@@ -71,6 +70,8 @@ struct InodeState {
     // The owner and group at the opens for writing, with every mode bit that one of them saw. If those differed in
     // owner or group, the uid is kNoUserId.
     std::optional<metadata::Permissions> writer_permissions;
+    std::optional<metadata::WriterCredentials> writer_credentials;
+    bool has_writer_before_removal = true;  // Some writer may have opened the file while it had its name.
     // The next three are reset by a writable open that finds no other writable handle.
     // The last `conflict` other than kReplace that a writable open or a commit has seen.
     metadata::ConflictPolicy conflict_policy = metadata::ConflictPolicy::kReplace;
@@ -91,16 +92,16 @@ struct InodeState {
   Open open;
   // When a fetch last failed. The cached attributes are used as if fetched then, but every later reply replaces them.
   SteadyClock::time_point extension_time;
-  // Of a directory: the parent under which the kernel is known to have it. 0 if an earlier release created the node.
-  InodeId kernel_parent_id = 0;
-  // The last thread whose rename found the directory under another parent than that.
-  std::optional<uint32_t> renaming_thread_id;
+  // Of a directory: how often this host has seen that another host moved it, and how many of those moves the kernel is
+  // known to have followed.
+  uint64_t move_count = 0;
+  uint64_t followed_move_count = 0;
 
-  // The owner, group and write bits that admitted the file's writers, with its present read bits.
-  metadata::Permissions get_authorized_permissions() const {
+  metadata::WriteAuthorization get_authorized_permissions() const {
     metadata::Permissions permissions = open.writer_permissions.value_or(inode.get_permissions());
     permissions.mode = (permissions.mode & kWriteBits) | (inode.mode & kReadBits);
-    return permissions;
+    return {permissions, open.writer_credentials,
+            open.has_writer_before_removal || !open.file || !open.file->get_state().was_emptied};
   }
 };
 

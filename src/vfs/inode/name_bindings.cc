@@ -93,13 +93,6 @@ void NameBindings::record_open(KernelInode& node, const std::optional<EntryName>
                                std::optional<InodeId> replacement_id) {
   MutexLock lock(table_.mutex);
   InodeState::Open& open = table_.access_state(node).open;
-  if (use == NameUse::kWriting) {
-    const metadata::Permissions current = table_.access_state(node).inode.get_permissions();
-    metadata::Permissions merged = open.writer_permissions.value_or(current);
-    merged.mode |= current.mode;
-    if (merged.uid != current.uid || merged.gid != current.gid) merged.uid = kNoUserId;
-    open.writer_permissions = merged;
-  }
   if (replacement_id) open.replacement_id = replacement_id;
   if (open.is_locked_after_removal) return;
   // A local rename may have followed the lookup.
@@ -107,6 +100,24 @@ void NameBindings::record_open(KernelInode& node, const std::optional<EntryName>
   if (name && std::ranges::contains(names, *name)) names = {*name};
   if (names.size() == 1)
     table_.index.get_names().bind_name(names.front(), {.node = table_.index.find_node(node.get_id()), .use = use});
+}
+
+void NameBindings::record_writer(KernelInode& node, uint32_t uid, std::vector<uint32_t> group_ids,
+                                 bool is_after_removal) {
+  MutexLock lock(table_.mutex);
+  InodeState& state = table_.access_state(node);
+  InodeState::Open& open = state.open;
+  if (!open.writer_credentials) {
+    open.writer_credentials.emplace();
+    open.has_writer_before_removal = false;
+  }
+  open.writer_credentials->add_writer(uid, std::move(group_ids));
+  open.has_writer_before_removal |= !is_after_removal;
+  const metadata::Permissions current = state.inode.get_permissions();
+  metadata::Permissions merged = open.writer_permissions.value_or(current);
+  merged.mode |= current.mode;
+  if (merged.uid != current.uid || merged.gid != current.gid) merged.uid = metadata::kNoUserId;
+  open.writer_permissions = merged;
 }
 
 void NameBindings::unbind_node(KernelInode& node) {
@@ -138,10 +149,17 @@ void NameBindings::record_rename(const EntryName& source, const EntryName& targe
     binding->fetch_time = binding->extension_time = {};
     InodeState& state = table_.access_state(*binding->node);
     state.last_name = name;
-    if (state.kernel_parent_id == (name == target ? source : target).parent) state.kernel_parent_id = name.parent;
     if (state.open.opened_name == (name == target ? source : target)) state.open.opened_name = name;
     table_.index.get_names().bind_name(name, *std::move(binding));
   };
+  // The kernel follows its own rename.
+  const auto move_directory = [&](const Inode& inode, const EntryName& old_name) REQUIRES(table_.mutex) {
+    const KernelInodePointer node = table_.index.find_current_node(inode.id);
+    if (node && table_.access_state(*node).inode.parent == old_name.parent)
+      table_.access_state(*node).inode.parent = inode.parent;
+  };
+  move_directory(result.moved, source);
+  if (mode == metadata::RenameMode::kExchange && result.target) move_directory(*result.target, target);
   std::optional<NameTable::Binding> moved = table_.index.get_names().unbind_name(source);
   table_.index.update_current_node(result.moved, table_.clock.now());
   if (mode == metadata::RenameMode::kExchange) {
@@ -160,20 +178,10 @@ bool NameBindings::has_outdated_parent(KernelInode& node) {
   return table_.index.has_outdated_parent(node);
 }
 
-void NameBindings::record_kernel_parent(KernelInode& node, InodeId parent_id) {
+void NameBindings::record_followed_moves(KernelInode& node, uint64_t move_count) {
   MutexLock lock(table_.mutex);
-  table_.access_state(node).kernel_parent_id = parent_id;
-  table_.access_state(node).renaming_thread_id.reset();
-}
-
-bool NameBindings::is_repeated_rename(const Inode& directory, uint32_t thread_id) {
-  MutexLock lock(table_.mutex);
-  const KernelInodePointer node = table_.index.find_current_node(directory.id);
-  if (!node) return false;
-  InodeState& state = table_.access_state(*node);
-  if (state.kernel_parent_id == 0) state.kernel_parent_id = state.inode.parent;
-  if (state.kernel_parent_id == directory.parent) return false;
-  return std::exchange(state.renaming_thread_id, thread_id) == thread_id;
+  InodeState& state = table_.access_state(node);
+  state.followed_move_count = std::max(state.followed_move_count, move_count);
 }
 
 void NameBindings::record_entry_change(const EntryName& name) {

@@ -47,6 +47,9 @@ class NameBindings {
   // `replacement_id`.
   void record_open(KernelInode& node, const std::optional<EntryName>& name, NameUse use,
                    std::optional<InodeId> replacement_id) EXCLUDES(table_.mutex);
+  // For each open for writing. `is_after_removal`: its name already led to another file in the metadata, or to none.
+  void record_writer(KernelInode& node, uint32_t uid, std::vector<uint32_t> group_ids, bool is_after_removal)
+      EXCLUDES(table_.mutex);
   // Makes the names of `node` resolve as the metadata says, although it stays open.
   void unbind_node(KernelInode& node) EXCLUDES(table_.mutex);
   // After a creation, the removal of a directory, or any change whose outcome is unknown.
@@ -58,10 +61,7 @@ class NameBindings {
 
   // Directories that another host has moved. See DirectoryRelocator.
   bool has_outdated_parent(KernelInode& node) EXCLUDES(table_.mutex);
-  void record_kernel_parent(KernelInode& node, InodeId parent_id) EXCLUDES(table_.mutex);
-  // Records that a rename has found `directory`. Returns true if the thread has just done so before, and the kernel may
-  // still have it under another parent.
-  bool is_repeated_rename(const Inode& directory, uint32_t thread_id) EXCLUDES(table_.mutex);
+  void record_followed_moves(KernelInode& node, uint64_t move_count) EXCLUDES(table_.mutex);
 
  private:
   void record_entry_change(const EntryName& name) REQUIRES(table_.mutex);

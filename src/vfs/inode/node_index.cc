@@ -37,7 +37,6 @@ KernelInodePointer NodeIndex::find_current_node(InodeId id) {
 KernelInodePointer NodeIndex::create_node(KernelInodeKind kind, const Inode& inode) {
   auto node = std::make_shared<KernelInode>(next_node_id_++, kind);
   access_state(*node).inode = inode;
-  access_state(*node).kernel_parent_id = inode.parent;
   node->has_set_id_bits_ = (inode.mode & (S_ISUID | S_ISGID)) != 0;
   nodes_[node->get_id()] = node;
   return node;
@@ -88,7 +87,7 @@ void NodeIndex::update_inode(KernelInode& node, const Inode& inode, SteadyClock:
   const bool has_newer_head = inode.head.get_order() > state.inode.head.get_order();
   if (fetch_time < state.fetch_time && !has_newer_head) return;
   const Inode previous = std::exchange(state.inode, inode);
-  if (state.kernel_parent_id == 0) state.kernel_parent_id = previous.parent;
+  if (previous.parent != 0 && inode.parent != previous.parent) ++state.move_count;
   if (inode.head.get_order() < previous.head.get_order() || (has_newer_head && state.open.file)) {
     state.inode.head = previous.head;
     state.inode.mtime = previous.mtime;
@@ -145,8 +144,8 @@ bool NodeIndex::is_current(KernelInode& node) {
 
 bool NodeIndex::has_outdated_parent(KernelInode& node) {
   const InodeState& state = access_state(node);
-  return !node.is_virtual() && node.get_id() != kRootKernelInodeId && state.kernel_parent_id != 0 &&
-         state.kernel_parent_id != state.inode.parent && state.inode.link_count > 0 && is_current(node);
+  return !node.is_virtual() && node.get_id() != kRootKernelInodeId && state.move_count > state.followed_move_count &&
+         state.inode.link_count > 0 && is_current(node);
 }
 
 void NodeIndex::make_current(const KernelInodePointer& node) {

@@ -1,9 +1,24 @@
 #include "vfs/names/attribute_operations.h"
 
 #include "metadata/records.h"
+#include "vfs/inode/handle.h"
 #include "vfs/names/permission_checker.h"
 
 namespace sparsefs::vfs {
+namespace {
+
+// An explicit mtime, as `cp -p` sets before its close, describes the new bytes, and the old head must not get it. The
+// present time may be a heartbeat that other hosts watch. With `commit=fsync`, the changes of a closed file are about
+// to be discarded, and their publication takes the stored mtime.
+bool is_mtime_of_unsynced_changes(KernelInode& node, overlay::OpenFile& file, const metadata::AttributeChange& change) {
+  if (!change.mtime || !change.has_explicit_time || !file.get_state().is_dirty) return false;
+  return node.get_commit_policy() != metadata::CommitPolicy::kFsync ||
+         node.get_handles().has_handle([](const FileHandle& handle) {
+           return handle.is_active() && is_open_for_writing(handle.get_open_flags());
+         });
+}
+
+}  // namespace
 
 AttributeOperations::AttributeOperations(const Environment& environment, InodeTable& inodes, NameLocks& name_locks,
                                          LookupHistory& lookups)
@@ -25,7 +40,7 @@ Result<InodeDescription> AttributeOperations::get_attributes(KernelInode& node, 
     } else {
       const CallContext context = contexts_.make_caller_context(caller.stop_token);
       TRY(fetch_attributes(node, context));
-      TRY(relocator_.relocate_if_moved(node, context));
+      TRY(relocator_.relocate_if_moved(node, caller.thread_id, context));
     }
   } else if (std::ranges::contains(kViewDirectoryKinds, node.get_kind())) {
     TRY(refresh_view_directory(node, contexts_.make_caller_context(caller.stop_token)));
@@ -41,16 +56,32 @@ Status AttributeOperations::change_attributes(KernelInode& node, const metadata:
   TimedMutex::Ownership name_lock;
   if (inodes_.get_file(node))
     name_lock = TRY(name_locks_.lock_name(inodes_.get_names().get_commit_name(node), context));
+  const auto lookup = lookups_.take_record(caller.thread_id, node.get_id(), inodes_.get_inode(node).id);
+  const auto path_name = lookup && lookup->is_removed ? std::optional(lookup->name) : std::nullopt;
+  // The kernel derives this mode from the cached one, which may be outdated.
+  if (PermissionChecker(processes_, caller).is_change_for_writer(inodes_.get_inode(node), change)) {
+    return store_change(node, path_name, {.clears_set_id_bits = true}, caller, context);
+  }
+  if (const auto file = inodes_.get_file(node); file && is_mtime_of_unsynced_changes(node, *file, change)) {
+    metadata::AttributeChange other_change = change;
+    other_change.mtime.reset();
+    TRY(store_change(node, path_name, other_change, caller, context));
+    if (file->try_set_uncommitted_mtime(*change.mtime)) return {};
+  }
+  return store_change(node, path_name, change, caller, context);
+}
+
+Status AttributeOperations::store_change(KernelInode& node, const std::optional<EntryName>& path_name,
+                                         const metadata::AttributeChange& change, const Caller& caller,
+                                         const CallContext& context) {
   const InodeId inode_id = inodes_.get_inode(node).id;
-  const auto lookup = lookups_.take_record(caller.thread_id, node.get_id(), inode_id);
   const PermissionChecker checker(processes_, caller);
   Result<Inode> inode = directory_tree_.set_attributes(
       inode_id, change, context, [&](const Inode& stored) { return checker.check_attribute_change(stored, change); });
   if (!has_error_code(inode, ErrorCode::kNotFound) || !inodes_.get_file(node)) {
     return inodes_.record_attribute_change(node, change, std::move(inode));
   }
-  return change_removed_file(node, lookup && lookup->is_removed ? std::optional(lookup->name) : std::nullopt, change,
-                             caller, context);
+  return change_removed_file(node, path_name, change, caller, context);
 }
 
 Status AttributeOperations::change_removed_file(KernelInode& node, const std::optional<EntryName>& path_name,
@@ -64,14 +95,18 @@ Status AttributeOperations::change_removed_file(KernelInode& node, const std::op
       state.inode.policy.conflict.value_or(metadata::ConflictPolicy::kReplace) == metadata::ConflictPolicy::kReplace;
   const EntryName name = path_name.value_or(can_commit_by_name ? commit_name : EntryName());
   const PermissionChecker checker(processes_, caller);
-  bool follows_commits = false;
+  const bool used_name = path_name || !state.open.has_writer_before_removal;
   const auto check_replacement = [&](const Inode& stored) -> Status {
-    follows_commits = S_ISREG(stored.mode) &&
-                      metadata::can_redirect_change(state.get_authorized_permissions(), stored.get_permissions());
-    if (follows_commits) return checker.check_attribute_change(stored, change);
-    if (path_name && S_ISREG(stored.mode) && checker.has_owner_rights(stored.get_permissions())) return {};
-    return make_error(ErrorCode::kStale, "inode {} was removed, and the file {} has another owner, group or mode",
-                      state.inode.id, metadata::quote_name(name.name));
+    const bool follows_commits =
+        S_ISREG(stored.mode) &&
+        metadata::can_redirect_change(state.get_authorized_permissions(), stored.get_permissions());
+    const metadata::Permissions permissions = stored.get_permissions();
+    if ((follows_commits || (used_name && S_ISREG(stored.mode))) &&
+        (checker.has_owner_rights(permissions) || checker.has_access(permissions, S_IWOTH))) {
+      return checker.check_attribute_change(stored, change);
+    }
+    return make_error(ErrorCode::kStale, "inode {} was removed, and the file {} refuses the change", state.inode.id,
+                      metadata::quote_name(name.name));
   };
   const auto absence = make_error(ErrorCode::kNotFound, "inode {} has no replacement", state.inode.id);
   Result<Inode> replacement = name.name.empty() ? absence : directory_tree_.lookup(name, context);
@@ -84,7 +119,7 @@ Status AttributeOperations::change_removed_file(KernelInode& node, const std::op
   // The descriptor of a removed file keeps working, and its flush reports that its changes reach no file.
   if (!path_name && has_error_code(replacement, ErrorCode::kStale)) replacement = absence;
   if (has_error_code(replacement, ErrorCode::kNotFound)) TRY(checker.check_attribute_change(state.inode, change));
-  return inodes_.record_attribute_change(node, change, std::move(replacement), follows_commits && name == commit_name);
+  return inodes_.record_attribute_change(node, change, std::move(replacement));
 }
 
 Result<metadata::ExtendedAttributes> AttributeOperations::get_extended_attributes(KernelInode& node,

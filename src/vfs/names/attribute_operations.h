@@ -31,7 +31,9 @@ class AttributeOperations {
   // unreachable.
   void refresh_open_node(KernelInode& node);
   Status refresh_view_directory(KernelInode& node, const CallContext& context);
-  // `path_name` is the name by which the call reached the removed file, if it used one.
+  // `path_name` is the name by which the call has reached a removed file, if it used one.
+  Status store_change(KernelInode& node, const std::optional<EntryName>& path_name,
+                      const metadata::AttributeChange& change, const Caller& caller, const CallContext& context);
   Status change_removed_file(KernelInode& node, const std::optional<EntryName>& path_name,
                              const metadata::AttributeChange& change, const Caller& caller, const CallContext& context);
   Status fetch_attributes(KernelInode& node, const CallContext& context);

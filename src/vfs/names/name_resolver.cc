@@ -35,7 +35,8 @@ NameResolver::NameResolver(const Environment& environment, InodeTable& inodes, N
       lookups_(lookups),
       prefetcher_(prefetcher),
       close_detector_(close_detector),
-      history_(history) {}
+      history_(history),
+      relocator_(environment, inodes) {}
 
 Result<InodeDescription> NameResolver::lookup_entry(KernelInodeId parent_id, std::string_view name,
                                                     const Caller& caller) {
@@ -44,7 +45,12 @@ Result<InodeDescription> NameResolver::lookup_entry(KernelInodeId parent_id, std
   const Request request{TRY(make_entry_name(inodes_, parent_id, name)), caller.thread_id,
                         processes_.classify_path_call(caller.thread_id),
                         contexts_.make_caller_context(caller.stop_token)};
-  return request.call == PathCall::kAttributeRead ? lookup_for_attributes(request) : resolve_name(request);
+  relocator_.prepare_lookup(caller.thread_id, request.context);
+  const InodeDescription description =
+      TRY(request.call == PathCall::kAttributeRead ? lookup_for_attributes(request) : resolve_name(request));
+  if (S_ISDIR(description.attributes.st_mode))
+    relocator_.record_lookup(inodes_.get_node(description.id), caller.thread_id);
+  return description;
 }
 
 // The name of an open file keeps its attributes while the metadata is unreachable.
@@ -135,11 +141,6 @@ Result<InodeDescription> NameResolver::bind_entry(const Request& request, Fetch 
   // If the two lookups of a rename return one node, the kernel reports success and sends no RENAME. They would when
   // another host makes the same rename between them.
   if (may_be_renaming && inode && lookups_.is_rename_source(request.thread_id, inode->id, request.name)) {
-    return inodes_.lookup_alias(*inode, fetch.entry.fetch_time);
-  }
-  // The kernel cannot move its entry of a directory during a rename between two directories. It repeats the call once.
-  if (request.call == PathCall::kRename && inode && S_ISDIR(inode->mode) &&
-      inodes_.get_names().is_repeated_rename(*inode, request.thread_id)) {
     return inodes_.lookup_alias(*inode, fetch.entry.fetch_time);
   }
   const InodeDescription description =

@@ -2,6 +2,7 @@
 
 #include "vfs/control/history_view.h"
 #include "vfs/flush/close_detector.h"
+#include "vfs/names/directory_relocator.h"
 #include "vfs/names/lookup_history.h"
 #include "vfs/names/path_prefetcher.h"
 
@@ -50,6 +51,7 @@ class NameResolver {
   PathPrefetcher& prefetcher_;
   CloseDetector& close_detector_;
   HistoryView& history_;
+  DirectoryRelocator relocator_;
 };
 
 }  // namespace sparsefs::vfs

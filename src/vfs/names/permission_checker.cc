@@ -29,6 +29,12 @@ bool PermissionChecker::has_access(const metadata::Permissions& permissions, uin
          processes_.can_override_owner(caller_.thread_id, permissions.uid);
 }
 
+bool PermissionChecker::is_change_for_writer(const metadata::Inode& inode,
+                                             const metadata::AttributeChange& change) const {
+  return change.permissions && !change.uid && !change.gid && !change.atime && !change.mtime &&
+         only_clears_set_id_bits(inode, *change.permissions) && !has_owner_rights(inode.get_permissions());
+}
+
 Status PermissionChecker::check_attribute_change(const metadata::Inode& inode,
                                                  const metadata::AttributeChange& change) const {
   const bool needs_owner = change.uid || change.gid || change.has_explicit_time ||

@@ -17,6 +17,8 @@ class PermissionChecker {
   // `access_bits` is a combination of S_IROTH and S_IWOTH.
   bool has_access(const metadata::Permissions& permissions, uint32_t access_bits) const;
 
+  // Whether `change` only clears set-ID bits of another user's file, as the kernel does before a write.
+  bool is_change_for_writer(const metadata::Inode& inode, const metadata::AttributeChange& change) const;
   // Refuses the changes that only the owner may make.
   Status check_attribute_change(const metadata::Inode& inode, const metadata::AttributeChange& change) const;
   // The rule of sticky directories. Null for root.

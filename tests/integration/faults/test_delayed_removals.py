@@ -4,10 +4,11 @@ import base64
 import contextlib
 import errno
 import os
+import time
 
 import pytest
 
-from support.file_model import expect_errno
+from support.file_model import expect_errno, repeat_in_background
 from support.interceptors import use_intercepted_mount
 from support.live_mounts import SHORT_TIMEOUT_CONFIG
 
@@ -69,3 +70,21 @@ def test_commits_do_not_starve_an_unlink_or_rename(testbed, operation):
         OPERATIONS[operation](testbed.local)
     assert testbed.local.get_counter("namespace_conflicts") >= 2
     assert os.listdir(testbed.cold.directory) == ["model" if operation == "rename_onto" else "other"]
+
+
+def test_appends_do_not_starve_the_rename_of_a_slower_host(testbed):
+    interceptor = use_intercepted_mount(testbed, {"mount.io_timeout": "30s"})
+    testbed.cluster.run("policy", "set", testbed.remote.directory, "conflict=append")
+    log = testbed.open_file(testbed.remote / "log", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+
+    def append_row():
+        os.write(log.descriptor, b"row")
+        log.fsync()
+
+    def delay_request(body, forward):
+        time.sleep(0.1)
+        return forward()
+
+    with repeat_in_background(append_row), interceptor.use_rule(delay_request):
+        os.rename(testbed.local / "log", testbed.local / "log.1")
+    assert os.listdir(testbed.cold.directory) == ["log.1"]

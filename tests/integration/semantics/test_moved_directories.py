@@ -1,12 +1,15 @@
 """A directory that this host knows, after another host has moved it to another parent."""
 
 import errno
+import itertools
 import os
 import time
 
 import pytest
 
-from support.file_model import ATTRIBUTE_CACHE_SECONDS, repeat_in_background
+from support.file_model import ATTRIBUTE_CACHE_SECONDS, BackgroundCall, repeat_in_background
+
+LOOKUP_TIMEOUT_SECONDS = 3
 
 
 @pytest.fixture
@@ -93,7 +96,6 @@ def test_directory_can_be_renamed_after_a_remote_move(testbed, job_directories):
     assert list_status_directories(testbed) == ["done"]
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the kernel cannot move a directory during a rename")
 def test_open_below_a_moved_directory_succeeds_beside_local_renames(testbed, job_directories):
     error_names = []
     with rename_between_directories(testbed):
@@ -104,3 +106,41 @@ def test_open_below_a_moved_directory_succeeds_beside_local_renames(testbed, job
             except OSError as error:
                 error_names.append(errno.errorcode[error.errno])
     assert error_names == []
+
+
+def test_parent_path_follows_a_move_back(testbed, job_directories):
+    descriptor = open_directory(testbed, "running/job")
+    move_job(testbed.remote, "running", "failed")
+    assert os.listdir(testbed.local / "failed") == ["job"]
+    move_job(testbed.remote, "failed", "running")
+    time.sleep(ATTRIBUTE_CACHE_SECONDS + 0.1)
+    create_status_file(descriptor)
+    assert list_status_directories(testbed) == ["running"]
+
+
+def test_renames_after_a_remote_move_keep_the_path_of_an_open_directory(testbed, job_directories):
+    descriptor = open_directory(testbed, "running/job")
+    move_job(testbed.remote, "running", "failed")
+    for source, target in itertools.pairwise(["failed/job", "failed/job.1", "failed/job.2", "running/job"]):
+        (testbed.local / source).rename(testbed.local / target)
+        assert os.readlink(f"/proc/self/fd/{descriptor}") == str(testbed.local / target)
+
+
+def test_slow_rename_fails_no_call_in_a_moved_directory(testbed, job_directories):
+    descriptor = open_directory(testbed, "running/job")
+    for name in ("source", "target"):
+        (testbed.local / name).mkdir()
+    (testbed.local / "target/model").touch()
+    file = testbed.open_file(testbed.local / "source/model", os.O_RDWR | os.O_CREAT)
+    with testbed.stall_store("puts"):
+        file.write_random()
+        rename_call = BackgroundCall(os.rename, file.path, testbed.local / "target/model").wait_until_blocked()
+        move_job(testbed.remote, "running", "failed")
+        time.sleep(ATTRIBUTE_CACHE_SECONDS + 0.1)
+        os.fstat(descriptor)
+        create_status_file(descriptor, "")
+        parent_call = BackgroundCall(create_status_file, descriptor)
+        time.sleep(LOOKUP_TIMEOUT_SECONDS)
+    rename_call.result()
+    parent_call.result()
+    assert list_status_directories(testbed) == ["failed"]

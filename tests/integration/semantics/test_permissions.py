@@ -54,15 +54,17 @@ def run_as_user(testbed, uid, *arguments):
     ("mode", "uid", "gid", "is_allowed"),
     [
         (0o660, SECOND_UID, SHARED_GID, True),
-        (0o660, 0, SHARED_GID, False),
+        (0o660, SECOND_UID + 1, SHARED_GID, True),
+        (0o640, SECOND_UID + 1, SHARED_GID, False),
+        (0o622, SECOND_UID + 1, SECOND_UID + 1, False),
         (0o660, SECOND_UID, 0, False),
         (0o640, SECOND_UID, SHARED_GID, False),
         (0o664, SECOND_UID, SHARED_GID, False),
         (0o4770, SECOND_UID, SHARED_GID, False),
     ],
-    ids=["equal", "owner", "group", "fewer_writers", "more_readers", "set_user_id"],
+    ids=["equal", "group_member", "owner", "owner_as_reader", "group", "fewer_writers", "more_readers", "set_user_id"],
 )
-def test_commit_goes_only_to_a_replacement_with_the_same_permissions(testbed, mode, uid, gid, is_allowed):
+def test_commit_goes_only_to_a_replacement_that_admits_its_writers(testbed, mode, uid, gid, is_allowed):
     user = UserProcess(testbed, FIRST_UID)
     create_owned_file(testbed.remote / "model", b"old", 0o660, SECOND_UID, SHARED_GID)
     descriptor = user.call(os.open, testbed.local / "model", os.O_RDWR)
@@ -75,6 +77,26 @@ def test_commit_goes_only_to_a_replacement_with_the_same_permissions(testbed, mo
     assert get_mode(testbed.cold / "model") == mode
 
 
+@pytest.mark.parametrize("uid", [0, FIRST_UID])
+def test_reader_of_a_replaced_private_file_fails_no_later_save(testbed, uid):
+    user = UserProcess(testbed, uid)
+    create_owned_file(testbed.remote / "model", b"old", 0o600, FIRST_UID)
+    testbed.open_file(testbed.local / "model", os.O_RDONLY)
+    replace_file(testbed.remote / "model", b"other", 0o664, SECOND_UID, SHARED_GID)
+    user.call(Path.write_bytes, testbed.local / "model", b"new")
+    testbed.assert_head(b"new")
+
+
+def test_path_descriptor_does_not_open_a_later_private_revision(testbed):
+    user = UserProcess(testbed, FIRST_UID)
+    create_owned_file(testbed.remote / "model", b"old", 0o644, SECOND_UID)
+    descriptor = user.call(os.open, testbed.local / "model", os.O_PATH)
+    (testbed.remote / "model").chmod(0o600)
+    (testbed.remote / "model").write_bytes(PRIVATE_CONTENTS)
+    replace_file(testbed.remote / "model", b"new", 0o600, SECOND_UID)
+    assert user.get_errno(Path.read_bytes, Path(f"/proc/self/fd/{descriptor}")) == errno.EACCES
+
+
 def test_commit_is_judged_by_the_permissions_at_its_open(testbed):
     user = UserProcess(testbed, FIRST_UID)
     create_owned_file(testbed.remote / "model", b"old", 0o644, FIRST_UID)
@@ -84,6 +106,35 @@ def test_commit_is_judged_by_the_permissions_at_its_open(testbed):
     user.call(os.pwrite, descriptor, b"new", 0)
     assert user.get_errno(os.fsync, descriptor) == errno.ESTALE
     testbed.assert_head(PRIVATE_CONTENTS)
+
+
+def test_chown_of_the_replacement_does_not_admit_its_former_owner(testbed):
+    user = UserProcess(testbed, FIRST_UID)
+    create_owned_file(testbed.remote / "model", b"old", 0o644, FIRST_UID)
+    descriptor = user.call(os.open, testbed.local / "model", os.O_RDWR)
+    user.call(os.pwrite, descriptor, b"new", 0)
+    replace_file(testbed.remote / "model", b"second", 0o644, FIRST_UID)
+    os.chown(testbed.local / "model", 0, 0)
+    replace_file(testbed.remote / "model", PRIVATE_CONTENTS, 0o644, 0)
+    assert user.get_errno(os.fsync, descriptor) == errno.ESTALE
+    testbed.assert_head(PRIVATE_CONTENTS)
+
+
+def test_truncation_clears_set_id_bits_of_a_mode_that_another_host_has_just_changed(testbed):
+    user = UserProcess(testbed, FIRST_UID)
+    create_owned_file(testbed.remote / "program", b"old", 0o4777, 0)
+    descriptor = user.call(os.open, testbed.local / "program", os.O_WRONLY)
+    (testbed.remote / "program").chmod(0o4776)
+    user.call(os.ftruncate, descriptor, 1)
+    assert get_mode(testbed.cold / "program") == 0o776
+
+
+def test_touch_by_root_reaches_the_replacement_of_another_user(testbed):
+    create_owned_file(testbed.remote / "model", b"old", 0o600, 0)
+    testbed.open_file(testbed.local / "model", os.O_RDONLY)
+    replace_file(testbed.remote / "model", b"new", 0o644, FIRST_UID)
+    os.utime(testbed.open_file(testbed.local / "model", os.O_WRONLY).descriptor, (5, 5))
+    assert (testbed.cold / "model").stat().st_mtime == 5
 
 
 def test_draft_does_not_enter_the_history_of_another_user(testbed):

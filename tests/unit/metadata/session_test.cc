@@ -123,7 +123,7 @@ TEST_F(SessionTest, CommitFollowsTheInodeAndThenTheName) {
   const auto commit_to_name = [&](uint64_t number) {
     CommitRequest request = make_commit(base, number);
     request.fallback_name = name;
-    request.fallback_permissions = base.inode.get_permissions();
+    request.fallback_permissions = {base.inode.get_permissions()};
     return host_a->commit(request, context);
   };
   unwrap(names->rename(name, {kRootInodeId, "moved"}, RenameMode::kReplace, context));
