@@ -22,8 +22,8 @@ void CopyFallbackGuard::clear_refusals(ThreadId thread_id) {
 Status CopyFallbackGuard::check_open(ThreadId thread_id, InodeId inode_id) {
   MutexLock lock(mutex_);
   if (std::erase(refusals_, std::pair(thread_id, inode_id)) == 0) return {};
-  return make_error(ErrorCode::kIo, "inode {} is empty without its writes, and a rename or link has just failed for that",
-                    inode_id);
+  return make_error(ErrorCode::kIo,
+                    "inode {} is empty without its writes, and a rename or link has just failed for that", inode_id);
 }
 
 }  // namespace sparsefs::vfs

@@ -1,0 +1,38 @@
+#include <fcntl.h>
+
+#include "vfs/file_committer_fixture.h"
+
+namespace sparsefs::vfs {
+namespace {
+
+// The file `name` is new, has `commit=fsync`, and was written and closed without an fsync.
+class ClosedFilePublisherTest : public FileCommitterTest {
+ protected:
+  void SetUp() override {
+    unwrap(names->set_policy(metadata::kRootInodeId, {{"commit", "fsync"}}, 0, context));
+    name = "new";
+    inode_id = create(metadata::kRootInodeId, name).id;
+    ASSERT_TRUE(host.close_descriptor(process, open_and_write(process, 0, "save")));
+    host.deliver_releases();
+    wait_until([&] { return count_revisions(/*was_head=*/false) == 1; });
+  }
+
+  const ProcessId process = host.start_process();
+};
+
+TEST_F(ClosedFilePublisherTest, FsyncPublishesTheDraftAndMovesItsHandle) {
+  const FileHandlePointer handle = unwrap(host.open_file(process, name, O_RDONLY));
+  ASSERT_TRUE(host.sync_file(process, handle));
+  EXPECT_EQ(unwrap(host.read_text(handle)), "save");
+  EXPECT_EQ(read_head(), "save");
+}
+
+TEST_F(ClosedFilePublisherTest, HostThatHasLostItsLockPublishesNothing) {
+  const FileHandlePointer handle = unwrap(host.open_file(process, name, O_RDONLY));
+  host.get_filesystem().get_inodes().get_locks().set_lock_key(*handle->get_node(), "sparsefs-lock/deleted");
+  EXPECT_FALSE(host.sync_file(process, handle));
+  EXPECT_EQ(read_head(), "");
+}
+
+}  // namespace
+}  // namespace sparsefs::vfs
