@@ -14,5 +14,9 @@ pages. Its write locks then wait for the mount's background commits, as those of
 
 **Cost.** An exit that holds a write lock can release it later, by the time of an unrelated background commit.
 
+**Mistake.** The first version waited for every background commit of the mount. A model that tested it found that `flock
+-n` then failed for as long as an unrelated upload ran. The release now waits only for files whose commit began under
+the lock: `test_exit_releases_its_lock_beside_an_earlier_commit_of_another_file`.
+
 **Test.** `test_exit_keeps_its_lock_until_its_queued_stores_are_committed`, in a guest, and
 `test_exit_keeps_its_lock_until_the_stores_of_an_unmapped_file_are_committed`.

@@ -32,4 +32,10 @@ runs on a loaded machine.
 | 4 updaters of different records | 244 to 263 | 358 to 392 |
 | 1 SQLite writer, beside a reader on the other host | 35 to 39 | 48 to 51 |
 
+**Mistake.** The first version covered SQLite's lock bytes too, and the figures above are from it. A model that tested
+the fix found that SQLite then took another host's reader for a living writer, skipped a killed one's journal, and read
+half of a transaction; and that a transaction could not begin to write beside a reader. Those bytes stay exact, and a
+query of the reserved byte ignores read locks: `test_sqlite_does_not_take_a_reader_of_another_host_for_a_writer`,
+`test_sqlite_writer_begins_beside_a_reader_of_another_host`.
+
 **Test.** `test_write_range_excludes_other_hosts_from_the_whole_file`.

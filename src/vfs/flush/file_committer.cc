@@ -222,8 +222,9 @@ void FileCommitter::run_after_pending_tasks(KernelInode& node, std::function<voi
   controller ? controller->run_after_pending_tasks(std::move(callback)) : callback();
 }
 
-void FileCommitter::run_after_all_tasks(std::function<void()> callback) {
-  const auto controllers = list_controllers();
+void FileCommitter::run_after_all_tasks(SteadyClock::time_point min_start_time, std::function<void()> callback) {
+  auto controllers = list_controllers();
+  std::erase_if(controllers, [&](const auto& controller) { return controller->get_last_task_time() < min_start_time; });
   const auto count_down = [remaining_count = std::make_shared<std::atomic<size_t>>(controllers.size() + 1),
                            callback = std::make_shared<std::function<void()>>(std::move(callback))] {
     if (--*remaining_count == 0) (*callback)();

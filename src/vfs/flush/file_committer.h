@@ -80,8 +80,8 @@ class FileCommitter {
   // Calls `callback` once the commits and discards that earlier closes and releases of `node` left to the background
   // have ended: at once if there are none, and otherwise on another thread, with no lock held.
   void run_after_pending_tasks(KernelInode& node, std::function<void()> callback) EXCLUDES(mutex_);
-  // The same for every open file.
-  void run_after_all_tasks(std::function<void()> callback) EXCLUDES(mutex_);
+  // The same for every open file that has started such a task at `min_start_time` or later.
+  void run_after_all_tasks(SteadyClock::time_point min_start_time, std::function<void()> callback) EXCLUDES(mutex_);
 
   // Refuses changes from now on, and treats every open file as if its writers had been killed. Does not wait.
   void stop_files(bool is_connected) EXCLUDES(mutex_);

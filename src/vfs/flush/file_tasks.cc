@@ -6,6 +6,7 @@ void FileTasks::start_task(std::shared_ptr<void> owner, Kind kind, std::move_onl
   inodes_.copy_reference(node_);
   {
     MutexLock lock(mutex_);
+    last_start_time_ = SteadyClock::now();
     ++task_count_;
     if (kind == Kind::kResolution) ++resolution_count_;
   }

@@ -19,6 +19,7 @@ class FileTasks {
   void start_task(std::shared_ptr<void> owner, Kind kind, std::move_only_function<void()> task) EXCLUDES(mutex_);
   // Calls `callback` at once if no task is running, and otherwise on the thread of the last one, with no lock held.
   void run_when_idle(std::function<void()> callback) EXCLUDES(mutex_);
+  SteadyClock::time_point get_last_start_time() const { return last_start_time_; }
   bool is_idle() EXCLUDES(mutex_);
   void wait_until_idle(Deadline deadline) EXCLUDES(mutex_);
   // Returns false if `context` expires first.
@@ -29,6 +30,7 @@ class FileTasks {
   InodeTable& inodes_;
   KernelInode& node_;
 
+  std::atomic<SteadyClock::time_point> last_start_time_;
   Mutex mutex_;
   ConditionVariable task_ended_;
   size_t task_count_ GUARDED_BY(mutex_) = 0;

@@ -110,6 +110,7 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   bool has_failed_changes() EXCLUDES(mutex_);
   void run_after_pending_tasks(std::function<void()> callback) { tasks_.run_when_idle(std::move(callback)); }
   void stop_file(bool is_connected) EXCLUDES(mutex_);
+  SteadyClock::time_point get_last_task_time() const { return tasks_.get_last_start_time(); }
   bool has_running_tasks() { return !tasks_.is_idle(); }
   void wait_until_idle(Deadline deadline) EXCLUDES(mutex_);
 

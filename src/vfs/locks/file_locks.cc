@@ -15,6 +15,9 @@ constexpr int kHolderRetryDivisor = 10;
 constexpr int kMaxAncestorCount = 64;
 // How long an unlock waits for etcd before it leaves the deletion to the background.
 constexpr Duration kReleaseTimeout{5000};
+constexpr uint64_t kSqliteLockOffset = kGiB;
+constexpr uint64_t kSqliteLockByteCount = 512;
+constexpr uint64_t kSqliteReservedOffset = kSqliteLockOffset + 1;
 
 bool is_reader_table_name(std::string_view name) { return name == "lock.mdb" || name.ends_with("mdb-lock"); }
 
@@ -29,14 +32,15 @@ bool is_building_table(const LocalLocks& locks) {
 
 bool may_have_writable_mapping(const FileHandle& handle) { return handle.is_mappable() && handle.has_read_pages(); }
 
+bool is_sqlite_lock(const FileLock& request) {
+  return request.first >= kSqliteLockOffset && request.last < kSqliteLockOffset + kSqliteLockByteCount;
+}
+
 // Whether `request` is SQLite's lock on a database in WAL mode that it may write.
 Result<bool> is_wal_database_lock(FileHandle& handle, const FileLock& request, const std::stop_token& stop_token) {
-  constexpr uint64_t kLockBytesOffset = kGiB;
-  constexpr uint64_t kLockByteCount = 512;
   constexpr size_t kWriteVersionOffset = 18;
   constexpr char kWalVersion = 2;
-  if (request.first < kLockBytesOffset || request.last >= kLockBytesOffset + kLockByteCount ||
-      !is_open_for_writing(handle.get_open_flags())) {
+  if (!is_sqlite_lock(request) || !is_open_for_writing(handle.get_open_flags())) {
     return false;
   }
   TRY(handle.check_usable());
@@ -150,8 +154,11 @@ Result<std::optional<FileLock>> FileLocks::find_conflict(FileHandle& handle, con
     if (conflict) return conflict;
   }
   if (!request.mode || node.is_virtual() || request.is_host_local(choose_scope(node))) return std::nullopt;
+  LockRange query = request.get_range();
+  // SQLite would take a reader whose key covers the whole file for a writer, and not roll back a killed one's journal.
+  if (query.first == kSqliteReservedOffset && query.last == query.first) query.mode = LockMode::kShared;
   const std::optional<LockRange> range = TRY(convert_io_result(cluster_locks_.find_conflict(
-      get_locked_inode_number(node), request.get_range(), contexts_.make_caller_context(caller.stop_token))));
+      get_locked_inode_number(node), query, contexts_.make_caller_context(caller.stop_token))));
   return range ? std::optional(FileLock{.mode = range->mode, .first = range->first, .last = range->last})
                : std::nullopt;
 }
@@ -206,9 +213,10 @@ Status FileLocks::close_descriptor(FileHandle& handle, const Caller& caller, Clo
     return close_status;
   }
   const auto is_selected = [&](const FileLock& lock) { return lock.has_same_owner(unlock); };
+  const auto lock_time = get_lock_time(*file);
   std::function<void()> release_locks = detach_locks(std::move(file), is_selected, outcome);
   if (waits_for_all_files || !other_nodes.empty()) {
-    committer_.run_after_all_tasks(std::move(release_locks));
+    committer_.run_after_all_tasks(lock_time, std::move(release_locks));
   } else if (outcome != CloseOutcome::kFailed) {
     release_locks();
   } else {
@@ -242,11 +250,12 @@ void FileLocks::release_handle(FileHandle& handle) {
     remove_if_unused(std::move(file));
     return committer_.release_handle(handle);
   }
+  const auto lock_time = get_lock_time(*file);
   std::function<void()> release_locks = detach_locks(std::move(file), is_selected, outcome);
   committer_.release_handle(handle);
   // The lock may protect other files, whose commits on behalf of a killed process must precede the next holder's.
   if (closed_handle.had_killed_process || !other_nodes.empty())
-    return committer_.run_after_all_tasks(std::move(release_locks));
+    return committer_.run_after_all_tasks(lock_time, std::move(release_locks));
   committer_.run_after_pending_tasks(*node, std::move(release_locks));
 }
 
@@ -354,6 +363,11 @@ LocalLocks FileLocks::get_locks(LockedFile& file) {
   return file.locks;
 }
 
+SteadyClock::time_point FileLocks::get_lock_time(LockedFile& file) {
+  MutexLock lock(mutex_);
+  return file.lock_time;
+}
+
 LockScope FileLocks::get_scope(LockedFile& file) {
   MutexLock lock(mutex_);
   return file.scope;
@@ -362,13 +376,15 @@ LockScope FileLocks::get_scope(LockedFile& file) {
 LockScope FileLocks::choose_scope(KernelInode& node) {
   if (session_.get_format_version() < metadata::kMinRangeLockFormatVersion) return LockScope::kWholeFile;
   if (is_reader_table_name(inodes_.get_state(node).last_name.name)) return LockScope::kReaderTable;
-  return can_lock_ranges(node) ? LockScope::kByteRange : LockScope::kWholeFile;
+  return LockScope::kByteRange;  // Until needs_whole_file() holds for a request.
 }
 
 // Programs that map a file for writing and lock parts of it, as SQLite does with its WAL index, expect the other
-// holders to see their stores at once.
-bool FileLocks::can_lock_ranges(KernelInode& node) const {
-  return options_.exact_lock_ranges && !node.get_handles().has_handle(may_have_writable_mapping);
+// holders to see their stores at once. SQLite's bytes in a database are states of one protocol, which admits one writer
+// beside readers, and takes any lock on its reserved byte for a writer.
+bool FileLocks::needs_whole_file(KernelInode& node, const FileLock& request) const {
+  return (!options_.exact_lock_ranges && !is_sqlite_lock(request)) ||
+         node.get_handles().has_handle(may_have_writable_mapping);
 }
 
 bool FileLocks::is_idle_writer(InodeId id) {
@@ -470,7 +486,8 @@ Result<bool> FileLocks::try_change(LockedFile& file, Attempt& attempt) {
   }
   if (file.inode_id != 0 && request.mode && !request.is_host_local(file.scope)) {
     LockScope scope = file.scope;
-    if (scope == LockScope::kByteRange && !can_lock_ranges(*attempt.handle.get_node())) scope = LockScope::kWholeFile;
+    if (scope == LockScope::kByteRange && needs_whole_file(*attempt.handle.get_node(), request))
+      scope = LockScope::kWholeFile;
     if (TRY(convert_io_result(is_wal_database_lock(attempt.handle, request, attempt.caller.stop_token)))) {
       scope = LockScope::kSingleHost;
     }
@@ -631,6 +648,7 @@ void FileLocks::apply_change(LockedFile& file, std::initializer_list<FileLock> r
   if (!has_write_range) released_keys.push_back(cluster_locks_.take_writer_key(file.inode_id));
   cluster_locks_.release(std::move(released_keys), context);
   MutexLock lock(mutex_);
+  if (file.locks.list_locks().empty()) file.lock_time = SteadyClock::now();
   for (const FileLock& request : requests) file.locks.apply_request(request);  // Owners may have changed meanwhile.
   for (const KernelInodePointer& node : file.nodes) node->set_locked(!file.locks.list_locks().empty());
   lock_released_.notify_all();

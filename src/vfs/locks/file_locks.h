@@ -87,6 +87,8 @@ class FileLocks {
     // The kernel inodes that have got `fencing_key`. With `visibility=open`, a file can be open at several revisions.
     std::set<KernelInodePointer> fenced_nodes;
     bool had_several_fenced_nodes = false;  // Since the grant became exclusive.
+    // Since when `locks` has not been empty. A commit that began earlier has no change that was made under them.
+    SteadyClock::time_point lock_time;
 
     std::set<KernelInodePointer> list_all_nodes() const {
       std::set<KernelInodePointer> all_nodes = nodes;
@@ -112,9 +114,10 @@ class FileLocks {
   LockedFilePointer get_or_add_file(const KernelInodePointer& node) EXCLUDES(mutex_);
   void remove_if_unused(LockedFilePointer file) EXCLUDES(mutex_);
   LocalLocks get_locks(LockedFile& file) EXCLUDES(mutex_);
+  SteadyClock::time_point get_lock_time(LockedFile& file) EXCLUDES(mutex_);
   LockScope get_scope(LockedFile& file) EXCLUDES(mutex_);
   LockScope choose_scope(KernelInode& node);
-  bool can_lock_ranges(KernelInode& node) const;
+  bool needs_whole_file(KernelInode& node, const FileLock& request) const;
   bool is_idle_writer(InodeId id) EXCLUDES(mutex_);
 
   Status retry_until_granted(LockedFile& file, Attempt& attempt) EXCLUDES(mutex_);

@@ -149,6 +149,15 @@ def test_exit_keeps_its_lock_until_the_stores_of_an_unmapped_file_are_committed(
     assert (testbed.remote / "model").read_bytes() == b"1"
 
 
+def test_exit_releases_its_lock_beside_an_earlier_commit_of_another_file(testbed):
+    (testbed.remote / "lock").touch()
+    logger = Job(testbed, "log").run_statements("file = open(path, 'ab', 0)")
+    with testbed.stall_store("puts"):
+        logger.run_statements("file.write(b'row')").kill_process()
+        Job(testbed, "lock").run_statements("fcntl.flock(os.open(path, os.O_RDONLY), fcntl.LOCK_EX)").exit_process()
+        read_under_lock(testbed.remote / "lock")
+
+
 def queue_page_writeback(connection, path, holder_connection):
     size = 96 * MIB
     descriptor = os.open(path, MAPPING_OPEN_FLAGS | os.O_CREAT)

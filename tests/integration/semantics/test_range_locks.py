@@ -14,6 +14,7 @@ from support.file_model import TIMEOUT_SECONDS, BackgroundCall, expect_errno
 from support.locks import find_conflict, lock_description, try_lock, use_exact_ranges
 
 RECORD_SIZE = 8
+SQLITE_RESERVED_OFFSET = 2**30 + 1
 
 
 def open_on_each_host(testbed, name, flags=os.O_RDWR):
@@ -203,3 +204,28 @@ def test_waiters_without_a_cycle_get_their_ranges(testbed):
     for reader in readers:
         lock_description(reader, fcntl.LOCK_UN)
     assert [call.exception(TIMEOUT_SECONDS) for call in calls] == [None, None]
+
+
+def test_sqlite_writer_begins_beside_a_reader_of_another_host(testbed):
+    def connect(host):
+        return contextlib.closing(sqlite3.connect(host / "database", timeout=0, isolation_level=None))
+
+    with connect(testbed.local) as writer:
+        writer.execute("CREATE TABLE rows (number)")
+        with connect(testbed.remote) as reader:
+            reader.executescript("BEGIN; SELECT * FROM rows")
+            writer.executescript("BEGIN; SELECT * FROM rows; INSERT INTO rows VALUES (1)")
+            reader.execute("COMMIT")
+            assert reader.execute("SELECT * FROM rows").fetchall() == []
+        writer.execute("COMMIT")
+
+
+@pytest.mark.parametrize("shared_range", [(SQLITE_RESERVED_OFFSET + 1, 510), (0, 0)])
+def test_sqlite_does_not_take_a_reader_of_another_host_for_a_writer(testbed, shared_range):
+    """It would skip the rollback of a killed writer's journal."""
+    testbed.publish_file(size=30)
+    local, remote = open_on_each_host(testbed, "model")
+    lock_description(remote, fcntl.LOCK_SH, *shared_range)
+    assert find_conflict(local, fcntl.LOCK_EX, SQLITE_RESERVED_OFFSET, 1)[0] == fcntl.F_UNLCK
+    lock_description(remote, fcntl.LOCK_EX, SQLITE_RESERVED_OFFSET, 1)
+    assert find_conflict(local, fcntl.LOCK_EX, SQLITE_RESERVED_OFFSET, 1)[0] == fcntl.F_WRLCK
