@@ -1,11 +1,21 @@
 """Holes, dirty ranges and staging state of one open file."""
 
+import errno
 import os
 
 import pytest
 
 from harness.cluster import wait_until
-from support.file_model import CHUNK_SIZE, FILE_SIZE, KIB, MIB, BackgroundCall, assert_same_bytes, generate_bytes
+from support.file_model import (
+    CHUNK_SIZE,
+    FILE_SIZE,
+    KIB,
+    MIB,
+    BackgroundCall,
+    assert_same_bytes,
+    expect_errno,
+    generate_bytes,
+)
 
 
 @pytest.mark.parametrize("has_first_write", [True, False])
@@ -107,6 +117,8 @@ def test_staged_writes_of_a_killed_mount_never_return(testbed):
     testbed.cluster.restart(testbed.local.name)
     file = testbed.open_file(file.path, expected=shorter)
     file.write_random(1000, 1000)
+    with expect_errno(errno.EIO):  # It reports the writes that the crash has lost.
+        file.fsync()
     file.fsync()
     file.assert_contents()
     testbed.assert_history(base, shorter, file.expected)
