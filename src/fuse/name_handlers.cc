@@ -15,8 +15,10 @@ Status reply_entry(fuse_req_t request, const vfs::InodeDescription& description)
 
 Status handle_lookup(Server& server, fuse_req_t request, fuse_ino_t parent_id, const char* name) {
   if (const auto node_id = server.barrier.parse_alias(name, fuse_req_ctx(request)->pid)) {
-    const auto description = server.filesystem.get_inodes().lookup_open_node(*node_id);
-    return description ? reply_entry(request, *description) : make_error(ErrorCode::kNotFound, "the file is not open");
+    auto description = server.filesystem.get_inodes().lookup_open_node(*node_id);
+    if (!description) return make_error(ErrorCode::kNotFound, "the file is not open");
+    description->id = vfs::decode_exact_generation(*node_id).value_or(description->id);
+    return reply_entry(request, *description);
   }
   return reply_entry(request,
                      TRY(server.filesystem.get_name_resolver().lookup_entry(parent_id, name, get_caller(request))));

@@ -45,6 +45,16 @@ class KernelCache {
 
 inline constexpr ByteRange kWholeFile{0, INT64_MAX};
 
+// A plain ID names the current cache generation in the calls of WriteBarrier. The result names exactly `generation`.
+constexpr KernelInodeId encode_exact_generation(KernelInodeId id, CacheGeneration generation) {
+  return add_generation(id, generation + 1);
+}
+// Returns the node ID that the kernel knows, or nothing for a plain ID.
+constexpr std::optional<KernelInodeId> decode_exact_generation(KernelInodeId id) {
+  if (extract_generation(id) == 0) return std::nullopt;
+  return add_generation(remove_generation(id), extract_generation(id) - 1);
+}
+
 // The kernel splits a write() into requests, and may send a request that does not hold the inode lock, such as FLUSH,
 // between two of them. Thread-safe.
 class WriteBarrier {
@@ -63,7 +73,8 @@ class WriteBarrier {
   // The calls below drop no page. The first lookup of an inode by any call of this class waits for the kernel's lock
   // of the root directory. This starts that lookup, and never blocks.
   virtual void start_lookup(KernelInodeId id) = 0;
-  // Makes the kernel replace its size of the open inode `id`. Takes no inode lock.
+  // Makes the kernel replace its size of the open inode `id`. Takes no inode lock. Only this call accepts
+  // the result of encode_exact_generation().
   virtual Status refresh_size(KernelInodeId id, const CallContext& context) = 0;
   // A write fault makes a page writable for all threads of its process before it marks the page dirty, so writeback
   // can miss a completed store. This waits for such faults in `ranges`, and returns once their stores have reached the

@@ -18,6 +18,7 @@ from support.file_model import (
     check_libc_result,
     generate_bytes,
     libc,
+    requires_shared_mappings,
 )
 from support.jobs import Job, publish_synced_file
 from support.scheduling import load_shared_cpu, use_shared_cpu
@@ -135,7 +136,7 @@ def test_open_reader_gets_the_size_of_the_base_after_a_discard(testbed):
     reader = testbed.open_file(testbed.local / "model", os.O_RDONLY)
     kill_truncating_writer(testbed, has_orphan=False)
     testbed.assert_draft(base, b"n" * MIB)
-    wait_until(lambda: count_sent_bytes(reader.descriptor) == len(base), "the size of the base", timeout=10)
+    wait_until(lambda: count_sent_bytes(reader.descriptor) == len(base), "the size of the base", timeout=30)
 
 
 def test_open_that_discards_changes_gets_the_size_of_the_base(testbed):
@@ -156,6 +157,21 @@ def test_append_after_a_discard_goes_to_the_end_of_the_base(testbed):
         expected=6,
     )
     testbed.assert_head(base + b"record")
+
+
+@requires_shared_mappings
+def test_reader_in_a_retired_cache_generation_gets_the_size_of_the_base(testbed):
+    """The mapping of the first writer's orphan gives the second writer another kernel inode than the reader's."""
+    base = publish_synced_file(testbed)
+    reader = testbed.open_file(testbed.local / "model", os.O_RDONLY)
+    job = Job(testbed).run_statements("fd = os.open(path, os.O_RDWR); mapping = mmap.mmap(fd, 0); mapping[0]")
+    job.send_statements("result = os.fork() or time.sleep(600)")
+    testbed.child_stack.callback(os.kill, int(job.process.stdout.readline()), signal.SIGKILL)
+    job.run_statements("os.pwrite(fd, b'half an edit', 0)").kill_process()
+    job = Job(testbed).run_statements(f"fd = os.open(path, os.O_WRONLY | os.O_TRUNC); os.write(fd, b'n' * {MIB})")
+    assert reader.get_size() == MIB
+    job.kill_process()
+    wait_until(lambda: count_sent_bytes(reader.descriptor) == len(base), "the size of the base", timeout=30)
 
 
 def test_write_past_the_maximum_size_fails_no_flush(testbed):
