@@ -1,28 +1,20 @@
 """The losses that `status` permits follow from the codes of the stored chunks and of the running hosts."""
 
 import json
-import shutil
 
 import pytest
 
 from harness.cluster import format_overrides, run_sparsefs, wait_until
 from support.cold_files import MIB, publish_file
 from support.deployment import Deployment
-from support.etcd_members import get_data_directory, run_status
-from support.maintenance_support import assert_committed, run_fsck
+from support.etcd_members import run_status
+from support.maintenance_support import assert_committed, replace_disks, run_fsck
 
 CONFIG = {"maintenance.interval": "1s"}
 
 
 def has_problem(cluster, text):
     return any(text in problem for problem in run_status(cluster)["problems"])
-
-
-def lose_disks(cluster, *names):
-    for name in names:
-        cluster.kill(name)
-        shutil.rmtree(get_data_directory(cluster, name))
-    cluster.restart(*names)
 
 
 def test_chunks_with_fewer_parity_fragments_fail_status_and_fsck_until_they_are_converted(start_cluster):
@@ -37,7 +29,7 @@ def test_chunks_with_fewer_parity_fragments_fail_status_and_fsck_until_they_are_
     wait_until(lambda: run_status(cluster)["healthy"], "a healthy status", interval=0.5)
     assert not run_fsck(cluster)
     cluster.kill("maintenance-0")
-    lose_disks(cluster, "store-0", "store-1")
+    replace_disks(cluster, "store-0", "store-1")
     assert_committed(cluster, "file", contents)
 
 
@@ -50,7 +42,7 @@ def test_running_nodes_write_the_new_code_after_growth(start_cluster):
     contents = publish_file(cluster.mounts[0] / "file", 8 * MIB)
     nodes = json.loads(cluster.run_with_config("nodes", "list", "--json").stdout)["nodes"]
     assert all(node["used_bytes"] >= len(contents) for node in nodes)
-    lose_disks(cluster, "store-0", "store-1")
+    replace_disks(cluster, "store-0", "store-1")
     assert_committed(cluster, "file", contents)
 
     pids = cluster.get_running_pids()

@@ -9,19 +9,13 @@ import pytest
 
 from harness.cluster import wait_until
 from support.cold_files import MIB, publish_file
+from support.maintenance_support import replace_disks
 
 CONFIG = {"maintenance.interval": "1s", "cache.use_peers": False}
 
 
 def get_data_directory(cluster, name):
     return Path(cluster.get_node(name)["data_dir"])
-
-
-def replace_disks(cluster, *names):
-    for name in names:
-        cluster.kill(name)
-        shutil.rmtree(get_data_directory(cluster, name))
-    cluster.restart(*names)
 
 
 def get_problems(cluster):

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 from pathlib import Path
 
 from support.cold_files import compute_digest
@@ -33,6 +34,13 @@ def measure_stored_bytes(cluster):
                 except FileNotFoundError:
                     continue
     return total / 3
+
+
+def replace_disks(cluster, *names):
+    for name in names:
+        cluster.kill(name)
+        shutil.rmtree(cluster.get_node(name)["data_dir"])
+    cluster.restart(*names)
 
 
 def get_maintenance_metric(cluster, name, node="maintenance-0"):
