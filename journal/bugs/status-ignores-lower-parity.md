@@ -16,6 +16,10 @@ smaller one in the order of schemes.
 pass could take days; it counts as a move. A node of 0.3.0 sets no flag, so `status` sees only the chunks of which an
 upgraded node has a fragment.
 
+**The upgrade.** A model that tested this fix found that the rolling upgrade of a grown cluster stopped: `status` failed
+after the first store node, and said to take none down, while only upgraded nodes convert. `status` still fails, because
+its success permits m losses. Its message and the manual now say to go on, one node at a time.
+
 **Cost.** Raising m now rewrites all stored data, at repair's rate, and `status` fails until that has ended. Its
 duration was not measured.
 

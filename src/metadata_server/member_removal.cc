@@ -26,7 +26,10 @@ Status remove_stopped_member(net::HttpClient& http, std::span<const std::string>
                         name, member.peer_address);
     }
     TRY(voter.commit_barrier(make_context()));
-    return voter.remove_member(member.id, make_context());
+    TRY(voter.remove_member(member.id, make_context()));
+    // etcd syncs that an entry is committed only with a later one. Until then, a full stop would wait for the member.
+    TRY(voter.commit_barrier(make_context()));
+    return {};
   }
   return make_error(ErrorCode::kNotFound, "etcd has no member '{}'; its members are:{}", name, names);
 }

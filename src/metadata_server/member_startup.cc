@@ -176,8 +176,11 @@ class MemberStartup {
   // For a member that is no voter, as after `metadata recover --new-cluster`, or that gives up its ID after a barrier.
   Result<StartupPlan> add_learner(const std::string& voter_address, const std::vector<etcd::EtcdMember>& members,
                                   const etcd::Barrier& barrier) const {
+    // A member that only changes its ID replaces no other, and its supervisor may predate the present members.
+    const bool is_rejoining =
+        disk_.is_joining || std::ranges::contains(members, options_.peer_address, &etcd::EtcdMember::peer_address);
     for (const etcd::EtcdMember& member : members) {
-      if (member.is_learner ||
+      if (is_rejoining || member.is_learner ||
           std::ranges::contains(options_.members, member.peer_address, &MemberAddress::peer_address))
         continue;
       return make_error(ErrorCode::kConflict,

@@ -32,8 +32,9 @@ Result<std::string> explain_redundancy_scan(const store::RedundancyScanReport& s
   }
   if (scan.low_parity_chunk_count > 0) {
     return std::format(
-        "At least {} chunks have fewer parity fragments than store.parity_fragments. Take no store node down until "
-        "repair has converted them, which needs that setting on a maintenance node.",
+        "At least {} chunks have fewer parity fragments than store.parity_fragments. Repair converts them once "
+        "maintenance has that setting, and every store and maintenance node runs release 0.4.0 or later. Until then, "
+        "erase no store disk, and stop a store node only to upgrade it, one at a time.",
         scan.low_parity_chunk_count);
   }
   if (scan.rack_dependent_chunk_count > 0) {

@@ -1,7 +1,9 @@
 """Quorums, starts and `status` follow etcd's voters, whatever the config files list."""
 
 import base64
+import os
 import shutil
+import signal
 
 import pytest
 
@@ -55,6 +57,16 @@ def test_members_that_were_not_restarted_after_growth_take_part_in_a_full_stop(d
     assert_serving(deployment, 5)
 
 
+def test_running_supervisor_rejoins_after_its_etcd_has_missed_the_growth(deployment):
+    pid = deployment.get_machine(3).get_etcd_pid("meta-0")
+    os.kill(pid, signal.SIGSTOP)
+    deployment.deploy(meta=[1, 2, 3, 4, 5])
+    deployment.start_machines([4, 5])
+    os.kill(pid, signal.SIGKILL)
+    assert_serving(deployment, 5)
+    assert deployment.count_in_member_logs([3], "takes a new ID") > 0
+
+
 def test_member_with_a_new_address_joins_only_after_the_removal_of_the_dead_one(deployment):
     def remove_member(number):
         return deployment.run_with_config("metadata", "remove-member", deployment.get_host(number), check=False)
@@ -75,6 +87,18 @@ def test_member_with_a_new_address_joins_only_after_the_removal_of_the_dead_one(
     deployment.restart_members([1, 4])
     assert_serving(deployment, 3)
     assert "does not join" in deployment.run_on_machines([3], "up", check=False)[0].stderr
+
+
+def test_full_stop_just_after_a_removal_does_not_wait_for_the_removed_member(deployment):
+    # No heartbeat may follow the removal.
+    deployment.run_on_machines([21, 11], "down")
+    deployment.kill_members([3])
+    deployment.deploy(meta=[1, 2])
+    deployment.run_with_config("metadata", "remove-member", deployment.get_host(3))
+    deployment.kill_members([1, 2])
+    deployment.restart_members([1, 2])
+    deployment.start_machines()
+    assert_serving(deployment, 2)
 
 
 @pytest.mark.parametrize("is_full_stop", [False, True])

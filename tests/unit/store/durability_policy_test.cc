@@ -91,7 +91,7 @@ TEST(RepairPlan, DeletesOnlyLesserSchemesAndOnlyForACompleteOne) {
   EXPECT_GT(conversion_count, 1000);
 }
 
-TEST(RepairPlan, NeverConvertsToAnotherParityCountOrFewerDataFragments) {
+TEST(RepairPlan, ConvertsOnlyToMoreParityOrMoreDataFragments) {
   PlacementMap map("cluster");
   for (int node = 0; node < 9; ++node) map.update_member({std::to_string(node)});
   const std::vector availability(9, NodeAvailability::kWritable);
