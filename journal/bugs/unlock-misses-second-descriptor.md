@@ -19,6 +19,9 @@ on the bytes that were written under it.
 
 **Cost.** The grant of a write lock looks at each open file of the host. Not measured.
 
+**Mistake.** The first version marked a file as locked before it had written back earlier stores, so an idle `flock`
+published them. `test_idle_process_does_not_publish_the_edit_of_another` caught that.
+
 **Test.** `test_unlock_flushes_a_descriptor_of_another_revision`,
 `test_descriptor_of_another_revision_releases_a_record_lock`,
 `test_older_descriptor_does_not_overwrite_an_update_under_its_lock`.

@@ -26,7 +26,7 @@ void WriterTable::record_change(FileHandle& handle, ProcessIdentity process, Cha
   HandleRecord& record = handles_.at(&handle);
   last_change_epoch_ = record.change_epoch = state_.get_epoch();
   if (kind == ChangeKind::kWrite) record.deferred_close_epoch = record.killed_command_epoch = 0;
-  if (!handle.is_appending()) positioned_write_epoch_ = record.change_epoch;
+  if (!handle.is_appending()) positioned_write_epoch_ = record.positioned_write_epoch = record.change_epoch;
   if (!handle.get_node()->is_locked()) unlocked_change_epoch_ = record.change_epoch;
   record.killed_holder_epoch = 0;
   auto& processes = record.processes;
@@ -149,7 +149,7 @@ std::vector<HandleFacts> WriterTable::describe_handles(FileHandle& handle, Proce
   for (const auto& [other_handle, record] : handles_) {
     if (other_handle != &handle && std::ranges::none_of(record.processes, is_process)) continue;
     facts.push_back({.has_changes = has_pending_change(*other_handle) || may_have_pending_stores(*other_handle),
-                     .appends = other_handle->is_appending(),
+                     .appends = other_handle->is_appending() && !state_.is_pending(record.positioned_write_epoch),
                      .has_taken_range_lock = other_handle->has_taken_range_lock()});
   }
   return facts;
@@ -220,11 +220,17 @@ bool WriterTable::has_only_foreign_edit(FileHandle& handle, ProcessIdentity proc
     return may_have_pending_stores(*entry.first) && has_pending_change(*entry.first) &&
            has_unclosed_process(*entry.first);
   };
-  const bool has_editor = has_active_writer() || std::ranges::any_of(handles_, may_be_mapped);
-  if (!has_editor || !state_.is_pending(unlocked_change_epoch_)) return false;
   const auto may_be_process = [&](const ProcessRecord& other) {
     return compare_processes(other.process, process).value_or(true);
   };
+  // With `commit=fsync`, the changes of workers that have closed the file are left to its other openers.
+  const bool is_left_to_opener = !handles_.empty() &&
+                                 handle.get_node()->get_commit_policy() == metadata::CommitPolicy::kFsync &&
+                                 !has_handle(handle) && std::ranges::none_of(handles_, [&](const auto& entry) {
+                                   return std::ranges::any_of(entry.second.processes, may_be_process);
+                                 });
+  const bool has_editor = is_left_to_opener || has_active_writer() || std::ranges::any_of(handles_, may_be_mapped);
+  if (!has_editor || !state_.is_pending(unlocked_change_epoch_)) return false;
   return std::ranges::none_of(handles_, [&](const auto& entry) {
     FileHandle& other = *entry.first;
     if (state_.is_pending(entry.second.failure_epoch)) return true;  // The record of a killed writer is gone.

@@ -119,6 +119,7 @@ class WriterTable {
     FlushGeneration deferred_close_epoch = 0;
     FlushGeneration killed_command_epoch = 0;
     bool has_discard_error = false;
+    FlushGeneration positioned_write_epoch = 0;
   };
 
   // Writeback does not say whose mapping the stores came from.

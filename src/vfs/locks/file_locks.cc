@@ -593,7 +593,7 @@ void FileLocks::fence_node(LockedFile& file, const KernelInodePointer& node) {
   if (file.fencing_key.empty() || (!open.lock_key.empty() && open.lock_key != file.fencing_key && has_changes(open)))
     return;
   inodes_.get_locks().set_lock_key(*node, file.fencing_key);
-  node->set_locked(true);
+  node->set_locked(!file.locks.list_locks().empty());  // A first lock counts only after write_back_unlocked_stores().
   file.fenced_nodes.insert(node);
   file.had_several_fenced_nodes |= file.fenced_nodes.size() > 1;
   std::erase_if(file.fenced_nodes, [&](const KernelInodePointer& other) {
@@ -650,7 +650,7 @@ void FileLocks::apply_change(LockedFile& file, std::initializer_list<FileLock> r
   MutexLock lock(mutex_);
   if (file.locks.list_locks().empty()) file.lock_time = SteadyClock::now();
   for (const FileLock& request : requests) file.locks.apply_request(request);  // Owners may have changed meanwhile.
-  for (const KernelInodePointer& node : file.nodes) node->set_locked(!file.locks.list_locks().empty());
+  for (const KernelInodePointer& node : file.list_all_nodes()) node->set_locked(!file.locks.list_locks().empty());
   lock_released_.notify_all();
 }
 

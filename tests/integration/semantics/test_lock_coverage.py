@@ -195,6 +195,17 @@ def test_killed_holder_does_not_fail_an_edit_that_began_before_its_lock(testbed)
     testbed.assert_head(b"12")
 
 
+def test_idle_holder_does_not_publish_the_parts_of_closed_workers_with_commit_fsync(testbed):
+    base = testbed.publish_file(size=2)
+    testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")
+    parent = Job(testbed).run_statements("fd = os.open(path, os.O_RDWR)")
+    Job(testbed).run_statements("fd = os.open(path, os.O_RDWR); os.write(fd, b'12'); os.close(fd)")
+    Job(testbed).run_statements("fd = os.open(path, 0); fcntl.flock(fd, fcntl.LOCK_EX); fcntl.flock(fd, fcntl.LOCK_UN)")
+    testbed.assert_head(base)
+    parent.run_statements("os.fsync(fd)")
+    testbed.assert_head(b"12")
+
+
 def test_lmdb_reader_does_not_make_its_other_commits_stale(testbed):
     (testbed.remote / "lock.mdb").touch()
     fcntl.lockf(testbed.open_file(testbed.local / "lock.mdb").descriptor, fcntl.LOCK_SH, 1)

@@ -55,3 +55,10 @@ def test_killed_edit_is_not_committed_after_fcntl_has_cleared_o_append(testbed):
     job = Job(testbed).run_statements("fd = os.open(path, os.O_RDWR | os.O_APPEND); fcntl.fcntl(fd, fcntl.F_SETFL, 0)")
     job.run_statements(f"os.pwrite(fd, b'x' * {MIB}, 0)").kill_process()
     assert_unpublished(testbed, base, apply_delta(base))
+
+
+def test_killed_edit_is_not_committed_after_fcntl_has_set_o_append(testbed):
+    base = publish_synced_file(testbed)
+    job = Job(testbed).run_statements(f"{WRITE_DELTA}; fcntl.fcntl(fd, fcntl.F_SETFL, os.O_APPEND)")
+    job.run_statements("os.write(fd, b'trailer')").kill_process()
+    assert_unpublished(testbed, base, apply_delta(base) + b"trailer")
