@@ -134,7 +134,7 @@ Status Barrier::run_helper() {
 // A helper that held the connection any earlier could wait for ever in its first call, if the daemon died meanwhile.
 void Barrier::send_connection(const File& socket) const {
   const Status status = clone_fuse_device(fuse_descriptor_).and_then([&](const File& device) {
-    return send_local_message(socket, "connection", {device.descriptor(), recovery_descriptor_});
+    return send_local_message(socket, "connection", {device.descriptor(), recovery_descriptor_, fuse_descriptor_});
   });
   if (status) return;
   spdlog::warn("bind mounts will not survive a crash of this process: {}", status.error().message);

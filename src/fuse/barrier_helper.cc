@@ -81,12 +81,12 @@ bool wait_for_request(const File& death_notifications) {
 
 // The helper may now outlive its service, so it holds no log or directory, and SIGTERM ends it with the connection.
 [[noreturn]] void keep_connection_and_exit(std::vector<File> files, dev_t device_number) {
-  if (files.size() != 2 || chdir("/") != 0) abort_connection_and_exit();
+  if (files.size() != 3 || chdir("/") != 0) abort_connection_and_exit();
   const File null_device(open("/dev/null", O_WRONLY | O_CLOEXEC));
   for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) dup2(null_device.descriptor(), descriptor);
   std::signal(SIGTERM, abort_connection_and_exit);
   const KeptConnection connection{std::move(files[0]), std::move(files[1])};
-  if (!keep_connection(connection, device_number, STDIN_FILENO)) abort_connection_and_exit();
+  if (!keep_connection(connection, std::move(files[2]), device_number, STDIN_FILENO)) abort_connection_and_exit();
   _exit(0);
 }
 

@@ -17,6 +17,7 @@ constexpr Duration kDaemonExitTimeout{10000};
 constexpr Duration kDaemonExitTimeoutWithoutResend{1500};
 constexpr Duration kClaimTimeout{30000};
 constexpr int kPollMilliseconds = 10;
+constexpr int64_t kAttributesOnly = -1;
 constexpr int32_t kResendNotification = 7;  // FUSE_NOTIFY_RESEND, from Linux 6.9.
 
 // The address is abstract, because a socket file would keep its disk from being unmounted.
@@ -29,20 +30,31 @@ bool resend_unanswered_requests(const File& device) {
   return write(device.descriptor(), &notification, sizeof notification) > 0;
 }
 
-void invalidate_pages(int descriptor, uint64_t node_id) {
+// An `offset` of kAttributesOnly drops no page, and so waits for nothing.
+void invalidate_inode(int descriptor, uint64_t node_id, int64_t offset) {
   const struct {
     fuse_out_header header;
     fuse_notify_inval_inode_out argument;
-  } notification{{.len = sizeof notification, .error = FUSE_NOTIFY_INVAL_INODE}, {.ino = node_id}};
+  } notification{{.len = sizeof notification, .error = FUSE_NOTIFY_INVAL_INODE}, {.ino = node_id, .off = offset}};
   std::ignore = write(descriptor, &notification, sizeof notification);  // The kernel may have forgotten the node.
 }
 
+// After any other error of a LOOKUP, the kernel takes the name for removed, and detaches the mounts on and below it.
+int choose_lookup_error(const ConnectionState& connection) {
+  constexpr uint32_t kMinInterruptibleLookupVersion = 39;  // Linux 6.6.
+  const uint32_t minor_version = decode_argument<fuse_init_in>(as_byte_span(connection.init_request)).minor;
+  return minor_version >= kMinInterruptibleLookupVersion ? EINTR : ENOMEM;
+}
+
 // Returns false once the connection has ended.
-bool refuse_request(const File& device, std::vector<uint8_t>& buffer) {
+bool refuse_request(const File& device, std::vector<uint8_t>& buffer, int lookup_error) {
   const ssize_t length = read(device.descriptor(), buffer.data(), buffer.size());
   if (length < 0) return errno == EAGAIN || errno == EINTR || errno == ENOENT;
   const fuse_in_header header = decode_header(buffer);
-  if (expects_reply(header.opcode)) send_error_reply(device.descriptor(), header, ENOTCONN);
+  const bool is_lookup = header.opcode == FUSE_LOOKUP;
+  // Without the directory's attributes, the next call fails in its permission check, with ENOTCONN.
+  if (is_lookup) invalidate_inode(device.descriptor(), header.nodeid, kAttributesOnly);
+  if (expects_reply(header.opcode)) send_error_reply(device.descriptor(), header, is_lookup ? lookup_error : ENOTCONN);
   return true;
 }
 
@@ -59,16 +71,20 @@ Result<File> clone_fuse_device(int descriptor) {
   return device;
 }
 
-bool keep_connection(const KeptConnection& connection, dev_t device_number, int daemon_socket) {
+bool keep_connection(const KeptConnection& connection, File daemon_device, dev_t device_number, int daemon_socket) {
   const int descriptor = connection.device.descriptor();
   const Result<File> listener = open_local_listener(format_keeper_address(device_number));
   auto contents = RecoveryTable::read_contents(connection.recovery_table);
   if (!listener || !contents || fcntl(descriptor, F_SETFL, O_NONBLOCK) != 0) return false;
 
+  invalidate_inode(descriptor, FUSE_ROOT_ID, kAttributesOnly);
+  for (const auto& [node_id, inode_id] : contents->directories) invalidate_inode(descriptor, node_id, kAttributesOnly);
+  const int lookup_error = choose_lookup_error(contents->connection);
+
   // An invalidation waits for requests that this thread answers. The process exits when this function returns.
   const auto has_dropped_pages = std::make_shared<std::atomic<bool>>(false);
   std::thread([descriptor, has_dropped_pages, node_ids = std::move(contents->written_node_ids)] {
-    for (const uint64_t node_id : node_ids) invalidate_pages(descriptor, node_id);
+    for (const uint64_t node_id : node_ids) invalidate_inode(descriptor, node_id, 0);
     *has_dropped_pages = true;
   }).detach();
 
@@ -76,15 +92,17 @@ bool keep_connection(const KeptConnection& connection, dev_t device_number, int 
   std::vector<uint8_t> buffer(2 * kMiB);
   while (true) {
     const bool has_daemon_exited = has_peer_closed(daemon_socket);
-    if (!has_daemon_exited) {
+    if (!has_daemon_exited || daemon_device.descriptor() >= 0) {
       const bool can_resend = resend_unanswered_requests(connection.device);
+      // The kernel aborts the requests that remain on the device, which for a LOOKUP detaches mounts.
+      if (has_daemon_exited || !can_resend) daemon_device = File();
       const Duration timeout = can_resend ? kDaemonExitTimeout : kDaemonExitTimeoutWithoutResend;
-      if (SteadyClock::now() - start_time > timeout) return false;
+      if (!has_daemon_exited && SteadyClock::now() - start_time > timeout) return false;
     }
     const bool is_ready = has_daemon_exited && *has_dropped_pages;
     std::array<pollfd, 2> events{{{descriptor, POLLIN}, {is_ready ? listener->descriptor() : -1, POLLIN}}};
     poll(events.data(), events.size(), is_ready ? -1 : kPollMilliseconds);
-    if (events[0].revents != 0 && !refuse_request(connection.device, buffer)) return false;
+    if (events[0].revents != 0 && !refuse_request(connection.device, buffer, lookup_error)) return false;
     if (events[1].revents != 0 && send_connection(*listener, connection)) return true;
   }
 }

@@ -8,6 +8,7 @@
 #include "fuse/crash_recovery.h"
 #include "fuse/handover.h"
 #include "fuse/kernel_session.h"
+#include "fuse/start_checks.h"
 #include "metadata/session/etcd_session.h"
 #include "metadata/session/live_peers.h"
 #include "net/retry.h"
@@ -94,6 +95,7 @@ Status run_mount(MountOptions options, const MountServices& services, std::optio
   const File directory_lock =
       takeover ? std::move(takeover->directory_lock) : TRY(lock_data_directory(options.data_directory));
   options.mountpoint = TRY(resolve_mountpoint(options.mountpoint));
+  if (!takeover) TRY(check_no_running_mount(options));
 
   const CallContext context{make_deadline(kStartTimeout), Priority::kCommit, stop_token};
   const auto directory_tree = TRY(metadata::Namespace::open(services.etcd, context));

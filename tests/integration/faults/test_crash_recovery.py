@@ -1,14 +1,18 @@
 """After a crash and a restart, a mount works wherever it was reachable, and what was open gives errors."""
 
+import base64
 import errno
 import json
 import os
+import re
 import subprocess
+import threading
 
 import pytest
 
 from harness.processes import STATE_FIELD, list_child_pids, read_process_fields, wait_until
-from support.file_model import assert_same_bytes, expect_errno
+from support.file_model import KERNEL_VERSION, TIMEOUT_SECONDS, assert_same_bytes, expect_errno
+from support.interceptors import use_intercepted_mount
 from support.jobs import WRITE_DELTA, Job, apply_delta
 from support.live_mounts import call_in_process
 
@@ -35,6 +39,41 @@ def test_bind_mounts_work_again_after_a_crash(testbed, tmp_path):
         container.run_statements(f"os.mkdir('{index}'); result = len(os.listdir())", index + 1)
     testbed.assert_head(b"01")
     assert (testbed.local / "model").read_bytes() == b"01"
+
+
+@requires_root
+@pytest.mark.parametrize("is_lookup_running", [False, True], ids=["lookup after the crash", "lookup at the crash"])
+def test_nested_mount_survives_a_lookup_during_a_crash(testbed, tmp_path, is_lookup_running):
+    if is_lookup_running and KERNEL_VERSION < (6, 9):
+        pytest.skip("an older kernel cannot resend a request")
+    interceptor = use_intercepted_mount(testbed)
+    for name in ("data/out", "outputs"):
+        (testbed.remote / name).mkdir(parents=True)
+    container = Job(testbed, prefix=["unshare", "--mount"])
+    for source, target in (("data", tmp_path), ("outputs", tmp_path / "out")):
+        container.run_statements(f"subprocess.check_call(['mount', '--bind', '{testbed.local / source}', '{target}'])")
+    container.run_statements(f"path = '{tmp_path}/out/model'; os.stat('{tmp_path}'); os.stat('{tmp_path}/out')")
+    if is_lookup_running:
+        held_event, released_event = threading.Event(), threading.Event()
+
+        def hold_lookup(body, forward):
+            if b"/out" in b"".join(map(base64.b64decode, re.findall(rb'"key": "(.*?)"', body))):
+                held_event.set()
+                released_event.wait(TIMEOUT_SECONDS)
+            return forward()
+
+        with interceptor.use_rule(hold_lookup):
+            container.send_statements("open(path, 'w')")
+            assert held_event.wait(TIMEOUT_SECONDS)
+            testbed.cluster.kill(testbed.local.name)
+        released_event.set()
+        assert json.loads(container.process.stdout.readline()) in (errno.ENOTCONN, errno.ECONNABORTED)
+    else:
+        testbed.cluster.kill(testbed.local.name)
+        container.run_statements("open(path, 'w')", errno.ENOTCONN)
+    testbed.cluster.restart(testbed.local.name)
+    container.run_statements("with open(path, 'w') as file: file.write('saved')")
+    assert [os.listdir(testbed.remote / name) for name in ("outputs", "data/out")] == [["model"], []]
 
 
 def test_handles_from_before_a_crash_give_errors(testbed):

@@ -1,0 +1,78 @@
+"""`mount --reload` leaves one process on the mountpoint, whatever its caller's terminal and descriptors are."""
+
+import contextlib
+import os
+import pty
+import signal
+import socket
+import subprocess
+
+import pytest
+
+from harness.cluster import BINARY, is_live_mount, wait_until
+from support.file_model import TIMEOUT_SECONDS
+from support.jobs import WRITE_DELTA, Job, apply_delta
+from support.live_mounts import call_in_process
+
+
+@pytest.fixture
+def reload_command(testbed):
+    testbed.use_private_mount()
+    with open(f"/proc/{testbed.local.get_pid()}/cmdline") as command_line:
+        return [str(BINARY), *command_line.read().split("\0")[1:-1], "--reload"]
+
+
+@pytest.fixture
+def service_manager(testbed, reload_command):
+    """Yields the environment in which a new process reports its ID, and stops that process afterwards."""
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
+        manager.bind("")
+        yield {**os.environ, "NOTIFY_SOCKET": "@" + manager.getsockname()[1:].decode()}
+        with contextlib.suppress(BlockingIOError, ProcessLookupError, ValueError):
+            pid = int(manager.recv(100, socket.MSG_DONTWAIT).removeprefix(b"MAINPID="))
+            os.kill(pid, signal.SIGTERM)
+            wait_until(lambda: not os.path.exists(f"/proc/{pid}/fd/0"), "the exit of the new process")
+
+
+def run_on_terminal(command, environment):
+    """Does what `ssh -t` does, and returns the exit status."""
+    pid, terminal = pty.fork()
+    if pid == 0:
+        signal.signal(signal.SIGHUP, signal.SIG_DFL)
+        os.execve(command[0], command, environment)
+    status = os.waitpid(pid, 0)[1]
+    os.close(terminal)
+    return os.waitstatus_to_exitcode(status)
+
+
+def test_reloaded_mount_outlives_the_terminal(testbed, reload_command, service_manager):
+    base = testbed.publish_file()
+    job = Job(testbed).run_statements(WRITE_DELTA)
+    assert call_in_process(run_on_terminal, reload_command, service_manager) == 0
+    wait_until(lambda: testbed.local.name not in testbed.cluster.get_running_pids(), "the old process to exit")
+    job.run_statements("os.fsync(fd); os.close(fd)")
+    testbed.assert_history(base, apply_delta(base))
+
+
+@pytest.mark.parametrize("mode", ["--reload", "--take-over"])
+def test_process_that_would_log_to_its_own_mount_is_refused(testbed, reload_command, mode):
+    command = ["sh", "-c", 'exec "$@" 2>>"$0"', testbed.local / "upgrade.log", *reload_command[:-1], mode]
+    with subprocess.Popen(command) as process:
+        try:
+            assert process.wait(TIMEOUT_SECONDS) == 1
+        except subprocess.TimeoutExpired:
+            subprocess.run(["umount", "--force", "--no-canonicalize", testbed.local.mountpoint])  # No signal ends it.
+            raise
+    assert testbed.local.name in testbed.cluster.get_running_pids()
+    assert "would deadlock the mount" in (testbed.local / "upgrade.log").read_text()
+
+
+def test_reload_with_another_data_directory_stacks_no_mount(testbed, reload_command, service_manager, tmp_path):
+    settings = [f"mount.data_directory={tmp_path}/data", "metrics.listen_address=", "cache.use_peers=false"]
+    command = [*reload_command, *(f"--set={setting}" for setting in settings)]
+    with (tmp_path / "log").open("w") as log:
+        result = subprocess.run(command, env=service_manager, stderr=log)
+    if result.returncode == 0:
+        subprocess.run(["umount", testbed.local.mountpoint], check=True)
+    assert (result.returncode, "needs a cold restart" in (tmp_path / "log").read_text()) == (1, True)
+    assert is_live_mount(testbed.local.mountpoint)
