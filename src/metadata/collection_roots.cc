@@ -64,11 +64,13 @@ Result<RootSnapshot> scan_roots(etcd::KeyValueStore& etcd, const CallContext& co
   const auto add_history_entry = [&](const etcd::KeyValue& key) -> Status {
     if (keys::is_trimmed_head(key.key)) return {};
     const CommitRecord commit = TRY(decode_commit(key));
-    const Head& head = heads[commit.inode_id];
+    // A copied entry names the inode that received the commit, and belongs to the file that links its segment.
+    const InodeId segment_id = TRY(keys::parse_number(key.key, keys::kHistories));
+    const Head& head = heads[segment_id];
     if (head.sequence != commit.entry.head.sequence || head.revision != commit.entry.head.revision) {
-      const auto owner = segment_owners.find(commit.inode_id);
+      const auto owner = segment_owners.find(segment_id);
       snapshot.roots.push_back({CollectionRoot::Kind::kHistory,
-                                owner != segment_owners.end() ? owner->second : commit.inode_id, commit.entry.head});
+                                owner != segment_owners.end() ? owner->second : segment_id, commit.entry.head});
     }
     return {};
   };

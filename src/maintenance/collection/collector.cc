@@ -15,16 +15,16 @@ constexpr double kMinAvoidedMarkSeconds = 1;
 
 Result<metadata::RetentionPolicy> Collector::read_retention() {
   const std::optional<uint64_t> configured = options_.keep_revisions;
-  const uint64_t keep_revisions =
-      TRY(metadata::adopt_configured_retention(services_.etcd, configured, contexts_.make_context())).keep_revisions;
-  if (configured && *configured != keep_revisions) {
+  const metadata::RetentionPolicy retention =
+      TRY(metadata::adopt_configured_retention(services_.etcd, configured, contexts_.make_context()));
+  if (configured && *configured != retention.keep_revisions) {
     std::call_once(retention_warning_flag_, [&] {
       spdlog::warn(
           "maintenance.keep_revisions = {} is ignored: the cluster keeps {}; `sparsefs retention` changes that",
-          *configured, keep_revisions);
+          *configured, retention.keep_revisions);
     });
   }
-  return metadata::RetentionPolicy{keep_revisions};
+  return retention;
 }
 
 Status Collector::process_changes() {
@@ -68,13 +68,15 @@ Result<bool> Collector::collect_if_due() {
   if (exceeds_garbage_limit && last_mark_seconds_ > kMinAvoidedMarkSeconds) {
     std::ignore = services_.backups.release_automatic_backup(services_.session);
   }
-  if (TRY(run_collection(TRY(read_retention()), CollectionPacer::kMaxGarbageRatio))) return true;
+  if (!TRY(run_collection(TRY(read_retention()), CollectionPacer::kMaxGarbageRatio)).has_pending_backup) return true;
   return make_error(ErrorCode::kUnavailable, "an unfinished backup retains all older garbage");
 }
 
 Status Collector::reclaim_space() {
   metadata::RetentionPolicy retention = TRY(read_retention());
-  TRY(run_collection(retention, 0));
+  // A draft may be the only copy of a save, so it goes only once no garbage is left.
+  const CollectionReport report = TRY(run_collection(retention, 0));
+  if (report.has_kept_older_garbage || !report.sweep.skipped_nodes.empty()) return {};
   const store::StoreUsage usage = TRY(services_.store.get_usage(contexts_.make_context()));
   if (usage.available_bytes >= kMinFreeRatio * usage.capacity_bytes) return {};
   retention.keep_drafts = 0;
@@ -86,7 +88,8 @@ Status Collector::reclaim_space() {
   return {};
 }
 
-Result<bool> Collector::run_collection(const metadata::RetentionPolicy& retention, double max_automatic_backup_ratio) {
+Result<CollectionReport> Collector::run_collection(const metadata::RetentionPolicy& retention,
+                                                   double max_automatic_backup_ratio) {
   const CollectionOptions options{
       .retention = retention,
       .release_automatic_backup = [&] { return services_.backups.release_automatic_backup(services_.session); },
@@ -96,18 +99,18 @@ Result<bool> Collector::run_collection(const metadata::RetentionPolicy& retentio
     const MutexLock lock(mutex_);
     pacer_.begin_collection();
   }
-  const CollectionReport report = TRY(collect_garbage(services_.etcd, services_.store, options, contexts_));
+  CollectionReport report = TRY(collect_garbage(services_.etcd, services_.store, options, contexts_));
   last_mark_seconds_ = report.mark_seconds;
   if (report.sweep.deleted_bytes > 0) {
     spdlog::info("collection marked {} chunks in {:.2f} s and deleted {} bytes in {:.2f} s", report.marked_chunk_count,
                  report.mark_seconds, report.sweep.deleted_bytes, report.sweep_seconds);
   }
   if (services_.compactor != nullptr) services_.compactor->record_marked_files(report.files);
-  if (report.has_pending_backup) return false;
+  if (report.has_pending_backup) return report;
   const auto usage = services_.store.get_usage(contexts_.make_context());
   const MutexLock lock(mutex_);
   pacer_.finish_collection(report, usage ? std::optional(*usage) : std::nullopt);
-  return true;
+  return report;
 }
 
 }  // namespace sparsefs::maintenance

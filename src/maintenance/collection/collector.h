@@ -37,8 +37,8 @@ class Collector {
 
  private:
   Result<metadata::RetentionPolicy> read_retention();
-  // Returns false if a pending backup made it keep the older garbage. Another collection is then due.
-  Result<bool> run_collection(const metadata::RetentionPolicy& retention, double max_automatic_backup_ratio)
+  // If a pending backup made it keep the older garbage, another collection is due.
+  Result<CollectionReport> run_collection(const metadata::RetentionPolicy& retention, double max_automatic_backup_ratio)
       EXCLUDES(mutex_);
   Status reclaim_space() EXCLUDES(mutex_);
 

@@ -116,6 +116,11 @@ class SegmentReader {
     std::ranges::sort(segment.entries, {}, [](const StoredHistoryEntry& stored) { return stored.entry.head.sequence; });
     set_replaced_sequences(segment);
     std::ranges::reverse(segment.entries);
+    // A rename follows the sequence at which it was planned.
+    etcd::Sequence end_sequence = link.sequence == 0 ? 0 : link.sequence + 1;
+    for (StoredHistoryEntry& stored : segment.entries) {
+      if (stored.entry.was_head) stored.entry.end_sequence = std::exchange(end_sequence, stored.entry.head.sequence);
+    }
     return segment;
   }
 

@@ -62,13 +62,24 @@ RetentionPolicy apply_file_policy(RetentionPolicy cluster_retention, const Polic
 
 std::vector<size_t> rank_entries(std::span<const HistoryEntry> history) {
   auto indexes = std::views::iota(size_t{0}, history.size()) | std::ranges::to<std::vector>();
-  std::ranges::stable_sort(indexes, std::greater(), [&](size_t index) { return history[index].head.sequence; });
-  const auto move_to_front = [&](auto position) {
-    if (position != indexes.end()) std::ranges::rotate(indexes.begin(), position, position + 1);
-  };
-  move_to_front(std::ranges::find_if(indexes, [&](size_t index) { return history[index].head.is_synced; }));
   const size_t head_index = std::ranges::find_if(history, &HistoryEntry::was_head) - history.begin();
-  move_to_front(std::ranges::find(indexes, head_index));
+  const auto get_recency = [&](size_t index) {
+    const HistoryEntry& entry = history[index];
+    return std::tuple(index == head_index, std::max(entry.end_sequence, entry.head.sequence), entry.head.sequence);
+  };
+  std::ranges::stable_sort(indexes, std::greater(), get_recency);
+  auto unplaced = indexes.begin() + (head_index < history.size() ? 1 : 0);
+  const auto promote = [&](auto position) {
+    if (position >= unplaced && position != indexes.end()) std::ranges::rotate(unplaced++, position, position + 1);
+  };
+  // They differ once an older file was renamed over a newer one.
+  const auto get_synced_sequence = [&](size_t index) {
+    return history[index].head.is_synced ? history[index].head.sequence : 0;
+  };
+  const auto last_synced = std::ranges::find_if(indexes, get_synced_sequence);
+  if (last_synced == indexes.end()) return indexes;
+  promote(last_synced);
+  promote(std::ranges::max_element(indexes, {}, get_synced_sequence));
   return indexes;
 }
 

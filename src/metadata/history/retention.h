@@ -27,8 +27,8 @@ struct RetentionPolicy {
 RetentionPolicy apply_file_policy(RetentionPolicy cluster_retention, const Policy& policy, Timestamp now);
 
 // Returns the indexes of `history`, which is in the order of Namespace::list_history, in the order of their claim to be
-// kept: the head, the newest synced revision, and the others by descending sequence. After a rename, the order of
-// `history` says which entry is the head, and nothing about time.
+// kept: the head, the synced revision that was the head last, the one that was committed last, and the others by when
+// they last were the head. After a rename, the order of `history` says which entry is the head, and nothing about time.
 std::vector<size_t> rank_entries(std::span<const HistoryEntry> history);
 
 // Returns for each entry of such a `history` whether `policy` keeps it. Once `keep_revisions` heads exist, a draft

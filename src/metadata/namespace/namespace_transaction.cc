@@ -258,12 +258,20 @@ Status NamespaceTransaction::copy_history(InodeId id, InodeId successor_id,
   const InodeId segment_id = generate_inode_id();
   add_write(make_link_put({successor_id, segment_id, revision_, permissions}));
   const auto entries = history | std::views::transform(&StoredHistoryEntry::entry) | std::ranges::to<std::vector>();
-  for (const size_t index : rank_entries(entries) | std::views::take(kMaxCopiedEntryCount)) {
+  const std::vector<size_t> indexes = rank_entries(entries);
+  // A segment is read in the order of its sequences, and the replaced head must come first.
+  std::optional<InodeId> later_segment_id;
+  for (const size_t index : indexes | std::views::take(kMaxCopiedEntryCount)) {
     const StoredHistoryEntry& stored = history[index];
+    const bool is_later = stored.entry.was_head && stored.entry.head.sequence > entries[indexes.front()].head.sequence;
+    if (is_later && !later_segment_id) {
+      later_segment_id = generate_inode_id();
+      add_write(make_link_put({successor_id, *later_segment_id, revision_ - 1, permissions}));
+    }
     const std::string commit_id = std::to_string(stored.entry.head.sequence);
     // The chunks of an entry that was trimmed or compacted meanwhile may be gone.
     conditions_.push_back(etcd::require_mod_revision(stored.key, stored.mod_revision));
-    add_write(etcd::Put{keys::format_history_entry(segment_id, commit_id),
+    add_write(etcd::Put{keys::format_history_entry(is_later ? *later_segment_id : segment_id, commit_id),
                         encode_commit({stored.entry.inode_id, commit_id, stored.entry})});
   }
   return {};

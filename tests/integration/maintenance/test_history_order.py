@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -89,3 +90,39 @@ def test_copied_history_marks_no_false_conflict(cluster):
         collect_garbage(cluster, "--keep", keep_count)
         log = cluster.get_log(path)
         assert [entry["replaced_sequence"] - entry["base_sequence"] for entry in log] == [0] * keep_count
+
+
+def test_fsck_of_a_path_covers_its_copied_history(start_cluster):
+    cluster = start_cluster(meta=1, mounts=1, maintenance=0, stores=1, backend="nodes")
+    path, contents = cluster.mounts[0] / "model", os.urandom(1 << 20)
+    path.write_bytes(contents)
+    os.link(path, cluster.mounts[0] / "best")
+    replace_file(path, b"replacement")
+    for data_path in Path(cluster.get_node("store-0")["data_dir"]).glob("data.*"):
+        with data_path.open("r+b", buffering=0) as file:
+            if (offset := file.read(16 << 20).find(contents[:64])) >= 0:
+                os.pwrite(file.fileno(), bytes(64), offset)
+    for name in ("best", "model"):
+        result = cluster.run_with_config("fsck", cluster.mounts[0] / name, check=False)
+        assert (result.returncode, f"/{name}" in result.stdout) == (1, True), result.stdout
+
+
+def test_older_file_that_was_rolled_back_to_outlasts_the_revisions_that_it_replaced(cluster):
+    path, backup_path = cluster.mounts[0] / "model", cluster.mounts[0] / "model.backup"
+    write_synced(backup_path, b"good")
+    for step in range(8):
+        write_synced(path, b"bad %d" % step)
+    backup_path.rename(path)
+    write_synced(path, b"next")
+    collect_garbage(cluster, "--keep", 3)
+    assert read_revisions(cluster, path) == [b"next", b"good", b"bad 7"]
+
+
+def test_copied_history_begins_with_the_replaced_head(cluster):
+    path, backup_path = cluster.mounts[0] / "model", cluster.mounts[0] / "model.backup"
+    write_synced(backup_path, b"good")
+    write_synced(path, b"bad")
+    backup_path.rename(path)
+    os.link(path, cluster.mounts[0] / "best")
+    replace_file(path, b"next")
+    assert read_revisions(cluster, path) == [b"next", b"good", b"bad"]

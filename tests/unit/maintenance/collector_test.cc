@@ -38,6 +38,21 @@ class PacedCollection : public testing::Test, protected MemoryCluster {
   Collector collector{{etcd, *session, store, backups, nullptr, clock}, {}, contexts};
 };
 
+TEST_F(PacedCollection, PassStopsTrimmingOnceTheRetentionIsRaised) {
+  for (int index = 0; index < 11; ++index) overwrite_file(ids[0], 10);
+  std::atomic<bool> is_raised = false;
+  etcd.set_fault_hook([&](const etcd::Transaction& transaction) {
+    const auto* get = transaction.on_success.empty() ? nullptr : std::get_if<etcd::Get>(transaction.on_success.data());
+    if (get != nullptr && get->key.starts_with(metadata::keys::kChanges) && !is_raised.exchange(true)) {
+      unwrap(metadata::set_retention(etcd, 100, context));
+    }
+    return MemoryKeyValueStore::Fault::kNone;
+  });
+  unwrap(collector.process_changes());
+  etcd.set_fault_hook(nullptr);
+  EXPECT_EQ(unwrap(names->list_history(ids[0], context)).size(), 12);
+}
+
 TEST_F(PacedCollection, IdlePassReadsNoFileUntilAPauseThatGrowsWithTheFilesystem) {
   ASSERT_EQ(count_markers(), 0);
   std::atomic<int> file_read_count = 0;

@@ -220,6 +220,7 @@ TEST_F(HistoryTest, RandomOperationsMatchAListPerName) {
   struct Entry {
     uint64_t number = 0;
     uint64_t replacement_time = UINT64_MAX;
+    uint64_t end_time = UINT64_MAX;  // When it lost the name: 2n by commit n, and 2n + 1 by the rename after that.
   };
   std::map<std::string, std::vector<Entry>> expected;
   const auto rename_randomly = [&] {
@@ -228,9 +229,11 @@ TEST_F(HistoryTest, RandomOperationsMatchAListPerName) {
     if (source == target) return;
     std::vector<Entry>& history = expected[source];
     history.insert(history.begin(), {commit(source)});
+    if (history.size() > 1) history[1].end_time = 2 * revision_count;
     rename(source, target);
     for (const Entry& entry : expected[target]) {
-      history.push_back({entry.number, std::min(entry.replacement_time, revision_count)});
+      history.push_back({entry.number, std::min(entry.replacement_time, revision_count),
+                         std::min(entry.end_time, 2 * revision_count + 1)});
     }
     std::ranges::stable_sort(history, std::greater(), &Entry::replacement_time);
     expected[target] = std::move(expected.extract(source).mapped());
@@ -253,7 +256,11 @@ TEST_F(HistoryTest, RandomOperationsMatchAListPerName) {
     trim(keep_count);
     size_t entry_count = 0;
     for (auto& [name, history] : expected) {
-      history.resize(std::min(history.size(), keep_count));
+      if (history.size() > keep_count) {
+        auto end_times = history | std::views::transform(&Entry::end_time) | std::ranges::to<Numbers>();
+        std::ranges::sort(end_times, std::greater());
+        std::erase_if(history, [&](const Entry& entry) { return entry.end_time <= end_times[keep_count]; });
+      }
       const auto numbers = history | std::views::transform(&Entry::number) | std::ranges::to<Numbers>();
       ASSERT_EQ(list_history(name), numbers) << "round " << round;
       entry_count += history.size();
