@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/hash.h"
+#include "cli/file_clone.h"
 #include "cli/tree_entry.h"
 #include "cli/user_attributes.h"
 #include "fuse/control_client.h"
@@ -21,6 +22,8 @@ struct PlannedEntry {
   struct stat attributes{};
   bool removes_old_entry = false;  // One of the two is a directory, and the other is not.
   std::string staged_name;         // Empty for a directory.
+  // If the old entry is a regular file and the new one has several names: the old files of all those names.
+  std::shared_ptr<std::set<ino_t>> replaced_inode_numbers;
   // The rest is for a directory.
   bool is_new = false;
   std::vector<PlannedEntry> children;
@@ -52,11 +55,15 @@ Status check_type_change(const std::filesystem::path& path, mode_t old_mode, mod
 Status check_no_mount_point(const OpenDirectory& parent, const std::string& name, const struct stat& attributes) {
   if (TRY(parent.is_mount_point(name))) return make_mount_point_error(parent.path / name);
   if (!S_ISDIR(attributes.st_mode)) return {};
-  const OpenDirectory directory = TRY(parent.open_subdirectory(name));
-  for (const auto& [child_name, child] : TRY(directory.list_entries())) {
-    TRY(check_no_mount_point(directory, child_name, child));
-  }
-  return {};
+  const Status status = [&]() -> Status {
+    const OpenDirectory directory = TRY(parent.open_subdirectory(name));
+    for (const auto& [child_name, child] : TRY(directory.list_entries())) {
+      TRY(check_no_mount_point(directory, child_name, child));
+    }
+    return {};
+  }();
+  // remove_tree() gives the owner access, and checks again.
+  return has_error_code(status, ErrorCode::kPermissionDenied) ? Status() : status;
 }
 
 Result<bool> is_empty_entry(const OpenDirectory& parent, const std::string& name, const struct stat& attributes) {
@@ -113,7 +120,7 @@ Status check_same_mount(const std::filesystem::path& source_path, const struct s
 Status stage_file(const File& source, const std::filesystem::path& source_path, const OpenDirectory& staging,
                   const std::string& name, const std::stop_token& stop_token) {
   const File clone = TRY(staging.open_file(name, O_WRONLY | O_CREAT | O_EXCL));
-  TRY(clone_contents(source, clone, stop_token));
+  TRY(clone_contents(source, source_path, clone, stop_token));
   const auto user_attributes = TRY(read_user_attributes(source, source_path));
   return replace_user_attributes(clone, staging.path / name, user_attributes);
 }
@@ -173,10 +180,17 @@ class RestorePlanner {
         const OpenDirectory source_subdirectory = TRY(source.open_subdirectory(name));
         TRY(plan_directory(source_subdirectory, subdirectory ? &*subdirectory : nullptr, entry));
       } else {
-        // An entry that cannot be compared is replaced, and so is each name of a file with hard links.
-        if (has_counterpart && attributes.st_nlink == 1 && old_entry.mapped().st_nlink == 1 &&
-            compare_entries(name, source, attributes, *target, old_entry.mapped()) == EntryDifference::kNone) {
+        // An entry that cannot be compared is replaced, and so is each name of a file that has several in the source.
+        // If the source has separate files for the names of an old one, only the first name stays.
+        if (has_counterpart && attributes.st_nlink == 1 &&
+            compare_entries(name, source, attributes, *target, old_entry.mapped()) == EntryDifference::kNone &&
+            (old_entry.mapped().st_nlink == 1 || kept_inode_numbers_.insert(old_entry.mapped().st_ino).second)) {
           continue;
+        }
+        if (has_counterpart && attributes.st_nlink > 1 && S_ISREG(old_entry.mapped().st_mode)) {
+          entry.replaced_inode_numbers =
+              replaced_by_link_.try_emplace(attributes.st_ino, std::make_shared<std::set<ino_t>>()).first->second;
+          entry.replaced_inode_numbers->insert(old_entry.mapped().st_ino);
         }
         entry.staged_name = std::to_string(staged_count_++);
         TRY(stage_entry(source, entry));
@@ -219,7 +233,21 @@ class RestorePlanner {
   const std::stop_token& stop_token_;
   uint64_t staged_count_ = 0;
   std::map<ino_t, std::string> staged_links_;
+  std::map<ino_t, std::shared_ptr<std::set<ino_t>>> replaced_by_link_;
+  std::set<ino_t> kept_inode_numbers_;
 };
+
+// The histories of all the files that one file replaces become one, of which retention keeps the newest revisions. This
+// makes the head of `name` one of those.
+Status commit_head_again(const OpenDirectory& directory, const std::string& name) {
+  const Result<File> file = directory.open_file(name, O_RDWR);
+  if (has_error_code(file, ErrorCode::kPermissionDenied)) return {};  // A rename needs no such permission.
+  if (!file) return std::unexpected(file.error());
+  const std::filesystem::path path = directory.path / name;
+  const auto identity = TRY(fuse::query_open_file(*file, path, {{"command", "snapshot"}, {"action", "identify"}}));
+  TRY(fuse::query_open_file(*file, path, {{"command", "restore"}, {"sequence", identity["sequence"]}}));
+  return {};
+}
 
 // The second phase. A stop request does not interrupt it, since that would leave a mixture of two trees.
 Status apply_plan(const PlannedEntry& plan, const OpenDirectory& staging, const OpenDirectory& target,
@@ -228,6 +256,9 @@ Status apply_plan(const PlannedEntry& plan, const OpenDirectory& staging, const 
   TRY(set_policy(target, plan.own_policy));
   for (const PlannedEntry& entry : plan.children) {
     if (entry.removes_old_entry) TRY(remove_tree(target, entry.name));
+    if (entry.replaced_inode_numbers && entry.replaced_inode_numbers->size() > 1) {
+      TRY(commit_head_again(target, entry.name));
+    }
     if (!entry.staged_name.empty()) {
       TRY(target.check_call(::renameat(staging.file.descriptor(), entry.staged_name.c_str(), target.file.descriptor(),
                                        entry.name.c_str()),
@@ -290,22 +321,6 @@ Status replace_entry(const std::filesystem::path& source, const struct stat& att
 
 }  // namespace
 
-// Skips holes, so the time follows the data and not the size.
-Status clone_contents(const File& source, const File& target, const std::stop_token& stop_token) {
-  struct stat attributes{};
-  if (fstat(source.descriptor(), &attributes) != 0) return make_system_error("fstat");
-  for (off_t offset = 0; (offset = lseek(source.descriptor(), offset, SEEK_DATA)) >= 0;) {
-    if (stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "interrupted");
-    off_t target_offset = offset;
-    if (copy_file_range(source.descriptor(), &offset, target.descriptor(), &target_offset, kGiB, 0) < 0) {
-      return make_system_error("copy_file_range");
-    }
-  }
-  if (errno != ENXIO) return make_system_error("lseek");
-  if (ftruncate(target.descriptor(), attributes.st_size) != 0) return make_system_error("ftruncate");
-  return target.sync();  // Unlike a close, it makes the revision a synced one.
-}
-
 Status clone_tree(const std::filesystem::path& source, const std::filesystem::path& target,
                   const std::stop_token& stop_token) {
   const OpenDirectory source_directory = TRY(OpenDirectory::open(source));
@@ -352,6 +367,27 @@ Status restore_symlink(const std::filesystem::path& source, const std::filesyste
 Status copy_effective_policy(const std::filesystem::path& source, const std::filesystem::path& target) {
   const metadata::PolicyValues values = TRY(read_policy(TRY(OpenDirectory::open(source)), "policy"));
   return set_policy(TRY(OpenDirectory::open(target)), values);
+}
+
+Result<std::vector<std::filesystem::path>> create_parents(const std::filesystem::path& source,
+                                                          const std::filesystem::path& target) {
+  std::vector<std::filesystem::path> paths;
+  std::error_code error;
+  for (auto path = target.parent_path(); path.has_relative_path() && !exists(path, error); path = path.parent_path()) {
+    paths.insert(paths.begin(), path);
+  }
+  if (paths.empty()) return paths;
+  const OpenDirectory source_directory = TRY(OpenDirectory::open(source));
+  struct stat attributes = TRY(source_directory.read_attributes());
+  attributes.st_mode = S_IFDIR | S_IRWXU;
+  metadata::PolicyValues inherited = TRY(read_policy(source_directory, "policy"));
+  for (const auto& [key, value] : TRY(read_policy(source_directory, "own_policy"))) inherited.erase(key);
+  for (const std::filesystem::path& path : paths) {
+    const OpenDirectory parent = TRY(create_private_subdirectory(TRY(open_parent_directory(path)), path.filename()));
+    if (path == paths.back()) TRY(set_policy(parent, inherited));
+    TRY(copy_attributes(parent, ".", attributes));
+  }
+  return paths;
 }
 
 Result<RestoreReport> restore_tree(const std::filesystem::path& source, const std::filesystem::path& target,

@@ -8,9 +8,6 @@
 // Copies files and trees within a mount, without moving their data.
 namespace sparsefs::cli {
 
-// Makes the empty file `target` a synced clone of `source`.
-Status clone_contents(const File& source, const File& target, const std::stop_token& stop_token);
-
 // Copies a tree with its modes, times, policies, hard links and, as far as the caller may, owners. `target` must not
 // exist, and appears whole or not at all.
 Status clone_tree(const std::filesystem::path& source, const std::filesystem::path& target,
@@ -25,6 +22,11 @@ Status restore_symlink(const std::filesystem::path& source, const std::filesyste
 
 // Sets on the directory `target` every policy key that is in effect for `source`, also the inherited ones.
 Status copy_effective_policy(const std::filesystem::path& source, const std::filesystem::path& target);
+
+// Creates and returns the missing ancestors of `target`. A snapshot does not record their modes, so only the owner of
+// the directory `source` has access. The last gets the policy keys that `source` inherited.
+Result<std::vector<std::filesystem::path>> create_parents(const std::filesystem::path& source,
+                                                          const std::filesystem::path& target);
 
 struct RestoreReport {
   uint64_t replaced_count = 0;                     // Entries other than directories, new ones included.

@@ -5,6 +5,7 @@
 #include "base/file.h"
 #include "base/hash.h"
 #include "cli/command.h"
+#include "cli/file_clone.h"
 #include "cli/tree_copy.h"
 #include "cli/user_attributes.h"
 #include "fuse/control_client.h"
@@ -53,7 +54,7 @@ class CloneCommand : public Command {
     // TARGET appears whole or not at all.
     const std::filesystem::path temporary_path = target_path_.parent_path() / (".clone-" + generate_random_id());
     const File target = TRY(File::open(temporary_path, O_WRONLY | O_CREAT | O_EXCL, attributes.st_mode & 0777));
-    Status status = clone_contents(source, target, stop_token).and_then([&] {
+    Status status = clone_contents(source, source_path_, target, stop_token).and_then([&] {
       return copy_user_attributes(source, source_path_, target, temporary_path);
     });
     if (status && renameat2(AT_FDCWD, temporary_path.c_str(), AT_FDCWD, target_path_.c_str(), RENAME_NOREPLACE) != 0) {

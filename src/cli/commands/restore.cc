@@ -22,14 +22,26 @@ Result<bool> is_symlink_in_snapshot(const std::filesystem::path& path) {
   return has_error_code(result, ErrorCode::kInvalidArgument) ? false : result;  // It is on another filesystem.
 }
 
-// A symlink that has taken the name of a subdirectory points to other data, unless `source` is a snapshot of that data.
-Status check_directory_target(const std::filesystem::path& target, const std::filesystem::path& source) {
-  std::error_code error;
-  if (!is_symlink(target, error)) return {};
-  if (equivalent(canonical(source, error).parent_path().parent_path().parent_path(), target, error)) return {};
-  return make_error(ErrorCode::kExists,
-                    "{} is a symlink: remove it, or append a slash to overwrite the directory that it points to",
-                    target.string());
+std::filesystem::path remove_trailing_slash(const std::filesystem::path& path) {
+  return path.has_filename() || !path.parent_path().has_relative_path() ? path : path.parent_path();
+}
+
+// Compares the components that the two paths have in common at their ends. A symlink that has appeared or changed there
+// since the snapshot leads to other data than the snapshot is of.
+Status check_followed_symlinks(std::filesystem::path target, std::filesystem::path source, bool follows_last) {
+  for (; target.has_filename() && target.filename() == source.filename(); follows_last = true) {
+    std::error_code error;
+    if (!is_in_snapshot(source.parent_path()).value_or(false)) break;
+    if (follows_last && read_symlink(target, error) != read_symlink(source, error) && is_symlink(target, error)) {
+      return make_error(ErrorCode::kExists,
+                        "the symlink {} is not as in the snapshot: restore or remove it, or name the directory that it "
+                        "points to",
+                        target.string());
+    }
+    target = target.parent_path();
+    source = source.parent_path();
+  }
+  return {};
 }
 
 class RestoreCommand : public Command {
@@ -57,26 +69,32 @@ class RestoreCommand : public Command {
  private:
   Status restore_from_snapshot(const std::stop_token& stop_token) const {
     const SnapshotDirectory directory(path_);
-    std::filesystem::path source = TRY(directory.resolve_snapshot_argument(revision_));
-    if (!source.has_filename() && source.parent_path().has_parent_path()) source = source.parent_path();
-    const bool restores_symlink = TRY(is_symlink_in_snapshot(source));
+    const std::filesystem::path source_argument = TRY(directory.resolve_snapshot_argument(revision_));
+    const std::filesystem::path source = remove_trailing_slash(source_argument);
+    // As with cp, a trailing slash follows a symlink. So does a restore under another name.
+    const bool restores_symlink =
+        path_.has_filename() && path_.filename() == source_argument.filename() && TRY(is_symlink_in_snapshot(source));
     if (!restores_symlink && !TRY(is_in_snapshot(source))) {
       return make_error(ErrorCode::kInvalidArgument, "{} is not in a snapshot", source.string());
     }
     TableRows lines;
     std::string summary = std::format("restored {} from snapshot {}", path_.string(), revision_);
+    std::error_code error;
+    const bool restores_file = !restores_symlink && is_regular_file(source, error);
+    TRY(check_followed_symlinks(remove_trailing_slash(path_), source, !restores_symlink && !restores_file));
     if (restores_symlink) {
-      // Shell completion appends a slash to a symlink that points to a directory.
-      TRY(restore_symlink(source, path_.has_filename() ? path_ : path_.parent_path(), deletes_extra_entries_));
-    } else if (std::error_code error; is_regular_file(source, error)) {
+      TRY(restore_symlink(source, path_, deletes_extra_entries_));
+      summary += ": only the symlink, and not what it points to";
+    } else if (restores_file) {
       TRY(restore_file(source, path_, stop_token));
     } else if (directory.is_removed()) {
       const std::filesystem::path target = (path_ / "").lexically_normal().parent_path();
-      const bool has_new_parent = create_directories(target.parent_path(), error);
-      TRY(clone_tree(source, target, stop_token));  // It reports a missing parent.
-      if (has_new_parent) TRY(copy_effective_policy(source, target));
+      for (const std::filesystem::path& parent : TRY(create_parents(source, target))) {
+        lines.push_back({std::format("created {} with mode 0700, since the snapshot lacks its mode", parent.string())});
+      }
+      TRY(clone_tree(source, target, stop_token));
+      if (!lines.empty()) TRY(copy_effective_policy(source, target));
     } else {
-      TRY(check_directory_target(path_, source));
       const RestoreReport report = TRY(restore_tree(source, path_, deletes_extra_entries_, stop_token));
       for (const std::filesystem::path& path : report.extra_paths) {
         lines.push_back({std::format("{} {}, which is not in the snapshot", deletes_extra_entries_ ? "removed" : "kept",

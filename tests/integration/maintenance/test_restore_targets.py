@@ -1,12 +1,19 @@
 """`restore` from a snapshot changes only what it was asked to, and removes data only with --delete."""
 
 import contextlib
+import json
 import os
+import shutil
+import stat
+import subprocess
+import sys
 
 import pytest
 
-from harness.processes import run_command
-from support.maintenance_support import replace_file
+from harness.processes import run_command, wait_until
+from support.file_model import BackgroundCall
+from support.jobs import Job
+from support.maintenance_support import collect_garbage, replace_file
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root for a bind mount")
 
@@ -63,11 +70,31 @@ def test_subdirectory_is_not_restored_through_the_symlink_that_replaced_it(share
     create_step(directory, 2)
     (directory / "step-1").rename(directory / "archive")
     (directory / "step-1").symlink_to("step-2")
-    source = directory / ".sparsefs/snapshots/best/step-1"
-    result = shared_cluster.run("restore", directory / "step-1", source, check=False)
-    assert (result.returncode, (directory / "step-2/model").read_bytes()) == (1, b"step 2")
-    shared_cluster.run("restore", f"{directory}/step-1/", source)
-    assert (directory / "step-2/model").read_bytes() == b"step 1"
+    for name in ("step-1", "step-1/", "step-1/model"):
+        arguments = [f"{directory}/{name}", f"{directory}/.sparsefs/snapshots/best/{name}"]
+        result = shared_cluster.run("restore", *arguments, check=False)
+        assert (result.returncode, (directory / "step-2/model").read_bytes()) == (1, b"step 2")
+
+
+def test_unchanged_symlink_is_followed_with_a_slash_or_under_another_name(shared_cluster, directory):
+    create_step(directory, 1)
+    (directory / "latest").symlink_to("step-1")
+    shared_cluster.run("snapshot", "create", directory, "best")
+    (directory / "step-1/model").write_bytes(b"damaged")
+    shared_cluster.run("restore", f"{directory}/latest/", f"{directory}/.sparsefs/snapshots/best/latest/")
+    shared_cluster.run("restore", directory / "copy", directory / ".sparsefs/snapshots/best/latest")
+    assert [(directory / name / "model").read_bytes() for name in ("step-1", "copy")] == [b"step 1"] * 2
+    assert not (directory / "copy").is_symlink()
+
+
+@needs_root
+def test_owner_deletes_an_extra_directory_without_its_search_bit(shared_cluster, directory):
+    shared_cluster.run("snapshot", "create", directory, "empty")
+    create_step(directory, 1)
+    (directory / "step-1").chmod(0o644)
+    without_override = ["setpriv", "--bounding-set=-dac_override,-dac_read_search", shared_cluster.binary]
+    run_command(*without_override, "restore", directory, "empty", "--delete")
+    assert os.listdir(directory) == []
 
 
 def test_own_snapshot_is_restored_through_a_symlink(shared_cluster, directory, tmp_path):
@@ -119,3 +146,98 @@ def test_clone_of_a_file_has_its_extended_attributes(shared_cluster, shared_dire
     assert os.listxattr(remote_directory / "copy") == ["user.checksum"]
     assert os.getxattr(remote_directory / "copy", "user.checksum") == b"1234"
     assert (remote_directory / "copy").stat().st_mode == (directory / "model").stat().st_mode
+
+
+def read_revisions(path):
+    return [revision.read_bytes() for revision in (path.parent / ".sparsefs/revisions" / path.name).iterdir()]
+
+
+def test_restore_of_hard_links_keeps_the_head_of_each_replaced_file(start_cluster):
+    cluster = start_cluster(meta=1, mounts=1, maintenance=0)
+    directory = cluster.mounts[0] / "run"
+    directory.mkdir()
+    (directory / "last").write_bytes(b"snapshot")
+    os.link(directory / "last", directory / "best")
+    cluster.run("snapshot", "create", directory, "start")
+    replace_file(directory / "best", b"better")
+    for step in range(8):
+        replace_file(directory / "last", b"step %d" % step)
+    cluster.run("restore", directory, "start")
+    collect_garbage(cluster, "--keep", 8)
+    assert (directory / "best").read_bytes() == b"snapshot"
+    assert {b"better", b"step 7"} <= set(read_revisions(directory / "best"))
+
+
+def test_restore_splits_only_the_hard_links_that_the_snapshot_lacks(shared_cluster, directory):
+    run = directory / "run"
+    run.mkdir()
+    for name in ("model", "first"):
+        (run / name).write_bytes(b"weights")
+    shared_cluster.run("clone", run / "first", run / "second")
+    os.link(run / "model", directory / "outer")
+    shared_cluster.run("snapshot", "create", run, "start")
+    (run / "second").unlink()
+    os.link(run / "first", run / "second")
+    shared_cluster.run("restore", run, "start")
+    assert (run / "model").samefile(directory / "outer")
+    assert not (run / "first").samefile(run / "second")
+
+
+def test_recreated_parent_is_private_and_has_the_inherited_policy(shared_cluster, directory):
+    run = directory / "run"
+    run.mkdir(0o700)
+    shared_cluster.run("policy", "set", run, "keep_revisions=100")
+    for step in (1, 2):
+        create_step(run, step)
+        shared_cluster.run("snapshot", "create", run / f"step-{step}", "best")
+    shutil.rmtree(run)
+    for step in (1, 2):
+        shared_cluster.run("restore", run / f"step-{step}", "best")
+        policy = json.loads(shared_cluster.run("policy", "show", run / f"step-{step}/model", "--json").stdout)
+        assert policy["keep_revisions"] == 100
+    assert stat.S_IMODE(run.stat().st_mode) == 0o700
+
+
+EDITOR_PROGRAM = """
+import itertools, os, sys
+for generation in itertools.count(1):
+    descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
+    for index in range(64):
+        os.pwrite(descriptor, b"%4096d" % generation, index << 30)
+        if generation > 1 and index == 0:
+            print(flush=True)
+            sys.stdin.readline()
+    os.fsync(descriptor)
+    os.close(descriptor)
+"""
+
+
+def test_clone_of_a_file_that_this_host_edits_is_one_revision(shared_cluster, shared_directories):
+    directory, remote_directory = shared_directories
+    command = [sys.executable, "-c", EDITOR_PROGRAM, directory / "model"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as editor:
+        try:
+            editor.stdout.readline()
+            clone = BackgroundCall(shared_cluster.run, "clone", directory / "model", directory / "copy")
+            wait_until(lambda: any(path.stat().st_size for path in directory.glob(".clone-*")), "a copied byte")
+            editor.stdin.write(b"\n")
+            editor.stdin.flush()
+            editor.stdout.readline()
+            clone.result()
+        finally:
+            editor.kill()
+    with (remote_directory / "copy").open("rb") as file:
+        assert len({os.pread(file.fileno(), 4096, index << 30) for index in range(64)}) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the restore skips a file whose head has not changed yet")
+def test_restore_outlasts_the_background_commit_of_a_killed_job(testbed):
+    base = testbed.publish_file()
+    testbed.cluster.run("snapshot", "create", testbed.remote.directory, "good")
+    with testbed.stall_store("puts") as wait_for_stall:
+        Job(testbed).run_statements("os.write(os.open(path, os.O_WRONLY | os.O_TRUNC), b'half')").kill_process()
+        wait_for_stall()
+        testbed.cluster.run("restore", testbed.remote.directory, "good")
+    wait_until(lambda: len(testbed.get_log()) > 1, "the end of the background commit")
+    testbed.cluster.run("snapshot", "delete", testbed.remote.directory, "good")
+    testbed.assert_head(base)

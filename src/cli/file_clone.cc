@@ -1,0 +1,73 @@
+#include "cli/file_clone.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "fuse/control_client.h"
+#include "vfs/control/control_names.h"
+
+namespace sparsefs::cli {
+namespace {
+
+// A busy file's head may be trimmed before it is opened.
+constexpr int kMaxHeadAttemptCount = 5;
+
+// Each write on this host changes it, and an open file does not follow other hosts.
+struct FileVersion {
+  off_t size = 0;
+  int64_t mtime_seconds = 0;
+  int64_t mtime_nanoseconds = 0;
+
+  bool operator==(const FileVersion&) const = default;
+};
+
+Result<FileVersion> read_version(const File& file) {
+  struct stat attributes{};
+  if (fstat(file.descriptor(), &attributes) != 0) return make_system_error("fstat");
+  return FileVersion{attributes.st_size, attributes.st_mtim.tv_sec, attributes.st_mtim.tv_nsec};
+}
+
+// Returns false once `source` has changed. Skips holes, so the time follows the data and not the size.
+Result<bool> copy_unless_changed(const File& source, const File& target, const std::stop_token& stop_token) {
+  const FileVersion version = TRY(read_version(source));
+  for (off_t offset = 0; (offset = lseek(source.descriptor(), offset, SEEK_DATA)) >= 0;) {
+    if (stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "interrupted");
+    off_t target_offset = offset;
+    if (copy_file_range(source.descriptor(), &offset, target.descriptor(), &target_offset, kGiB, 0) < 0) {
+      return make_system_error("copy_file_range");
+    }
+    if (TRY(read_version(source)) != version) return false;
+  }
+  if (errno != ENXIO) return make_system_error("lseek");
+  if (ftruncate(target.descriptor(), version.size) != 0) return make_system_error("ftruncate");
+  return TRY(read_version(source)) == version;
+}
+
+Result<File> open_head(const File& source, const std::filesystem::path& source_path) {
+  std::error_code error;
+  const std::filesystem::path path = canonical(source_path, error);
+  if (error) return make_error(ErrorCode::kIo, "cannot resolve {}: {}", source_path.string(), error.message());
+  const auto directory = path.parent_path() / vfs::kControlDirectoryName / vfs::kRevisionsDirectoryName;
+  for (int attempt = 0; attempt < kMaxHeadAttemptCount; ++attempt) {
+    const auto identity = TRY(fuse::query_open_file(source, path, {{"command", "snapshot"}, {"action", "identify"}}));
+    Result<File> head = File::open(directory / path.filename() / identity["sequence"].dump(), O_RDONLY);
+    if (!has_error_code(head, ErrorCode::kNotFound)) return head;
+  }
+  return make_error(ErrorCode::kConflict, "{} is being written, and has no revision to clone", source_path.string());
+}
+
+}  // namespace
+
+Status clone_contents(const File& source, const std::filesystem::path& source_path, const File& target,
+                      const std::stop_token& stop_token) {
+  if (!TRY(copy_unless_changed(source, target, stop_token))) {
+    if (ftruncate(target.descriptor(), 0) != 0) return make_system_error("ftruncate");
+    if (!TRY(copy_unless_changed(TRY(open_head(source, source_path)), target, stop_token))) {
+      return make_error(ErrorCode::kConflict, "a revision of {} changed during the clone", source_path.string());
+    }
+  }
+  return target.sync();  // Unlike a close, it makes the revision a synced one.
+}
+
+}  // namespace sparsefs::cli
