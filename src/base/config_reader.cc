@@ -170,6 +170,7 @@ std::string format_duration(Duration duration) {
 
 struct ConfigReader::State {
   std::filesystem::path path;
+  std::string file_text;
   toml::table root;
   std::map<std::string, std::string> effective_values;
   std::vector<std::string> problems;
@@ -179,13 +180,24 @@ struct ConfigReader::State {
     return root.at_path(key).node();
   }
 
-  // Returns a string as it is, and any other value as it was written.
-  std::optional<std::string> find_text(std::string_view key) {
+  // Returns the text of a number in the file. The parser counts lines and code points from 1, without a BOM.
+  std::string get_source_text(const toml::source_region& source) const {
+    auto lines = std::string_view(file_text).substr(file_text.starts_with("\xef\xbb\xbf") ? 3 : 0) |
+                 std::views::split('\n') | std::views::drop(source.begin.line - 1);
+    const auto starts_code_point = [](char byte) { return (byte & 0xc0) != 0x80; };
+    return *lines.begin() | std::views::filter(starts_code_point) | std::views::drop(source.begin.column - 1) |
+           std::views::take(source.end.column - source.begin.column) | std::ranges::to<std::string>();
+  }
+
+  // Returns a string as it is, and a number as it was written: 2024.10 and 2024.1 name two directories. An integer for
+  // a numeric key is converted to decimal digits instead.
+  std::optional<std::string> find_text(std::string_view key, bool is_name) {
     const toml::node* node = find_node(key);
     if (!node) return std::nullopt;
     if (const auto* text = node->as_string()) return text->get();
+    if (is_name && node->is_number() && node->source().begin) return get_source_text(node->source());
     if (const auto* integer = node->as_integer()) return std::to_string(integer->get());
-    if (const auto* number = node->as_floating_point()) return std::format("{}", number->get());
+    if (node->is_floating_point()) return get_source_text(node->source());
     if (const auto* boolean = node->as_boolean()) return std::format("{}", boolean->get());
     problems.push_back(describe_problem(node, key, "expected a single string, number or boolean"));
     return std::nullopt;
@@ -193,7 +205,7 @@ struct ConfigReader::State {
 
   template <typename Value, typename Parser>
   void read_scalar(std::string_view key, Value& value, Parser parser) {
-    const auto text = find_text(key);
+    const auto text = find_text(key, std::is_constructible_v<Value, std::string>);
     if (!text) return;
     if (auto parsed = parser(*text)) {
       value = *std::move(parsed);
@@ -252,6 +264,7 @@ Result<ConfigReader> ConfigReader::parse(std::string_view text, const std::files
                                          const std::vector<std::string>& overrides) {
   auto state = std::make_unique<State>();
   state->path = path;
+  state->file_text = text;
   state->root = TRY(parse_toml(std::string(text), path));
   for (const std::string& assignment : overrides) TRY(apply_override(state->root, assignment));
   return ConfigReader(std::move(state));

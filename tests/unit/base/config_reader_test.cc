@@ -55,6 +55,20 @@ TEST(ConfigTest, AcceptsByteOrderMarkCarriageReturnsAndUnquotedQuantities) {
   EXPECT_EQ(options.path, "/etc/a b");
 }
 
+TEST(ConfigTest, UnquotedNumberKeepsItsDigits) {
+  for (const std::string name : {"2024.10", "0x10", "1e2", "1_000", "7"}) {
+    EXPECT_EQ(parse_options(std::format("\xef\xbb\xbf"
+                                        "test.path = {} # é\r\n",
+                                        name))
+                  .value()
+                  .path,
+              "/etc/" + name);
+  }
+  EXPECT_EQ(parse_options("\ntest = {names = ['é'], path = 1.10}").value().path, "/etc/1.10");
+  EXPECT_EQ(parse_options("test.count = 0x5").value().count, 5u);
+  EXPECT_FALSE(parse_options("test.count = 1.000"));
+}
+
 TEST(ConfigTest, OverridesReplaceValuesOfEveryType) {
   const TestOptions options = parse_options("test.count = 2", {"test.count=5", "test.enabled=true",
                                                                "test.path=/a=\"b\xff", R"(test.names=["x", "y"])"})
