@@ -21,7 +21,8 @@ import pytest
 
 from harness.cluster import BINARY, Cluster, wait_until
 from support.etcd_members import Etcd, encode
-from support.maintenance_support import replace_file
+from support.jobs import sync_path
+from support.maintenance_support import replace_file, run_fsck
 
 ARCHIVE_DIRECTORY = Path(__file__).parent / "stored_clusters"
 LAYOUT = {"stores": 6, "mounts": 1, "meta": 1, "maintenance": 0}
@@ -75,6 +76,7 @@ def write_version_2_structures(cluster, root):
     cluster.run_with_config("retention", "--keep", 20)
     for contents in (b"replaced", b"head"):
         replace_file(root / "directory/saved", contents)
+    sync_path(root / "directory/saved")
     writer = "import os, sys; os.write(os.open(sys.argv[1], os.O_RDWR), b'draft'); os.kill(os.getpid(), 9)"
     subprocess.run([sys.executable, "-c", writer, root / "directory/saved"], check=False)
     wait_until(lambda: len(cluster.get_log(root / "directory/saved")) == 3, "the draft")
@@ -165,6 +167,27 @@ def check_version_3_metadata(cluster, root):
         assert {name: os.getxattr(path, name) for name in os.listxattr(path)} == EXTENDED_ATTRIBUTES
 
 
+def write_version_4_structures(cluster, root):
+    wait_until(lambda: get_format_version(cluster) == 4, "format version 4")
+    private = root / "directory/private"
+    private.write_bytes(b"private")
+    private.chmod(0o600)
+    replace_file(private, b"public")
+    private.chmod(0o644)
+    # The policy of this directory is commit=fsync.
+    (root / "directory/run/unsynced").write_bytes(b"closed without fsync")
+    wait_until(lambda: cluster.get_log(root / "directory/run/unsynced"), "the draft")
+
+
+def check_version_4_structures(cluster, root):
+    """`root` is another host than the one that wrote them."""
+    directory = root / "directory/.sparsefs/revisions/private"
+    revisions = {path.read_bytes(): stat.S_IMODE(path.stat().st_mode) & 0o044 for path in directory.iterdir()}
+    assert revisions == {b"private": 0, b"public": 0o044}
+    with pytest.raises(OSError, match="Input/output error"):
+        (root / "directory/run/unsynced").rename(root / "directory/run/published")
+
+
 def get_format_version(cluster):
     return json.loads(cluster.run_with_config("status", "--json", check=False).stdout)["format"]["version"]
 
@@ -174,11 +197,12 @@ def write_archive(path):
     with Cluster(**LAYOUT, binary=Path(os.environ["SPARSEFS_PREVIOUS_BINARY"])) as cluster:
         write_files(cluster.mounts[0])
         write_version_2_structures(cluster, cluster.mounts[0])
+        write_version_3_structures(cluster, cluster.mounts[0])
+        write_version_3_metadata(cluster, cluster.mounts[0])
         cluster.down()
         cluster.binary = BINARY
         cluster.up()
-        write_version_3_structures(cluster, cluster.mounts[0])
-        write_version_3_metadata(cluster, cluster.mounts[0])
+        write_version_4_structures(cluster, cluster.mounts[0])
         cluster.run_with_config("metadata", "backup", cluster.directory / "data/backup")
         cluster.down()
         with tarfile.open(path, "w:xz") as archive:
@@ -228,6 +252,17 @@ def test_stored_cluster_opens_and_accepts_commits(start_cluster, archive_name, m
     has_version_3_structures = archive_name not in ("format-1.tar.xz", "format-2.tar.xz")
     if has_version_3_structures:
         check_version_3_structures(cluster, cluster.mounts[0])
+    if archive_name == "format-4.tar.xz":
+        with cluster.open_cold_mount() as mountpoint:
+            check_version_4_structures(cluster, mountpoint)
+    if has_version_3_structures:
+        # This file has chunks of 2+1, which repair converts to the cluster's two parity fragments.
+        assert {damage["path"] for damage in run_fsck(cluster)} == {"/directory/mixed"}
+        maintenance = cluster.add_node("maintenance", {"maintenance.interval": "200ms"})
+        wait_until(lambda: not run_fsck(cluster), "the conversion")
+        cluster.kill(maintenance["name"], signal.SIGTERM)
+        with cluster.open_cold_mount() as mountpoint:
+            check_version_3_structures(cluster, mountpoint)
     cluster.run_with_config("fsck")
 
     with (cluster.mounts[0] / "hard").open("ab") as file:

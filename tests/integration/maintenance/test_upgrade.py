@@ -15,12 +15,13 @@ import pytest
 from harness.cluster import BINARY, run_sparsefs, wait_until
 from harness.sample_data import generate_weights
 from support.cold_files import compute_digest
+from support.etcd_members import Etcd, decode, encode
 from support.live_mounts import IsolatedCluster
 from support.locks import lock_description, try_lock
 from support.maintenance_support import collect_garbage, replace_file, run_fsck
 
 PREVIOUS_BINARY = Path(os.environ.get("SPARSEFS_PREVIOUS_BINARY", ""))
-REFUSAL = "the metadata has format version 3, and this sparsefs supports up to 2"
+REFUSAL = "the metadata has format version 4, and this sparsefs supports up to 3"
 
 pytestmark = pytest.mark.skipif(not PREVIOUS_BINARY.is_file(), reason="run `make test-upgrade`")
 
@@ -42,6 +43,12 @@ def restart_with_old_binary(cluster, *arguments, check=True):
 
 def get_format(cluster):
     return json.loads(cluster.run_with_config("status", "--json", check=False).stdout)["format"]
+
+
+def read_history_links(cluster):
+    """Their permissions are a field of format version 4."""
+    key_range = {"key": encode(b"sparsefs/history-link/"), "range_end": encode(b"sparsefs/history-link0")}
+    return [decode(key["value"]) for key in Etcd(cluster).call_until_success("meta-0", "kv/range", **key_range)["kvs"]]
 
 
 def list_revisions(cluster, path):
@@ -82,26 +89,26 @@ def test_rolling_upgrade_loses_nothing_and_raises_the_version_last(old_cluster):
             cluster.restart(name)
 
     revisions = run_under_load(cluster, [0, 1], upgrade_servers)
-    revisions += run_under_load(cluster, [1], lambda: cluster.restart("mount-0"))
+    revisions += run_under_load(cluster, [0, 1], lambda: cluster.restart("mount-0"))
     revisions += run_under_load(cluster, [0, 1], lambda: cluster.restart("maintenance-0"))
-    assert get_format(cluster) == {"version": 2, "outdated_processes": ["host mount-1", "store node store-2"]}
+    assert get_format(cluster) == {"version": 3, "outdated_processes": ["host mount-1", "store node store-2"]}
     for contents in (b"first", b"second"):
         replace_file(first / "replaced", contents)
     assert list_revisions(cluster, second / "replaced") == [b"second", b"first"]
     assert sorted(list_revisions(cluster, second / "model")) == sorted(revisions)
 
-    revisions += run_under_load(cluster, [0], lambda: cluster.restart("mount-1"))
-    assert get_format(cluster) == {"version": 2, "outdated_processes": ["store node store-2"]}
-    assert [cluster.get_stats(mount).get("compression_saved_bytes", 0) for mount in (first, second)] == [0, 0]
+    revisions += run_under_load(cluster, [0, 1], lambda: cluster.restart("mount-1"))
+    assert get_format(cluster) == {"version": 3, "outdated_processes": ["store node store-2"]}
+    assert all("took over the mount" in cluster.read_node_log(name) for name in ("mount-0", "mount-1"))
+    assert not any(b"permissions" in value for value in read_history_links(cluster))
 
     def finish_upgrade():
         cluster.restart("store-2")
-        wait_until(lambda: get_format(cluster)["version"] == 3, "format version 3")
-        for mount in (first, second):
-            wait_until(lambda m=mount: cluster.get_stats(m).get("compression_saved_bytes"), "a compressed chunk")
+        wait_until(lambda: get_format(cluster)["version"] == 4, "format version 4")
 
     revisions += run_under_load(cluster, [0, 1], finish_upgrade)
     replace_file(second / "replaced", b"third")
+    assert any(b"permissions" in value for value in read_history_links(cluster))
     assert collect_garbage(cluster)["keep_revisions"] == 100_000
     with cluster.open_cold_mount() as mount:
         assert sorted(list_revisions(cluster, mount / "model")) == sorted(revisions)
@@ -123,25 +130,26 @@ def can_lock_byte(path, offset):
     return is_granted
 
 
-def test_range_locks_exclude_between_releases_and_across_the_version_change(old_cluster):
-    cluster = old_cluster
+@pytest.mark.parametrize("has_exact_ranges", [False, True])
+def test_range_locks_exclude_between_releases_and_across_the_version_change(old_cluster, has_exact_ranges):
+    cluster, config = old_cluster, {"mount.exact_lock_ranges": has_exact_ranges}
     first, second = paths = [mount / "counter" for mount in cluster.mounts]
     first.write_bytes(b"%08d" % 0)
-    cluster.restart("mount-0", "maintenance-0")
+    cluster.restart("mount-0", "maintenance-0", config=config)
     for holder_path, other_path in (paths, reversed(paths)):
         with holder_path.open("r+b") as file:
             lock_description(file, fcntl.LOCK_EX, 0, 8)
-            assert [can_lock_byte(other_path, offset) for offset in (7, 8)] == [False, False]
+            assert [can_lock_byte(other_path, offset) for offset in (7, 8)] == [False, has_exact_ranges]
     with ThreadPoolExecutor() as pool:
         list(pool.map(lambda path: increment_counter(path, 10), paths * 2))
     assert [int(path.read_bytes()) for path in paths] == [40, 40]
 
-    cluster.restart("mount-1")
+    cluster.restart("mount-1", config=config)
     with first.open("r+b", buffering=0) as file:
         lock_description(file, fcntl.LOCK_EX, 0, 8)
         file.write(b"%08d" % 41)
         cluster.restart("store-0", "store-1", "store-2")
-        wait_until(lambda: get_format(cluster)["version"] == 3, "format version 3")
+        wait_until(lambda: get_format(cluster)["version"] == 4, "format version 4")
         assert not can_lock_byte(second, 7)
         lock_description(file, fcntl.LOCK_EX, 16, 8)
         assert [can_lock_byte(second, offset) for offset in (7, 16)] == [False, False]
@@ -149,7 +157,7 @@ def test_range_locks_exclude_between_releases_and_across_the_version_change(old_
     with second.open("r+b") as file:
         lock_description(file, fcntl.LOCK_EX, 0, 8)
         assert int(file.read()) == 41
-        assert [can_lock_byte(first, offset) for offset in (7, 8)] == [False, True]
+        assert [can_lock_byte(first, offset) for offset in (7, 8)] == [False, has_exact_ranges]
 
 
 def test_old_processes_refuse_an_upgraded_cluster(old_cluster):
@@ -161,7 +169,7 @@ def test_old_processes_refuse_an_upgraded_cluster(old_cluster):
     cluster.pause("mount-1")
     cluster.restart("store-0", "store-1", "store-2", "mount-0")
     cluster.restart("maintenance-0", config={"maintenance.fence_timeout": "30s"})
-    wait_until(lambda: get_format(cluster)["version"] == 3, "the fencing of the paused mount")
+    wait_until(lambda: get_format(cluster)["version"] == 4, "the fencing of the paused mount")
     cluster.resume("mount-1")
     with pytest.raises(OSError, match="Input/output error"):
         os.close(descriptor)
