@@ -27,6 +27,14 @@ Result<std::vector<std::string>> decode_store_node_names(const etcd::KeyValue& p
   });
 }
 
+// A restore deletes every registration, and a running host makes a new one with its next heartbeat.
+bool is_recent_restore(const etcd::RestoreGeneration& generation) {
+  constexpr Duration kRegistrationTimeout = std::chrono::seconds(30);
+  const std::chrono::microseconds restore_time(generation.sequence_offset);
+  const auto now = std::chrono::floor<std::chrono::microseconds>(get_wall_time().time_since_epoch());
+  return std::chrono::abs(now - restore_time) < kRegistrationTimeout;
+}
+
 // The stored versions and the registered processes as of one revision.
 class FormatSnapshot {
  public:
@@ -46,6 +54,9 @@ class FormatSnapshot {
     }
     if (snapshot.generation_.min_format_version == kSupportedFormatVersion) return snapshot;
     TRY(snapshot.add_outdated_hosts(etcd, context));
+    if (is_recent_restore(snapshot.generation_)) {
+      snapshot.state_.outdated_processes.emplace_back("any host that has not registered since the metadata restore");
+    }
     if (const etcd::KeyValue* key = result.find_key(placement)) {
       TRY(snapshot.add_outdated_store_nodes(etcd, *key, context));
     }

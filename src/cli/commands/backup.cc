@@ -43,22 +43,14 @@ struct BackupConnection {
   std::unique_ptr<maintenance::BackupCatalog> catalog;
 };
 
-Result<maintenance::RecoverySource> read_recovery_source(const BackupConnection& connection,
-                                                         const CallContext& context) {
-  maintenance::RecoverySource source = TRY(connection.catalog->read_recovery_source(kNodeReportTimeout, context));
-  if (!source.is_complete) {
-    spdlog::warn(
-        "the store nodes that have not reported may list newer backups; those stay, and `sparsefs metadata backups "
-        "--from-store` shows them once the nodes run");
-  }
-  return source;
-}
-
 std::string format_file_label(const std::filesystem::path& path) {
   std::array<char, HOST_NAME_MAX + 1> host_name{};
   gethostname(host_name.data(), HOST_NAME_MAX);
   std::error_code ignored;
-  return std::format("{}:{}", host_name.data(), absolute(path, ignored).lexically_normal().string());
+  // The backup with this label is deleted, so a symlink that now points to another directory must change it.
+  const std::filesystem::path directory = absolute(path, ignored).parent_path();
+  const std::filesystem::path resolved = canonical(directory, ignored);
+  return std::format("{}:{}", host_name.data(), ((resolved.empty() ? directory : resolved) / path.filename()).string());
 }
 
 std::string get_kind_name(const metadata::ImageRoot& backup) {
@@ -141,7 +133,7 @@ class ListBackupsCommand : public Command {
                                                         const std::stop_token& stop_token) const {
     const BackupConnection connection = TRY(BackupConnection::open(config, stop_token));
     const CallContext context = connection.contexts.make_context();
-    if (is_from_store_) return TRY(read_recovery_source(connection, context)).backups;
+    if (is_from_store_) return TRY(connection.catalog->read_recovery_source(kNodeReportTimeout, context)).backups;
     return TRY(metadata::list_image_roots(*connection.cluster.etcd, metadata::kBackupRootPrefix, context)).roots;
   }
 
@@ -219,7 +211,7 @@ class RestoreBackupCommand : public Command {
 
   Result<metadata::BackupContents> read_from_store(const BackupConnection& connection) const {
     const maintenance::RecoverySource source =
-        TRY(read_recovery_source(connection, connection.contexts.make_context()));
+        TRY(connection.catalog->read_recovery_source(kNodeReportTimeout, connection.contexts.make_context()));
     metadata::BackupContents backup = TRY(maintenance::read_stored_backup(source, id_, connection.contexts));
     TRY(maintenance::add_store_state(source, backup));
     return backup;
@@ -228,8 +220,8 @@ class RestoreBackupCommand : public Command {
   // A file restores without the chunk store too. Maintenance then imports the store's list of backups.
   Result<metadata::BackupContents> read_from_file(const BackupConnection& connection) const {
     metadata::BackupContents backup = TRY(metadata::read_backup(path_));
-    const auto source =
-        read_recovery_source(connection, connection.contexts.make_context().with_timeout(2 * kNodeReportTimeout));
+    const auto source = connection.catalog->read_recovery_source(
+        kNodeReportTimeout, connection.contexts.make_context().with_timeout(2 * kNodeReportTimeout));
     if (source) {
       TRY(maintenance::add_store_state(*source, backup));
     } else {

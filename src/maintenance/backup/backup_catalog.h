@@ -11,7 +11,7 @@ struct RecoverySource {
   std::vector<etcd::Put> store_keys;         // Newer than the same keys in any backup.
   std::unique_ptr<store::ChunkStore> store;  // Can be read while etcd is empty.
   etcd::Sequence sequence = 0;               // The highest that the store is known to have recorded.
-  bool is_complete = true;                   // Otherwise a store node that has not reported may list other backups.
+  bool is_complete = true;                   // Otherwise the store may have other backups, which an import must add.
 };
 
 // The chunk store's own copy of the list of backups, which outlives etcd. Thread-safe.

@@ -74,6 +74,10 @@ class NodeBackupCatalog final : public BackupCatalog {
             records.size() >= node_count || wait_context.is_expired()) {
           RecoverySource source = make_source(newest, std::move(map));
           source.is_complete = records.size() >= node_count;
+          if (!source.is_complete) {
+            spdlog::warn("only {} of {} store nodes have reported. The others may list newer backups, which stay",
+                         records.size(), node_count);
+          }
           return source;
         }
       } else if (const auto placement = TRY(etcd_.get(metadata::keys::kStorePlacement, context));

@@ -56,6 +56,8 @@ class S3BackupCatalog final : public BackupCatalog {
     source.store_keys = {
         {metadata::keys::kS3Binding, TRY(store::read_prefix_marker(*bucket_, options_.format_location(), context))}};
     source.backups = TRY(read_backups(context));
+    // The prefix may be the copy that a move has left. Only an intact etcd has a list to fall back on.
+    source.is_complete = TRY(etcd_.get(metadata::keys::kFormat, context)).has_value();
     return source;
   }
 

@@ -93,7 +93,8 @@ std::pair<ErrorCode, std::string_view> classify_error(const Aws::S3::S3Error& er
   if (status == 401 || status == 403 || is_expiry_error_name(name)) {
     return {ErrorCode::kPermissionDenied, "the AWS credentials and the clock"};
   }
-  if (error.ShouldRetry() || is_transient_error_name(name) || status == 429 || status >= 500) {
+  // MinIO answers 499 to the requests that run at its shutdown.
+  if (error.ShouldRetry() || is_transient_error_name(name) || status == 429 || status == 499 || status >= 500) {
     return {ErrorCode::kUnavailable, ""};
   }
   return {ErrorCode::kIo, "s3.endpoint and s3.path_style"};

@@ -43,10 +43,11 @@ def test_truncated_listing_is_retried(start_s3_cluster, proxy):
     assert len(truncated_targets) == 2
 
 
-def test_token_that_minio_refuses_is_retried(start_s3_cluster, proxy):
+@pytest.mark.parametrize(("status", "code"), [(403, "InvalidTokenId"), (499, "ClientDisconnected")])
+def test_transient_error_of_minio_is_retried(start_s3_cluster, proxy, status, code):
     cluster = start_s3_cluster()
     contents = publish_file(cluster.mounts[0] / "model", MIB)
-    replies = [(403, format_error_document("InvalidTokenId"))] * 5
+    replies = [(status, format_error_document(code))] * 5
     proxy.intercept = lambda request: replies.pop() if replies else None
     assert (cluster.mounts[1] / "model").read_bytes() == contents
 

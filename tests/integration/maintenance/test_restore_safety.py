@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 import threading
 import time
 
@@ -183,6 +184,34 @@ def test_restore_with_a_wrong_prefix_keeps_the_backups(start_s3_cluster, minio, 
     assert {backup["id"] for backup in list_backups(cluster, "--from-store")} == backup_ids
 
 
+def copy_prefix(minio, source, target):
+    for key in minio.list_objects(f"{source}/"):
+        minio.send_request("PUT", target + key.removeprefix(source), minio.send_request("GET", key))
+
+
+def test_restore_from_an_outdated_copy_of_the_prefix_keeps_the_backups(start_s3_cluster, minio, prefix, tmp_path):
+    cluster = start_s3_cluster(mounts=1)
+    backup_ids = {take_backup(cluster, tmp_path / "backup")}
+    copy_prefix(minio, prefix, f"{prefix}-copy")
+    backup_ids.add(take_backup(cluster))
+    lose_etcd_disks(cluster)
+    restore_metadata(cluster, tmp_path / "backup", f"--set=s3.prefix={prefix}-copy")
+    cluster.run_with_config("metadata", "claim-bucket")
+    backup_ids.add(take_backup(cluster))
+    assert {backup["id"] for backup in list_backups(cluster, "--from-store")} == backup_ids
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both prefixes have the cluster's marker")
+def test_host_with_the_prefix_from_before_a_move_commits_nothing(start_s3_cluster, minio, prefix):
+    cluster = start_s3_cluster()
+    publish_file(cluster.mounts[0] / "model", MIB)
+    for name in ("mount-0", "mount-1"):
+        cluster.kill(name, signal.SIGTERM)
+    copy_prefix(minio, prefix, f"{prefix}-moved")
+    cluster.restart("mount-1", config={"s3.prefix": f"{prefix}-moved"})
+    assert cluster.run_cluster_command("restart", "mount-0", check=False).returncode == 1
+
+
 def test_sweep_of_a_bucket_ends_at_a_restore(start_s3_cluster, proxy, tmp_path):
     cluster = start_s3_cluster(mounts=1)
     contents = publish_file(cluster.mounts[0] / "model", MIB)
@@ -204,3 +233,33 @@ def test_sweep_of_a_bucket_ends_at_a_restore(start_s3_cluster, proxy, tmp_path):
     return_code = collection.result().returncode
     assert_committed(cluster, "model", contents)
     assert return_code == 1
+
+
+def test_backup_through_a_repointed_symlink_keeps_that_of_the_other_file(cluster, tmp_path):
+    backup_ids = []
+    for day in ("monday", "tuesday", "tuesday"):
+        (tmp_path / day).mkdir(exist_ok=True)
+        (tmp_path / "current").unlink(missing_ok=True)
+        (tmp_path / "current").symlink_to(day)
+        backup_ids.append(take_backup(cluster, tmp_path / "current/metadata"))
+    assert [backup["id"] for backup in list_backups(cluster)] == [backup_ids[2], backup_ids[0]]
+
+
+def test_full_store_keeps_drafts_while_a_killed_backup_retains_garbage(start_cluster):
+    config = {"store.parity_fragments": 0, "store_node.capacity": "64MiB", "maintenance.backup_interval": "1h"}
+    cluster = start_cluster(meta=1, stores=1, mounts=1, backend="nodes", config=config)
+    directory = cluster.mounts[0]
+    publish_file(directory / "model", MIB)
+    writer = "import os, sys; os.write(os.open(sys.argv[1], os.O_WRONLY), b'edit'); os.kill(os.getpid(), 9)"
+    subprocess.run([sys.executable, "-c", writer, directory / "model"], check=False)
+    wait_until(lambda: len(cluster.get_log(directory / "model")) == 2, "the draft")
+    publish_file(directory / "step-1", 40 * MIB)
+    wait_until(lambda: list_backups(cluster), "the automatic backup")
+    cluster.run_cluster_command("fault", "--stall-puts")
+    with subprocess.Popen([cluster.binary, "metadata", "backup", "--config", cluster.config_path]) as backup:
+        wait_until(lambda: cluster.count_injected_faults("stall"), "the put of the backup's image")
+        backup.kill()
+    cluster.set_faults()
+    (directory / "step-1").unlink()
+    publish_file(directory / "step-2", 40 * MIB)
+    assert [entry["was_head"] for entry in cluster.get_log(directory / "model")] == [False, True]

@@ -53,6 +53,19 @@ TEST_F(FormatVersionTest, ProcessThatRegistersJustBeforeTheRisePreventsIt) {
   EXPECT_EQ(raise_version().version, 2);
 }
 
+TEST_F(FormatVersionTest, StaysAfterARestoreUntilTheHostsHaveRegisteredAgain) {
+  const auto restore_at = [&](Timestamp time) {
+    const etcd::Sequence offset = std::chrono::floor<std::chrono::microseconds>(time.time_since_epoch()).count();
+    put_key(etcd::kRestoreGenerationKey,
+            etcd::encode_restore_generation({.sequence_offset = offset, .min_format_version = 3}));
+  };
+  put_key(keys::kFormat, encode_format_version(3));
+  restore_at(get_wall_time());
+  EXPECT_EQ(raise_version().version, 3);
+  restore_at(get_wall_time() - std::chrono::minutes(1));
+  EXPECT_EQ(raise_version().version, etcd::kSupportedFormatVersion);
+}
+
 TEST_F(FormatVersionTest, VersionOneRisesDespiteTheRegistrationOfAKilledHost) {
   put_key(keys::kFormat, encode_format_version(1));
   put_key(keys::format_host("killed"), R"({"name":"gpu-7","peer_address":""})");
