@@ -153,7 +153,7 @@ Result<json> ControlQueries::restore_revision(Handle& handle, InodeId inode_id, 
   }
   committer_.exempt_from_flush(*file_handle);
   const metadata::PinnedInode source = TRY(session_.pin_history(inode_id, sequence, context));
-  const auto history = TRY(directory_tree_.list_history(inode_id, context));
+  const auto history = TRY(metadata::list_file_revisions(directory_tree_, inode_id, context));
   const auto entry = std::ranges::find(history, sequence.get<etcd::Sequence>(),
                                        [](const auto& listed) { return listed.head.sequence; });
   if (entry == history.end())

@@ -96,6 +96,9 @@ Result<OpenedNode> FileOpener::open_by_path(const KernelInodePointer& node, Cach
   std::optional<LookupHistory::Record> lookup =
       lookups_.take_record(caller.thread_id, node->get_id(), inodes_.get_inode(*node).id);
   const auto prefetched = prefetcher_.take_head(caller.thread_id, inodes_.get_inode(*node).id);
+  // The kernel will not repeat this open again. Its lookup has no pin if it returned another file than it had read.
+  const bool may_read_replaced_file =
+      lookup && !is_open_for_writing(open_flags) && lookups_.is_retrying(caller.thread_id);
   const bool is_retry = lookups_.finish_retry(caller.thread_id, node->get_id());
   const bool has_no_name = is_retry && !lookup;
   const bool is_retired = generation != node->get_handles().get_generation();
@@ -122,7 +125,7 @@ Result<OpenedNode> FileOpener::open_by_path(const KernelInodePointer& node, Cach
   if (has_error_code(status, ErrorCode::kStale)) {
     if (lookup && lookup->pinned_head && inodes_.open_node(node, *lookup->pinned_head, {}, create_file_)) {
       status = {};
-    } else if (has_no_name) {
+    } else if (has_no_name || may_read_replaced_file) {
       status = open_replaced_file(node, caller, context);
     } else {
       return request_retry(status.error().message);
@@ -177,8 +180,7 @@ Status FileOpener::open_revision(const KernelInodePointer& node, const CallConte
 Status FileOpener::open_replaced_file(const KernelInodePointer& node, const Caller& caller,
                                       const CallContext& context) {
   const InodeState state = inodes_.get_state(*node);
-  const auto pin_last_head = [&]() -> Result<metadata::PinnedInode> {
-    const InodeId successor_id = TRY(directory_tree_.lookup(state.last_name, context)).id;
+  const auto pin_last_head = [&](InodeId successor_id) -> Result<metadata::PinnedInode> {
     for (const metadata::HistoryEntry& entry : TRY(directory_tree_.list_history(successor_id, context))) {
       if (entry.inode_id != state.inode.id || !entry.was_head) continue;
       // The kernel has checked the last mode that this host saw, which may predate this revision.
@@ -190,7 +192,16 @@ Status FileOpener::open_replaced_file(const KernelInodePointer& node, const Call
     }
     return make_error(ErrorCode::kNotFound, "no revision of inode {} is retained", state.inode.id);
   };
-  auto last_head = pin_last_head();
+  // The history passes on whenever the successor is replaced in turn.
+  const auto pin_through_name = [&]() -> Result<metadata::PinnedInode> {
+    for (InodeId successor_id = TRY(directory_tree_.lookup(state.last_name, context)).id;;) {
+      auto head = pin_last_head(successor_id);
+      if (!has_error_code(head, ErrorCode::kStale) && !has_error_code(head, ErrorCode::kNotFound)) return head;
+      const InodeId next_id = TRY(directory_tree_.lookup(state.last_name, context)).id;
+      if (std::exchange(successor_id, next_id) == next_id) return head;
+    }
+  };
+  auto last_head = pin_through_name();
   if (has_error_code(last_head, ErrorCode::kNotFound)) return make_error(ErrorCode::kStale, "the file was removed");
   metadata::PinnedInode base{TRY(last_head).pin, state.inode};
   base.inode.head = last_head->inode.head;

@@ -132,3 +132,11 @@ def test_history_commands_describe_the_replacement_of_an_open_file(testbed):
     cluster.run("holders", path)
     cluster.run("restore", path, "head~1")
     testbed.assert_history(first, b"second", b"third", b"second")
+
+
+def test_empty_head_that_the_log_lists_can_be_restored(testbed):
+    testbed.publish_file(size=100)
+    (testbed.remote / "replacement").touch()
+    (testbed.remote / "replacement").rename(testbed.remote / "model")
+    testbed.cluster.run("restore", testbed.local / "model", "head")
+    testbed.assert_head(b"")
