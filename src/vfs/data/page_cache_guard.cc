@@ -116,7 +116,9 @@ void PageCacheGuard::mark_cached(ByteRange range) {
 bool PageCacheGuard::mark_stale(ByteRange range) {
   if (!cached_.overlaps(range)) return false;
   if (stale_.range_count() >= kMaxRangeCount) older_stale_ = std::exchange(stale_, {});
-  cached_.visit(range, [&stale = stale_](ByteRange part, Covered) { stale.assign(part, {}); });
+  std::vector<ByteRange> parts;
+  cached_.visit(range, [&](ByteRange part, Covered) { parts.push_back(part); });
+  for (const ByteRange part : parts) stale_.assign(part, {});
   return true;
 }
 
