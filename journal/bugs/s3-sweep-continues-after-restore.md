@@ -7,7 +7,7 @@
 **Cause.** The generation was checked once, before the listing.
 
 **Fix.** It is checked before each attempt of a batch deletion. S3 has no conditional deletion by a foreign key, so a
-collector that is paused between that check and its request can still delete one batch. That affects only a backup file
+collector that is paused between that check and its request can still delete one batch (**open**, with an expected failure). That affects only a backup file
 whose data was no longer retained.
 
 **Cost.** One etcd read for each 1,000 listed objects with garbage.

@@ -17,6 +17,9 @@ from support.jobs import WRITE_DELTA, Job, apply_delta
 from support.live_mounts import call_in_process
 
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount and unmount")
+needs_resend = pytest.mark.xfail(
+    KERNEL_VERSION < (6, 9), strict=True, raises=AssertionError, reason="the kernel aborts a request that was read"
+)
 
 
 @pytest.fixture(autouse=True)
@@ -42,10 +45,8 @@ def test_bind_mounts_work_again_after_a_crash(testbed, tmp_path):
 
 
 @requires_root
-@pytest.mark.parametrize("is_lookup_running", [False, True], ids=["lookup after the crash", "lookup at the crash"])
+@pytest.mark.parametrize("is_lookup_running", [False, pytest.param(True, marks=needs_resend)])
 def test_nested_mount_survives_a_lookup_during_a_crash(testbed, tmp_path, is_lookup_running):
-    if is_lookup_running and KERNEL_VERSION < (6, 9):
-        pytest.skip("an older kernel cannot resend a request")
     interceptor = use_intercepted_mount(testbed)
     for name in ("data/out", "outputs"):
         (testbed.remote / name).mkdir(parents=True)

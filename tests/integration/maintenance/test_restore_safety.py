@@ -263,3 +263,24 @@ def test_full_store_keeps_drafts_while_a_killed_backup_retains_garbage(start_clu
     (directory / "step-1").unlink()
     publish_file(directory / "step-2", 40 * MIB)
     assert [entry["was_head"] for entry in cluster.get_log(directory / "model")] == [False, True]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S3 cannot make a deletion conditional on etcd")
+def test_deletion_that_is_delayed_past_a_restore_deletes_nothing(start_s3_cluster, proxy, tmp_path):
+    cluster = start_s3_cluster(mounts=1)
+    publish_file(cluster.mounts[0] / "model", MIB)
+    cluster.run_with_config("metadata", "delete-backup", take_backup(cluster, tmp_path / "backup"))
+    (cluster.mounts[0] / "model").unlink()
+    cluster.restart("mount-0", is_cold=True)  # Releases the pins.
+    held_requests = []
+
+    def hold_deletion(request):
+        if request.method == "POST" and b"/chunks/" in request.body:
+            held_requests.append(request)
+            return 403, format_error_document("AccessDenied")
+
+    proxy.intercept = hold_deletion
+    cluster.run_with_config("gc", check=False)
+    restore_metadata(cluster, tmp_path / "backup", "--overwrite")
+    proxy.forward_request(held_requests[0])
+    assert run_fsck(cluster) == []
