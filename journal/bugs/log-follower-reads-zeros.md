@@ -23,6 +23,9 @@ asleep, it begins another `read`, or it has used 200 µs of CPU time. The mount 
 - each thread whose `read` would end past the size, since the kernel then sends a GETATTR with the handle. Once a file has grown under its
   readers, its attributes are not cached, so that none is left out.
 
+On Linux 6.12 with `preempt=full` and a real-time process that preempts the follower, release 0.3.0 gave 42 reads with zeros in 17,141 lines,
+and the fix none in 7,022.
+
 | Rejected | Reason |
 |---|---|
 | Page-cache handles for `O_APPEND` writers | `> log` has no `O_APPEND`. No FSYNC follows their writes, so their stale marks would drop later stores |
