@@ -18,5 +18,9 @@ pages. Its write locks then wait for the mount's background commits, as those of
 -n` then failed for as long as an unrelated upload ran. The release now waits only for files whose commit began under
 the lock: `test_exit_releases_its_lock_beside_an_earlier_commit_of_another_file`.
 
+**Second mistake.** It also closed a handle that had brought no store, which published the edit of a worker that shared
+it. The close now follows only a writeback:
+`test_exit_of_a_holder_does_not_publish_an_edit_through_a_handle_that_it_has_closed`.
+
 **Test.** `test_exit_keeps_its_lock_until_its_queued_stores_are_committed`, in a guest, and
 `test_exit_keeps_its_lock_until_the_stores_of_an_unmapped_file_are_committed`.

@@ -15,5 +15,9 @@ after `mv latest best` and a new `latest`.
 
 **Cost.** One more key in a read that the commit already made.
 
+**Mistake.** A model that tested the fix found that a file which was open across a handover from 0.3.0 had no such name,
+and so got no draft after a rename over it. The handover now records the name and the policy:
+`test_file_that_is_open_across_the_upgrade_keeps_its_conflict_policy`.
+
 **Test.** `test_flush_gives_estale_if_another_file_has_its_name_with_conflict_refuse`,
 `test_flush_succeeds_after_its_own_host_has_freed_the_name_with_conflict_refuse`.

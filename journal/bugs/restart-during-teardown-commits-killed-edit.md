@@ -18,5 +18,9 @@ way.
 **Cost.** The open of a file with unsynced changes reads `/proc/PID/status` of each writer, and can wait as long as a
 killed one takes to exit.
 
+**Mistake.** A model that tested the fix found that it missed a forked worker that had only stored to a mapping. The
+open now also checks the processes that have faulted on the file:
+`test_open_during_the_exit_of_a_killed_child_does_not_see_its_stores`.
+
 **Test.** `test_open_during_the_exit_of_a_killed_writer_does_not_see_its_edit`,
 `test_rename_during_the_exit_of_a_killed_writer_does_not_publish_its_edit`.

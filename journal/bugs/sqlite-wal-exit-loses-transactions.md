@@ -11,4 +11,7 @@ mount makes exclusive between hosts, so the other host opened the log before its
 
 **Fix.** Every lock on a database in WAL mode counts as a write lock there.
 
+**Mistake.** A model that tested the fix lost the row again with `execv`, which closes the database first too. Closing
+all files would be wrong there, since some survive an exec. A close that releases the lock now flushes the log alone.
+
 **Test.** `test_lock_on_a_wal_database_outlasts_the_commit_of_its_log`.

@@ -254,6 +254,12 @@ struct StateCodec<vfs::FlushController> {
     if (archive.is_loading()) self.release_deadline_ = SteadyClock::now() + release_timeout;
     archive.transfer_field("partial_writes", self.node_->get_partial_writes());
     TRANSFER_MEMBER(discards_);
+    // Release 0.3.0 has neither this field, nor the name and the policy of the open.
+    bool has_recorded_open = !archive.is_loading();
+    archive.transfer_field("has_recorded_open", has_recorded_open);
+    if (!has_recorded_open && archive.should_create() && self.writers_.get_handle_count() > 0) {
+      self.inodes_.record_writable_open(*self.node_, /*is_first=*/true);
+    }
     if (archive.is_loading()) StateCodec<vfs::HandleList>::set_controller(self.handles_, self);
   }
 };

@@ -27,6 +27,13 @@ bool PageFaultTable::has_processes() {
   return !faults_.empty() || !storing_processes_.empty();
 }
 
+std::set<uint32_t> PageFaultTable::list_processes() {
+  MutexLock lock(mutex_);
+  std::set<uint32_t> process_ids = storing_processes_;
+  faults_.visit({0, INT64_MAX}, [&](ByteRange, const Fault& fault) { process_ids.insert(fault.process_id); });
+  return process_ids;
+}
+
 bool PageFaultTable::take_stores(uint32_t process_id) {
   MutexLock lock(mutex_);
   return storing_processes_.erase(process_id) > 0;

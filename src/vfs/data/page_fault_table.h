@@ -22,6 +22,8 @@ class PageFaultTable {
   void record_writeback(ByteRange range) EXCLUDES(mutex_);
 
   bool has_processes() EXCLUDES(mutex_);
+  // Those to which a page or a store is attributed.
+  std::set<uint32_t> list_processes() EXCLUDES(mutex_);
   // Returns whether a store was attributed to `process_id` since the last call.
   bool take_stores(uint32_t process_id) EXCLUDES(mutex_);
   // Whether take_stores() would return true for a process other than `process_id`.

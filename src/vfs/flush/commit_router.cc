@@ -35,15 +35,15 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
     metadata::Policy policy = state.inode.policy;
     policy.conflict = choose_conflict_policy(policy, open.conflict_policy);
     request.guarded_name = policy.conflict == metadata::ConflictPolicy::kRefuse ? open.opened_name : EntryName();
-    request.conflict =
-        choose_conflict_action({.policy = policy,
-                                .is_append = request.is_append && !node->has_positioned_writes(),
-                                .is_moved_append = request.is_moved_append,
-                                .is_under_range_lock = !open.lock_key.empty() && node->get_handles().has_handle(
-                                                                                     &FileHandle::has_taken_range_lock),
-                                .may_have_concurrent_writer = file_locks_.may_have_concurrent_writer(*node),
-                                .was_emptied = open.file && open.file->get_state().was_emptied,
-                                .is_truncating_creation = open.is_truncating_creation});
+    request.conflict = choose_conflict_action(
+        {.policy = policy,
+         .is_append = request.is_append && !node->has_positioned_writes(),
+         .is_moved_append = request.is_moved_append,
+         .is_under_range_lock =
+             !open.lock_key.empty() && node->get_handles().has_handle(&FileHandle::has_taken_range_lock),
+         .may_have_concurrent_writer = file_locks_.may_have_concurrent_writer(*node, context.stop_token),
+         .was_emptied = open.file && open.file->get_state().was_emptied,
+         .is_truncating_creation = open.is_truncating_creation});
     if (!request.is_draft && open.file && file_locks_.has_stale_reader_table(*node)) {
       auto error =
           make_error(ErrorCode::kStale, "inode {} is newer than this host's LMDB reader table", state.inode.id);

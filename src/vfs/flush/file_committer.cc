@@ -157,9 +157,13 @@ Status FileCommitter::close_descriptor(FileHandle& handle, const Caller& caller,
 // Each handle's own FLUSH follows, and is then like that of a duplicate.
 void FileCommitter::close_remaining_files(const Caller& caller, CloserStatus& closer_status) {
   for (const auto& controller : list_controllers()) {
-    const FileHandlePointer handle = controller->reference_held_handle(closer_status.get_process_status().id);
+    const ProcessId process_id = closer_status.get_process_status().id;
+    if (const auto mapped_handle = controller->reference_held_handle(process_id, /*includes_unseen_stores=*/true)) {
+      if (mapped_handle->is_mappable()) controller->write_back_pages({});
+      shared_.inodes.remove_reference(*controller->get_node());
+    }
+    const FileHandlePointer handle = controller->reference_held_handle(process_id, /*includes_unseen_stores=*/false);
     if (!handle) continue;
-    if ((handle->get_open_flags() & O_ACCMODE) == O_RDWR) controller->write_back_pages({});
     std::ignore = run_close(*handle, caller, closer_status);  // An exit sees no error.
     shared_.inodes.remove_reference(*handle->get_node());
   }

@@ -265,9 +265,9 @@ void FlushController::settle_failed_close(FileHandle& handle, const Closer& clos
   tasks_.wait_for_resolutions({make_deadline(options_.resolution_timeout)});
 }
 
-FileHandlePointer FlushController::reference_held_handle(ProcessId process_id) {
+FileHandlePointer FlushController::reference_held_handle(ProcessId process_id, bool includes_unseen_stores) {
   MutexLock lock(mutex_);
-  FileHandlePointer handle = handles_.find_handle(writers_.find_held_handle(process_id));
+  FileHandlePointer handle = handles_.find_handle(writers_.find_held_handle(process_id, includes_unseen_stores));
   if (handle) inodes_.copy_reference(*node_);
   return handle;
 }
@@ -577,14 +577,18 @@ void FlushController::record_ring_deaths() {
 Status FlushController::wait_for_dying_writers(bool includes_logs, const CallContext& context) {
   while (true) {
     std::set<ProcessId> process_ids;
+    bool may_be_mapped = false;
     {
       MutexLock lock(mutex_);
       for (FileHandle* handle : writers_.list_handles()) {
         if (includes_logs || get_death_policy(*handle) <= DeathPolicy::kProtectCheckpoint) {
           process_ids.merge(writers_.list_possible_writers(*handle));
+          may_be_mapped |= handle->is_mappable();
         }
       }
     }
+    // An inheritor that stores to a mapping becomes a writer only at its close.
+    if (may_be_mapped) process_ids.merge(node_->get_page_faults().list_processes());
     if (std::ranges::none_of(process_ids, std::bind_front(&ProcessInspector::is_process_dying, &services_.processes))) {
       return {};
     }

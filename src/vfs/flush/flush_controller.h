@@ -91,7 +91,7 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   void settle_failed_close(FileHandle& handle, const Closer& closer, bool is_still_held) EXCLUDES(mutex_);
 
   // See WriterTable::find_held_handle(). Unless the result is null, the caller gets a reference to the file.
-  FileHandlePointer reference_held_handle(ProcessId process_id) EXCLUDES(mutex_);
+  FileHandlePointer reference_held_handle(ProcessId process_id, bool includes_unseen_stores) EXCLUDES(mutex_);
   // Returns query(const WriterTable&).
   auto query_writers(const auto& query) EXCLUDES(mutex_) {
     MutexLock lock(mutex_);

@@ -173,9 +173,9 @@ size_t WriterTable::count_other_open_handles(FileHandle& handle, ProcessIdentity
   });
 }
 
-FileHandle* WriterTable::find_held_handle(ProcessId process_id) const {
+FileHandle* WriterTable::find_held_handle(ProcessId process_id, bool includes_unseen_stores) const {
   for (const auto& [handle, record] : handles_) {
-    const bool may_be_mapped = may_have_stores(*handle);
+    const bool may_be_mapped = includes_unseen_stores ? may_have_stores(*handle) : may_have_pending_stores(*handle);
     const auto is_holder = [&](const ProcessRecord& other) {
       return other.process.id == process_id && (!other.has_closed || may_be_mapped);
     };

@@ -74,7 +74,8 @@ class WriterTable {
   // The handles but `handle` that `process` opened and certainly still holds.
   size_t count_other_open_handles(FileHandle& handle, ProcessIdentity process) const;
   // A handle that the process certainly still holds or may have mapped, or null.
-  FileHandle* find_held_handle(ProcessId process_id) const;
+  // A mapping counts if the file has pending stores, or with `includes_unseen_stores`, cached pages.
+  FileHandle* find_held_handle(ProcessId process_id, bool includes_unseen_stores = false) const;
   // The processes of `handle` that may have made a pending change through it, or stores that are not written back.
   std::set<ProcessId> list_possible_writers(FileHandle& handle) const;
   bool has_unclosed_process(FileHandle& handle) const;

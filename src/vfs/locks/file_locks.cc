@@ -25,6 +25,15 @@ EntryName make_reader_table_name(const EntryName& data_name) {
   return {data_name.parent, data_name.name == "data.mdb" ? "lock.mdb" : data_name.name + "-lock"};
 }
 
+// The name alone does not tell, because "data.mdb" may be a symlink.
+bool may_be_lmdb_data_file(const InodeState& state, const std::stop_token& stop_token) {
+  constexpr uint64_t kMagicOffset = 16;
+  constexpr std::string_view kMagic = "\xde\xc0\xef\xbe";
+  if (state.last_name.name.ends_with("mdb") || !state.open.file) return true;
+  const Result<Buffer> bytes = state.open.file->read({kMagicOffset, kMagic.size()}, stop_token);
+  return !bytes || as_string_view(bytes->span()) == kMagic;
+}
+
 // LMDB builds its reader table under a write lock on byte 0.
 bool is_building_table(const LocalLocks& locks) {
   return locks.find_conflict({.mode = LockMode::kShared, .last = 0}).has_value();
@@ -199,6 +208,10 @@ Status FileLocks::close_descriptor(FileHandle& handle, const Caller& caller, Clo
     if (!is_idle) close_status = flush_changes(handle, caller);
     if (close_status) close_status = flush_nodes(other_nodes, caller);
   }
+  if (close_status && !waits_for_all_files && get_scope(*file) == LockScope::kSingleHost &&
+      holds_any_lock(locks, unlock)) {
+    close_status = flush_database_log(*handle.get_node(), caller);
+  }
   CloseOutcome outcome = is_killed ? CloseOutcome::kKilled : CloseOutcome::kFailed;
   if (close_status && (may_flush || (is_idle && other_nodes.empty()))) {
     outcome = is_idle ? CloseOutcome::kIdle : CloseOutcome::kSucceeded;
@@ -259,9 +272,9 @@ void FileLocks::release_handle(FileHandle& handle) {
   committer_.run_after_pending_tasks(*node, std::move(release_locks));
 }
 
-bool FileLocks::may_have_concurrent_writer(KernelInode& node) {
-  const bool may_have_reader_table = inodes_.get_state(node).last_name.name.ends_with("mdb");
-  std::set<ProcessId> process_ids;
+bool FileLocks::may_have_concurrent_writer(KernelInode& node, const std::stop_token& stop_token) {
+  std::set<ProcessId> range_holder_ids;
+  std::set<ProcessId> table_holder_ids;
   {
     MutexLock lock(mutex_);
     const auto own_id = file_ids_.find(node.get_id());
@@ -272,12 +285,19 @@ bool FileLocks::may_have_concurrent_writer(KernelInode& node) {
       if (own_id != file_ids_.end() && own_id->second == id && (is_reader_table || file->had_write_range)) {
         return file->had_write_range;
       }
-      if (!(is_reader_table && may_have_reader_table) && !file->had_write_range) continue;
+      if (!is_reader_table && !file->had_write_range) continue;
       for (const FileLock& held_lock : file->locks.list_locks()) {
-        if (is_reader_table || held_lock.mode == LockMode::kExclusive) process_ids.insert(held_lock.process_id);
+        if (is_reader_table) table_holder_ids.insert(held_lock.process_id);
+        if (file->had_write_range && held_lock.mode == LockMode::kExclusive)
+          range_holder_ids.insert(held_lock.process_id);
       }
     }
   }
+  return may_be_opened_by(node, range_holder_ids) ||
+         (may_be_opened_by(node, table_holder_ids) && may_be_lmdb_data_file(inodes_.get_state(node), stop_token));
+}
+
+bool FileLocks::may_be_opened_by(KernelInode& node, const std::set<ProcessId>& process_ids) {
   if (process_ids.empty()) return false;
   std::set<ProcessId> opener_ids;
   node.get_handles().has_handle([&](const FileHandle& handle) {
@@ -613,6 +633,12 @@ std::vector<KernelInodePointer> FileLocks::list_other_fenced_nodes(LockedFile& f
     if (!is_holder(handle) || !node->get_handles().has_handle(is_holder)) nodes.push_back(node);
   }
   return nodes;
+}
+
+Status FileLocks::flush_database_log(KernelInode& database, const Caller& caller) {
+  const EntryName name = inodes_.get_state(database).last_name;
+  const KernelInodePointer log = inodes_.get_names().find_bound_open_node({name.parent, name.name + "-wal"});
+  return log && is_flushed_by_close(log) ? committer_.flush_node(*log, caller) : Status();
 }
 
 Status FileLocks::flush_nodes(std::span<const KernelInodePointer> nodes, const Caller& caller) {

@@ -43,7 +43,7 @@ class FileLocks {
   // Whether the changes to `node` may rely on a lock that admits writers on other hosts: a write lock on part of the
   // file, or on part of another file if its holder or a descendant opened `node` for writing. Also true under a write
   // lock that has covered another kernel inode of the file, which commits like another host.
-  bool may_have_concurrent_writer(KernelInode& node) EXCLUDES(mutex_);
+  bool may_have_concurrent_writer(KernelInode& node, const std::stop_token& stop_token) EXCLUDES(mutex_);
   // Whether `node` is the data file of an LMDB reader table in use, and has reached another host's commit since that
   // table was built. The table then names an older transaction, and a writer would overwrite the newer one.
   bool has_stale_reader_table(KernelInode& node) EXCLUDES(mutex_);
@@ -118,6 +118,8 @@ class FileLocks {
   LockScope get_scope(LockedFile& file) EXCLUDES(mutex_);
   LockScope choose_scope(KernelInode& node);
   bool needs_whole_file(KernelInode& node, const FileLock& request) const;
+  // Whether one of the processes, or a descendant, may have opened `node` for writing.
+  bool may_be_opened_by(KernelInode& node, const std::set<ProcessId>& process_ids);
   bool is_idle_writer(InodeId id) EXCLUDES(mutex_);
 
   Status retry_until_granted(LockedFile& file, Attempt& attempt) EXCLUDES(mutex_);
@@ -134,6 +136,8 @@ class FileLocks {
   // The open kernel inodes whose changes an unlock through `handle` covers, besides its own. One with a write lock of
   // its own is left to the release of that lock.
   std::vector<KernelInodePointer> list_other_fenced_nodes(LockedFile& file, const FileHandle& handle) EXCLUDES(mutex_);
+  // For a close that releases the lock on a SQLite database in WAL mode. An exec closes the database before its log.
+  Status flush_database_log(KernelInode& database, const Caller& caller);
   Status flush_nodes(std::span<const KernelInodePointer> nodes, const Caller& caller);
   // Call before the release of the fencing key. Commits become conditional on another key, if one is left.
   void replace_fencing_key(LockedFile& file, bool has_failed_flush, const CallContext& context)

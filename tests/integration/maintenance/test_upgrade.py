@@ -203,3 +203,19 @@ def test_old_mount_reads_what_a_new_one_stores_while_a_store_node_is_down():
         (cluster.mounts[0] / "model").write_bytes(contents)
         cluster.kill("store-1")
         assert compute_digest((cluster.mounts[1] / "model").read_bytes()) == compute_digest(contents)
+
+
+def test_file_that_is_open_across_the_upgrade_keeps_its_conflict_policy(old_cluster):
+    cluster, (first, second) = old_cluster, old_cluster.mounts
+    (second / "run").mkdir()
+    run_sparsefs("policy", "set", second / "run", "conflict=refuse", binary=PREVIOUS_BINARY)
+    (second / "run/latest").write_bytes(b"base")
+    with (first / "run/latest").open("r+b", buffering=0) as file:
+        cluster.restart("mount-0")
+        (second / "run/temporary").write_bytes(b"successor")
+        (second / "run/temporary").replace(second / "run/latest")
+        file.write(b"hung")
+        with pytest.raises(OSError, match="Stale file handle"):
+            file.close()
+    wait_until(lambda: b"hung" in list_revisions(cluster, first / "run/latest"), "the draft", timeout=60)
+    assert (second / "run/latest").read_bytes() == b"successor"

@@ -98,8 +98,8 @@ def test_write_range_excludes_other_hosts_from_the_whole_file(testbed, operation
     assert try_lock(lock_description, testbed.open_file(testbed.local / "lock").descriptor, operation, 1, 1)
 
 
-@pytest.mark.parametrize("is_killed", [False, True])
-def test_lock_on_a_wal_database_outlasts_the_commit_of_its_log(testbed, is_killed):
+@pytest.mark.parametrize("ending", ["os._exit(0)", "os.kill(os.getpid(), 9)", "os.execv('/bin/true', ['true'])"])
+def test_lock_on_a_wal_database_outlasts_the_commit_of_its_log(testbed, ending):
     with contextlib.closing(sqlite3.connect(testbed.local / "database", isolation_level=None)) as connection:
         connection.executescript("PRAGMA journal_mode=WAL; CREATE TABLE rows (number)")
     job = Job(testbed, "database").run_statements(
@@ -107,7 +107,7 @@ def test_lock_on_a_wal_database_outlasts_the_commit_of_its_log(testbed, is_kille
         "connection.executescript('PRAGMA synchronous=NORMAL; INSERT INTO rows VALUES (1), (2)')"
     )
     with (testbed.remote / "database").open("rb") as file, testbed.stall_store("puts") as wait_for_stall:
-        job.kill_process() if is_killed else job.send_statements("os._exit(0)")
+        job.send_statements(ending)
         wait_for_stall()
         assert not any(try_lock(fcntl.flock, file, fcntl.LOCK_SH) for _ in range(4))
     read_under_lock(testbed.remote / "database")
@@ -204,6 +204,36 @@ def test_idle_holder_does_not_publish_the_parts_of_closed_workers_with_commit_fs
     testbed.assert_head(base)
     parent.run_statements("os.fsync(fd)")
     testbed.assert_head(b"12")
+
+
+def test_exit_of_a_holder_does_not_publish_an_edit_through_a_handle_that_it_has_closed(testbed):
+    base = testbed.publish_file(size=2)
+    (testbed.remote / "lock").touch()
+    descriptor = testbed.open_file(testbed.local / "model").descriptor
+    launcher = Job(testbed).run_statements(
+        "import select; poller = select.poll(); poller.register(0, select.POLLHUP); wait_for_hangup = poller.poll\n"
+        "fd = os.open(path, os.O_RDWR); mapping = mmap.mmap(fd, 0, access=mmap.ACCESS_COPY)\n"
+        "mapping[0]; mapping.close(); reader, writer = os.pipe()\n"
+        "if os.fork() == 0: os.read(reader, 1); os.write(fd, b'x'); wait_for_hangup(); os._exit(0)\n"
+        "os.close(fd); os.write(writer, b'1')\n"
+        "fcntl.flock(os.open(os.path.dirname(path) + '/lock', os.O_RDONLY), fcntl.LOCK_EX)"
+    )
+    wait_until(lambda: testbed.local.get_counter("written_bytes") > 0, "the worker's write")
+    assert os.pread(descriptor, 1, 0) == b"x"
+    launcher.exit_process()
+    testbed.assert_head(base)
+
+
+def test_lmdb_data_file_with_another_name_does_not_replace_a_concurrent_commit(testbed):
+    (testbed.remote / "lock.mdb").touch()
+    (testbed.remote / "model").write_bytes(bytes(16) + (0xBEEFC0DE).to_bytes(4, "little"))
+    fcntl.lockf(testbed.open_file(testbed.local / "lock.mdb").descriptor, fcntl.LOCK_SH, 1)
+    file = testbed.open_file(testbed.local / "model")
+    file.write(0, b"transaction")
+    contents = testbed.publish_file(size=10)
+    with expect_errno(errno.ESTALE):
+        file.fsync()
+    testbed.assert_head(contents)
 
 
 def test_lmdb_reader_does_not_make_its_other_commits_stale(testbed):

@@ -28,6 +28,21 @@ def test_open_during_the_exit_of_a_killed_writer_does_not_see_its_edit(testbed, 
     testbed.assert_draft(base, apply_delta(base))
 
 
+def test_open_during_the_exit_of_a_killed_child_does_not_see_its_stores(testbed):
+    base = publish_synced_file(testbed)
+    with testbed.stall_store("puts") as wait_for_stall:
+        Job(testbed).run_statements(
+            f"log = open(path + '.log', 'ab', 0); fd = os.open(path, {MAPPING_OPEN_FLAGS}); reader, writer = os.pipe()\n"
+            "if (child_id := os.fork()) == 0:\n"
+            f"    log.write(b'row'); mapping = mmap.mmap(fd, 0); mapping[:{MIB}] = b'x' * {MIB}\n"
+            "    os.write(writer, b'1'); signal.pause()\n"
+            "os.read(reader, 1); os.kill(child_id, signal.SIGKILL)"
+        )
+        testbed.open_file(testbed.local / "model", expected=base).assert_contents()
+        wait_for_stall()
+    testbed.assert_draft(base, apply_delta(base))
+
+
 def test_rename_during_the_exit_of_a_killed_writer_does_not_publish_its_edit(testbed):
     base = publish_synced_file(testbed)
     final = testbed.publish_file("final", 10)
