@@ -8,8 +8,8 @@ the mode. The bytes reached the replacement, and the attributes reached nothing.
 **Cause.** Any open file whose inode was gone took the change in memory, like one that this host had unlinked.
 
 **Fix.** A change by name, or on a file that is open for writing, also goes to the replacement, under
-[the rule for commits](commit-overwrites-file-of-another-user.md) and the check of its stored owner. By name, the
-replacement's owner may always make it, and any other refused change gives `ESTALE`. A change through a descriptor stays in
+[the rule for commits](commit-overwrites-file-of-another-user.md) and the check of its stored owner. By name, or after an open
+that followed the replacement, its own permissions suffice. A refused change by name gives `ESTALE`. A change through a descriptor stays in
 memory if no commit could reach the replacement, as for an unlinked file on a local disk.
 
 **Rejected.** `ESTALE` for every such change. `filelock` calls `fchmod` on a lock file that its previous holder may have

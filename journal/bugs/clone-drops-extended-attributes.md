@@ -11,3 +11,4 @@ second lookup of each entry.
 **Fix.** `clone` copies the attributes. The answer to `ls` is **open**.
 
 **Test.** `test_clone_of_a_file_has_its_extended_attributes` in `tests/integration/maintenance/test_restore_targets.py`.
+`test_program_named_ls_gets_an_empty_attribute_list` is the expected failure for `ls`.

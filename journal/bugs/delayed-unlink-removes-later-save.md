@@ -11,9 +11,14 @@ another host. The network then delivered the request, which removed or replaced 
 the head that it has read. From its third attempt it writes a waiter key and requires that instead, so a file that is committed
 to continuously cannot starve it.
 
+**Mistake.** A model that tested this showed that appends under `conflict=append` starved a rename, because such commits
+delete every waiter. They now wait 2 s for those of an unlink or rename. Mounts of 0.3.0 do not, so before format
+version 4 an update gives up the order after six attempts.
+
 **Limit.** The delayed rename of a directory still applies. It moves later saves, and removes none.
 
 **Cost.** An unlink or rename that races with a commit is repeated. If its host dies after writing a waiter, the file's next
 commit waits 2 s.
 
-**Tests.** `test_delayed_unlink_or_rename_never_takes_a_later_commit`, `test_commits_do_not_starve_an_unlink_or_rename`.
+**Tests.** `test_delayed_unlink_or_rename_never_takes_a_later_commit`, `test_commits_do_not_starve_an_unlink_or_rename`,
+`test_appends_do_not_starve_the_rename_of_a_slower_host`.

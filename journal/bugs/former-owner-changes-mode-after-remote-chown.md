@@ -11,6 +11,9 @@ set-ID bits had the same mistake: a write stored the cached mode without those b
 transaction, and gives `EPERM`. Root passes. So does a thread with `CAP_FOWNER` or `CAP_CHOWN` whose user namespace maps the
 owner, as `/proc` shows. A writer may still clear set-ID bits, and the mount clears them from the stored mode.
 
+The first fix gave `EPERM` to a writer's truncation just after a remote `chmod`, because the kernel derives the mode
+that it sends from its cache. A model that tested it found that. Such a request now only clears the bits.
+
 **Rejected.** A condition on the owner that the mount last sent to the kernel. The kernel drops a reply that an
 invalidation has overtaken, so the mount cannot know which owner the kernel checked. The uid alone refuses the root of a
 rootless container.

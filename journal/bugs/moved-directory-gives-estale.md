@@ -2,18 +2,22 @@
 
 Found in 0.3.0 by a model that tested the release without having written it.
 
-**Symptom.** After another host had moved a directory to another parent, its rename gave `ESTALE` on every attempt. An open
-below it did so while any other rename between directories ran on the mount.
+**Symptom.** After another host had moved a directory to another parent, its rename gave `ESTALE` on every attempt. An
+open below it did so while any other rename between directories ran on the mount.
 
-**Cause.** The lookup makes the kernel move its entry of the directory. For that it only tries the mount's rename lock, which a
-rename between directories holds.
+**Cause.** The lookup makes the kernel move its entry of the directory. For that it only tries the mount's rename lock,
+which a rename between directories holds.
 
-**Fix.** The kernel repeats the rename once. That second lookup gets a new kernel inode, which has no entry to move. The old
-one [follows later](parent-path-ignores-remote-move.md).
+**Fix.** The kernel then drops its locks and repeats the call once. At that thread's next lookup, the mount has its
+helper [move the entry](parent-path-ignores-remote-move.md), for up to 3 s.
 
-**Still open.** The first call below the moved directory can give `ESTALE` beside another rename. Nothing is changed, and a
-retry works. A new kernel inode is no remedy there: the mount cannot tell the kernel's repetition from a second call, such as a
-`chdir` after a failed `mkdir`, whose `getcwd` would then fail for good.
+**Mistake.** The first fix answered the repeated lookup with a new kernel inode. A model that tested it showed that a
+second, separate rename looks the same. The kernel then dropped the real entry, which broke `getcwd` and detached the
+mounts below it.
 
-**Tests.** `test_directory_can_be_renamed_after_a_remote_move`, and the expected failure
-`test_open_below_a_moved_directory_succeeds_beside_local_renames`.
+**Limit.** Beside a rename that takes more than 3 s, the call still gives `ESTALE`. So can a `renameat` with no
+directory in either path, until any other call has looked the name up.
+
+**Tests.** `test_directory_can_be_renamed_after_a_remote_move`,
+`test_open_below_a_moved_directory_succeeds_beside_local_renames`,
+`test_renames_after_a_remote_move_keep_the_path_of_an_open_directory`.

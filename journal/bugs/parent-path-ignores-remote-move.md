@@ -9,8 +9,14 @@ Found in 0.3.0 by a model that tested the release without having written it.
 elsewhere. Nothing looked it up.
 
 **Fix.** To leave a directory by `..`, the kernel checks its permissions, which sends a GETATTR once its attributes have
-expired. If that shows a new parent, the mount reads the new path and has its helper look that up before the reply. If the
-kernel's locks prevent this for 3 s, the reply is `ESTALE`, and the kernel repeats the call.
+expired. If that shows a new parent, the mount reads the new path and has its helper look that up before the reply.
+
+The kernel moves no directory while a rename between directories runs. A caller whose path has `..` waits for that. Any
+other goes on after at most 1 s, and leaves the move to a later call. That includes callers whose path the mount cannot
+read.
+
+**Mistakes.** A model that tested the first fix found two. Every caller got `ESTALE` after 3 s beside a slow rename. And
+a move away and back went unnoticed, although a listing had moved the kernel's entry; the mount now counts moves.
 
 **Still open.** For up to 1 s after the move the kernel has the attributes, and sends nothing. `getcwd` never sends a
 request, so it is outdated until a relative path is used. If the mount cannot reach the new path, as outside its
@@ -21,5 +27,6 @@ the requests of each path, and every relative path and every path in a bind moun
 
 **Cost.** Once for each moved directory that is in use, the mount reads the entries of each ancestor.
 
-**Tests.** `test_parent_path_follows_a_remote_move`, `test_parent_path_follows_a_remote_move_beside_local_renames`, and the
+**Tests.** `test_parent_path_follows_a_remote_move`, `test_parent_path_follows_a_move_back`,
+`test_slow_rename_fails_no_call_in_a_moved_directory`, and the
 expected failure `test_parent_path_follows_a_remote_move_at_once`.

@@ -12,6 +12,9 @@ Found in 0.3.0 by a model that tested the release without having written it.
 grant, or else a rename would undo a `chmod` that had hidden older revisions. Entries that are copied from a file with a
 second hard link carry their permissions themselves.
 
+A model that tested this found a second way: an `O_PATH` descriptor of the replaced file opened its last revision, under
+the last mode that the host had seen. That open now checks the stored permissions.
+
 **Rejected.** Dropping the history when the owners differ, which loses revisions that a rename promises to keep.
 
 **Limit.** A rename before format version 4 has stored nothing, so its revisions have the permissions of the file that
@@ -19,4 +22,4 @@ replaced them. To drop them, copy the file, remove it, and rename the copy.
 
 **Cost.** `restore` lists the history once more. A later `chmod` or `chown` does not open up replaced revisions.
 
-**Test.** `test_replaced_revisions_keep_their_permissions`.
+**Tests.** `test_replaced_revisions_keep_their_permissions`, `test_path_descriptor_does_not_open_a_later_private_revision`.

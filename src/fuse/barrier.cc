@@ -198,6 +198,8 @@ Status Barrier::resolve_directory(const std::filesystem::path& path, const CallC
   // The kernel gives ESTALE if it must move a directory while any rename between two directories is running.
   if (request.error_number == 0 || request.error_number == ESTALE)
     return make_error(ErrorCode::kStale, "{}", status.error().message);
+  if (request.error_number == EACCES)
+    return make_error(ErrorCode::kPermissionDenied, "the mount's user may not search the path");
   const bool is_absent =
       request.error_number == ENOENT || request.error_number == ENOTDIR || request.error_number == ELOOP;
   return make_error(is_absent ? ErrorCode::kNotFound : ErrorCode::kUnsupported,

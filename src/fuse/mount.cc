@@ -65,8 +65,18 @@ Result<std::unique_ptr<KernelSession>> resume_or_mount(Server& server, const std
   return KernelSession::mount(server, mountpoint);
 }
 
+// The barrier's aliases are in the root, and without a barrier the close of a file that another thread wrote fails.
+Status check_root_is_searchable(Barrier& barrier, const MountOptions& options) {
+  const Status status = barrier.resolve_directory(".", {make_deadline(kStartTimeout)});
+  if (options.read_only || !has_error_code(status, ErrorCode::kPermissionDenied)) return {};
+  return make_error(ErrorCode::kPermissionDenied,
+                    "uid {} needs search permission on the root of {} to commit at a close; grant it with chmod, or "
+                    "mount as root or as the directory's owner",
+                    geteuid(), options.mountpoint.string());
+}
+
 Status serve_requests(Server& server, KernelSession& session, vfs::StateTransfer& transfer, const MountOptions& options,
-                      const File& directory_lock, const std::function<void()>& on_ready,
+                      const File& directory_lock, bool is_takeover, const std::function<void()>& on_ready,
                       const std::stop_token& stop_token) {
   std::stop_source wake_source;
   const auto wake = [&] { wake_source.request_stop(); };
@@ -75,6 +85,13 @@ Status serve_requests(Server& server, KernelSession& session, vfs::StateTransfer
   session.start_serving();
   Status started = server.barrier.start(session.get_descriptor(), server.recovery_table.get_file().descriptor(),
                                         make_deadline(kStartTimeout));
+  if (const Status access = started ? check_root_is_searchable(server.barrier, options) : Status(); !access) {
+    if (is_takeover) {
+      spdlog::error("{}", access.error().message);  // Jobs are running.
+    } else {
+      started = access;
+    }
+  }
   if (started) {
     HandoverServer handover(server, session, transfer, options, directory_lock);
     spdlog::info("mounted {}", options.mountpoint.string());
@@ -151,7 +168,8 @@ Status run_mount(MountOptions options, const MountServices& services, std::optio
   const auto kernel_session = TRY(takeover ? take_over_mount(server, transfer, options, takeover->on_commit, stop_token)
                                            : resume_or_mount(server, options.mountpoint));
   cluster_locks.start();
-  return serve_requests(server, *kernel_session, transfer, options, directory_lock, on_ready, stop_token);
+  return serve_requests(server, *kernel_session, transfer, options, directory_lock, takeover.has_value(), on_ready,
+                        stop_token);
 }
 
 }  // namespace sparsefs::fuse

@@ -85,7 +85,7 @@ class WriteBarrier {
 
   virtual bool is_helper_thread(pid_t /*thread_id*/) const { return false; }
   // Makes the kernel look up the directory `path`, which is relative to the mount's root. Fails with kNotFound if there
-  // is none, with kStale if a later attempt may succeed, and otherwise with kUnsupported.
+  // is none, with kStale if a later attempt may succeed, and otherwise with kPermissionDenied or kUnsupported.
   virtual Status resolve_directory(const std::filesystem::path& /*path*/, const CallContext& /*context*/) {
     return make_error(ErrorCode::kUnsupported, "there is no helper process");
   }

@@ -63,7 +63,8 @@ Status DirectoryRelocator::relocate_directory(KernelInode& node, Duration timeou
   for (int count = 1; count < kMaxPathCount && has_error_code(status, ErrorCode::kNotFound); ++count) {
     status = resolve_new_path(node, timeout, context);
   }
-  if (has_error_code(status, ErrorCode::kNotFound) || has_error_code(status, ErrorCode::kUnsupported)) {
+  if (has_error_code(status, ErrorCode::kNotFound) || has_error_code(status, ErrorCode::kUnsupported) ||
+      has_error_code(status, ErrorCode::kPermissionDenied)) {
     spdlog::warn("another host has moved directory {}, whose \"..\" stays its old parent on this host: {}",
                  inodes_.get_inode(node).id, status.error().message);
     status = {};

@@ -4,6 +4,7 @@ import base64
 import errno
 import json
 import os
+import random
 import re
 import shutil
 import stat
@@ -15,7 +16,13 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import wait_until
-from support.file_model import ATTRIBUTE_CACHE_SECONDS, TIMEOUT_SECONDS, BackgroundCall, expect_errno
+from support.file_model import (
+    ATTRIBUTE_CACHE_SECONDS,
+    TIMEOUT_SECONDS,
+    BackgroundCall,
+    expect_errno,
+    repeat_in_background,
+)
 from support.interceptors import use_intercepted_mount
 from support.live_mounts import call_in_process
 from support.users import FIRST_UID, SECOND_UID, UserProcess, create_owned_file, requires_root
@@ -140,3 +147,20 @@ def test_empty_head_that_the_log_lists_can_be_restored(testbed):
     (testbed.remote / "replacement").rename(testbed.remote / "model")
     testbed.cluster.run("restore", testbed.local / "model", "head")
     testbed.assert_head(b"")
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the kernel repeats an open only once")
+def test_open_for_writing_succeeds_beside_replacements_and_readers(testbed):
+    testbed.publish_file(size=100)
+    error_names = []
+
+    def open_model():
+        try:
+            os.close(os.open(testbed.local / "model", os.O_RDWR))
+        except OSError as error:
+            error_names.append(errno.errorcode[error.errno])
+        time.sleep(random.uniform(0, 0.01))
+
+    with repeat_in_background(lambda: replace_on_remote_host(testbed, b"next"), *[open_model] * 4):
+        time.sleep(10)
+    assert error_names == []

@@ -1,0 +1,18 @@
+# An mtime was published before its bytes
+
+Found in 0.3.0 by a model that tested the release without having written it.
+
+**Symptom.** `cp -p` over a checkpoint of the same size gave the old head the new mtime. A mirror that ran meanwhile
+kept the old bytes for good. If the `close` failed, or under `commit=fsync`, a retry with `rsync -a` copied nothing and
+succeeded.
+
+**Cause.** `futimens` stored the mtime at once, also while the file had unsynced changes.
+
+**Fix.** A given mtime on such a file becomes part of those changes, and is committed or discarded with them. The
+present time is still stored at once, because programs use it as a heartbeat for other hosts.
+
+**Limit.** Under `commit=fsync`, a `utime` after the unsynced `close`, as by `rsync -a --inplace`, applies to the old
+head. So does one that arrives while the commit of all changes is in flight, if that then fails.
+
+**Tests.** `test_explicit_mtime_of_a_dirty_file_is_committed_with_its_bytes`,
+`test_explicit_mtime_is_discarded_with_its_bytes`, `test_touch_of_a_dirty_file_reaches_other_hosts_at_once`.

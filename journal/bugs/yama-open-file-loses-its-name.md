@@ -1,0 +1,16 @@
+# With hidden system calls, an open file loses its name, and stat gives another size
+
+Found in 0.3.0 by a model that tested the release without having written it.
+
+**Symptom.** After another host had removed a dirty file, a second open for writing gave `ENOENT`, and the edit was lost
+with `ESTALE`. And of two hard links to an open file, `stat` of the second gave the size of the head.
+
+**Cause.** The mount assumes that a hidden open has `O_CREAT`, and unbinds the name. It assumes that a hidden lookup
+belongs to a rename, and answers with an alias that has the stored attributes. Yama hides the calls from a mount without
+root, and so does a missing CAP_SYS_PTRACE.
+
+**Open.** No fix has been attempted. One would keep the name of a dirty file, and give the alias the attributes of the
+open node.
+
+**Test.** `test_hidden_open_keeps_the_name_of_a_removed_open_file` and
+`test_hidden_stat_of_a_second_link_has_the_size_of_the_open_file`, each, an expected failure.

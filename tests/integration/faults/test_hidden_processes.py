@@ -1,0 +1,294 @@
+"""Jobs whose state the mount cannot read, or reads wrongly. Each expected failure has a file in journal/bugs."""
+
+import errno
+import fcntl
+import mmap
+import os
+import resource
+import signal
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import wait_until
+from support import raw_calls
+from support.file_model import (
+    ATTRIBUTE_CACHE_SECONDS,
+    FALLOC_FL_KEEP_SIZE,
+    FALLOC_FL_PUNCH_HOLE,
+    MAPPING_OPEN_FLAGS,
+    MIB,
+    TIMEOUT_SECONDS,
+    BackgroundCall,
+    check_libc_result,
+    libc,
+    requires_shared_mappings,
+)
+from support.interceptors import use_intercepted_mount
+from support.jobs import Job, sync_path
+from support.live_mounts import call_in_process
+from support.restricted_mounts import (
+    OWN_PID_NAMESPACE,
+    make_capability_prefix,
+    make_mount_command,
+    start_restricted_mount,
+)
+from support.users import FIRST_UID, UserProcess, requires_root
+
+pytestmark = requires_root
+
+SIZE = 8192
+WITHOUT_PTRACE = make_capability_prefix("sys_ptrace")
+# A new instance of procfs in a private mount namespace. The group 0 would otherwise be exempt.
+HIDDEN_PIDS = ["unshare", "--mount", "sh", "-c", 'mount -t proc -o hidepid=2,gid=1 proc /proc && exec "$@"', "sh"]
+
+
+def mark_open_bug(reason, is_race=False):
+    return pytest.mark.xfail(strict=not is_race, raises=AssertionError, reason=reason)
+
+
+def publish_checkpoint(testbed, size=SIZE):
+    contents = testbed.publish_file(size=size)
+    (testbed.remote / "model").chmod(0o666)
+    sync_path(testbed.remote / "model")
+    return contents
+
+
+def assert_edit_is_draft(testbed, base):
+    wait_until(lambda: len(testbed.get_log()) > 1, "the commit or the draft of the edit")
+    testbed.assert_head(base)
+
+
+def edit_and_die(connection, directory, signal_number):
+    """Sends the signal to its own thread, as cgroup.kill does."""
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    os.chdir(directory)
+    os.setuid(FIRST_UID)
+    os.write(os.open("model", os.O_WRONLY), b"half")
+    if signal_number is None:
+        connection.send("written")
+        connection.recv()
+    signal.pthread_kill(threading.get_ident(), signal_number)
+
+
+def start_waiting_editor(testbed, directory):
+    job = testbed.start_process(edit_and_die, directory, None)
+    job.receive_message()
+    return job.process
+
+
+def test_mount_refuses_a_root_that_its_user_may_not_search(testbed):
+    os.chown(testbed.remote.directory, FIRST_UID, FIRST_UID)
+    testbed.remote.directory.chmod(0o700)
+    prefix = make_capability_prefix("dac_override", "dac_read_search")
+    command, mountpoint = make_mount_command(testbed, prefix, {"mount.subdirectory": testbed.remote.directory.name})
+    result = call_in_process(subprocess.run, ["timeout", "30", *command], capture_output=True, text=True)
+    assert result.returncode == 1
+    assert "needs search permission" in result.stderr
+    assert str(mountpoint) not in Path("/proc/self/mounts").read_text()
+
+
+@mark_open_bug("a death that /proc does not show counts as a close")
+@pytest.mark.parametrize(
+    ("prefix", "signal_number"),
+    [(OWN_PID_NAMESPACE, signal.SIGKILL), (WITHOUT_PTRACE, signal.SIGABRT), (WITHOUT_PTRACE, signal.SIGKILL)],
+    ids=["pid_namespace", "crash", "thread_kill"],
+)
+def test_hidden_death_commits_no_checkpoint_edit(testbed, prefix, signal_number):
+    base = publish_checkpoint(testbed)
+    testbed.start_process(edit_and_die, start_restricted_mount(testbed, prefix), signal_number).wait_for_exit()
+    assert_edit_is_draft(testbed, base)
+
+
+@mark_open_bug("a process that hidepid hides counts as running")
+def test_death_under_hidepid_commits_no_checkpoint_edit(testbed):
+    base = publish_checkpoint(testbed)
+    command, mountpoint = make_mount_command(testbed, [*HIDDEN_PIDS, *WITHOUT_PTRACE])
+    mount = testbed.exit_stack.enter_context(subprocess.Popen(command))
+    testbed.exit_stack.callback(mount.terminate)
+    directory = Path(f"/proc/{mount.pid}/root{mountpoint}") / testbed.local.directory.name
+    wait_until(directory.exists, "the mount")
+    start_waiting_editor(testbed, directory).kill()
+    assert_edit_is_draft(testbed, base)
+
+
+@mark_open_bug("EMFILE from /proc counts as a running process")
+def test_death_at_the_descriptor_limit_of_the_mount_commits_no_checkpoint_edit(testbed):
+    testbed.use_private_mount()
+    base = publish_checkpoint(testbed)
+    job, mount_id = start_waiting_editor(testbed, testbed.local.directory), testbed.local.get_pid()
+    limits = resource.prlimit(mount_id, resource.RLIMIT_NOFILE)
+    resource.prlimit(mount_id, resource.RLIMIT_NOFILE, (3, limits[1]))
+    job.kill()
+    job.join(3)
+    resource.prlimit(mount_id, resource.RLIMIT_NOFILE, limits)
+    assert_edit_is_draft(testbed, base)
+
+
+def write_under_lock_and_exit(connection, directory):
+    fcntl.lockf(os.open(directory / "lock", os.O_RDWR), fcntl.LOCK_EX)
+    os.write(os.open(directory / "model", os.O_WRONLY), b"update")
+    connection.send("written")
+    os._exit(0)
+
+
+def read_under_lock(directory):
+    with open(directory / "lock", "r+b") as lock:
+        fcntl.lockf(lock, fcntl.LOCK_EX)
+        return (directory / "model").read_bytes()
+
+
+@mark_open_bug("the exit of a process without a thread ID counts as a close", is_race=True)
+def test_exit_outside_the_pid_namespace_commits_before_it_releases_a_lock(testbed):
+    publish_checkpoint(testbed)
+    (testbed.remote / "lock").touch()
+    directory = start_restricted_mount(testbed, OWN_PID_NAMESPACE)
+    read_under_lock(testbed.remote.directory)
+    with testbed.stall_store("puts") as wait_for_stall:
+        testbed.start_process(write_under_lock_and_exit, directory).receive_message()
+        wait_for_stall()
+        read_call = BackgroundCall(read_under_lock, testbed.remote.directory)
+        time.sleep(3)
+    assert read_call.result().startswith(b"update")
+
+
+@mark_open_bug("a closer without a thread ID counts as an inheritor beside another writer")
+def test_close_outside_the_pid_namespace_commits_beside_another_writer(testbed):
+    publish_checkpoint(testbed)
+    directory = start_restricted_mount(testbed, OWN_PID_NAMESPACE)
+    start_waiting_editor(testbed, directory)
+    file = testbed.open_file(directory / "model")
+    file.truncate(SIZE // 2)
+    file.close()
+    assert testbed.get_log()[-1]["size"] == SIZE // 2
+
+
+@mark_open_bug("a change with no lock owner makes every closer its writer")
+@pytest.mark.parametrize("change", ["store", "punch"])
+def test_subprocess_outside_the_pid_namespace_publishes_no_edit(testbed, change):
+    base = publish_checkpoint(testbed)
+    file = testbed.open_file(start_restricted_mount(testbed, OWN_PID_NAMESPACE) / "model", MAPPING_OPEN_FLAGS)
+    if change == "store":
+        testbed.child_stack.enter_context(mmap.mmap(file.descriptor, SIZE))[:4] = b"half"
+    else:
+        check_libc_result(libc.fallocate(file.descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, SIZE // 2))
+    subprocess.run(["true"], check=True)
+    testbed.assert_head(base)
+
+
+@mark_open_bug("an incomplete scan of /proc is trusted for the mount's own user", is_race=True)
+def test_open_file_of_an_untraceable_root_job_keeps_its_revision(testbed):
+    publish_checkpoint(testbed, 24 * MIB)
+    path = start_restricted_mount(testbed, WITHOUT_PTRACE) / "model"
+    first, reader = testbed.open_file(path), testbed.open_file(path, os.O_RDONLY)
+    testbed.publish_file(size=100)
+    subprocess.run(["true"], check=True)
+    with testbed.stall_store("gets") as wait_for_stall:
+        read_call = BackgroundCall(reader.read, 20 * MIB, 1)
+        wait_for_stall()
+        open_call = BackgroundCall(testbed.open_file, path)
+        time.sleep(2)
+    read_call.result()
+    assert open_call.result().get_size() == first.get_size()
+
+
+@mark_open_bug("a hidden open is assumed to have O_CREAT")
+def test_hidden_open_keeps_the_name_of_a_removed_open_file(testbed):
+    publish_checkpoint(testbed)
+    user, path = UserProcess(testbed, FIRST_UID), start_restricted_mount(testbed, WITHOUT_PTRACE) / "model"
+    user.call(os.write, user.call(os.open, path, os.O_RDWR), b"edit")
+    (testbed.remote / "model").unlink()
+    assert user.get_errno(os.open, path, os.O_RDWR) == 0
+
+
+@mark_open_bug("a hidden stat is assumed to be a rename")
+def test_hidden_stat_of_a_second_link_has_the_size_of_the_open_file(testbed):
+    publish_checkpoint(testbed)
+    (testbed.remote / "latest").hardlink_to(testbed.remote / "model")
+    user = UserProcess(testbed, FIRST_UID)
+    user.call(os.chdir, start_restricted_mount(testbed, WITHOUT_PTRACE))
+    user.call(os.pwrite, user.call(os.open, "model", os.O_RDWR), b"edit", SIZE)
+    time.sleep(ATTRIBUTE_CACHE_SECONDS)
+    assert [user.call(os.path.getsize, name) for name in ("model", "latest")] == [SIZE + 4] * 2
+
+
+def write_through_ring(connection, path, flags):
+    ring, delta, descriptor = raw_calls.Ring(), bytearray(b"half"), os.open(path, os.O_WRONLY | flags)
+    ring.register_file(descriptor)
+    os.close(descriptor)
+    ring.add_operation(raw_calls.OPERATION_WRITE, 0, delta, len(delta), entry_flags=raw_calls.ENTRY_FIXED_FILE)
+    ring.submit_operations(1)
+    connection.send(ring.list_results())
+    connection.recv()
+
+
+@mark_open_bug("the mount does not watch this writer, and cannot read its status once it is reaped", is_race=True)
+@pytest.mark.parametrize("trigger", ["handover", "direct"])
+def test_death_of_a_writer_whose_file_only_a_ring_holds_commits_no_checkpoint_edit(testbed, trigger):
+    if not call_in_process(raw_calls.has_io_uring):
+        pytest.skip("needs io_uring")
+    testbed.use_private_mount()
+    base = publish_checkpoint(testbed)
+    job = testbed.start_process(write_through_ring, testbed.local / "model", os.O_DIRECT if trigger == "direct" else 0)
+    job.receive_message()
+    if trigger == "handover":
+        testbed.cluster.restart(testbed.local.name)
+    job.process.kill()
+    job.wait_for_exit()
+    assert_edit_is_draft(testbed, base)
+
+
+def leave_orphan_with_mapping(connection, path):
+    descriptor = os.open(path, os.O_RDWR)
+    mapping = mmap.mmap(descriptor, SIZE)
+    if os.fork() == 0:
+        if connection.poll(TIMEOUT_SECONDS):
+            connection.recv()
+            mapping[8:14] = b"orphan"
+            connection.send("stored")
+            connection.poll(TIMEOUT_SECONDS)
+        os._exit(0)
+    os.pwrite(descriptor, b"killed", 0)
+    os.kill(os.getpid(), signal.SIGKILL)
+
+
+@requires_shared_mappings
+@mark_open_bug("an open without a lookup keeps the page cache of the orphan's mapping")
+def test_store_of_an_orphan_does_not_enter_a_save_through_proc(testbed):
+    publish_checkpoint(testbed)
+    reader = testbed.open_file(testbed.local / "model", os.O_RDONLY)
+    killed_job = testbed.start_process(leave_orphan_with_mapping, testbed.local / "model")
+    testbed.child_stack.callback(killed_job.connection.close)
+    wait_until(lambda: killed_job.process.exitcode is not None, "the death of the job")
+    next_job = Job(testbed, f"/proc/{os.getpid()}/fd/{reader.descriptor}")
+    next_job.run_statements("fd = os.open(path, os.O_RDWR); mapping = mmap.mmap(fd, 0); mapping[:4] = b'next'")
+    killed_job.connection.send("store")
+    killed_job.receive_message()
+    next_job.run_statements("os.fsync(fd)")
+    assert b"orphan" not in (testbed.cold / "model").read_bytes()
+
+
+@mark_open_bug("a revoked descriptor counts as a duplicate of the closed one")
+def test_close_beside_a_revoked_descriptor_waits_for_the_commit_of_its_truncation(testbed):
+    interceptor = use_intercepted_mount(testbed)
+    publish_checkpoint(testbed)
+    job = Job(testbed).run_statements("revoked = os.open(path, os.O_WRONLY)")
+    job.run_statements("if os.fork() == 0: os.write(revoked, b'half'); os.kill(os.getpid(), signal.SIGKILL)\nos.wait()")
+    job.run_statements("with open(path, 'rb') as file: os.fsync(file.fileno())", errno.EIO)
+    job.run_statements("fd = os.open(path, os.O_WRONLY | os.O_TRUNC)")
+    with interceptor.hold_commits(is_applied=False) as wait_for_commit:
+        close_call = BackgroundCall(job.run_statements, "os.close(fd)")
+        wait_for_commit()
+        time.sleep(1)
+        has_returned_early = close_call.done()
+    close_call.result()
+    assert not has_returned_early
+
+
+@mark_open_bug("the mount guesses from the thread's name that the caller looks only for ACLs")
+def test_program_named_ls_gets_an_empty_attribute_list(testbed):
+    (testbed.local / "model").touch()
+    Job(testbed).run_statements("open('/proc/self/comm', 'w').write('ls'); result = os.listxattr(path)", [])
