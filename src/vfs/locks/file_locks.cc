@@ -696,11 +696,17 @@ void FileLocks::replace_fencing_key(LockedFile& file, bool has_failed_flush, con
   const bool keeps_previous_key =
       file.fencing_key.empty() && (std::exchange(file.had_failed_flush, false) || has_failed_flush);
   for (const KernelInodePointer& node : nodes) {
-    const InodeState::Open open = inodes_.get_state(*node).open;
+    const InodeState state = inodes_.get_state(*node);
+    const InodeState::Open& open = state.open;
     if (open.lock_key != previous_key) continue;
     // The truncation of an empty lock file has no byte that could overwrite the next holder's.
     const overlay::FileState contents = open.file->get_state();
-    if (keeps_previous_key && contents.is_dirty && (contents.size > 0 || contents.committed_size > 0)) {
+    // Nor have the rows of a logger that uses no lock, which go to the end of the head.
+    const bool is_unlocked_append =
+        !open.has_lock_requests && !node->has_positioned_writes() && !contents.overwrites_committed_bytes &&
+        choose_conflict_policy(state.inode.policy, open.conflict_policy) == metadata::ConflictPolicy::kAppend;
+    if (keeps_previous_key && contents.is_dirty && !is_unlocked_append &&
+        (contents.size > 0 || contents.committed_size > 0)) {
       inodes_.get_locks().record_lock_release(*node);
       if (open.file->get_state().is_dirty) continue;  // Otherwise a discard has overtaken the call.
     }

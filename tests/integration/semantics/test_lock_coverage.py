@@ -236,6 +236,29 @@ def test_lmdb_data_file_with_another_name_does_not_replace_a_concurrent_commit(t
     testbed.assert_head(contents)
 
 
+def test_killed_holder_does_not_fail_a_logger_of_another_revision(testbed):
+    testbed.cluster.run("policy", "set", testbed.remote / "", "visibility=open", "conflict=append")
+    (testbed.remote / "model").touch()
+    logger = Job(testbed).run_statements("file = open(path, 'ab', 0)")
+    (testbed.remote / "model").write_bytes(b"remote\n")
+    holder = Job(testbed).run_statements("fcntl.flock(os.open(path, os.O_RDONLY), fcntl.LOCK_EX)")
+    logger.run_statements("file.write(b'local')")
+    holder.kill_process()
+    read_under_lock(testbed.remote / "model")
+    logger.run_statements("os.fsync(file)")
+    testbed.assert_head(b"remote\nlocal")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an edit that begins under a lock counts as its holder's")
+def test_killed_holder_does_not_fail_an_unrelated_edit_that_began_under_its_lock(testbed):
+    testbed.publish_file(size=2)
+    holder = Job(testbed).run_statements("fcntl.flock(os.open(path, os.O_RDONLY), fcntl.LOCK_EX)")
+    editor = Job(testbed).run_statements("fd = os.open(path, os.O_RDWR); os.write(fd, b'12')")
+    holder.kill_process()
+    read_under_lock(testbed.remote / "model")
+    editor.run_statements("os.fsync(fd)")
+
+
 def test_lmdb_reader_does_not_make_its_other_commits_stale(testbed):
     (testbed.remote / "lock.mdb").touch()
     fcntl.lockf(testbed.open_file(testbed.local / "lock.mdb").descriptor, fcntl.LOCK_SH, 1)

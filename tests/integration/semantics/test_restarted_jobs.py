@@ -32,7 +32,8 @@ def test_open_during_the_exit_of_a_killed_child_does_not_see_its_stores(testbed)
     base = publish_synced_file(testbed)
     with testbed.stall_store("puts") as wait_for_stall:
         Job(testbed).run_statements(
-            f"log = open(path + '.log', 'ab', 0); fd = os.open(path, {MAPPING_OPEN_FLAGS}); reader, writer = os.pipe()\n"
+            f"log = open(path + '.log', 'ab', 0); fd = os.open(path, {MAPPING_OPEN_FLAGS})\n"
+            "reader, writer = os.pipe()\n"
             "if (child_id := os.fork()) == 0:\n"
             f"    log.write(b'row'); mapping = mmap.mmap(fd, 0); mapping[:{MIB}] = b'x' * {MIB}\n"
             "    os.write(writer, b'1'); signal.pause()\n"
