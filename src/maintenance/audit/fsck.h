@@ -8,7 +8,7 @@ struct DamagedRevision {
   metadata::CollectionRoot root;
   bool is_readable = false;   // If so, it only lacks redundancy.
   std::string problem;        // The worst one.
-  std::string snapshot_path;  // Set if the revision is that of a file in a snapshot, or the snapshot's image.
+  std::string snapshot_path;  // Set for the image of a snapshot or backup, and for a revision in it.
 };
 
 struct FsckReport {

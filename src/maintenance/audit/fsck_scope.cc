@@ -2,7 +2,10 @@
 
 #include <sys/stat.h>
 
+#include <ranges>
+
 #include "etcd/compaction_hold.h"
+#include "maintenance/backup/metadata_image.h"
 #include "maintenance/backup/snapshot_tree.h"
 #include "metadata/backup/snapshots.h"
 #include "metadata/keys.h"
@@ -47,6 +50,7 @@ class ScopeReader {
       const InodeId top_id = scope_.snapshot_id == 0 ? metadata::get_snapshot_directory_id(snapshot) : scope_.inode_id;
       TRY(visit_files(snapshot, top_id, add_file));
     }
+    if (scope_.snapshot_id == 0 && scope_.inode_id == metadata::kRootInodeId) TRY(append_backup_revisions(roots));
     return roots;
   }
 
@@ -54,7 +58,10 @@ class ScopeReader {
     std::set<InodeId> file_ids;
     std::map<etcd::Sequence, std::map<InodeId, DamagedRevision*>> damage_by_snapshot;
     for (DamagedRevision& damage : report.damaged_revisions) {
-      if (damage.root.kind == CollectionRoot::Kind::kImage) {
+      if (damage.root.kind == CollectionRoot::Kind::kImage && backup_ids_.contains(damage.root.head.sequence)) {
+        const std::string file = damage.root.inode_id == 0 ? "" : std::format("inode {} in ", damage.root.inode_id);
+        damage.snapshot_path = std::format("({}backup {})", file, damage.root.head.sequence);
+      } else if (damage.root.kind == CollectionRoot::Kind::kImage) {
         damage_by_snapshot[damage.root.head.sequence][damage.root.inode_id] = &damage;
       } else {
         file_ids.insert(damage.root.inode_id);
@@ -75,6 +82,29 @@ class ScopeReader {
   }
 
  private:
+  // Adds each backup's image, and the revisions that neither `roots` nor a newer backup has.
+  Status append_backup_revisions(std::vector<CollectionRoot>& roots) {
+    format::ChunkSet root_nodes;
+    for (const CollectionRoot& root : roots) {
+      if (root.head.revision.root) root_nodes.insert(*root.head.revision.root);
+    }
+    const metadata::ImageRootList list =
+        TRY(metadata::list_image_roots(etcd_, metadata::kBackupRootPrefix, contexts_.make_context()));
+    for (const ImageRoot& backup : list.roots | std::views::reverse) {
+      if (!backup.image) continue;
+      backup_ids_.insert(backup.sequence);
+      const size_t first_index = roots.size();
+      // A damaged image is a root itself, so the check reports it.
+      const Status status = append_image_revisions(store_, backup, root_nodes, roots, contexts_);
+      if (!has_error_code(status, ErrorCode::kNotFound) && !has_error_code(status, ErrorCode::kCorrupt)) TRY(status);
+      for (CollectionRoot& root : std::span(roots).subspan(first_index)) {
+        root.kind = CollectionRoot::Kind::kImage;
+        root.head.sequence = backup.sequence;
+      }
+    }
+    return {};
+  }
+
   Result<std::set<InodeId>> list_inodes(const CallContext& context) {
     const etcd::Sequence sequence =
         TRY(etcd_.execute({.on_success = {etcd::Get{metadata::keys::kFormat}}}, context)).revision;
@@ -118,7 +148,8 @@ class ScopeReader {
   store::ChunkStore& store_;
   const FsckScope scope_;
   const ContextFactory& contexts_;
-  std::vector<ImageRoot> snapshots_;  // As last listed.
+  std::vector<ImageRoot> snapshots_;     // As last listed.
+  std::set<etcd::Sequence> backup_ids_;  // Of every listing.
 };
 
 }  // namespace

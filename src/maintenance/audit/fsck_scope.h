@@ -11,8 +11,8 @@ struct FsckScope {
   etcd::Sequence snapshot_id = 0;
 };
 
-// Runs check_roots() on what `scope` retains, and fills the paths. A root of a snapshot has the kind kImage, and the
-// snapshot's ID as its sequence.
+// Runs check_roots() on what `scope` retains, and fills the paths. The whole filesystem includes its backups. A root of
+// a snapshot or backup has the kind kImage, and the ID of that as its sequence.
 Result<FsckReport> check_filesystem(etcd::KeyValueStore& etcd, store::StoreBackend& store, const FsckScope& scope,
                                     const ContextFactory& contexts, const FsckProgress& progress);
 

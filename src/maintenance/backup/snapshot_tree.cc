@@ -76,13 +76,22 @@ std::vector<metadata::DirectoryEntry> SnapshotTree::list_directory(InodeId id, c
 
 void SnapshotTree::visit_files(InodeId id, const FileVisitor& visitor) const {
   if (!inodes_.contains(id)) return;
-  for (std::vector<std::pair<std::string, InodeId>> pending{{"", id}}; !pending.empty();) {
-    const auto [path, current_id] = std::move(pending.back());
+  // All entries share one path, since a copy for each would take their count times the depth of the tree.
+  struct PendingEntry {
+    size_t parent_path_size = 0;
+    std::string_view name;  // Empty for `id`.
+    InodeId id = 0;
+  };
+  std::string path;
+  for (std::vector<PendingEntry> pending{{.id = id}}; !pending.empty();) {
+    const PendingEntry current = pending.back();
     pending.pop_back();
-    if (const Inode& inode = inodes_.at(current_id); S_ISREG(inode.mode)) visitor(path, inode);
-    for (auto entry = entries_.upper_bound({current_id, ""});
-         entry != entries_.end() && entry->first.parent == current_id; ++entry) {
-      pending.emplace_back(path + "/" + entry->first.name, entry->second);
+    path.resize(current.parent_path_size);
+    if (!current.name.empty()) path.append("/").append(current.name);
+    if (const Inode& inode = inodes_.at(current.id); S_ISREG(inode.mode)) visitor(path, inode);
+    for (auto entry = entries_.upper_bound({current.id, ""});
+         entry != entries_.end() && entry->first.parent == current.id; ++entry) {
+      pending.push_back({path.size(), entry->first.name, entry->second});
     }
   }
 }

@@ -102,3 +102,14 @@ def test_single_member_acknowledges_no_write_before_it_is_on_disk(start_members,
     finally:
         cluster.kill_all()
         disk.unmount()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mount remembers no filesystem")
+def test_mount_of_a_lost_filesystem_creates_no_empty_one(start_members):
+    cluster, _ = start_members(meta=1, mounts=1)
+    (cluster.mounts[0] / "file").write_bytes(b"contents")
+    cluster.down()
+    for name in ("store-0", "meta-0"):
+        replace_disk(cluster, name)
+    cluster.restart("meta-0", "store-0")
+    assert cluster.run_cluster_command("restart", "mount-0", check=False).returncode != 0

@@ -10,7 +10,7 @@ import pytest
 from harness.processes import wait_until
 from support.cold_files import MIB, publish_file
 from support.etcd_members import get_data_directory, run_status
-from support.maintenance_support import run_fsck
+from support.maintenance_support import flip_stored_bit, run_fsck
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a bind mount needs root")
@@ -41,12 +41,9 @@ def test_node_does_not_start_without_its_bind_mounted_disk(start_cluster, tmp_pa
 def rotten_cluster(start_cluster):
     """A cluster in which one copy of a file has a flipped bit. No repair runs."""
     cluster = start_cluster(mounts=1, meta=1, maintenance=0)
-    pattern = publish_file(cluster.mounts[0] / "file", MIB)[1000:1064]
+    contents = publish_file(cluster.mounts[0] / "file", MIB)
     wait_until(lambda: run_status(cluster)["is_fully_redundant"], "full redundancy")
-    for path in get_data_directory(cluster, "store-0").glob("data.*"):
-        with path.open("r+b", buffering=0) as file:
-            if (offset := file.read(16 * MIB).find(pattern)) >= 0:
-                os.pwrite(file.fileno(), bytes([pattern[0] ^ 1]), offset)
+    flip_stored_bit(cluster, "store-0", contents[1000:1064])
     return cluster
 
 

@@ -36,6 +36,16 @@ def measure_stored_bytes(cluster):
     return total / 3
 
 
+def flip_stored_bit(cluster, name, pattern):
+    """Damages the first byte of `pattern` in the data files of a store node that holds little data."""
+    for path in Path(cluster.get_node(name)["data_dir"]).glob("data.*"):
+        with path.open("r+b", buffering=0) as file:
+            if (offset := file.read(2**24).find(pattern)) >= 0:
+                os.pwrite(file.fileno(), bytes([pattern[0] ^ 1]), offset)
+                return
+    raise LookupError(f"{name} does not store the pattern")
+
+
 def replace_disks(cluster, *names):
     for name in names:
         cluster.kill(name)
