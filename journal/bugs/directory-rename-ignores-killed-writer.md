@@ -16,12 +16,12 @@ Only the entry of an unsynced close had a directory, and the rename looked at no
 ## Fix
 
 Every entry has its directory. The rename first settles the failed changes of open files below it, and gives one `EIO`
-for all entries. An entry that a mount of 0.3.0 has handed over has no directory, and only calls on the file itself
-report it.
+for all entries. That
+directory turned out [not to be enough](directory-rename-misses-linked-file.md).
 
 ## Cost
 
-The rename reads each directory that has a pending entry on this host, and its ancestors, once.
+While this host has any pending entry, the rename lists the entries below the directory.
 
 ## Test
 

@@ -16,7 +16,7 @@ Only the writer's host knew of the writes.
 ## Fix
 
 From format version 4, a host stores the key `unsynced/ID/HOST` before its first write to an empty base, and at a close
-that leaves changes to any other base. Each commit deletes the file's keys. A rename, link or `fsync` that has no local
+that leaves changes to any base. Each commit deletes the file's keys. A rename, link or `fsync` that has no local
 changes to commit gives `EIO` while a key names the head, and so does the rename of a directory above it.
 
 For an empty head that error lasts, because the writer's host can still publish the file. For any other it is given
@@ -30,9 +30,9 @@ once, as on the writer's host.
 
 ## Cost
 
-With `commit=fsync`: one etcd transaction for each new file and for each unsynced close of an overwrite, which therefore
-wait in an etcd outage, and one read for each rename, link and `fsync` of a clean file. With any policy, the rename of a
-directory reads all such keys and their directories.
+With `commit=fsync`: one etcd transaction for each new file and for each unsynced close, which therefore
+wait in an etcd outage, and one read for each rename, link and `fsync` of a clean file. With any policy, the rename of a directory
+[reads the keys below it](directory-rename-reads-all-unsynced-keys.md).
 
 ## Test
 

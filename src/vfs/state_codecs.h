@@ -266,7 +266,10 @@ struct StateCodec<vfs::FlushController> {
 
 template <>
 struct StateCodec<vfs::DiscardRecorder> {
-  static void transfer(StateArchive& archive, vfs::DiscardRecorder& self) { TRANSFER_MEMBER(changes_); }
+  static void transfer(StateArchive& archive, vfs::DiscardRecorder& self) {
+    TRANSFER_MEMBER(changes_);
+    TRANSFER_MEMBER(mapped_inode_id_);
+  }
 };
 
 // Not carried: log_ is written again, because release 0.3.0 has none.

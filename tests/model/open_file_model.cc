@@ -56,6 +56,7 @@ Flush OpenFileModel::begin_sync(HandleModel& handle, ProcessId process_id) {
 Flush OpenFileModel::begin_path_truncation(HandleModel& handle, ProcessId process_id) {
   Flush flush = begin_flush(handle, process_id);
   flush.is_close = true;
+  path_truncation_change_ = changes_.size();
   flush.reports_discard = discard_error_.applies_to_close(host_, process_id, /*has_failed_before=*/false);
   flush.is_refused = flush.is_refused | flush.reports_discard;
   flush.commits = !flush.is_refused.is_certain;
@@ -360,7 +361,8 @@ void OpenFileModel::check_end_of_changes(const Observation& observation) {
   // Without a handle, a commit whose reply was lost cannot be told from a discard.
   const Certainty is_discarded{host_.has_faults, !is_committed};
   if (is_discarded.is_possible) head_.permit_draft(contents_, /*is_required=*/!host_.has_faults);
-  discard_error_.record_discard(is_discarded, is_abandoned_ | has_failed_in_background_, first_death_step_,
+  discard_error_.record_discard(is_discarded & (kUnknown | (path_truncation_change_ != changes_.size())),
+                                is_abandoned_ | has_failed_in_background_, first_death_step_,
                                 has_failed_in_background_.is_possible ? step_ : last_death_step_, step_);
   if (is_committed) {
     committed_ = *cuts_.back();
@@ -393,9 +395,10 @@ void OpenFileModel::check_discard(const Observation& observation) {
   require_rule(observation.contents.value_or(committed_.contents) == committed_.contents, "exact-read",
                "after a discard the file is not at a commit of this host or at its base");
   for (HandleModel& handle : handles_.list_handles()) {
-    require_rule(
-        !handle.is_usable() || !handle.is_writable || std::ranges::contains(observation.revoked_handles, &handle),
-        "revoked", "a writable handle is still usable after a discard");
+    const bool is_affected = handle.last_change > committed_.change_count ||
+                             (handle.is_writable && path_truncation_change_ != changes_.size());
+    require_rule(!handle.is_usable() || !is_affected || std::ranges::contains(observation.revoked_handles, &handle),
+                 "revoked", "a writable handle is still usable after a discard");
   }
   contents_ = committed_.contents;
   // An unreadable file does not show which revision it is at.

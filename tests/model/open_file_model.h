@@ -122,6 +122,7 @@ class OpenFileModel {
   Certainty has_failed_in_background_;
   StepIndex last_sync_step_ = 0;
 
+  size_t path_truncation_change_ = 0;  // The last one. If it is the only change, no call has acknowledged any.
   bool has_lost_stores_ = false;
   bool may_be_behind_own_commit_ = false;
   bool is_stopped_ = false;

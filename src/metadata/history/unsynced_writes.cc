@@ -1,5 +1,7 @@
 #include "metadata/history/unsynced_writes.h"
 
+#include <ranges>
+
 #include "etcd/etcd_gateway.h"
 #include "metadata/keys.h"
 
@@ -16,8 +18,12 @@ std::string format_file_prefix(InodeId inode_id) { return keys::format_prefix(kU
 Result<UnsyncedWrite> decode_unsynced_write(const etcd::KeyValue& key) {
   const InodeId inode_id = TRY(keys::parse_number(key.key, kUnsyncedWrites));
   return etcd::decode_json(key.value, key.key, [&](const etcd::Json& json) {
-    return UnsyncedWrite{inode_id, key.key.substr(format_file_prefix(inode_id).size()),
-                         json.at("directory").get<InodeId>(), json.at("base_sequence").get<etcd::Sequence>()};
+    return UnsyncedWrite{inode_id,
+                         key.key.substr(format_file_prefix(inode_id).size()),
+                         json.at("directory").get<InodeId>(),
+                         json.at("base_sequence").get<etcd::Sequence>(),
+                         json.value("is_reported", false),
+                         key.create_revision};
   });
 }
 
@@ -25,22 +31,48 @@ Result<UnsyncedWrite> decode_unsynced_write(const etcd::KeyValue& key) {
 
 Status put_unsynced_write(etcd::KeyValueStore& etcd, const UnsyncedWrite& write, const CallContext& context) {
   if (!has_unsynced_write_keys(etcd)) return {};
-  const etcd::Json value{{"directory", write.directory_id}, {"base_sequence", write.base_sequence}};
+  const etcd::Json value{
+      {"directory", write.directory_id}, {"base_sequence", write.base_sequence}, {"is_reported", write.is_reported}};
   TRY(etcd.execute({{etcd::require_present(keys::format_head(write.inode_id))},
                     {etcd::Put{format_file_prefix(write.inode_id) + write.host_name, value.dump()}}},
                    context));
   return {};
 }
 
-Result<std::vector<UnsyncedWrite>> list_unsynced_writes(etcd::KeyValueStore& etcd, std::optional<InodeId> inode_id,
+Result<bool> has_unsynced_writes(etcd::KeyValueStore& etcd, const CallContext& context) {
+  if (!has_unsynced_write_keys(etcd)) return false;
+  etcd::Get first_key = etcd::make_prefix_get(std::string(kUnsyncedWrites));
+  first_key.limit = 1;
+  etcd::Transaction read;
+  const auto stored_keys = read.add_get(first_key);
+  return !TRY(etcd.execute(read, context)).get_keys(stored_keys).empty();
+}
+
+Result<std::vector<UnsyncedWrite>> list_unsynced_writes(etcd::KeyValueStore& etcd, const std::set<InodeId>& inode_ids,
                                                         const CallContext& context) {
+  std::vector<UnsyncedWrite> writes;
+  if (!has_unsynced_write_keys(etcd)) return writes;
+  for (const auto batch : inode_ids | std::views::chunk(etcd::kMaxOperationCount)) {
+    etcd::Transaction read;
+    std::vector<etcd::ResultHandle> handles;
+    for (const InodeId inode_id : batch)
+      handles.push_back(read.add_get(etcd::make_prefix_get(format_file_prefix(inode_id))));
+    const auto result = TRY(etcd.execute(read, context));
+    for (const etcd::ResultHandle& handle : handles) {
+      for (const etcd::KeyValue& key : result.get_keys(handle)) writes.push_back(TRY(decode_unsynced_write(key)));
+    }
+  }
+  return writes;
+}
+
+Result<std::vector<UnsyncedWrite>> list_all_unsynced_writes(etcd::KeyValueStore& etcd, const CallContext& context) {
   std::vector<UnsyncedWrite> writes;
   if (!has_unsynced_write_keys(etcd)) return writes;
   const auto add_write = [&](const etcd::KeyValue& key) -> Status {
     writes.push_back(TRY(decode_unsynced_write(key)));
     return {};
   };
-  TRY(etcd.scan(inode_id ? format_file_prefix(*inode_id) : std::string(kUnsyncedWrites), 0, add_write, context));
+  TRY(etcd.scan(std::string(kUnsyncedWrites), 0, add_write, context));
   return writes;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "metadata/inode.h"
 
 // The keys by which a host tells the others that a file with `commit=fsync` has writes which are not in its head
@@ -12,14 +14,17 @@ struct UnsyncedWrite {
   InodeId inode_id = 0;
   std::string host_name;
   InodeId directory_id = 0;
-  etcd::Sequence base_sequence = 0;  // The key has no effect once the file has another head.
+  etcd::Sequence base_sequence = 0;      // The key has no effect once the file has another head.
+  bool is_reported = false;              // A call on that host has failed for these writes.
+  etcd::Sequence creation_sequence = 0;  // Of the key. Not stored.
 };
 
 // Does nothing if the file was removed.
 Status put_unsynced_write(etcd::KeyValueStore& etcd, const UnsyncedWrite& write, const CallContext& context);
-// Those of file `inode_id`, or of every file if it is absent.
-Result<std::vector<UnsyncedWrite>> list_unsynced_writes(etcd::KeyValueStore& etcd, std::optional<InodeId> inode_id,
+Result<bool> has_unsynced_writes(etcd::KeyValueStore& etcd, const CallContext& context);
+Result<std::vector<UnsyncedWrite>> list_unsynced_writes(etcd::KeyValueStore& etcd, const std::set<InodeId>& inode_ids,
                                                         const CallContext& context);
+Result<std::vector<UnsyncedWrite>> list_all_unsynced_writes(etcd::KeyValueStore& etcd, const CallContext& context);
 // That of one host, or those of every host if `host_name` is absent.
 Status delete_unsynced_writes(etcd::KeyValueStore& etcd, InodeId inode_id, std::optional<std::string> host_name,
                               const CallContext& context);

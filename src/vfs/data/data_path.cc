@@ -277,6 +277,7 @@ void DataPath::announce_read_call(FileHandle& handle, ByteRange request, IoPath 
 void DataPath::record_page_read(FileHandle& handle, ByteRange range, const Caller& caller) {
   if (handle.try_mark_first_page_read() && !processes_.find_read_call_range(caller.thread_id)) {
     handle.mark_mapped();
+    if (handle.is_mappable()) handle.get_flush_controller().record_mapping();
   }
   KernelInode& node = *handle.get_node();
   // splice() and sendfile() send no GETATTR.

@@ -18,6 +18,13 @@ using metadata::UnsyncedWrite;
 
 constexpr Duration kOpenPollInterval{1};
 
+std::unexpected<Error> make_unsynced_error(const UnsyncedWrite& write) {
+  return make_error(ErrorCode::kIo,
+                    "inode {} has the policy commit=fsync, and host {} has written it without an fsync. Sync the file "
+                    "there, restore its draft, truncate it to 0 or remove it",
+                    write.inode_id, metadata::quote_name(write.host_name));
+}
+
 }  // namespace
 
 ClosedFilePublisher::ClosedFilePublisher(const Environment& environment, InodeTable& inodes, FileCommitter& committer,
@@ -29,14 +36,19 @@ ClosedFilePublisher::ClosedFilePublisher(const Environment& environment, InodeTa
       committer_(committer),
       commits_(commits) {}
 
+Status ClosedFilePublisher::settle_open_file(KernelInode& node, FirstSaveAction action, const Caller& caller) {
+  return record_result(inodes_.get_inode(node), CommitKind::kClose, caller,
+                       committer_.settle_published_file(node, action, caller));
+}
+
 Status ClosedFilePublisher::publish_file(const Inode& inode, CommitKind kind, const Caller& caller) {
   if (!S_ISREG(inode.mode) || environment_.options.is_read_only) return {};
   // The flush of an fsync reports a discard itself, in order with its cut.
   if (kind == CommitKind::kSync && has_local_changes(inode.id)) return {};
   if (kind != CommitKind::kSync) copy_guard_.clear_refusals(caller.thread_id);
-  TRY(settle_discard(inode, kind, caller));
+  TRY(record_result(inode, kind, caller, settle_discard(inode, kind, caller)));
   if (inode.policy.commit != CommitPolicy::kFsync || has_local_changes(inode.id)) return {};
-  const auto writes = TRY(convert_io_result(metadata::list_unsynced_writes(etcd_, inode.id, make_context(caller))));
+  const auto writes = TRY(convert_io_result(metadata::list_unsynced_writes(etcd_, {inode.id}, make_context(caller))));
   return check_unsynced_writes(writes, kind, caller);
 }
 
@@ -45,35 +57,30 @@ Status ClosedFilePublisher::publish_directory(InodeId directory_id, const Caller
   SubtreeFilter filter(services_.directory_tree, directory_id);
   for (const KernelInodePointer& node : inodes_.list_open_nodes()) {
     if (node->is_virtual() || !committer_.may_need_discard(*node)) continue;
-    if (!TRY(filter.contains_directory(inodes_.get_state(*node).last_name.parent, make_context(caller)))) continue;
-    TRY(committer_.settle_published_file(*node, FirstSaveAction::kDiscard, caller));
+    const InodeState state = inodes_.get_state(*node);
+    if (!TRY(filter.contains_file(state.inode.id, state.last_name.parent, make_context(caller)))) continue;
+    TRY(settle_open_file(*node, FirstSaveAction::kDiscard, caller));
   }
   Status status;
-  for (const auto& [parent_id, file_ids] : committer_.get_discards().list_files()) {
-    if (!TRY(filter.contains_directory(parent_id, make_context(caller)))) continue;
-    for (const InodeId file_id : file_ids) {
-      const Result<Inode> inode = services_.directory_tree.get_inode(file_id, make_context(caller));
-      if (has_error_code(inode, ErrorCode::kNotFound)) {
-        committer_.get_discards().remove_entry(file_id);
-        continue;
-      }
-      if (Status file_status = settle_discard(TRY(inode), CommitKind::kClose, caller); !file_status) {
-        status = std::move(file_status);
-      }
+  for (const auto& [file_id, parent_id] : committer_.get_discards().list_files()) {
+    if (!TRY(filter.contains_file(file_id, parent_id, make_context(caller)))) continue;
+    const Result<Inode> inode = services_.directory_tree.get_inode(file_id, make_context(caller));
+    if (has_error_code(inode, ErrorCode::kNotFound)) {
+      committer_.get_discards().remove_entry(file_id);
+      continue;
     }
+    Status file_status = settle_discard(TRY(inode), CommitKind::kClose, caller);
+    if (!file_status) status = record_result(*inode, CommitKind::kClose, caller, std::move(file_status));
   }
-  std::vector<UnsyncedWrite> writes;
-  for (UnsyncedWrite& write : TRY(metadata::list_unsynced_writes(etcd_, std::nullopt, make_context(caller)))) {
-    if (has_local_changes(write.inode_id)) continue;
-    if (TRY(filter.contains_directory(write.directory_id, make_context(caller)))) writes.push_back(std::move(write));
-  }
+  std::vector<UnsyncedWrite> writes = TRY(convert_io_result(filter.list_unsynced_writes(make_context(caller))));
+  std::erase_if(writes, [&](const UnsyncedWrite& write) { return has_local_changes(write.inode_id); });
   TRY(check_unsynced_writes(writes, CommitKind::kClose, caller));
   return status;
 }
 
 Status ClosedFilePublisher::check_read_only_open(KernelInode& node, const Caller& caller) {
   const Inode inode = inodes_.get_inode(node);
-  if (node.is_virtual() || inode.head.revision.size > 0 || has_local_changes(inode.id)) return {};
+  if (node.is_virtual() || inode.head.revision.size > 0) return {};
   return copy_guard_.check_open(caller.thread_id, inode.id);
 }
 
@@ -87,6 +94,7 @@ Status ClosedFilePublisher::settle_discard(const Inode& inode, CommitKind kind, 
     entry = discards.find_entry(inode_id);
   }
   if (entry && is_draft_publishable(entry->facts)) {
+    TRY(check_earlier_saves(inode, caller));
     const Status status = publish_draft(inode_id, *entry, kind, make_context(caller));
     if (status) {
       discards.record_publication(inode_id, entry->close_number);
@@ -97,13 +105,35 @@ Status ClosedFilePublisher::settle_discard(const Inode& inode, CommitKind kind, 
   }
   Status status = discards.take_error(inode_id, caller.thread_id);
   if (status) return {};
-  record_refusal(inode, kind, caller, status.error());
   // If this fails, the key gives one more error.
   if (!has_local_changes(inode_id)) {
-    const CallContext context = make_context(caller).with_timeout(environment_.options.resolution_timeout);
-    std::ignore = metadata::delete_unsynced_writes(etcd_, inode_id, services_.host_name, context);
+    std::ignore = retire_own_key(inode, make_context(caller).with_timeout(environment_.options.resolution_timeout));
   }
   return status;
+}
+
+// A truncation to 0 deletes the keys of all hosts.
+Status ClosedFilePublisher::check_earlier_saves(const Inode& inode, const Caller& caller) {
+  const auto writes = TRY(convert_io_result(metadata::list_unsynced_writes(etcd_, {inode.id}, make_context(caller))));
+  const auto own_write = std::ranges::find(writes, services_.host_name, &UnsyncedWrite::host_name);
+  if (own_write == writes.end()) return {};
+  for (const UnsyncedWrite& write : writes) {
+    if (write.base_sequence == own_write->base_sequence && write.creation_sequence < own_write->creation_sequence) {
+      return make_unsynced_error(write);
+    }
+  }
+  return {};
+}
+
+Status ClosedFilePublisher::retire_own_key(const Inode& inode, const CallContext& context) {
+  for (UnsyncedWrite& write : TRY(metadata::list_unsynced_writes(etcd_, {inode.id}, context))) {
+    if (write.host_name != services_.host_name) continue;
+    if (inode.head.revision.size > 0)
+      return metadata::delete_unsynced_writes(etcd_, inode.id, write.host_name, context);
+    write.is_reported = true;
+    return metadata::put_unsynced_write(etcd_, write, context);
+  }
+  return {};
 }
 
 Status ClosedFilePublisher::publish_draft(InodeId inode_id, const DiscardEntry& entry, CommitKind kind,
@@ -165,7 +195,7 @@ void ClosedFilePublisher::move_open_file(const metadata::PinnedInode& head) {
   services_.kernel_cache.invalidate_attributes(*node);
 }
 
-// The writer's host can still publish a first save, so the error for that lasts. Any other is given once.
+// The error for another host's first save lasts, because the head is no version of the file. Any other is given once.
 Status ClosedFilePublisher::check_unsynced_writes(std::span<const UnsyncedWrite> writes, CommitKind kind,
                                                   const Caller& caller) {
   Status status;
@@ -174,26 +204,25 @@ Status ClosedFilePublisher::check_unsynced_writes(std::span<const UnsyncedWrite>
     if (has_error_code(inode, ErrorCode::kNotFound)) continue;
     const metadata::Head head = TRY(convert_io_result(inode)).head;
     const bool is_current = head.sequence == write.base_sequence;
-    if (is_current) {
-      status = make_error(ErrorCode::kIo,
-                          "inode {} has the policy commit=fsync, and host {} has written it without an fsync. Sync "
-                          "the file there, restore its draft, truncate it to 0 or remove it",
-                          write.inode_id, metadata::quote_name(write.host_name));
-      record_refusal(*inode, kind, caller, status.error());
-    }
-    if (!is_current || head.revision.size > 0 || write.host_name == services_.host_name) {
+    const bool is_own = write.host_name == services_.host_name;
+    if (is_current && is_own && write.is_reported) continue;
+    if (is_current) status = record_result(*inode, kind, caller, make_unsynced_error(write));
+    if (!is_current || head.revision.size > 0) {
       TRY(convert_io_result(
           metadata::delete_unsynced_writes(etcd_, write.inode_id, write.host_name, make_context(caller))));
+    } else if (is_own) {
+      TRY(convert_io_result(retire_own_key(*inode, make_context(caller))));
     }
   }
   return status;
 }
 
-void ClosedFilePublisher::record_refusal(const Inode& inode, CommitKind kind, const Caller& caller,
-                                         const Error& error) {
-  spdlog::warn("an fsync, a rename or a link fails: {}", error.message);
+Status ClosedFilePublisher::record_result(const Inode& inode, CommitKind kind, const Caller& caller, Status status) {
+  if (status) return {};
+  spdlog::warn("an fsync, a rename or a link fails: {}", status.error().message);
   if (kind != CommitKind::kSync && inode.head.revision.size == 0)
     copy_guard_.record_refusal(caller.thread_id, inode.id);
+  return status;
 }
 
 bool ClosedFilePublisher::has_local_changes(InodeId inode_id) {

@@ -15,6 +15,8 @@ class ClosedFilePublisher {
   ClosedFilePublisher(const Environment& environment, InodeTable& inodes, FileCommitter& committer,
                       CommitRouter& commits);
 
+  // Must precede publish_file() for a rename or a link of an open file. See FileCommitter::settle_published_file().
+  Status settle_open_file(KernelInode& node, FirstSaveAction action, const Caller& caller);
   // `kind` is that of the commit which publishes a draft.
   Status publish_file(const Inode& inode, metadata::CommitKind kind, const Caller& caller);
   // Does that for each file below the directory, with one error for all.
@@ -25,6 +27,10 @@ class ClosedFilePublisher {
  private:
   // Publishes the draft of this host, or reports its discard.
   Status settle_discard(const Inode& inode, metadata::CommitKind kind, const Caller& caller);
+  // Fails if this host's first save was added, without a truncation, to one that another host has not published.
+  Status check_earlier_saves(const Inode& inode, const Caller& caller);
+  // After a call on this host has reported its writes. The key of a first save stays for the other hosts.
+  Status retire_own_key(const Inode& inode, const CallContext& context);
   // Fails with kStale if the draft is gone, or its base is no longer the head.
   Status publish_draft(InodeId inode_id, const DiscardEntry& entry, metadata::CommitKind kind,
                        const CallContext& context);
@@ -32,7 +38,8 @@ class ClosedFilePublisher {
   void move_open_file(const metadata::PinnedInode& head);
   Status check_unsynced_writes(std::span<const metadata::UnsyncedWrite> writes, metadata::CommitKind kind,
                                const Caller& caller);
-  void record_refusal(const Inode& inode, metadata::CommitKind kind, const Caller& caller, const Error& error);
+  // Returns `status`, the result of a check of `inode`, and logs and remembers a failure.
+  Status record_result(const Inode& inode, metadata::CommitKind kind, const Caller& caller, Status status);
   bool has_local_changes(InodeId inode_id);
   CallContext make_context(const Caller& caller) const {
     return environment_.contexts.make_caller_context(caller.stop_token, Priority::kCommit);

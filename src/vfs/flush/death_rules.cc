@@ -3,13 +3,10 @@
 #include <algorithm>
 
 namespace sparsefs::vfs {
-namespace {
 
 bool is_journal_name(std::string_view file_name) {
   return file_name.ends_with("-wal") || file_name.ends_with("-journal");
 }
-
-}  // namespace
 
 metadata::CommitPolicy choose_commit_policy(const metadata::Policy& policy, std::string_view file_name) {
   using enum metadata::CommitPolicy;
@@ -49,7 +46,8 @@ bool must_fail_close(const DiscardFacts& facts) {
 }
 
 DiscardFacts merge_discard_facts(const DiscardFacts& earlier, const DiscardFacts& later) {
-  return {.is_unsynced_close = earlier.is_unsynced_close || later.is_unsynced_close,
+  return {.was_written_since = later.was_written_since,
+          .is_unsynced_close = earlier.is_unsynced_close || later.is_unsynced_close,
           .has_empty_base = earlier.has_empty_base || later.has_empty_base,
           .applies_to_later_processes = earlier.applies_to_later_processes || later.applies_to_later_processes,
           .is_reported_by_close = earlier.is_reported_by_close && later.is_reported_by_close};

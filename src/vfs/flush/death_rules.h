@@ -25,6 +25,9 @@ struct HandleFacts {
   bool has_taken_range_lock = false;
 };
 
+// Whether the name is that of a rollback journal or a write-ahead log of SQLite.
+bool is_journal_name(std::string_view file_name);
+
 // The `commit` that applies to a file whose directories set `policy`. SQLite commits a transaction by a change of its
 // journal that it may never sync, so a journal that only an fsync published would roll the database back.
 metadata::CommitPolicy choose_commit_policy(const metadata::Policy& policy, std::string_view file_name);
@@ -48,6 +51,7 @@ bool is_checkpoint_edit(const EditFacts& facts, const std::function<bool()>& cha
 // An fsync, a rename, a link or a writer's close of a file, after a discard that none of the first three has reported.
 struct DiscardFacts {
   bool caller_started_after_death = false;
+  // Set from the start for a journal, which the recovery of its database syncs without writing it.
   bool was_written_since = false;
   bool is_unsynced_close = false;  // The file has `commit=fsync`, and was closed without one.
   bool has_empty_base = false;     // At that close, and at each write since.

@@ -59,11 +59,12 @@ std::string encode_line(InodeId inode_id, const DiscardLog::Record& record, cons
   Json json{{"inode", inode_id}};
   if (record.entry) json["discard"] = encode_entry(*record.entry, boot_id);
   if (record.dirty_directory_id) json["dirty_directory"] = *record.dirty_directory_id;
+  if (record.is_journal) json["is_journal"] = true;
   return '\n' + json.dump();
 }
 
 std::pair<InodeId, DiscardLog::Record> decode_line(const Json& json, const std::string& boot_id) {
-  DiscardLog::Record record;
+  DiscardLog::Record record{.is_journal = json.value("is_journal", false)};
   if (json.contains("discard")) record.entry = decode_entry(json.at("discard"), boot_id);
   if (json.contains("dirty_directory")) record.dirty_directory_id = json.at("dirty_directory").get<InodeId>();
   return {json.at("inode").get<InodeId>(), std::move(record)};

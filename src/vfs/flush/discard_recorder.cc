@@ -9,10 +9,20 @@ constexpr size_t kMaxInformedProcessCount = 256;
 }  // namespace
 
 void DiscardRecorder::record_change() {
-  if (changes_.inode_id != 0) return;
+  if (changes_.inode_id == 0) changes_ = {.inode_id = add_dirty_file()};
+  ++changes_.change_count;
+  changes_.is_unacknowledged = false;
+}
+
+void DiscardRecorder::set_mapped(bool is_mapped) {
+  if (is_mapped && mapped_inode_id_ == 0) mapped_inode_id_ = add_dirty_file();
+  if (!is_mapped && mapped_inode_id_ != 0) table_.remove_dirty_file(std::exchange(mapped_inode_id_, 0));
+}
+
+InodeId DiscardRecorder::add_dirty_file() {
   const InodeState state = inodes_.get_state(node_);
-  changes_ = {.inode_id = state.inode.id};
-  table_.add_dirty_file(state.inode.id, state.last_name.parent);
+  table_.add_dirty_file(state.inode.id, state.last_name);
+  return state.inode.id;
 }
 
 void DiscardRecorder::record_close(ProcessTime time, bool may_be_continued) {
@@ -50,8 +60,13 @@ DiscardTable::DraftCallback DiscardRecorder::record_discard(ClosePhase phase, st
                      .mtime = file.mtime,
                      .directory_id = state.last_name.parent,
                      .stored_mtime = state.inode.mtime};
+  if (is_journal_name(state.last_name.name) && !death_time) {
+    entry.facts.was_written_since = true;
+    entry.facts.applies_to_later_processes = false;
+  }
   if (!death_time) entry.informed_processes = changes_.informed_processes;
-  const bool loses_no_byte = is_unsynced_close && file.size == 0 && file.committed_size == 0;
+  const bool loses_no_byte = (phase == ClosePhase::kCloseFailed && changes_.is_unacknowledged) ||
+                             (is_unsynced_close && file.size == 0 && file.committed_size == 0);
   DiscardTable::DraftCallback on_saved =
       loses_no_byte ? nullptr : table_.record_discard(state.inode.id, std::move(entry));
   record_clean_file();

@@ -22,6 +22,12 @@ class DiscardRecorder {
   // The process has received the error of a flush other than a close.
   void record_failed_flush(ProcessId process_id);
   void record_successful_flush();
+  // The last change was a truncate(2), which has failed with its commit.
+  void record_failed_truncation() { changes_.is_unacknowledged = changes_.change_count == 1; }
+  // Whether the only change is such a truncation, so that its discard loses nothing.
+  bool is_unacknowledged() const { return changes_.is_unacknowledged; }
+  // Stores to a mapping are unknown until their writeback, so a crash may lose some at any time while there is one.
+  void set_mapped(bool is_mapped);
   // No change is uncommitted.
   void record_clean_file();
   // Must precede OpenFile::discard_changes(). `death_time` is present if no call of the writer has failed.
@@ -36,12 +42,17 @@ class DiscardRecorder {
     std::optional<ProcessTime> close_time;
     bool may_be_continued = false;
     std::set<ProcessId> informed_processes;
+    uint64_t change_count = 0;
+    bool is_unacknowledged = false;
   };
+
+  InodeId add_dirty_file();
 
   DiscardTable& table_;
   InodeTable& inodes_;
   KernelInode& node_;
   Changes changes_;
+  InodeId mapped_inode_id_ = 0;  // As `Changes::inode_id`.
 };
 
 }  // namespace sparsefs::vfs

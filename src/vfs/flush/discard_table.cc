@@ -40,7 +40,7 @@ DiscardTable::DiscardTable(const Environment& environment)
     if (record.entry) entries_[inode_id] = *std::move(record.entry);
     if (!record.dirty_directory_id) continue;
     add_entry(inode_id, {.death_time = processes_.get_current_time(),
-                         .facts = {.is_reported_by_close = true},
+                         .facts = {.was_written_since = record.is_journal, .is_reported_by_close = true},
                          .directory_id = *record.dirty_directory_id});
   }
 }
@@ -69,10 +69,10 @@ DiscardTable::DraftCallback DiscardTable::record_discard(InodeId inode_id, Disca
   };
 }
 
-void DiscardTable::add_dirty_file(InodeId inode_id, InodeId directory_id) {
+void DiscardTable::add_dirty_file(InodeId inode_id, const metadata::EntryName& name) {
   MutexLock lock(mutex_);
   DirtyFile& file = dirty_files_[inode_id];
-  file = {directory_id, file.node_count + 1};
+  file = {name.parent, file.node_count + 1, is_journal_name(name.name)};
   store_record(inode_id);
 }
 
@@ -89,10 +89,10 @@ std::optional<DiscardEntry> DiscardTable::find_entry(InodeId inode_id) {
   return found == entries_.end() ? std::nullopt : std::optional(found->second);
 }
 
-std::map<InodeId, std::vector<InodeId>> DiscardTable::list_files() {
+std::map<InodeId, InodeId> DiscardTable::list_files() {
   MutexLock lock(mutex_);
-  std::map<InodeId, std::vector<InodeId>> files;
-  for (const auto& [inode_id, entry] : entries_) files[entry.directory_id].push_back(inode_id);
+  std::map<InodeId, InodeId> files;
+  for (const auto& [inode_id, entry] : entries_) files[inode_id] = entry.directory_id;
   return files;
 }
 
@@ -177,18 +177,25 @@ void DiscardTable::update_entry(InodeId inode_id, const std::function<bool(Disca
   if (found != entries_.end() && update(found->second)) store_record(inode_id);
 }
 
-void DiscardTable::store_record(InodeId inode_id) {
+DiscardLog::Record DiscardTable::make_record(InodeId inode_id) {
   DiscardLog::Record record;
   if (entries_.contains(inode_id)) record.entry = entries_.at(inode_id);
-  if (dirty_files_.contains(inode_id)) record.dirty_directory_id = dirty_files_.at(inode_id).directory_id;
-  log_.append_record(inode_id, record);
+  if (const auto found = dirty_files_.find(inode_id); found != dirty_files_.end()) {
+    record.dirty_directory_id = found->second.directory_id;
+    record.is_journal = found->second.is_journal;
+  }
+  return record;
+}
+
+void DiscardTable::store_record(InodeId inode_id) {
+  log_.append_record(inode_id, make_record(inode_id));
   if (log_.needs_rewrite(entries_.size() + dirty_files_.size())) store_all_records();
 }
 
 void DiscardTable::store_all_records() {
   DiscardLog::Records records;
-  for (const auto& [inode_id, entry] : entries_) records[inode_id].entry = entry;
-  for (const auto& [inode_id, file] : dirty_files_) records[inode_id].dirty_directory_id = file.directory_id;
+  for (const auto& [inode_id, entry] : entries_) records[inode_id] = make_record(inode_id);
+  for (const auto& [inode_id, file] : dirty_files_) records[inode_id] = make_record(inode_id);
   log_.replace_records(records);
 }
 

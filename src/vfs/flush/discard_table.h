@@ -22,13 +22,13 @@ class DiscardTable {
   // Adds `entry` to that of the file. Returns the function to call once the changes are a draft, or null if that draft
   // must never be published.
   DraftCallback record_discard(InodeId inode_id, DiscardEntry entry) EXCLUDES(mutex_);
-  // A crash between these two calls is a discard. Several kernel inodes of one file may be dirty at once.
-  void add_dirty_file(InodeId inode_id, InodeId directory_id) EXCLUDES(mutex_);
+  // A crash between these two calls is a discard. The calls for one file may overlap.
+  void add_dirty_file(InodeId inode_id, const metadata::EntryName& name) EXCLUDES(mutex_);
   void remove_dirty_file(InodeId inode_id) EXCLUDES(mutex_);
 
   std::optional<DiscardEntry> find_entry(InodeId inode_id) EXCLUDES(mutex_);
-  // The inode IDs, by the ID of the directory that each file was in.
-  std::map<InodeId, std::vector<InodeId>> list_files() EXCLUDES(mutex_);
+  // The ID of each file that has an entry, with that of the directory that it was in.
+  std::map<InodeId, InodeId> list_files() EXCLUDES(mutex_);
   void remove_entry(InodeId inode_id) EXCLUDES(mutex_);
   // Keeps an entry that a later discard has changed.
   void record_publication(InodeId inode_id, uint64_t close_number) EXCLUDES(mutex_);
@@ -50,12 +50,14 @@ class DiscardTable {
   struct DirtyFile {
     InodeId directory_id = 0;
     size_t node_count = 0;
+    bool is_journal = false;
   };
 
   void add_entry(InodeId inode_id, DiscardEntry entry) REQUIRES(mutex_);
   bool has_entry(InodeId inode_id) EXCLUDES(mutex_);
   // Applies `update` to the file's entry, if any. It returns whether it has changed a stored member.
   void update_entry(InodeId inode_id, const std::function<bool(DiscardEntry&)>& update) EXCLUDES(mutex_);
+  DiscardLog::Record make_record(InodeId inode_id) REQUIRES(mutex_);
   void store_record(InodeId inode_id) REQUIRES(mutex_);
   void store_all_records() REQUIRES(mutex_);
 

@@ -184,7 +184,8 @@ Status FileCommitter::run_close(FileHandle& handle, const Caller& caller, Closer
   const CloseFacts facts = controller.get_close_facts(handle, closer);
   const CloseAction action = choose_close_action(facts, [&] { return has_duplicate(handle, closer); });
   if (action != CloseAction::kCommit) {
-    const bool leaves_writes = needs_fsync && facts.role == ProcessRole::kWriter;
+    const bool leaves_writes = needs_fsync && (facts.role == ProcessRole::kWriter ||
+                                               (facts.role == ProcessRole::kOpener && facts.handle_may_have_stores));
     Status announcement = leaves_writes ? controller.announce_unsynced_close(closer) : Status();
     TRY(controller.close_without_flush(handle, closer, action));
     return announcement;

@@ -74,6 +74,7 @@ void FlushController::release_writable_handle(FileHandle& handle) {
     if (auto cut = file->try_take_cut(kUnknownThread)) start_commit(*std::move(cut));
   }
   update_dirty_state();
+  update_mapped_state();
   start_resolution();
 }
 
@@ -141,6 +142,10 @@ Result<RunningChange> FlushController::begin_application(FileHandle& handle, con
 }
 
 Result<RunningChange> FlushController::begin_writeback(FileHandle& handle) {
+  const auto is_closed = [&](const WriterTable& writers) {
+    return writers.has_handle(handle) && !writers.has_unclosed_process(handle);
+  };
+  if (node_->get_commit_policy() == CommitPolicy::kFsync && query_writers(is_closed)) marker_.mark_late_stores();
   MutexLock lock(mutex_);
   TRY(handle.check_usable());
   if (is_stopped_) return make_stopped_error();
@@ -173,6 +178,16 @@ void FlushController::record_author(const FileHandle& handle) {
 
 void FlushController::end_running_change() {
   if (--running_change_count_ == 0 && std::exchange(is_resolution_postponed_, false)) start_resolution();
+}
+
+void FlushController::record_mapping() {
+  MutexLock lock(mutex_);
+  update_mapped_state();
+}
+
+void FlushController::update_mapped_state() {
+  discards_.set_mapped(std::ranges::any_of(
+      writers_.list_handles(), [](const FileHandle* handle) { return handle->is_mappable() && handle->is_mapped(); }));
 }
 
 void FlushController::update_dirty_state() {
@@ -250,6 +265,7 @@ Status FlushController::sync_and_close(FileHandle& handle, const Caller& caller)
   if (!status) record_failed_flush(caller);
   // As settle_failed_close(), but the discard may need the caller's inode lock, so this does not wait for it.
   MutexLock lock(mutex_);
+  if (!status && writers_.list_affected_handles().size() == 1) discards_.record_failed_truncation();
   if (!status && state_.get_phase() != ClosePhase::kAbandoned) request_discard();
   return status;
 }
@@ -709,13 +725,15 @@ void FlushController::resolve_failure() {
     if (choose_conflict_policy(node_state.inode.policy, node_state.open.conflict_policy) ==
         metadata::ConflictPolicy::kRefuse)
       discard.fallback = {node_state.open.opened_name, node_state.get_authorized_permissions()};
+    const bool is_unacknowledged = phase == ClosePhase::kCloseFailed && discards_.is_unacknowledged();
     discard.on_saved = discards_.record_discard(phase, failure_time, current_time);
     marker_.reset();
     // Any other writable handle may have read the changes, or have them in a dirty page, and its next flush would
-    // confirm the file without them. Only one that was opened after an unsynced close, and is unused, has no part.
+    // confirm the file without them. An unused one after an unsynced close has no part, nor has any in a failed
+    // truncate(2).
     for (FileHandle* handle : writers_.list_handles()) {
-      const bool is_new = phase == ClosePhase::kUnsynced && !handle->has_accessed();
-      if (!is_new && !std::ranges::contains(affected_handles, handle)) affected_handles.push_back(handle);
+      const bool has_no_part = is_unacknowledged || (phase == ClosePhase::kUnsynced && !handle->has_accessed());
+      if (!has_no_part && !std::ranges::contains(affected_handles, handle)) affected_handles.push_back(handle);
     }
     process_by_thread_.clear();
     // First, so that a read which finds the changes gone also finds its handle revoked.
@@ -728,6 +746,7 @@ void FlushController::resolve_failure() {
       writers_.remove_handle(*handle);
       inodes_.remove_reference(*node_);
     }
+    update_mapped_state();
   }
   io_.replace_pages_and_size();
 }

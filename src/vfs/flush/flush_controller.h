@@ -71,6 +71,8 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
                                           ChangeKind kind = ChangeKind::kWrite) EXCLUDES(mutex_);
   Result<RunningChange> begin_writeback(FileHandle& handle) EXCLUDES(mutex_);
   bool has_pending_writeback() EXCLUDES(mutex_);
+  // Must precede the reply to the first page fault on a handle that can be mapped for writing.
+  void record_mapping() EXCLUDES(mutex_);
   // The kernel has marked the pages clean, so every flush of the file fails until its changes are discarded.
   void record_failed_writeback() EXCLUDES(mutex_);
   // A thread was ended in a write(). That is a death, but its process is still a writer.
@@ -104,7 +106,7 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   void record_truncation_to_zero() EXCLUDES(mutex_) { marker_.remove_first_save(); }
   // Must precede the reply to a close that leaves the changes of a file with `commit=fsync` uncommitted.
   Status announce_unsynced_close(const Closer& closer) EXCLUDES(mutex_) {
-    return marker_.mark_overwrite(closer.caller, closer.phase);
+    return marker_.mark_closed_file(closer.caller, closer.phase);
   }
   Status check_abandoned_changes(const Caller& caller) EXCLUDES(mutex_);
   bool has_failed_changes() EXCLUDES(mutex_);
@@ -134,6 +136,7 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   void end_running_change() REQUIRES(mutex_);
   // Tells `discards_` if no change is left that a crash could lose.
   void update_dirty_state() REQUIRES(mutex_);
+  void update_mapped_state() REQUIRES(mutex_);
   // Fails if the close of `handle` must report an earlier discard.
   Status check_discards(FileHandle& handle, const Closer& closer) EXCLUDES(mutex_);
   void record_failed_flush(const Caller& caller) EXCLUDES(mutex_);

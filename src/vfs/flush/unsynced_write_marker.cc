@@ -1,5 +1,7 @@
 #include "vfs/flush/unsynced_write_marker.h"
 
+#include <spdlog/spdlog.h>
+
 #include "metadata/history/unsynced_writes.h"
 #include "vfs/io_error.h"
 
@@ -17,14 +19,27 @@ Status UnsyncedWriteMarker::mark_first_save(const Caller& caller) {
   return {};
 }
 
-Status UnsyncedWriteMarker::mark_overwrite(const Caller& caller, ProcessPhase phase) {
+Status UnsyncedWriteMarker::mark_closed_file(const Caller& caller, ProcessPhase phase) {
   const InodeState state = inodes_.get_state(node_);
-  if (state.inode.head.revision.size == 0 || !state.open.file->get_state().is_dirty) return {};
+  // Another host may have deleted the key of a first save by a truncation.
+  const overlay::FileState file = state.open.file->get_state();
+  if (!file.is_dirty || (file.size == 0 && file.committed_size == 0)) return {};
   const ContextFactory& contexts = environment_.contexts;
   // An outage must not keep a killed process alive.
   return put_key(state, phase == ProcessPhase::kKilled
                             ? contexts.make_context().with_timeout(environment_.options.resolution_timeout)
                             : contexts.make_caller_context(caller.stop_token, Priority::kCommit));
+}
+
+// A failed writeback would lose the stores, so this gives up after a short time.
+void UnsyncedWriteMarker::mark_late_stores() {
+  if (has_marked_stores_.exchange(true)) return;
+  const CallContext context =
+      environment_.contexts.make_context().with_timeout(environment_.options.resolution_timeout);
+  const InodeState state = inodes_.get_state(node_);
+  if (const Status status = put_key(state, context); !status) {
+    spdlog::warn("other hosts may publish inode {} without its stores: {}", state.inode.id, status.error().message);
+  }
 }
 
 // A key that is not deleted fails a later call, and loses nothing.

@@ -14,12 +14,14 @@ class UnsyncedWriteMarker {
 
   // Must precede each change. If the base is empty, the first one stores the key, so that it outlives a crash.
   Status mark_first_save(const Caller& caller);
-  // For a close. A base that has bytes is a whole file, which other hosts may publish while this one is editing it.
-  Status mark_overwrite(const Caller& caller, ProcessPhase phase);
+  // For a close. Until then, other hosts may publish a base that has bytes, which is a whole file.
+  Status mark_closed_file(const Caller& caller, ProcessPhase phase);
+  // For the writeback of a mapping whose descriptors may all be closed, so that no close follows.
+  void mark_late_stores();
   // The file is empty, whatever any host has written to an empty base.
   void remove_first_save();
   // The key may have been deleted. Does not wait.
-  void reset() { is_first_save_checked_ = false; }
+  void reset() { is_first_save_checked_ = has_marked_stores_ = false; }
 
  private:
   Status put_key(const InodeState& state, const CallContext& context);
@@ -28,6 +30,7 @@ class UnsyncedWriteMarker {
   InodeTable& inodes_;
   KernelInode& node_;
   std::atomic<bool> is_first_save_checked_ = false;
+  std::atomic<bool> has_marked_stores_ = false;
 };
 
 }  // namespace sparsefs::vfs

@@ -147,6 +147,17 @@ def test_rename_of_a_directory_reports_a_killed_writer(testbed, policy, has_orph
     testbed.assert_head(b"base", "step/shard")
 
 
+def test_rename_of_a_directory_reports_a_file_that_was_written_by_another_name(testbed):
+    (testbed.local / "run/ranks").mkdir(parents=True)
+    for index in range(300):  # More than one read returns.
+        (testbed.local / f"run/ranks/{index}").symlink_to("target")
+    publish_synced_file(testbed)
+    (testbed.local / "run/ranks/shard").hardlink_to(testbed.local / "model")
+    Job(testbed).run_statements(WRITE_DELTA).kill_process()
+    with expect_errno(errno.EIO):
+        (testbed.local / "run").rename(testbed.local / "step")
+
+
 def test_later_close_does_not_hide_a_killed_writer(testbed):
     testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")
     Job(testbed, "tmp").run_statements("os.write(os.open(path, os.O_WRONLY | os.O_CREAT), b'first')").kill_process()
@@ -186,3 +197,32 @@ def test_writes_that_a_crash_of_the_mount_lost_fail_the_next_rename(testbed):
     testbed.assert_head(base)
     (testbed.local / "closed").rename(testbed.local / "model")
     testbed.assert_head(b"whole")
+
+
+@requires_shared_mappings
+def test_stores_that_a_crash_of_the_mount_lost_fail_the_next_fsync(testbed):
+    testbed.use_private_mount()
+    publish_synced_file(testbed)
+    job = Job(testbed).run_statements("mapping = mmap.mmap(os.open(path, os.O_RDWR), 0); mapping[0] = 1")
+    testbed.cluster.kill(testbed.local.name)
+    job.exit_process()
+    testbed.cluster.restart(testbed.local.name, is_cold=True)
+    with expect_errno(errno.EIO):
+        sync_path(testbed.local / "model")
+
+
+def test_sqlite_recovers_after_a_crash_of_the_mount(testbed):
+    testbed.use_private_mount()
+    connect = "import sqlite3; connection = sqlite3.connect(path, timeout=100)"
+    job = Job(testbed).run_statements(
+        f"{connect}; connection.executescript('CREATE TABLE steps(data); INSERT INTO steps VALUES (1);"
+        "PRAGMA cache_size=5; BEGIN; INSERT INTO steps VALUES (zeroblob(500000));')"
+    )
+    testbed.cluster.kill(testbed.local.name)
+    job.kill_process()
+    testbed.cluster.restart(testbed.local.name, is_cold=True)
+    Job(testbed).run_statements(
+        f"{connect}; connection.executescript('INSERT INTO steps VALUES (2)');"
+        "result = connection.execute('SELECT sum(data) FROM steps').fetchone()[0]",
+        expected=3,
+    )

@@ -3,13 +3,15 @@
 import errno
 import json
 import os
+import shutil
 import time
 
 import pytest
 
 from harness.cluster import wait_until
-from support.file_model import expect_errno, requires_shared_mappings
+from support.file_model import Mapping, expect_errno, requires_shared_mappings
 from support.jobs import Job, sync_path
+from support.live_mounts import SHORT_TIMEOUT_CONFIG
 
 OPEN_FILE = "fd = os.open(path, os.O_RDWR | os.O_CREAT)"
 START_IDLE_CHILD = "subprocess.Popen('cat', stdin=subprocess.PIPE, pass_fds=[fd])"
@@ -144,6 +146,68 @@ def test_another_host_can_end_the_error_for_a_new_file(testbed, remedy):
     (testbed.remote / "run").rename(testbed.remote / "step")
     expected = {"truncate": [b""], "remove": [], "restore": [b"complete"]}[remedy]
     assert [path.read_bytes() for path in (testbed.cold / "step").iterdir()] == expected
+
+
+@pytest.mark.parametrize("trigger", ["local error", "remote append", "remote truncation", "open predecessor"])
+def test_error_for_a_first_save_lasts_on_another_host(testbed, trigger):
+    if trigger == "open predecessor":
+        save_synced_file(testbed.local, b"old")
+        testbed.open_file(testbed.remote / "run/tmp", os.O_RDONLY)
+        (testbed.local / "run/tmp").unlink()
+    job = Job(testbed, "run/tmp").run_statements(f"{OPEN_FILE}; os.write(fd, b'body')")
+    if trigger == "remote truncation":
+        (testbed.remote / "run/tmp").write_bytes(b"")
+    if trigger == "local error":
+        job.kill_process()
+        with expect_errno(errno.EIO):
+            sync_path(testbed.local / "run/tmp")
+    else:
+        job.run_statements("os.close(fd)")
+    if trigger == "remote append":
+        with open(testbed.remote / "run/tmp", "ab") as file:
+            file.write(b"footer")
+    for _ in range(2):
+        with expect_errno(errno.EIO):
+            publish_file(testbed.remote, "rename")
+
+
+@requires_shared_mappings
+@pytest.mark.parametrize("has_descriptor", [False, True])
+def test_another_host_gets_one_error_for_an_unsynced_mapping(testbed, has_descriptor):
+    save_synced_file(testbed.local, b"old")
+    file = testbed.open_file(testbed.local / "run/tmp")
+    with Mapping(file.descriptor, 3) as mapping:
+        if not has_descriptor:
+            file.close()
+        mapping.store(0, b"new")
+    file.close()
+    with expect_errno(errno.EIO):
+        publish_file(testbed.remote, "rename")
+
+
+def test_rename_of_a_directory_reads_no_unrelated_directory(testbed):
+    directory_count = 200
+    for index in range(directory_count):
+        (testbed.local / f"run/{index}").mkdir()
+        (testbed.local / f"run/{index}/metrics").write_bytes(b"unsynced")
+    (testbed.remote / "other").mkdir()
+    initial_count = testbed.remote.get_counter("etcd_transaction_seconds_count")
+    (testbed.remote / "other").rename(testbed.remote / "moved")
+    assert 0 < testbed.remote.get_counter("etcd_transaction_seconds_count") - initial_count < directory_count / 2
+
+
+@pytest.mark.parametrize("trigger", ["stalled draft", "killed writer"])
+def test_move_does_not_copy_a_first_save_that_is_not_published(testbed, trigger):
+    testbed.use_private_mount(SHORT_TIMEOUT_CONFIG)
+    with testbed.stall_store("puts"):
+        job = Job(testbed, "run/tmp").run_statements(f"{OPEN_FILE}; os.write(fd, b'body')")
+        if trigger == "killed writer":
+            Job(testbed, "run/tmp").run_statements(f"{OPEN_FILE}; os.write(fd, b'half')").kill_process()
+        else:
+            job.run_statements("os.close(fd)")
+        with expect_errno(errno.EIO):
+            shutil.move(testbed.local / "run/tmp", testbed.local / "model")
+    assert not (testbed.remote / "model").exists()
 
 
 def test_fsync_of_a_reopened_file_reports_the_changes_that_were_closed(testbed):
