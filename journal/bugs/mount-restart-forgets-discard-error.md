@@ -20,7 +20,11 @@ next process reads it. Start times count only within one boot, so each entry has
 A crash also loses the changes that were uncommitted, and a job that exits afterwards sees no error. So the log also has
 each file from its first change until it is clean, and the next process treats those as discarded.
 
-The log is not synced. A crash of the machine also ends the jobs that could publish the file.
+The log is not synced. A crash of the machine also ends the jobs that could publish the file. After
+one, the log can lack its last lines, so a file that was committed just before can give one `EIO`.
+
+A second model found that the files which were dirty in a handover from 0.3.0 were not in the log. The new process adds
+them as it loads the state.
 
 ## Cost
 

@@ -18,17 +18,14 @@ NumPy duplicates the descriptor for each call, and closes the duplicate. A write
 None keeps the first promise, that a successful close means a committed revision with every acknowledged write. Take two
 programs:
 
-- The first writes through a duplicate, closes it, and tells another host that the file is ready. It keeps its other
-  descriptor, as a shell does after `exec 3>>log; echo row >&3`. The promise requires a commit before that `close`
-  returns.
-- The second is this job, and requires that the head does not move.
+- The first overwrites a range through a duplicate, closes it, checks the result, and tells another host that the file
+  is ready. The promise requires that the head has those bytes.
+- The second is this job, and requires that the head does not have them.
 
-Until that `close` returns, both make the same system calls. So the mount has three choices. To commit breaks the second
-program. To return 0 without a commit breaks the promise. To return an error keeps both formally, and fails every
-program that checks the close of a duplicate, such as Python's `mmap.close`.
-
-To commit, and restore the synced revision when the job is killed, removes a confirmed commit that other hosts may have
-read or built on. To recognize NumPy by its name or its stack is a guess that other libraries defeat.
+Let both be killed just after that `close`. They have made the same system calls, so the mount gives both the same head,
+and one of them is wrong. That also excludes a commit which the kill undoes. Only an error from the `close` would satisfy
+both, and it would fail every program that checks the close of a duplicate. To recognize NumPy by its name or its stack
+is a guess that other libraries defeat. A second model checked this argument, and tightened it.
 
 The directory policy `commit=fsync` is the exact answer, because it says that no close publishes. `file.write(delta)`
 also avoids it. The synced revision stays in the history for `sparsefs restore`.

@@ -308,6 +308,8 @@ struct StateCodec<vfs::FileCommitter> {
     TRANSFER_MEMBER(controllers_);
     TRANSFER_MEMBER(shared_.discards);
     TRANSFER_MEMBER(periodic_commits_);
+    if (!archive.should_create()) return;
+    for (const auto& controller : self.list_controllers()) controller->record_loaded_changes();
   }
 };
 

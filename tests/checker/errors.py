@@ -9,6 +9,7 @@ from checker.report import Report
 
 RECOVERY_SECONDS = 30  # Calls may still fail this long after a fault ends.
 FAULT_ERRORS = {"EIO", "ENOSPC", "ENOTCONN", "ECONNABORTED", "UNFINISHED"}
+DISCARD_ERRORS = {*FAULT_ERRORS, "ESTALE"}
 
 
 class FaultLog:
@@ -110,7 +111,7 @@ def check_worker_kills(calls: list[Call], faults: FaultLog, report: Report) -> N
 
 
 def check_failed_sessions(calls: list[Call], faults: FaultLog, report: Report) -> None:
-    """A session with a failed call may end in a discard, which the file's next fsync or rename on that host reports."""
+    """A failed flush may end in a discard, which the file's next fsync or rename on that host reports."""
     files_by_session = {call["session"]: call["file"] for call in calls if "session" in call and "file" in call}
     failure_times: dict[tuple[int, str | None], float] = {}
     for call in calls:
@@ -123,7 +124,9 @@ def check_failed_sessions(calls: list[Call], faults: FaultLog, report: Report) -
                 del failure_times[key]
             elif not call["error"] and call["reports_discard"] and call["start"] > failure_times[key]:
                 del failure_times[key]
-        if call["error"] and call["kind"] not in ("open", "lock") and not (is_sync and call.get("is_discard_error")):
+        # The close that follows a failed `append_row` is not recorded.
+        may_discard = "reports_discard" in call or call["kind"] in ("close", "append_row")
+        if may_discard and call["error"] in DISCARD_ERRORS and not (is_sync and call.get("is_discard_error")):
             failure_times[key] = max(call["end"], failure_times.get(key, 0))
 
 

@@ -283,7 +283,7 @@ void OpenFileModel::record_killed_close(HandleModel& handle, ProcessId process_i
              other.is_committed_at_death() == is_committed_at_death;
     });
   };
-  effects_.may_commit_failed_close = is_death.is_possible;
+  effects_.may_commit_failed_close = is_death.is_possible && handles_.is_writer(process_id, progress).is_possible;
   handle.has_killed_closer = true;
   handle.has_killed_last_closer = (kUnknown | !is_death) & is_dirty();
   record_death(is_death, {has_handle(true), !has_handle(false)});

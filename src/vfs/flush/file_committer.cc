@@ -35,7 +35,8 @@ Status FileCommitter::settle_published_file(KernelInode& node, FirstSaveAction a
 
 bool FileCommitter::may_need_discard(KernelInode& node) {
   const auto controller = find_controller(node);
-  return controller && (node.get_commit_policy() == metadata::CommitPolicy::kFsync || controller->has_failed_changes());
+  return controller && (node.get_commit_policy() == metadata::CommitPolicy::kFsync || controller->has_dying_writer() ||
+                        controller->has_failed_changes());
 }
 
 Status FileCommitter::wait_until_draft_is_saved(InodeId inode_id, const CallContext& context) {

@@ -185,6 +185,13 @@ void FlushController::record_mapping() {
   update_mapped_state();
 }
 
+void FlushController::record_loaded_changes() {
+  MutexLock lock(mutex_);
+  if (writers_.get_handle_count() > 0 && writers_.is_pending(writers_.get_last_change_epoch()))
+    discards_.record_change();
+  update_mapped_state();
+}
+
 void FlushController::update_mapped_state() {
   discards_.set_mapped(std::ranges::any_of(
       writers_.list_handles(), [](const FileHandle* handle) { return handle->is_mappable() && handle->is_mapped(); }));

@@ -110,9 +110,13 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   }
   Status check_abandoned_changes(const Caller& caller) EXCLUDES(mutex_);
   bool has_failed_changes() EXCLUDES(mutex_);
+  // Whether a writer whose changes may be abandoned was killed, and has yet to close the file. Does not wait.
+  bool has_dying_writer() EXCLUDES(mutex_) { return !wait_for_dying_writers(/*includes_logs=*/false, {Deadline()}); }
   void run_after_pending_tasks(std::function<void()> callback) { tasks_.run_when_idle(std::move(callback)); }
   void stop_file(bool is_connected) EXCLUDES(mutex_);
   SteadyClock::time_point get_last_task_time() const { return tasks_.get_last_start_time(); }
+  // After a handover. Release 0.3.0 does not record what a crash would lose.
+  void record_loaded_changes() EXCLUDES(mutex_);
   bool has_running_tasks() { return !tasks_.is_idle(); }
   void wait_until_idle(Deadline deadline) EXCLUDES(mutex_);
 

@@ -119,7 +119,7 @@ ProcessRole WriterTable::get_role(ProcessIdentity process, const FileHandle* clo
       const std::optional<bool> is_same = compare_processes(other.process, process);
       if (is_same.has_value() ? *is_same && is_writer(record, other) : other.has_written) return ProcessRole::kWriter;
       has_other_writer |= other.has_written && !other.has_closed;
-      if (closed_handle != nullptr && handle != closed_handle) continue;
+      if (closed_handle != nullptr && handle != closed_handle && !other.has_truncated) continue;
       is_opener |= is_same == true;
       may_be_opener |= !is_same.has_value();
     }

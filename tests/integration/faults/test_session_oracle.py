@@ -160,6 +160,23 @@ def test_killed_worker_explains_only_an_error_of_the_next_flush_on_its_host(work
     assert find_violated_rules(calls, revisions, faults=[fault]) == expected_rules
 
 
+@pytest.mark.parametrize(
+    ("failed_kind", "errors", "expected_rules"),
+    [("close", ["EIO", None], set()), ("close", ["EIO", "EIO"], {"errors"}), ("stat", ["EIO", None], {"errors"})],
+)
+def test_failed_close_explains_only_an_error_of_the_next_fsync(failed_kind, errors, expected_rules):
+    calls, revisions = create_valid_history()
+    fault = create_call(200, "fault", 30, name="partition_nodes:mount")
+    calls[8] = create_call(8, "open", 30, session=8)
+    calls[9] = create_call(9, failed_kind, 32, session=8, error="EIO")
+    calls[10] = create_call(10, "open", 100, session=10)
+    for index, error in enumerate(errors):
+        calls[11 + index] = create_call(
+            11 + index, "fsync", 102 + 2 * index, session=10, reports_discard=True, error=error
+        )
+    assert find_violated_rules(calls, revisions, faults=[fault]) == expected_rules
+
+
 def test_failed_fsync_does_not_explain_a_head_with_later_writes():
     calls, revisions = create_valid_history()
     calls[8] = create_call(8, "fsync", 9.2, 9.5, session=1, is_flush=True) | FAILED

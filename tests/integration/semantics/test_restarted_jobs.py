@@ -56,6 +56,16 @@ def test_rename_during_the_exit_of_a_killed_writer_does_not_publish_its_edit(tes
     testbed.assert_head(base)
 
 
+def test_rename_of_a_directory_during_the_exit_of_a_killed_writer_fails(testbed):
+    publish_synced_file(testbed)
+    (testbed.local / "run").mkdir()
+    (testbed.local / "run/shard").hardlink_to(testbed.local / "model")
+    with testbed.stall_store("puts") as wait_for_stall:
+        kill_slow_writer(testbed, WRITE_DELTA, wait_for_stall)
+        with expect_errno(errno.EIO):
+            (testbed.local / "run").rename(testbed.local / "step")
+
+
 def test_open_during_the_commit_of_a_killed_writer_gets_the_head(testbed):
     testbed.publish_file(size=10)
     job = Job(testbed).run_statements("file = open(path, 'ab', 0)")
