@@ -10,8 +10,8 @@ calls, and 3 of 2,713 revisions lacked a store that preceded their `msync`. Sepa
 In between, a sibling thread stores with no fault, and the kernel's writeback before FSYNC, FLUSH or a direct read skips the clean page.
 `/proc/kpageflags` showed such pages locked and clean. ext4 is safe because its `page_mkwrite` dirties the page first.
 
-**Fix.** The fault holds the page's lock throughout. So before an `fsync`, a writer's close, an unlock or a direct read, the barrier helper
-maps the file through a page-cache handle and applies `MADV_POPULATE_READ` to its resident pages. That takes each lock and drops
+**Fix.** The fault holds the page's lock throughout. So before an `fsync`, a writer's close, an unlock or a direct read
+whose [cached pages differ](direct-read-writes-back-whole-mapping.md) from the file, the barrier helper maps the file through a page-cache handle and applies `MADV_POPULATE_READ` to its resident pages. That takes each lock and drops
 nothing. It then writes back what is dirty (`write_back_missed_stores`).
 
 | Detail | Handling |
@@ -35,8 +35,8 @@ A descriptor that the helper keeps would avoid the lookup, but would make an unm
 With the fix, 0 of 58 such checks failed on Linux 6.12 and 0 of 62 on 6.1, against 42 of 70 on 6.12 before.
 
 **Cost,** from three alternating runs at a load average of 60 on 32 cores. An `fsync`, `msync`, close or unlock takes about 0.2 s for each
-resident GiB that may be mapped, because FSYNC names no range: a one-page `msync` with 512 MiB cached took 106 to 151 ms, from 5 to 16. A
-direct 4 KiB read of such a range took 230 to 370 µs, from 80 to 130, and starts the writeback of the file's other dirty pages. A file with
+resident GiB that may be mapped, because FSYNC names no range: a one-page `msync` with 512 MiB cached took 106 to 151 ms, from 5 to 16. The
+close of an inherited descriptor, as at an `exec`, pays that too. A direct read of such a range needs one more round trip. A file with
 no `O_RDWR` handle, or with no page read since its open, pays nothing.
 
 **Test.** `test_store_during_the_write_fault_of_another_thread_is_not_missed`. Its `preempted` cases need a guest: `make test-write-faults`.

@@ -13,8 +13,8 @@ caller was preempted just before that, the file grew meanwhile, and its dirty pa
 
 - An extending direct write sends `FUSE_NOTIFY_STORE` of its last byte before its reply, to every cache generation. That raises the
   kernel's size and truncates nothing (`KernelCache::raise_size`).
-- Until then, replies have the previous size and follow an attribute invalidation, so the kernel ignores them. Every reply with
-  attributes passes `encode_entry`, which sends that invalidation.
+- A reply that is made meanwhile follows an attribute invalidation, so the kernel ignores it. One with the new size also
+  [waits](size-decreases-during-append.md) for the notification. Every reply with attributes passes `encode_entry`, which does both.
 - The kernel always applies the reply to CREATE. If that finds a file with a writer on this host, it gives `ESTALE`, and the kernel
   repeats the call as a lookup and an OPEN.
 

@@ -45,6 +45,11 @@ Status handle_getattr(Server& server, fuse_req_t request, fuse_ino_t node_id, fu
     vfs::DataPath::record_size_request(get_handle(info), get_caller(request));
   }
   const vfs::KernelInodePointer node = server.filesystem.get_inodes().get_node(node_id);
+  // A flush or a read waits for the helper, whose paths must not wait for the metadata.
+  const bool is_alias_path = node_id == vfs::kRootKernelInodeId || server.filesystem.get_inodes().get_file(*node);
+  if (is_alias_path && server.barrier.is_helper_thread(fuse_req_ctx(request)->pid)) {
+    return reply_attributes(request, server.filesystem.get_inodes().describe_node(*node));
+  }
   return reply_attributes(request,
                           TRY(server.filesystem.get_attribute_operations().get_attributes(*node, get_caller(request))));
 }

@@ -168,6 +168,10 @@ Status Barrier::refresh_size(vfs::KernelInodeId node_id, const CallContext& cont
   return run_request(node_id, {.operation = BarrierOperation::kRefreshSize, .holds_inode_lock = true}, [] {}, context);
 }
 
+Status Barrier::refresh_size_after_write(vfs::KernelInodeId node_id, const CallContext& context) {
+  return run_request(node_id, {BarrierOperation::kRefreshSizeAfterWrite}, [] {}, context);
+}
+
 Status Barrier::write_back_faulting_pages(vfs::KernelInodeId node_id, std::span<const ByteRange> ranges,
                                           bool holds_inode_lock, const CallContext& context) {
   static auto& wait_time =

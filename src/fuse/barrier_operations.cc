@@ -1,13 +1,16 @@
 #include "fuse/barrier_operations.h"
 
 #include <linux/openat2.h>
+#include <sched.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 #include <cstring>
 #include <span>
 #include <vector>
@@ -23,9 +26,9 @@ constexpr int kMaxRefreshCount = 8;
 
 // Each function that returns an int returns an error number, or 0.
 
-int set_attribute(const BarrierRequest& request) {
+int set_attribute(const char* path, const char* token) {
   const std::string name(kBarrierAttributeName);
-  return setxattr(request.path, name.c_str(), request.token, std::strlen(request.token), 0) == 0 ? 0 : errno;
+  return setxattr(path, name.c_str(), token, std::strlen(token), 0) == 0 ? 0 : errno;
 }
 
 // A close waits for the writeback of all the file's pages.
@@ -49,9 +52,9 @@ int refresh_size(const char* path) {
 }
 
 // A write fault holds the lock of its page until the page is dirty, and mapping a cached page needs that lock.
-int wait_for_write_faults(std::span<char> mapping) {
+int wait_for_write_faults(std::span<char> mapping, std::span<unsigned char> buffer) {
   const auto page_size = static_cast<size_t>(getpagesize());
-  std::vector<unsigned char> residency((mapping.size() + page_size - 1) / page_size);
+  const std::span<unsigned char> residency = buffer.first((mapping.size() + page_size - 1) / page_size);
   if (madvise(mapping.data(), mapping.size(), MADV_RANDOM) != 0 ||  // This disables read-ahead.
       mincore(mapping.data(), mapping.size(), residency.data()) != 0) {
     return errno;
@@ -70,11 +73,12 @@ int wait_for_write_faults(std::span<char> mapping) {
   return 0;
 }
 
-int write_back_range(const File& file, ByteRange range, const BarrierCommand& command) {
+int write_back_range(const File& file, ByteRange range, const BarrierCommand& command,
+                     std::span<unsigned char> buffer) {
   const auto offset = static_cast<off_t>(range.offset);
   void* const address = mmap(nullptr, range.length, PROT_READ, MAP_PRIVATE, file.descriptor(), offset);
   if (address == MAP_FAILED) return errno;
-  const int error_number = wait_for_write_faults({static_cast<char*>(address), range.length});
+  const int error_number = wait_for_write_faults({static_cast<char*>(address), range.length}, buffer);
   // The mount records a failed writeback itself.
   sync_file_range(file.descriptor(), offset, static_cast<off_t>(range.length),
                   SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
@@ -87,17 +91,32 @@ int write_back_range(const File& file, ByteRange range, const BarrierCommand& co
   return error_number;
 }
 
-int write_back_ranges(const File& file, const BarrierCommand& command) {
+// `buffer` has a byte for each page of a mapping.
+int write_back_ranges(const File& file, const BarrierCommand& command, std::span<unsigned char> buffer) {
   struct statx attributes{};
   if (statx(file.descriptor(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &attributes) != 0) return errno;
   for (const ByteRange range : std::span(command.ranges).first(command.range_count)) {
     const uint64_t end = std::min<uint64_t>(range.end(), attributes.stx_size);
     for (uint64_t offset = range.offset - range.offset % getpagesize(); offset < end; offset += kMaxMappingLength) {
-      const int error_number = write_back_range(file, {offset, std::min(end - offset, kMaxMappingLength)}, command);
+      const int error_number =
+          write_back_range(file, {offset, std::min(end - offset, kMaxMappingLength)}, command, buffer);
       if (error_number != 0) return error_number;
     }
   }
   return 0;
+}
+
+// An munmap() waits for the writeback of the whole file, under the mmap lock. In the helper that would block its other
+// requests, and after a crash of the daemon also the code that must refuse that writeback. So a child with its own
+// address space maps the file. It shares the descriptor table, so that its exit closes nothing, and it allocates no
+// memory.
+int write_back_ranges_in_child(const File& file, const BarrierCommand& command) {
+  std::vector<unsigned char> buffer(kMaxMappingLength / getpagesize());
+  const auto pid = static_cast<pid_t>(syscall(SYS_clone, CLONE_FILES | SIGCHLD, nullptr, nullptr, nullptr, nullptr));
+  if (pid == 0) syscall(SYS_exit_group, write_back_ranges(file, command, buffer));
+  int status = 0;
+  if (pid < 0 || TEMP_FAILURE_RETRY(waitpid(pid, &status, 0)) != pid) return errno;
+  return WIFEXITED(status) ? WEXITSTATUS(status) : EINTR;
 }
 
 // Any user may have replaced a component with a symlink.
@@ -112,18 +131,22 @@ int resolve_directory(const char* path) {
 void run_barrier_operation(const BarrierRequest& request, void (&send_reply)(const BarrierRequest&, int)) {
   switch (request.command.operation) {
     case BarrierOperation::kSetAttribute:
-      return send_reply(request, set_attribute(request));
+      return send_reply(request, set_attribute(request.path, request.token));
     case BarrierOperation::kCloseAndSetAttribute: {
       const int error_number = open_and_close(request.path);
-      return send_reply(request, error_number == 0 ? set_attribute(request) : error_number);
+      return send_reply(request, error_number == 0 ? set_attribute(request.path, request.token) : error_number);
     }
     case BarrierOperation::kResolveDirectory:
       return send_reply(request, resolve_directory(request.path));
     case BarrierOperation::kRefreshSize:
       return send_reply(request, refresh_size(request.path));
+    case BarrierOperation::kRefreshSizeAfterWrite:
+      set_attribute(request.path, "");  // The mount refuses it, once the kernel has the inode lock.
+      return send_reply(request, refresh_size(request.path));
     case BarrierOperation::kWriteBackFaultingPages: {
-      File file(open(request.path, O_RDONLY | O_CLOEXEC | kHelperMappingFlag));
-      const int error_number = file.descriptor() < 0 ? errno : write_back_ranges(file, request.command);
+      // Without O_NONBLOCK, the open would wait for the caller to give up a lease.
+      File file(open(request.path, O_RDONLY | O_CLOEXEC | O_NONBLOCK | kHelperMappingFlag));
+      const int error_number = file.descriptor() < 0 ? errno : write_back_ranges_in_child(file, request.command);
       // An open file would fail an unmount that follows the reply. But before Linux 5.16 a close takes the inode lock.
       if (!request.command.holds_inode_lock) file = {};
       return send_reply(request, error_number);

@@ -18,6 +18,7 @@ enum class BarrierOperation : uint8_t {
   kSetAttribute,
   kCloseAndSetAttribute,  // The helper first opens and closes the file.
   kRefreshSize,
+  kRefreshSizeAfterWrite,
   kWriteBackFaultingPages,
   kResolveDirectory,
 };

@@ -70,12 +70,22 @@ Status handle_copy_file_range(Server& server, fuse_req_t request, fuse_ino_t, of
   return {};
 }
 
+// The session reads every request into one memory buffer.
+void handle_retrieval_result(fuse_req_t request, void* cookie, fuse_ino_t node_id, off_t offset, fuse_bufvec* buffers) {
+  const ByteSpan bytes(static_cast<const uint8_t*>(buffers->buf[0].mem), buffers->buf[0].size);
+  static_cast<Server*>(fuse_req_userdata(request))
+      ->notifier.get_retriever()
+      .handle_result(cookie, node_id, offset, bytes);
+  fuse_reply_none(request);
+}
+
 }  // namespace
 
 void register_data_handlers(fuse_lowlevel_ops& operations) {
   operations.read = dispatch<handle_read>;
   operations.write = dispatch<handle_write>;
   operations.fallocate = dispatch<handle_fallocate>;
+  operations.retrieve_reply = handle_retrieval_result;
   operations.lseek = dispatch<handle_lseek>;
   operations.copy_file_range = dispatch<handle_copy_file_range>;
 }

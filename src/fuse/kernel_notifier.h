@@ -4,6 +4,7 @@
 #include <fuse_lowlevel.h>
 
 #include "base/metrics.h"
+#include "fuse/page_retriever.h"
 #include "vfs/kernel.h"
 
 namespace sparsefs::fuse {
@@ -43,6 +44,10 @@ class KernelNotifier final : public vfs::KernelCache {
     if (result == 0) return {};
     return make_error(ErrorCode::kIo, "FUSE_NOTIFY_STORE failed with error number {}", -result);
   }
+  Result<Buffer> retrieve_pages(vfs::KernelInodeId id, ByteRange range, const CallContext& context) override {
+    return retriever_.retrieve_pages(session_, id, range, context);
+  }
+  PageRetriever& get_retriever() { return retriever_; }
   bool supports_direct_mappings() const override { return supports_direct_mappings_; }
   bool supports_parallel_writes() const override { return supports_parallel_writes_; }
   bool is_background_queue_congested() const override { return 2 * background_count_.Value() >= kMaxBackgroundCount; }
@@ -58,6 +63,7 @@ class KernelNotifier final : public vfs::KernelCache {
 
   fuse_session* session_ = nullptr;
   dev_t device_ = 0;
+  PageRetriever retriever_;
   prometheus::Gauge& background_count_ = get_gauge("background_requests", "Page reads and writebacks being served");
   std::atomic<bool> supports_direct_mappings_ = false;
   std::atomic<bool> supports_parallel_writes_ = false;

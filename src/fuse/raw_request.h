@@ -32,7 +32,8 @@ T decode_argument(ByteSpan request, size_t offset = 0) {
 }
 
 inline bool expects_reply(uint32_t opcode) {
-  return opcode != FUSE_FORGET && opcode != FUSE_BATCH_FORGET && opcode != FUSE_INTERRUPT;
+  return opcode != FUSE_FORGET && opcode != FUSE_BATCH_FORGET && opcode != FUSE_INTERRUPT &&
+         opcode != FUSE_NOTIFY_REPLY;
 }
 
 // A failure means that the request or the connection is gone.

@@ -2,9 +2,28 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "base/metrics.h"
 
 namespace sparsefs::fuse {
+namespace {
+
+// A size above the kernel's would give SIGBUS to a caller that maps it, and the previous one may be below the bytes
+// that the caller has read. So a reply with the new size waits until the kernel has it. Returns false after a timeout.
+bool wait_for_extension(const vfs::KernelInode& node, uint64_t previous_size) {
+  constexpr Duration kTimeout{10000};
+  constexpr std::chrono::microseconds kMaxPollInterval{1000};
+  const CallContext context{make_deadline(kTimeout), Priority::kDemandRead, KillWatchdog::Watch::get_stop_token()};
+  for (std::chrono::microseconds interval{10}; node.get_size_before_extension() == previous_size;
+       interval = std::min(2 * interval, kMaxPollInterval)) {
+    if (context.is_expired()) return false;
+    std::this_thread::sleep_for(interval);
+  }
+  return true;
+}
+
+}  // namespace
 
 vfs::Caller get_caller(fuse_req_t request, const fuse_file_info* info) {
   const fuse_ctx& context = *fuse_req_ctx(request);
@@ -16,14 +35,18 @@ vfs::Caller get_caller(fuse_req_t request, const fuse_file_info* info) {
 }
 
 fuse_entry_param encode_entry(fuse_req_t request, const vfs::InodeDescription& description) {
-  // The kernel ignores attributes whose request predates an invalidation.
-  if (description.has_unstable_size) {
+  struct stat attributes = description.attributes;
+  if (const std::optional<uint64_t> previous_size = description.size_before_extension) {
     Server& server = *static_cast<Server*>(fuse_req_userdata(request));
-    server.notifier.invalidate_attributes(*server.filesystem.get_inodes().get_node(description.id));
+    const vfs::KernelInodePointer node = server.filesystem.get_inodes().get_node(description.id);
+    if (std::cmp_greater(attributes.st_size, *previous_size) && !wait_for_extension(*node, *previous_size)) {
+      attributes.st_size = static_cast<off_t>(*previous_size);
+    }
+    server.notifier.invalidate_attributes(*node);  // The kernel ignores attributes whose request predates this.
   }
   const double timeout_seconds = std::chrono::duration<double>(description.cache_timeout).count();
   return {.ino = description.id,
-          .attr = description.attributes,
+          .attr = attributes,
           .attr_timeout = timeout_seconds,
           .entry_timeout = 0};  // Every path is resolved anew (journal/path-resolution.md).
 }

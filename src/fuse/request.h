@@ -34,7 +34,8 @@ T& get_handle(const fuse_file_info* info) {
 }
 
 vfs::Caller get_caller(fuse_req_t request, const fuse_file_info* info = nullptr);
-// Every reply with attributes must come from this. It keeps the kernel from applying a size that is unstable.
+// Every reply with attributes must come from this. It may wait for an extending write, so the caller must hold no lock
+// that a write needs.
 fuse_entry_param encode_entry(fuse_req_t request, const vfs::InodeDescription& description);
 // Call it before the first request: an alert cannot see the increase that creates a counter.
 prometheus::Counter& get_io_error_counter();

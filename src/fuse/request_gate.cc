@@ -150,6 +150,7 @@ RequestGate::Rank RequestGate::get_rank(ByteSpan request) {
     case FUSE_FORGET:
     case FUSE_BATCH_FORGET:
     case FUSE_INTERRUPT:
+    case FUSE_NOTIFY_REPLY:
       return Rank::kPage;
     case FUSE_READ:
       return (decode_argument<fuse_read_in>(request).read_flags & FUSE_READ_LOCKOWNER) != 0 ? Rank::kData : Rank::kPage;

@@ -27,6 +27,9 @@ class KernelCache {
   // Overwrites or adds pages, and extends the kernel's size to the end of `bytes`. `id` includes a cache generation. It
   // waits for reads of those pages, so the caller must hold no lock.
   virtual Status store_pages(KernelInodeId id, uint64_t offset, const Buffer& bytes) = 0;
+  // Returns the bytes of `range` up to the first page that is not cached, and possibly fewer. `id` includes a cache
+  // generation. It takes no lock of the kernel, and changes no page.
+  virtual Result<Buffer> retrieve_pages(KernelInodeId id, ByteRange range, const CallContext& context) = 0;
 
   // From Linux 6.6 on, a direct handle can have shared mappings, and a direct read first writes back dirty pages.
   virtual bool supports_direct_mappings() const = 0;
@@ -76,6 +79,8 @@ class WriteBarrier {
   // Makes the kernel replace its size of the open inode `id`. Takes no inode lock. Only this call accepts
   // the result of encode_exact_generation().
   virtual Status refresh_size(KernelInodeId id, const CallContext& context) = 0;
+  // The same, once the running write() has ended, which takes the inode lock. It goes on after `context` has expired.
+  virtual Status refresh_size_after_write(KernelInodeId id, const CallContext& context) = 0;
   // A write fault makes a page writable for all threads of its process before it marks the page dirty, so writeback
   // can miss a completed store. This waits for such faults in `ranges`, and returns once their stores have reached the
   // mount. It may take the kernel's inode lock unless the caller has it. It fails if the mount's user may not read the

@@ -96,11 +96,13 @@ Result<Buffer> DataPath::read_range(FileHandle& handle, ByteRange range, IoPath 
   }
   handle.mark_active();
   KernelInode& node = *handle.get_node();
-  // Before Linux 6.6 the kernel writes back no dirty page at all before a direct read.
-  if (mappable_files_.may_have_dirty_pages()) {
-    TRY(write_back_missed_stores(environment_, node, range, /*holds_inode_lock=*/false, caller.stop_token));
-  }
-  Buffer bytes = TRY(validate_read_result(handle, handle.get_file()->read(range, caller.stop_token)));
+  const auto read_file = [&] {
+    return validate_read_result(handle, handle.get_file()->read(range, caller.stop_token));
+  };
+  Buffer bytes = TRY(mappable_files_.may_have_dirty_pages()
+                         ? read_with_missed_stores(environment_, node, range, handle.get_file()->get_state().size,
+                                                   read_file, caller.stop_token)
+                         : read_file());
   if (is_implicitly_direct(handle)) TRY(protect_read_buffer(node, range.offset, {bytes.data(), bytes.size()}, caller));
   if (mappable_files_.may_have_dirty_pages()) {
     TRY(convert_io_result(write_mapped_buffers(node, range.offset, {bytes.data(), bytes.size()}, caller)));
@@ -396,18 +398,7 @@ Status DataPath::stage_and_apply_write(FileHandle& handle, WriteRequest& request
   auto data = request.buffer.empty() ? overlay::WriteData(request.bytes)
                                      : overlay::WriteData(std::exchange(request.buffer, {}));
   if (request.path == IoPath::kDirect) {
-    // The kernel raises its size only when the whole write() ends, which no request reports. If a reply with attributes
-    // changes that size first, the kernel truncates the page cache to it without the inode lock, possibly after later
-    // writes and stores. So it applies no such reply until raise_size() has given it the new size.
-    const bool is_extension = range.end() > previous_size;
-    if (is_extension) node.begin_extension(previous_size);
-    const Status status = apply_direct_write(handle, range, std::move(data), writer, request.work_after_reply, caller);
-    if (is_extension && status) {
-      wait_for_tail_readers(node, range, previous_size, caller);
-      kernel_cache_.raise_size(node, range.end(), last_byte);
-    }
-    if (is_extension) node.end_extension();
-    return status;
+    return apply_direct_write(handle, range, std::move(data), last_byte, request.work_after_reply, caller);
   }
   const overlay::StagedRange write{range,
                                    TRY(convert_io_result(file->stage_bytes(std::move(data), caller.stop_token)))};
@@ -426,12 +417,18 @@ Status DataPath::stage_and_apply_write(FileHandle& handle, WriteRequest& request
   return status;
 }
 
+// The kernel raises its size only when the whole write() ends, which no request reports. If a reply with attributes
+// changes that size first, the kernel truncates the page cache to it without the inode lock, possibly after later
+// writes and stores. So it applies no such reply until raise_size() has given it the new size.
 Status DataPath::apply_direct_write(FileHandle& handle, ByteRange range, overlay::WriteData data,
-                                    std::optional<ThreadId> writer, overlay::DeferredWork* work_after_reply,
+                                    std::optional<uint8_t> last_byte, overlay::DeferredWork* work_after_reply,
                                     const Caller& caller) {
   KernelInode& node = *handle.get_node();
   const auto file = handle.get_file();
-  bool may_be_cached = false;
+  const std::optional<ThreadId> writer = last_byte ? std::optional(caller.thread_id) : std::nullopt;
+  std::optional<RunningChange> change;  // A discard must follow the change of the kernel's size.
+  std::optional<uint64_t> size_before_extension;
+  Result<bool> may_be_cached = false;
   {
     // The invalidation waits for writeback, which may need the staging space that these two keep from being freed.
     const overlay::StagedRange write{range,
@@ -439,16 +436,26 @@ Status DataPath::apply_direct_write(FileHandle& handle, ByteRange range, overlay
     overlay::DeferredWork own_work;
     overlay::DeferredWork& work =
         work_after_reply == nullptr || may_have_dirty_pages(handle, range) ? own_work : *work_after_reply;
-    std::optional<RunningChange> change;
     if (writer) change.emplace(TRY(handle.get_flush_controller().begin_application(handle, caller)));
-    may_be_cached = TRY(node.get_page_cache().apply_direct_write(range, [&](ByteRange) -> Status {
+    if (const uint64_t size = file->get_state().size; writer && range.end() > size) {
+      size_before_extension = size;
+      node.begin_extension(size);
+    }
+    may_be_cached = node.get_page_cache().apply_direct_write(range, [&](ByteRange) -> Status {
       // A mapping cannot extend its file.
       const uint64_t end = writer ? range.end() : std::min(range.end(), file->get_state().size);
       if (end <= range.offset) return {};
       return convert_io_result(apply_part(*file, write, {range.offset, end - range.offset}, writer, work));
-    }));
+    });
   }
-  invalidate_changed_pages(node, range, may_be_cached);
+  if (!size_before_extension) change.reset();
+  if (may_be_cached) invalidate_changed_pages(node, range, *may_be_cached);
+  if (may_be_cached && size_before_extension && last_byte) {
+    wait_for_tail_readers(node, range, *size_before_extension, caller);
+    kernel_cache_.raise_size(node, range.end(), *last_byte);
+  }
+  if (size_before_extension) node.end_extension();
+  TRY(may_be_cached);
   return {};
 }
 

@@ -87,10 +87,10 @@ class DataPath {
   bool has_storing_inheritor(FileHandle& handle, const ProcessStatus& killed_process);
   // Takes `request.buffer`.
   Status stage_and_apply_write(FileHandle& handle, WriteRequest& request, const Caller& caller);
-  // Stages `data`, and applies it to `range`. `writer` is absent for the buffer of a read. The uploads that fall due
-  // are added to `work_after_reply`, if that is set and no page has to be invalidated.
+  // Stages `data`, and applies it to `range`. `last_byte`, the last of `data`, is absent for the buffer of a read. The
+  // uploads that fall due are added to `work_after_reply`, if that is set and no page has to be invalidated.
   Status apply_direct_write(FileHandle& handle, ByteRange range, overlay::WriteData data,
-                            std::optional<ThreadId> writer, overlay::DeferredWork* work_after_reply,
+                            std::optional<uint8_t> last_byte, overlay::DeferredWork* work_after_reply,
                             const Caller& caller);
   // Must lie between a write to `range` of a file of `previous_size` bytes and the change of the kernel's size.
   void wait_for_tail_readers(KernelInode& node, ByteRange range, uint64_t previous_size, const Caller& caller);

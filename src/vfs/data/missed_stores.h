@@ -9,5 +9,10 @@ namespace sparsefs::vfs {
 // must hold no lock of this module. `holds_inode_lock` refers to the kernel's lock of the current cache generation.
 Status write_back_missed_stores(const Environment& environment, KernelInode& node, ByteRange range,
                                 bool holds_inode_lock, const std::stop_token& stop_token);
+// Returns the result of `read_file`, which reads `range` of a file of `size` bytes, with every completed store. The
+// writeback above affects the whole file, so this needs it only if a cached page differs from that result.
+Result<Buffer> read_with_missed_stores(const Environment& environment, KernelInode& node, ByteRange range,
+                                       uint64_t size, const std::function<Result<Buffer>()>& read_file,
+                                       const std::stop_token& stop_token);
 
 }  // namespace sparsefs::vfs

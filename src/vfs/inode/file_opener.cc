@@ -15,6 +15,17 @@ prometheus::Histogram& get_open_histogram() {
 
 NameUse get_name_use(int open_flags) { return is_open_for_writing(open_flags) ? NameUse::kWriting : NameUse::kReading; }
 
+// The kernel ignores attributes that a write has overtaken, so beside a writer it may have checked a former mode or
+// owner.
+bool is_access_revoked(const InodeState& state, int open_flags, const PermissionChecker& checker) {
+  constexpr int kExecutionFlag = 0x20;  // The kernel's __FMODE_EXEC.
+  const metadata::Permissions permissions = state.inode.get_permissions();
+  if (state.open.writer_permissions.value_or(permissions) == permissions) return false;
+  const uint32_t read_bit = (open_flags & kExecutionFlag) != 0 ? S_IXOTH : S_IROTH;
+  return !checker.has_access(permissions, ((open_flags & O_ACCMODE) != O_WRONLY ? read_bit : 0) |
+                                              (is_open_for_writing(open_flags) ? S_IWOTH : 0));
+}
+
 }  // namespace
 
 FileOpener::FileOpener(const Environment& environment, InodeTable& inodes, LookupHistory& lookups,
@@ -137,7 +148,13 @@ Result<OpenedNode> FileOpener::open_by_path(const KernelInodePointer& node, Cach
     inodes_.remove_reference(*node);
     return request_retry("the kernel inode was superseded during the open");
   }
-  if (is_open_for_writing(open_flags) && inodes_.get_state(*node).open.is_pinned_by_successor) {
+  const InodeState state = inodes_.get_state(*node);
+  if (is_access_revoked(state, open_flags, {processes_, caller})) {
+    inodes_.remove_reference(*node);
+    return make_error(ErrorCode::kPermissionDenied, "the present mode of inode {} refuses uid {}", state.inode.id,
+                      caller.uid);
+  }
+  if (is_open_for_writing(open_flags) && state.open.is_pinned_by_successor) {
     inodes_.remove_reference(*node);
     return make_error(ErrorCode::kStale, "the file was replaced, and can only be read");
   }

@@ -11,7 +11,8 @@ struct InodeDescription {
   KernelInodeId id = 0;  // 0 in a directory entry that is only a name; the kernel looks it up when it needs more.
   struct stat attributes{};
   SteadyClock::duration cache_timeout{};  // How long the kernel may keep the attributes. It keeps no name.
-  bool has_unstable_size = false;         // The kernel's size may differ, so the kernel must not apply `attributes`.
+  // Set during an extending write. The kernel's size may differ, so the kernel must not apply `attributes`.
+  std::optional<uint64_t> size_before_extension;
 };
 
 // The st_ino of an inode in a snapshot, which is the same on every host.

@@ -11,15 +11,14 @@ SteadyClock::time_point InodeTableState::get_cache_expiry(KernelInode& node) {
 InodeDescription InodeTableState::make_description(KernelInode& node) {
   const InodeState& state = access_state(node);
   const bool has_open_name = state.open.file && !index.get_names().list_names(node, NameUse::kReading).empty();
-  struct stat attributes = make_attributes(node, state, has_open_name);
+  const struct stat attributes = make_attributes(node, state, has_open_name);
   // A chmod of the real inode does not invalidate the kernel's attributes of its views.
   if (node.is_virtual()) return {node.get_current_id(), attributes};
   // The next GETATTR corrects the parent.
   if (index.has_outdated_parent(node)) return {node.get_current_id(), attributes};
-  // This must follow the read of the size. A size above the kernel's would give SIGBUS to a caller that maps it.
+  // This must follow the read of the size.
   if (const std::optional<uint64_t> previous_size = node.get_size_before_extension()) {
-    attributes.st_size = static_cast<off_t>(*previous_size);
-    return {.id = node.get_current_id(), .attributes = attributes, .has_unstable_size = true};
+    return {.id = node.get_current_id(), .attributes = attributes, .size_before_extension = previous_size};
   }
   if (node.get_tail_readers().needs_announcements()) return {node.get_current_id(), attributes};
   // The kernel applies the reply to a waiter's O_TRUNC even if an invalidation of the link count has overtaken it.

@@ -14,7 +14,7 @@ class PermissionChecker {
 
   // Whether the caller is the owner, or has the privilege to act as the owner.
   bool has_owner_rights(const metadata::Permissions& permissions) const;
-  // `access_bits` is a combination of S_IROTH and S_IWOTH.
+  // `access_bits` is a combination of S_IROTH, S_IWOTH and S_IXOTH.
   bool has_access(const metadata::Permissions& permissions, uint32_t access_bits) const;
 
   // Whether `change` only clears set-ID bits of another user's file, as the kernel does before a write.

@@ -18,6 +18,7 @@ from support.file_model import (
     check_libc_result,
     generate_bytes,
     libc,
+    repeat_in_background,
     requires_shared_mappings,
 )
 from support.jobs import Job, publish_synced_file
@@ -113,6 +114,35 @@ def test_preempted_followers_of_a_log_read_no_zeros(testbed, flags, call_name):
     assert [follower.receive_message() for follower in followers if follower.connection.poll()] == []
 
 
+@pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_RDWR], ids=["O_RDONLY", "O_RDWR"])
+def test_size_is_never_below_the_bytes_that_were_read(testbed, flags):
+    log = testbed.open_file(testbed.local / "log", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    reader = testbed.open_file(log.path, flags)
+    offset = 0
+    with repeat_in_background(lambda: os.write(log.descriptor, LINE)):
+        for _ in range(10_000):
+            offset += len(reader.read(offset, 64 * KIB))
+            assert reader.get_size() >= offset
+
+
+def start_computing_reader(testbed):
+    """Each append waits for it, which prolongs the extension."""
+    Job(testbed).run_statements("fd = os.open(path, os.O_RDONLY)").send_statements("while True: pass")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs another user")
+def test_appends_do_not_hide_the_chmod_of_another_host(testbed):
+    testbed.publish_file(size=100)
+    log = testbed.open_file(testbed.local / "model", os.O_WRONLY | os.O_APPEND)
+    other_user = Job(testbed).run_statements("os.setgroups([]); os.setgid(65534); os.setuid(65534)")
+    other_user.run_statements("os.close(os.open(path, os.O_RDONLY))")
+    start_computing_reader(testbed)
+    with repeat_in_background(lambda: os.write(log.descriptor, LINE)):
+        (testbed.remote / "model").chmod(0o600)
+        time.sleep(1.2)
+        other_user.run_statements("os.open(path, os.O_RDONLY)", expected=errno.EACCES)
+
+
 def count_sent_bytes(descriptor):
     """sendfile() trusts the kernel's size, and requests no attributes."""
     with open(os.devnull, "wb") as output:
@@ -157,6 +187,20 @@ def test_append_after_a_discard_goes_to_the_end_of_the_base(testbed):
         expected=6,
     )
     testbed.assert_head(base + b"record")
+
+
+@pytest.mark.parametrize("attempt", range(3))
+def test_discard_during_an_extending_write_leaves_the_size_of_the_base(testbed, attempt):
+    base = publish_synced_file(testbed)
+    reader = testbed.open_file(testbed.local / "model", os.O_RDONLY)
+    victim = Job(testbed).run_statements(f"fd = os.open(path, os.O_WRONLY | os.O_TRUNC); os.write(fd, b'n' * {MIB})")
+    survivor = Job(testbed).run_statements(f"fd = os.open(path, os.O_WRONLY); os.pwrite(fd, b's', {MIB})")
+    start_computing_reader(testbed)
+    survivor.send_statements(f"for offset in range({MIB}, {8 * MIB}, 10): os.pwrite(fd, b's' * 10, offset)")
+    victim.kill_process()
+    testbed.open_file(reader.path, os.O_RDONLY)
+    assert int(survivor.process.stdout.readline()) == errno.EIO
+    assert count_sent_bytes(reader.descriptor) == len(base)
 
 
 @requires_shared_mappings

@@ -226,3 +226,28 @@ def test_shared_mapping_during_a_write_from_a_nonresident_buffer_does_not_deadlo
         job = testbed.start_process(map_during_write, tmp_path / "source", testbed.local / f"model-{index}")
         assert job.wait_for_exit() == 0
     testbed.assert_head(data + bytes(len(data)), "model-0")
+
+
+def test_direct_read_of_a_clean_page_writes_back_no_other_page(testbed):
+    file = testbed.open_file(testbed.local / "model", os.O_RDWR | os.O_CREAT)
+    file.truncate(8 * MIB)
+    with Mapping(file.descriptor, 8 * MIB) as mapping:
+        mapping.load(0, 1)
+        mapping.store_random(file.expected, 4 * MIB, MIB)
+        file.assert_range(0, 2 * MIB)
+        assert testbed.local.get_counter("write_fault_wait_seconds_count") == 0
+        file.assert_contents()
+        mapping.msync()
+    testbed.assert_head(file.expected)
+
+
+@requires_shared_mappings
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the helper's open of the file breaks the lease")
+def test_fsync_of_a_mapped_file_keeps_the_write_lease_of_its_caller(testbed):
+    testbed.publish_file(size=MIB)
+    Job(testbed).run_statements(
+        "signal.signal(signal.SIGIO, signal.SIG_IGN); fd = os.open(path, os.O_RDWR); "
+        "fcntl.fcntl(fd, fcntl.F_SETLEASE, fcntl.F_WRLCK); mapping = mmap.mmap(fd, 0); mapping[0] = 1; os.fsync(fd); "
+        "result = fcntl.fcntl(fd, fcntl.F_GETLEASE) == fcntl.F_WRLCK",
+        expected=True,
+    )
