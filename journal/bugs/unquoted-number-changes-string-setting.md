@@ -6,6 +6,9 @@
 
 **Cause.** The parsed number was formatted again.
 
-**Fix.** A string or a path takes the text of the file, and so does any fraction.
+**Fix.** A string or a path takes the text of the file.
+
+**Failed attempts.** Doing so for numeric keys too refused `8.0` and `1.2e2`, which 0.3.0 accepts. A second tester found
+that.
 
 **Test.** `ConfigTest.UnquotedNumberKeepsItsDigits` in `tests/unit/base/config_reader_test.cc`.

@@ -189,15 +189,14 @@ struct ConfigReader::State {
            std::views::take(source.end.column - source.begin.column) | std::ranges::to<std::string>();
   }
 
-  // Returns a string as it is, and a number as it was written: 2024.10 and 2024.1 name two directories. An integer for
-  // a numeric key is converted to decimal digits instead.
+  // Returns the value as text. If `is_name`, a number keeps its digits: 2024.10 and 2024.1 are two directories.
   std::optional<std::string> find_text(std::string_view key, bool is_name) {
     const toml::node* node = find_node(key);
     if (!node) return std::nullopt;
     if (const auto* text = node->as_string()) return text->get();
     if (is_name && node->is_number() && node->source().begin) return get_source_text(node->source());
     if (const auto* integer = node->as_integer()) return std::to_string(integer->get());
-    if (node->is_floating_point()) return get_source_text(node->source());
+    if (const auto* number = node->as_floating_point()) return std::format("{}", number->get());
     if (const auto* boolean = node->as_boolean()) return std::format("{}", boolean->get());
     problems.push_back(describe_problem(node, key, "expected a single string, number or boolean"));
     return std::nullopt;

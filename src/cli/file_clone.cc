@@ -4,6 +4,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <iostream>
+
+#include "cli/output.h"
 #include "fuse/control_client.h"
 #include "vfs/control/control_names.h"
 
@@ -44,7 +47,8 @@ Result<bool> copy_unless_changed(const File& source, const File& target, const s
   return TRY(read_version(source)) == version;
 }
 
-Result<File> open_head(const File& source, const std::filesystem::path& source_path) {
+// Returns nothing for a file that has had no commit.
+Result<std::optional<File>> open_head(const File& source, const std::filesystem::path& source_path) {
   std::error_code error;
   const std::filesystem::path path = canonical(source_path, error);
   if (error) return make_error(ErrorCode::kIo, "cannot resolve {}: {}", source_path.string(), error.message());
@@ -52,9 +56,12 @@ Result<File> open_head(const File& source, const std::filesystem::path& source_p
   for (int attempt = 0; attempt < kMaxHeadAttemptCount; ++attempt) {
     const auto identity = TRY(fuse::query_open_file(source, path, {{"command", "snapshot"}, {"action", "identify"}}));
     Result<File> head = File::open(directory / path.filename() / identity["sequence"].dump(), O_RDONLY);
-    if (!has_error_code(head, ErrorCode::kNotFound)) return head;
+    if (!has_error_code(head, ErrorCode::kNotFound)) return TRY(std::move(head));
+    const auto was_head = [](const nlohmann::json& entry) { return entry["was_head"] == true; };
+    if (std::ranges::none_of(TRY(fuse::query_open_file(source, path, {{"command", "log"}})), was_head))
+      return std::nullopt;
   }
-  return make_error(ErrorCode::kConflict, "{} is being written, and has no revision to clone", source_path.string());
+  return make_error(ErrorCode::kConflict, "the head of {} keeps changing", source_path.string());
 }
 
 }  // namespace
@@ -63,7 +70,9 @@ Status clone_contents(const File& source, const std::filesystem::path& source_pa
                       const std::stop_token& stop_token) {
   if (!TRY(copy_unless_changed(source, target, stop_token))) {
     if (ftruncate(target.descriptor(), 0) != 0) return make_system_error("ftruncate");
-    if (!TRY(copy_unless_changed(TRY(open_head(source, source_path)), target, stop_token))) {
+    std::cerr << format_table({{source_path.string() + " is being written, so its clone has only what is committed"}});
+    const std::optional<File> head = TRY(open_head(source, source_path));
+    if (head && !TRY(copy_unless_changed(*head, target, stop_token))) {
       return make_error(ErrorCode::kConflict, "a revision of {} changed during the clone", source_path.string());
     }
   }

@@ -22,8 +22,6 @@ struct PlannedEntry {
   struct stat attributes{};
   bool removes_old_entry = false;  // One of the two is a directory, and the other is not.
   std::string staged_name;         // Empty for a directory.
-  // If the old entry is a regular file and the new one has several names: the old files of all those names.
-  std::shared_ptr<std::set<ino_t>> replaced_inode_numbers;
   // The rest is for a directory.
   bool is_new = false;
   std::vector<PlannedEntry> children;
@@ -187,11 +185,6 @@ class RestorePlanner {
             (old_entry.mapped().st_nlink == 1 || kept_inode_numbers_.insert(old_entry.mapped().st_ino).second)) {
           continue;
         }
-        if (has_counterpart && attributes.st_nlink > 1 && S_ISREG(old_entry.mapped().st_mode)) {
-          entry.replaced_inode_numbers =
-              replaced_by_link_.try_emplace(attributes.st_ino, std::make_shared<std::set<ino_t>>()).first->second;
-          entry.replaced_inode_numbers->insert(old_entry.mapped().st_ino);
-        }
         entry.staged_name = std::to_string(staged_count_++);
         TRY(stage_entry(source, entry));
       }
@@ -233,21 +226,8 @@ class RestorePlanner {
   const std::stop_token& stop_token_;
   uint64_t staged_count_ = 0;
   std::map<ino_t, std::string> staged_links_;
-  std::map<ino_t, std::shared_ptr<std::set<ino_t>>> replaced_by_link_;
   std::set<ino_t> kept_inode_numbers_;
 };
-
-// The histories of all the files that one file replaces become one, of which retention keeps the newest revisions. This
-// makes the head of `name` one of those.
-Status commit_head_again(const OpenDirectory& directory, const std::string& name) {
-  const Result<File> file = directory.open_file(name, O_RDWR);
-  if (has_error_code(file, ErrorCode::kPermissionDenied)) return {};  // A rename needs no such permission.
-  if (!file) return std::unexpected(file.error());
-  const std::filesystem::path path = directory.path / name;
-  const auto identity = TRY(fuse::query_open_file(*file, path, {{"command", "snapshot"}, {"action", "identify"}}));
-  TRY(fuse::query_open_file(*file, path, {{"command", "restore"}, {"sequence", identity["sequence"]}}));
-  return {};
-}
 
 // The second phase. A stop request does not interrupt it, since that would leave a mixture of two trees.
 Status apply_plan(const PlannedEntry& plan, const OpenDirectory& staging, const OpenDirectory& target,
@@ -256,9 +236,6 @@ Status apply_plan(const PlannedEntry& plan, const OpenDirectory& staging, const 
   TRY(set_policy(target, plan.own_policy));
   for (const PlannedEntry& entry : plan.children) {
     if (entry.removes_old_entry) TRY(remove_tree(target, entry.name));
-    if (entry.replaced_inode_numbers && entry.replaced_inode_numbers->size() > 1) {
-      TRY(commit_head_again(target, entry.name));
-    }
     if (!entry.staged_name.empty()) {
       TRY(target.check_call(::renameat(staging.file.descriptor(), entry.staged_name.c_str(), target.file.descriptor(),
                                        entry.name.c_str()),

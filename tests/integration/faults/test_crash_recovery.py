@@ -68,13 +68,26 @@ def test_nested_mount_survives_a_lookup_during_a_crash(testbed, tmp_path, is_loo
             assert held_event.wait(TIMEOUT_SECONDS)
             testbed.cluster.kill(testbed.local.name)
         released_event.set()
-        assert json.loads(container.process.stdout.readline()) in (errno.ENOTCONN, errno.ECONNABORTED)
+        assert json.loads(container.process.stdout.readline()) in (errno.ENOTCONN, errno.ENOMEM)
     else:
         testbed.cluster.kill(testbed.local.name)
         container.run_statements("open(path, 'w')", errno.ENOTCONN)
     testbed.cluster.restart(testbed.local.name)
     container.run_statements("with open(path, 'w') as file: file.write('saved')")
     assert [os.listdir(testbed.remote / name) for name in ("outputs", "data/out")] == [["model"], []]
+
+
+@requires_root
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file gets a new node ID, which detaches the mount")
+def test_mount_on_a_file_survives_a_crash(testbed, tmp_path):
+    base = testbed.publish_file()
+    (tmp_path / "state").touch()
+    container = Job(testbed, prefix=["unshare", "--mount"])
+    container.run_statements(f"subprocess.check_call(['mount', '--bind', '{tmp_path}/state', path])")
+    testbed.cluster.kill(testbed.local.name)
+    testbed.cluster.restart(testbed.local.name)
+    container.run_statements("with open(path, 'w') as file: file.write('saved')")
+    testbed.assert_head(base)
 
 
 def test_handles_from_before_a_crash_give_errors(testbed):

@@ -168,6 +168,36 @@ def test_restore_of_hard_links_keeps_the_head_of_each_replaced_file(start_cluste
     assert {b"better", b"step 7"} <= set(read_revisions(directory / "best"))
 
 
+def test_restore_of_hard_links_replaces_an_empty_file_and_leaves_an_outer_one(shared_cluster, directory):
+    run = directory / "run"
+    run.mkdir()
+    (run / "a").write_bytes(b"snapshot")
+    for name in "bc":
+        os.link(run / "a", run / name)
+    shared_cluster.run("snapshot", "create", run, "start")
+    for name in "bc":
+        (run / name).unlink()
+    (run / "b").touch()
+    (directory / "outer").write_bytes(b"outer")
+    os.link(directory / "outer", run / "c")
+    shared_cluster.run("restore", run, "start")
+    assert [(run / name).read_bytes() for name in "abc"] == [b"snapshot"] * 3
+    assert read_revisions(directory / "outer") == [b"outer"]
+
+
+def test_tree_is_cloned_beside_the_writer_of_a_new_log(shared_cluster, directory):
+    (directory / "run").mkdir()
+    program = "import os, sys\nlog = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)\nwhile True: os.write(log, b'r')"
+    with subprocess.Popen([sys.executable, "-c", program, directory / "run/log"]) as logger:
+        try:
+            wait_until(lambda: any(path.stat().st_size for path in (directory / "run").iterdir()), "the first row")
+            for index in range(5):
+                shared_cluster.run("clone", directory / "run", directory / f"copy-{index}")
+                assert not (directory / f"copy-{index}/log").read_bytes().strip(b"r")
+        finally:
+            logger.kill()
+
+
 def test_restore_splits_only_the_hard_links_that_the_snapshot_lacks(shared_cluster, directory):
     run = directory / "run"
     run.mkdir()

@@ -66,7 +66,7 @@ TEST(ConfigTest, UnquotedNumberKeepsItsDigits) {
   }
   EXPECT_EQ(parse_options("\ntest = {names = ['é'], path = 1.10}").value().path, "/etc/1.10");
   EXPECT_EQ(parse_options("test.count = 0x5").value().count, 5u);
-  EXPECT_FALSE(parse_options("test.count = 1.000"));
+  EXPECT_EQ(parse_options("test.count = 8.0").value().count, 8u);
 }
 
 TEST(ConfigTest, OverridesReplaceValuesOfEveryType) {
