@@ -18,6 +18,8 @@ otherwise gives `ESTALE`.
 save of a group's file on its host, also root's. That fix also let a `chown` by name change what the open had recorded,
 so the former owner could overwrite root's next file.
 
+A later open by root also made the unknown writers of a handed-over file count as root.
+
 **Limit.** Nothing is recorded for a handle from before an upgrade, which is judged by the file's present attributes.
 
 **Cost.** An open for writing by a user other than root reads `/proc` once more. A refused commit leaves no draft.

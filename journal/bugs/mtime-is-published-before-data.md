@@ -11,6 +11,9 @@ succeeded.
 **Fix.** A given mtime on such a file becomes part of those changes, and is committed or discarded with them. The
 present time is still stored at once, because programs use it as a heartbeat for other hosts.
 
+A model that tested this found that the commit then had that same mtime, and that a truncation to the same size stored one
+too. The commit now takes a later time, and that truncation is part of the changes.
+
 **Limit.** Under `commit=fsync`, a `utime` after the unsynced `close`, as by `rsync -a --inplace`, applies to the old
 head. So does one that arrives while the commit of all changes is in flight, if that then fails.
 

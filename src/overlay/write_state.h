@@ -27,7 +27,10 @@ struct WriteState {
   static WriteState create(const OverlayOptions& options, const CommittedBase& base);
 
   CommittedBase get_committed_base() const;
-  Timestamp get_commit_mtime() const { return layers.get_cut_mtime().value_or(mtime); }
+  Timestamp get_commit_mtime() const {
+    const Timestamp cut_mtime = layers.get_cut_mtime().value_or(mtime);
+    return cut_mtime == touch_time ? get_wall_time() : cut_mtime;
+  }
   bool needs_background_fold(const RangeLimits& limits) const {
     return !permanent_error && !is_fold_scheduled && (discarded_commit || layers.needs_fold(limits));
   }
@@ -52,6 +55,8 @@ struct WriteState {
   std::optional<Error> permanent_error;
   std::optional<Error> commit_refusal;     // Fails flushes only.
   std::optional<metadata::Author> author;  // Of the last change.
+  // The present time that utime(2) has given to the head. A commit must not have it too, or mirrors would skip that.
+  std::optional<Timestamp> touch_time;
 };
 
 // A WriteState with the file's mutex. The functions passed in run under that mutex, so they must not wait, submit a

@@ -192,7 +192,7 @@ Result<Inode> ControlQueries::resolve_inode(KernelInode& node, uint32_t access_b
   const InodeState state = inodes_.get_state(node);
   if (state.inode.link_count > 0 || inodes_.get_names().find_open_node(state.last_name).get() != &node)
     return state.inode;
-  const Inode replacement = TRY(directory_tree_.lookup(state.last_name, context));
+  Inode replacement = TRY(directory_tree_.lookup(state.last_name, context));
   if (!S_ISREG(replacement.mode)) return make_error(ErrorCode::kNotFound, "another host has removed the file");
   if (!PermissionChecker(environment_.services.processes, caller)
            .has_access(replacement.get_permissions(), access_bits)) {

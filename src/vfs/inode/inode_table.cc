@@ -244,7 +244,7 @@ Status InodeTable::record_attribute_change(KernelInode& node, const metadata::At
   if (inode) table_.index.update_view_directories(*inode, table_.clock.now());
   ++table_.change_count;
   if (change.mtime) state.inode.mtime = *change.mtime;
-  if (change.mtime && state.open.file) state.open.file->set_mtime(*change.mtime);
+  if (change.mtime && state.open.file) state.open.file->set_mtime(*change.mtime, change.has_explicit_time);
   return {};
 }
 

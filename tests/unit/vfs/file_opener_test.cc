@@ -32,5 +32,15 @@ TEST_F(FileOpenerTest, RepeatedOpenSucceedsIfTheReaderOfAReplacedFileClosesAfter
   filesystem.release_handle(*handle);
 }
 
+TEST_F(FileOpenerTest, OpenByRootDoesNotAuthorizeAHandleWithoutRecordedCredentials) {
+  const ProcessId process = host.start_process();
+  const KernelInodePointer node = unwrap(host.open_file(process, name, O_RDONLY))->get_node();
+  InodeTable& inodes = host.get_filesystem().get_inodes();
+  const FileHandle handed_over(node, inodes.get_file(*node), {.uid = 1}, O_WRONLY, HandleMode::kDirect, 0);
+  unwrap(host.open_file(process, name, O_WRONLY));
+  EXPECT_FALSE(metadata::can_redirect_change(inodes.get_state(*node).get_authorized_permissions(),
+                                             {.mode = 0600, .uid = 0, .gid = 2}));
+}
+
 }  // namespace
 }  // namespace sparsefs::vfs
