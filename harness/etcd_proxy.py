@@ -83,7 +83,7 @@ class EtcdProxy(Proxy):
         """Sends `transaction` on a connection of its own, and returns whether it is known to have succeeded."""
         request = Request("POST", "/v3/kv/txn", {}, json.dumps(transaction).encode())
         try:
-            status, body = await asyncio.to_thread(
+            status, body, _ = await asyncio.to_thread(
                 send_request, f"{self._host}:{self._port}", request, self._gateway_client_tls, timeout_seconds
             )
         except (OSError, http.client.HTTPException):

@@ -62,7 +62,7 @@ Result<std::optional<store::PlacementMap>> RecoveryAgent::offer_record_if_etcd_i
   if (stored_map != nullptr) {
     // A member with an empty disk that starts before any offer is made creates a foreign map. A filesystem on other
     // nodes means that meta.endpoints is wrong, and an offer would stop that cluster's mounts.
-    const store::PlacementMap map = TRY(store::PlacementMap::parse(stored_map->value));
+    store::PlacementMap map = TRY(store::PlacementMap::parse(stored_map->value));
     if (map.cluster_id() == own_map.cluster_id()) {
       // The restore that must be run again reads its backup from this node.
       if (TRY(etcd::read_restore_generation(unbound_etcd_, context)).is_restoring) return map;
