@@ -168,6 +168,7 @@ Status DataPath::truncate_file(FileHandle& handle, uint64_t size, const Caller& 
     // A revision for this would be unsynced, and so end the protection of a checkpoint.
     const overlay::FileState state = handle.get_file()->get_state();
     if (size == state.size && size == state.committed_size) {
+      if (handle.get_file()->try_set_uncommitted_mtime(get_wall_time())) return {};
       return attributes_.change_attributes(*handle.get_node(), {.mtime = get_wall_time()}, caller);
     }
   }

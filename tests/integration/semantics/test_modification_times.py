@@ -77,7 +77,6 @@ def test_touch_of_a_dirty_file_reaches_other_hosts_at_once(testbed):
     assert get_head_mtime(testbed) > touch_time
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a truncation stores the mtime at once")
 def test_truncation_of_a_dirty_file_to_its_size_publishes_no_mtime(testbed):
     file, base = testbed.open_base_file()
     base_mtime = get_head_mtime(testbed)
