@@ -53,7 +53,10 @@ def write_to_each_file(connection, directory, file_count):
 
 
 def get_address_space_size(process_id):
-    return int(Path(f"/proc/{process_id}/statm").read_text().split()[0]) * mmap.PAGESIZE
+    try:
+        return int(Path(f"/proc/{process_id}/statm").read_text().split()[0]) * mmap.PAGESIZE
+    except (FileNotFoundError, ProcessLookupError) as error:
+        raise AssertionError(f"the mount, process {process_id}, has ended") from error
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="nothing bounds the threads of blocked writes")
