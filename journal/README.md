@@ -3,6 +3,9 @@
 One entry for each key decision: the problem, the options with their numbers, and what failed. An entry describes the code at
 the time of its decision; [the manual](../README.md#documentation) describes it now.
 
+[`bugs/`](bugs/) has one file for each fault: who found it, its cause, its fix or why it is open, and its test. The testers were
+models.
+
 ## Semantics and the kernel
 
 - [The mount's logic outside the FUSE handlers](vfs-module.md)
