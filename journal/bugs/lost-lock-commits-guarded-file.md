@@ -1,18 +1,27 @@
-# A lock file does not cover the file that it guards
+# A lock file did not cover the file that it guards
 
 **Found by.** The documents of release 0.3.0 admitted it. A model that had not written the code reproduced it.
 
 **Symptom.** A process takes a lock file and edits a data file. If it unlocks before it closes the data file, or its
-host loses the lock after 20 s without etcd, the next holder reads the old data. The late commit then replaces that
+host loses the lock after 20 s without etcd, the next holder reads the old data. The late commit then replaced that
 holder's update, with no error.
 
 **Cause.** The flush of an unlock and the fencing key apply to the locked file alone. No call tells the mount which
 other files a lock guards.
 
-**Fix.** None yet. Close or sync the data file before the unlock, and lock the data file itself where a paused host
-matters.
+**Fix.** A lock guards a file that two of its holders write. `GuardLockTable` notes the exclusive locks that an opener or its
+ancestors hold, and the commit stores them with the etcd revision of each grant. A commit or a rename gives `ESTALE` if the head is
+from a later grant. So does a commit whose base lacks an earlier holder's commit that followed its own grant. Holders that
+close before they unlock meet neither condition. A lock is identified by its directory and name, because `filelock` removes its file.
 
-**Rejected.** These guess from the process that opened the file. They were worked through, and not built.
+**Cost.** A commit of a file that was opened under such a lock takes five etcd requests in place of one, by reading; the time was not
+measured. While a host holds such a lock, each writable open and rename reads the ancestors of its caller in `/proc`.
+
+**Still open.** The next holder reads the file and closes it, the late commit arrives, and that holder then writes through a new open or a
+rename. Its calls are those of a holder that read after the late commit, or that never reads. Refusing the late commit itself is
+the second row below.
+
+**Rejected.** These guess from one holder alone. They were worked through, and not built.
 
 | Rule for files that the holder opens for writing | Harm |
 |---|---|
@@ -20,4 +29,5 @@ matters.
 | Their commits need the lock's key | After one long pause, a job that holds a lock for its lifetime can never save again |
 | Their commits need their base | Misses a rewrite, a rename, and a next holder that commits last. The same rule gave [`ESTALE` to readers of LMDB](lmdb-reader-makes-other-commits-stale.md) |
 
-**Test.** `test_update_of_a_file_that_a_lock_file_guards_is_kept_or_fails`, expected to fail.
+**Tests.** `tests/integration/semantics/test_lock_files.py`. Its expected failure is
+`test_next_holder_that_has_read_through_another_open_keeps_a_late_commit`.

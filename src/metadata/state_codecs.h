@@ -85,12 +85,13 @@ struct StateCodec<metadata::LockKey> {
     return std::make_unique<LockKey>(archive.get_context<metadata::ClusterLocks>(), holder, key);
   }
 
-  // Release 0.3.0 has these two members, and deletes a key in the background if they have these values.
-  static void transfer(StateArchive& archive, LockKey&) {
+  // Release 0.3.0 has the first two members, and deletes a key in the background if they have these values.
+  static void transfer(StateArchive& archive, LockKey& self) {
     bool may_have_delayed_put = true;
     bool is_deleted = false;
     archive.transfer_field("may_have_delayed_put_", may_have_delayed_put);
     archive.transfer_field("is_deleted_", is_deleted);
+    TRANSFER_MEMBER(creation_sequence_);
   }
 };
 

@@ -320,11 +320,17 @@ struct StateCodec<vfs::LocalLocks> {
 
 // Not carried: each waiting request is repeated, and adds itself to blocking_owners_ again.
 template <>
+struct StateCodec<vfs::GuardLockTable> {
+  static void transfer(StateArchive& archive, vfs::GuardLockTable& self) WHILE_IDLE { TRANSFER_MEMBER(grants_); }
+};
+
+template <>
 struct StateCodec<vfs::FileLocks> {
   static void transfer(StateArchive& archive, vfs::FileLocks& self) WHILE_IDLE {
     TRANSFER_MEMBER(files_);
     TRANSFER_MEMBER(file_ids_);
     TRANSFER_MEMBER(detached_owner_count_);
+    TRANSFER_MEMBER(guard_locks_);
   }
 };
 

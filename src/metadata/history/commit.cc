@@ -147,12 +147,12 @@ class Committer {
       return make_error(ErrorCode::kConflict, "an earlier commit to inode {} has applied and replaced the base",
                         base_.inode_id);
     }
-    const bool needs_check = base_.pending_commit || !has_one_registration() || requires_base();
+    const bool needs_check = base_.pending_commit || !has_one_registration() || requires_base() || is_guarded();
     // A copy that arrives after its pins were released must fail. If they are too many to compare, the waiter does
     // that.
     const bool needs_waiter =
         request_.is_draft || request_.upload_pins.size() + request_.source_pins.size() > kMaxComparedPinCount;
-    if (!needs_waiter && request_.conflict != ConflictPolicy::kReplace) return commit_on_base();
+    if (!needs_waiter && (request_.conflict != ConflictPolicy::kReplace || is_guarded())) return commit_on_base();
     if (!needs_check && !needs_waiter) {
       const etcd::Sequence observed_revision =
           std::max({environment_.observed_revision, base_.create_revision, base_.commit_key_revision});
@@ -168,6 +168,10 @@ class Committer {
   bool requires_base() const {
     return !request_.is_draft &&
            (request_.kind == CommitKind::kBackground || request_.conflict != ConflictPolicy::kReplace);
+  }
+  bool is_guarded() const {
+    return !request_.is_draft && request_.conflict != ConflictPolicy::kAppend && !request_.guard_locks.empty() &&
+           etcd_.get_format_version() >= kMinGuardLockFormatVersion;
   }
   // Equal contents are no conflict for a policy, as when two hosts truncate one lock file.
   bool is_base(const Head& head) const {
@@ -246,7 +250,7 @@ class Committer {
   // Finds out which of make_conditions() is false. Returns the commit if that is because it has applied, and fails if
   // it never can.
   Result<std::optional<AppliedCommit>> update_target() {
-    const Result<CommitTarget> target = choose_target();
+    const Result<CommitTarget> target = choose_target().and_then(std::bind_front(&Committer::check_guard_locks, this));
     etcd::Transaction check{make_pin_conditions(base_, request_.upload_pins, request_.source_pins)};
     const auto draft = check.add_get({get_history_key()}, etcd::Branch::kBoth);
     const auto result = TRY(etcd_.execute(check, context_));
@@ -312,6 +316,22 @@ class Committer {
                       quote_name(request_.fallback_name.name));
   }
 
+  Result<CommitTarget> check_guard_locks(CommitTarget target) {
+    if (!is_guarded()) return target;
+    etcd::Transaction read;
+    const auto head_key = read.add_get({keys::format_head(target.inode_id)});
+    const auto result = TRY(etcd_.execute(read, context_));
+    const etcd::KeyValue* stored = result.find_key(head_key);
+    if (stored == nullptr) return make_error(ErrorCode::kConflict, "inode {} was just removed", target.inode_id);
+    const Head head = TRY(decode_commit(*stored)).entry.head;
+    if (replaces_guarded_update(request_.guard_locks, head, is_base(head))) {
+      return make_error(ErrorCode::kStale, "another holder of the writer's lock file has changed inode {}",
+                        target.inode_id);
+    }
+    target.conditions.push_back(etcd::require_mod_revision(stored->key, stored->mod_revision));
+    return target;
+  }
+
   auto list_dropped_pins() const { return request_.upload_pins | std::views::take(kMaxComparedPinCount); }
 
   void add_head_writes(const CommitRecord& record, std::vector<etcd::Operation>& writes) const {
@@ -348,6 +368,7 @@ class Committer {
                          .time = get_wall_time(),
                          .written_bytes = request_.is_draft ? request_.written_bytes : std::nullopt}};
     if (etcd_.get_format_version() >= kMinAuthorFormatVersion) record.entry.author = request_.author;
+    if (is_guarded()) record.entry.head.guard_locks = request_.guard_locks;
     etcd::Transaction transaction{make_conditions(), {etcd::Put{get_history_key(), encode_commit(record)}}};
     std::ranges::copy(order_conditions, std::back_inserter(transaction.conditions));
     transaction.on_success.emplace_back(etcd::Put{keys::format_change(id)});

@@ -249,6 +249,7 @@ Result<std::unique_ptr<LockKey>> ClusterLocks::create_key(const KeyRequest& requ
     }
     auto lock_key = std::make_unique<LockKey>(*this, holder, key);
     const auto result = TRY(etcd_.execute(transaction, context));
+    lock_key->creation_sequence_ = result.revision;
     if (result.succeeded) return lock_key;
 
     const std::vector<etcd::KeyValue>& stored = result.get_keys(stored_holder);

@@ -41,6 +41,8 @@ class LockKey {
 
   // Exists in etcd while the lock is held, and is never used again. See CommitRequest::lock_key.
   const std::string& get_key() const { return key_; }
+  // A revision at which the key was new. 0 for a key that release 0.3.0 has handed over.
+  etcd::Sequence get_creation_sequence() const { return creation_sequence_; }
   // False is only a hint: the host learns of a revocation with its next heartbeat.
   bool is_revoked() const { return holder_->is_revoked; }
 
@@ -51,6 +53,7 @@ class LockKey {
   ClusterLocks& locks_;
   const std::shared_ptr<LockHolder> holder_;
   const std::string key_;
+  etcd::Sequence creation_sequence_ = 0;
 };
 
 // The state of one blocking request, between its attempts.

@@ -74,6 +74,8 @@ struct CommitRequest {
   EntryName guarded_name;
   // If not empty, the history key of the draft that `revision` comes from. The commit deletes it.
   std::string published_draft_key;
+  // The commit fails with kStale if replaces_guarded_update() holds. A draft and an append to the head ignore them.
+  std::vector<GuardLock> guard_locks;
 };
 
 struct RevisionPinRequest {

@@ -52,6 +52,7 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
       return error;
     }
     request.lock_key = open.lock_key;
+    request.guard_locks = open.guard_locks;
     request.fallback_permissions = state.get_authorized_permissions();
     if (open.file) request.mtime = open.file->get_state().commit_mtime;
     // The truncation of a lock file must not reach the next holder's file.
@@ -59,6 +60,7 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
     if (is_empty && open.has_lock_requests) request.fallback_name = {};
     auto result = session_.commit(request, context);
     inodes_.record_commit(node, request, result);
+    if (result && !request.guard_locks.empty()) file_locks_.get_guard_locks().record_commit(*node);
     if (!is_empty || !has_error_code(result, ErrorCode::kStale)) return result;
     // It succeeds if another host has removed the file, because it has no byte to lose.
     const Inode base = inodes_.get_inode(*node);

@@ -72,6 +72,7 @@ class FileHandle : public Handle {
   // Returns true only once.
   bool try_mark_first_page_read() { return !has_read_pages_.exchange(true); }
   bool has_read_pages() const { return has_read_pages_; }
+  bool may_have_writable_mapping() const { return is_mappable() && has_read_pages(); }
   // Whether one of its page reads seemed to come from a page fault.
   bool is_mapped() const { return is_mapped_; }
   void mark_mapped();

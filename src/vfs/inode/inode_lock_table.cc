@@ -62,6 +62,12 @@ void InodeLockTable::clear_released_lock_key(KernelInode& node) {
   if (std::exchange(open.is_lock_released, false)) open.lock_key.clear();
 }
 
+void InodeLockTable::set_guard_locks(KernelInode& node, std::vector<metadata::GuardLock> locks) {
+  MutexLock lock(table_.mutex);
+  InodeState::Open& open = table_.access_state(node).open;
+  if (open.file) open.guard_locks = std::move(locks);
+}
+
 void InodeLockTable::record_table_init(KernelInode& node) {
   MutexLock lock(table_.mutex);
   table_.access_state(node).open.table_init_time = table_.clock.now();

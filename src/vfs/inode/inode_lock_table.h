@@ -26,6 +26,7 @@ class InodeLockTable {
   // The lock ends while the file is dirty. Its key stays until clear_released_lock_key().
   void record_lock_release(KernelInode& node) EXCLUDES(table_.mutex);
   void clear_released_lock_key(KernelInode& node) EXCLUDES(table_.mutex);
+  void set_guard_locks(KernelInode& node, std::vector<metadata::GuardLock> locks) EXCLUDES(table_.mutex);
   void record_table_init(KernelInode& node) EXCLUDES(table_.mutex);
 
  private:

@@ -78,6 +78,7 @@ struct InodeState {
     // The name of that open. It follows this host's renames and removals, but unlike a binding no other host's.
     EntryName opened_name;
     bool is_truncating_creation = false;  // The file was created with O_TRUNC, and has had no commit from this host.
+    std::vector<metadata::GuardLock> guard_locks;  // Only GuardLockTable changes them.
   };
 
   Inode inode;  // Of a virtual inode: the inode that it describes.

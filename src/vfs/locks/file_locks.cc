@@ -4,6 +4,7 @@
 #include "base/stop_token_union.h"
 #include "vfs/flush/policy_rules.h"
 #include "vfs/io_error.h"
+#include "vfs/process/ancestors.h"
 
 namespace sparsefs::vfs {
 namespace {
@@ -12,7 +13,6 @@ constexpr Duration kMaxPollInterval{50};
 constexpr Duration kPollIntervalPerQueuedRequest{5};
 constexpr Duration kMaxQueuedPollInterval{1000};
 constexpr int kHolderRetryDivisor = 10;
-constexpr int kMaxAncestorCount = 64;
 // How long an unlock waits for etcd before it leaves the deletion to the background.
 constexpr Duration kReleaseTimeout{5000};
 constexpr uint64_t kSqliteLockOffset = kGiB;
@@ -38,8 +38,6 @@ bool may_be_lmdb_data_file(const InodeState& state, const std::stop_token& stop_
 bool is_building_table(const LocalLocks& locks) {
   return locks.find_conflict({.mode = LockMode::kShared, .last = 0}).has_value();
 }
-
-bool may_have_writable_mapping(const FileHandle& handle) { return handle.is_mappable() && handle.has_read_pages(); }
 
 bool is_sqlite_lock(const FileLock& request) {
   return request.first >= kSqliteLockOffset && request.last < kSqliteLockOffset + kSqliteLockByteCount;
@@ -107,7 +105,8 @@ FileLocks::FileLocks(const Environment& environment, InodeTable& inodes, FileCom
       processes_(environment.services.processes),
       inodes_(inodes),
       committer_(committer),
-      validator_(validator) {
+      validator_(validator),
+      guard_locks_(inodes, processes_) {
   cluster_locks_.set_idle_writer_predicate([this](InodeId id) { return is_idle_writer(id); });
 }
 
@@ -173,7 +172,9 @@ Result<std::optional<FileLock>> FileLocks::find_conflict(FileHandle& handle, con
 }
 
 void FileLocks::add_handle(FileHandle& handle) {
-  LockedFilePointer file = is_open_for_writing(handle.get_open_flags()) ? find_file(*handle.get_node()) : nullptr;
+  if (!is_open_for_writing(handle.get_open_flags())) return;
+  guard_locks_.add_writable_handle(handle);
+  LockedFilePointer file = find_file(*handle.get_node());
   if (!file) return;
   {
     MutexLock lock(mutex_);
@@ -304,10 +305,9 @@ bool FileLocks::may_be_opened_by(KernelInode& node, const std::set<ProcessId>& p
     if (handle.get_author()) opener_ids.insert(handle.get_author()->process_id);
     return false;
   });
-  for (ProcessId id : opener_ids) {
-    for (int depth = 0; depth < kMaxAncestorCount && id != kUnknownProcess; ++depth) {
+  for (const ProcessId opener_id : opener_ids) {
+    for (const ProcessId id : list_process_and_ancestors(processes_, opener_id)) {
       if (process_ids.contains(id)) return true;
-      id = processes_.get_process_status(id).parent_id;
     }
   }
   return opener_ids.contains(kUnknownProcess);
@@ -404,7 +404,7 @@ LockScope FileLocks::choose_scope(KernelInode& node) {
 // beside readers, and takes any lock on its reserved byte for a writer.
 bool FileLocks::needs_whole_file(KernelInode& node, const FileLock& request) const {
   return (!options_.exact_lock_ranges && !is_sqlite_lock(request)) ||
-         node.get_handles().has_handle(may_have_writable_mapping);
+         node.get_handles().has_handle(&FileHandle::may_have_writable_mapping);
 }
 
 bool FileLocks::is_idle_writer(InodeId id) {
@@ -540,6 +540,11 @@ Result<bool> FileLocks::try_change(LockedFile& file, Attempt& attempt) {
   }
   apply_change(file, {request}, !flushed);
   TRY(flushed);
+  // Holders of ranges may work at the same time.
+  const auto key = file.grant.keys.find({LockMode::kExclusive});
+  if (request.mode == LockMode::kExclusive && key != file.grant.keys.end() && !is_sqlite_lock(request)) {
+    guard_locks_.record_grant(file.inode_id, key->second->get_creation_sequence(), attempt.handle, request.process_id);
+  }
   return true;
 }
 
@@ -663,6 +668,7 @@ void FileLocks::apply_change(LockedFile& file, std::initializer_list<FileLock> r
   if (std::ranges::contains(released_keys, file.fencing_key, &metadata::LockKey::get_key)) {
     replace_fencing_key(file, has_failed_flush, context);
   }
+  if (!file.grant.keys.contains({LockMode::kExclusive})) guard_locks_.record_release(file.inode_id);
   const bool has_write_range = file.grant.has_write_range();
   {
     MutexLock lock(mutex_);  // Before the release admits another writer.

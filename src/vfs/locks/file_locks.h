@@ -5,6 +5,7 @@
 
 #include "base/state_codec.h"
 #include "vfs/flush/file_committer.h"
+#include "vfs/locks/guard_lock_table.h"
 #include "vfs/locks/local_locks.h"
 #include "vfs/locks/lock_grant.h"
 #include "vfs/locks/lock_validator.h"
@@ -49,6 +50,7 @@ class FileLocks {
   bool has_stale_reader_table(KernelInode& node) EXCLUDES(mutex_);
   // Whether no call is running, and no release is left to the background.
   bool is_idle() EXCLUDES(mutex_);
+  GuardLockTable& get_guard_locks() { return guard_locks_; }
 
  private:
   friend StateCodec<FileLocks>;
@@ -162,6 +164,7 @@ class FileLocks {
   InodeTable& inodes_;
   FileCommitter& committer_;
   LockValidator& validator_;
+  GuardLockTable guard_locks_;
 
   Mutex mutex_;
   ConditionVariable lock_released_;

@@ -92,11 +92,18 @@ Status NameOperations::remove_directory(const EntryName& name, const Caller& cal
 }
 
 Status NameOperations::rename_entry(const EntryName& source, const EntryName& target, metadata::RenameMode mode,
-                                    const Caller& caller) {
+                                    const Caller& caller, std::span<const metadata::GuardLock> held_locks) {
   const CallContext context = contexts_.make_caller_context(caller.stop_token);
   const auto change = TRY(name_locks_.begin_change({source, target}, context));
-  const auto result =
-      directory_tree_.rename(source, target, mode, context, PermissionChecker(processes_, caller).make_removal_check());
+  const metadata::RemovalCheck check_permission = PermissionChecker(processes_, caller).make_removal_check();
+  const metadata::RemovalCheck check_locks_and_permission = [&](const Inode& directory, const Inode& inode) -> Status {
+    if (metadata::has_later_grant(inode.head.guard_locks, held_locks)) {
+      return make_error(ErrorCode::kStale, "a later holder of the caller's lock file has changed inode {}", inode.id);
+    }
+    return check_permission ? check_permission(directory, inode) : Status();
+  };
+  const auto result = directory_tree_.rename(source, target, mode, context,
+                                             held_locks.empty() ? check_permission : check_locks_and_permission);
   // If it did apply, the commit of a file that is open as `target` must not replace the file that was moved there.
   if (has_unknown_outcome(result)) {
     inodes_.get_names().record_name_change(source);

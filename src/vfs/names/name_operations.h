@@ -25,8 +25,9 @@ class NameOperations {
   Result<InodeDescription> link_entry(KernelInode& node, const EntryName& name, const Caller& caller);
   Status unlink_entry(const EntryName& name, const Caller& caller);
   Status remove_directory(const EntryName& name, const Caller& caller);
-  Status rename_entry(const EntryName& source, const EntryName& target, metadata::RenameMode mode,
-                      const Caller& caller);
+  // Fails with kStale if a later holder of one of `held_locks` has written either file.
+  Status rename_entry(const EntryName& source, const EntryName& target, metadata::RenameMode mode, const Caller& caller,
+                      std::span<const metadata::GuardLock> held_locks);
 
  private:
   // Returns nothing if another host removed the file before it was opened. The caller holds the name's mutex.

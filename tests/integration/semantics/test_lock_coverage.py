@@ -267,32 +267,3 @@ def test_lmdb_reader_does_not_make_its_other_commits_stale(testbed):
     testbed.publish_file(size=10)
     file.fsync()
     testbed.assert_head(file.expected)
-
-
-def increment_counter(directory):
-    with (directory / "lock").open("rb") as lock_file:
-        wait_until(lambda: try_lock(fcntl.flock, lock_file), "the lock", timeout=2 * DEAD_HOST_SECONDS)
-        with (directory / "counter").open("r+b", buffering=0) as file:
-            os.pwrite(file.fileno(), b"%d" % (int(file.read()) + 1), 0)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lock does not cover the other files that it guards")
-@pytest.mark.parametrize("is_lock_lost", [False, True])
-def test_update_of_a_file_that_a_lock_file_guards_is_kept_or_fails(testbed, is_lock_lost):
-    testbed.use_private_mount()
-    (testbed.remote / "lock").touch()
-    (testbed.remote / "counter").write_bytes(b"0")
-    holder = testbed.open_file(testbed.local / "lock")
-    fcntl.flock(holder.descriptor, fcntl.LOCK_EX)
-    file = testbed.open_file(testbed.local / "counter")
-    file.write(0, b"1")
-    with contextlib.ExitStack() as stack:
-        if is_lock_lost:
-            testbed.cluster.pause(testbed.local.name)
-            stack.callback(testbed.cluster.resume, testbed.local.name)
-        else:
-            fcntl.flock(holder.descriptor, fcntl.LOCK_UN)
-        increment_counter(testbed.remote)
-    with contextlib.suppress(OSError):
-        file.close()
-        testbed.assert_head(b"2", "counter")

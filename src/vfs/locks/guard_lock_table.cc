@@ -1,0 +1,93 @@
+#include "vfs/locks/guard_lock_table.h"
+
+#include <bit>
+#include <ranges>
+
+#include "base/hash.h"
+#include "vfs/process/ancestors.h"
+
+namespace sparsefs::vfs {
+namespace {
+
+constexpr size_t kMaxHolderCount = 4096;  // Of one grant, which processes with different ranges can share.
+
+uint64_t hash_name(const EntryName& name) {
+  return std::hash<Hash>()(compute_hash({as_byte_span(std::to_string(name.parent) + "/" + name.name)}));
+}
+
+}  // namespace
+
+void GuardLockTable::record_grant(InodeId lock_file_id, etcd::Sequence grant_sequence, const FileHandle& handle,
+                                  ProcessId holder_id) {
+  if (grant_sequence == 0) return;
+  const metadata::GuardLock guard_lock{hash_name(inodes_.get_state(*handle.get_node()).last_name), grant_sequence};
+  MutexLock lock(mutex_);
+  Grant& grant = grants_.try_emplace(lock_file_id, guard_lock).first->second;
+  // After `exec 9>lock; flock 9`, the process that took the lock has exited, and the opener holds it.
+  if (grant.holder_ids.size() < kMaxHolderCount) grant.holder_ids.insert({holder_id, handle.get_opener().thread_id});
+}
+
+void GuardLockTable::record_release(InodeId lock_file_id) {
+  MutexLock lock(mutex_);
+  const auto entry = grants_.extract(lock_file_id);
+  if (!entry) return;
+  for (const KernelInodePointer& node : entry.mapped().guarded_nodes) {
+    if (!may_have_changes(*node)) drop_released_locks(*node);
+  }
+}
+
+void GuardLockTable::add_writable_handle(const FileHandle& handle) {
+  const KernelInodePointer& node = handle.get_node();
+  const std::vector<metadata::GuardLock> held_locks = list_held_locks(handle.get_opener().thread_id);
+  if (held_locks.empty() && inodes_.get_state(*node).open.guard_locks.empty()) return;
+  MutexLock lock(mutex_);
+  if (!may_have_changes(*node)) drop_released_locks(*node);  // Their changes were discarded.
+  const InodeState state = inodes_.get_state(*node);
+  std::vector<metadata::GuardLock> locks = state.open.guard_locks;
+  for (auto& [lock_file_id, grant] : grants_) {
+    if (lock_file_id == state.inode.id || !std::ranges::contains(held_locks, grant.lock) ||
+        std::ranges::contains(locks, grant.lock) || locks.size() == metadata::kMaxGuardLockCount) {
+      continue;
+    }
+    locks.push_back(grant.lock);
+    // At each power of two, so that a holder with many open files does no quadratic work.
+    if (std::has_single_bit(grant.guarded_nodes.size())) {
+      std::erase_if(grant.guarded_nodes, [&](const KernelInodePointer& other) { return !inodes_.get_file(*other); });
+    }
+    grant.guarded_nodes.insert(node);
+  }
+  inodes_.get_locks().set_guard_locks(*node, std::move(locks));
+}
+
+void GuardLockTable::record_commit(KernelInode& node) {
+  MutexLock lock(mutex_);
+  drop_released_locks(node);
+}
+
+std::vector<metadata::GuardLock> GuardLockTable::list_held_locks(ThreadId thread_id) {
+  if (MutexLock lock(mutex_); grants_.empty()) return {};
+  const std::vector<ProcessId> process_ids = list_process_and_ancestors(processes_, thread_id);
+  std::vector<metadata::GuardLock> locks;
+  MutexLock lock(mutex_);
+  for (const Grant& grant : grants_ | std::views::values) {
+    if (std::ranges::any_of(process_ids, [&](ProcessId id) { return grant.holder_ids.contains(id); })) {
+      locks.push_back(grant.lock);
+    }
+  }
+  return locks;
+}
+
+void GuardLockTable::drop_released_locks(KernelInode& node) {
+  std::vector<metadata::GuardLock> locks = inodes_.get_state(node).open.guard_locks;
+  const auto grants = grants_ | std::views::values;
+  std::erase_if(locks,
+                [&](const metadata::GuardLock& lock) { return !std::ranges::contains(grants, lock, &Grant::lock); });
+  inodes_.get_locks().set_guard_locks(node, std::move(locks));
+}
+
+bool GuardLockTable::may_have_changes(KernelInode& node) const {
+  const auto file = inodes_.get_file(node);
+  return file && (file->get_state().is_dirty || node.get_handles().has_handle(&FileHandle::may_have_writable_mapping));
+}
+
+}  // namespace sparsefs::vfs
