@@ -6,7 +6,7 @@
 
 **Cause.** The new process is recorded only once it is ready.
 
-**Fix.** **Open; no fix was built.** A similar fault after growth is [fixed](added-store-host-orphans-maintenance.md).
+**Fix.** `processes.json` lists it as a successor from its start. It becomes the node's process once the old one has exited, and
+`cluster down` stops both. A [similar fault](added-store-host-orphans-maintenance.md) followed growth.
 
-**Test.** `test_cluster_tracks_the_mount_of_an_interrupted_restart` in
-`tests/integration/faults/test_mount_life_cycle.py`, an expected failure.
+**Test.** `test_cluster_tracks_the_mount_of_an_interrupted_restart` in `tests/integration/faults/test_mount_life_cycle.py`.

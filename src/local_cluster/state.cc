@@ -14,12 +14,27 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessIdentity, pid, start_time)
 
 namespace sparsefs::local_cluster {
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Successor, process, code)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterProcess, name, role, config_file, overrides)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterState, host, next_port, nodes)
 
 constexpr int kStateVersion = 1;
 // A file of its own, so that copying a new deployment over a running one keeps track of the processes.
 constexpr const char* kProcessesName = "processes.json";
+
+namespace {
+
+void add_successor(ClusterProcess& node, const Successor& successor) {
+  if (!Process::open(successor.process)) return;
+  if (Process::open(node.process)) {
+    node.successors.push_back(successor);
+  } else {
+    node.process = successor.process;
+    node.process_code = successor.code;
+  }
+}
+
+}  // namespace
 
 Result<ClusterProcess*> ClusterState::find_node(const std::string& name) {
   std::string names;
@@ -48,6 +63,9 @@ Result<ClusterState> load_cluster_state(const std::filesystem::path& directory) 
       if (!processes.contains(node.name)) continue;
       node.process = processes.at(node.name);
       node.process_code = processes.at(node.name).value("code", "");
+      for (const Successor& successor : processes.at(node.name).value("successors", std::vector<Successor>{})) {
+        add_successor(node, successor);
+      }
     }
     for (const auto& [name, process] : processes.items()) {
       const std::optional<Role> role = parse_role(name.substr(0, name.find('-')));
@@ -84,6 +102,7 @@ Status update_cluster_state(const std::filesystem::path& directory,
   for (const ClusterProcess& node : state.nodes) {
     processes[node.name] = node.process;
     processes[node.name]["code"] = node.process_code;
+    if (!node.successors.empty()) processes[node.name]["successors"] = node.successors;
   }
   TRY(write_file(directory / kProcessesName, processes.dump(2) + "\n"));
   TRY(save_cluster_state(directory, state));

@@ -12,6 +12,12 @@ namespace sparsefs::local_cluster {
 inline constexpr const char* kClusterConfigName = "sparsefs.toml";
 inline constexpr const char* kClusterStateName = "cluster.json";
 
+// A process that was started to take a mount over.
+struct Successor {
+  ProcessIdentity process;
+  std::string code;
+};
+
 struct ClusterProcess {
   std::string name;
   Role role = Role::kMount;
@@ -20,6 +26,8 @@ struct ClusterProcess {
   ProcessIdentity process;                       // The process that was started last.
   std::string process_code;  // ProcessDetails::code at its start; empty if release 0.3.0 started it.
   bool is_listed = true;     // False for a process that still runs although a new deployment has dropped its node.
+  // Those that run. Once `process` has exited, load_cluster_state() replaces it by the first of them.
+  std::vector<Successor> successors;
 };
 
 // The nodes that `sparsefs cluster` runs on this machine. It holds no absolute path, so the directory can be moved.

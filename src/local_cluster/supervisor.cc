@@ -53,31 +53,30 @@ Result<Daemon> start_daemon(const std::filesystem::path& directory, const Cluste
   return Daemon::start(arguments, details.log_file);
 }
 
-void record_process(const std::filesystem::path& directory, const Daemon& daemon, ClusterProcess& node) {
-  node.process = daemon.get_identity();
-  node.process_code = get_process_details(directory, node).code;
-}
-
 Result<Daemon> start_node(const std::filesystem::path& directory, ClusterProcess& node) {
   TRY(kill_remaining_processes(directory, node));
   Daemon daemon = TRY(start_daemon(directory, node, /*takes_over=*/false));
-  record_process(directory, daemon, node);
+  node.process = daemon.get_identity();
+  node.process_code = get_process_details(directory, node).code;
   return daemon;
 }
 
-// The state must name whichever process goes on, so this waits for the outcome. The two processes have the timeouts.
+// The state names both processes, so this command may be killed. The two processes have the timeouts.
 Status hand_over_mount(const std::filesystem::path& directory, const ClusterProcess& node) {
   const std::optional<Process> old_process = Process::open(node.process);
   if (old_process) old_process->send_signal(SIGCONT);
-  Daemon daemon = TRY(start_daemon(directory, node, /*takes_over=*/true));
-  const auto add_name = [&](const Error& error) { return Error{error.code, node.name + " " + error.message}; };
-  while (!TRY(daemon.poll_readiness().transform_error(add_name))) sleep_unless_stopped(Duration(5), {});
+  Daemon daemon;
   TRY(update_cluster_state(directory, [&](ClusterState& state) -> Status {
-    record_process(directory, daemon, *TRY(state.find_node(node.name)));
+    std::vector<Successor>& successors = TRY(state.find_node(node.name))->successors;
+    daemon = TRY(start_daemon(directory, node, /*takes_over=*/true));
+    successors.push_back({daemon.get_identity(), get_process_details(directory, node).code});
     return {};
   }));
+  const auto add_name = [&](const Error& error) { return Error{error.code, node.name + " " + error.message}; };
+  while (!TRY(daemon.poll_readiness().transform_error(add_name))) sleep_unless_stopped(Duration(5), {});
   if (old_process) old_process->wait_for_exit(make_deadline(kExitTimeout));
-  return {};
+  // Saves the successor as the node's process, which is all that release 0.3.0 reads.
+  return update_cluster_state(directory, [](ClusterState&) { return Status(); });
 }
 
 Status wait_until_ready(std::map<std::string, Daemon>& daemons, const CallContext& context) {
@@ -152,7 +151,10 @@ Status stop_nodes(const std::filesystem::path& directory, const std::vector<std:
   std::array<std::vector<ClusterProcess>, kPhaseCount> phases;
   for (const std::string& name : names) {
     const ClusterProcess& node = *TRY(state.find_node(name));
-    phases[get_start_phase(node)].push_back(node);
+    std::vector<ClusterProcess>& phase = phases[get_start_phase(node)];
+    // A successor would otherwise mount anew.
+    for (const Successor& successor : node.successors) phase.emplace_back(node).process = successor.process;
+    phase.push_back(node);
     // A paused node could neither handle SIGTERM nor serve the last flush of a mount.
     if (mode == StopMode::kKill) continue;
     for (const Process& process : Process::list_session_members(node.process, directory)) {
