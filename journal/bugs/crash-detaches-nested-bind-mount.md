@@ -8,9 +8,8 @@
 `EINTR`. The helper answered `ENOTCONN`, and the kernel aborted the lookups that the dead process had read.
 
 **Fix.** The helper answers a LOOKUP with one of those two errors, and invalidates the attributes of all directories, so
-that later calls fail earlier with `ENOTCONN`. It also holds the daemon's own device until it has had the kernel resend
-the requests on it. **Open before Linux 6.9**, which cannot resend: a lookup that the process had read at its crash
-still detaches.
+that later calls fail earlier with `ENOTCONN`. It also holds the daemon's own device, and
+[answers the requests on it](rootless-mount-crash-blocks-callers.md). A first fix had the kernel resend those, which needs Linux 6.9.
 
 **Cost.** A call that races with the crash gets `EINTR` or `ENOMEM`.
 

@@ -6,7 +6,6 @@
 
 **Cause.** Each FLUSH of its exit is [held for a round](slow-handover-fails-health-probes.md).
 
-**Fix.** **Open; no fix was built.**
+**Fix.** The same: a slow drain serves the requests of killed threads.
 
-**Test.** `test_killed_reader_ends_during_a_slow_handover` in `tests/integration/faults/test_mount_life_cycle.py`, an
-expected failure.
+**Test.** `test_killed_reader_ends_during_a_slow_handover` in `tests/integration/faults/test_mount_life_cycle.py`.

@@ -299,6 +299,16 @@ Result<SystemCall> read_recurring_system_call(TaskId id, SteadyClock::duration t
   return poll_system_call(*file, id, timeout);
 }
 
+std::vector<std::string> list_socket_addresses(std::string_view prefix) {
+  const std::string text = read_file("/proc/net/unix").value_or("");
+  std::vector<std::string> addresses;
+  WordReader reader(text);
+  for (std::string_view word = reader.read_word(); !word.empty(); word = reader.read_word()) {
+    if (word.starts_with(prefix)) addresses.emplace_back(word);
+  }
+  return addresses;
+}
+
 std::string read_boot_id() {
   return std::string(WordReader(read_file("/proc/sys/kernel/random/boot_id").value_or("")).read_word());
 }

@@ -165,6 +165,8 @@ Result<SystemCall> read_system_call(TaskId id, SteadyClock::duration timeout);
 // read.
 Result<SystemCall> read_recurring_system_call(TaskId id, SteadyClock::duration timeout);
 
+// The addresses in /proc/net/unix that start with `prefix`, up to their first space. An abstract one starts with '@'.
+std::vector<std::string> list_socket_addresses(std::string_view prefix);
 // Empty if the file cannot be read.
 std::string read_boot_id();
 // The ID that the kernel allocated last in this process's PID namespace.

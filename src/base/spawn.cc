@@ -8,6 +8,8 @@
 #include <csignal>
 #include <cstring>
 
+#include "base/thread_start.h"
+
 namespace sparsefs {
 namespace {
 
@@ -36,6 +38,7 @@ Result<pid_t> spawn_process(std::vector<std::string> arguments, SpawnOptions opt
                                    options.environment ? make_pointer_array(*options.environment).data() : environ);
   ::posix_spawnattr_destroy(&attributes);
   ::posix_spawn_file_actions_destroy(&actions);
+  if (error == EAGAIN) return std::unexpected(make_task_limit_error());
   if (error != 0) return make_error(ErrorCode::kIo, "cannot run {}: {}", program, std::strerror(error));
   return pid;
 }

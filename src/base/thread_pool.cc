@@ -1,16 +1,14 @@
 #include "base/thread_pool.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
-#include <system_error>
 
-#include "base/metrics.h"
+#include "base/thread_start.h"
 
 namespace sparsefs {
 namespace {
 
 constexpr Duration kStartRetryInterval{10};
+constexpr Duration kIdleTimeoutNearTaskLimit{100};
 
 // Shared with pool tasks, which may start after the loop has finished and must then leave `function_` alone.
 class ParallelLoop {
@@ -119,20 +117,11 @@ size_t ThreadPool::get_thread_count() {
 }
 
 bool ThreadPool::create_thread() {
-  static auto& failure_count = get_counter("thread_start_failures", "Threads that the system refused to start");
   const auto run_thread = [](void* pool) -> void* {
     static_cast<ThreadPool*>(pool)->run_worker();
     return nullptr;
   };
-  pthread_t thread{};
-  const int error = pthread_create(&thread, nullptr, run_thread, this);
-  if (error == 0) return true;
-  if (failure_count.Value() == 0) {
-    spdlog::warn("cannot start a {:?} thread, and continues with fewer: {}", name_,
-                 std::system_category().message(error));
-  }
-  failure_count.Increment();
-  return false;
+  return try_start_thread(name_, run_thread, this).has_value();
 }
 
 void ThreadPool::start_additional_thread() {
@@ -175,7 +164,8 @@ bool ThreadPool::wait_for_task(const std::shared_ptr<ConditionVariable>& wakeup)
     if (is_stopping_) return false;
     if (running_task_count_ == 0) worker_finished_.notify_all();
     idle_workers_.push_back(wakeup);
-    const bool is_woken = wakeup->wait_until(mutex_, make_deadline(idle_timeout_));
+    const Duration timeout = is_near_task_limit() ? std::min(idle_timeout_, kIdleTimeoutNearTaskLimit) : idle_timeout_;
+    const bool is_woken = wakeup->wait_until(mutex_, make_deadline(timeout));
     std::erase(idle_workers_, wakeup);
     if (!is_woken && tasks_.empty() && thread_count_ > starting_thread_count_ + 1) return false;
   }

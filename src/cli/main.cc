@@ -9,8 +9,11 @@
 
 #include <algorithm>
 #include <csignal>
+#include <iostream>
 #include <thread>
 
+#include "base/process.h"
+#include "base/thread_start.h"
 #include "cli/command.h"
 #include "fuse/mount.h"
 
@@ -69,11 +72,29 @@ void limit_thread_memory() {
   ::pthread_attr_destroy(&attributes);
 }
 
+// A process creates each std::jthread during its start, and that throws if the system refuses the thread.
+void report_refused_threads() {
+  static const std::terminate_handler default_handler = std::get_terminate();
+  std::set_terminate([] {
+    try {
+      if (const std::exception_ptr exception = std::current_exception()) std::rethrow_exception(exception);
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::resource_unavailable_try_again) default_handler();
+      std::cerr << kErrorPrefix << make_task_limit_error().message << '\n';
+      _exit(1);
+    } catch (...) {
+      default_handler();
+    }
+    default_handler();
+  });
+}
+
 }  // namespace
 }  // namespace sparsefs::cli
 
 int main(int argc, char** argv) {
   sparsefs::cli::limit_thread_memory();
+  sparsefs::cli::report_refused_threads();
   if (argc == 2 && argv[1] == sparsefs::fuse::kBarrierHelperCommand) return sparsefs::fuse::run_barrier_helper();
   std::signal(SIGPIPE, SIG_IGN);
   sparsefs::cli::raise_descriptor_limit();

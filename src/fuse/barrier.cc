@@ -11,7 +11,6 @@
 
 #include "base/metrics.h"
 #include "base/spawn.h"
-#include "fuse/connection_keeper.h"
 #include "fuse/local_socket.h"
 #include "fuse/mount.h"
 #include "fuse/writeback_tracker.h"
@@ -22,8 +21,8 @@ namespace {
 
 constexpr Duration kStopPollPeriod{100};
 
-bool send_request(const File& socket, const std::string& token, const std::string& path,
-                  const BarrierCommand& command = {}, int flags = 0) {
+bool send_request(const File& socket, const std::string& token, const std::string& path, const BarrierCommand& command,
+                  int flags = 0) {
   BarrierRequest request{.command = command};
   token.copy(request.token, sizeof request.token - 1);
   path.copy(request.path, sizeof request.path - 1);
@@ -41,6 +40,21 @@ Result<pid_t> spawn_helper(const File& socket) {
                        {.program = "/proc/self/exe", .redirections = {{socket.descriptor(), STDIN_FILENO}}});
 }
 
+Status wait_for_helper(const File& socket) {
+  constexpr Duration kTimeout{30000};
+  const Result<LocalMessage> reply = receive_local_message(socket, {make_deadline(kTimeout)});
+  if (reply && reply->text == kHelperStartedMessage) return {};
+  return make_error(ErrorCode::kIo, "the barrier helper did not start: {}",
+                    reply ? reply->text : reply.error().message);
+}
+
+Status send_connection_files(const File& socket, const Barrier::Connection& connection, const File* handover_socket) {
+  std::vector<int> descriptors{connection.device, connection.request_headers, connection.recovery_table};
+  if (handover_socket != nullptr) descriptors.push_back(handover_socket->descriptor());
+  TRY(send_local_message(socket, std::to_string(connection.device_number), descriptors));
+  return wait_for_helper(socket);
+}
+
 }  // namespace
 
 Barrier::Barrier(std::filesystem::path mountpoint)
@@ -48,17 +62,26 @@ Barrier::Barrier(std::filesystem::path mountpoint)
 
 Barrier::~Barrier() { stop(); }
 
-Status Barrier::start(int fuse_descriptor, int recovery_descriptor, Deadline deadline) {
-  fuse_descriptor_ = fuse_descriptor;
-  recovery_descriptor_ = recovery_descriptor;
+Status Barrier::start() {
   supervisor_ = std::jthread([this](const std::stop_token& stop_token) { supervise_helper(stop_token); });
   MutexLock lock(mutex_);
-  while (!is_helper_ready_) {
-    if (!helper_changed_.wait_until(mutex_, deadline)) {
-      return make_error(ErrorCode::kIo, "the barrier helper cannot reach {}", mountpoint_.string());
-    }
-  }
-  return {};
+  while (!start_status_) helper_changed_.wait(mutex_);
+  return *start_status_;
+}
+
+Status Barrier::send_connection(const Connection& connection, const File* handover_socket) {
+  MutexLock lock(mutex_);
+  connection_ = connection;
+  is_takeover_ = handover_socket != nullptr;
+  return send_connection_files(*socket_, connection, handover_socket);
+}
+
+void Barrier::enable_requests() {
+  MutexLock lock(mutex_);
+  // After a failure, the supervisor finds that the helper has exited.
+  if (is_takeover_) std::ignore = send_local_message(*socket_, kHelperOwnerMessage);
+  is_helper_ready_ = true;
+  helper_changed_.notify_all();
 }
 
 bool Barrier::is_helper_ready() {
@@ -78,67 +101,66 @@ void Barrier::stop() {
   MutexLock lock(mutex_);
   is_stopped_ = true;
   if (socket_) shutdown(socket_->descriptor(), SHUT_WR);
+  helper_changed_.notify_all();
 }
 
 // The helper is told when the thread that started it exits, so this thread lives as long as the mount.
 void Barrier::supervise_helper(const std::stop_token& stop_token) {
-  for (net::Backoff backoff; true;) {
-    const Status status = run_helper();
+  Result<std::shared_ptr<File>> socket = start_helper();
+  {
+    MutexLock lock(mutex_);
+    socket_ = socket.value_or(nullptr);
+    start_status_ = socket.transform([](const auto&) {});
+    helper_changed_.notify_all();
+    while (!is_helper_ready_ && !is_stopped_) helper_changed_.wait(mutex_);
+  }
+  for (net::Backoff backoff; true; socket = restart_helper()) {
+    if (socket) receive_replies(**socket);
+    if (const pid_t pid = helper_pid_.exchange(0); pid != 0) TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0));
     if (!backoff.wait({Deadline::max(), Priority::kCommit, stop_token})) return;
-    spdlog::warn("restarting the barrier helper: {}", status ? "it exited" : status.error().message);
+    spdlog::warn("restarting the barrier helper: {}", socket ? "it exited" : socket.error().message);
   }
 }
 
-Status Barrier::run_helper() {
+Result<std::shared_ptr<File>> Barrier::start_helper() {
   std::array<int, 2> descriptors{};
   if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, descriptors.data()) != 0) {
     return make_system_error("socketpair");
   }
-  const auto socket = std::make_shared<File>(descriptors[0]);
-  const pid_t pid = TRY(spawn_helper(File(descriptors[1])));
-  helper_pid_ = pid;
-  send_request(*socket, "", mountpoint_);
-  {
-    MutexLock lock(mutex_);
-    socket_ = socket;
-    if (is_stopped_) shutdown(socket->descriptor(), SHUT_WR);
-  }
-  BarrierReply reply{};
-  bool has_reached_mount = false;
-  while (TEMP_FAILURE_RETRY(recv(socket->descriptor(), &reply, sizeof reply, 0)) == sizeof reply) {
-    MutexLock lock(mutex_);
-    if (reply.token[0] != '\0') {
-      if (const auto request = requests_.find(reply.token); request != requests_.end()) {
-        request->second->error_number = reply.error_number;
-        if (reply.error_number == 0 && !request->second->result) request->second->result.emplace();
-        fail_request(*request->second, std::generic_category().message(reply.error_number));
-      }
-    } else if (reply.error_number == 0 && !std::exchange(has_reached_mount, true)) {
-      if (!is_stopped_) send_connection(*socket);
-    } else if (reply.error_number == 0) {
-      is_helper_ready_ = true;
-      helper_changed_.notify_all();
-    }
-  }
-  {
-    MutexLock lock(mutex_);
-    is_helper_ready_ = false;
-    socket_.reset();
-    for (const auto& [token, request] : requests_) fail_request(*request, "the helper process exited");
-  }
-  helper_pid_ = 0;
-  TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0));
-  return {};
+  auto socket = std::make_shared<File>(descriptors[0]);
+  helper_pid_ = TRY(spawn_helper(File(descriptors[1])));
+  TRY(wait_for_helper(*socket));
+  return socket;
 }
 
-// A helper that held the connection any earlier could wait for ever in its first call, if the daemon died meanwhile.
-void Barrier::send_connection(const File& socket) const {
-  const Status status = clone_fuse_device(fuse_descriptor_).and_then([&](const File& device) {
-    return send_local_message(socket, "connection", {device.descriptor(), recovery_descriptor_, fuse_descriptor_});
-  });
-  if (status) return;
-  spdlog::warn("bind mounts will not survive a crash of this process: {}", status.error().message);
-  std::ignore = send_local_message(socket, "no connection");
+Result<std::shared_ptr<File>> Barrier::restart_helper() {
+  std::shared_ptr<File> socket = TRY(start_helper());
+  MutexLock lock(mutex_);
+  if (is_stopped_) return make_error(ErrorCode::kCancelled, "the mount is shutting down");
+  if (const Status status = send_connection_files(*socket, connection_, nullptr); !status) {
+    kill(helper_pid_, SIGKILL);  // It would take the closed socket for the death of this process.
+    return std::unexpected(status.error());
+  }
+  socket_ = socket;
+  is_helper_ready_ = true;
+  helper_changed_.notify_all();
+  return socket;
+}
+
+void Barrier::receive_replies(const File& socket) {
+  BarrierReply reply{};
+  while (TEMP_FAILURE_RETRY(recv(socket.descriptor(), &reply, sizeof reply, 0)) == sizeof reply) {
+    MutexLock lock(mutex_);
+    if (const auto request = requests_.find(reply.token); request != requests_.end()) {
+      request->second->error_number = reply.error_number;
+      if (reply.error_number == 0 && !request->second->result) request->second->result.emplace();
+      fail_request(*request->second, std::generic_category().message(reply.error_number));
+    }
+  }
+  MutexLock lock(mutex_);
+  is_helper_ready_ = false;
+  socket_.reset();
+  for (const auto& [token, request] : requests_) fail_request(*request, "the helper process exited");
 }
 
 void Barrier::fail_request(Request& request, const std::string& reason) {

@@ -21,9 +21,21 @@ class Barrier final : public vfs::WriteBarrier {
   explicit Barrier(std::filesystem::path mountpoint);
   ~Barrier() override;
 
-  // Starts the helper and waits until it has reached the mount, which must be served by then. The helper gets what
-  // keep_connection() needs from the two descriptors, which must stay open until stop().
-  Status start(int fuse_descriptor, int recovery_descriptor, Deadline deadline) EXCLUDES(mutex_);
+  // What keep_connection() needs. The descriptors must stay open until stop().
+  struct Connection {
+    dev_t device_number = 0;
+    int device = -1;
+    int recovery_table = -1;
+    int request_headers = -1;
+  };
+
+  // These three must be called in order. The first starts the helper, which does not enter the mount by itself.
+  Status start() EXCLUDES(mutex_);
+  // Once this returns, the helper keeps the connection if this process dies. With a `handover_socket`, it does so only
+  // if the old process commits the handover.
+  Status send_connection(const Connection& connection, const File* handover_socket) EXCLUDES(mutex_);
+  // This process owns the mount. From now on, a helper that exits is replaced.
+  void enable_requests() EXCLUDES(mutex_);
   bool is_helper_ready() EXCLUDES(mutex_);
   // Kills the helper, so that an exit during `function` leaves the connection alone. A new one starts afterwards.
   Status run_without_helper(const std::function<Status()>& function) EXCLUDES(mutex_);
@@ -65,18 +77,22 @@ class Barrier final : public vfs::WriteBarrier {
   Status run_request(Request& request, const std::string& path, const BarrierCommand& command,
                      const CallContext& context) EXCLUDES(mutex_);
   void supervise_helper(const std::stop_token& stop_token) EXCLUDES(mutex_);
-  Status run_helper() EXCLUDES(mutex_);
-  void send_connection(const File& socket) const;
+  // These two return the socket to the new helper.
+  Result<std::shared_ptr<File>> start_helper();
+  Result<std::shared_ptr<File>> restart_helper() EXCLUDES(mutex_);
+  // Returns once the helper has exited.
+  void receive_replies(const File& socket) EXCLUDES(mutex_);
   void fail_request(Request& request, const std::string& reason) REQUIRES(mutex_);
 
   const std::filesystem::path mountpoint_;
   const std::string alias_prefix_;
   std::atomic<bool> has_early_writeback_end_ = false;
-  int fuse_descriptor_ = -1;
-  int recovery_descriptor_ = -1;
+  Connection connection_;  // This and the next are constant after enable_requests().
+  bool is_takeover_ = false;
   std::atomic<pid_t> helper_pid_ = 0;  // Until the helper is reaped.
   Mutex mutex_;
   ConditionVariable helper_changed_;
+  std::optional<Status> start_status_ GUARDED_BY(mutex_);
   std::shared_ptr<File> socket_ GUARDED_BY(mutex_);
   bool is_helper_ready_ GUARDED_BY(mutex_) = false;
   bool is_stopped_ GUARDED_BY(mutex_) = false;

@@ -1,22 +1,23 @@
 // The helper process of a mount. It does what the daemon must not do itself: enter the mount.
 
 #include <fcntl.h>
-#include <linux/mount.h>
 #include <poll.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
-#include <sys/stat.h>
-#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <csignal>
+#include <iostream>
 
 #include "base/thread_pool.h"
+#include "base/thread_start.h"
 #include "fuse/barrier_operations.h"
+#include "fuse/connection_abort.h"
 #include "fuse/connection_keeper.h"
+#include "fuse/handover.h"
 #include "fuse/local_socket.h"
 #include "fuse/mount.h"
 
@@ -36,17 +37,6 @@ std::atomic<int> abort_descriptor = -1;
   _exit(abort_descriptor < 0 || write(abort_descriptor, "1", 1) == 1 ? 0 : 1);
 }
 
-// The descriptor stays bound to this connection, even if another mount takes its number or its mountpoint.
-int open_abort_file(dev_t device) {
-  const std::string name = std::format("{}/abort", minor(device));
-  if (geteuid() != 0) return open(("/sys/fs/fuse/connections/" + name).c_str(), O_WRONLY | O_CLOEXEC);
-  // Containers seldom mount the control filesystem, but root can have a private instance.
-  const File context(static_cast<int>(syscall(SYS_fsopen, "fusectl", FSOPEN_CLOEXEC)));
-  syscall(SYS_fsconfig, context.descriptor(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0);
-  const File root(static_cast<int>(syscall(SYS_fsmount, context.descriptor(), FSMOUNT_CLOEXEC, 0)));
-  return openat(root.descriptor(), name.c_str(), O_WRONLY | O_CLOEXEC);
-}
-
 // The kernel's default of 128 KiB limits the speed of mappings (journal/read-ahead.md). Only root may raise it.
 void raise_kernel_read_ahead(dev_t device) {
   const auto file = File::open(std::format("/sys/class/bdi/0:{}/read_ahead_kb", minor(device)), O_WRONLY);
@@ -63,7 +53,7 @@ void send_reply(const BarrierRequest& request, int error_number) {
   TEMP_FAILURE_RETRY(send(STDIN_FILENO, &reply, sizeof reply, MSG_NOSIGNAL));
 }
 
-// From now on, the result reports the death of the daemon, in place of the signal handler.
+// From now on, the result reports the death of the daemon, which until now ends this process.
 File open_death_notifications() {
   sigset_t signals;
   sigemptyset(&signals);
@@ -80,13 +70,15 @@ bool wait_for_request(const File& death_notifications) {
 }
 
 // The helper may now outlive its service, so it holds no log or directory, and SIGTERM ends it with the connection.
-[[noreturn]] void keep_connection_and_exit(std::vector<File> files, dev_t device_number) {
-  if (files.size() != 3 || chdir("/") != 0) abort_connection_and_exit();
+[[noreturn]] void keep_connection_and_exit(std::vector<File> files, Result<File> keeper_device, dev_t device_number,
+                                           ReservedThread& invalidation_thread) {
+  if (!keeper_device || chdir("/") != 0) abort_connection_and_exit();
   const File null_device(open("/dev/null", O_WRONLY | O_CLOEXEC));
   for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) dup2(null_device.descriptor(), descriptor);
   std::signal(SIGTERM, abort_connection_and_exit);
-  const KeptConnection connection{std::move(files[0]), std::move(files[1])};
-  if (!keep_connection(connection, std::move(files[2]), device_number, STDIN_FILENO)) abort_connection_and_exit();
+  const KeptConnection connection{*std::move(keeper_device), std::move(files[kRecoveryTableFile])};
+  DyingDaemon daemon{std::move(files[kDaemonDevice]), std::move(files[kRequestHeaderFile]), STDIN_FILENO};
+  if (!keep_connection(connection, std::move(daemon), device_number, invalidation_thread)) abort_connection_and_exit();
   _exit(0);
 }
 
@@ -99,29 +91,43 @@ int run_barrier_helper() {
   sigset_t no_signals;
   sigemptyset(&no_signals);
   pthread_sigmask(SIG_SETMASK, &no_signals, nullptr);
-  std::signal(SIGUSR1, abort_connection_and_exit);
   prctl(PR_SET_PDEATHSIG, SIGUSR1);
 
-  BarrierRequest request{};
-  struct stat root{};
-  if (!receive_request(request) || stat(request.path, &root) != 0) return 1;
-  abort_descriptor = open_abort_file(root.st_dev);
-  raise_kernel_read_ahead(root.st_dev);
-  send_reply(request, 0);
-  auto connection = receive_local_message(File(dup(STDIN_FILENO)), {Deadline::max()});
-  if (!connection) abort_connection_and_exit();
+  const File daemon_socket(dup(STDIN_FILENO));
   const File death_notifications = open_death_notifications();
-  send_reply(request, 0);
-
   ThreadPool pool("barrier", kThreadCount);
   ThreadPool lock_holder_pool("barrier-fsync", kThreadCount);
+  ReservedThread invalidation_thread;
+  const Status started = check_threads_started();
+  std::ignore = send_local_message(daemon_socket, started ? kHelperStartedMessage : started.error().message);
+  auto connection = receive_local_message(daemon_socket, {Deadline::max()});
+  if (!connection || connection->files.size() < kHandoverSocket) return 1;
+  std::vector<File>& files = connection->files;
+  const dev_t device_number = std::stoull(connection->text);
+  Result<File> keeper_device = clone_fuse_device(files[kDaemonDevice].descriptor());
+  if (!keeper_device) {
+    std::cerr << "bind mounts will not survive a crash of the mount: " << keeper_device.error().message << '\n';
+  }
+  abort_descriptor = open_abort_file(device_number);
+  // After an unmount, the number may already be that of another connection.
+  if (pollfd event{files[kDaemonDevice].descriptor()}; poll(&event, 1, 0) > 0) return 1;
+  raise_kernel_read_ahead(device_number);
+  std::ignore = send_local_message(daemon_socket, kHelperStartedMessage);
+
+  if (files.size() > kHandoverSocket) {
+    const bool is_owner = receive_local_message(daemon_socket, {Deadline::max()}).has_value();
+    if (!is_owner && !is_abandoned_handover_committed(files[kHandoverSocket])) return 0;
+    files.pop_back();
+  }
+
+  BarrierRequest request{};
   while (wait_for_request(death_notifications)) {
     if (!receive_request(request)) abort_connection_and_exit();  // The daemon stops in order.
     (request.command.holds_inode_lock ? lock_holder_pool : pool).submit([request] {
       run_barrier_operation(request, send_reply);
     });
   }
-  keep_connection_and_exit(std::move(connection->files), root.st_dev);
+  keep_connection_and_exit(std::move(files), std::move(keeper_device), device_number, invalidation_thread);
 }
 
 }  // namespace sparsefs::fuse

@@ -4,12 +4,25 @@
 
 #include <array>
 #include <climits>
+#include <string_view>
 
 #include "base/units.h"
 
 namespace sparsefs::fuse {
 
-// The barrier helper's standard input is a SOCK_SEQPACKET socket to the daemon, and each message is one struct.
+// The barrier helper's standard input is a SOCK_SEQPACKET socket to the daemon, and each message is one struct, after
+// this exchange of LocalMessages:
+//
+//   daemon                                                  helper
+//                                                      <-   kHelperStartedMessage, or an error
+//   the device number, with each HelperFile            ->
+//                                                      <-   kHelperStartedMessage
+//   kHelperOwnerMessage, if it sent a kHandoverSocket  ->
+inline constexpr std::string_view kHelperStartedMessage = "started";
+inline constexpr std::string_view kHelperOwnerMessage = "owner";
+
+// The last is present while the daemon takes the mount over.
+enum HelperFile : size_t { kDaemonDevice, kRequestHeaderFile, kRecoveryTableFile, kHandoverSocket };
 
 // With this flag, an open by the helper gets a page-cache handle, whose mmap() drops no page.
 inline constexpr int kHelperMappingFlag = O_DIRECT;
@@ -32,15 +45,14 @@ struct BarrierCommand {
   std::array<ByteRange, 256> ranges{};
 };
 
-// The first request has the mountpoint as its path; each later one has the alias of a file, or the path of a directory.
+// `path` is the alias of a file, or the path of a directory.
 struct BarrierRequest {
   char token[33];
   BarrierCommand command;
   char path[PATH_MAX];
 };
 
-// Sent for each request. The first has an empty token, and the daemon answers its reply with a LocalMessage that has
-// the files of a KeptConnection, or none. The helper then repeats that reply.
+// Sent for each request.
 struct BarrierReply {
   char token[33];
   int error_number;

@@ -4,30 +4,46 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 
-#include <thread>
-
+#include "base/hash.h"
+#include "base/procfs.h"
 #include "fuse/local_socket.h"
 #include "fuse/raw_request.h"
 #include "fuse/recovery_table.h"
+#include "fuse/request_header_table.h"
 
 namespace sparsefs::fuse {
 namespace {
 
-constexpr Duration kDaemonExitTimeout{10000};
-constexpr Duration kDaemonExitTimeoutWithoutResend{1500};
 constexpr Duration kClaimTimeout{30000};
 constexpr int kPollMilliseconds = 10;
 constexpr int64_t kAttributesOnly = -1;
-constexpr int32_t kResendNotification = 7;  // FUSE_NOTIFY_RESEND, from Linux 6.9.
 
 // The address is abstract, because a socket file would keep its disk from being unmounted.
 std::string format_keeper_address(dev_t device_number) { return std::format("@sparsefs-keeper-{}", device_number); }
 
-// A daemon thread that invalidates pages waits for requests that the daemon has read, and keeps its device open. This
-// moves those requests to the keeper.
-bool resend_unanswered_requests(const File& device) {
-  const fuse_out_header notification{.len = sizeof notification, .error = kResendNotification};
-  return write(device.descriptor(), &notification, sizeof notification) > 0;
+// Any user may have bound the plain address, which is the only one that release 0.3.0 knows.
+Result<File> open_keeper_listener(dev_t device_number) {
+  const std::string address = format_keeper_address(device_number);
+  if (auto listener = open_local_listener(address)) return listener;
+  return open_local_listener(address + "-" + generate_random_id());
+}
+
+// Skips the listeners of other users. Their connections may fill the keeper's backlog for a moment.
+Result<File> connect_to_keeper(dev_t device_number) {
+  constexpr Duration kConnectTimeout{2000};
+  const std::string address = format_keeper_address(device_number);
+  for (const Deadline deadline = make_deadline(kConnectTimeout); true;) {
+    Result<File> socket = connect_local_socket(address);
+    bool has_full_backlog = has_error_code(socket, ErrorCode::kWouldBlock);
+    if (socket) return socket;
+    for (const std::string& other_address : procfs::list_socket_addresses(address + "-")) {
+      Result<File> other_socket = connect_local_socket(other_address);
+      if (other_socket) return other_socket;
+      has_full_backlog |= has_error_code(other_socket, ErrorCode::kWouldBlock);
+    }
+    if (!has_full_backlog || SteadyClock::now() >= deadline) return socket;
+    sleep_unless_stopped(Duration(kPollMilliseconds), {});
+  }
 }
 
 // An `offset` of kAttributesOnly drops no page, and so waits for nothing.
@@ -46,16 +62,28 @@ int choose_lookup_error(const ConnectionState& connection) {
   return minor_version >= kMinInterruptibleLookupVersion ? EINTR : ENOMEM;
 }
 
-// Returns false once the connection has ended.
-bool refuse_request(const File& device, std::vector<uint8_t>& buffer, int lookup_error) {
-  const ssize_t length = read(device.descriptor(), buffer.data(), buffer.size());
-  if (length < 0) return errno == EAGAIN || errno == EINTR || errno == ENOENT;
-  const fuse_in_header header = decode_header(buffer);
+// `device` must be the one from which the request was read.
+void refuse_request(const File& device, const fuse_in_header& header, int lookup_error) {
   const bool is_lookup = header.opcode == FUSE_LOOKUP;
   // Without the directory's attributes, the next call fails in its permission check, with ENOTCONN.
   if (is_lookup) invalidate_inode(device.descriptor(), header.nodeid, kAttributesOnly);
   if (expects_reply(header.opcode)) send_error_reply(device.descriptor(), header, is_lookup ? lookup_error : ENOTCONN);
+}
+
+// Returns false once the connection has ended.
+bool refuse_next_request(const File& device, std::vector<uint8_t>& buffer, int lookup_error) {
+  const ssize_t length = read(device.descriptor(), buffer.data(), buffer.size());
+  if (length < 0) return errno == EAGAIN || errno == EINTR || errno == ENOENT;
+  refuse_request(device, decode_header(buffer), lookup_error);
   return true;
+}
+
+// A daemon thread that invalidates pages waits for such requests, and keeps the daemon from exiting. And if its device
+// were closed, the kernel would abort them, which for a LOOKUP detaches mounts.
+void refuse_daemon_requests(const DyingDaemon& daemon, int lookup_error) {
+  const auto headers = RequestHeaderTable::read_headers(daemon.request_headers);
+  if (!headers) return;
+  for (const fuse_in_header& header : *headers) refuse_request(daemon.device, header, lookup_error);
 }
 
 Status send_connection(const File& listener, const KeptConnection& connection) {
@@ -71,9 +99,10 @@ Result<File> clone_fuse_device(int descriptor) {
   return device;
 }
 
-bool keep_connection(const KeptConnection& connection, File daemon_device, dev_t device_number, int daemon_socket) {
+bool keep_connection(const KeptConnection& connection, DyingDaemon daemon, dev_t device_number,
+                     ReservedThread& invalidation_thread) {
   const int descriptor = connection.device.descriptor();
-  const Result<File> listener = open_local_listener(format_keeper_address(device_number));
+  const Result<File> listener = open_keeper_listener(device_number);
   auto contents = RecoveryTable::read_contents(connection.recovery_table);
   if (!listener || !contents || fcntl(descriptor, F_SETFL, O_NONBLOCK) != 0) return false;
 
@@ -83,32 +112,31 @@ bool keep_connection(const KeptConnection& connection, File daemon_device, dev_t
 
   // An invalidation waits for requests that this thread answers. The process exits when this function returns.
   const auto has_dropped_pages = std::make_shared<std::atomic<bool>>(false);
-  std::thread([descriptor, has_dropped_pages, node_ids = std::move(contents->written_node_ids)] {
-    for (const uint64_t node_id : node_ids) invalidate_inode(descriptor, node_id, 0);
-    *has_dropped_pages = true;
-  }).detach();
+  invalidation_thread.start_task(
+      [descriptor, has_dropped_pages, node_ids = std::move(contents->written_node_ids)](const std::stop_token&) {
+        for (const uint64_t node_id : node_ids) invalidate_inode(descriptor, node_id, 0);
+        *has_dropped_pages = true;
+      });
 
   const auto start_time = SteadyClock::now();
   std::vector<uint8_t> buffer(2 * kMiB);
   while (true) {
-    const bool has_daemon_exited = has_peer_closed(daemon_socket);
-    if (!has_daemon_exited || daemon_device.descriptor() >= 0) {
-      const bool can_resend = resend_unanswered_requests(connection.device);
-      // The kernel aborts the requests that remain on the device, which for a LOOKUP detaches mounts.
-      if (has_daemon_exited || !can_resend) daemon_device = File();
-      const Duration timeout = can_resend ? kDaemonExitTimeout : kDaemonExitTimeoutWithoutResend;
-      if (!has_daemon_exited && SteadyClock::now() - start_time > timeout) return false;
+    const bool has_daemon_exited = has_peer_closed(daemon.socket);
+    if (daemon.device.descriptor() >= 0) {
+      refuse_daemon_requests(daemon, lookup_error);
+      if (has_daemon_exited) daemon.device = File();
+      if (!has_daemon_exited && SteadyClock::now() - start_time > kDaemonExitTimeout) return false;
     }
     const bool is_ready = has_daemon_exited && *has_dropped_pages;
     std::array<pollfd, 2> events{{{descriptor, POLLIN}, {is_ready ? listener->descriptor() : -1, POLLIN}}};
     poll(events.data(), events.size(), is_ready ? -1 : kPollMilliseconds);
-    if (events[0].revents != 0 && !refuse_request(connection.device, buffer, lookup_error)) return false;
+    if (events[0].revents != 0 && !refuse_next_request(connection.device, buffer, lookup_error)) return false;
     if (events[1].revents != 0 && send_connection(*listener, connection)) return true;
   }
 }
 
 Result<KeptConnection> claim_kept_connection(dev_t device_number) {
-  const File socket = TRY(connect_local_socket(format_keeper_address(device_number)));
+  const File socket = TRY(connect_to_keeper(device_number));
   LocalMessage message = TRY(receive_local_message(socket, {make_deadline(kClaimTimeout)}));
   if (message.text != kStateVersion || message.files.size() != 2) {
     return make_error(ErrorCode::kUnsupported, "the crashed mount had '{}', not '{}'", message.text, kStateVersion);

@@ -4,8 +4,12 @@
 // connection for the next daemon (journal/handover.md).
 
 #include "base/file.h"
+#include "base/reserved_thread.h"
 
 namespace sparsefs::fuse {
+
+// The connection of a killed daemon that has not exited by then is aborted.
+inline constexpr Duration kDaemonExitTimeout{10000};
 
 struct KeptConnection {
   // Not a duplicate of the daemon's: the kernel fails the requests that were read from a device once that is closed.
@@ -16,11 +20,17 @@ struct KeptConnection {
 // Opens another device of the connection of `descriptor`.
 Result<File> clone_fuse_device(int descriptor);
 
-// For the helper, once the daemon is dying. Fails every request, because even SIGKILL does not end a
-// caller's wait for some. `daemon_device` is a duplicate of the daemon's, with the requests that it had read.
-// `daemon_socket` is closed by the daemon's exit. Returns true when the next daemon has the
-// connection, and false if it has ended or must be aborted.
-bool keep_connection(const KeptConnection& connection, File daemon_device, dev_t device_number, int daemon_socket);
+struct DyingDaemon {
+  File device;           // A duplicate of the daemon's, with the requests that it had read.
+  File request_headers;  // Its RequestHeaderTable.
+  int socket = -1;       // Its exit closes the other end.
+};
+
+// For the helper, once the daemon is dying. Fails every request, because even SIGKILL does not end a caller's wait for
+// some. Returns true when the next daemon has the connection, and false if it has ended or must be aborted. The process
+// must then exit.
+bool keep_connection(const KeptConnection& connection, DyingDaemon daemon, dev_t device_number,
+                     ReservedThread& invalidation_thread);
 
 // For the next daemon. Dropping the result ends the connection.
 Result<KeptConnection> claim_kept_connection(dev_t device_number);

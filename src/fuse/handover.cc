@@ -9,6 +9,7 @@
 #include "base/state_archive.h"
 #include "fuse/dentry_cache.h"
 #include "fuse/local_socket.h"
+#include "fuse/raw_request.h"
 #include "net/inherited_listeners.h"
 
 namespace sparsefs::fuse {
@@ -54,7 +55,7 @@ Error describe_refusal(const Error& cause) {
 }
 
 Result<uint64_t> request_node_count(const MountOptions& options) {
-  const File socket = TRY(connect_local_socket(get_socket_path(options.data_directory)));
+  const File socket = TRY(connect_to_mount_process(options.data_directory));
   TRY(send_local_message(socket, kNodeCountRequest));
   return load_state<uint64_t>(TRY(receive_local_message(socket, {make_deadline(kMessageTimeout)})).text);
 }
@@ -91,8 +92,25 @@ Result<std::unique_ptr<KernelSession>> load_mount(Server& server, vfs::StateTran
                                  TRY(transfer.load_state(state, {make_deadline(kRegistrationCheckTimeout)})));
   const RecoveryTable::Contents recovery = TRY(RecoveryTable::read_contents(files[kRecoveryTable]));
   for (const auto& [node_id, inode_id] : recovery.directories) server.recovery_table.add_directory(node_id, inode_id);
-  server.gate.add_inherited_requests(std::move(kernel_state.unanswered_requests));
+  server.workers.add_inherited_requests(std::move(kernel_state.unanswered_requests));
   return session;
+}
+
+// A request that waits for no upload costs a slow drain little, and health probes and killed processes depend on it.
+bool is_exempt_from_drain(ByteSpan request) {
+  const fuse_in_header header = decode_header(request);
+  switch (header.opcode) {
+    case FUSE_IOCTL:
+    case FUSE_RELEASEDIR:
+      return true;
+    case FUSE_FLUSH: {
+      const vfs::Handle* handle = HandleTable::find_handle(decode_argument<fuse_flush_in>(request).fh);
+      const auto* file = dynamic_cast<const vfs::FileHandle*>(handle);
+      return file == nullptr || !vfs::is_open_for_writing(file->get_open_flags()) || is_thread_killed(header.pid);
+    }
+    default:
+      return get_request_class(request) == RequestClass::kLookup || is_thread_killed(header.pid);
+  }
 }
 
 Status commit_and_exit(const File& client, SteadyClock::duration drain_time) {
@@ -104,12 +122,18 @@ Status commit_and_exit(const File& client, SteadyClock::duration drain_time) {
   _exit(0);  // Destructors would unmount, and release the pins and locks.
 }
 
+// Leaves the answer in the socket, where the helper finds it if this process dies.
+Status wait_for_commit(const File& socket) {
+  const LocalMessage reply = TRY(receive_local_message(socket, {Deadline::max()}, MSG_PEEK));
+  return reply.text == kCommittedMessage ? Status() : make_error(ErrorCode::kUnavailable, "{}", reply.text);
+}
+
 // Once it has asked, this process must wait for the answer, whatever else happens.
-Status request_commit(const File& socket, const std::stop_token& stop_token) {
+Status request_commit(KernelSession& session, const File& socket, const std::stop_token& stop_token) {
+  TRY(session.share_connection(&socket));
   if (stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "the new process was told to stop");
   TRY(send_local_message(socket, kLoadedMessage));
-  const LocalMessage reply = TRY(receive_local_message(socket, {Deadline::max()}));
-  return reply.text == kCommittedMessage ? Status() : make_error(ErrorCode::kUnavailable, "{}", reply.text);
+  return wait_for_commit(socket);
 }
 
 // See StateTransfer::load_state().
@@ -202,6 +226,7 @@ Status HandoverServer::drain_mount(const File& client, const std::stop_token& st
       return make_error(ErrorCode::kUnavailable, "{} did not end within mount.handover_timeout = {}", *activity,
                         format_duration(drain_timeout_));
     }
+    if (elapsed_time >= kMinRoundTime) server_.gate.admit_exempt_requests(is_exempt_from_drain);
     if (SteadyClock::now() < round_end) continue;
     server_.gate.admit_held_requests();
     round_end = make_deadline(std::clamp(elapsed_time / 4, kMinRoundTime, kMaxRoundTime));
@@ -217,12 +242,21 @@ std::optional<std::string_view> HandoverServer::find_activity() {
   return std::nullopt;
 }
 
+bool is_abandoned_handover_committed(const File& socket) {
+  shutdown(socket.descriptor(), SHUT_RDWR);  // From now on, the old process cannot commit.
+  return wait_for_commit(socket).has_value();
+}
+
+Result<File> connect_to_mount_process(const std::filesystem::path& data_directory) {
+  return connect_local_socket(get_socket_path(data_directory));
+}
+
 bool accepts_handover(const std::filesystem::path& data_directory) {
-  return connect_local_socket(get_socket_path(data_directory)).has_value();
+  return connect_to_mount_process(data_directory).has_value();
 }
 
 Result<std::optional<File>> contact_running_mount(const MountOptions& options, const std::stop_token& stop_token) {
-  const Result<File> socket = connect_local_socket(get_socket_path(options.data_directory));
+  const Result<File> socket = connect_to_mount_process(options.data_directory);
   if (has_error_code(socket, ErrorCode::kPermissionDenied)) return std::unexpected(describe_refusal(socket.error()));
   if (!socket || !send_local_message(*socket, kDescribeRequest)) return std::nullopt;
   const Deadline deadline = make_deadline(options.handover_timeout + kMessageTimeout);
@@ -248,14 +282,16 @@ Result<std::unique_ptr<KernelSession>> take_over_mount(Server& server, vfs::Stat
     spdlog::warn("the handover includes every cached inode, and may pause calls for longer: {}",
                  status.error().message);
   }
-  const File socket = TRY(connect_local_socket(get_socket_path(options.data_directory)));
+  const File socket = TRY(connect_to_mount_process(options.data_directory));
   const LocalMessage state = TRY(request_state(socket, stop_token).transform_error(describe_refusal));
   auto kernel_state =
       TRY(load_state<KernelState>(TRY(read_memory_file(state.files[kKernelState]))).transform_error(describe_refusal));
   const auto freeze_time = kernel_state.freeze_time;
   auto session = load_mount(server, transfer, state.files, std::move(kernel_state), options.mountpoint);
   if (!session) exit_after_failed_load(socket, session.error());
-  if (const Status status = request_commit(socket, stop_token); !status) exit_after_failed_load(socket, status.error());
+  if (const Status status = request_commit(**session, socket, stop_token); !status) {
+    exit_after_failed_load(socket, status.error());
+  }
   on_commit();
   transfer.resume();
   spdlog::info("took over the mount, which was frozen for {} ms",

@@ -8,7 +8,9 @@
 //   starts, then "count nodes"      ->   answers, so that the new one can first make the kernel forget some
 //   "transfer"                      ->   drains and freezes
 //                                   <-   kStateVersion, with the FUSE device and the state; or a refusal
-//   loads the state, then "loaded"  ->
+//   loads it, and shares the
+//   connection with its helper
+//   "loaded"                        ->   kills its own helper
 //                                   <-   "committed"
 //   serves                               exits
 //
@@ -45,11 +47,17 @@ class HandoverServer {
   File listener_;
 };
 
+// Connects to the HandoverServer of `data_directory`.
+Result<File> connect_to_mount_process(const std::filesystem::path& data_directory);
+
 // The side of the new process, after contact_running_mount(). On success this process owns the mount, and must serve
 // it. A failure after it has begun to load the state ends the process. `on_commit` runs before the old process exits.
 Result<std::unique_ptr<KernelSession>> take_over_mount(Server& server, vfs::StateTransfer& transfer,
                                                        const MountOptions& options,
                                                        const std::function<void()>& on_commit,
                                                        const std::stop_token& stop_token);
+
+// For the helper of a new process that has died. `socket` is its connection to the old one.
+bool is_abandoned_handover_committed(const File& socket);
 
 }  // namespace sparsefs::fuse

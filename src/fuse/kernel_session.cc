@@ -15,6 +15,7 @@
 #include "base/spawn.h"
 #include "fuse/crash_recovery.h"
 #include "fuse/raw_request.h"
+#include "fuse/start_checks.h"
 #include "fuse/worker_limit.h"
 #include "fuse/write_poller.h"
 #include "fuse/write_receiver.h"
@@ -23,10 +24,6 @@
 namespace sparsefs::fuse {
 namespace {
 
-// A request that waits keeps its thread, and a close waits for the request of a barrier, so the threads must never run
-// out. This is libfuse's highest limit. The real bound is one per blocked application thread, plus kMaxBackgroundCount.
-constexpr unsigned kMaxThreadCount = 100000;
-constexpr unsigned kMaxIdleThreadCount = 128;
 // From this many on, the kernel leaves out read-ahead and periodic writeback.
 constexpr unsigned kCongestionThreshold = 256;
 // The protocol of Linux 6.9, whose inode I/O modes allow parallel writes together with mappings of direct handles.
@@ -63,41 +60,25 @@ void initialize_connection(void* user_data, fuse_conn_info* connection) {
   connection->congestion_threshold = kCongestionThreshold;
 }
 
-ssize_t read_valid_request(Server& server, int descriptor, void* buffer, size_t capacity) {
-  while (true) {
-    const ssize_t length = server.gate.read_request(descriptor, buffer, capacity);
-    if (length <= 0) return length;
-    const ByteSpan request(static_cast<const uint8_t*>(buffer), length);
-    const int error_number = check_for_lost_state(server.connection, request);
-    if (error_number == 0) return length;
-    send_error_reply(descriptor, decode_header(request), error_number);
-  }
+// Fails with EINTR if the request needs no handler.
+ssize_t read_valid_request(Server& server, int descriptor, MutableByteSpan buffer) {
+  const ssize_t length = server.gate.read_request(buffer);
+  if (length <= 0) return length;
+  const int error_number = check_for_lost_state(server.connection, buffer.first(length));
+  if (error_number == 0) return length;
+  send_error_reply(descriptor, decode_header(buffer), error_number);
+  errno = EINTR;
+  return -1;
 }
 
-// libfuse reports a closed connection only after every handler has returned. And a libfuse 3.18 that was built without
-// statx never answers that request, which hangs the caller; as an unknown request it gets ENOSYS, and then GETATTR.
-ssize_t read_request(int descriptor, void* buffer, size_t capacity, void* user_data) {
-  constexpr uint32_t kStatxOpcode = 52;
-  Server& server = *static_cast<Server*>(user_data);
-  server.gate.finish_request();
-  end_device_request();
-  begin_request_read();
-  const ssize_t length = read_valid_request(server, descriptor, buffer, capacity);
-  const bool has_request = length >= static_cast<ssize_t>(sizeof(fuse_in_header));
-  uint32_t& opcode = static_cast<fuse_in_header*>(buffer)->opcode;
-  // The short end of a large call must not pause the one thread that serves a write sequence.
-  end_request_read(has_request && opcode == FUSE_WRITE && std::cmp_less_equal(length, kMaxSmallWriteSize) &&
-                   !is_write_sequence_active());
-  if (has_request) {
-#ifdef __SANITIZE_THREAD__  // See write_reply.
-    __tsan_acquire(user_data);
-#endif
-    if (opcode == kStatxOpcode) opcode = 0;
-  } else if (const int error_number = errno; error_number == ENODEV || error_number == ECONNABORTED) {
-    server.disconnect_source.request_stop();
-    errno = error_number;
-  }
-  return length;
+// A libfuse 3.18 that was built without statx never answers that request, which hangs the caller; as an unknown request
+// it gets ENOSYS, and then GETATTR.
+void process_request(fuse_session* session, void* request, size_t length) {
+  uint32_t& opcode = static_cast<fuse_in_header*>(request)->opcode;
+  if (opcode == kStatxOpcode) opcode = 0;
+  // NOLINTNEXTLINE(bugprone-invalid-enum-default-initialization): a memory buffer has no fuse_buf_flags.
+  const fuse_buf buffer{.size = length, .mem = request};
+  fuse_session_process_buf(session, &buffer);
 }
 
 thread_local std::string* captured_reply = nullptr;
@@ -192,10 +173,17 @@ Result<std::unique_ptr<KernelSession>> KernelSession::create(Server& server, con
 
 Result<std::unique_ptr<KernelSession>> KernelSession::mount(Server& server, const std::filesystem::path& mountpoint) {
   TRY(detach_stale_mount(mountpoint));
+  const File covered_directory = TRY(File::open(mountpoint, O_PATH | O_DIRECTORY));
+  TRY(check_mountpoint_is_empty(covered_directory, mountpoint));
   auto session = TRY(create(server, mountpoint));
   if (fuse_session_mount(session->session_, mountpoint.c_str()) != 0) {
     return make_error(ErrorCode::kIo, "cannot mount {}: that needs access to /dev/fuse, and root or fusermount3",
                       mountpoint.string());
+  }
+  // A job may have created a file since the first check.
+  if (const Status status = check_mountpoint_is_empty(covered_directory, mountpoint); !status) {
+    TRY(detach_mount(mountpoint, UMOUNT_NOFOLLOW));
+    return std::unexpected(status.error());
   }
   const int descriptor = session->get_descriptor();
   ConnectionState& connection = server.connection;
@@ -233,31 +221,54 @@ Result<std::unique_ptr<KernelSession>> KernelSession::adopt(Server& server, Conn
 }
 
 std::string KernelSession::initialize(int descriptor, std::string init_request) {
-  const fuse_custom_io io{.writev = write_reply, .read = read_request};
+  // libfuse requires a read function, but only WorkerPool reads.
+  const fuse_custom_io io{.writev = write_reply, .read = [](int, void*, size_t, void*) -> ssize_t { return -1; }};
   CHECK(fuse_session_custom_io(session_, &io, sizeof io, descriptor) == 0);
   server_.notifier.set_session(session_, server_.connection.identity.device);
-  // NOLINTNEXTLINE(bugprone-invalid-enum-default-initialization): a memory buffer has no fuse_buf_flags.
-  const fuse_buf request{.size = init_request.size(), .mem = init_request.data()};
   std::string reply;
   captured_reply = &reply;
-  fuse_session_process_buf(session_, &request);
+  process_request(session_, init_request.data(), init_request.size());
   captured_reply = nullptr;
   return reply;
 }
 
+Status KernelSession::share_connection(const File* handover_socket) {
+  return server_.barrier.send_connection({.device_number = server_.connection.identity.device,
+                                          .device = get_descriptor(),
+                                          .recovery_table = server_.recovery_table.get_file().descriptor(),
+                                          .request_headers = server_.request_headers.get_file().descriptor()},
+                                         handover_socket);
+}
+
 void KernelSession::start_serving() {
-  loop_ = std::thread([this] {
-    fuse_loop_config* config = fuse_loop_cfg_create();
-    fuse_loop_cfg_set_max_threads(config, kMaxThreadCount);
-    fuse_loop_cfg_set_idle_threads(config, kMaxIdleThreadCount);
-    fuse_session_loop_mt(session_, config);
-    fuse_loop_cfg_destroy(config);
+  is_serving_ = true;
+  server_.workers.start_serving(get_descriptor(), std::bind_front(&KernelSession::serve_request, this));
+}
+
+bool KernelSession::serve_request(MutableByteSpan buffer) {
+  begin_request_read();
+  const ssize_t length = read_valid_request(server_, get_descriptor(), buffer);
+  const bool is_connected = length > 0 || (length < 0 && (errno == EINTR || errno == ENOENT));
+  // The short end of a large call must not pause the one thread that serves a write sequence.
+  end_request_read(length > 0 && decode_header(buffer).opcode == FUSE_WRITE &&
+                   std::cmp_less_equal(length, kMaxSmallWriteSize) && !is_write_sequence_active());
+  if (length > 0) {
+#ifdef __SANITIZE_THREAD__  // See write_reply.
+    __tsan_acquire(&server_);
+#endif
+    process_request(session_, buffer.data(), length);
+  }
+  server_.gate.finish_request();
+  end_device_request();
+  if (!is_connected) {
+    fuse_session_exit(session_);  // libfuse then logs no failed reply.
     server_.disconnect_source.request_stop();
-  });
+  }
+  return is_connected;
 }
 
 KernelSession::~KernelSession() {
-  if (loop_.joinable()) stop_serving();
+  if (is_serving_) stop_serving();
   fuse_session_destroy(session_);
 }
 
@@ -269,7 +280,7 @@ void KernelSession::stop_serving() {
   }
   server_.barrier.stop();
   fuse_session_exit(session_);
-  loop_.join();
+  server_.workers.stop_serving([this] { server_.gate.interrupt_reads(); });
 }
 
 }  // namespace sparsefs::fuse

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <thread>
-
 #include "fuse/mount.h"
 #include "fuse/request.h"
 
@@ -16,7 +14,8 @@ bool has_stale_mount(const std::filesystem::path& mountpoint);
 // The mount and the threads that serve its requests.
 class KernelSession {
  public:
-  // Both complete `server.connection`, and create its recovery table. This one first detaches any stale mount.
+  // Both complete `server.connection`, and create its recovery table. This one first detaches any stale mount, and
+  // refuses a mountpoint that is not empty.
   static Result<std::unique_ptr<KernelSession>> mount(Server& server, const std::filesystem::path& mountpoint);
   // For a connection that another process has served. Sends nothing to the kernel.
   static Result<std::unique_ptr<KernelSession>> adopt(Server& server, ConnectionState connection, const File& device,
@@ -25,6 +24,8 @@ class KernelSession {
   // stop.
   ~KernelSession();
 
+  // Gives the helper what it needs to keep the connection after a crash. See Barrier::send_connection().
+  Status share_connection(const File* handover_socket = nullptr);
   void start_serving();
   int get_descriptor() const { return fuse_session_fd(session_); }
 
@@ -35,12 +36,14 @@ class KernelSession {
   static Result<std::unique_ptr<KernelSession>> create(Server& server, const std::filesystem::path& mountpoint);
   // Returns libfuse's reply, which it does not send.
   std::string initialize(int descriptor, std::string init_request);
+  // A WorkerPool::ServeFunction.
+  bool serve_request(MutableByteSpan buffer);
   void stop_serving();
 
   Server& server_;
   fuse_session* const session_;
   const std::filesystem::path mountpoint_;
-  std::thread loop_;
+  bool is_serving_ = false;
 };
 
 }  // namespace sparsefs::fuse

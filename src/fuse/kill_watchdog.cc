@@ -11,13 +11,6 @@ constexpr Duration kPollPeriod{100};
 
 thread_local std::stop_token current_stop_token;
 
-bool is_thread_killed(vfs::ThreadId thread_id) {
-  static const bool is_procfs_usable = procfs::is_of_own_pid_namespace();
-  if (thread_id == vfs::kUnknownThread || !is_procfs_usable) return false;
-  const auto status = procfs::read_status(thread_id);
-  return status && vfs::has_pending_fatal_signal(*status);
-}
-
 // False for a new thread that has reused the ID.
 bool is_thread_ending(vfs::ThreadId thread_id) {
   const auto status = procfs::read_status(thread_id);
@@ -32,6 +25,13 @@ DroppedKillMonitor open_monitor_or_warn() {
 }
 
 }  // namespace
+
+bool is_thread_killed(vfs::ThreadId thread_id) {
+  static const bool is_procfs_usable = procfs::is_of_own_pid_namespace();
+  if (thread_id == vfs::kUnknownThread || !is_procfs_usable) return false;
+  const auto status = procfs::read_status(thread_id);
+  return status && vfs::has_pending_fatal_signal(*status);
+}
 
 KillWatchdog::Watch::Watch(KillWatchdog& watchdog, vfs::ThreadId thread_id) : shard_(watchdog.get_shard(thread_id)) {
   std::list<Entry> entry(1);

@@ -11,6 +11,9 @@
 
 namespace sparsefs::fuse {
 
+// False if /proc does not show the thread.
+bool is_thread_killed(vfs::ThreadId thread_id);
+
 // Stops the requests of callers that were killed, which the kernel keeps alive until the reply. FUSE's INTERRUPT does
 // not name the signal and is sent only once per request, so this polls /proc for the requests that take long. The FLUSH
 // of a normal exit is stopped only by a SIGKILL that is sent during that exit. Thread-safe.

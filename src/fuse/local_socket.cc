@@ -33,17 +33,18 @@ Result<File> open_socket(const std::filesystem::path& address, int (*attach)(int
   }
   sockaddr_un encoded{.sun_family = AF_UNIX};
   const size_t length = offsetof(sockaddr_un, sun_path) + name.copy(encoded.sun_path, sizeof encoded.sun_path - 1);
-  File result(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
-  if (attach(result.descriptor(), reinterpret_cast<const sockaddr*>(&encoded), length) == 0) return result;
+  // A blocking connect() would wait for as long as the listener's backlog is full.
+  File result(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  if (attach(result.descriptor(), reinterpret_cast<const sockaddr*>(&encoded), length) == 0 &&
+      fcntl(result.descriptor(), F_SETFL, 0) == 0) {
+    return result;
+  }
+  if (errno == EAGAIN) return make_error(ErrorCode::kWouldBlock, "the backlog of {} is full", address.string());
   return make_system_error("cannot use the socket " + address.string());
 }
 
 Result<File> check_peer_user(File socket) {
-  ucred peer{};
-  socklen_t length = sizeof peer;
-  if (getsockopt(socket.descriptor(), SOL_SOCKET, SO_PEERCRED, &peer, &length) != 0) {
-    return make_system_error("SO_PEERCRED");
-  }
+  const ucred peer = TRY(get_peer_credentials(socket));
   if (peer.uid == geteuid()) return socket;
   return make_error(ErrorCode::kPermissionDenied, "the other process has user ID {}, not {}", peer.uid, geteuid());
 }
@@ -87,7 +88,7 @@ Status send_local_message(const File& socket, std::string_view text, const std::
   return make_system_error("cannot send to the other process");
 }
 
-Result<LocalMessage> receive_local_message(const File& socket, const CallContext& context) {
+Result<LocalMessage> receive_local_message(const File& socket, const CallContext& context, int flags) {
   for (pollfd request{socket.descriptor(), POLLIN}; poll(&request, 1, kStopPollMilliseconds) <= 0;) {
     if (context.is_expired()) return make_error(ErrorCode::kUnavailable, "the other process did not answer in time");
   }
@@ -95,7 +96,7 @@ Result<LocalMessage> receive_local_message(const File& socket, const CallContext
   iovec part{message.text.data(), message.text.size()};
   ControlBuffer control;
   msghdr header{.msg_iov = &part, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = sizeof control};
-  const ssize_t length = TEMP_FAILURE_RETRY(recvmsg(socket.descriptor(), &header, MSG_CMSG_CLOEXEC));
+  const ssize_t length = TEMP_FAILURE_RETRY(recvmsg(socket.descriptor(), &header, MSG_CMSG_CLOEXEC | flags));
   if (length <= 0) return make_error(ErrorCode::kIo, "the other process closed the connection");
   message.text.resize(length);
   const cmsghdr* rights = CMSG_FIRSTHDR(&header);
@@ -105,6 +106,13 @@ Result<LocalMessage> receive_local_message(const File& socket, const CallContext
     message.files.emplace_back(descriptor);
   }
   return message;
+}
+
+Result<ucred> get_peer_credentials(const File& socket) {
+  ucred peer{};
+  socklen_t length = sizeof peer;
+  if (getsockopt(socket.descriptor(), SOL_SOCKET, SO_PEERCRED, &peer, &length) == 0) return peer;
+  return make_system_error("SO_PEERCRED");
 }
 
 bool has_peer_closed(int socket_descriptor) {

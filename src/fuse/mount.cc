@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/buffer_reserve.h"
+#include "base/thread_start.h"
 #include "cache/host_cache.h"
 #include "fuse/crash_recovery.h"
 #include "fuse/handover.h"
@@ -82,9 +83,9 @@ Status serve_requests(Server& server, KernelSession& session, vfs::StateTransfer
   const auto wake = [&] { wake_source.request_stop(); };
   const std::stop_callback on_stop(stop_token, wake);
   const std::stop_callback on_disconnect(server.disconnect_source.get_token(), wake);
+  Status started = is_takeover ? Status() : session.share_connection();
+  server.barrier.enable_requests();
   session.start_serving();
-  Status started = server.barrier.start(session.get_descriptor(), server.recovery_table.get_file().descriptor(),
-                                        make_deadline(kStartTimeout));
   if (const Status access = started ? check_root_is_searchable(server.barrier, options) : Status(); !access) {
     if (is_takeover) {
       spdlog::error("{}", access.error().message);  // Jobs are running.
@@ -163,7 +164,12 @@ Status run_mount(MountOptions options, const MountServices& services, std::optio
                              filesystem_services, root);
   const MountIdentity identity{get_device(options.mountpoint).value_or(0), root.id, options.read_only,
                                options.allow_other, read_namespaces()};
-  Server server{filesystem, barrier, notifier, options.parallel_writes, {identity}};
+  const auto request_headers = TRY(RequestHeaderTable::create());
+  Server server{filesystem, barrier,          notifier,          options.parallel_writes,
+                {identity}, *request_headers, options.io_timeout};
+  // From here on, the mount can do without every further thread.
+  TRY(check_threads_started());
+  TRY(barrier.start());
   vfs::StateTransfer transfer(filesystem, *overlay, *session);
   const auto kernel_session = TRY(takeover ? take_over_mount(server, transfer, options, takeover->on_commit, stop_token)
                                            : resume_or_mount(server, options.mountpoint));

@@ -7,13 +7,16 @@
 
 #include <algorithm>
 #include <cstring>
+#include <string>
 
 #include "base/buffer.h"
 
 namespace sparsefs::fuse {
 
 // The kernel headers that the build targets predate this.
+inline constexpr uint32_t kSeekOpcode = 46;
 inline constexpr uint32_t kCopyFileRangeOpcode = 47;
+inline constexpr uint32_t kStatxOpcode = 52;
 inline constexpr uint32_t kCopyFileRange64Opcode = 53;
 
 // Bytes past the end of `request` are zeros.
@@ -29,6 +32,11 @@ inline fuse_in_header decode_header(ByteSpan request) { return decode_request_pa
 template <typename T>
 T decode_argument(ByteSpan request, size_t offset = 0) {
   return decode_request_part<T>(request, sizeof(fuse_in_header) + offset);
+}
+
+// Returns the whole request, with the `payload` that receive_request() has left out of it.
+inline std::string copy_request(ByteSpan request, ByteSpan payload = {}) {
+  return std::string(request.begin(), request.end()).append(payload.begin(), payload.end());
 }
 
 inline bool expects_reply(uint32_t opcode) {

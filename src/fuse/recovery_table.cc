@@ -34,7 +34,7 @@ Status write_header(const File& file, ConnectionState connection) {
 
 void RecoveryTable::create_file(ConnectionState connection) {
   MutexLock lock(mutex_);
-  check_write(create_memory_file("sparsefs-recovery").and_then([&](File file) {
+  check_write(create_memory_file(kFileLabel).and_then([&](File file) {
     file_ = std::move(file);
     return write_header(file_, std::move(connection));
   }));

@@ -15,6 +15,8 @@ namespace sparsefs::fuse {
 // process also holds, and each change is one write. Thread-safe.
 class RecoveryTable {
  public:
+  static constexpr const char* kFileLabel = "sparsefs-recovery";
+
   struct Contents {
     ConnectionState connection;
     // Inode IDs by node ID. Any of them may be the root of a bind mount, or a working directory.

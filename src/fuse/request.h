@@ -11,14 +11,17 @@
 namespace sparsefs::fuse {
 
 // What the request handlers share. Each decodes a request, calls the filesystem, and replies. A handler may block:
-// libfuse starts a thread whenever none is free.
+// WorkerPool starts a thread whenever none is free.
 struct Server {
   vfs::Filesystem& filesystem;
   Barrier& barrier;
   KernelNotifier& notifier;
   const bool allows_parallel_writes;
   ConnectionState connection;  // Constant once requests are served.
-  RequestGate gate{std::bind_front(&Barrier::is_helper_thread, &barrier)};
+  RequestHeaderTable& request_headers;
+  const Duration io_timeout;
+  WorkerPool workers{request_headers, std::bind_front(&Barrier::is_helper_thread, &barrier), io_timeout};
+  RequestGate gate{workers, std::bind_front(&Barrier::is_helper_thread, &barrier)};
   KillWatchdog watchdog{filesystem.get_stop_token()};
   RecoveryTable recovery_table;
   HandleTable handles{recovery_table};

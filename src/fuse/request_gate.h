@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -12,6 +11,7 @@
 #include "base/buffer.h"
 #include "base/mutex.h"
 #include "base/result.h"
+#include "fuse/worker_pool.h"
 
 namespace sparsefs::fuse {
 
@@ -23,11 +23,11 @@ namespace sparsefs::fuse {
 // process has one.
 class RequestGate {
  public:
-  explicit RequestGate(std::function<bool(pid_t)> is_helper_thread);
+  RequestGate(WorkerPool& pool, std::function<bool(pid_t)> is_helper_thread);
 
-  // For the FUSE threads. The first must follow each handler, and the second is as receive_request().
+  // For the FUSE threads. The first must follow each handler, and the second is as WorkerPool::take_request().
   void finish_request() EXCLUDES(mutex_);
-  ssize_t read_request(int descriptor, void* buffer, size_t capacity) EXCLUDES(mutex_);
+  ssize_t read_request(MutableByteSpan buffer) EXCLUDES(mutex_);
   // For a handler that may wait for ever. `wait` must fail with kCancelled, and leave no effect, once its token is
   // stopped. Unless `interrupt_token` caused that, the request is held, and `wait` is called again when it is admitted.
   Status run_suspendable_wait(const std::function<Status(const std::stop_token&)>& wait,
@@ -38,12 +38,15 @@ class RequestGate {
   bool try_drain(bool has_running_tasks) EXCLUDES(mutex_);
   // Serves every request that is held now. This bounds their delay, and resolves a dependency that the ranks miss.
   void admit_held_requests() EXCLUDES(mutex_);
+  // Serves the held requests for which `is_exempt` returns true, unless one from the previous call is still running. So
+  // the drain sees an instant without any, however many arrive. `is_exempt` is called under the gate's mutex.
+  void admit_exempt_requests(const std::function<bool(ByteSpan)>& is_exempt) EXCLUDES(mutex_);
   // After try_drain() has returned true: stops reading, and returns each request that was read and is not answered.
   std::vector<std::string> freeze() EXCLUDES(mutex_);
   void resume() EXCLUDES(mutex_);
 
-  // The result of another process's freeze(). Must precede the first read.
-  void add_inherited_requests(std::vector<std::string> requests) EXCLUDES(mutex_);
+  // Makes the reads that wait for a request fail with EINTR.
+  void interrupt_reads() EXCLUDES(mutex_);
 
  private:
   enum class Rank : uint8_t {
@@ -63,6 +66,8 @@ class RequestGate {
     ByteSpan request;  // Without `payload`.
     ByteSpan payload;
     Rank admission_rank = Rank::kNone;
+    std::atomic<bool> is_exempt = false;  // Such a request admits no other.
+    SteadyClock::time_point next_exemption_check_time;
     std::optional<std::stop_source> suspension_source;
     Deadline suspension_time;
     ConditionVariable admitted;
@@ -70,22 +75,23 @@ class RequestGate {
 
   static Rank get_rank(ByteSpan request);
   Worker& get_worker() EXCLUDES(mutex_);
-  // Returns the length of the inherited request that it has put in `buffer`, or 0 once the worker may read.
-  size_t wait_for_turn(Worker& worker, void* buffer, size_t capacity) EXCLUDES(mutex_);
+  void wait_until_resumed(Worker& worker) EXCLUDES(mutex_);
+  void signal_readers() REQUIRES(mutex_);
   void hold_new_request(Worker& worker) EXCLUDES(mutex_);
   void wait_for_admission(Worker& worker) REQUIRES(mutex_);
-  void admit_if(const std::function<bool(const Worker&)>& predicate) REQUIRES(mutex_);
+  void admit_if(const std::function<bool(Worker&)>& predicate) REQUIRES(mutex_);
 
+  WorkerPool& pool_;
   const std::function<bool(pid_t)> is_helper_thread_;
-  std::atomic<bool> is_restricted_ = false;  // It drains, or has inherited requests. Otherwise no request locks.
+  std::atomic<bool> is_restricted_ = false;  // It drains. Otherwise no request locks.
 
   Mutex mutex_;
   ConditionVariable resumed_;
   std::vector<std::shared_ptr<Worker>> workers_ GUARDED_BY(mutex_);
   bool is_draining_ GUARDED_BY(mutex_) = false;
   bool is_frozen_ GUARDED_BY(mutex_) = false;
+  bool has_running_exempt_request_ GUARDED_BY(mutex_) = false;  // As of the last try_drain().
   Rank running_rank_ GUARDED_BY(mutex_) = Rank::kNone;
-  std::deque<std::string> inherited_requests_ GUARDED_BY(mutex_);
   // The INTERRUPT requests of this drain, by the ID of their target. The kernel sends each only once.
   std::map<uint64_t, std::string> interrupts_ GUARDED_BY(mutex_);
 };

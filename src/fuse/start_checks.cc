@@ -1,8 +1,12 @@
 #include "fuse/start_checks.h"
 
+#include <dirent.h>
+#include <fcntl.h>
+
 #include "base/procfs.h"
 #include "fuse/control_client.h"
 #include "fuse/kernel_session.h"
+#include "metadata/records.h"
 
 namespace sparsefs::fuse {
 namespace {
@@ -37,6 +41,21 @@ Status check_no_running_mount(const MountOptions& options) {
       ErrorCode::kConflict,
       "{} has a running mount whose data directory is not {}: a change of mount.data_directory needs a cold restart",
       options.mountpoint.string(), options.data_directory.string());
+}
+
+Status check_mountpoint_is_empty(const File& directory, const std::filesystem::path& mountpoint) {
+  const int descriptor = openat(directory.descriptor(), ".", O_RDONLY | O_CLOEXEC);
+  const std::unique_ptr<DIR, int (*)(DIR*)> stream(descriptor < 0 ? nullptr : fdopendir(descriptor), closedir);
+  if (!stream) return make_system_error("cannot list mountpoint " + mountpoint.string());
+  while (const dirent* entry = readdir(stream.get())) {
+    const std::string_view name = entry->d_name;
+    if (name == "." || name == ".." || name == "lost+found") continue;
+    return make_error(ErrorCode::kNotEmpty,
+                      "mountpoint {} is not empty, and the mount would hide {}: a job that started earlier may have "
+                      "saved it to the local disk. End that job, move the entries elsewhere, and mount again",
+                      mountpoint.string(), metadata::quote_name(name));
+  }
+  return {};
 }
 
 }  // namespace sparsefs::fuse

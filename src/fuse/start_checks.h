@@ -2,7 +2,7 @@
 
 #include "fuse/mount.h"
 
-// What a starting process must not have in common with a mount that is already on its mountpoint.
+// What a starting process requires of its mountpoint.
 namespace sparsefs::fuse {
 
 // Fails if a descriptor of this process is on that mount. A write to it, or its close at the exit, would wait for this
@@ -12,5 +12,9 @@ Status check_no_descriptor_on_mount(const std::filesystem::path& mountpoint);
 // For a process that takes nothing over, once it has locked its data directory. Fails if another serves the mountpoint,
 // because a second mount on top of it would be another host to the running jobs.
 Status check_no_running_mount(const MountOptions& options);
+
+// Fails if `directory`, which is or will be covered by the mount at `mountpoint`, has an entry. A job that started
+// before the mount has saved there, or still will through its working directory or a bind mount.
+Status check_mountpoint_is_empty(const File& directory, const std::filesystem::path& mountpoint);
 
 }  // namespace sparsefs::fuse

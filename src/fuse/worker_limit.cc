@@ -15,7 +15,7 @@ constexpr useconds_t kPauseMicroseconds = 2000;
 std::atomic<int> worker_count = 0;  // Threads in read() or in a small write.
 std::atomic<uint64_t> finished_write_count = 0;
 
-// libfuse may end a thread after any request, so the count follows the lifetime of a thread-local object.
+// A thread may exit after any request, so the count follows the lifetime of a thread-local object.
 struct CountedWorker {
   CountedWorker() { ++worker_count; }
   ~CountedWorker() { --worker_count; }

@@ -6,7 +6,7 @@
 
 namespace sparsefs::fuse {
 
-// Every FUSE thread calls these around each read of a request. The first is a cancellation point.
+// Every FUSE thread calls these around each read of a request.
 void begin_request_read();
 void end_request_read(bool is_small_write);
 

@@ -27,7 +27,7 @@ Mutex pause_mutex;                       // Only its holder has a timer. Taken b
 Mutex sequence_mutex;
 WriteSequence sequence GUARDED_BY(sequence_mutex);
 
-// libfuse may end a thread after any request, so the count follows the lifetime of a thread-local object.
+// A thread may exit after any request, so the count follows the lifetime of a thread-local object.
 struct UnansweredWrite {
   UnansweredWrite() { ++unanswered_write_count; }
   ~UnansweredWrite() { --unanswered_write_count; }

@@ -10,7 +10,7 @@ namespace sparsefs::fuse {
 enum class RequestKind { kLargeWrite, kShortWrite, kLookup, kOther };
 
 // Must precede each read of `descriptor`. It ends within a few milliseconds of any request that does not continue the
-// sequence, and of a write that blocks. A cancellation point.
+// sequence, and of a write that blocks.
 void wait_before_request(int descriptor);
 // The calling thread has read a request from `descriptor`.
 void record_request(int descriptor, RequestKind kind);

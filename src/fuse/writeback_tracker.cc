@@ -40,7 +40,7 @@ void clear_request(Worker& worker) {
   if (std::exchange(worker.has_background_request, false)) ++answered_background_count;
 }
 
-// libfuse may end a thread after any request, and during a read.
+// A thread may exit after any request.
 struct Registration {
   Registration() {
     MutexLock lock(workers_mutex);

@@ -9,6 +9,7 @@
 #include "base/process.h"
 #include "base/spawn.h"
 #include "cli/server_command.h"
+#include "fuse/connection_abort.h"
 #include "fuse/start_checks.h"
 #include "maintenance/collection/reclaiming_store.h"
 #include "metadata/filesystem_binding.h"
@@ -50,6 +51,7 @@ class MountCommand : public ServerCommand {
  private:
   Status prepare_start(const config::Config& config, const ReadinessNotifier& notifier,
                        const std::stop_token& stop_token) override {
+    TRY(fuse::abort_abandoned_connection(config.mount, stop_token));
     TRY(fuse::check_no_descriptor_on_mount(config.mount.mountpoint));
     if (!takes_over_) return {};
     if (auto directory_lock = TRY(fuse::contact_running_mount(config.mount, stop_token))) {

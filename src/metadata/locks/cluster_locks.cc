@@ -69,7 +69,7 @@ ClusterLocks::ClusterLocks(etcd::KeyValueStore& etcd, Clock& clock, std::string 
 }
 
 ClusterLocks::~ClusterLocks() {
-  background_thread_ = {};
+  background_thread_.stop_task();
   {
     decltype(writer_keys_) writer_keys;  // Destroyed after the mutex is released.
     const MutexLock lock(mutex_);
@@ -82,7 +82,7 @@ ClusterLocks::~ClusterLocks() {
 }
 
 void ClusterLocks::start() {
-  background_thread_ = std::jthread([this](const std::stop_token& stop_token) {
+  background_thread_.start_task([this](const std::stop_token& stop_token) {
     bool was_healthy = true;
     while (clock_.sleep_for(LockReaper::kPassInterval, stop_token)) {
       const Status status = run_background_pass({make_deadline(kBackgroundTimeout), Priority::kCommit, stop_token});

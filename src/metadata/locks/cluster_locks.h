@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/mutex.h"
+#include "base/reserved_thread.h"
 #include "base/state_codec.h"
 #include "metadata/inode.h"
 #include "metadata/locks/lock_reaper.h"
@@ -165,7 +166,7 @@ class ClusterLocks {
   std::map<InodeId, std::unique_ptr<LockKey>> writer_keys_ GUARDED_BY(mutex_);
   Deadline unregistration_time_ GUARDED_BY(mutex_);  // If the holder has no key by then.
   Deadline reaping_end_time_ GUARDED_BY(mutex_);
-  std::jthread background_thread_;
+  ReservedThread background_thread_;
 };
 
 }  // namespace sparsefs::metadata

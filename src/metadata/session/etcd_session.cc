@@ -5,6 +5,7 @@
 #include <set>
 #include <thread>
 
+#include "base/reserved_thread.h"
 #include "metadata/history/synced_mark.h"
 #include "metadata/keys.h"
 #include "metadata/session/base_pin_table.h"
@@ -25,9 +26,7 @@ class EtcdSession final : public TransferableSession {
   EtcdSession(etcd::KeyValueStore& etcd, HostInfo host) : etcd_(etcd), registrar_(etcd, std::move(host)) {}
 
   ~EtcdSession() override {
-    if (!background_thread_.joinable()) return;
-    background_thread_.request_stop();
-    background_thread_.join();
+    if (!background_thread_.stop_task()) return;
     const auto result =
         delete_registration(etcd_, registrar_.get_registration().session_id, {}, {make_deadline(kShutdownTimeout)});
     if (!result) spdlog::warn("this host's pins stay until it is fenced: {}", result.error().message);
@@ -43,7 +42,7 @@ class EtcdSession final : public TransferableSession {
   Status refresh_registration(const CallContext& context) override { return send_heartbeat(false, context); }
 
   SessionState suspend() override {
-    background_thread_ = {};
+    background_thread_.stop_task();
     return {registrar_.get_registration(), pin_writer_.get_registry(), base_pins_.list_base_pins(),
             registrar_.get_observed_revision()};
   }
@@ -60,8 +59,7 @@ class EtcdSession final : public TransferableSession {
   }
 
   void resume() override {
-    if (background_thread_.joinable()) return;
-    background_thread_ = std::jthread([this](const std::stop_token& stop_token) { run_background_work(stop_token); });
+    background_thread_.start_task([this](const std::stop_token& stop_token) { run_background_work(stop_token); });
   }
 
   Result<PinnedInode> pin_head(InodeId id, std::span<const EntryName> expected_names,
@@ -179,7 +177,7 @@ class EtcdSession final : public TransferableSession {
   BasePinTable base_pins_{etcd_, pin_writer_};
   ReplacedHeadMonitor replaced_heads_;
   Deadline next_heartbeat_;  // Only the background thread uses it while that runs.
-  std::jthread background_thread_;
+  ReservedThread background_thread_;
 };
 
 }  // namespace

@@ -5,8 +5,7 @@ namespace sparsefs::vfs {
 void PeriodicCommitter::add_file(const std::shared_ptr<FlushController>& controller) {
   MutexLock lock(mutex_);
   files_.insert(controller);
-  if (timer_thread_.joinable()) return;
-  timer_thread_ = std::jthread([this](const std::stop_token& stop_token) {
+  timer_thread_.start_task([this](const std::stop_token& stop_token) {
     while (sleep_unless_stopped(interval_, stop_token)) start_commits();
   });
 }

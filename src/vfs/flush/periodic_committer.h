@@ -1,8 +1,8 @@
 #pragma once
 
 #include <set>
-#include <thread>
 
+#include "base/reserved_thread.h"
 #include "base/state_codec.h"
 #include "vfs/flush/flush_controller.h"
 
@@ -28,12 +28,12 @@ class PeriodicCommitter {
   void start_commits() EXCLUDES(mutex_);
 
   const Duration interval_;
-  Mutex mutex_;  // Held with no other lock but the pool's.
+  Mutex mutex_;  // Held with no other lock but those of the pool and the timer.
   bool is_paused_ GUARDED_BY(mutex_) = false;
   ControllerSet files_ GUARDED_BY(mutex_);
   ControllerSet submitted_files_ GUARDED_BY(mutex_);  // Each has one task in the pool.
   ThreadPool pool_;
-  std::jthread timer_thread_ GUARDED_BY(mutex_);
+  ReservedThread timer_thread_;
 };
 
 }  // namespace sparsefs::vfs

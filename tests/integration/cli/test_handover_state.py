@@ -5,7 +5,7 @@ import re
 from harness.cluster import REPOSITORY
 
 # Constants, references, locks and threads hold no state of their own.
-STATELESS_PATTERN = re.compile(r"^const |&|Mutex|_mutex|ConditionVariable|ThreadPool|jthread")
+STATELESS_PATTERN = re.compile(r"^const |&|Mutex|_mutex|ConditionVariable|ThreadPool|ReservedThread|jthread")
 
 
 def test_each_codec_names_every_member_of_its_class():

@@ -11,15 +11,12 @@ import threading
 import pytest
 
 from harness.processes import STATE_FIELD, list_child_pids, read_process_fields, wait_until
-from support.file_model import KERNEL_VERSION, TIMEOUT_SECONDS, assert_same_bytes, expect_errno
+from support.file_model import TIMEOUT_SECONDS, assert_same_bytes, expect_errno
 from support.interceptors import use_intercepted_mount
 from support.jobs import WRITE_DELTA, Job, apply_delta
 from support.live_mounts import call_in_process
 
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount and unmount")
-needs_resend = pytest.mark.xfail(
-    KERNEL_VERSION < (6, 9), strict=True, raises=AssertionError, reason="the kernel aborts a request that was read"
-)
 
 
 @pytest.fixture(autouse=True)
@@ -45,7 +42,7 @@ def test_bind_mounts_work_again_after_a_crash(testbed, tmp_path):
 
 
 @requires_root
-@pytest.mark.parametrize("is_lookup_running", [False, pytest.param(True, marks=needs_resend)])
+@pytest.mark.parametrize("is_lookup_running", [False, True])
 def test_nested_mount_survives_a_lookup_during_a_crash(testbed, tmp_path, is_lookup_running):
     interceptor = use_intercepted_mount(testbed)
     for name in ("data/out", "outputs"):

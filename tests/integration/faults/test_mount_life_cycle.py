@@ -2,12 +2,14 @@
 
 import contextlib
 import ctypes
+import fcntl
 import os
 import signal
 import socket
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import pytest
 
@@ -24,10 +26,6 @@ if int(sys.argv[1]):
 print(flush=True)
 sys.stdin.readline()
 """
-
-
-def expect_failure(reason, is_race=False):
-    return pytest.mark.xfail(strict=not is_race, raises=AssertionError, reason=reason)
 
 
 @pytest.fixture
@@ -80,13 +78,11 @@ def stall_handover(cluster):
             handover.wait(TIMEOUT_SECONDS)
 
 
-@expect_failure("the drain holds requests that need no upload", is_race=True)
 def test_health_probe_passes_during_a_slow_handover(cluster):
     with stall_handover(cluster), start_process(cluster.binary, "stats", cluster.mounts[0]) as probe:
         assert has_exited(probe, 10), "the probe exceeded the timeout of the DaemonSet's"
 
 
-@expect_failure("the drain holds each FLUSH of the exit for a round")
 def test_killed_reader_ends_during_a_slow_handover(cluster):
     paths = [cluster.mounts[0] / f"shard-{index}" for index in range(10)]
     for path in paths:
@@ -97,7 +93,6 @@ def test_killed_reader_ends_during_a_slow_handover(cluster):
 
 
 @needs_root
-@expect_failure("no helper exists between the commit and the start of the new one", is_race=True)
 def test_bind_mount_survives_a_crash_just_after_a_handover(cluster, tmp_path):
     run_command("mount", "--bind", cluster.mounts[0], tmp_path)
     try:
@@ -113,7 +108,6 @@ def test_bind_mount_survives_a_crash_just_after_a_handover(cluster, tmp_path):
         run_command("umount", "--lazy", "--no-canonicalize", tmp_path)
 
 
-@expect_failure("the new process is recorded only after it is ready")
 def test_cluster_tracks_the_mount_of_an_interrupted_restart(cluster):
     cluster.run_cluster_command("fault", "--stall-puts")
     with hold_files(os.O_WRONLY | os.O_CREAT, cluster.mounts[0] / "model"):
@@ -129,7 +123,6 @@ def test_cluster_tracks_the_mount_of_an_interrupted_restart(cluster):
             wait_until(lambda: not os.path.exists(f"/proc/{pid}/fd/0"), "the exit of the new process")
 
 
-@expect_failure("the keeper's address is predictable, and the connection to it has no timeout")
 def test_crashed_mount_starts_although_its_keeper_address_is_taken(cluster):
     address = f"\0sparsefs-keeper-{cluster.mounts[0].stat().st_dev}"
     with contextlib.ExitStack() as stack:
@@ -143,14 +136,39 @@ def test_crashed_mount_starts_although_its_keeper_address_is_taken(cluster):
             stack.close()
             restart.wait(TIMEOUT_SECONDS)
     assert is_started
+    assert "resumed the connection" in cluster.read_node_log("mount-0")
 
 
-@expect_failure("a mount accepts a mountpoint that has files")
-def test_mount_does_not_hide_what_a_job_saved_before_it(cluster):
+@pytest.mark.parametrize("create_entry, remove_entry", [(Path.touch, Path.unlink), (Path.mkdir, Path.rmdir)])
+def test_mount_does_not_hide_what_a_job_saved_before_it(cluster, create_entry, remove_entry):
     cluster.kill("mount-0", signal.SIGTERM)
-    (cluster.mounts[0] / "model").write_bytes(b"weights")
-    is_refused = cluster.run_cluster_command("restart", "mount-0", check=False).returncode != 0
-    assert is_refused or (cluster.mounts[0] / "model").exists()
+    create_entry(cluster.mounts[0] / "model")
+    result = cluster.run_cluster_command("restart", "mount-0", check=False)
+    assert result.returncode != 0 and 'the mount would hide "model"' in result.stderr
+    remove_entry(cluster.mounts[0] / "model")
+    cluster.restart("mount-0")
+
+
+@needs_root
+@pytest.mark.parametrize(
+    "is_immutable",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="the covered directory stays writable"))],
+)
+def test_job_in_the_covered_directory_does_not_save_to_the_local_disk(cluster, is_immutable):
+    fs_ioc_setflags, fs_immutable_fl = 0x40086602, 0x10
+    cluster.kill("mount-0", signal.SIGTERM)
+    with contextlib.ExitStack() as stack:
+        directory = os.open(cluster.mounts[0], os.O_RDONLY)
+        stack.callback(os.close, directory)
+        if is_immutable:
+            try:
+                fcntl.ioctl(directory, fs_ioc_setflags, ctypes.c_long(fs_immutable_fl))
+            except OSError:
+                pytest.skip("needs the immutable flag")
+            stack.callback(fcntl.ioctl, directory, fs_ioc_setflags, ctypes.c_long(0))
+        cluster.restart("mount-0")
+        with pytest.raises(PermissionError):
+            os.mkdir("checkpoints", dir_fd=directory)
 
 
 ROOTLESS_CRASH_PROGRAM = """
@@ -184,7 +202,6 @@ def leave_guest_chroot():
 
 
 @pytest.mark.skipif("SPARSEFS_TEST_GUEST" not in os.environ or KERNEL_VERSION >= (6, 9), reason="needs an old guest")
-@expect_failure("the helper can neither resend the requests nor open the connection's abort file")
 def test_crash_of_a_mount_in_a_user_namespace_releases_its_callers(cluster, tmp_path):
     (cluster.mounts[0] / "model").write_bytes(os.urandom(MIB))
     for name in ("mountpoint", "connections"):

@@ -1,0 +1,71 @@
+#include "fuse/connection_abort.h"
+
+#include <fcntl.h>
+#include <linux/mount.h>
+#include <spdlog/spdlog.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include "base/procfs.h"
+#include "fuse/connection_keeper.h"
+#include "fuse/handover.h"
+#include "fuse/local_socket.h"
+
+namespace sparsefs::fuse {
+namespace {
+
+// The device in the recovery table of a daemon. Only its threads that have not exited still show descriptors.
+std::optional<dev_t> find_served_device(procfs::TaskId pid) {
+  const std::string table_name = std::format("/memfd:{} (deleted)", RecoveryTable::kFileLabel);
+  for (const procfs::TaskId thread_id : procfs::list_threads(pid).value_or(std::vector<procfs::TaskId>{})) {
+    for (const int descriptor : procfs::list_descriptors(thread_id).value_or(std::vector<int>{})) {
+      if (procfs::read_link(thread_id, std::format("fd/{}", descriptor)).value_or("") != table_name) continue;
+      const auto contents = File::open(std::format("/proc/{}/fd/{}", thread_id, descriptor), O_RDONLY)
+                                .and_then(RecoveryTable::read_contents);
+      if (contents) return contents->connection.identity.device;
+    }
+  }
+  return std::nullopt;
+}
+
+// Returns false after kDaemonExitTimeout.
+Result<bool> wait_for_daemon_exit(const File& socket, const std::stop_token& stop_token) {
+  for (const Deadline deadline = make_deadline(kDaemonExitTimeout); !has_peer_closed(socket.descriptor());) {
+    if (SteadyClock::now() >= deadline) return false;
+    if (!sleep_unless_stopped(Duration(10), stop_token)) return make_error(ErrorCode::kCancelled, "interrupted");
+  }
+  return true;
+}
+
+}  // namespace
+
+int open_abort_file(dev_t device) {
+  const std::string name = std::format("{}/abort", minor(device));
+  if (geteuid() != 0) return open(("/sys/fs/fuse/connections/" + name).c_str(), O_WRONLY | O_CLOEXEC);
+  // Containers seldom mount the control filesystem, but root can have a private instance.
+  const File context(static_cast<int>(syscall(SYS_fsopen, "fusectl", FSOPEN_CLOEXEC)));
+  syscall(SYS_fsconfig, context.descriptor(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0);
+  const File root(static_cast<int>(syscall(SYS_fsmount, context.descriptor(), FSMOUNT_CLOEXEC, 0)));
+  return openat(root.descriptor(), name.c_str(), O_WRONLY | O_CLOEXEC);
+}
+
+Status abort_abandoned_connection(const MountOptions& options, const std::stop_token& stop_token) {
+  const Result<File> socket = connect_to_mount_process(options.data_directory);
+  if (!socket) return {};
+  const auto pid = static_cast<procfs::TaskId>(TRY(get_peer_credentials(*socket)).pid);
+  const Result<procfs::TaskStatus> status = procfs::read_status(pid);
+  if (!status || !status->is_zombie || TRY(wait_for_daemon_exit(*socket, stop_token))) return {};
+  const std::optional<dev_t> device = find_served_device(pid);
+  if (!device || device != get_device(options.mountpoint)) return {};
+  spdlog::warn("aborting the connection of process {}, which was killed and cannot exit", pid);
+  if (!File(open_abort_file(*device)).write_at(0, as_byte_span("1"))) {
+    return make_error(ErrorCode::kIo,
+                      "cannot abort the connection of killed process {}: run `umount --force {}` as root", pid,
+                      options.mountpoint.string());
+  }
+  TRY(wait_for_daemon_exit(*socket, stop_token));
+  return {};
+}
+
+}  // namespace sparsefs::fuse
