@@ -1,19 +1,20 @@
-# `status` succeeds despite bit rot that nothing has read (open)
+# The manual let a disk be erased on the word of `status`, which reads no data
 
 **Found by.** A model that tested release 0.3.0 without having written it.
 
 **How it showed.** One bit of a 4+2 chunk was flipped, `status` succeeded, the disks of two other nodes were replaced,
 and the file gave `EIO`.
 
-**Cause.** `status` compares indexes and reads no data. The scrub takes a week, and began at a random group after each
-restart.
+**Cause.** `status` compares indexes. The scrub takes a week, and began at a random group after each restart.
 
-**Fix.** In part. The manual's procedures and the output of `status` now ask for `fsck`, which reads every fragment,
-before a working disk is erased. The scrub stores its position each minute and when it stops, so restarts no longer
-leave data unread. `status` itself still misses unread damage.
+**Fix.** Each procedure that gives up a working disk, and the output of `status`, now ask for `fsck`, which reads every
+fragment. The scrub stores its placement group each minute and when it stops, in preallocated space. A first version stored
+only every 64th group, which is ten minutes of a week's scrub, and stored nothing on a full disk.
 
-**Not chosen, or left.** Reading all data in `status` was not built: monitoring and each step of a rolling restart call
-it, and would then read the whole store.
+**Not chosen.** Reading all data in `status`: monitoring and each step of a rolling restart call it, and would then read the
+whole store. Reading a sample would find the damage only in a test. So `status` still succeeds beside unread damage, and
+promises only that nodes may be stopped with their disks kept.
 
-**Test.** `test_status_finds_bit_rot` in `tests/integration/faults/test_store_disks.py` is expected to fail. The test
-beside it and `FragmentDiskTest.ScrubContinuesWhereItStopped` cover what was fixed.
+**Test.** `test_file_with_bit_rot_survives_the_documented_replacement_of_two_disks` and the test before it in
+`tests/integration/faults/test_store_disks.py`, and `FragmentDiskTest.ScrubContinuesWhereItStopped`. The first replaces an
+expected failure that required `status` itself to find the damage.
