@@ -7,8 +7,19 @@ commits.
 
 **Cause.** Both prefixes have the marker.
 
-**Fix.** **Open; no fix was built.** Comparing the marker's `origin` would refuse clusters that have moved correctly,
-and hosts that use an alias of the bucket. A move needs a step that writes a new marker to etcd and the new prefix.
+**Fix.** A writable mount or a maintenance process whose endpoint, bucket or prefix differs from the last one creates an object with a
+random key, and records that key in etcd. An alias of the bucket has the object, and an earlier copy lacks it. Each client looks
+for it at its start, and again if the record has changed at an upload's first put or at a sweep. Settings that were never used
+must also reach the root nodes of the last commit and upload, so a copy is refused if a host has committed to the old prefix since.
+`metadata claim-bucket` overrides both checks.
 
-**Test.** `test_host_with_the_prefix_from_before_a_move_commits_nothing` in
-`tests/integration/maintenance/test_restore_safety.py`, an expected failure.
+**Not chosen.** Comparing the settings refuses aliases. A new step for a move protects nobody who follows the old procedure. A new
+object for each upload would be exact, but adds a PUT and an etcd write before each commit's first PUT.
+
+**Left.** An upload that began before the move, on a host that was not stopped, still commits to the old prefix. A copy that is reached
+under identical settings, by a change of DNS, is not told apart. Hosts of release 0.3.0 check nothing.
+
+**Cost.** On S3, one etcd read before the first put of an upload. The first start under new settings reads all roots.
+
+**Test.** `test_host_with_the_prefix_from_before_a_move_commits_nothing` and the three tests after it in
+`tests/integration/maintenance/test_restore_safety.py`.

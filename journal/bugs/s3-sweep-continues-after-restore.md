@@ -6,10 +6,20 @@
 
 **Cause.** The generation was checked once, before the listing.
 
-**Fix.** It is checked before each attempt of a batch deletion. S3 has no conditional deletion by a foreign key, so a
-collector that is paused between that check and its request can still delete one batch (**open**, with an expected failure). That affects only a backup file
-whose data was no longer retained.
+**Fix.** It is checked before each attempt of a batch deletion. That left one batch to a collector that is paused after the check,
+or whose request is delayed, and S3 cannot make a deletion conditional on etcd. So each attempt is first recorded in etcd, until
+it succeeds or its signature has expired. The restore of a backup that nothing retains waits for those records. Such a
+deletion can still take data of that backup, as any earlier collection can, but not after the command has returned: the `fsck` that
+follows is final.
 
-**Cost.** One etcd read for each 1,000 listed objects with garbage.
+**Not chosen.** Recording the batches in the bucket: a full bucket could then not be swept. Copying the endangered objects to other
+keys: every reader would need a second lookup.
 
-**Test.** `test_sweep_of_a_bucket_ends_at_a_restore` in `tests/integration/maintenance/test_restore_safety.py`.
+**Left.** The records are lost with etcd, and a collector of release 0.3.0 writes none.
+
+**Cost.** One etcd read and two writes for each 1,000 listed objects with garbage. Such a restore returns up to 20 minutes
+after a failed deletion; the mounts work meanwhile.
+
+**Test.** `test_sweep_of_a_bucket_ends_at_a_restore` and `test_restore_waits_for_a_delayed_deletion_of_its_data` in
+`tests/integration/maintenance/test_restore_safety.py`. The second replaces an expected failure that required a request which was
+already signed and sent to have no effect.

@@ -30,7 +30,7 @@ Result<std::unique_ptr<StoreBackend>> open_chunk_store(const StoreOptions& optio
     if (!is_bound_to_s3 && !map.members().empty()) {
       return make_error(ErrorCode::kConflict, "store.backend is s3, but this cluster keeps its chunks on store nodes");
     }
-    return open_s3_store(*options.s3, etcd, context);
+    return open_s3_store(*options.s3, etcd, context, options.adopts_prefix);
   }
   if (is_bound_to_s3) {
     return make_error(ErrorCode::kConflict, "store.backend is nodes, but this cluster keeps its chunks in S3");

@@ -14,6 +14,7 @@ struct StoreOptions {
   uint64_t parity_fragments = 2;
   std::optional<S3Options> s3;          // Set if store.backend is "s3".
   bool keeps_connections_open = false;  // Set by a mount, and not in the config file.
+  bool adopts_prefix = false;           // Set by a writable mount and by maintenance; see open_s3_store().
 
   static StoreOptions parse(ConfigReader& reader);
 };

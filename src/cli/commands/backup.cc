@@ -15,6 +15,7 @@
 #include "maintenance/backup/recovery.h"
 #include "metadata/format_version.h"
 #include "metadata/session/etcd_session.h"
+#include "store/s3/s3_deletion.h"
 
 namespace sparsefs::cli {
 namespace {
@@ -180,11 +181,14 @@ class RestoreBackupCommand : public Command {
     config.etcd.is_restorer = true;
     const BackupConnection connection = TRY(BackupConnection::open(config, stop_token));
     const CallContext context{make_deadline(kRestoreTimeout), Priority::kMaintenance, stop_token};
-    const auto summary = metadata::restore_contents(*connection.cluster.http, config.etcd,
-                                                    TRY(read_contents(connection)), overwrite_, context);
+    metadata::BackupContents backup = TRY(read_contents(connection));
+    const bool was_retained = backup.root_key.has_value();
+    const auto summary =
+        metadata::restore_contents(*connection.cluster.http, config.etcd, std::move(backup), overwrite_, context);
     if (has_error_code(summary, ErrorCode::kExists)) {
       return make_error(ErrorCode::kExists, "{}; --overwrite discards it", summary.error().message);
     }
+    if (summary && !was_retained) TRY(store::wait_for_pending_deletions(*connection.cluster.etcd, connection.contexts));
     std::cout << std::format("Restored {} keys, as of sequence {}. Check the files with `sparsefs fsck`.\n",
                              TRY(summary).key_count, summary->sequence);
     if (!summary->newer_backup_ids.empty()) {

@@ -2,6 +2,7 @@
 
 #include "cli/connection.h"
 #include "store/s3/s3_binding.h"
+#include "store/s3/s3_location.h"
 
 namespace sparsefs::cli {
 namespace {
@@ -18,6 +19,7 @@ class ClaimBucketCommand : public Command {
     const std::string location = config.store.s3->format_location();
     const auto bucket = TRY(store::open_s3_bucket(*config.store.s3, context));
     TRY(store::claim_s3_prefix(*bucket, location, *connection.etcd, context));
+    TRY(store::S3Location(*bucket, *config.store.s3, *connection.etcd).force_prefix(context));
     std::println("This etcd cluster now owns {}. Its collection deletes every chunk that it does not reference.",
                  location);
     return {};

@@ -17,7 +17,9 @@ class MaintenanceCommand : public ServerCommand {
     const auto http = TRY(net::HttpClient::create(config.tls));
     const etcd::SpaceManagerOptions space_options{config.etcd.endpoints, config.meta_node.compaction_retention};
     const std::jthread space_manager(etcd::run_space_manager, std::ref(*http), std::cref(space_options));
-    const Connection connection = TRY(connect_to_cluster(config, stop_token));
+    config::Config client_config = config;
+    client_config.store.adopts_prefix = true;
+    const Connection connection = TRY(connect_to_cluster(client_config, stop_token));
     std::jthread node_monitor;
     if (!config.store.s3) {
       node_monitor = std::jthread(store::run_node_monitor, std::ref(*http), std::ref(*connection.etcd));

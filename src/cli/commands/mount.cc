@@ -73,6 +73,7 @@ class MountCommand : public ServerCommand {
     }
     config::Config client_config = config;
     client_config.store.keeps_connections_open = true;
+    client_config.store.adopts_prefix = !config.mount.read_only;
     const Connection connection = TRY(connect_to_cluster(client_config, stop_token));
     TRY(metadata::wait_until_mountable(*connection.etcd,
                                        {make_deadline(config.connect_timeout), Priority::kDemandRead, stop_token}));

@@ -9,6 +9,8 @@ namespace sparsefs::store {
 namespace {
 
 constexpr long kTransferBufferSize = 256 * kKiB;
+// A request that is late by less fails with a timeout, which is the better message.
+constexpr Duration kMaxSigningDelay = std::chrono::seconds(30);
 
 thread_local const CallContext* current_context = nullptr;
 
@@ -24,6 +26,8 @@ class DeadlineHttpClient : public Aws::Http::CurlHttpClient {
   // Runs on the calling thread before each request. The SDK resets the options afterwards.
   void OverrideOptionsOnConnectionHandle(CURL* handle) const override {
     if (current_context == nullptr) return;
+    // The request is signed by now. Without a URL, one that was signed after its deadline is never sent.
+    if (SteadyClock::now() > current_context->deadline + kMaxSigningDelay) curl_easy_setopt(handle, CURLOPT_URL, "");
     const Duration timeout =
         std::clamp<Duration>(std::chrono::ceil<Duration>(current_context->deadline - SteadyClock::now()), Duration(1),
                              std::chrono::hours(1));

@@ -2,6 +2,7 @@
 
 #include "net/retry.h"
 #include "store/s3/s3_binding.h"
+#include "store/s3/s3_location.h"
 #include "store/s3/s3_object.h"
 #include "store/s3/s3_sweep.h"
 #include "store/store_metrics.h"
@@ -36,11 +37,14 @@ auto run_transfer(TransferWindow& window, uint64_t size, const CallContext& cont
 
 class S3Store : public StoreBackend {
  public:
-  S3Store(std::unique_ptr<S3Bucket> bucket, etcd::KeyValueStore& etcd, std::string marker)
-      : bucket_(std::move(bucket)), etcd_(etcd), marker_(std::move(marker)) {}
+  S3Store(std::unique_ptr<S3Bucket> bucket, const S3Options& options, etcd::KeyValueStore& etcd, std::string marker)
+      : bucket_(std::move(bucket)), etcd_(etcd), marker_(std::move(marker)), location_(*bucket_, options, etcd) {}
+
+  S3Location& get_location() { return location_; }
 
   Status put(format::UploadId upload_id, const format::VerifiedBlocks& chunk, const CallContext& context) override {
     const ScopedTimer timer(get_store_metrics().put_seconds);
+    TRY(location_.check_current_at(upload_id, context));
     const std::string key = format_object_key({upload_id, chunk.chunk_id()});
     // The object is encoded inside the window, which thereby bounds its memory.
     return run_transfer(put_window_, chunk.data().size(), context, [&] {
@@ -67,6 +71,7 @@ class S3Store : public StoreBackend {
 
   Result<SweepResult> sweep(const SweepRequest& request, const CallContext& context) override {
     TRY(check_s3_binding(*bucket_, etcd_, marker_, context.with_timeout(kMaintenanceReadTimeout)));
+    TRY(location_.check_current(context.with_timeout(kMaintenanceReadTimeout)));
     return sweep_bucket(*bucket_, etcd_, request, context);
   }
 
@@ -113,6 +118,7 @@ class S3Store : public StoreBackend {
   const std::unique_ptr<S3Bucket> bucket_;
   etcd::KeyValueStore& etcd_;
   const std::string marker_;
+  S3Location location_;
   TransferWindow put_window_{"put", WindowPolicy::kMinPutCount};
   TransferWindow get_window_{"get", WindowPolicy::kMinGetCount};
 };
@@ -120,15 +126,17 @@ class S3Store : public StoreBackend {
 }  // namespace
 
 Result<std::unique_ptr<StoreBackend>> open_s3_store(const S3Options& options, etcd::KeyValueStore& etcd,
-                                                    const CallContext& context) {
+                                                    const CallContext& context, bool adopts_prefix) {
   std::unique_ptr<S3Bucket> bucket = TRY(open_s3_bucket(options, context));
   std::string marker = TRY(bind_s3_prefix(*bucket, options.format_location(), etcd, context));
-  return std::make_unique<S3Store>(std::move(bucket), etcd, std::move(marker));
+  auto store = std::make_unique<S3Store>(std::move(bucket), options, etcd, std::move(marker));
+  TRY(adopts_prefix ? store->get_location().adopt_prefix(context) : store->get_location().check_current(context));
+  return store;
 }
 
 Result<std::unique_ptr<ChunkStore>> open_unbound_s3_store(const S3Options& options, etcd::KeyValueStore& etcd,
                                                           const CallContext& context) {
-  return std::make_unique<S3Store>(TRY(open_s3_bucket(options, context)), etcd, std::string());
+  return std::make_unique<S3Store>(TRY(open_s3_bucket(options, context)), options, etcd, std::string());
 }
 
 }  // namespace sparsefs::store

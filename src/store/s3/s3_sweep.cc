@@ -4,6 +4,7 @@
 
 #include "base/thread_pool.h"
 #include "net/retry.h"
+#include "store/s3/s3_deletion.h"
 #include "store/s3/s3_object.h"
 
 namespace sparsefs::store {
@@ -78,11 +79,9 @@ class BucketSweep {
     if (garbage_keys.empty()) return {};
     const CallContext context = context_.with_timeout(kRetryTimeout);
     const size_t garbage_count = garbage_keys.size();
-    TRY(net::retry_while_unavailable(context, [&]() -> Status {
-      // A metadata restore brings back roots that the mark did not know.
-      TRY(etcd_.check_sequence(max_upload_id_, context));
-      return bucket_.delete_objects(garbage_keys, context);
-    }));
+    // A metadata restore brings back roots that the mark did not know.
+    TRY(net::retry_while_unavailable(
+        context, [&] { return delete_unless_restored(bucket_, etcd_, max_upload_id_, garbage_keys, context); }));
     deleted_object_count_ += garbage_count;
     deleted_bytes_ += garbage_bytes;
     return {};

@@ -1,5 +1,6 @@
 """A recovery deletes nothing, and reports nothing absent, on the word of an outdated list or another generation."""
 
+import errno
 import json
 import os
 import shutil
@@ -16,7 +17,7 @@ from harness.s3_proxy import format_error_document
 from support.backups import list_backups, lose_etcd_disks, run_second_etcd, take_backup
 from support.cold_files import MIB, publish_file
 from support.etcd_members import Etcd, copy_disk, decode, encode, replace_disk, request_recovery
-from support.file_model import BackgroundCall
+from support.file_model import BackgroundCall, expect_errno
 from support.maintenance_support import assert_committed, collect_garbage, run_fsck
 
 EPOCH_KEY = encode(b"sparsefs-epoch")
@@ -201,7 +202,6 @@ def test_restore_from_an_outdated_copy_of_the_prefix_keeps_the_backups(start_s3_
     assert {backup["id"] for backup in list_backups(cluster, "--from-store")} == backup_ids
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both prefixes have the cluster's marker")
 def test_host_with_the_prefix_from_before_a_move_commits_nothing(start_s3_cluster, minio, prefix):
     cluster = start_s3_cluster()
     publish_file(cluster.mounts[0] / "model", MIB)
@@ -210,6 +210,40 @@ def test_host_with_the_prefix_from_before_a_move_commits_nothing(start_s3_cluste
     copy_prefix(minio, prefix, f"{prefix}-moved")
     cluster.restart("mount-1", config={"s3.prefix": f"{prefix}-moved"})
     assert cluster.run_cluster_command("restart", "mount-0", check=False).returncode == 1
+
+
+def test_host_that_runs_through_a_move_commits_nothing(start_s3_cluster, minio, prefix):
+    cluster = start_s3_cluster({"mount.io_timeout": "5s"})
+    contents = publish_file(cluster.mounts[0] / "model", MIB)
+    copy_prefix(minio, prefix, f"{prefix}-moved")
+    cluster.restart("mount-1", config={"s3.prefix": f"{prefix}-moved"}, is_cold=True)
+    with expect_errno(errno.EIO), (cluster.mounts[0] / "model").open("r+b", buffering=0) as file:
+        file.write(b"edit")
+    assert (cluster.mounts[1] / "model").read_bytes() == contents
+    assert "the cluster has moved" in cluster.read_node_log("mount-0")
+
+
+def test_copy_that_lacks_the_last_commit_is_refused_until_it_is_claimed(start_s3_cluster, minio, prefix):
+    cluster = start_s3_cluster()
+    cluster.kill("mount-1", signal.SIGTERM)
+    copy_prefix(minio, prefix, f"{prefix}-moved")
+    publish_file(cluster.mounts[0] / "model", MIB)
+    setting = f"--set=s3.prefix={prefix}-moved"
+    result = cluster.run_cluster_command("restart", "mount-1", setting, check=False)
+    assert (result.returncode, "copy the prefix again" in result.stderr) == (1, True), result.stderr
+    publish_file(cluster.mounts[0] / "model", MIB)
+    cluster.run_with_config("metadata", "claim-bucket", setting)
+    cluster.run_cluster_command("restart", "mount-1", setting)
+
+
+def test_hosts_share_a_bucket_through_two_endpoints(start_s3_cluster, minio, prefix):
+    cluster = start_s3_cluster()
+    publish_file(cluster.mounts[0] / "model", MIB)
+    cluster.restart("mount-1", config={"s3.endpoint": minio.create_config(prefix)["s3.endpoint"]}, is_cold=True)
+    for writer, reader in (cluster.mounts, reversed(cluster.mounts)):
+        contents = publish_file(writer / "model", MIB)
+        assert (reader / "model").read_bytes() == contents
+        cluster.restart("mount-0", is_cold=True)
 
 
 def test_sweep_of_a_bucket_ends_at_a_restore(start_s3_cluster, proxy, tmp_path):
@@ -265,13 +299,16 @@ def test_full_store_keeps_drafts_while_a_killed_backup_retains_garbage(start_clu
     assert [entry["was_head"] for entry in cluster.get_log(directory / "model")] == [False, True]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S3 cannot make a deletion conditional on etcd")
-def test_deletion_that_is_delayed_past_a_restore_deletes_nothing(start_s3_cluster, proxy, tmp_path):
+@pytest.mark.parametrize("is_retained", [False, True])
+def test_restore_waits_for_a_delayed_deletion_of_its_data(start_s3_cluster, proxy, tmp_path, is_retained):
+    """A backup file that nothing retains may lose data to collection, but not after the restore has returned."""
     cluster = start_s3_cluster(mounts=1)
     publish_file(cluster.mounts[0] / "model", MIB)
     cluster.run_with_config("metadata", "delete-backup", take_backup(cluster, tmp_path / "backup"))
     (cluster.mounts[0] / "model").unlink()
     cluster.restart("mount-0", is_cold=True)  # Releases the pins.
+    if is_retained:
+        take_backup(cluster, tmp_path / "backup")
     held_requests = []
 
     def hold_deletion(request):
@@ -281,6 +318,26 @@ def test_deletion_that_is_delayed_past_a_restore_deletes_nothing(start_s3_cluste
 
     proxy.intercept = hold_deletion
     cluster.run_with_config("gc", check=False)
-    restore_metadata(cluster, tmp_path / "backup", "--overwrite")
-    proxy.forward_request(held_requests[0])
-    assert run_fsck(cluster) == []
+    arguments = ["metadata", "restore", "--config", cluster.config_path, tmp_path / "backup", "--overwrite"]
+    with subprocess.Popen([cluster.binary, *arguments], stderr=subprocess.PIPE, text=True) as restore:
+        try:
+            assert any("has not confirmed a deletion" in line for line in restore.stderr) != is_retained
+            proxy.forward_request(held_requests[0])
+            assert [damage["state"] for damage in run_fsck(cluster)] == ([] if is_retained else ["unreadable"])
+            assert is_retained or restore.poll() is None
+            expire_deletion_records(cluster)
+            assert restore.wait(60) == 0
+        finally:
+            restore.kill()
+
+
+def expire_deletion_records(cluster):
+    key_range = {"key": encode(b"sparsefs-s3-deletion/"), "range_end": encode(b"sparsefs-s3-deletion0")}
+    Etcd(cluster).call_until_success("meta-0", "kv/deleterange", **key_range)
+
+
+def test_restore_does_not_wait_for_a_confirmed_deletion(start_s3_cluster, tmp_path):
+    cluster = start_s3_cluster(mounts=1)
+    cluster.run_with_config("metadata", "delete-backup", take_backup(cluster, tmp_path / "backup"))
+    assert collect_garbage(cluster)["deleted_bytes"] > 0
+    assert "has not confirmed" not in restore_metadata(cluster, tmp_path / "backup", "--overwrite").stderr

@@ -1,0 +1,63 @@
+#include "store/s3/s3_deletion.h"
+
+#include <spdlog/spdlog.h>
+
+#include "metadata/keys.h"
+
+namespace sparsefs::store {
+namespace {
+
+constexpr Duration kRequestTimeout = std::chrono::minutes(2);
+// A request is signed within kRequestTimeout, and S3 refuses a signature after 15 minutes. The rest is for clock skew.
+constexpr Duration kRecordLifetime = std::chrono::minutes(20);
+constexpr Duration kPollInterval{250};
+
+// The keys sort by their expiry time.
+std::string format_record_prefix(Timestamp expiry_time) {
+  return std::format("{}{:016x}/", metadata::keys::kS3Deletions, expiry_time.time_since_epoch().count());
+}
+
+}  // namespace
+
+Status delete_unless_restored(S3Bucket& bucket, etcd::KeyValueStore& etcd, etcd::Sequence sequence,
+                              std::vector<std::string>& keys, const CallContext& context) {
+  const CallContext request_context = context.with_timeout(kRequestTimeout);
+  const Timestamp now = get_wall_time();
+  const std::string record_key = format_record_prefix(now + kRecordLifetime) + generate_random_id();
+  const etcd::Delete expired_records{metadata::keys::kS3Deletions, format_record_prefix(now)};
+  TRY(etcd.execute({.on_success = {expired_records, etcd::Put{record_key}}}, context));
+  Status status = etcd.check_sequence(sequence, context);
+  // After any error the record stays: a proxy may have sent that error, and may still forward the request.
+  if (status) TRY(bucket.delete_objects(keys, request_context));
+  std::ignore = etcd.execute({.on_success = {etcd::Delete{record_key}}}, context);  // Otherwise it expires.
+  return status;
+}
+
+Status wait_for_pending_deletions(etcd::KeyValueStore& etcd, const ContextFactory& contexts) {
+  const Deadline deadline = make_deadline(kRecordLifetime);
+  std::vector<std::string> record_keys;
+  const auto add_record = [&](const etcd::KeyValue& record) {
+    record_keys.push_back(record.key);
+    return Status();
+  };
+  TRY(etcd.scan(metadata::keys::kS3Deletions, 0, add_record, contexts.make_context()));
+  bool has_logged = false;
+  for (const std::string& key : record_keys) {
+    while (key > format_record_prefix(get_wall_time()) && SteadyClock::now() < deadline &&
+           TRY(etcd.get(key, contexts.make_context()))) {
+      if (!std::exchange(has_logged, true)) {
+        spdlog::warn(
+            "the keys are restored, but S3 has not confirmed a deletion of an earlier sweep, which may still "
+            "remove data of this backup; waiting for up to {}",
+            format_duration(kRecordLifetime));
+      }
+      if (!sleep_unless_stopped(kPollInterval, contexts.get_stop_token())) {
+        return make_error(ErrorCode::kCancelled, "the keys are restored; run `sparsefs fsck` in {}",
+                          format_duration(kRecordLifetime));
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace sparsefs::store

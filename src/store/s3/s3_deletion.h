@@ -1,0 +1,20 @@
+#pragma once
+
+#include "base/context_factory.h"
+#include "etcd/key_value_store.h"
+#include "store/s3/s3_bucket.h"
+
+// S3 cannot make a deletion conditional on etcd. So a sweep records each request in etcd before it checks the restore
+// generation, and a restore reads the records after it has changed the generation: either the request is not sent, or
+// the restore waits for it (journal/bugs/s3-sweep-continues-after-restore.md).
+namespace sparsefs::store {
+
+// One attempt of S3Bucket::delete_objects() for the mark at `sequence`. Fails with kConflict after a metadata restore.
+Status delete_unless_restored(S3Bucket& bucket, etcd::KeyValueStore& etcd, etcd::Sequence sequence,
+                              std::vector<std::string>& keys, const CallContext& context);
+
+// Call it after a metadata restore. Returns once each deletion from before has succeeded, or its signature has expired,
+// which takes at most 20 minutes.
+Status wait_for_pending_deletions(etcd::KeyValueStore& etcd, const ContextFactory& contexts);
+
+}  // namespace sparsefs::store

@@ -1,0 +1,131 @@
+#include "store/s3/s3_location.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/context_factory.h"
+#include "etcd/etcd_gateway.h"
+#include "metadata/collection_roots.h"
+#include "metadata/keys.h"
+#include "net/retry.h"
+#include "store/s3/s3_object.h"
+
+namespace sparsefs::store {
+namespace {
+
+constexpr int kMaxSnapshotCount = 3;
+
+// Returns the root nodes of the last commit and of the last upload, which are the last objects that a copy receives.
+std::set<format::ChunkKey> list_newest_root_nodes(const metadata::RootSnapshot& snapshot) {
+  std::optional<std::pair<etcd::Sequence, format::ChunkKey>> last_commit;
+  std::optional<std::pair<etcd::Sequence, format::ChunkKey>> last_upload;
+  const auto add_revision = [&](etcd::Sequence sequence, const format::Revision& revision) {
+    if (!revision.root) return;
+    const format::ChunkKey& key = revision.root->key;
+    last_commit = std::max(last_commit, std::optional(std::pair(sequence, key)));
+    last_upload = std::max(last_upload, std::optional(std::pair(key.upload_id, key)));
+  };
+  for (const metadata::CollectionRoot& root : snapshot.roots) add_revision(root.head.sequence, root.head.revision);
+  for (const metadata::ImageRoot& root : snapshot.image_roots) add_revision(root.sequence, root.image.value());
+  if (!last_commit || !last_upload) return {};
+  return {last_commit->second, last_upload->second};
+}
+
+}  // namespace
+
+S3Location::S3Location(S3Bucket& bucket, const S3Options& options, etcd::KeyValueStore& etcd)
+    : bucket_(bucket),
+      etcd_(etcd),
+      name_(options.format_location() + (options.endpoint.empty() ? "" : " at " + options.endpoint)),
+      alias_key_(std::format("{}{}", metadata::keys::kS3Aliases, name_)) {}
+
+Status S3Location::check_current(const CallContext& context) {
+  TRY(read_verified_record(context));
+  return {};
+}
+
+Status S3Location::check_current_at(etcd::Sequence sequence, const CallContext& context) {
+  if (const MutexLock lock(mutex_); sequence <= verified_sequence_) return {};
+  return check_current(context);
+}
+
+Status S3Location::adopt_prefix(const CallContext& context) {
+  const ContextFactory contexts(context);
+  const Record record = TRY(read_verified_record(context));
+  if (record.name == name_) return {};
+  const bool is_new_name = record.mod_revision != 0 && !TRY(etcd_.get(alias_key_, context));
+  if (is_new_name) TRY(check_newest_revisions(context));
+  const etcd::Compare is_unchanged = etcd::require_mod_revision(metadata::keys::kS3Location, record.mod_revision);
+  // The object of a concurrent writer serves as well, if this prefix has it.
+  if (!TRY(write_record({is_unchanged}, contexts.make_context()))) return check_current(contexts.make_context());
+  if (is_new_name) spdlog::info("the cluster now uses {}, and last used {}", name_, record.name);
+  return {};
+}
+
+Status S3Location::force_prefix(const CallContext& context) {
+  const auto key = TRY(etcd_.get(metadata::keys::kS3Location, context));
+  TRY(write_record({etcd::require_mod_revision(metadata::keys::kS3Location, key ? key->mod_revision : 0)}, context));
+  return check_current(context);
+}
+
+Result<S3Location::Record> S3Location::read_verified_record(const CallContext& context) {
+  etcd::Transaction read;
+  const etcd::ResultHandle handle = read.add_get({metadata::keys::kS3Location});
+  const etcd::TransactionResult result = TRY(etcd_.execute(read, context));
+  Record record;
+  if (const etcd::KeyValue* key = result.find_key(handle)) {
+    record = TRY(etcd::decode_json(key->value, key->key, [&](const etcd::Json& json) {
+      return Record{json.at("name"), json.at("object_key"), key->mod_revision};
+    }));
+  }
+  bool is_verified = record.mod_revision == 0;
+  if (const MutexLock lock(mutex_); record.object_key == verified_object_key_) is_verified = true;
+  if (!is_verified && !TRY(has_object(record.object_key, context))) {
+    return make_error(ErrorCode::kConflict,
+                      "{} is an outdated copy, because the cluster has moved to {}: check s3.endpoint, s3.bucket and "
+                      "s3.prefix",
+                      name_, record.name);
+  }
+  const MutexLock lock(mutex_);
+  verified_sequence_ = result.revision;
+  verified_object_key_ = record.object_key;
+  return record;
+}
+
+// No object is ever deleted, since a metadata restore may bring its key back.
+Result<bool> S3Location::write_record(std::vector<etcd::Compare> conditions, const CallContext& context) {
+  const std::string object_key = "locations/" + generate_random_id();
+  const Buffer body = Buffer::copy_from(as_byte_span(name_));
+  TRY(net::retry_while_unavailable(
+      context, [&] { return bucket_.put_object(object_key, body, /*only_if_absent=*/false, context); }));
+  const std::string value = etcd::Json{{"name", name_}, {"object_key", object_key}}.dump();
+  const etcd::Transaction update{std::move(conditions),
+                                 {etcd::Put{metadata::keys::kS3Location, value}, etcd::Put{alias_key_}}};
+  return TRY(etcd_.execute(update, context)).succeeded;
+}
+
+// Collection may delete a node of an older snapshot, so a missing one is looked up again in a new snapshot.
+Status S3Location::check_newest_revisions(const CallContext& context) {
+  const ContextFactory contexts(context);
+  std::string missing_key;
+  for (int count = 0; count < kMaxSnapshotCount; ++count) {
+    auto snapshot = metadata::read_root_snapshot(etcd_, contexts.make_context());
+    if (has_error_code(snapshot, ErrorCode::kNotFound)) return {};  // There is no filesystem yet.
+    missing_key.clear();
+    for (const format::ChunkKey& node : list_newest_root_nodes(TRY(std::move(snapshot)))) {
+      if (!TRY(has_object(format_object_key(node), contexts.make_context()))) missing_key = format_object_key(node);
+    }
+    if (missing_key.empty()) return {};
+  }
+  return make_error(ErrorCode::kConflict,
+                    "{} is an outdated copy, because it lacks the object {} of the newest revision: stop every client, "
+                    "and copy the prefix again. If that object is lost, run `sparsefs metadata claim-bucket`",
+                    name_, missing_key);
+}
+
+Result<bool> S3Location::has_object(const std::string& key, const CallContext& context) {
+  const auto body = net::retry_while_unavailable(context, [&] { return bucket_.get_object(key, {0, 1}, context); });
+  if (body || has_error_code(body, ErrorCode::kNotFound)) return body.has_value();
+  return std::unexpected(body.error());
+}
+
+}  // namespace sparsefs::store

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "base/mutex.h"
+#include "etcd/key_value_store.h"
+#include "store/s3/s3_bucket.h"
+
+// Distinguishes the prefix that a cluster uses from a copy of it, which has the same marker. The settings cannot do
+// that, since two endpoints may be aliases of one bucket. So a writer whose settings differ from those in etcd creates
+// an object with a random key, and records that key in etcd: an alias has the object, and an earlier copy lacks it
+// (journal/bugs/moved-prefix-still-accepts-commits.md).
+namespace sparsefs::store {
+
+// Thread-safe.
+class S3Location {
+ public:
+  S3Location(S3Bucket& bucket, const S3Options& options, etcd::KeyValueStore& etcd);
+
+  // Fails with kConflict if the cluster has moved to another copy of the prefix.
+  Status check_current(const CallContext& context) EXCLUDES(mutex_);
+  // The same, with no request if a check has succeeded at `sequence` or later.
+  Status check_current_at(etcd::Sequence sequence, const CallContext& context) EXCLUDES(mutex_);
+  // Moves the cluster to this prefix, unless it is there. Fails with kConflict if the prefix is an outdated copy.
+  Status adopt_prefix(const CallContext& context) EXCLUDES(mutex_);
+  // Moves the cluster to this prefix, even if that is outdated.
+  Status force_prefix(const CallContext& context);
+
+ private:
+  struct Record {
+    std::string name;
+    std::string object_key;
+    etcd::Sequence mod_revision = 0;  // 0 if no writer has recorded a location yet.
+  };
+
+  Result<Record> read_verified_record(const CallContext& context) EXCLUDES(mutex_);
+  // Returns whether `conditions` held.
+  Result<bool> write_record(std::vector<etcd::Compare> conditions, const CallContext& context);
+  Status check_newest_revisions(const CallContext& context);
+  Result<bool> has_object(const std::string& key, const CallContext& context);
+
+  S3Bucket& bucket_;
+  etcd::KeyValueStore& etcd_;
+  const std::string name_;       // The bucket, prefix and endpoint.
+  const std::string alias_key_;  // Exists in etcd once a writer has used `name_`.
+  Mutex mutex_;
+  etcd::Sequence verified_sequence_ GUARDED_BY(mutex_) = 0;
+  std::string verified_object_key_ GUARDED_BY(mutex_);
+};
+
+}  // namespace sparsefs::store
