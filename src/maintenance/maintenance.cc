@@ -134,8 +134,10 @@ Status run_maintenance(const MaintenanceOptions& options, store::StoreBackend& s
   start_task("changes", options.interval, make_unconditional_pass([&] { return collector.process_changes(); }));
   start_task("collection", options.collection_interval, [&] { return collector.collect_if_due(); });
   start_task("space", kPollInterval, [&] { return collector.serve_space_request(); });
-  start_task("repair", options.interval,
-             make_unconditional_pass([&] { return run_repair_pass(store, options.repair, contexts); }));
+  start_task("repair", options.interval, [&]() -> Result<bool> {
+    collector.record_repair_result(TRY(run_repair_pass(store, options.repair, contexts)));
+    return true;
+  });
   if (options.compaction) {
     start_task("compaction", options.interval, [&] {
       compactor.schedule_waiting_files();

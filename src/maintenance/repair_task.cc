@@ -6,8 +6,8 @@
 
 namespace sparsefs::maintenance {
 
-Status run_repair_pass(store::StoreMaintenance& store, const store::RepairOptions& options,
-                       const ContextFactory& contexts) {
+Result<store::RepairResult> run_repair_pass(store::StoreMaintenance& store, const store::RepairOptions& options,
+                                            const ContextFactory& contexts) {
   const store::RepairResult result = TRY(store.repair(options, contexts.make_pass_context()));
   get_gauge("repair_degraded_chunks", "Readable chunks short of full redundancy after the last pass")
       .Set(result.degraded_chunk_count);
@@ -17,7 +17,7 @@ Status run_repair_pass(store::StoreMaintenance& store, const store::RepairOption
     spdlog::info("repair rebuilt {} fragments and moved {}; {} chunks are still degraded",
                  result.rebuilt_fragment_count, result.moved_fragment_count, result.degraded_chunk_count);
   }
-  return {};
+  return result;
 }
 
 }  // namespace sparsefs::maintenance

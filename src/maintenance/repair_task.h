@@ -6,7 +6,7 @@
 namespace sparsefs::maintenance {
 
 // Runs one repair pass, and records its metrics.
-Status run_repair_pass(store::StoreMaintenance& store, const store::RepairOptions& options,
-                       const ContextFactory& contexts);
+Result<store::RepairResult> run_repair_pass(store::StoreMaintenance& store, const store::RepairOptions& options,
+                                            const ContextFactory& contexts);
 
 }  // namespace sparsefs::maintenance

@@ -114,7 +114,7 @@ Status FragmentDisk::load_entries() {
   return {};
 }
 
-Result<FragmentDisk::Reservation> FragmentDisk::reserve_space(const store::FragmentId& id) {
+Result<FragmentDisk::Reservation> FragmentDisk::reserve_space(const store::FragmentId& id, uint64_t max_used_bytes) {
   const uint64_t size = round_up_to_page(id.get_record_size());
   Reservation reservation;
   TRY(health_.check_usable());
@@ -122,6 +122,9 @@ Result<FragmentDisk::Reservation> FragmentDisk::reserve_space(const store::Fragm
   if (is_read_only_) return make_error(ErrorCode::kReadOnly, "the node is draining or removed");
   if (capacity_ > 0 && used_bytes_ + size > capacity_) {
     return make_error(ErrorCode::kNoSpace, "the node has reached its capacity of {} bytes", capacity_);
+  }
+  if (used_bytes_ + size > max_used_bytes) {
+    return make_error(ErrorCode::kNoSpace, "the node's space above {} bytes is reserved", max_used_bytes);
   }
   if (run_.range.length < size) {
     const uint8_t file_index = (run_.file_index + 1) % kDataFileCount;
@@ -159,9 +162,10 @@ void FragmentDisk::discard_run(const Run& run) {
   data_allocators_[run.file_index].release(run.range);
 }
 
-void FragmentDisk::start_write(const store::FragmentId& id, const Buffer& record, WriteCallback callback) {
+void FragmentDisk::start_write(const store::FragmentId& id, const Buffer& record, WriteCallback callback,
+                               uint64_t max_used_bytes) {
   CHECK(record.size() == id.get_record_size());
-  const Result<Reservation> reservation = reserve_space(id);
+  const Result<Reservation> reservation = reserve_space(id, max_used_bytes);
   if (!reservation) return callback(std::unexpected(reservation.error()));
   const Location& location = reservation->location;
   const File& file = data_files_[location.file_index].file();

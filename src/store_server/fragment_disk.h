@@ -39,7 +39,9 @@ class FragmentDisk {
 
   // Stores a verified record durably, replacing an earlier one, and does not wait for the disk. `record` is
   // 4 KiB-aligned if it has 4 KiB or more. `callback` runs once, on any thread, and must not block.
-  void start_write(const store::FragmentId& id, const Buffer& record, WriteCallback callback) EXCLUDES(mutex_);
+  // Fails with kNoSpace if the stored records would exceed `max_used_bytes`.
+  void start_write(const store::FragmentId& id, const Buffer& record, WriteCallback callback,
+                   uint64_t max_used_bytes = UINT64_MAX) EXCLUDES(mutex_);
   // Returns once the callback of every started write has run.
   void wait_for_writes() EXCLUDES(mutex_);
   bool uses_io_uring() const { return writer_->uses_io_uring(); }
@@ -100,7 +102,7 @@ class FragmentDisk {
   FragmentDisk(std::filesystem::path directory, File index_file, uint64_t capacity, Duration timeout);
 
   Status load_entries() EXCLUDES(mutex_);
-  Result<Reservation> reserve_space(const store::FragmentId& id) EXCLUDES(mutex_);
+  Result<Reservation> reserve_space(const store::FragmentId& id, uint64_t max_used_bytes) EXCLUDES(mutex_);
   void discard_run(const Run& run) EXCLUDES(mutex_);
   // Syncs the records in `batch_`, then writes and syncs their entries, then calls their callbacks.
   void commit_batch() EXCLUDES(mutex_);

@@ -34,6 +34,22 @@ std::vector<store::NodeAvailability> classify_nodes(const store::PlacementMap& m
   return availability;
 }
 
+// A dead node may return, so its rebuild must not fail the saves of the hosts, unless one more loss would destroy data.
+bool must_keep_reserve(const store::RepairRequest& request, std::span<const store::FragmentHolder> holders) {
+  if (request.dead_nodes.empty()) return false;
+  const store::Redundancy redundancy = store::assess_redundancy(holders);
+  return redundancy.intact_count > redundancy.layout.count_data_fragments();
+}
+
+std::vector<store::NodeAvailability> exclude_reserved_nodes(const store::RepairRequest& request,
+                                                            std::span<const store::NodeAvailability> availability) {
+  std::vector<store::NodeAvailability> result(availability.begin(), availability.end());
+  for (const store::NodeIndex node : request.reserved_nodes) {
+    if (node < result.size()) result[node] = std::max(result[node], store::NodeAvailability::kFull);
+  }
+  return result;
+}
+
 uint64_t estimate_transfer_size(const store::RepairPlan& plan) {
   const bool has_rebuild = std::ranges::contains(plan.transfers, store::kNoNode, &store::RepairPlan::Transfer::source);
   const uint64_t written_size = plan.transfers.size() * plan.layout.get_payload_size(0);
@@ -61,7 +77,10 @@ std::optional<store::RepairPlan> plan_chunk(store::GroupPlacements& placements, 
       return std::nullopt;
     }
   }
-  store::RepairPlan plan = store::plan_repair(placements, availability, holders, request.scheme);
+  store::RepairPlan plan =
+      must_keep_reserve(request, holders)
+          ? store::plan_repair(placements, exclude_reserved_nodes(request, availability), holders, request.scheme)
+          : store::plan_repair(placements, availability, holders, request.scheme);
   if (plan.has_work()) reply.found_no_work = false;
   if (plan.is_recoverable && (request.is_rebuild_only ? plan.restores_redundancy : plan.has_work())) return plan;
   reply.result.incomplete_chunk_count += !plan.is_recoverable;
@@ -105,7 +124,7 @@ Result<store::RepairReply> GroupRepair::repair_groups(const store::RepairRequest
     std::optional<store::RepairPlan> plan = plan_chunk(placements, request, availability, chunk_holders, reply);
     if (!plan) continue;
     batch_size += estimate_transfer_size(*plan);
-    jobs.push_back({chunk_holders, *std::move(plan)});
+    jobs.push_back({chunk_holders, *std::move(plan), must_keep_reserve(request, chunk_holders)});
     if (jobs.size() == kMaxJobsPerBatch || batch_size >= pacer_.compute_batch_size(pass.options.bytes_per_second)) {
       run_jobs(pass, jobs, reply.result);
       batch_size = 0;
@@ -198,7 +217,9 @@ Status GroupRepair::transfer_fragments(const Pass& pass, Job& job) {
       record = rebuilt_records[index];
     }
     const Status put_status = store::call_node(
-        client_, pass.map, {target, store::Operation::kPut, {record->payload, record->trailer}}, pass.make_context());
+        client_, pass.map,
+        {target, store::Operation::kPut, {record->payload, record->trailer}, 0, nullptr, job.keeps_reserve},
+        pass.make_context());
     if (!put_status) {
       status = put_status;
       continue;

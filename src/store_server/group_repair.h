@@ -26,6 +26,7 @@ class GroupRepair {
   struct Job {
     std::span<const store::FragmentHolder> holders;
     store::RepairPlan plan;
+    bool keeps_reserve = false;
     store::RepairResult result;
     uint64_t read_bytes = 0;
     Status status;

@@ -75,8 +75,8 @@ Result<store::FragmentId> NodeOperations::verify_put(const Buffer& record) {
   return *id;
 }
 
-void NodeOperations::start_put(const store::FragmentId& id, const Buffer& record,
-                               FragmentDisk::WriteCallback callback) {
+void NodeOperations::start_put(const store::FragmentId& id, const Buffer& record, FragmentDisk::WriteCallback callback,
+                               uint64_t max_used_bytes) {
   deletion_monitor_.record_put();
   disk_.start_write(
       id, record,
@@ -85,7 +85,8 @@ void NodeOperations::start_put(const store::FragmentId& id, const Buffer& record
         metrics.write_seconds.Observe(std::chrono::duration<double>(SteadyClock::now() - start_time).count());
         if (status) metrics.written_bytes.Increment(size);
         callback(std::move(status));
-      });
+      },
+      max_used_bytes);
 }
 
 Result<store::FragmentRecord> NodeOperations::read_fragment(const store::FragmentId& id, ByteRange range,

@@ -16,7 +16,8 @@ class NodeOperations {
 
   // Returns the ID of the record that a put carries.
   static Result<store::FragmentId> verify_put(const Buffer& record);
-  void start_put(const store::FragmentId& id, const Buffer& record, FragmentDisk::WriteCallback callback);
+  void start_put(const store::FragmentId& id, const Buffer& record, FragmentDisk::WriteCallback callback,
+                 uint64_t max_used_bytes);
   // `read_size` is what the request was admitted for.
   Result<net::HttpBody> get_fragment(const Buffer& body, uint64_t read_size);
   Result<net::HttpBody> check_fragment(const Buffer& body, uint64_t read_size) EXCLUDES(fence_mutex_);

@@ -98,6 +98,7 @@ void StoreService::refresh_state() {
   applied_version_ = map->version();
 
   const store::NodeStatus status = get_status();
+  unreserved_capacity_ = status.get_unreserved_capacity();
   is_nearly_full_ = status.available_bytes < status.capacity_bytes / kNearlyFullDivisor;
   if (std::exchange(logged_disk_error_, status.disk_error) != status.disk_error) {
     const std::string directory = options_.data_directory.string();
@@ -209,23 +210,23 @@ void StoreService::admit_request(store::Operation operation, std::unique_ptr<net
   RequestQueue& queue = select_queue(operation, admission.size);
   if (&queue == &maintenance_queue_ || &queue == &verify_queue_) admission.size = kMaintenanceRequestSize;
   auto transfer = operation == kPut ? meter_->begin_transfer() : nullptr;
-  queue.admission->enqueue(std::move(admission), [this, &queue, operation, transfer = std::move(transfer),
-                                                  arrival_time = SteadyClock::now(),
-                                                  request = std::move(request)](AdmissionPermit permit) mutable {
-    if (!permit) return request->discard_body_and_respond(make_overload_response());
-    request->accept([this, &queue, operation, transfer = std::move(transfer), permit = std::move(permit),
-                     queue_duration = SteadyClock::now() - arrival_time](net::HttpRequest message,
-                                                                         net::HttpResponder responder) {
-      if (operation == kPut) {
-        transfer->set_size(net::get_body_size(message.body));
-        return start_put(store::get_received_body(message.body), add_queue_time(std::move(responder), queue_duration));
-      }
-      queue.pool.submit(
-          [this, operation, permit, message = std::move(message), responder = std::move(responder)]() mutable {
-            run_request(operation, message, std::move(responder));
-          });
-    });
-  });
+  queue.admission->enqueue(
+      std::move(admission), [this, &queue, operation, transfer = std::move(transfer), arrival_time = SteadyClock::now(),
+                             request = std::move(request)](AdmissionPermit permit) mutable {
+        if (!permit) return request->discard_body_and_respond(make_overload_response());
+        request->accept([this, &queue, operation, transfer = std::move(transfer), permit = std::move(permit),
+                         queue_duration = SteadyClock::now() - arrival_time](net::HttpRequest message,
+                                                                             net::HttpResponder responder) {
+          if (operation == kPut) {
+            transfer->set_size(net::get_body_size(message.body));
+            return start_put(message, add_queue_time(std::move(responder), queue_duration));
+          }
+          queue.pool.submit(
+              [this, operation, permit, message = std::move(message), responder = std::move(responder)]() mutable {
+                run_request(operation, message, std::move(responder));
+              });
+        });
+      });
 }
 
 // Readers ask both candidates of a fragment, so the one that lacks it answers from its index, before admission.
@@ -277,7 +278,8 @@ void StoreService::run_request(store::Operation operation, const net::HttpReques
   send_response(std::move(response), transfer_size, std::move(responder));
 }
 
-void StoreService::start_put(const Buffer& record, net::HttpResponder responder) {
+void StoreService::start_put(const net::HttpRequest& request, net::HttpResponder responder) {
+  const Buffer record = store::get_received_body(request.body);
   auto finish_put = [this, size = record.size(), responder = std::move(responder)](const Status& status) mutable {
     send_response(make_response(status.transform([] { return net::HttpBody(); })), size, std::move(responder));
   };
@@ -288,7 +290,8 @@ void StoreService::start_put(const Buffer& record, net::HttpResponder responder)
     ++continuity_token_;
     return finish_put({});
   }
-  operations_.start_put(*id, record, std::move(finish_put));
+  const bool keeps_reserve = store::get_integer_header(request.headers, store::kKeepReserveHeader) > 0;
+  operations_.start_put(*id, record, std::move(finish_put), keeps_reserve ? unreserved_capacity_.load() : UINT64_MAX);
 }
 
 void StoreService::send_response(net::HttpResponse response, uint64_t transfer_size, net::HttpResponder responder) {

@@ -42,7 +42,7 @@ class StoreService {
   Result<net::HttpBody> answer_heartbeat(const net::HttpBody& body);
   RequestQueue& select_queue(store::Operation operation, uint64_t size);
   void run_request(store::Operation operation, const net::HttpRequest& request, net::HttpResponder responder);
-  void start_put(const Buffer& record, net::HttpResponder responder);
+  void start_put(const net::HttpRequest& request, net::HttpResponder responder);
   // `transfer_size` counts against an injected bandwidth limit.
   void send_response(net::HttpResponse response, uint64_t transfer_size, net::HttpResponder responder);
   Result<net::HttpBody> execute_operation(store::Operation operation, const net::HttpRequest& request);
@@ -58,6 +58,7 @@ class StoreService {
   std::atomic<uint64_t> applied_version_ = 0;
   std::atomic<uint64_t> continuity_token_;
   std::atomic<bool> is_nearly_full_ = false;
+  std::atomic<uint64_t> unreserved_capacity_ = 0;
   const std::shared_ptr<TransferMeter> meter_ = std::make_shared<TransferMeter>(get_system_clock());
   DownListRelay down_list_{get_system_clock()};
   std::string logged_disk_error_;

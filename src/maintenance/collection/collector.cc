@@ -76,7 +76,7 @@ Status Collector::reclaim_space() {
   metadata::RetentionPolicy retention = TRY(read_retention());
   // A draft may be the only copy of a save, so it goes only once no garbage is left.
   const CollectionReport report = TRY(run_collection(retention, 0));
-  if (report.has_kept_older_garbage || !report.sweep.skipped_nodes.empty()) return {};
+  if (report.has_kept_older_garbage || !report.sweep.skipped_nodes.empty() || has_surplus_fragments_) return {};
   const store::StoreUsage usage = TRY(services_.store.get_usage(contexts_.make_context()));
   if (usage.available_bytes >= kMinFreeRatio * usage.capacity_bytes) return {};
   retention.keep_drafts = 0;

@@ -34,6 +34,7 @@ class Collector {
   // Both return whether they collected.
   Result<bool> serve_space_request() EXCLUDES(mutex_);
   Result<bool> collect_if_due() EXCLUDES(mutex_);
+  void record_repair_result(const store::RepairResult& result) { has_surplus_fragments_ = result.has_missing_nodes; }
 
  private:
   Result<metadata::RetentionPolicy> read_retention();
@@ -48,6 +49,7 @@ class Collector {
   metadata::ChangeReader changes_;
   std::once_flag retention_warning_flag_;
   std::atomic<double> last_mark_seconds_ = 0;
+  std::atomic<bool> has_surplus_fragments_ = false;  // The next repair pass may free space.
   Mutex mutex_;
   CollectionPacer pacer_ GUARDED_BY(mutex_);
 };

@@ -51,6 +51,7 @@ void NodeClient::send_attempt(const PlacementMap& map, const NodeRequest& reques
                             {kTimeoutHeader, std::to_string(timeout.count())},
                             {kReadSizeHeader, std::to_string(request.read_size)}},
                            request.body};
+  if (request.keeps_reserve) message.headers.emplace(kKeepReserveHeader, "1");
   {
     MutexLock lock(mutex_);
     ++running_attempt_count_;

@@ -41,6 +41,7 @@ inline constexpr const char* kClientHeader = "sparsefs-client";  // The unit of 
 inline constexpr const char* kPriorityHeader = "sparsefs-priority";
 inline constexpr const char* kTimeoutHeader = "sparsefs-timeout-ms";
 inline constexpr const char* kReadSizeHeader = "sparsefs-read-size";  // Fragment bytes that the node will read.
+inline constexpr const char* kKeepReserveHeader = "sparsefs-keep-reserve";
 inline constexpr const char* kPlacementHeader = "sparsefs-placement-version";
 inline constexpr const char* kQueueLengthHeader = "sparsefs-queue-length";
 inline constexpr const char* kQueueTimeHeader = "sparsefs-queue-ms";  // How long a put waited for admission.
@@ -124,7 +125,8 @@ struct RepairRequest {
   int max_spare_count = kAnySpareCount;
   bool has_summaries = false;  // Whether all nodes serve summaries. If so, only `suspect_groups` are examined.
   std::vector<uint16_t> suspect_groups;
-  std::vector<uint64_t> sweep_cutoffs;  // As in SummaryRequest.
+  std::vector<uint64_t> sweep_cutoffs;    // As in SummaryRequest.
+  std::vector<NodeIndex> reserved_nodes;  // Those that have no unreserved capacity left.
 };
 
 // Sweep and repair return after a few seconds; the caller continues at `next_group`.

@@ -203,6 +203,8 @@ Result<RepairCoordinator::ClusterSnapshot> RepairCoordinator::take_snapshot(cons
     has_all_tokens = has_all_tokens && status->change_token != 0;
     request.has_summaries = request.has_summaries && status->has_summaries;
     if (!status->accepts_puts) request.full_nodes.push_back(nodes[index]);
+    if (status->used_bytes + format::kMaxChunkSize > status->get_unreserved_capacity())
+      request.reserved_nodes.push_back(nodes[index]);
   }
   request.options.bytes_per_second = options.compute_rate_limit(
       estimate_rebuild_bytes(reports, scheme_, request.dead_nodes.size(), snapshot.workers.size()));
@@ -266,6 +268,7 @@ Result<RepairResult> RepairCoordinator::run_pass(const RepairOptions& options, c
     max_spare_count = outcome.is_interrupted ? 0 : outcome.next_spare_count;
     if (outcome.is_interrupted || !is_last_scan) continue;
     rebuilt_nodes_ = snapshot.request.dead_nodes;
+    total.has_missing_nodes = !rebuilt_nodes_.empty() || !snapshot.request.absent_nodes.empty();
     if (!outcome.found_work && total.written_bytes == 0 && comparison.failed_nodes().empty()) {
       idle_fingerprint_ = snapshot.fingerprint;
       idle_result_ = total;

@@ -10,7 +10,7 @@ import pytest
 from harness.processes import wait_until
 from support.cold_files import MIB, publish_file
 from support.etcd_members import get_data_directory, run_status
-from support.maintenance_support import flip_stored_bit, run_fsck
+from support.maintenance_support import flip_stored_bit, replace_disks, run_fsck
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a bind mount needs root")
@@ -52,9 +52,14 @@ def test_status_leaves_the_erasure_of_a_disk_to_fsck_which_finds_bit_rot(rotten_
     assert run_fsck(rotten_cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="status reads no file data")
-def test_status_finds_bit_rot(rotten_cluster):
-    assert not run_status(rotten_cluster)["is_fully_redundant"]
+def test_file_with_bit_rot_survives_the_documented_replacement_of_two_disks(rotten_cluster):
+    cluster = rotten_cluster
+    maintenance_name = cluster.add_node("maintenance")["name"]
+    wait_until(lambda: not run_fsck(cluster), "the success of fsck")
+    cluster.kill(maintenance_name)
+    replace_disks(cluster, "store-1", "store-2")
+    with cluster.open_cold_mount() as mount:
+        assert (mount / "file").read_bytes() == (cluster.mounts[0] / "file").read_bytes()
 
 
 def test_node_does_not_take_the_name_of_a_running_node(start_cluster):
@@ -66,7 +71,6 @@ def test_node_does_not_take_the_name_of_a_running_node(start_cluster):
     cluster.restart("store-1")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="repair keeps no space for the hosts")
 def test_rebuild_leaves_space_for_a_small_save(start_cluster):
     config = {"store_node.capacity": "50MiB", "mount.io_timeout": "15s", "mount.chunk_size": "512KiB"}
     config |= {"maintenance.interval": "1s", "maintenance.dead_node_timeout": "2s"}
@@ -84,3 +88,18 @@ def test_rebuild_leaves_space_for_a_small_save(start_cluster):
     while time.monotonic() < deadline:
         assert min(list_free_bytes()) >= 2 * MIB
         time.sleep(0.5)
+    publish_file(cluster.mounts[0] / "small", 4 * MIB)
+
+
+@pytest.mark.parametrize("reason", ["last copy", "removed node"])
+def test_rebuild_uses_the_reserve_of_the_hosts(start_cluster, reason):
+    """Each of the remaining nodes needs 58 of its 64 MiB."""
+    copy_count = 2 if reason == "last copy" else 3
+    config = {"store_node.capacity": "64MiB", "mount.chunk_size": "512KiB", "store.parity_fragments": copy_count - 1}
+    config |= {"maintenance.interval": "1s", "maintenance.dead_node_timeout": "2s", "maintenance.repair_rate": 0}
+    cluster = start_cluster(stores=copy_count + 1, mounts=1, meta=1, backend="nodes", config=config)
+    publish_file(cluster.mounts[0] / "checkpoint", 57 * MIB)
+    cluster.kill("store-0")
+    if reason == "removed node":
+        cluster.run_with_config("nodes", "remove", "store-0", "--force")
+    wait_until(lambda: not run_fsck(cluster), "full redundancy")

@@ -193,6 +193,28 @@ TEST_F(Backups, PutThatFindsTheStoreFullGetsTheSpaceOfTheAutomaticBackupAndOfDra
   EXPECT_TRUE(read_from_backup(list_backups().at(0)) == first_contents);
 }
 
+TEST_F(Backups, FullStoreKeepsDraftsUntilRepairHasReachedEveryNode) {
+  commit_writes(unwrap(session->pin_head(id, {}, context)), {{{0, kFileSize}, generate_bytes(kFileSize)}}, kFileSize,
+                true);
+  wait_for_unpinning();
+  ManualClock clock;
+  Collector collector({etcd, *session, store, backups, nullptr, clock}, {}, contexts);
+  const std::jthread maintenance([&](const std::stop_token& stop_token) {
+    while (sleep_unless_stopped(10ms, stop_token)) EXPECT_TRUE(collector.serve_space_request());
+  });
+  const auto pin = unwrap(session->create_upload_pin(context));
+  for (const bool has_missing_nodes : {true, false}) {
+    collector.record_repair_result({.has_missing_nodes = has_missing_nodes});
+    ReclaimingStore reclaiming_store(store, etcd);
+    for (Status status; status;) {
+      const Buffer bytes = Buffer::copy_from(as_byte_span(generate_bytes(kFileSize / 4)));
+      status = reclaiming_store.put(pin->get_upload_id(), format::VerifiedBlocks::create_chunk(bytes), context);
+    }
+    const auto is_draft = [](const metadata::StoredHistoryEntry& stored) { return !stored.entry.was_head; };
+    EXPECT_EQ(std::ranges::any_of(unwrap(metadata::read_history(etcd, id, 0, context)), is_draft), has_missing_nodes);
+  }
+}
+
 TEST_F(Backups, ImageKeepsKeysAcrossPagesAndRefusesDamagedOnes) {
   std::vector<std::pair<std::string, std::string>> expected;
   ImageWriter writer(store, 1, contexts, 100);
