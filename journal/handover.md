@@ -54,8 +54,7 @@ speed waits for its backlog, and once took 1.4 s in the earlier run.
 A bind mount lives as long as its FUSE connection, so the barrier helper, which already outlived the daemon to abort that
 connection, now keeps it. It holds a clone of the device and not a duplicate: requests that the daemon had read fail only
 when the daemon's device closes. It answers ENOTCONN, since even a killed caller waits for its FLUSH. A daemon thread that
-was invalidating pages can wait for such a request and so never exit; the helper has them resent to itself (Linux 6.9), and
-on older kernels aborts as before.
+was invalidating pages can wait for such a request and so never exit; the helper [answers them](bugs/rootless-mount-crash-blocks-callers.md).
 
 The next daemon numbers its nodes from a new range, so every file gets a new kernel inode and page cache, and requests for
 old ones are refused before any handler sees them. Directories must keep their numbers, since any may be the root of a bind

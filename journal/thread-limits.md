@@ -27,3 +27,7 @@ That alone passed a test with 64 writers under an 8 GiB `RLIMIT_AS`, but by luck
 next failed `malloc` would have ended it. Nearly all of that was glibc's reservations, 64 MiB for each arena and 8 MiB for
 each stack. Under such a limit, stacks are now 1 MiB and the arenas get an eighth of it. The same test maps 1,378 MiB, and
 passes with a limit of 1 GiB too. A failed allocation still ends the process.
+
+## FUSE threads
+
+Queueing alone deadlocks these, because requests wait for one another. They have [reserved threads](bugs/thread-limit-deadlocks-closes.md).
