@@ -8,6 +8,12 @@ bytes.
 
 **Cause.** Only a lookup can give the kernel a new page cache for the file, and such an open has none.
 
-**Open.** No fix has been attempted. One would give `ESTALE` to that open for as long as the revoked handle lives.
+**Fix.** Writeback does not name the mapping of a store. So it fails while its cache generation has both a usable and a revoked `O_RDWR`
+handle. The next job's flushes give `EIO`, the head stays, and the log names the remedies.
 
-**Test.** `test_store_of_an_orphan_does_not_enter_a_save_through_proc`, an expected failure.
+**Rejected.** `ESTALE` for that open would also fail jobs that only call `write`. Searching `/proc` for the orphan's mapping at the open would
+miss one that it creates later.
+
+**Cost.** A job that opens the file that way and stores to a mapping fails beside an idle orphan too, or beside its own revoked descriptor.
+
+**Test.** `test_store_of_an_orphan_does_not_enter_a_save_through_proc`.

@@ -3,13 +3,13 @@
 GUEST_KERNELS ?= linux-image-amd64 linux-image-6.12-amd64
 GUEST_SHARD_COUNT ?= 6
 GUEST_TESTS ?= $(addprefix tests/integration/,semantics/test_unfinished_saves.py faults/test_killed_callers.py \
-  faults/test_fatal_signals.py faults/test_unreadable_files.py \
+  faults/test_fatal_signals.py faults/test_unreadable_files.py faults/test_mount_memory.py \
   faults/test_untraceable_callers.py semantics/test_unusual_callers.py \
   $(patsubst %,semantics/test_%.py,flush kernel_interface page_cache mixed_operations truncation refusals locks killed_writers \
   lock_coverage restarted_jobs page_prefill readers_beside_writers calls_without_changes kernel_size mapped_stores))
 # These are too slow under emulation, or need more requests than one store node gets.
 GUEST_EXCLUDED_TESTS := many_failed_flushes or under_lock_file or failed_puts_are_retried or maintenance_releases \
-  or more_cached_ranges
+  or more_cached_ranges or blocked_writers
 GUEST_RUNS := $(foreach kernel,$(GUEST_KERNELS),$(addprefix $(kernel)/,$(shell seq $(GUEST_SHARD_COUNT))))
 
 .PHONY: test-kernels $(GUEST_RUNS:%=test-kernel/%)

@@ -89,7 +89,7 @@ Result<Buffer> DataPath::read_range(FileHandle& handle, ByteRange range, IoPath 
   if (path != IoPath::kDirect) {
     handle.get_node()->begin_page_read();
     record_page_read(handle, range, caller);
-    const std::optional<Buffer> marker = prefiller_.record_page_read(handle, range);
+    const std::optional<Buffer> marker = prefiller_.record_page_read(handle, range, caller.thread_id);
     Result<Buffer> bytes = marker ? *marker : handle.get_file()->read(range, caller.stop_token);
     handle.get_node()->end_page_read();
     return validate_read_result(handle, std::move(bytes));
@@ -100,8 +100,8 @@ Result<Buffer> DataPath::read_range(FileHandle& handle, ByteRange range, IoPath 
     return validate_read_result(handle, handle.get_file()->read(range, caller.stop_token));
   };
   Buffer bytes = TRY(mappable_files_.may_have_dirty_pages()
-                         ? read_with_missed_stores(environment_, node, range, handle.get_file()->get_state().size,
-                                                   read_file, caller.stop_token)
+                         ? read_with_missed_stores(environment_, inodes_, node, range,
+                                                   handle.get_file()->get_state().size, read_file, caller.stop_token)
                          : read_file());
   if (is_implicitly_direct(handle)) TRY(protect_read_buffer(node, range.offset, {bytes.data(), bytes.size()}, caller));
   if (mappable_files_.may_have_dirty_pages()) {
@@ -145,15 +145,16 @@ Status DataPath::prepare_sync(FileHandle& handle, const Caller& caller) {
   finish_cached_writes(*handle.get_node(), holds_inode_lock);
   // The FSYNC of an O_DSYNC write() confirms no store, and the kernel has written back only the range of that write.
   if (handle.take_synchronous_write(caller.thread_id) || !handle.check_usable()) return {};
-  return write_back_missed_stores(environment_, *handle.get_node(), kWholeFile, holds_inode_lock, caller.stop_token);
+  return write_back_missed_stores(environment_, inodes_, *handle.get_node(), kWholeFile, holds_inode_lock,
+                                  caller.stop_token);
 }
 
 void DataPath::prepare_close(FileHandle& handle, const Caller& caller) {
   finish_cached_writes(*handle.get_node(), /*holds_inode_lock=*/false);
   if (!is_open_for_writing(handle.get_open_flags()) || !handle.check_usable()) return;
   // It fails only for a caller that is killed or whose mount stops, and that close must still be recorded.
-  std::ignore = write_back_missed_stores(environment_, *handle.get_node(), kWholeFile, /*holds_inode_lock=*/false,
-                                         caller.stop_token);
+  std::ignore = write_back_missed_stores(environment_, inodes_, *handle.get_node(), kWholeFile,
+                                         /*holds_inode_lock=*/false, caller.stop_token);
 }
 
 void DataPath::record_size_request(FileHandle& handle, const Caller& caller) {
@@ -379,6 +380,13 @@ Status DataPath::stage_and_apply_write(FileHandle& handle, WriteRequest& request
   std::optional<RunningChange> writeback;
   if (request.path == IoPath::kWriteback) {
     writeback.emplace(TRY(handle.get_flush_controller().begin_writeback(handle)));
+    // An open without a lookup cannot get a new cache generation, and writeback does not name the mapping of a store.
+    if (node.get_handles().may_have_revoked_mapping(handle.get_generation())) {
+      return make_error(ErrorCode::kIo,
+                        "stores to inode {} may come from a mapping whose changes were discarded: end the processes "
+                        "that held the file at the discard, or open it by name",
+                        inodes_.get_inode(node).id);
+    }
   } else {
     // No FSYNC follows RWF_DSYNC on a direct handle, and committing each request would publish torn writes.
     if (handle.get_mode() == HandleMode::kDirect && (request.flags & O_DSYNC) != 0) {

@@ -39,7 +39,13 @@ Result<std::map<uint64_t, Buffer>> retrieve_cached_bytes(KernelCache& kernel_cac
 
 }  // namespace
 
-Status write_back_missed_stores(const Environment& environment, KernelInode& node, ByteRange range,
+// The kernel grants a write lease only to the sole open file of its inode.
+bool has_lease(const Environment& environment, InodeTable& inodes, KernelInode& node) {
+  const std::optional<ThreadId> opener_id = node.get_handles().find_only_opener();
+  return opener_id && environment.services.processes.has_lease(*opener_id, inodes.get_inode(node).id);
+}
+
+Status write_back_missed_stores(const Environment& environment, InodeTable& inodes, KernelInode& node, ByteRange range,
                                 bool holds_inode_lock, const std::stop_token& stop_token) {
   KernelCache& kernel_cache = environment.services.kernel_cache;
   const std::vector<ByteRange> ranges = list_mapped_ranges(kernel_cache, node, range);
@@ -54,6 +60,12 @@ Status write_back_missed_stores(const Environment& environment, KernelInode& nod
     status = barrier.refresh_size(node.get_id(), context.with_timeout(environment.options.root_lock_timeout));
   }
   if (status) {
+    if (has_lease(environment, inodes, node)) {
+      kernel_cache.invalidate_pages(node, range);
+      status = barrier.write_back_faulting_pages(node.get_id(), {}, /*holds_inode_lock=*/true,
+                                                 context.with_timeout(environment.options.io_timeout));
+      return convert_io_result(status);
+    }
     status = barrier.write_back_faulting_pages(node.get_id(), ranges, holds_inode_lock,
                                                context.with_timeout(environment.options.io_timeout));
   }
@@ -66,8 +78,8 @@ Status write_back_missed_stores(const Environment& environment, KernelInode& nod
 
 // The kernel writes a dirty page back before it drops it. So the file has the stores to a page that was not cached, if
 // it is read afterwards.
-Result<Buffer> read_with_missed_stores(const Environment& environment, KernelInode& node, ByteRange range,
-                                       uint64_t size, const std::function<Result<Buffer>()>& read_file,
+Result<Buffer> read_with_missed_stores(const Environment& environment, InodeTable& inodes, KernelInode& node,
+                                       ByteRange range, uint64_t size, const std::function<Result<Buffer>()>& read_file,
                                        const std::stop_token& stop_token) {
   KernelCache& kernel_cache = environment.services.kernel_cache;
   const CallContext context{make_deadline(environment.options.io_timeout), Priority::kDemandRead, stop_token};
@@ -80,7 +92,7 @@ Result<Buffer> read_with_missed_stores(const Environment& environment, KernelIno
            std::ranges::equal(cached.span(), bytes.span().subspan(offset - range.offset, cached.size()));
   };
   if (cached_parts && std::ranges::all_of(*cached_parts, is_in_file)) return bytes;
-  TRY(write_back_missed_stores(environment, node, range, /*holds_inode_lock=*/false, stop_token));
+  TRY(write_back_missed_stores(environment, inodes, node, range, /*holds_inode_lock=*/false, stop_token));
   return read_file();
 }
 

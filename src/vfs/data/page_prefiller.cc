@@ -1,5 +1,6 @@
 #include "vfs/data/page_prefiller.h"
 
+#include "base/memory_cgroup.h"
 #include "base/metrics.h"
 
 namespace sparsefs::vfs {
@@ -10,7 +11,7 @@ PagePrefiller::PagePrefiller(const PrefillOptions& options, KernelCache& kernel_
       is_stopped_(options.thread_count == 0),
       pool_("page-prefill", options.max_total_thread_count) {}
 
-std::optional<Buffer> PagePrefiller::record_page_read(const FileHandle& handle, ByteRange range) {
+std::optional<Buffer> PagePrefiller::record_page_read(const FileHandle& handle, ByteRange range, ThreadId reader_id) {
   const KernelInodePointer& node = handle.get_node();
   const auto file = handle.get_file();
   const uint64_t size = file->get_state().size;
@@ -28,7 +29,7 @@ std::optional<Buffer> PagePrefiller::record_page_read(const FileHandle& handle, 
   std::optional<Buffer> bytes = scan->plan.record_request(range, handle.is_mapped());
   if (!schedule_ranges(*scan)) return bytes;
   for (; scan->worker_count < options_.thread_count; ++scan->worker_count) {
-    pool_.submit([this, scan] { run_worker(*scan); });
+    pool_.submit([this, scan, reader_id] { run_worker(*scan, reader_id); });
   }
   return bytes;
 }
@@ -104,7 +105,10 @@ bool PagePrefiller::schedule_ranges(Scan& scan) {
   return scan.plan.has_work();
 }
 
-void PagePrefiller::run_worker(Scan& scan) {
+void PagePrefiller::run_worker(Scan& scan, ThreadId reader_id) {
+  std::call_once(scan.memory_limit_check, [&] {
+    if (has_separate_memory_limit(reader_id)) scan.stop_source.request_stop();
+  });
   while (const auto range = take_range(scan)) {
     // The reader's own request reports a lasting error.
     if (!prefill_range(scan, *range)) scan.stop_source.request_stop();

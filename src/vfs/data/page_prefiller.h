@@ -14,14 +14,18 @@ namespace sparsefs::vfs {
 // CPU time then limits the scan (journal/page-cache-prefill.md).
 //
 // Unlike a page read, a store takes its page locks only after the bytes were read, so it could undo the invalidation
-// that follows a change. A file is therefore prefilled only while it is clean and has no writer. Thread-safe.
+// that follows a change. A file is therefore prefilled only while it is clean and has no writer.
+//
+// The pages are charged to the mount's cgroup, which cannot evict those that a job locks. So nothing is prefilled for a
+// reader outside the mount's memory limit (journal/bugs/locked-mapping-kills-mount.md). Thread-safe.
 class PagePrefiller {
  public:
   PagePrefiller(const PrefillOptions& options, KernelCache& kernel_cache);
   ~PagePrefiller() { stop_all_scans(); }
 
   // Must follow PageCacheGuard::record_page_read(). Returns the bytes of `range` if it has them.
-  std::optional<Buffer> record_page_read(const FileHandle& handle, ByteRange range) EXCLUDES(mutex_);
+  std::optional<Buffer> record_page_read(const FileHandle& handle, ByteRange range, ThreadId reader_id)
+      EXCLUDES(mutex_);
   // Must succeed before `handle` can change its file. Waits for the running stores, and allows none until the handle is
   // removed. Fails if `stop_token` ends the wait.
   Status add_writer(const FileHandle& handle, const std::stop_token& stop_token) EXCLUDES(mutex_);
@@ -46,6 +50,7 @@ class PagePrefiller {
     std::stop_source stop_source;
     size_t worker_count = 0;
     bool is_mapped = false;
+    std::once_flag memory_limit_check;
   };
 
   PrefillPlan resume_or_create_plan(const std::shared_ptr<overlay::OpenFile>& file, uint64_t file_size)
@@ -53,7 +58,7 @@ class PagePrefiller {
   void suspend_plan(const Scan& scan) REQUIRES(mutex_);
   // Returns whether the plan has work.
   bool schedule_ranges(Scan& scan) REQUIRES(mutex_);
-  void run_worker(Scan& scan) EXCLUDES(mutex_);
+  void run_worker(Scan& scan, ThreadId reader_id) EXCLUDES(mutex_);
   std::optional<ByteRange> take_range(Scan& scan) EXCLUDES(mutex_);
   Status prefill_range(Scan& scan, ByteRange range) EXCLUDES(mutex_);
   // Returns false if `stop_token` ends the wait for the running stores.

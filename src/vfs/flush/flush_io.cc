@@ -19,9 +19,12 @@ void FlushIo::write_back_pages(const std::stop_token& stop_token) const {
   if (!node_.get_page_cache().may_have_cached_pages()) return;
   const StopTokenUnion stop_tokens(environment_.contexts.get_stop_token(), stop_token);
   const CallContext context{Deadline::max(), Priority::kCommit, stop_tokens.get_token()};
-  if (!write_back_missed_stores(environment_, node_, kWholeFile, /*holds_inode_lock=*/false, context.stop_token))
+  if (!write_back_missed_stores(environment_, inodes_, node_, kWholeFile, /*holds_inode_lock=*/false,
+                                context.stop_token))
     return;
-  if (!services_.barrier.write_back_pages(node_.get_id(), context) && !context.is_expired()) {
+  const bool is_written_back =
+      !has_lease(environment_, inodes_, node_) && services_.barrier.write_back_pages(node_.get_id(), context);
+  if (!is_written_back && !context.is_expired()) {
     services_.kernel_cache.invalidate_pages(node_, kWholeFile);
     // The invalidation can overtake a writeback that has begun. This variant waits for it without opening the file.
     std::ignore = services_.barrier.write_back_faulting_pages(node_.get_id(), {}, /*holds_inode_lock=*/true, context);

@@ -32,10 +32,31 @@ bool HandleSet::PendingOpen::try_join_generation(std::optional<CacheGeneration> 
 
 void HandleSet::retire_revoked_mappings() {
   MutexLock lock(mutex_);
-  const bool may_have_revoked_mapping = std::ranges::any_of(handles_, [&](const FileHandle* handle) {
-    return handle->is_revoked_ && handle->is_mappable() && handle->get_generation() == generation_;
+  if (has_revoked_mappable_handle(generation_) && !has_writer()) {
+    generation_ = static_cast<CacheGeneration>(++retirement_count_);
+  }
+}
+
+bool HandleSet::may_have_revoked_mapping(CacheGeneration generation) {
+  MutexLock lock(mutex_);
+  return has_revoked_mappable_handle(generation);
+}
+
+bool HandleSet::has_revoked_mappable_handle(CacheGeneration generation) const {
+  return std::ranges::any_of(handles_, [&](const FileHandle* handle) {
+    return handle->is_revoked_ && handle->is_mappable() && handle->get_generation() == generation;
   });
-  if (may_have_revoked_mapping && !has_writer()) generation_ = static_cast<CacheGeneration>(++retirement_count_);
+}
+
+std::optional<ThreadId> HandleSet::find_only_opener() {
+  std::optional<ThreadId> opener_id;
+  MutexLock lock(mutex_);
+  for (const FileHandle* handle : handles_) {
+    if (handle->get_generation() != generation_) continue;
+    if (opener_id) return std::nullopt;
+    opener_id = handle->get_opener().thread_id;
+  }
+  return opener_id;
 }
 
 std::set<CacheGeneration> HandleSet::list_retired_generations() {

@@ -9,6 +9,7 @@
 #include "base/state_codec.h"
 #include "overlay/open_file.h"
 #include "vfs/inode/cache_generation.h"
+#include "vfs/process/caller.h"
 
 namespace sparsefs::vfs {
 
@@ -47,6 +48,10 @@ class HandleSet {
   uint64_t get_open_count() const { return open_count_; }
   // Revoked handles are left out. `predicate` must not block.
   bool has_handle(const HandlePredicate& predicate) EXCLUDES(mutex_);
+  // The thread that opened the only handle of the current generation, revoked or not. Nothing for any other count.
+  std::optional<ThreadId> find_only_opener() EXCLUDES(mutex_);
+  // Whether `generation` has a revoked handle that may be mapped.
+  bool may_have_revoked_mapping(CacheGeneration generation) EXCLUDES(mutex_);
 
   CacheGeneration get_generation() const { return generation_; }
   // Starts a new generation if a revoked handle of the current one may be mapped, and no writer uses it.
@@ -65,6 +70,7 @@ class HandleSet {
   friend class FileHandle;
 
   bool has_writer() const REQUIRES(mutex_);
+  bool has_revoked_mappable_handle(CacheGeneration generation) const REQUIRES(mutex_);
 
   std::atomic<size_t> active_count_ = 0;
   std::atomic<uint64_t> open_count_ = 0;

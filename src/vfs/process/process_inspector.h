@@ -123,6 +123,8 @@ class ProcessInspector {
   virtual std::optional<size_t> count_writable_descriptors(ProcessId process_id, metadata::InodeId inode_id) = 0;
   // Whether the process has a shared writable mapping of that file. False if it is gone, and nothing if unknown.
   virtual std::optional<bool> has_writable_mapping(ProcessId process_id, metadata::InodeId inode_id) = 0;
+  // Whether the only handle of that file, which `opener_id` opened, has a lease of F_SETLEASE. False if unknown.
+  virtual bool has_lease(ThreadId /*opener_id*/, metadata::InodeId /*inode_id*/) { return false; }
   // Whether a descendant has a writable descriptor of the file that survives exec. Reads the status of every process.
   // False if unknown.
   virtual bool has_inheriting_descendant(ProcessId process_id, metadata::InodeId inode_id) = 0;

@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "base/procfs_leases.h"
 #include "vfs/process/author_rules.h"
 #include "vfs/process/fatal_signals.h"
 #include "vfs/process/system_call.h"
@@ -158,6 +159,13 @@ std::optional<bool> ProcfsInspector::has_writable_mapping(ProcessId process_id, 
   if (!can_inspect(process_id)) return std::nullopt;
   const procfs::FileIdentity file{kernel_cache_.get_device(), inode_id};
   return read_caller_memory(memory_pool_, [=] { return vfs::has_writable_mapping(process_id, file); });
+}
+
+bool ProcfsInspector::has_lease(ThreadId opener_id, metadata::InodeId inode_id) {
+  const procfs::FileIdentity file{kernel_cache_.get_device(), inode_id};
+  if (procfs::has_leased_descriptor(opener_id, file)) return true;
+  // A close removes its descriptor before the FLUSH, and a mapping needs none.
+  return count_writable_descriptors(opener_id, inode_id).value_or(0) == 0 && procfs::has_lease(file);
 }
 
 bool ProcfsInspector::has_inheriting_descendant(ProcessId process_id, metadata::InodeId inode_id) {

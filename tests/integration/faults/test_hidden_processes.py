@@ -256,7 +256,6 @@ def leave_orphan_with_mapping(connection, path):
 
 
 @requires_shared_mappings
-@mark_open_bug("an open without a lookup keeps the page cache of the orphan's mapping")
 def test_store_of_an_orphan_does_not_enter_a_save_through_proc(testbed):
     publish_checkpoint(testbed)
     reader = testbed.open_file(testbed.local / "model", os.O_RDONLY)
@@ -267,8 +266,12 @@ def test_store_of_an_orphan_does_not_enter_a_save_through_proc(testbed):
     next_job.run_statements("fd = os.open(path, os.O_RDWR); mapping = mmap.mmap(fd, 0); mapping[:4] = b'next'")
     killed_job.connection.send("store")
     killed_job.receive_message()
-    next_job.run_statements("os.fsync(fd)")
+    next_job.run_statements("os.fsync(fd)", errno.EIO).exit_process()
     assert b"orphan" not in (testbed.cold / "model").read_bytes()
+    # A save that stores to no mapping is not affected.
+    writing_job = Job(testbed, f"/proc/{os.getpid()}/fd/{reader.descriptor}")
+    writing_job.run_statements("fd = os.open(path, os.O_RDWR | os.O_TRUNC); os.write(fd, b'written'); os.fsync(fd)")
+    testbed.assert_head(b"written")
 
 
 @mark_open_bug("a revoked descriptor counts as a duplicate of the closed one")

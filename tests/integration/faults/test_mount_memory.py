@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import mmap
 import os
+import subprocess
 import threading
 import time
 from pathlib import Path
@@ -22,17 +23,35 @@ SMALL_MEMORY_CONFIG = {
 }
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="mlock of 512 MiB needs root")
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="prefilled pages are charged to the mount's cgroup")
-def test_locked_mapping_has_few_pages_that_the_mount_allocated(testbed):
-    """The mount's cgroup could not evict them."""
+@pytest.fixture
+def memory_cgroup(tmp_path):
+    """The directory of a new cgroup that has the memory controller."""
+    subprocess.run(["mount", "-t", "cgroup2", "none", tmp_path], check=True)
+    (tmp_path / "cgroup.subtree_control").write_text("+memory")
+    directory = tmp_path / tmp_path.name
+    directory.mkdir()
+    yield directory
+    subprocess.run(["umount", tmp_path], check=True)
+
+
+@pytest.mark.skipif("SPARSEFS_TEST_GUEST" not in os.environ, reason="it changes the root cgroup")
+@pytest.mark.parametrize("scans_first", [False, True])
+def test_locked_mapping_is_not_charged_to_the_memory_limit_of_the_mount(testbed, memory_cgroup, scans_first):
+    """The mount's cgroup could not evict those pages."""
     size = 512 * MIB
+    testbed.use_private_mount()
+    (memory_cgroup / "memory.max").write_text(str(GIB))
+    (memory_cgroup / "cgroup.procs").write_text(str(testbed.local.get_pid()))
     testbed.publish_file(size=KIB)
     os.truncate(testbed.remote / "model", size)
     file = testbed.open_file(testbed.local / "model", os.O_RDONLY)
     with Mapping(file.descriptor, size, protection=mmap.PROT_READ) as mapping:
+        for offset in range(0, size if scans_first else 0, mmap.PAGESIZE):
+            mapping.load(offset, 1)
         check_libc_result(libc.mlock(ctypes.c_void_p(mapping.address), ctypes.c_size_t(size)))
-    assert testbed.local.get_counter("page_prefill_bytes") <= 64 * MIB
+        statistics = dict(line.split() for line in (memory_cgroup / "memory.stat").read_text().splitlines())
+    assert int(statistics["unevictable"]) == 0
+    assert testbed.local.get_counter("page_prefill_bytes") == 0
 
 
 def write_to_each_file(connection, directory, file_count):

@@ -242,7 +242,6 @@ def test_direct_read_of_a_clean_page_writes_back_no_other_page(testbed):
 
 
 @requires_shared_mappings
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the helper's open of the file breaks the lease")
 def test_fsync_of_a_mapped_file_keeps_the_write_lease_of_its_caller(testbed):
     testbed.publish_file(size=MIB)
     Job(testbed).run_statements(
@@ -251,3 +250,22 @@ def test_fsync_of_a_mapped_file_keeps_the_write_lease_of_its_caller(testbed):
         "result = fcntl.fcntl(fd, fcntl.F_GETLEASE) == fcntl.F_WRLCK",
         expected=True,
     )
+
+
+@requires_shared_mappings
+@pytest.mark.parametrize(
+    "flush_statements",
+    [
+        "mapping.msync()",
+        "os.close(fd)",
+        "assert os.pread(fd, 5, 0) == b'store'; os.fsync(fd)",
+        "fcntl.flock(fd, fcntl.LOCK_EX); fcntl.flock(fd, fcntl.LOCK_UN)",
+    ],
+    ids=["msync", "close", "read", "unlock"],
+)
+def test_flush_commits_the_stores_of_a_lease_holder_without_a_signal(testbed, flush_statements):
+    base = testbed.publish_file()
+    job = start_mapping_job(testbed).run_statements("signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])")
+    job.run_statements("fcntl.fcntl(fd, fcntl.F_SETLEASE, fcntl.F_WRLCK); mapping.store(0, b'store')")
+    job.run_statements(f"{flush_statements}; result = list(signal.sigpending())", expected=[])
+    testbed.assert_head(apply_delta(base, b"store"))
