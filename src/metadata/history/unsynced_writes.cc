@@ -12,7 +12,6 @@ namespace {
 constexpr uint64_t kMinFormatVersion = 4;
 constexpr std::string_view kUnsyncedWrites = "sparsefs/unsynced/";
 
-bool has_unsynced_write_keys(etcd::KeyValueStore& etcd) { return etcd.get_format_version() >= kMinFormatVersion; }
 std::string format_file_prefix(InodeId inode_id) { return keys::format_prefix(kUnsyncedWrites, inode_id); }
 
 Result<UnsyncedWrite> decode_unsynced_write(const etcd::KeyValue& key) {
@@ -23,16 +22,21 @@ Result<UnsyncedWrite> decode_unsynced_write(const etcd::KeyValue& key) {
                          json.at("directory").get<InodeId>(),
                          json.at("base_sequence").get<etcd::Sequence>(),
                          json.value("is_reported", false),
+                         json.value("is_closed", false),
                          key.create_revision};
   });
 }
 
 }  // namespace
 
+bool has_unsynced_write_keys(etcd::KeyValueStore& etcd) { return etcd.get_format_version() >= kMinFormatVersion; }
+
 Status put_unsynced_write(etcd::KeyValueStore& etcd, const UnsyncedWrite& write, const CallContext& context) {
   if (!has_unsynced_write_keys(etcd)) return {};
-  const etcd::Json value{
-      {"directory", write.directory_id}, {"base_sequence", write.base_sequence}, {"is_reported", write.is_reported}};
+  const etcd::Json value{{"directory", write.directory_id},
+                         {"base_sequence", write.base_sequence},
+                         {"is_reported", write.is_reported},
+                         {"is_closed", write.is_closed}};
   TRY(etcd.execute({{etcd::require_present(keys::format_head(write.inode_id))},
                     {etcd::Put{format_file_prefix(write.inode_id) + write.host_name, value.dump()}}},
                    context));

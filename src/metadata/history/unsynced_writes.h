@@ -12,13 +12,15 @@ namespace sparsefs::metadata {
 
 struct UnsyncedWrite {
   InodeId inode_id = 0;
-  std::string host_name;
+  std::string host_name;  // Identifies one mount of the host.
   InodeId directory_id = 0;
   etcd::Sequence base_sequence = 0;      // The key has no effect once the file has another head.
   bool is_reported = false;              // A call on that host has failed for these writes.
+  bool is_closed = false;                // By a writer that was not killed.
   etcd::Sequence creation_sequence = 0;  // Of the key. Not stored.
 };
 
+bool has_unsynced_write_keys(etcd::KeyValueStore& etcd);
 // Does nothing if the file was removed.
 Status put_unsynced_write(etcd::KeyValueStore& etcd, const UnsyncedWrite& write, const CallContext& context);
 Result<bool> has_unsynced_writes(etcd::KeyValueStore& etcd, const CallContext& context);

@@ -298,6 +298,11 @@ Status ClusterLocks::send_heartbeat(LockHolder& holder, const CallContext& conte
   return {};
 }
 
+Status ClusterLocks::refresh_key(const LockKey& key, const CallContext& context) {
+  const auto result = TRY(etcd_.execute({require_live_holder(*key.holder_)}, context));
+  return result.succeeded ? Status() : record_revocation(*key.holder_, context);
+}
+
 Status ClusterLocks::record_revocation(LockHolder& holder, const CallContext& context) {
   const Status is_same_generation = etcd_.check_sequence(holder.create_revision, context);
   if (!has_error_code(is_same_generation, ErrorCode::kConflict)) TRY(is_same_generation);

@@ -7,6 +7,7 @@
 #include "base/hash.h"
 #include "metadata/records.h"
 #include "vfs/flush/subtree_filter.h"
+#include "vfs/flush/unsynced_write_marker.h"
 #include "vfs/io_error.h"
 
 namespace sparsefs::vfs {
@@ -93,8 +94,7 @@ Status ClosedFilePublisher::settle_discard(const Inode& inode, CommitKind kind, 
     TRY(convert_io_result(committer_.wait_until_draft_is_saved(inode_id, make_context(caller))));
     entry = discards.find_entry(inode_id);
   }
-  if (entry && is_draft_publishable(entry->facts)) {
-    TRY(check_earlier_saves(inode, caller));
+  if (entry && is_draft_publishable(entry->facts) && TRY(is_only_save(inode, *entry, caller))) {
     const Status status = publish_draft(inode_id, *entry, kind, make_context(caller));
     if (status) {
       discards.record_publication(inode_id, entry->close_number);
@@ -113,21 +113,22 @@ Status ClosedFilePublisher::settle_discard(const Inode& inode, CommitKind kind, 
 }
 
 // A truncation to 0 deletes the keys of all hosts.
-Status ClosedFilePublisher::check_earlier_saves(const Inode& inode, const Caller& caller) {
+Result<bool> ClosedFilePublisher::is_only_save(const Inode& inode, const DiscardEntry& entry, const Caller& caller) {
   const auto writes = TRY(convert_io_result(metadata::list_unsynced_writes(etcd_, {inode.id}, make_context(caller))));
-  const auto own_write = std::ranges::find(writes, services_.host_name, &UnsyncedWrite::host_name);
-  if (own_write == writes.end()) return {};
+  const auto own_write = std::ranges::find(writes, get_mount_name(services_), &UnsyncedWrite::host_name);
+  if (own_write == writes.end()) return writes.empty() && !entry.has_unsynced_key;
   for (const UnsyncedWrite& write : writes) {
-    if (write.base_sequence == own_write->base_sequence && write.creation_sequence < own_write->creation_sequence) {
-      return make_unsynced_error(write);
-    }
+    // The writes of a later writer that is killed, or still running, are not yet part of the file.
+    const bool is_part_of_file = write.creation_sequence < own_write->creation_sequence ||
+                                 (write.creation_sequence > own_write->creation_sequence && write.is_closed);
+    if (is_part_of_file && write.base_sequence == own_write->base_sequence) return make_unsynced_error(write);
   }
-  return {};
+  return true;
 }
 
 Status ClosedFilePublisher::retire_own_key(const Inode& inode, const CallContext& context) {
   for (UnsyncedWrite& write : TRY(metadata::list_unsynced_writes(etcd_, {inode.id}, context))) {
-    if (write.host_name != services_.host_name) continue;
+    if (write.host_name != get_mount_name(services_)) continue;
     if (inode.head.revision.size > 0)
       return metadata::delete_unsynced_writes(etcd_, inode.id, write.host_name, context);
     write.is_reported = true;
@@ -204,7 +205,7 @@ Status ClosedFilePublisher::check_unsynced_writes(std::span<const UnsyncedWrite>
     if (has_error_code(inode, ErrorCode::kNotFound)) continue;
     const metadata::Head head = TRY(convert_io_result(inode)).head;
     const bool is_current = head.sequence == write.base_sequence;
-    const bool is_own = write.host_name == services_.host_name;
+    const bool is_own = write.host_name == get_mount_name(services_);
     if (is_current && is_own && write.is_reported) continue;
     if (is_current) status = record_result(*inode, kind, caller, make_unsynced_error(write));
     if (!is_current || head.revision.size > 0) {

@@ -27,8 +27,9 @@ class ClosedFilePublisher {
  private:
   // Publishes the draft of this host, or reports its discard.
   Status settle_discard(const Inode& inode, metadata::CommitKind kind, const Caller& caller);
-  // Fails if this host's first save was added, without a truncation, to one that another host has not published.
-  Status check_earlier_saves(const Inode& inode, const Caller& caller);
+  // Whether this host's first save still belongs to the file, which it does not after a truncation to 0 on another
+  // host. Fails if another host has unpublished writes beside it.
+  Result<bool> is_only_save(const Inode& inode, const DiscardEntry& entry, const Caller& caller);
   // After a call on this host has reported its writes. The key of a first save stays for the other hosts.
   Status retire_own_key(const Inode& inode, const CallContext& context);
   // Fails with kStale if the draft is gone, or its base is no longer the head.

@@ -1,5 +1,6 @@
 #include "vfs/flush/commit_router.h"
 
+#include "vfs/flush/death_rules.h"
 #include "vfs/flush/policy_rules.h"
 #include "vfs/inode/handle.h"
 #include "vfs/locks/file_locks.h"
@@ -44,6 +45,11 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
          .may_have_concurrent_writer = file_locks_.may_have_concurrent_writer(*node, context.stop_token),
          .was_emptied = open.file && open.file->get_state().was_emptied,
          .is_truncating_creation = open.is_truncating_creation});
+    // A refusal would revoke the mappings of the other readers, and no host depends on another's table.
+    if (!request.is_draft && open.has_lock_requests && is_reader_table_name(state.last_name.name)) {
+      request.conflict = metadata::ConflictPolicy::kReplace;
+      if (request.kind == metadata::CommitKind::kBackground) request.kind = metadata::CommitKind::kClose;
+    }
     if (!request.is_draft && open.file && file_locks_.has_stale_reader_table(*node)) {
       auto error =
           make_error(ErrorCode::kStale, "inode {} is newer than this host's LMDB reader table", state.inode.id);

@@ -25,7 +25,10 @@ struct HandleFacts {
   bool has_taken_range_lock = false;
 };
 
-// Whether the name is that of a rollback journal or a write-ahead log of SQLite.
+// Whether the name is that of LMDB's table of readers, which each host rebuilds for itself.
+bool is_reader_table_name(std::string_view name);
+// Whether the name is that of a file which a database recovers by itself, and may not sync: a rollback journal or a
+// write-ahead log of SQLite, or a reader table.
 bool is_journal_name(std::string_view file_name);
 
 // The `commit` that applies to a file whose directories set `policy`. SQLite commits a transaction by a change of its

@@ -21,6 +21,7 @@ struct DiscardEntry {
   // The inode's mtime in the metadata at the discard. Another value there is from a later utime(2).
   std::optional<Timestamp> stored_mtime;
   std::set<ProcessId> informed_processes;  // Those whose flush of the discarded changes has returned an error.
+  bool has_unsynced_key = false;  // The cluster's format version had the keys of unsynced writes at the discard.
 };
 
 }  // namespace sparsefs::vfs

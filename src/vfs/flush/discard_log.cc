@@ -34,6 +34,7 @@ Json encode_entry(const DiscardEntry& entry, const std::string& boot_id) {
             {"informed_processes", entry.informed_processes},
             {"directory", entry.directory_id},
             {"draft_sequence", entry.draft_sequence},
+            {"has_unsynced_key", entry.has_unsynced_key},
             {"mtime", entry.mtime.time_since_epoch().count()}};
   if (entry.stored_mtime) json["stored_mtime"] = entry.stored_mtime->time_since_epoch().count();
   for (const auto& [name, member] : kStoredFacts) json[name] = entry.facts.*member;
@@ -43,7 +44,8 @@ Json encode_entry(const DiscardEntry& entry, const std::string& boot_id) {
 DiscardEntry decode_entry(const Json& json, const std::string& boot_id) {
   DiscardEntry entry{.mtime = decode_time(json.at("mtime")),
                      .directory_id = json.at("directory").get<InodeId>(),
-                     .draft_sequence = json.at("draft_sequence").get<etcd::Sequence>()};
+                     .draft_sequence = json.at("draft_sequence").get<etcd::Sequence>(),
+                     .has_unsynced_key = json.value("has_unsynced_key", false)};
   // Every process of a later boot has started after the discard.
   if (json.at("boot_id").get<std::string>() == boot_id) {
     entry.death_time = {json.at("tick_count").get<uint64_t>(), json.at("last_process_id").get<ProcessId>()};

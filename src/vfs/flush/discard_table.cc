@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "metadata/history/unsynced_writes.h"
+
 namespace sparsefs::vfs {
 namespace {
 
@@ -34,6 +36,7 @@ std::unexpected<Error> make_discard_error(InodeId inode_id) {
 DiscardTable::DiscardTable(const Environment& environment)
     : max_entry_count_(environment.options.max_discard_record_count),
       processes_(environment.services.processes),
+      directory_tree_(environment.services.directory_tree),
       log_(environment.services.discard_log_path) {
   // Writes nothing, because the previous process still owns the file during a handover.
   for (auto& [inode_id, record] : log_.read_records()) {
@@ -46,6 +49,7 @@ DiscardTable::DiscardTable(const Environment& environment)
 }
 
 DiscardTable::DraftCallback DiscardTable::record_discard(InodeId inode_id, DiscardEntry entry) {
+  entry.has_unsynced_key = metadata::has_unsynced_write_keys(directory_tree_.get_etcd());
   MutexLock lock(mutex_);
   const bool lacks_earlier_writes = entries_.contains(inode_id);
   const uint64_t close_number = entry.close_number = ++unsynced_close_count_;

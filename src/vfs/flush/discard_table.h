@@ -63,6 +63,7 @@ class DiscardTable {
 
   const size_t max_entry_count_;
   ProcessInspector& processes_;
+  metadata::Namespace& directory_tree_;
   Mutex mutex_;
   std::map<InodeId, DiscardEntry> entries_ GUARDED_BY(mutex_);
   uint64_t unsynced_close_count_ GUARDED_BY(mutex_) = 0;  // The last `close_number`.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/hash.h"
 #include "metadata/history/unsynced_writes.h"
 #include "vfs/io_error.h"
 
@@ -9,11 +10,17 @@ namespace sparsefs::vfs {
 
 using metadata::CommitPolicy;
 
+std::string get_mount_name(const Services& services) {
+  const Hash hash = compute_hash({as_byte_span(services.discard_log_path.native())});
+  return services.host_name + "#" + encode_hex(ByteSpan(hash.bytes).first(4));
+}
+
 Status UnsyncedWriteMarker::mark_first_save(const Caller& caller) {
   if (node_.get_commit_policy() != CommitPolicy::kFsync || is_first_save_checked_) return {};
   const InodeState state = inodes_.get_state(node_);
   if (state.inode.head.revision.size == 0) {
-    TRY(put_key(state, environment_.contexts.make_caller_context(caller.stop_token, Priority::kCommit)));
+    TRY(put_key(state, /*is_closed=*/false,
+                environment_.contexts.make_caller_context(caller.stop_token, Priority::kCommit)));
   }
   is_first_save_checked_ = true;
   return {};
@@ -26,9 +33,10 @@ Status UnsyncedWriteMarker::mark_closed_file(const Caller& caller, ProcessPhase 
   if (!file.is_dirty || (file.size == 0 && file.committed_size == 0)) return {};
   const ContextFactory& contexts = environment_.contexts;
   // An outage must not keep a killed process alive.
-  return put_key(state, phase == ProcessPhase::kKilled
-                            ? contexts.make_context().with_timeout(environment_.options.resolution_timeout)
-                            : contexts.make_caller_context(caller.stop_token, Priority::kCommit));
+  return put_key(state, /*is_closed=*/phase != ProcessPhase::kKilled,
+                 phase == ProcessPhase::kKilled
+                     ? contexts.make_context().with_timeout(environment_.options.resolution_timeout)
+                     : contexts.make_caller_context(caller.stop_token, Priority::kCommit));
 }
 
 // A failed writeback would lose the stores, so this gives up after a short time.
@@ -37,7 +45,7 @@ void UnsyncedWriteMarker::mark_late_stores() {
   const CallContext context =
       environment_.contexts.make_context().with_timeout(environment_.options.resolution_timeout);
   const InodeState state = inodes_.get_state(node_);
-  if (const Status status = put_key(state, context); !status) {
+  if (const Status status = put_key(state, /*is_closed=*/true, context); !status) {
     spdlog::warn("other hosts may publish inode {} without its stores: {}", state.inode.id, status.error().message);
   }
 }
@@ -51,10 +59,19 @@ void UnsyncedWriteMarker::remove_first_save() {
   reset();
 }
 
-Status UnsyncedWriteMarker::put_key(const InodeState& state, const CallContext& context) {
+Status UnsyncedWriteMarker::put_key(const InodeState& state, bool is_closed, const CallContext& context) {
   const Services& services = environment_.services;
-  const metadata::UnsyncedWrite write{state.inode.id, services.host_name, state.last_name.parent,
-                                      state.inode.head.sequence};
+  metadata::UnsyncedWrite write{.inode_id = state.inode.id,
+                                .host_name = get_mount_name(services),
+                                .directory_id = state.last_name.parent,
+                                .base_sequence = state.inode.head.sequence,
+                                .is_closed = is_closed};
+  // A close follows every commit so far, also if an open handle has kept this host at an older base.
+  if (is_closed) {
+    const Result<Inode> current = services.directory_tree.get_inode(write.inode_id, context);
+    if (has_error_code(current, ErrorCode::kNotFound)) return {};
+    write.base_sequence = TRY(convert_io_result(current)).head.sequence;
+  }
   return convert_io_result(metadata::put_unsynced_write(services.directory_tree.get_etcd(), write, context));
 }
 

@@ -5,6 +5,9 @@
 
 namespace sparsefs::vfs {
 
+// For metadata::UnsyncedWrite::host_name. Mounts can share a host name, but not the directory of their discard log.
+std::string get_mount_name(const Services& services);
+
 // Stores the metadata::UnsyncedWrite of one open file with `commit=fsync`, which keeps other hosts from publishing the
 // file without this host's writes. The caller holds a reference to the file, and no lock. Thread-safe.
 class UnsyncedWriteMarker {
@@ -24,7 +27,7 @@ class UnsyncedWriteMarker {
   void reset() { is_first_save_checked_ = has_marked_stores_ = false; }
 
  private:
-  Status put_key(const InodeState& state, const CallContext& context);
+  Status put_key(const InodeState& state, bool is_closed, const CallContext& context);
 
   const Environment& environment_;
   InodeTable& inodes_;

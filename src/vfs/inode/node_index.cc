@@ -86,8 +86,13 @@ void NodeIndex::update_inode(KernelInode& node, const Inode& inode, SteadyClock:
   if (inode.id != state.inode.id) return;
   const bool has_newer_head = inode.head.get_order() > state.inode.head.get_order();
   if (fetch_time < state.fetch_time && !has_newer_head) return;
-  const Inode previous = std::exchange(state.inode, inode);
-  if (previous.parent != 0 && inode.parent != previous.parent) ++state.move_count;
+  const Inode previous = state.inode;
+  // The other fields of an earlier fetch may lack a change that this host has made.
+  if (fetch_time >= state.fetch_time) state.inode = inode;
+  state.inode.head = inode.head;
+  state.inode.mtime = inode.mtime;
+  state.inode.ctime = std::max(state.inode.ctime, inode.ctime);
+  if (previous.parent != 0 && state.inode.parent != previous.parent) ++state.move_count;
   if (inode.head.get_order() < previous.head.get_order() || (has_newer_head && state.open.file)) {
     state.inode.head = previous.head;
     state.inode.mtime = previous.mtime;
@@ -100,7 +105,7 @@ void NodeIndex::update_inode(KernelInode& node, const Inode& inode, SteadyClock:
     state.inode.head.is_synced |= previous.head.is_synced;
   }
   state.fetch_time = std::max(state.fetch_time, fetch_time);
-  node.has_set_id_bits_ = (inode.mode & (S_ISUID | S_ISGID)) != 0;
+  node.has_set_id_bits_ = (state.inode.mode & (S_ISUID | S_ISGID)) != 0;
 }
 
 void NodeIndex::update_current_node(const Inode& inode, SteadyClock::time_point fetch_time) {

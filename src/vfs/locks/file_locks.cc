@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "base/stop_token_union.h"
+#include "vfs/flush/death_rules.h"
 #include "vfs/flush/policy_rules.h"
 #include "vfs/io_error.h"
 #include "vfs/process/ancestors.h"
@@ -18,8 +19,6 @@ constexpr Duration kReleaseTimeout{5000};
 constexpr uint64_t kSqliteLockOffset = kGiB;
 constexpr uint64_t kSqliteLockByteCount = 512;
 constexpr uint64_t kSqliteReservedOffset = kSqliteLockOffset + 1;
-
-bool is_reader_table_name(std::string_view name) { return name == "lock.mdb" || name.ends_with("mdb-lock"); }
 
 EntryName make_reader_table_name(const EntryName& data_name) {
   return {data_name.parent, data_name.name == "data.mdb" ? "lock.mdb" : data_name.name + "-lock"};
@@ -570,6 +569,11 @@ Result<LockKeyPointer> FileLocks::try_acquire_key(LockedFile& file, Attempt& att
 Result<bool> FileLocks::try_extend_grant(LockedFile& file, Attempt& attempt, const LockRange& range) {
   LockGrant& grant = file.grant;
   const KernelInodePointer& node = attempt.handle.get_node();
+  // After a pause, this request can precede the heartbeat that finds the key of the earlier holders lost.
+  if (grant.covers(range) && !grant.is_revoked() && !holds_any_lock(get_locks(file), attempt.request)) {
+    TRY(cluster_locks_.refresh_key(*grant.keys.begin()->second,
+                                   contexts_.make_caller_context(attempt.caller.stop_token)));
+  }
   if (!grant.covers(range) && !grant.is_revoked()) {
     LockKeyPointer key = TRY(try_acquire_key(file, attempt, range));
     if (!grant.is_revoked()) {
@@ -652,7 +656,7 @@ Status FileLocks::flush_nodes(std::span<const KernelInodePointer> nodes, const C
 }
 
 Status FileLocks::flush_changes(FileHandle& handle, const Caller& caller) {
-  if (!handle.check_usable()) return {};
+  TRY(handle.check_usable());
   const bool may_have_changes =
       handle.get_file()->get_state().is_dirty || handle.get_node()->get_page_cache().may_have_cached_pages();
   return may_have_changes ? committer_.flush_file(handle, caller) : Status();

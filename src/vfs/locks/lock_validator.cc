@@ -48,8 +48,10 @@ Status LockValidator::validate_base(const FileHandle& handle, InodeId locked_id,
   }
 
   Status status = current.transform([](const Inode&) {});
+  // After an append that was moved to the head, the open file has rows that its recorded revision lacks.
+  const bool has_moved_append = state.min_base_order > state.inode.head.get_order();
   if (current && current->head.get_order() > state.inode.head.get_order() &&
-      current->head.revision != state.inode.head.revision) {
+      (has_moved_append || current->head.revision != state.inode.head.revision)) {
     status = move_to_head(handle, has_lock_elsewhere, caller);
   }
   const bool is_removed = has_error_code(status, ErrorCode::kNotFound);

@@ -248,3 +248,33 @@ def test_published_draft_leaves_the_history(testbed):
     (testbed.local / "run/tmp").write_bytes(b"complete")
     testbed.assert_history(b"complete", name=publish_file(testbed.local, "rename"))
     assert json.loads(testbed.cluster.run("drafts", testbed.cold / "", "--json").stdout) == []
+
+
+@pytest.mark.parametrize("call_name", CALL_NAMES)
+@pytest.mark.parametrize(("mode", "contents"), [("wb", b"complete"), ("wb", b""), ("ab", b"body")])
+def test_first_save_is_not_published_after_another_host_has_changed_it(testbed, call_name, mode, contents):
+    (testbed.local / "run/tmp").write_bytes(b"half")
+    wait_for_drafts(testbed, 1)
+    with (testbed.remote / "run/tmp").open(mode) as file:
+        file.write(contents)
+    with expect_errno(errno.EIO):
+        publish_file(testbed.local, call_name)
+
+
+def test_unsynced_close_on_an_older_base_fails_the_rename_of_another_host(testbed):
+    save_synced_file(testbed.remote, b"first")
+    with (testbed.local / "run/tmp").open("rb"):
+        with (testbed.remote / "run/tmp").open("wb", buffering=0) as file:
+            file.write(b"second")
+            os.fsync(file)
+        (testbed.local / "run/tmp").write_bytes(b"third")
+        with expect_errno(errno.EIO):
+            publish_file(testbed.remote, "rename")
+
+
+def test_mount_with_the_same_host_name_cannot_publish_a_new_file(testbed):
+    writer, renamer = (testbed.add_host({"mount.host_name": "shared-name"}) for _ in range(2))
+    (writer / "run/tmp").write_bytes(b"body")
+    for _ in range(2):
+        with expect_errno(errno.EIO):
+            publish_file(renamer, "rename")

@@ -4,9 +4,10 @@ import errno
 import json
 import os
 import shutil
+import threading
 
 from harness.processes import wait_until
-from support.file_model import expect_errno
+from support.file_model import BackgroundCall, expect_errno
 from support.jobs import WRITE_DELTA, Job, apply_delta
 
 SIZE_LIMIT = 4096
@@ -100,3 +101,24 @@ def test_snapshots_keep_attributes(testbed):
     for tree in ("run", "clone", "copy"):
         assert [read_attributes(testbed.remote / tree / name) for name in names] == [ATTRIBUTES] * len(names)
     testbed.cluster.run("snapshot", "delete", directory, "first")
+
+
+def test_concurrent_open_does_not_revert_an_attribute_of_an_outdated_file(testbed):
+    path = testbed.local / "model"
+    testbed.open_base_file(os.O_RDONLY, size=10)
+    testbed.publish_file(size=10)
+    is_finished = threading.Event()
+
+    def repeat_open():
+        while not is_finished.is_set():
+            os.close(os.open(path, os.O_RDONLY))
+
+    openers = [BackgroundCall(repeat_open) for _ in range(4)]
+    try:
+        for step in range(500):
+            os.setxattr(path, "user.step", b"%d" % step)
+            assert os.getxattr(path, "user.step") == b"%d" % step
+    finally:
+        is_finished.set()
+        for opener in openers:
+            opener.result()

@@ -8,7 +8,7 @@ from contextlib import closing, suppress
 
 import pytest
 
-from support.file_model import BackgroundCall
+from support.file_model import BackgroundCall, expect_errno, requires_shared_mappings
 from support.jobs import Job
 
 
@@ -123,3 +123,69 @@ def test_older_connection_reads_the_head_beside_a_query_of_its_process(testbed):
         run_script(testbed.remote, "INSERT INTO rows VALUES (3)")
         with connect(testbed.local) as second, closing(second.execute("SELECT * FROM rows")):
             assert list_rows(first) == [1, 2, 3]
+
+
+def test_lock_after_a_moved_append_does_not_show_removed_rows(testbed):
+    set_policy(testbed, "conflict=append")
+    set_policy(testbed, "visibility=open")
+    with (testbed.local / "queue").open("a+b", buffering=0) as file:
+        (testbed.remote / "queue").write_bytes(b"remote task\n")
+        file.write(b"local task\n")
+        os.fsync(file)
+        os.truncate(testbed.remote / "queue", 0)
+        fcntl.flock(file, fcntl.LOCK_EX)
+        assert os.pread(file.fileno(), 100, 0) == b""
+
+
+def test_lost_lock_covers_no_new_holder(testbed):
+    testbed.use_private_mount()
+    testbed.publish_file()
+    holder, requester = (testbed.open_file(testbed.local / "model", os.O_RDONLY) for _ in range(2))
+    fcntl.flock(holder.descriptor, fcntl.LOCK_SH)
+    testbed.cluster.pause(testbed.local.name)
+    try:
+        fcntl.flock(testbed.open_file(testbed.remote / "model").descriptor, fcntl.LOCK_EX)
+        request = BackgroundCall(fcntl.flock, requester.descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        request.wait_until_blocked()
+    finally:
+        testbed.cluster.resume(testbed.local.name)
+    with expect_errno(errno.ESTALE):
+        request.result()
+
+
+def test_unlock_reports_that_the_writes_of_its_holder_were_discarded(testbed):
+    base = testbed.publish_file()
+    file = testbed.open_file(testbed.local / "model")
+    file.fsync()
+    fcntl.flock(file.descriptor, fcntl.LOCK_EX)
+    file.write(0, b"holder")
+    Job(testbed).run_statements("os.pwrite(os.open(path, os.O_RDWR), b'worker', 10)").kill_process()
+    Job(testbed).run_statements("os.open(path, os.O_RDONLY)")
+    with expect_errno(errno.EIO):
+        fcntl.flock(file.descriptor, fcntl.LOCK_UN)
+    testbed.assert_head(base)
+
+
+@requires_shared_mappings
+@pytest.mark.parametrize("is_killed", [False, True])
+@pytest.mark.parametrize("setting", ["conflict=replace", "conflict=refuse", "conflict=append", "commit=fsync"])
+def test_end_of_an_lmdb_reader_does_not_fail_the_others(testbed, setting, is_killed):
+    (testbed.remote / "dataset").mkdir()
+    testbed.publish_file("dataset/lock.mdb", size=8192)
+    set_policy(testbed, setting)
+
+    def start_reader(host):
+        return Job(testbed, host / "dataset/lock.mdb").run_statements(
+            "import fcntl, mmap; fd = os.open(path, os.O_RDWR); fcntl.lockf(fd, fcntl.LOCK_SH, 1); "
+            "table = mmap.mmap(fd, 0); table[:8] = os.urandom(8)"
+        )
+
+    survivor, departing_reader = start_reader(testbed.local), start_reader(testbed.local)
+    start_reader(testbed.remote).run_statements("os.fsync(fd); table.close(); os.close(fd)")
+    if is_killed:
+        departing_reader.kill_process()
+    else:
+        departing_reader.run_statements("table.close(); os.close(fd)")
+    start_reader(testbed.local)
+    survivor.run_statements("table[:8] = os.urandom(8); table.close(); os.close(fd)")
+    (testbed.local / "dataset").rename(testbed.local / "moved")

@@ -1,0 +1,11 @@
+# An unlock confirmed discarded writes
+
+**Found by.** A model that tested the system without having written it. Release 0.3.0 has the fault too.
+
+**Symptom.** A holder's writes were discarded with those of a killed writer. Its unlock, which is a flush, returned 0.
+
+**Cause.** `flush_changes` skipped a revoked handle.
+
+**Fix.** It returns the handle's `EIO`, and the lock is still released. No cost.
+
+**Test.** `test_unlock_reports_that_the_writes_of_its_holder_were_discarded`.
