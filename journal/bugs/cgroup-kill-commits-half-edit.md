@@ -9,8 +9,19 @@ such a job crashes or gets SIGKILL on one thread, as from `cgroup.kill`.
 **Cause.** An unreadable status counts as a running process. Without the permission to trace, only a signal that is
 pending for the whole process shows a death.
 
-**Open.** No fix has been attempted. Further guesses from `/proc` would not be exact. One would refuse a writable open
-by a process whose death would be invisible, unless the file has `commit=fsync`.
+**Fix.** A writable open by a process whose wait status the mount may not read gives `EACCES`, unless the file has
+`commit=fsync`. The log names the cause and the remedies. A creation is refused before it makes the file. A process that
+becomes hidden later cannot begin to write, and its close counts as a death.
 
-**Test.** `test_hidden_death_commits_no_checkpoint_edit` and `test_death_under_hidepid_commits_no_checkpoint_edit`,
-each, an expected failure.
+The jobs of the mount's own user are admitted if `/proc` shows their status, since an SFTP server or a shell under
+`newgrp` is untraceable too. For them, and for a process that changes its user after the open, an exit commits only if
+the closing thread or the main thread lacks `PF_SIGNALED`, which shows that it called `exit`. That is exact for one
+thread. With several, an exit call by a third thread counts as a death, and a crash after the main thread has left by
+`pthread_exit` as an exit. So the flag was rejected as a replacement for the refusal.
+
+**Cost.** A sidecar, or a mount that serves other users without CAP_SYS_PTRACE, needs `commit=fsync` or
+`mount.allow_hidden_writers`. That setting brings this fault back, and those of `sidecar-*.md`. Each open reads one more
+link in `/proc`.
+
+**Tests.** `test_hidden_process_may_write_only_with_commit_fsync`, `test_writer_that_becomes_hidden_commits_only_by_fsync`
+and `test_death_of_an_untraceable_job_of_the_mount_user_commits_no_edit`.

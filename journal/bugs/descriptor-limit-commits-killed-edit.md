@@ -8,7 +8,14 @@ checkpoint, with no error or alert.
 **Cause.** Every failure to read `/proc/TID/status`, also `EMFILE`, counts as an unknown process that is running. The
 connection pools ignore the limit.
 
-**Open.** No fix has been attempted. One would fail a close whose process is in an unknown state, and size the pools
-from the limit.
+**Fix.** The limit applies to each descriptor table. After `EMFILE`, a read of `/proc` is repeated on a thread with a
+private, empty table, so the limit changes no answer. If the status of a closer is still unknown, it counts as killed,
+and its `close` gives `EIO`. An error no longer means that a process is gone or is not dying.
 
-**Test.** `test_death_at_the_descriptor_limit_of_the_mount_commits_no_checkpoint_edit`, an expected failure.
+**Rejected.** Only failing the close: a normal exit at the limit would have left a draft. Reserved descriptors: another
+thread can take one as soon as it is freed.
+
+**Cost.** One thread start for each read at the limit.
+
+**Tests.** `test_death_at_the_descriptor_limit_of_the_mount_commits_no_checkpoint_edit` and
+`test_exit_at_the_descriptor_limit_of_the_mount_commits`.

@@ -7,7 +7,7 @@ Found in 0.3.0 by a model that tested the release without having written it.
 **Cause.** Those changes have no writer's identity, so they match every closer, also the child that only inherited the
 descriptor.
 
-**Open.** No fix has been attempted. For stores the closer cannot be identified, so one would have to refuse such a
-writer unless the file has `commit=fsync`.
+**Fix.** Such a job [may open a file for writing](cgroup-kill-commits-half-edit.md) only with `commit=fsync`, where no
+close commits. Attribution by lock owner was rejected, because opens, truncations and stores carry none.
 
-**Test.** `test_subprocess_outside_the_pid_namespace_publishes_no_edit`, an expected failure.
+**Test.** `test_hidden_process_may_write_only_with_commit_fsync`.

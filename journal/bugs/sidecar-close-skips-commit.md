@@ -8,7 +8,7 @@ succeeded and made no revision.
 **Cause.** OPEN, SETATTR and writeback carry no lock owner. The closer matches no record, and counts as an inheritor
 because another writer exists.
 
-**Open.** No fix has been attempted. One would look for that other writer only on the closed handle, or refuse such a
-writer.
+**Fix.** Such a job [may open a file for writing](cgroup-kill-commits-half-edit.md) only with `commit=fsync`, where no
+close commits. Attribution by lock owner was rejected, because opens, truncations and stores carry none.
 
-**Test.** `test_close_outside_the_pid_namespace_commits_beside_another_writer`, an expected failure.
+**Test.** `test_hidden_process_may_write_only_with_commit_fsync`.

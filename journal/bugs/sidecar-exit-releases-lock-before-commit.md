@@ -7,7 +7,7 @@ Found in 0.3.0 by a model that tested the release without having written it.
 **Cause.** The mount commits a holder's other files first only if `/proc` shows an exit, and a caller with no thread ID
 counts as running.
 
-**Open.** No fix has been attempted. One would first flush the files whose changes have the closer's lock owner, or
-refuse such a writer.
+**Fix.** Such a job [may open a file for writing](cgroup-kill-commits-half-edit.md) only with `commit=fsync`, where no
+close commits. Attribution by lock owner was rejected, because opens, truncations and stores carry none.
 
-**Test.** `test_exit_outside_the_pid_namespace_commits_before_it_releases_a_lock`, an expected failure.
+**Test.** `test_hidden_process_may_write_only_with_commit_fsync`.

@@ -9,8 +9,13 @@ with `ESTALE`. And of two hard links to an open file, `stat` of the second gave 
 belongs to a rename, and answers with an alias that has the stored attributes. Yama hides the calls from a mount without
 root, and so does a missing CAP_SYS_PTRACE.
 
-**Open.** No fix has been attempted. One would keep the name of a dirty file, and give the alias the attributes of the
-open node.
+**Fix.** An alias is described by the open node of its file. If the flags of an open are hidden, a removed file that may
+have unsynced changes keeps its name.
 
-**Test.** `test_hidden_open_keeps_the_name_of_a_removed_open_file` and
-`test_hidden_stat_of_a_second_link_has_the_size_of_the_open_file`, each, an expected failure.
+**Open.** The kernel removes `O_CREAT` from OPEN, so the two opens send the same requests. With hidden calls, a creating
+open of such a dirty file now joins it, and its flush gives `ESTALE` unless another host has created the name. A clean
+file still loses its name, and the open gives `ENOENT`. Both are errors, and neither drops an earlier write.
+
+**Tests.** `test_hidden_open_keeps_the_name_of_a_removed_open_file` and
+`test_hidden_stat_of_a_second_link_has_the_size_of_the_open_file`. `test_hidden_creation_replaces_a_removed_open_file` is
+an expected failure for a dirty file.

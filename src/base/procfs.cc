@@ -9,10 +9,12 @@
 #include <unistd.h>
 
 #include <bit>
+#include <csignal>
 #include <fstream>
 #include <sstream>
 #include <thread>
 
+#include "base/descriptor_table.h"
 #include "base/mutex.h"
 #include "base/word_reader.h"
 
@@ -52,23 +54,29 @@ std::unexpected<Error> make_attach_error() {
   return make_error(ErrorCode::kPermissionDenied, "kernel.yama.ptrace_scope forbids the access");
 }
 
+Result<std::string> read_text(const std::string& path) {
+  return run_despite_descriptor_limit([&] { return read_file(path); });
+}
+
 template <typename T>
 Result<T> read_and_parse(const std::string& path, std::optional<T> (&parse)(std::string_view)) {
-  std::optional<T> value = parse(TRY(read_file(path)));
+  std::optional<T> value = parse(TRY(read_text(path)));
   if (!value) return make_error(ErrorCode::kCorrupt, "cannot parse {}", path);
   return *std::move(value);
 }
 
 template <typename T>
 Result<std::vector<T>> list_numbered_entries(const std::string& directory) {
-  std::vector<T> numbers;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
-       entry.increment(error)) {
-    if (const auto number = parse_integer<T>(entry->path().filename().native())) numbers.push_back(*number);
-  }
-  if (error) return make_read_error(directory, error);
-  return numbers;
+  return run_despite_descriptor_limit([&]() -> Result<std::vector<T>> {
+    std::vector<T> numbers;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+         entry.increment(error)) {
+      if (const auto number = parse_integer<T>(entry->path().filename().native())) numbers.push_back(*number);
+    }
+    if (error) return make_read_error(directory, error);
+    return numbers;
+  });
 }
 
 // The value is not cached, because an administrator can raise it at any time.
@@ -122,7 +130,8 @@ Result<std::vector<TaskId>> list_threads(TaskId id) { return list_numbered_entri
 Result<std::vector<int>> list_descriptors(TaskId id) { return list_numbered_entries<int>(make_path(id, "fd")); }
 
 bool is_absent(TaskId id) {
-  return access(make_path(id, "").c_str(), F_OK) != 0 && (errno == ENOENT || errno == ESRCH);
+  if (id == kSelf || access(make_path(id, "").c_str(), F_OK) == 0) return false;
+  return kill(static_cast<pid_t>(id), 0) != 0 && errno == ESRCH;  // With hidepid, /proc lacks some living tasks.
 }
 
 Result<File> open_task(TaskId id) { return File::open(make_path(id, ""), O_PATH); }
@@ -147,7 +156,7 @@ Result<std::chrono::nanoseconds> read_cpu_time(TaskId id) {
 }
 
 std::string read_task_name(TaskId id) {
-  std::string name = read_file(make_path(id, "comm")).value_or("");
+  std::string name = read_text(make_path(id, "comm")).value_or("");
   if (name.ends_with('\n')) name.pop_back();
   return name;
 }
@@ -156,7 +165,7 @@ Result<DescriptorState> read_descriptor_state(TaskId id, int descriptor) {
   return read_and_parse(make_path(id, std::format("fdinfo/{}", descriptor)), parse_descriptor_state);
 }
 
-std::vector<Mount> list_mounts(TaskId id) { return parse_mounts(read_file(make_path(id, "mountinfo")).value_or("")); }
+std::vector<Mount> list_mounts(TaskId id) { return parse_mounts(read_text(make_path(id, "mountinfo")).value_or("")); }
 
 // Not task/ID/stat, which has the wait status of the thread alone: that of an io_uring thread is always 0.
 Result<TaskStatistics> read_statistics(TaskId id) { return read_and_parse(make_path(id, "stat"), parse_statistics); }
@@ -170,73 +179,79 @@ Result<std::filesystem::path> read_link(TaskId id, std::string_view name) {
 }
 
 Result<std::vector<FileIdentity>> list_open_files(TaskId id) {
-  const File directory = TRY(File::open(make_path(id, "fd"), O_PATH));
-  std::vector<FileIdentity> files;
-  for (const int descriptor : TRY(list_descriptors(id))) {
-    const std::string name = std::to_string(descriptor);
-    struct statx attributes{};
-    if (statx(directory.descriptor(), name.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &attributes) == 0) {
-      files.push_back({makedev(attributes.stx_dev_major, attributes.stx_dev_minor), attributes.stx_ino});
-    } else if (errno == EACCES && has_error_code(read_link(id, "fd/" + name), ErrorCode::kPermissionDenied)) {
-      return make_error(ErrorCode::kPermissionDenied, "cannot inspect the descriptors of task {}", id);
+  return run_despite_descriptor_limit([&]() -> Result<std::vector<FileIdentity>> {
+    const File directory = TRY(File::open(make_path(id, "fd"), O_PATH));
+    std::vector<FileIdentity> files;
+    for (const int descriptor : TRY(list_descriptors(id))) {
+      const std::string name = std::to_string(descriptor);
+      struct statx attributes{};
+      if (statx(directory.descriptor(), name.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &attributes) == 0) {
+        files.push_back({makedev(attributes.stx_dev_major, attributes.stx_dev_minor), attributes.stx_ino});
+      } else if (errno == EACCES && has_error_code(read_link(id, "fd/" + name), ErrorCode::kPermissionDenied)) {
+        return make_error(ErrorCode::kPermissionDenied, "cannot inspect the descriptors of task {}", id);
+      }
     }
-  }
-  return files;
+    return files;
+  });
 }
 
 Result<std::vector<Mapping>> list_mappings(TaskId id, uint64_t end_address) {
-  const std::string path = make_path(id, "maps");
-  std::ifstream lines(path);
-  if (!lines) return make_system_error("cannot open " + path);
-  std::vector<Mapping> mappings;
-  for (std::string line; std::getline(lines, line);) {
-    const std::optional<Mapping> mapping = parse_mapping(line);
-    if (!mapping) return make_error(ErrorCode::kCorrupt, "cannot parse {}", path);
-    if (mapping->addresses.offset >= end_address) break;
-    mappings.push_back(*mapping);
-  }
-  if (lines.bad()) return make_error(ErrorCode::kIo, "cannot read {}", path);
-  return mappings;
+  return run_despite_descriptor_limit([&]() -> Result<std::vector<Mapping>> {
+    const std::string path = make_path(id, "maps");
+    std::ifstream lines(path);
+    if (!lines) return make_system_error("cannot open " + path);
+    std::vector<Mapping> mappings;
+    for (std::string line; std::getline(lines, line);) {
+      const std::optional<Mapping> mapping = parse_mapping(line);
+      if (!mapping) return make_error(ErrorCode::kCorrupt, "cannot parse {}", path);
+      if (mapping->addresses.offset >= end_address) break;
+      mappings.push_back(*mapping);
+    }
+    if (lines.bad()) return make_error(ErrorCode::kIo, "cannot read {}", path);
+    return mappings;
+  });
 }
 
 Result<std::vector<Mapping>> list_shared_writable_mappings(TaskId id) {
-  const File file = TRY(File::open(make_path(id, "maps"), O_RDONLY));
-  std::vector<Mapping> mappings;
-  for (MappingQuery query; ioctl(file.descriptor(), _IOWR('f', 17, MappingQuery), &query) == 0;
-       query = {.query_address = query.end_address}) {
-    mappings.push_back({.addresses = {query.start_address, query.end_address - query.start_address},
-                        .is_writable = true,
-                        .is_shared = true,
-                        .file_offset = query.file_offset,
-                        .file = {makedev(query.device_major, query.device_minor), query.inode_number}});
-  }
-  if (errno == ENOENT) return mappings;
-  mappings = TRY(list_mappings(id));
-  std::erase_if(mappings, [](const Mapping& mapping) { return !mapping.is_writable || !mapping.is_shared; });
-  return mappings;
+  return run_despite_descriptor_limit([&]() -> Result<std::vector<Mapping>> {
+    const File file = TRY(File::open(make_path(id, "maps"), O_RDONLY));
+    std::vector<Mapping> mappings;
+    for (MappingQuery query; ioctl(file.descriptor(), _IOWR('f', 17, MappingQuery), &query) == 0;
+         query = {.query_address = query.end_address}) {
+      mappings.push_back({.addresses = {query.start_address, query.end_address - query.start_address},
+                          .is_writable = true,
+                          .is_shared = true,
+                          .file_offset = query.file_offset,
+                          .file = {makedev(query.device_major, query.device_minor), query.inode_number}});
+    }
+    if (errno == ENOENT) return mappings;
+    mappings = TRY(list_mappings(id));
+    std::erase_if(mappings, [](const Mapping& mapping) { return !mapping.is_writable || !mapping.is_shared; });
+    return mappings;
+  });
 }
 
 Result<bool> has_io_ring(TaskId id) {
-  const std::string text = TRY(read_file(make_path(id, "maps")));
+  const std::string text = TRY(read_text(make_path(id, "maps")));
   return text.contains("anon_inode:[io_uring]") || text.contains(" /[aio]");
 }
 
 Invocation read_invocation(TaskId id) {
   const auto program = read_link(id, "exe");
   return {.program = program ? program->string() : read_task_name(id),
-          .arguments = read_file(make_path(id, "cmdline")).value_or(""),
-          .environment = read_file(make_path(id, "environ")).value_or(""),
-          .control_groups = read_file(make_path(id, "cgroup")).value_or("")};
+          .arguments = read_text(make_path(id, "cmdline")).value_or(""),
+          .environment = read_text(make_path(id, "environ")).value_or(""),
+          .control_groups = read_text(make_path(id, "cgroup")).value_or("")};
 }
 
 bool can_override_owner(TaskId id, uint32_t owner_uid) {
   constexpr uint64_t kCapabilities = uint64_t{1} << CAP_FOWNER | uint64_t{1} << CAP_CHOWN;
   const Result<TaskStatus> status = read_status(id);
   if (!status || (status->effective_capabilities & kCapabilities) == 0) return false;
-  const Result<std::string> uid_map = read_file(make_path(id, "uid_map"));
+  const Result<std::string> uid_map = read_text(make_path(id, "uid_map"));
   if (!uid_map) return false;
   // The second column has the IDs of the reader's namespace, but those of the parent if the task is in that namespace.
-  if (*uid_map == read_file(make_path(kSelf, "uid_map")).value_or("")) return true;
+  if (*uid_map == read_text(make_path(kSelf, "uid_map")).value_or("")) return true;
   std::istringstream ranges(*uid_map);
   for (uint64_t inner_uid = 0, outer_uid = 0, count = 0; ranges >> inner_uid >> outer_uid >> count;) {
     if (outer_uid <= owner_uid && owner_uid < outer_uid + count) return true;
@@ -273,7 +288,9 @@ Status write_memory(TaskId id, uint64_t address, ByteSpan bytes) {
 
 Result<SystemCall> read_system_call(TaskId id, SteadyClock::duration timeout) {
   if (is_attach_restricted()) return make_attach_error();
-  return poll_system_call(TRY(File::open(make_path(id, "syscall"), O_RDONLY)), id, timeout);
+  return run_despite_descriptor_limit([&]() -> Result<SystemCall> {
+    return poll_system_call(TRY(File::open(make_path(id, "syscall"), O_RDONLY)), id, timeout);
+  });
 }
 
 // The kernel checks the permission at each read. The file of a thread that has ended fails, even if its ID is in use.
@@ -287,7 +304,9 @@ Result<SystemCall> read_recurring_system_call(TaskId id, SteadyClock::duration t
     if (auto call = poll_system_call(*file, id, timeout); call || has_error_code(call, ErrorCode::kUnavailable))
       return call;
   }
-  file = std::make_shared<const File>(TRY(File::open(make_path(id, "syscall"), O_RDONLY)));
+  Result<File> opened_file = File::open(make_path(id, "syscall"), O_RDONLY);
+  if (!opened_file && errno == EMFILE) return read_system_call(id, timeout);
+  file = std::make_shared<const File>(TRY(std::move(opened_file)));
   std::shared_ptr<const File> replaced_file;
   {
     const MutexLock lock(cached.mutex);
@@ -300,7 +319,7 @@ Result<SystemCall> read_recurring_system_call(TaskId id, SteadyClock::duration t
 }
 
 std::vector<std::string> list_socket_addresses(std::string_view prefix) {
-  const std::string text = read_file("/proc/net/unix").value_or("");
+  const std::string text = read_text("/proc/net/unix").value_or("");
   std::vector<std::string> addresses;
   WordReader reader(text);
   for (std::string_view word = reader.read_word(); !word.empty(); word = reader.read_word()) {
@@ -310,11 +329,11 @@ std::vector<std::string> list_socket_addresses(std::string_view prefix) {
 }
 
 std::string read_boot_id() {
-  return std::string(WordReader(read_file("/proc/sys/kernel/random/boot_id").value_or("")).read_word());
+  return std::string(WordReader(read_text("/proc/sys/kernel/random/boot_id").value_or("")).read_word());
 }
 
 std::optional<TaskId> read_last_task_id() {
-  const std::string text = read_file("/proc/loadavg").value_or("");
+  const std::string text = read_text("/proc/loadavg").value_or("");
   return parse_integer<TaskId>(WordReader(std::string_view(text).substr(text.rfind(' ') + 1)).read_word());
 }
 

@@ -12,7 +12,8 @@
 #include "base/file.h"
 
 // The only reader of /proc. A mount reads the files of threads that wait for it, so each function names the lock of
-// the inspected process that it can wait for. The others take none.
+// the inspected process that it can wait for. The others take none. All but open_task() also work when this process
+// has reached its limit on descriptors.
 
 namespace sparsefs::procfs {
 
@@ -28,6 +29,7 @@ struct TaskStatus {
   TaskId process_id = 0;
   TaskId parent_id = 0;
   TaskId tracer_id = 0;
+  uint32_t real_uid = 0;
   std::vector<TaskId> namespace_process_ids;  // In each PID namespace, from that of /proc down to that of the task.
   std::vector<uint32_t> group_ids;
   uint64_t effective_capabilities = 0;
@@ -47,6 +49,8 @@ struct TaskStatistics {
   bool is_exiting = false;
   uint64_t start_time = 0;  // In clock ticks since the boot.
   int wait_status = 0;      // The thread group's status. 0 without the permission to trace the task.
+  // The thread did not end by its own exit call. Such a call ends the other threads of its process by a signal too.
+  bool is_ended_by_signal = false;
 };
 
 // /proc/ID/fdinfo/DESCRIPTOR.
@@ -115,7 +119,7 @@ std::optional<SystemCall> parse_system_call(std::string_view text);
 Result<std::vector<TaskId>> list_processes();
 Result<std::vector<TaskId>> list_threads(TaskId id);
 Result<std::vector<int>> list_descriptors(TaskId id);
-// False for a zombie, and for a task that this process may not inspect.
+// False for a zombie, and for a task that this process may not inspect or see.
 bool is_absent(TaskId id);
 // The result refers to this use of `id`. It is not present after the task has been reaped, even if the ID is reused.
 Result<File> open_task(TaskId id);

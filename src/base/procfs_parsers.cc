@@ -49,6 +49,7 @@ std::optional<TaskStatus> parse_status(std::string_view text) {
   return TaskStatus{.process_id = read_id("Tgid:"),
                     .parent_id = read_id("PPid:"),
                     .tracer_id = read_id("TracerPid:"),
+                    .real_uid = read_id("Uid:"),
                     .namespace_process_ids = read_numbers(find_line(text, "NStgid:")),
                     .group_ids = read_numbers(find_line(text, "Groups:")),
                     .effective_capabilities = read_mask("CapEff:"),
@@ -73,7 +74,8 @@ std::optional<TaskStatistics> parse_statistics(std::string_view text) {
   constexpr size_t kFlagsField = 9;
   constexpr size_t kStartTimeField = 22;
   constexpr size_t kExitCodeField = 52;
-  constexpr uint64_t kExitingFlag = 0x4;  // PF_EXITING.
+  constexpr uint64_t kExitingFlag = 0x4;     // PF_EXITING.
+  constexpr uint64_t kSignaledFlag = 0x400;  // PF_SIGNALED.
   // The command is in parentheses, and may hold any character.
   WordReader words(text.substr(text.rfind(')') + 1));
   std::array<std::string_view, kExitCodeField + 1> fields;
@@ -82,7 +84,7 @@ std::optional<TaskStatistics> parse_statistics(std::string_view text) {
   const auto start_time = parse_integer(fields[kStartTimeField]);
   const auto wait_status = parse_integer<int>(fields[kExitCodeField]);
   if (!flags || !start_time || !wait_status) return std::nullopt;
-  return TaskStatistics{(*flags & kExitingFlag) != 0, *start_time, *wait_status};
+  return TaskStatistics{(*flags & kExitingFlag) != 0, *start_time, *wait_status, (*flags & kSignaledFlag) != 0};
 }
 
 std::optional<DescriptorState> parse_descriptor_state(std::string_view text) {

@@ -29,6 +29,7 @@ struct MountOptions {
   uint64_t reserved_memory_size = 512 * kMiB;
   Duration slow_flush_threshold = std::chrono::seconds(5);
   // See vfs::Options.
+  bool allow_hidden_writers = false;
   uint64_t direct_read_min_size = 0;
   bool direct_read_all_files = false;
   bool exact_lock_ranges = false;

@@ -144,8 +144,9 @@ struct StateCodec<vfs::FileHandle> {
     const auto open_flags = archive.transfer_argument("open_flags", saved, &FileHandle::open_flags_);
     const auto mode = archive.transfer_argument("mode", saved, &FileHandle::mode_);
     const auto generation = archive.transfer_argument("generation", saved, &FileHandle::generation_);
+    const auto opener_facts = archive.transfer_argument("opener_facts", saved, &FileHandle::opener_facts_);
     if (!archive.should_create()) return nullptr;
-    return std::make_unique<FileHandle>(node, nullptr, opener, open_flags, mode, generation);
+    return std::make_unique<FileHandle>(node, nullptr, opener, open_flags, mode, generation, opener_facts);
   }
 
   static void transfer(StateArchive& archive, FileHandle& self) {

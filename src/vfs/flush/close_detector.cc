@@ -18,12 +18,21 @@ constexpr Duration kStopPollInterval{100};
 constexpr size_t kScanThreadCount = 2;
 constexpr size_t kHolderThreadCount = 32;
 
-// Whether a descriptor of the file could be in a process that the scan did not inspect.
-bool may_have_hidden_descriptor(KernelInode& node, const FileReferences& references) {
-  return node.get_handles().has_handle([&, own_uid = geteuid()](const FileHandle& handle) {
+// Whether a descriptor of the file could be in a process that the scan did not inspect: an opener, or one that started
+// late enough to inherit it.
+bool may_have_hidden_descriptor(ProcessInspector& processes, KernelInode& node, const FileReferences& references) {
+  std::set<ThreadId> opener_ids;
+  const auto may_be_hidden = [&, own_uid = geteuid()](const FileHandle& handle) {
     const Caller& opener = handle.get_opener();
-    return opener.thread_id == kUnknownThread || (!references.is_complete && opener.uid != own_uid);
-  });
+    const OpenerFacts& facts = handle.get_opener_facts();
+    opener_ids.insert(opener.thread_id);
+    return !facts.is_traceable || (!references.is_complete && opener.uid != own_uid) ||
+           references.untraceable_start_time >= facts.open_tick_count;
+  };
+  return node.get_handles().has_handle(may_be_hidden) || std::ranges::any_of(opener_ids, [&](ThreadId thread_id) {
+           const Visibility visibility = processes.get_visibility(thread_id);
+           return visibility == Visibility::kUntraceable || visibility == Visibility::kHidden;
+         });
 }
 
 // mprotect() can make a shared mapping writable if its handle is.
@@ -66,7 +75,7 @@ void CloseDetector::wait_for_reopen(KernelInode& node, const std::stop_token& st
 void CloseDetector::settle_node(KernelInode& node, const FileReferences& references, uint64_t open_count,
                                 Duration release_timeout) {
   if (references.has_descriptor || may_have_writable_mapping(node, references)) return;
-  const bool is_certain = !may_have_hidden_descriptor(node, references);
+  const bool is_certain = !may_have_hidden_descriptor(processes_, node, references);
   if (is_certain && (references.has_private_mapping || references.has_shared_mapping)) {
     inodes_.supersede_closed_node(node, open_count);
     if (inodes_.is_superseded(node)) return;

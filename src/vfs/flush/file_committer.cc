@@ -3,6 +3,15 @@
 #include "vfs/io_error.h"
 
 namespace sparsefs::vfs {
+namespace {
+
+Status make_unknown_closer_error(const Caller& caller) {
+  return make_error(ErrorCode::kIo,
+                    "/proc does not show whether thread {} closes the file or was killed, so it counts as killed",
+                    caller.thread_id);
+}
+
+}  // namespace
 
 FileCommitter::FileCommitter(const Environment& environment, InodeTable& inodes)
     : processes_(environment.services.processes), shared_{environment, inodes} {}
@@ -63,6 +72,14 @@ bool FileCommitter::has_only_foreign_edit(FileHandle& handle, const Caller& call
   const ProcessIdentity process{processes_.get_process_status(caller.thread_id).id};
   return handle.get_flush_controller().query_writers(
       [&](const WriterTable& writers) { return writers.has_only_foreign_edit(handle, process); });
+}
+
+metadata::CommitPolicy FileCommitter::get_commit_policy_for_open(KernelInode& node) {
+  const auto controller = find_controller(node);
+  if (controller && controller->query_writers(std::mem_fn(&WriterTable::get_handle_count)) > 0)
+    return node.get_commit_policy();
+  const InodeState state = shared_.inodes.get_state(node);
+  return choose_commit_policy(state.inode.policy, state.last_name.name);
 }
 
 void FileCommitter::add_handle(const FileHandlePointer& handle) {
@@ -183,12 +200,19 @@ Status FileCommitter::run_close(FileHandle& handle, const Caller& caller, Closer
     controller.record_killed_thread(handle, closer.process, processes_.get_current_time());
   }
   const CloseFacts facts = controller.get_close_facts(handle, closer);
+  // An unknown closer matches every opener, so its death counts only if it has written, or was the last holder.
+  if (closer_status.is_death_assumed() && facts.role == ProcessRole::kOpener) {
+    TRY(controller.close_without_flush(handle, closer, CloseAction::kIgnore));
+    return facts.is_dirty ? make_unknown_closer_error(caller) : Status();
+  }
   const CloseAction action = choose_close_action(facts, [&] { return has_duplicate(handle, closer); });
   if (action != CloseAction::kCommit) {
     const bool leaves_writes = needs_fsync && (facts.role == ProcessRole::kWriter ||
                                                (facts.role == ProcessRole::kOpener && facts.handle_may_have_stores));
     Status announcement = leaves_writes ? controller.announce_unsynced_close(closer) : Status();
     TRY(controller.close_without_flush(handle, closer, action));
+    if (closer_status.is_death_assumed() && action == CloseAction::kRecordDeath)
+      return make_unknown_closer_error(caller);
     return announcement;
   }
   Status result = controller.commit_close(handle, closer, CutMode::kUseBarrier);

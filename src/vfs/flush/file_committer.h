@@ -51,6 +51,8 @@ class FileCommitter {
   void add_handle(const FileHandlePointer& handle) EXCLUDES(mutex_);
   // RELEASE. Never waits: what the handle leaves dirty is committed or discarded in the background.
   void release_handle(FileHandle& handle);
+  // The policy that a new handle would get. It is fixed while the file has a writable one.
+  metadata::CommitPolicy get_commit_policy_for_open(KernelInode& node);
   // The newest usable handle of `node` that `thread_id` opened, or null.
   FileHandlePointer find_opened_handle(KernelInode& node, ThreadId thread_id) EXCLUDES(mutex_);
   // The handle serves a control command, so its close must not commit the changes of other handles.

@@ -5,6 +5,7 @@
 #include "vfs/flush/policy_rules.h"
 #include "vfs/io_error.h"
 #include "vfs/process/holder_search.h"
+#include "vfs/process/writer_admission.h"
 
 namespace sparsefs::vfs {
 namespace {
@@ -93,6 +94,11 @@ Result<ProcessIdentity> FlushController::record_change(FileHandle& handle, const
   TRY(handle.check_usable());
   TRY(marker_.mark_first_save(caller));
   for (std::optional<ProcessId> process_id;; process_id = identify_writer(caller).id) {
+    // A process can become hidden after the open. A kernel thread, as that of a loop device, may have no ID.
+    if (process_id == kUnknownProcess && caller.thread_id != kUnknownThread &&
+        handle.get_opener_facts().needs_visible_writers) {
+      TRY(check_writer_visibility(caller, services_.processes.get_visibility(caller.thread_id)));
+    }
     const bool is_ring_writer = process_id && watch_ring_writer(handle, caller.thread_id, *process_id);
     MutexLock lock(mutex_);
     if (is_ring_writer) ring_writers_.insert(*process_id);

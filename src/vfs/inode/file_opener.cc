@@ -26,6 +26,12 @@ bool is_access_revoked(const InodeState& state, int open_flags, const Permission
                                               (is_open_for_writing(open_flags) ? S_IWOTH : 0));
 }
 
+bool may_have_changes(KernelInode& node, overlay::OpenFile* file) {
+  return (file != nullptr && file->get_state().is_dirty) || node.get_handles().has_handle([](const FileHandle& handle) {
+    return handle.is_mappable() && handle.has_read_pages();
+  });
+}
+
 }  // namespace
 
 FileOpener::FileOpener(const Environment& environment, InodeTable& inodes, LookupHistory& lookups,
@@ -118,8 +124,9 @@ Result<OpenedNode> FileOpener::open_by_path(const KernelInodePointer& node, Cach
   const bool may_be_superseded = has_no_name || (is_retry && has_open_visibility(inodes_.get_inode(*node).policy));
   if (!may_be_superseded && inodes_.is_superseded(*node)) return request_retry("the kernel inode is superseded");
   // A name keeps resolving to an open file that another host removed, except for O_CREAT, which makes a new file.
+  // If the flags are hidden, a file with unsynced changes keeps the name, without which they could not be committed.
   if (lookup && lookup->is_name_unused && is_open_for_writing(open_flags) &&
-      processes_.may_be_creating(caller.thread_id)) {
+      processes_.is_creating(caller.thread_id).value_or(!may_have_changes(*node, inodes_.get_file(*node).get()))) {
     inodes_.get_names().unbind_node(*node);
     return request_retry("the file was removed");
   }

@@ -30,10 +30,11 @@ std::string Handle::read_control_reply(ByteRange range) {
 }
 
 FileHandle::FileHandle(KernelInodePointer node, std::shared_ptr<overlay::OpenFile> file, const Caller& opener,
-                       int open_flags, HandleMode mode, CacheGeneration generation)
+                       int open_flags, HandleMode mode, CacheGeneration generation, const OpenerFacts& opener_facts)
     : Handle(std::move(node)),
       file_(std::move(file)),
       opener_(opener),
+      opener_facts_(opener_facts),
       open_flags_(open_flags),
       mode_(mode),
       generation_(generation) {

@@ -42,7 +42,7 @@ enum class HandleMode { kDirect, kPageCache };
 class FileHandle : public Handle {
  public:
   FileHandle(KernelInodePointer node, std::shared_ptr<overlay::OpenFile> file, const Caller& opener, int open_flags,
-             HandleMode mode, CacheGeneration generation);
+             HandleMode mode, CacheGeneration generation, const OpenerFacts& opener_facts = {});
   ~FileHandle() override;
 
   // A lock call can replace the file until mark_accessed().
@@ -51,6 +51,7 @@ class FileHandle : public Handle {
   void mark_accessed();
   bool has_accessed() const { return has_accessed_; }
   const Caller& get_opener() const { return opener_; }
+  const OpenerFacts& get_opener_facts() const { return opener_facts_; }
   int get_open_flags() const { return open_flags_; }
   // Whether its last write had O_APPEND, which fcntl(2) can change. Until then, whether its open had.
   bool is_appending() const { return is_appending_; }
@@ -111,6 +112,7 @@ class FileHandle : public Handle {
   std::atomic<std::shared_ptr<overlay::OpenFile>> file_;
   std::atomic<bool> has_accessed_ = false;
   const Caller opener_;
+  const OpenerFacts opener_facts_;
   const int open_flags_;
   const HandleMode mode_;
   const CacheGeneration generation_;

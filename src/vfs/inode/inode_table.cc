@@ -95,6 +95,8 @@ InodeDescription InodeTable::lookup_alias(const Inode& inode, SteadyClock::time_
   MutexLock lock(table_.mutex);
   const KernelInodePointer node = table_.index.create_node(KernelInodeKind::kInode, inode);
   table_.access_state(*node).fetch_time = fetch_time;
+  table_.access_state(*node).is_alias = true;
+  node->mark_kernel_cache_stale();  // The kernel may get the size of another node.
   return table_.count_lookup(*node);
 }
 

@@ -10,6 +10,12 @@ SteadyClock::time_point InodeTableState::get_cache_expiry(KernelInode& node) {
 
 InodeDescription InodeTableState::make_description(KernelInode& node) {
   const InodeState& state = access_state(node);
+  // The lookup that made an alias may have been that of a stat, which must describe the open file.
+  if (state.is_alias && !state.open.file) {
+    const KernelInodePointer current_node = index.find_current_node(state.inode.id);
+    if (current_node && access_state(*current_node).open.file)
+      return {node.get_current_id(), make_description(*current_node).attributes};
+  }
   const bool has_open_name = state.open.file && !index.get_names().list_names(node, NameUse::kReading).empty();
   const struct stat attributes = make_attributes(node, state, has_open_name);
   // A chmod of the real inode does not invalidate the kernel's attributes of its views.

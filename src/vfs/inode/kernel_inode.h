@@ -104,6 +104,8 @@ struct InodeState {
     return {permissions, open.writer_credentials,
             open.has_writer_before_removal || !open.file || !open.file->get_state().was_emptied};
   }
+
+  bool is_alias = false;  // See InodeTable::lookup_alias().
 };
 
 // A file has one current kernel inode, which follows its head while it is closed. Another one is superseded: lookups

@@ -22,4 +22,12 @@ struct Caller {
   std::stop_token stop_token;  // Stopped when the caller no longer waits for the reply.
 };
 
+// What the mount found out about the opener of a handle, at its open.
+struct OpenerFacts {
+  bool is_traceable = true;
+  // A close commits, so a writer whose death the mount cannot see must not use the handle.
+  bool needs_visible_writers = false;
+  uint64_t open_tick_count = 0;  // See procfs::get_tick_count().
+};
+
 }  // namespace sparsefs::vfs

@@ -10,16 +10,22 @@ namespace sparsefs::vfs {
 // at the first use, which the close of an unlocked read-only handle never makes. Not thread-safe.
 class CloserStatus {
  public:
-  CloserStatus(ProcessInspector& processes, ThreadId thread_id) : processes_(processes), thread_id_(thread_id) {}
+  // A closer that /proc does not show counts as killed with `must_be_visible`, and otherwise as running.
+  CloserStatus(ProcessInspector& processes, ThreadId thread_id, bool must_be_visible = false)
+      : processes_(processes), thread_id_(thread_id), must_be_visible_(must_be_visible) {}
 
   ProcessStatus get_process_status() {
     if (!status_) status_ = processes_.get_process_status(thread_id_);
+    if (must_be_visible_ && status_->id == kUnknownProcess) status_->phase = ProcessPhase::kKilled;
     return *status_;
   }
+  // If so, the closer may be running, and must not be told that its changes are committed.
+  bool is_death_assumed() { return must_be_visible_ && get_process_status().id == kUnknownProcess; }
 
  private:
   ProcessInspector& processes_;
   const ThreadId thread_id_;
+  const bool must_be_visible_;
   std::optional<ProcessStatus> status_;
 };
 

@@ -1,5 +1,7 @@
 #include "vfs/process/file_references.h"
 
+#include <unistd.h>
+
 #include <utility>
 #include <vector>
 
@@ -31,7 +33,10 @@ class ReferenceScanner {
       }
       if (held_file_count_ == references_.size()) break;
     }
-    for (auto& [inode_number, references] : references_) references.is_complete = is_complete_;
+    for (auto& [inode_number, references] : references_) {
+      references.is_complete = is_complete_;
+      references.untraceable_start_time = untraceable_start_time_;
+    }
     return references_;
   }
 
@@ -40,8 +45,20 @@ class ReferenceScanner {
   template <typename T>
   std::vector<T> take_list(TaskId id, Result<std::vector<T>> list) {
     if (list) return *std::move(list);
-    if (list.error().code != ErrorCode::kNotFound && !procfs::is_absent(id)) is_complete_ = false;
+    if (list.error().code != ErrorCode::kNotFound && !procfs::is_absent(id)) record_failure(id, list.error());
     return {};
+  }
+
+  void record_failure(TaskId id, const Error& error) {
+    is_complete_ = false;
+    const auto status = procfs::read_status(id);
+    if (status && (!status->has_address_space || status->real_uid != geteuid())) return;
+    const auto statistics = procfs::read_statistics(id);
+    if (procfs::is_absent(id)) return;
+    // Any other error may have hidden an opener.
+    const bool is_untraceable = statistics && error.code == ErrorCode::kPermissionDenied;
+    untraceable_start_time_ =
+        std::max(untraceable_start_time_.value_or(0), is_untraceable ? statistics->start_time : UINT64_MAX);
   }
 
   FileReferences* find_references(const procfs::FileIdentity& file) {
@@ -75,6 +92,7 @@ class ReferenceScanner {
   ReferencesByInode references_;
   size_t held_file_count_ = 0;
   bool is_complete_ = true;
+  std::optional<uint64_t> untraceable_start_time_;
 };
 
 }  // namespace

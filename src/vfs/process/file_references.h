@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 
 namespace sparsefs::vfs {
@@ -15,6 +16,8 @@ struct FileReferences {
   bool has_private_mapping = false;
   bool has_shared_mapping = false;
   uint32_t holder_id = 0;  // A thread that has a descriptor.
+  // In ticks. Of the newest process of the mount's user that could not be inspected.
+  std::optional<uint64_t> untraceable_start_time;
 };
 
 using ReferencesByInode = std::map<ino_t, FileReferences>;

@@ -10,19 +10,19 @@ namespace {
 std::vector<std::string> list_inspection_limits() {
   if (!procfs::is_of_own_pid_namespace()) {
     return {
-        "/proc is not that of the mount's PID namespace, so the changes of a killed writer are committed; mount procfs "
-        "there"};
+        "/proc is not that of the mount's PID namespace, so every job is hidden and by default cannot write; mount "
+        "procfs there"};
   }
   std::vector<std::string> limits;
   if (!procfs::is_in_initial_pid_namespace()) {
     limits.emplace_back(
-        "the changes of a killed writer outside the mount's PID namespace are committed; if jobs run there, start the "
+        "a job outside the mount's PID namespace is hidden and by default cannot write; if jobs run there, start the "
         "mount in the host's PID namespace");
   }
   if (!procfs::has_ptrace_capability()) {
     limits.emplace_back(
-        "the mount lacks CAP_SYS_PTRACE, so a crash (SIGSEGV, SIGABRT) of a job that it may not trace, such as another "
-        "user's, looks like an exit and commits; run it as root, in a container with --cap-add SYS_PTRACE");
+        "the mount lacks CAP_SYS_PTRACE, so the jobs of other users are hidden and by default cannot write; run it as "
+        "root, in a container with --cap-add SYS_PTRACE");
   }
   if (procfs::is_attach_restricted()) {
     limits.emplace_back(

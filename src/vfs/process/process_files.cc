@@ -34,7 +34,21 @@ bool may_be_on_device(TaskId id, uint64_t mount_id, dev_t device) {
   return found == mounts.end() || found->device == device;
 }
 
+// Without the wait status, only a thread that has made an exit call shows a normal exit. Any thread but `thread` and
+// the main one may be gone, so its exit call counts as a death.
+bool may_be_killed(const TaskStatus& thread, const procfs::TaskStatistics& statistics) {
+  if (shows_exit_by_signal(thread, procfs::read_status(thread.process_id).value_or(thread))) return true;
+  return statistics.is_ended_by_signal &&
+         procfs::read_statistics(thread.process_id).value_or(statistics).is_ended_by_signal;
+}
+
 }  // namespace
+
+Visibility read_visibility(ThreadId thread_id) {
+  if (may_read_wait_status(thread_id)) return Visibility::kFull;
+  if (procfs::is_absent(thread_id)) return Visibility::kGone;
+  return procfs::read_status(thread_id) ? Visibility::kUntraceable : Visibility::kHidden;
+}
 
 ProcessStatus read_process_status(ThreadId thread_id) {
   const TaskStatus status = procfs::read_status(thread_id).value_or(TaskStatus{});
@@ -47,15 +61,14 @@ ProcessStatus read_process_status(ThreadId thread_id) {
   if (!statistics) return {process_id, ProcessPhase::kKilled};
   if (!statistics->is_exiting) return {process_id, ProcessPhase::kRunning};  // A kernel thread.
   const bool is_killed = WTERMSIG(statistics->wait_status) != 0 ||
-                         (!may_read_wait_status(thread_id) &&
-                          shows_exit_by_signal(status, procfs::read_status(process_id).value_or(status)));
+                         (!may_read_wait_status(thread_id) && may_be_killed(status, *statistics));
   return {process_id, is_killed ? ProcessPhase::kKilled : ProcessPhase::kExiting, status.parent_id};
 }
 
 // An exit frees the memory before it closes the descriptors, and the main thread can be a zombie before the others.
 bool is_process_dying(ProcessId process_id) {
   const auto status = procfs::read_status(process_id);
-  if (!status) return false;
+  if (!status) return status.error().code == ErrorCode::kIo && !procfs::is_absent(process_id);
   if (status->has_address_space) return has_pending_kill_signal(*status);
   const auto is_alive = [](TaskId id) {
     return !procfs::read_status(id).value_or(TaskStatus{.is_zombie = true}).is_zombie;

@@ -7,6 +7,7 @@
 
 namespace sparsefs::vfs {
 
+Visibility read_visibility(ThreadId thread_id);
 ProcessStatus read_process_status(ThreadId thread_id);
 bool is_process_dying(ProcessId process_id);
 // `id` is a thread or a process. Leaves out descriptors that have one of `excluded_flags`.

@@ -41,6 +41,14 @@ struct ProcessStatus {
   ProcessId parent_id = kUnknownProcess;
 };
 
+// How much /proc shows of a thread.
+enum class Visibility {
+  kFull,         // The mount may read its wait status, descriptors and mappings. Yama restricts none of them.
+  kUntraceable,  // Only its status.
+  kHidden,
+  kGone,
+};
+
 // Orders an instant against the starts of processes. The kernel's start times have a resolution of 10 ms, in which a
 // shell can restart a job, so the last allocated process ID breaks ties.
 struct ProcessTime {
@@ -89,18 +97,20 @@ class ProcessInspector {
   virtual bool has_descriptor(ThreadId thread_id, dev_t device, ino_t inode_number) = 0;
   // Tells truncate(2) from the truncation in an open with O_TRUNC. False if unknown.
   virtual bool is_truncating_by_path(ThreadId thread_id) = 0;
-  // Whether the thread's open has O_CREAT. True if unknown.
-  virtual bool may_be_creating(ThreadId thread_id) = 0;
+  // Whether the thread's open has O_CREAT. Nothing if unknown.
+  virtual std::optional<bool> is_creating(ThreadId thread_id) = 0;
   // Whether the thread's FLUSH is that of a close-on-exec descriptor. False if unknown.
   virtual bool is_in_exec(ThreadId thread_id) = 0;
-  // Whether the thread is exiting or gone, or its process has a pending fatal signal. Never blocks. False if unknown.
+  // Whether the thread is exiting or gone, or its process has a pending fatal signal. Never blocks. False for
+  // kUnknownThread, and otherwise true if unknown.
   virtual bool is_thread_ending(ThreadId thread_id) = 0;
   // The CPU time of a thread that runs or waits for a CPU, as of its last scheduler tick. Never blocks. Nothing for any
   // other thread, and if unknown.
   virtual std::optional<std::chrono::nanoseconds> get_cpu_time_if_runnable(ThreadId /*thread_id*/) {
     return std::nullopt;
   }
-  // Whether a signal is ending the process, and it may still have descriptors to close. Never blocks. False if unknown.
+  // Whether a signal is ending the process, and it may still have descriptors to close. Never blocks. False if it is
+  // hidden, and true after any other error.
   virtual bool is_process_dying(ProcessId process_id) = 0;
   // The supplementary groups. Empty if unknown.
   virtual std::vector<uint32_t> list_groups(ThreadId thread_id) = 0;
@@ -111,6 +121,7 @@ class ProcessInspector {
   // All but the user ID. Waits for the mmap lock, so only AuthorResolver may call it. A default Author if unknown.
   virtual metadata::Author describe_process(ThreadId thread_id) = 0;
 
+  virtual Visibility get_visibility(ThreadId thread_id) = 0;
   // The process of a thread that waits for a request. A default ProcessStatus if unknown.
   virtual ProcessStatus get_process_status(ThreadId thread_id) = 0;
   // For a process that may end without a FLUSH. Neither blocks. was_killed() is false if unknown.

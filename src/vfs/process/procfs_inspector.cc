@@ -87,9 +87,9 @@ bool ProcfsInspector::is_truncating_by_path(ThreadId thread_id) {
   return find_system_call(thread_id, kBlockedCallerTimeout).transform(is_truncation_by_path).value_or(false);
 }
 
-bool ProcfsInspector::may_be_creating(ThreadId thread_id) {
+std::optional<bool> ProcfsInspector::is_creating(ThreadId thread_id) {
   const auto open_flags = find_system_call(thread_id, kBlockedCallerTimeout).and_then(find_open_flags);
-  return !open_flags || (*open_flags & O_CREAT) != 0;
+  return open_flags.transform([](int flags) { return (flags & O_CREAT) != 0; });
 }
 
 // Some kernels close the descriptors after they have replaced the address space, under a lock that reading the system

@@ -45,7 +45,7 @@ class ProcfsInspector final : public ProcessInspector {
     return can_inspect(thread_id) && has_file_descriptor(thread_id, device, inode_number);
   }
   bool is_truncating_by_path(ThreadId thread_id) override;
-  bool may_be_creating(ThreadId thread_id) override;
+  std::optional<bool> is_creating(ThreadId thread_id) override;
   bool is_in_exec(ThreadId thread_id) override;
   bool is_thread_ending(ThreadId thread_id) override;
   std::optional<std::chrono::nanoseconds> get_cpu_time_if_runnable(ThreadId thread_id) override;
@@ -58,6 +58,9 @@ class ProcfsInspector final : public ProcessInspector {
   }
   std::string get_thread_name(ThreadId thread_id) override;
   metadata::Author describe_process(ThreadId thread_id) override;
+  Visibility get_visibility(ThreadId thread_id) override {
+    return can_inspect(thread_id) ? read_visibility(thread_id) : Visibility::kHidden;
+  }
   ProcessStatus get_process_status(ThreadId thread_id) override;
   void watch_exit(ProcessId process_id) override { exit_watcher_.watch_exit(process_id); }
   bool was_killed(ProcessId process_id) override {

@@ -1,13 +1,13 @@
 """Jobs whose state the mount cannot read, or reads wrongly. Each expected failure has a file in journal/bugs."""
 
+import contextlib
 import errno
-import fcntl
 import mmap
 import os
+import re
 import resource
 import signal
 import subprocess
-import threading
 import time
 from pathlib import Path
 
@@ -17,14 +17,9 @@ from harness.cluster import wait_until
 from support import raw_calls
 from support.file_model import (
     ATTRIBUTE_CACHE_SECONDS,
-    FALLOC_FL_KEEP_SIZE,
-    FALLOC_FL_PUNCH_HOLE,
-    MAPPING_OPEN_FLAGS,
     MIB,
     TIMEOUT_SECONDS,
     BackgroundCall,
-    check_libc_result,
-    libc,
     requires_shared_mappings,
 )
 from support.interceptors import use_intercepted_mount
@@ -62,22 +57,19 @@ def assert_edit_is_draft(testbed, base):
     testbed.assert_head(base)
 
 
-def edit_and_die(connection, directory, signal_number):
-    """Sends the signal to its own thread, as cgroup.kill does."""
-    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+def edit_and_wait(connection, directory):
     os.chdir(directory)
     os.setuid(FIRST_UID)
     os.write(os.open("model", os.O_WRONLY), b"half")
-    if signal_number is None:
-        connection.send("written")
-        connection.recv()
-    signal.pthread_kill(threading.get_ident(), signal_number)
+    connection.send("written")
+    connection.recv()
+    os._exit(0)
 
 
 def start_waiting_editor(testbed, directory):
-    job = testbed.start_process(edit_and_die, directory, None)
+    job = testbed.start_process(edit_and_wait, directory)
     job.receive_message()
-    return job.process
+    return job
 
 
 def test_mount_refuses_a_root_that_its_user_may_not_search(testbed):
@@ -91,95 +83,106 @@ def test_mount_refuses_a_root_that_its_user_may_not_search(testbed):
     assert str(mountpoint) not in Path("/proc/self/mounts").read_text()
 
 
-@mark_open_bug("a death that /proc does not show counts as a close")
-@pytest.mark.parametrize(
-    ("prefix", "signal_number"),
-    [(OWN_PID_NAMESPACE, signal.SIGKILL), (WITHOUT_PTRACE, signal.SIGABRT), (WITHOUT_PTRACE, signal.SIGKILL)],
-    ids=["pid_namespace", "crash", "thread_kill"],
-)
-def test_hidden_death_commits_no_checkpoint_edit(testbed, prefix, signal_number):
-    base = publish_checkpoint(testbed)
-    testbed.start_process(edit_and_die, start_restricted_mount(testbed, prefix), signal_number).wait_for_exit()
-    assert_edit_is_draft(testbed, base)
-
-
-@mark_open_bug("a process that hidepid hides counts as running")
-def test_death_under_hidepid_commits_no_checkpoint_edit(testbed):
-    base = publish_checkpoint(testbed)
+def start_hidepid_mount(testbed):
     command, mountpoint = make_mount_command(testbed, [*HIDDEN_PIDS, *WITHOUT_PTRACE])
     mount = testbed.exit_stack.enter_context(subprocess.Popen(command))
     testbed.exit_stack.callback(mount.terminate)
     directory = Path(f"/proc/{mount.pid}/root{mountpoint}") / testbed.local.directory.name
     wait_until(directory.exists, "the mount")
-    start_waiting_editor(testbed, directory).kill()
+    return directory
+
+
+@pytest.mark.parametrize(
+    ("prefix", "cause"),
+    [(OWN_PID_NAMESPACE, "it is outside"), (WITHOUT_PTRACE, "may not trace it"), (None, "as under hidepid")],
+    ids=["pid_namespace", "untraceable", "hidepid"],
+)
+def test_hidden_process_may_write_only_with_commit_fsync(testbed, capfd, prefix, cause):
+    base = publish_checkpoint(testbed)
+    (testbed.remote / "synced").mkdir()
+    testbed.cluster.run("policy", "set", testbed.remote / "synced", "commit=fsync")
+    for name in ("", "synced"):
+        (testbed.remote / name).chmod(0o777)
+    directory = start_restricted_mount(testbed, prefix) if prefix else start_hidepid_mount(testbed)
+    job = Job(testbed, directory).run_statements(f"os.chdir(path); os.setuid({FIRST_UID})")
+    for flags in (os.O_WRONLY, os.O_RDWR, os.O_WRONLY | os.O_APPEND, os.O_RDONLY | os.O_TRUNC):
+        job.run_statements(f"os.open('model', {flags})", errno.EACCES)
+    job.run_statements("open('new', 'w')", errno.EACCES)
+    assert not (testbed.remote / "new").exists()
+    testbed.assert_history(base)
+    job.run_statements("result = len(open('model', 'rb').read())", SIZE)
+    assert re.search(f"refused write access.*{cause}.*commit=fsync.*allow_hidden_writers", capfd.readouterr().err)
+    for contents in (b"first", b"second"):
+        job.run_statements(f"with open('synced/model', 'wb', 0) as file: file.write({contents}); os.fsync(file)")
+        testbed.assert_head(contents, "synced/model")
+
+
+@pytest.mark.parametrize("thread_count", [0, 4])
+@pytest.mark.parametrize("signal_number", [signal.SIGABRT, signal.SIGKILL])
+def test_death_of_an_untraceable_job_of_the_mount_user_commits_no_edit(testbed, signal_number, thread_count):
+    """The signal goes to one thread, as that of cgroup.kill does."""
+    base = publish_checkpoint(testbed)
+    job = Job(testbed, start_restricted_mount(testbed, WITHOUT_PTRACE) / "model", ["prlimit", "--core=0"])
+    job.run_statements(f"for _ in range({thread_count}): threading.Thread(target=signal.pause).start()")
+    job.run_statements("os.write(os.open(path, os.O_WRONLY), b'half')")
+    job.send_statements(f"signal.pthread_kill(threading.get_ident(), {signal_number})")
     assert_edit_is_draft(testbed, base)
 
 
-@mark_open_bug("EMFILE from /proc counts as a running process")
+@pytest.mark.parametrize("ending", ["kill", "close", "fsync"])
+def test_writer_that_becomes_hidden_commits_only_by_fsync(testbed, ending):
+    base = publish_checkpoint(testbed)
+    job = Job(testbed, start_hidepid_mount(testbed) / "model", WITHOUT_PTRACE)
+    job.run_statements(f"fd = os.open(path, os.O_WRONLY); os.write(fd, b'half'); os.setuid({FIRST_UID})")
+    if ending == "fsync":
+        job.run_statements("os.fsync(fd); os.close(fd)")
+        testbed.assert_head(b"half" + base[4:])
+        return
+    if ending == "close":
+        job.run_statements("os.close(fd)", errno.EIO)
+    job.kill_process()
+    assert_edit_is_draft(testbed, base)
+
+
+def test_first_write_of_an_opener_that_became_hidden_is_refused(testbed):
+    base = publish_checkpoint(testbed)
+    job = Job(testbed, start_hidepid_mount(testbed) / "model", WITHOUT_PTRACE)
+    job.run_statements(f"fd = os.open(path, os.O_WRONLY); os.setuid({FIRST_UID})")
+    job.run_statements("os.write(fd, b'half')", errno.EACCES).exit_process()
+    testbed.assert_history(base)
+
+
+@contextlib.contextmanager
+def exhaust_descriptors(process_id):
+    limits = resource.prlimit(process_id, resource.RLIMIT_NOFILE)
+    resource.prlimit(process_id, resource.RLIMIT_NOFILE, (3, limits[1]))
+    try:
+        yield
+    finally:
+        resource.prlimit(process_id, resource.RLIMIT_NOFILE, limits)
+
+
 def test_death_at_the_descriptor_limit_of_the_mount_commits_no_checkpoint_edit(testbed):
     testbed.use_private_mount()
     base = publish_checkpoint(testbed)
-    job, mount_id = start_waiting_editor(testbed, testbed.local.directory), testbed.local.get_pid()
-    limits = resource.prlimit(mount_id, resource.RLIMIT_NOFILE)
-    resource.prlimit(mount_id, resource.RLIMIT_NOFILE, (3, limits[1]))
-    job.kill()
-    job.join(3)
-    resource.prlimit(mount_id, resource.RLIMIT_NOFILE, limits)
+    job = start_waiting_editor(testbed, testbed.local.directory)
+    with exhaust_descriptors(testbed.local.get_pid()):
+        job.process.kill()
+        job.process.join(3)
     assert_edit_is_draft(testbed, base)
 
 
-def write_under_lock_and_exit(connection, directory):
-    fcntl.lockf(os.open(directory / "lock", os.O_RDWR), fcntl.LOCK_EX)
-    os.write(os.open(directory / "model", os.O_WRONLY), b"update")
-    connection.send("written")
-    os._exit(0)
-
-
-def read_under_lock(directory):
-    with open(directory / "lock", "r+b") as lock:
-        fcntl.lockf(lock, fcntl.LOCK_EX)
-        return (directory / "model").read_bytes()
-
-
-@mark_open_bug("the exit of a process without a thread ID counts as a close", is_race=True)
-def test_exit_outside_the_pid_namespace_commits_before_it_releases_a_lock(testbed):
-    publish_checkpoint(testbed)
-    (testbed.remote / "lock").touch()
-    directory = start_restricted_mount(testbed, OWN_PID_NAMESPACE)
-    read_under_lock(testbed.remote.directory)
-    with testbed.stall_store("puts") as wait_for_stall:
-        testbed.start_process(write_under_lock_and_exit, directory).receive_message()
-        wait_for_stall()
-        read_call = BackgroundCall(read_under_lock, testbed.remote.directory)
-        time.sleep(3)
-    assert read_call.result().startswith(b"update")
-
-
-@mark_open_bug("a closer without a thread ID counts as an inheritor beside another writer")
-def test_close_outside_the_pid_namespace_commits_beside_another_writer(testbed):
-    publish_checkpoint(testbed)
-    directory = start_restricted_mount(testbed, OWN_PID_NAMESPACE)
-    start_waiting_editor(testbed, directory)
-    file = testbed.open_file(directory / "model")
-    file.truncate(SIZE // 2)
-    file.close()
-    assert testbed.get_log()[-1]["size"] == SIZE // 2
-
-
-@mark_open_bug("a change with no lock owner makes every closer its writer")
-@pytest.mark.parametrize("change", ["store", "punch"])
-def test_subprocess_outside_the_pid_namespace_publishes_no_edit(testbed, change):
+def test_exit_at_the_descriptor_limit_of_the_mount_commits(testbed):
+    testbed.use_private_mount()
     base = publish_checkpoint(testbed)
-    file = testbed.open_file(start_restricted_mount(testbed, OWN_PID_NAMESPACE) / "model", MAPPING_OPEN_FLAGS)
-    if change == "store":
-        testbed.child_stack.enter_context(mmap.mmap(file.descriptor, SIZE))[:4] = b"half"
-    else:
-        check_libc_result(libc.fallocate(file.descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, SIZE // 2))
-    subprocess.run(["true"], check=True)
-    testbed.assert_head(base)
+    job = start_waiting_editor(testbed, testbed.local.directory)
+    with exhaust_descriptors(testbed.local.get_pid()):
+        job.connection.send("exit")
+        job.process.join(1)
+    assert job.wait_for_exit() == 0
+    testbed.assert_head(b"half" + base[4:])
 
 
-@mark_open_bug("an incomplete scan of /proc is trusted for the mount's own user", is_race=True)
 def test_open_file_of_an_untraceable_root_job_keeps_its_revision(testbed):
     publish_checkpoint(testbed, 24 * MIB)
     path = start_restricted_mount(testbed, WITHOUT_PTRACE) / "model"
@@ -195,21 +198,34 @@ def test_open_file_of_an_untraceable_root_job_keeps_its_revision(testbed):
     assert open_call.result().get_size() == first.get_size()
 
 
-@mark_open_bug("a hidden open is assumed to have O_CREAT")
+def start_mount_with_hidden_calls(testbed):
+    """Hides the system calls of its writers as Yama does, which not every kernel has."""
+    return start_restricted_mount(testbed, WITHOUT_PTRACE, {"mount.allow_hidden_writers": "true"})
+
+
 def test_hidden_open_keeps_the_name_of_a_removed_open_file(testbed):
     publish_checkpoint(testbed)
-    user, path = UserProcess(testbed, FIRST_UID), start_restricted_mount(testbed, WITHOUT_PTRACE) / "model"
+    user, path = UserProcess(testbed, FIRST_UID), start_mount_with_hidden_calls(testbed) / "model"
     user.call(os.write, user.call(os.open, path, os.O_RDWR), b"edit")
     (testbed.remote / "model").unlink()
     assert user.get_errno(os.open, path, os.O_RDWR) == 0
 
 
-@mark_open_bug("a hidden stat is assumed to be a rename")
+@pytest.mark.parametrize("edit", [b"", pytest.param(b"edit", marks=mark_open_bug("OPEN does not carry O_CREAT"))])
+def test_hidden_creation_replaces_a_removed_open_file(testbed, edit):
+    publish_checkpoint(testbed)
+    path = start_mount_with_hidden_calls(testbed) / "model"
+    Job(testbed, path).run_statements(f"os.write(os.open(path, os.O_RDWR), {edit})")
+    (testbed.remote / "model").unlink()
+    Job(testbed, path).run_statements("with open(path, 'ab') as file: file.write(b'new')")
+    testbed.assert_head(b"new")
+
+
 def test_hidden_stat_of_a_second_link_has_the_size_of_the_open_file(testbed):
     publish_checkpoint(testbed)
     (testbed.remote / "latest").hardlink_to(testbed.remote / "model")
     user = UserProcess(testbed, FIRST_UID)
-    user.call(os.chdir, start_restricted_mount(testbed, WITHOUT_PTRACE))
+    user.call(os.chdir, start_mount_with_hidden_calls(testbed))
     user.call(os.pwrite, user.call(os.open, "model", os.O_RDWR), b"edit", SIZE)
     time.sleep(ATTRIBUTE_CACHE_SECONDS)
     assert [user.call(os.path.getsize, name) for name in ("model", "latest")] == [SIZE + 4] * 2

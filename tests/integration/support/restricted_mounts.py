@@ -29,9 +29,9 @@ def make_mount_command(testbed, prefix, config=None):
     return [*prefix, testbed.cluster.binary, "mount", "--config", testbed.cluster.config_path, *overrides], mountpoint
 
 
-def start_restricted_mount(testbed, prefix):
+def start_restricted_mount(testbed, prefix, config=None):
     """Returns the test's directory on a mount that runs under the command `prefix`, in this mount namespace."""
-    command, mountpoint = make_mount_command(testbed, prefix)
+    command, mountpoint = make_mount_command(testbed, prefix, config)
     mount = subprocess.Popen(command)
 
     def stop_mount():
