@@ -212,6 +212,7 @@ struct StateCodec<vfs::WriterTable> {
     TRANSFER_MEMBER(writeback_epoch_);
     TRANSFER_MEMBER(positioned_write_epoch_);
     TRANSFER_MEMBER(unlocked_change_epoch_);
+    TRANSFER_MEMBER(open_count_);
   }
 };
 
@@ -243,6 +244,8 @@ struct StateCodec<vfs::FlushController> {
     TRANSFER_MEMBER(state_);
     TRANSFER_MEMBER(writers_);
     TRANSFER_MEMBER(process_by_thread_);
+    self.ring_writers_.clear();
+    for (const auto& [process_id, exit_watch] : self.exit_watches_) self.ring_writers_.insert(process_id);
     TRANSFER_MEMBER(ring_writers_);
     TRANSFER_MEMBER(last_kill_time_);
     TRANSFER_MEMBER(unreported_failure_time_);

@@ -292,6 +292,7 @@ void DataPath::record_page_read(FileHandle& handle, ByteRange range, const Calle
   if (handle.has_retired_generation()) return;
   node.get_page_cache().record_page_read(range);
   record_cached_pages(node);
+  handle.get_flush_controller().detect_mappings();
   // The close of an opener commits the stores anyway.
   const bool may_be_inheritor = handle.is_mappable() && caller.thread_id != handle.get_opener().thread_id;
   const ProcessId process_id = may_be_inheritor ? processes_.get_process_status(caller.thread_id).id : kUnknownProcess;

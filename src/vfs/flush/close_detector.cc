@@ -15,6 +15,7 @@ constexpr Duration kPromptReleaseTimeout{5};
 // How many times reopen_timeout an open waits while lock calls keep failing.
 constexpr int kMaxReopenTimeoutFactor = 10;
 constexpr Duration kStopPollInterval{100};
+constexpr Duration kRescanInterval{500};
 constexpr size_t kScanThreadCount = 2;
 constexpr size_t kHolderThreadCount = 32;
 
@@ -42,6 +43,12 @@ bool may_have_writable_mapping(KernelInode& node, const FileReferences& referenc
   });
 }
 
+// A further mapping matters if it may be writable, or the only one.
+bool depends_on_blocked_process(KernelInode& node, const FileReferences& references) {
+  if (!references.has_blocked_process || references.has_descriptor || references.has_shared_mapping) return false;
+  return !references.has_private_mapping || node.get_handles().has_handle(&FileHandle::is_mappable);
+}
+
 }  // namespace
 
 CloseDetector::CloseDetector(const Environment& environment, InodeTable& inodes)
@@ -57,7 +64,14 @@ Status CloseDetector::check_node(const KernelInodePointer& node, Duration releas
   if (release_timeout > Duration()) wait_for_reopen(*node, stop_token);
   const uint64_t open_count = node->get_handles().get_open_count();
   if (inodes_.wait_for_release(*node, make_deadline(std::min(release_timeout, kPromptReleaseTimeout)))) return {};
-  settle_node(*node, TRY(find_references(node, stop_token)), open_count, release_timeout);
+  const CallContext context{.deadline = make_deadline(options_.reference_scan_timeout), .stop_token = stop_token};
+  FileReferences references = TRY(find_references(node, context));
+  while (depends_on_blocked_process(*node, references)) {
+    if (inodes_.wait_for_release(*node, context.with_timeout(kRescanInterval).deadline)) return {};
+    if (context.is_expired()) return make_timeout_error(*node);
+    references = TRY(find_references(node, context));
+  }
+  settle_node(*node, references, open_count, release_timeout);
   return {};
 }
 
@@ -90,15 +104,12 @@ void CloseDetector::settle_node(KernelInode& node, const FileReferences& referen
 }
 
 // The scan can block on a process that waits for this mount, which may in turn wait for the caller's directory lock.
-Result<FileReferences> CloseDetector::find_references(const KernelInodePointer& node,
-                                                      const std::stop_token& stop_token) {
+Result<FileReferences> CloseDetector::find_references(const KernelInodePointer& node, const CallContext& context) {
   const InodeId inode_id = inodes_.get_inode(*node).id;
-  const Duration timeout = options_.reference_scan_timeout;
-  const CallContext context{.deadline = make_deadline(timeout), .stop_token = stop_token};
   const auto wait_for_result = [&](const auto& future) -> Status {
     while (future.wait_until(context.with_timeout(kStopPollInterval).deadline) != std::future_status::ready) {
       if (!context.is_expired()) continue;
-      return make_error(ErrorCode::kIo, "/proc did not show within {} whether inode {} is open", timeout, inode_id);
+      return make_timeout_error(*node);
     }
     return {};
   };
@@ -122,6 +133,11 @@ Result<FileReferences> CloseDetector::find_references(const KernelInodePointer& 
   const FileReferences references = result.get().at(inode_id);
   node->set_last_holder(references.holder_id);
   return references;
+}
+
+std::unexpected<Error> CloseDetector::make_timeout_error(KernelInode& node) {
+  return make_error(ErrorCode::kIo, "/proc did not show within {} whether inode {} is open",
+                    options_.reference_scan_timeout, inodes_.get_inode(node).id);
 }
 
 bool CloseDetector::has_known_holder(KernelInode& node, InodeId inode_id) {

@@ -12,8 +12,9 @@ CloseAction choose_close_action(const CloseFacts& facts, const std::function<boo
     return is_writer && gets_result && !facts.is_unlinked ? CloseAction::kConfirm : CloseAction::kIgnore;
   }
   const bool is_killed = facts.process_phase == ProcessPhase::kKilled;
-  // The death of an idle holder must not fail the stores of another process, and a store begins with a page read.
-  const bool may_have_stored = facts.handle_may_have_stores && (!is_killed || facts.handle_has_accessed);
+  // The death of an idle holder must not fail the stores of another process.
+  const bool may_have_stored =
+      facts.handle_may_have_stores && !facts.are_stores_foreign && (!is_killed || facts.handle_has_accessed);
   const bool owns_changes = is_writer || facts.handle_has_changes || may_have_stored;
   if (is_killed) return owns_changes ? CloseAction::kRecordDeath : CloseAction::kIgnore;
   // A process that has not written must not publish what a failed writer left. A writer's flush fails by itself in the

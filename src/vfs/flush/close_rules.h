@@ -20,7 +20,8 @@ struct CloseFacts {
   bool is_emptied = false;  // The file has 0 bytes, and its base has more.
   bool handle_has_changes = false;
   bool handle_may_have_stores = false;  // Some mapping has unsynced stores, and the handle can be mapped for writing.
-  bool handle_has_accessed = false;
+  bool handle_has_accessed = false;     // Or it may have a mapping, whose use of cached pages sends no request.
+  bool are_stores_foreign = false;      // They are certainly those of another process, through another handle.
   // The handle was prepared for a command, as by `> file`, and a command was killed before the first write.
   bool has_killed_command = false;
   metadata::CommitPolicy commit_policy = metadata::CommitPolicy::kClose;

@@ -189,9 +189,16 @@ void FileCommitter::close_remaining_files(const Caller& caller, CloserStatus& cl
 
 Status FileCommitter::run_close(FileHandle& handle, const Caller& caller, CloserStatus& closer_status) {
   FlushController& controller = handle.get_flush_controller();
-  if (!controller.query_writers([&](const WriterTable& writers) { return writers.has_handle(handle); })) {
-    return handle.check_usable();
+  const bool is_tracked =
+      controller.query_writers([&](const WriterTable& writers) { return writers.has_handle(handle); });
+  if (is_open_for_writing(handle.get_open_flags()) &&
+      (!is_tracked || shared_.inodes.is_superseded(*handle.get_node()))) {
+    for (const KernelInodePointer& node : list_writable_nodes(shared_.inodes.get_inode(*handle.get_node()).id)) {
+      const auto other = is_tracked && node == handle.get_node() ? nullptr : find_controller(*node);
+      if (other) other->remove_other_descriptor(handle, closer_status.get_process_status().id);
+    }
   }
+  if (!is_tracked) return handle.check_usable();
   const ProcessStatus status = closer_status.get_process_status();
   Closer closer{{status.id, caller.lock_owner}, status.phase, caller};
   const bool needs_fsync = handle.get_node()->get_commit_policy() == metadata::CommitPolicy::kFsync;

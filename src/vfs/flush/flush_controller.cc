@@ -49,13 +49,28 @@ void FlushController::add_handle(const FileHandlePointer& handle) {
   handle->mark_active();
 }
 
+void FlushController::record_other_descriptors(FileHandle& handle) {
+  if (query_writers(std::mem_fn(&WriterTable::get_handle_count)) < 2 && shared_.revoked_handle_count == 0) return;
+  const auto count = services_.processes.count_writable_descriptors(handle.get_opener().thread_id, get_inode_id());
+  MutexLock lock(mutex_);
+  if (count && writers_.has_handle(handle)) writers_.add_other_descriptors(handle, *count);
+}
+
+void FlushController::remove_other_descriptor(FileHandle& handle, ProcessId process_id) {
+  MutexLock lock(mutex_);
+  writers_.remove_other_descriptor(handle, process_id);
+}
+
 void FlushController::release_handle(FileHandle& handle) {
   handle.mark_inactive();
   handles_.remove_handle(handle);
-  record_ring_deaths();
+  record_ring_deaths(&handle);
   {
     MutexLock lock(mutex_);
-    if (!handle.check_usable()) return;
+    if (!handle.check_usable()) {
+      --shared_.revoked_handle_count;
+      return;
+    }
     if (writers_.has_handle(handle)) release_writable_handle(handle);
   }
   inodes_.remove_reference(*node_);
@@ -69,6 +84,10 @@ void FlushController::release_writable_handle(FileHandle& handle) {
   if (action == ReleaseAction::kRecordFailedClose) state_.record_failure(ClosePhase::kCloseFailed);
   if (action == ReleaseAction::kRecordUnsyncedClose) state_.record_failure(ClosePhase::kUnsynced);
   writers_.remove_handle(handle);
+  if (writers_.get_handle_count() == 0) {
+    exit_watches_.clear();
+    process_by_thread_.clear();
+  }
   state_changed_.notify_all();
   if (action == ReleaseAction::kCommit) start_commit(file->take_cut());
   if (action == ReleaseAction::kCommitIfNoWriteRuns) {
@@ -99,9 +118,9 @@ Result<ProcessIdentity> FlushController::record_change(FileHandle& handle, const
         handle.get_opener_facts().needs_visible_writers) {
       TRY(check_writer_visibility(caller, services_.processes.get_visibility(caller.thread_id)));
     }
-    const bool is_ring_writer = process_id && watch_ring_writer(handle, caller.thread_id, *process_id);
+    auto exit_watch = process_id ? services_.processes.watch_exit(*process_id) : nullptr;
     MutexLock lock(mutex_);
-    if (is_ring_writer) ring_writers_.insert(*process_id);
+    if (exit_watch) exit_watches_[*process_id] = std::move(exit_watch);
     TRY(handle.check_usable());
     if (is_stopped_) return make_stopped_error();
     if (process_id && process_by_thread_.size() >= options_.max_tracked_process_count) process_by_thread_.clear();
@@ -191,7 +210,24 @@ void FlushController::record_mapping() {
   update_mapped_state();
 }
 
+void FlushController::detect_mappings() {
+  for (const auto& [handle, opener_id] : query_writers(std::mem_fn(&WriterTable::list_unmapped_handles))) {
+    const auto start_time = SteadyClock::now();
+    const bool may_be_mapped = services_.processes.has_writable_mapping(opener_id, get_inode_id()).value_or(true);
+    MutexLock lock(mutex_);
+    writers_.record_mapping_check(handle, may_be_mapped, SteadyClock::now() - start_time);
+  }
+}
+
 void FlushController::record_loaded_changes() {
+  shared_.revoked_handle_count += handles_.count_revoked_handles();
+  for (const ProcessId process_id : query_writers(std::mem_fn(&WriterTable::list_active_writers))) {
+    auto exit_watch = services_.processes.watch_exit(process_id);
+    MutexLock lock(mutex_);
+    // An ended writer that the previous process did not watch may have been a kernel thread.
+    if (exit_watch && (ring_writers_.contains(process_id) || !exit_watch->has_ended()))
+      exit_watches_[process_id] = std::move(exit_watch);
+  }
   MutexLock lock(mutex_);
   if (writers_.get_handle_count() > 0 && writers_.is_pending(writers_.get_last_change_epoch()))
     discards_.record_change();
@@ -428,6 +464,7 @@ ProcessIdentity FlushController::identify_writer(const Caller& caller) {
 
 Result<FlushController::Flush> FlushController::begin_flush(const FileHandle* handle, CommitKind kind,
                                                             const Caller& caller) {
+  if (kind != CommitKind::kSync) settle_dying_writers(caller);
   record_ring_deaths();
   MutexLock lock(mutex_);
   if (kind != CommitKind::kSync) TRY(wait_for_classification(caller.stop_token));
@@ -569,29 +606,23 @@ bool FlushController::has_lock_holder() {
                                 node_->get_handles().has_handle(&FileHandle::has_requested_lock));
 }
 
-// io_uring leaves a write to one of its own threads, unless the handle has O_NONBLOCK.
-bool FlushController::watch_ring_writer(const FileHandle& handle, ThreadId thread_id, ProcessId process_id) {
-  if (process_id == kUnknownProcess) return false;
-  const bool may_use_ring =
-      (handle.get_open_flags() & O_NONBLOCK) != 0 ||
-      (thread_id != process_id && services_.processes.get_thread_name(thread_id).starts_with("iou-"));
-  if (may_use_ring) services_.processes.watch_exit(process_id);
-  return may_use_ring;
-}
-
-void FlushController::record_ring_deaths() {
-  std::set<ProcessId> process_ids;
+void FlushController::record_ring_deaths(const FileHandle* released_handle) {
+  ExitWatches exit_watches;
   {
     MutexLock lock(mutex_);
-    process_ids = ring_writers_;
+    exit_watches = exit_watches_;
   }
-  for (const ProcessId process_id : process_ids) {
-    const bool was_killed = services_.processes.was_killed(process_id);
+  for (const auto& [process_id, exit_watch] : exit_watches) {
+    const auto is_released = [&](const WriterTable& writers) {
+      return writers.find_held_handle(process_id) == released_handle;
+    };
+    const bool was_killed = (exit_watch->has_ended() || (released_handle != nullptr && query_writers(is_released))) &&
+                            exit_watch->may_be_killed();
     const ProcessTime time = was_killed ? services_.processes.get_current_time() : ProcessTime();
     MutexLock lock(mutex_);
     FileHandle* handle = writers_.find_held_handle(process_id);
     if (handle == nullptr) {
-      ring_writers_.erase(process_id);
+      exit_watches_.erase(process_id);
       process_by_thread_.clear();  // Its next write must add it again.
     } else if (was_killed && writers_.has_active_writer(process_id)) {
       const Closer closer{.process = {process_id}, .phase = ProcessPhase::kKilled};
@@ -603,27 +634,54 @@ void FlushController::record_ring_deaths() {
   }
 }
 
-Status FlushController::wait_for_dying_writers(bool includes_logs, const CallContext& context) {
-  while (true) {
-    std::set<ProcessId> process_ids;
-    bool may_be_mapped = false;
-    {
-      MutexLock lock(mutex_);
-      for (FileHandle* handle : writers_.list_handles()) {
-        if (includes_logs || get_death_policy(*handle) <= DeathPolicy::kProtectCheckpoint) {
-          process_ids.merge(writers_.list_possible_writers(*handle));
-          may_be_mapped |= handle->is_mappable();
-        }
+std::set<ProcessId> FlushController::list_dying_writers(bool includes_logs) {
+  std::set<ProcessId> process_ids;
+  bool may_be_mapped = false;
+  {
+    MutexLock lock(mutex_);
+    for (FileHandle* handle : writers_.list_handles()) {
+      if (includes_logs || get_death_policy(*handle) <= DeathPolicy::kProtectCheckpoint) {
+        process_ids.merge(writers_.list_possible_writers(*handle));
+        may_be_mapped |= handle->is_mappable();
       }
     }
-    // An inheritor that stores to a mapping becomes a writer only at its close.
-    if (may_be_mapped) process_ids.merge(node_->get_page_faults().list_processes());
-    if (std::ranges::none_of(process_ids, std::bind_front(&ProcessInspector::is_process_dying, &services_.processes))) {
-      return {};
-    }
+  }
+  // An inheritor that stores to a mapping becomes a writer only at its close.
+  if (may_be_mapped) process_ids.merge(node_->get_page_faults().list_processes());
+  std::erase_if(process_ids, [&](ProcessId process_id) { return !services_.processes.is_process_dying(process_id); });
+  return process_ids;
+}
+
+Status FlushController::wait_for_dying_writers(bool includes_logs, const CallContext& context, ProcessId excluded_id) {
+  while (std::ranges::any_of(list_dying_writers(includes_logs), [&](ProcessId id) { return id != excluded_id; })) {
     if (context.is_expired()) return make_failed_writer_error();
     MutexLock lock(mutex_);
     state_changed_.wait_until(mutex_, make_deadline(kExitPollInterval));
+  }
+  return {};
+}
+
+// The timeout is short, because the FLUSH of such a writer may need the caller's inode lock.
+void FlushController::settle_dying_writers(const Caller& caller) {
+  if (list_dying_writers(/*includes_logs=*/false).empty()) return;
+  // A flush continues if its own caller is killed.
+  const ProcessId caller_id = services_.processes.get_process_status(caller.thread_id).id;
+  if (wait_for_dying_writers(/*includes_logs=*/false, {make_deadline(options_.resolution_timeout)}, caller_id)) return;
+  const ProcessTime time = services_.processes.get_current_time();
+  PageFaultTable& faults = node_->get_page_faults();
+  for (const ProcessId process_id : list_dying_writers(/*includes_logs=*/false)) {
+    if (process_id == caller_id) continue;
+    const bool may_have_stored = faults.has_other_stores(caller_id) && faults.list_processes().contains(process_id);
+    MutexLock lock(mutex_);
+    for (FileHandle* handle : writers_.list_handles()) {
+      const CloseFacts facts = writers_.get_close_facts(*handle, {process_id}, ProcessPhase::kKilled);
+      const bool is_writer = writers_.list_possible_writers(*handle).contains(process_id) &&
+                             choose_close_action(facts, [] { return false; }) == CloseAction::kRecordDeath;
+      if (!is_writer && !(may_have_stored && facts.handle_may_have_stores)) continue;
+      last_kill_time_ = time;
+      const DeathPolicy policy = get_death_policy(*handle, {process_id});
+      if (policy <= DeathPolicy::kProtectCheckpoint) record_death(policy);
+    }
   }
 }
 
@@ -751,6 +809,7 @@ void FlushController::resolve_failure() {
     process_by_thread_.clear();
     // First, so that a read which finds the changes gone also finds its handle revoked.
     for (FileHandle* handle : affected_handles) handle->mark_revoked();
+    shared_.revoked_handle_count += affected_handles.size();
     shared_.drafts.save_draft(std::move(discard), file->discard_changes());
     inodes_.get_locks().clear_released_lock_key(*node_);
     node_->mark_kernel_size_unknown();
@@ -793,7 +852,7 @@ Status FlushController::detect_unsynced_close(FirstSaveAction action) {
   bool may_be_mapped = false;
   const auto list_holders = [&]() REQUIRES(mutex_) -> std::optional<std::set<ProcessId>> {
     const std::vector<FileHandle*> handles = writers_.list_handles();
-    if (handles.empty() || has_failure() || !ring_writers_.empty()) return std::nullopt;
+    if (handles.empty() || has_failure()) return std::nullopt;
     const overlay::FileState file = handles.front()->get_file()->get_state();
     const bool is_kept = file.committed_size == 0 && (action == FirstSaveAction::kKeep || file.size == 0);
     // An inheritor that stores to a mapping becomes a writer only at its close.

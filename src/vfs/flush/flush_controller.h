@@ -36,6 +36,7 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
     DiscardTable discards{environment};
     DraftSaver drafts{environment};
     ThreadPool pool{"close", environment.options.close_thread_count};
+    std::atomic<size_t> revoked_handle_count = 0;  // Of those that are not released.
     std::atomic<bool> is_stopped =
         false;  // Set before any controller is stopped. Later ones are stopped from the start.
   };
@@ -61,6 +62,10 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   void add_handle(const FileHandlePointer& handle) EXCLUDES(mutex_);
   void release_handle(FileHandle& handle) EXCLUDES(mutex_);
   FileHandlePointer find_opened_handle(ThreadId thread_id) { return handles_.find_opened_handle(thread_id); }
+  // Must follow add_handle() in a writable open, while the opener has no descriptor of `handle`.
+  void record_other_descriptors(FileHandle& handle) EXCLUDES(mutex_);
+  // See WriterTable. `handle` may belong to another kernel inode of the file.
+  void remove_other_descriptor(FileHandle& handle, ProcessId process_id) EXCLUDES(mutex_);
   void exempt_from_flush(FileHandle& handle) EXCLUDES(mutex_);
 
   // Must precede the waits of each write, fallocate and clone by a process.
@@ -73,6 +78,9 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   bool has_pending_writeback() EXCLUDES(mutex_);
   // Must precede the reply to the first page fault on a handle that can be mapped for writing.
   void record_mapping() EXCLUDES(mutex_);
+  // Must precede the reply to each page read. An mmap() of a direct handle drops the cached pages, so a process can
+  // store only to pages that were read while /proc showed its mapping.
+  void detect_mappings() EXCLUDES(mutex_);
   // The kernel has marked the pages clean, so every flush of the file fails until its changes are discarded.
   void record_failed_writeback() EXCLUDES(mutex_);
   // A thread was ended in a write(). That is a death, but its process is still a writer.
@@ -123,6 +131,8 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
  private:
   friend StateCodec<FlushController>;
 
+  using ExitWatches = std::map<ProcessId, std::shared_ptr<const ExitWatch>>;
+
   // From begin_flush() to end_flush().
   struct Flush {
     FlushGeneration epoch = 0;
@@ -156,12 +166,14 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   void record_death(DeathPolicy policy, bool is_active_writer = false) REQUIRES(mutex_);
   bool has_lock_holder() REQUIRES(mutex_);
   // A ring drops a registered file with no FLUSH, so the death of such a writer must be looked up.
-  void record_ring_deaths() EXCLUDES(mutex_);
-  // Returns false if the write cannot be from a ring.
-  bool watch_ring_writer(const FileHandle& handle, ThreadId thread_id, ProcessId process_id) EXCLUDES(mutex_);
+  void record_ring_deaths(const FileHandle* released_handle = nullptr) EXCLUDES(mutex_);
+  std::set<ProcessId> list_dying_writers(bool includes_logs) EXCLUDES(mutex_);
   // A death is recorded at its FLUSH, which follows the kill by as long as the kernel takes to free the process's
   // memory. With `includes_logs`, also waits for those whose changes will certainly be committed.
-  Status wait_for_dying_writers(bool includes_logs, const CallContext& context) EXCLUDES(mutex_);
+  Status wait_for_dying_writers(bool includes_logs, const CallContext& context, ProcessId excluded_id = kUnknownProcess)
+      EXCLUDES(mutex_);
+  // Before a flush by `caller`: waits for those deaths, or records them ahead of their FLUSH.
+  void settle_dying_writers(const Caller& caller) EXCLUDES(mutex_);
   // Waits for the background tasks of a file that no process uses, unless its base is the head.
   Status wait_for_outdated_commits(const CallContext& context);
   void decide_deaths() REQUIRES(mutex_);
@@ -227,7 +239,8 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   // By thread ID and lock owner. Saves a read of /proc for each write.
   std::map<std::pair<ThreadId, uint64_t>, ProcessId> process_by_thread_ GUARDED_BY(mutex_);
   std::shared_ptr<const metadata::Author> last_author_ GUARDED_BY(mutex_);  // Saves a copy for each write.
-  std::set<ProcessId> ring_writers_ GUARDED_BY(mutex_);
+  ExitWatches exit_watches_ GUARDED_BY(mutex_);                             // Any writer may use a ring.
+  std::set<ProcessId> ring_writers_ GUARDED_BY(mutex_);  // The keys of `exit_watches_` at the last handover.
   ProcessTime last_kill_time_ GUARDED_BY(mutex_);
   Deadline release_deadline_ GUARDED_BY(mutex_);  // For wait_for_last_release().
   // Of the first pending failure whose writer got no error.

@@ -19,7 +19,12 @@ bool can_be_mapped_for_writing(const FileHandle& handle) { return (handle.get_op
 }  // namespace
 
 void WriterTable::add_handle(FileHandle& handle, ProcessIdentity opener) {
-  handles_.try_emplace(&handle, HandleRecord{.processes = {{.process = opener, .is_opener = true}}});
+  handles_.try_emplace(
+      &handle, HandleRecord{.processes = {{.process = opener, .is_opener = true}}, .open_number = ++open_count_});
+  for (auto& [other_handle, record] : handles_) {
+    if (record.first_open_after_mapping == 0 && other_handle->is_mapped())
+      record.first_open_after_mapping = open_count_;
+  }
 }
 
 void WriterTable::record_change(FileHandle& handle, ProcessIdentity process, ChangeKind kind) {
@@ -48,12 +53,33 @@ void WriterTable::record_writeback(FileHandle& handle) {
   last_change_epoch_ = writeback_epoch_ = state_.get_epoch();
   if (!handle.get_node()->is_locked()) unlocked_change_epoch_ = writeback_epoch_;
   const auto found = handles_.find(&handle);
+  const uint64_t first_unmapped_open = found == handles_.end() ? 0 : found->second.first_open_after_mapping;
+  for (auto& [other_handle, record] : handles_) {
+    if (first_unmapped_open == 0 || record.open_number < first_unmapped_open)
+      record.possible_store_epoch = writeback_epoch_;
+  }
   if (found == handles_.end()) return;
   found->second.change_epoch = writeback_epoch_;
   found->second.killed_holder_epoch = 0;
 }
 
+void WriterTable::record_mapping_check(FileHandle* handle, bool may_be_mapped, SteadyClock::duration check_time) {
+  constexpr Duration kMaxTotalCheckTime{1000};
+  const auto found = handles_.find(handle);
+  if (found == handles_.end()) return;
+  found->second.mapping_check_time += check_time;
+  found->second.opener_may_have_mapping |= may_be_mapped || found->second.mapping_check_time > kMaxTotalCheckTime;
+}
+
+void WriterTable::remove_other_descriptor(const FileHandle& closed_handle, ProcessId process_id) {
+  const auto is_opener = [&](const ProcessRecord& other) { return other.is_opener && other.process.id == process_id; };
+  for (auto& [handle, record] : handles_) {
+    if (handle != &closed_handle && std::ranges::any_of(record.processes, is_opener)) --record.other_descriptor_count;
+  }
+}
+
 void WriterTable::begin_close(FileHandle& handle, ProcessIdentity process) {
+  remove_other_descriptor(handle, process.id);
   handles_.at(&handle).killed_holder_epoch = 0;
   for (ProcessRecord& other : handles_.at(&handle).processes) {
     other.may_have_closed |= is_same_process(other.process, process);
@@ -134,6 +160,23 @@ std::vector<FileHandle*> WriterTable::list_handles() const {
   return handles;
 }
 
+std::map<FileHandle*, ProcessId> WriterTable::list_unmapped_handles() const {
+  std::map<FileHandle*, ProcessId> openers;
+  for (const auto& [handle, record] : handles_) {
+    if (!handle->is_mappable() || may_opener_have_mapping(*handle, record)) continue;
+    const auto opener = std::ranges::find_if(record.processes, &ProcessRecord::is_opener);
+    if (opener != record.processes.end()) openers[handle] = opener->process.id;
+  }
+  return openers;
+}
+
+std::set<ProcessId> WriterTable::list_active_writers() const {
+  std::set<ProcessId> process_ids;
+  for (const auto& [handle, record] : handles_) process_ids.merge(list_possible_writers(*handle));
+  std::erase_if(process_ids, [&](ProcessId process_id) { return !has_active_writer(process_id); });
+  return process_ids;
+}
+
 bool WriterTable::has_active_writer(std::optional<ProcessId> process_id) const {
   return std::ranges::any_of(handles_, [&](const auto& entry) {
     return std::ranges::any_of(entry.second.processes, [&](const ProcessRecord& process) {
@@ -164,13 +207,39 @@ bool WriterTable::may_have_stores(FileHandle& handle) const {
          (has_pending_writeback() || handle.get_node()->get_page_cache().may_have_cached_pages());
 }
 
+// The checks of a handle end at its first change, so that they cost a writer nothing.
+bool WriterTable::may_opener_have_mapping(const FileHandle& handle, const HandleRecord& record) {
+  return record.opener_may_have_mapping || record.change_epoch != 0 || handle.has_read_pages() ||
+         handle.get_mode() == HandleMode::kPageCache;
+}
+
+bool WriterTable::are_stores_foreign(FileHandle& handle, ProcessIdentity process) const {
+  const HandleRecord& record = handles_.at(&handle);
+  // A handle from release 0.3.0 has no open number.
+  if (record.open_number == 0 || may_opener_have_mapping(handle, record) ||
+      state_.is_pending(record.possible_store_epoch))
+    return false;
+  const auto may_be_process = [&](const ProcessRecord& other) {
+    return compare_processes(other.process, process).value_or(true);
+  };
+  return std::ranges::none_of(handles_, [&](const auto& entry) {
+    return entry.first != &handle && std::ranges::any_of(entry.second.processes, may_be_process);
+  });
+}
+
 size_t WriterTable::count_other_open_handles(FileHandle& handle, ProcessIdentity process) const {
   const auto is_holding_opener = [&](const ProcessRecord& other) {
     return other.is_opener && !other.has_closed && !other.may_have_closed && is_same_process(other.process, process);
   };
-  return std::ranges::count_if(handles_, [&](const auto& entry) {
+  const size_t opened_count = std::ranges::count_if(handles_, [&](const auto& entry) {
     return entry.first != &handle && std::ranges::any_of(entry.second.processes, is_holding_opener);
   });
+  const auto is_opener = [&](const ProcessRecord& other) {
+    return other.is_opener && is_same_process(other.process, process);
+  };
+  const auto found = handles_.find(&handle);
+  if (found == handles_.end() || std::ranges::none_of(found->second.processes, is_opener)) return opened_count;
+  return std::max(static_cast<int64_t>(opened_count), found->second.other_descriptor_count);
 }
 
 FileHandle* WriterTable::find_held_handle(ProcessId process_id, bool includes_unseen_stores) const {
@@ -249,7 +318,8 @@ CloseFacts WriterTable::get_close_facts(FileHandle& handle, ProcessIdentity proc
           .is_emptied = file.size == 0 && file.overwrites_committed_bytes,
           .handle_has_changes = has_pending_change(handle),
           .handle_may_have_stores = may_have_pending_stores(handle),
-          .handle_has_accessed = handle.has_accessed(),
+          .handle_has_accessed = handle.has_accessed() || may_opener_have_mapping(handle, handles_.at(&handle)),
+          .are_stores_foreign = are_stores_foreign(handle, process),
           .has_killed_command = state_.is_pending(handles_.at(&handle).killed_command_epoch),
           .commit_policy = handle.get_node()->get_commit_policy()};
 }

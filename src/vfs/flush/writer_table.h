@@ -43,6 +43,15 @@ class WriterTable {
 
   void record_change(FileHandle& handle, ProcessIdentity process, ChangeKind kind);
   void record_writeback(FileHandle& handle);
+  // `handle` is from list_unmapped_handles(), and may have been released since. If its checks take too long in total,
+  // it counts as mapped.
+  void record_mapping_check(FileHandle* handle, bool may_be_mapped, SteadyClock::duration check_time);
+  // The writable descriptors of the file that the opener of `handle` had before that open.
+  void add_other_descriptors(FileHandle& handle, size_t count) {
+    handles_.at(&handle).other_descriptor_count += static_cast<int64_t>(count);
+  }
+  // The process closes a descriptor of `closed_handle`, which may be revoked.
+  void remove_other_descriptor(const FileHandle& closed_handle, ProcessId process_id);
   void begin_close(FileHandle& handle, ProcessIdentity process);
   // `epoch` is that of the start of the close. A process that has changed the file since then holds a duplicate.
   void record_close(FileHandle& handle, ProcessIdentity process, bool is_exiting, FlushGeneration epoch);
@@ -66,12 +75,15 @@ class WriterTable {
   // `may_miss_close`: a page writeback has failed.
   ReleaseFacts get_release_facts(FileHandle& handle, bool has_failure, bool may_miss_close) const;
   std::vector<FileHandle*> list_handles() const;
+  // The O_RDWR handles whose opener has certainly had no usable mapping so far, each with that opener.
+  std::map<FileHandle*, ProcessId> list_unmapped_handles() const;
+  std::set<ProcessId> list_active_writers() const;
   // Whether a writer with a pending change certainly still holds the file; with `process_id`, whether that one does.
   bool has_active_writer(std::optional<ProcessId> process_id = {}) const;
   // Describes `handle` and the other handles of `process`.
   std::vector<HandleFacts> describe_handles(FileHandle& handle, ProcessIdentity process) const;
   bool has_written(FileHandle& handle) const { return has_handle(handle) && handles_.at(&handle).change_epoch != 0; }
-  // The handles but `handle` that `process` opened and certainly still holds.
+  // The handles but `handle` that `process` certainly still has a descriptor of.
   size_t count_other_open_handles(FileHandle& handle, ProcessIdentity process) const;
   // A handle that the process certainly still holds or may have mapped, or null.
   // A mapping counts if the file has pending stores, or with `includes_unseen_stores`, cached pages.
@@ -121,12 +133,22 @@ class WriterTable {
     FlushGeneration killed_command_epoch = 0;
     bool has_discard_error = false;
     FlushGeneration positioned_write_epoch = 0;
+    int64_t other_descriptor_count = 0;  // Less those that the opener has closed since.
+    bool opener_may_have_mapping = false;
+    SteadyClock::duration mapping_check_time{};
+    // Writeback names the handle whose first mapping is the newest. So a handle is not mapped while writeback names one
+    // that was mapped before its open.
+    uint64_t open_number = 0;
+    uint64_t first_open_after_mapping = 0;  // The `open_number` of a later handle, or 0.
+    FlushGeneration possible_store_epoch = 0;
   };
 
   // Writeback does not say whose mapping the stores came from.
   bool may_have_pending_stores(FileHandle& handle) const;
   // Also counts stores that have not arrived: before Linux 6.16, munmap and exit only queue their writeback.
   bool may_have_stores(FileHandle& handle) const;
+  static bool may_opener_have_mapping(const FileHandle& handle, const HandleRecord& record);
+  bool are_stores_foreign(FileHandle& handle, ProcessIdentity process) const;
   bool is_writer(const HandleRecord& handle, const ProcessRecord& process) const;
   // A process with a pending change may still hold a duplicate, whose close must be a flush.
   bool can_forget(const ProcessRecord& process) const;
@@ -138,6 +160,7 @@ class WriterTable {
   FlushGeneration writeback_epoch_ = 0;
   FlushGeneration positioned_write_epoch_ = 0;
   FlushGeneration unlocked_change_epoch_ = 0;
+  uint64_t open_count_ = 0;
 };
 
 }  // namespace sparsefs::vfs

@@ -12,6 +12,14 @@ void HandleList::remove_handle(const FileHandle& handle) {
   std::erase_if(handles_, [&](const auto& other) { return other.expired() || other.lock().get() == &handle; });
 }
 
+size_t HandleList::count_revoked_handles() {
+  MutexLock lock(mutex_);
+  return std::ranges::count_if(handles_, [](const auto& weak_handle) {
+    const FileHandlePointer handle = weak_handle.lock();
+    return handle && !handle->check_usable();
+  });
+}
+
 FileHandlePointer HandleList::find_handle(const FileHandle* handle) {
   MutexLock lock(mutex_);
   for (const auto& weak_handle : handles_) {

@@ -10,6 +10,7 @@ class HandleList {
  public:
   void add_handle(const FileHandlePointer& handle) EXCLUDES(mutex_);
   void remove_handle(const FileHandle& handle) EXCLUDES(mutex_);
+  size_t count_revoked_handles() EXCLUDES(mutex_);
   // Null if `handle` is not in the list.
   FileHandlePointer find_handle(const FileHandle* handle) EXCLUDES(mutex_);
   // The newest usable handle that `thread_id` opened, or null.

@@ -1,10 +1,10 @@
 #include "vfs/process/exit_watcher.h"
 
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <array>
 
 #include "vfs/process/process_files.h"
@@ -32,23 +32,37 @@ std::optional<int> read_wait_status(const File& pidfd) {
   return info.wait_status;
 }
 
+class PidfdWatch final : public ExitWatch {
+ public:
+  explicit PidfdWatch(ProcessId process_id)
+      : process_id_(process_id), pidfd_(static_cast<int>(syscall(kPidfdOpenNumber, process_id, 0))) {}
+
+  bool has_ended() const override {
+    if (pidfd_.descriptor() < 0) return procfs::is_absent(process_id_);
+    pollfd request{.fd = pidfd_.descriptor(), .events = POLLIN};
+    return TEMP_FAILURE_RETRY(poll(&request, 1, 0)) == 1;
+  }
+
+  bool may_be_killed() const override {
+    // First, because the kernel stores the status for the pidfd before it removes the process from /proc.
+    const ProcessStatus status = read_process_status(process_id_);
+    if (const std::optional<int> wait_status = read_wait_status(pidfd_)) return WTERMSIG(*wait_status) != 0;
+    if (status.id == kUnknownProcess) return procfs::is_absent(process_id_);
+    return status.phase == ProcessPhase::kKilled;
+  }
+
+ private:
+  const ProcessId process_id_;
+  const File pidfd_;
+};
+
 }  // namespace
 
-void ExitWatcher::watch_exit(ProcessId process_id) {
-  File pidfd(static_cast<int>(syscall(kPidfdOpenNumber, process_id, 0)));
-  MutexLock lock(mutex_);
-  watches_[process_id] = {std::move(pidfd), ++last_watch_number_};
-  if (watches_.size() <= kMaxProcessCount) return;
-  watches_.erase(std::ranges::min_element(watches_, {}, [](const auto& entry) { return entry.second.number; }));
-}
-
-bool ExitWatcher::was_killed(ProcessId process_id) {
-  // First, because the kernel stores the status for the pidfd before it removes the process from /proc.
-  const ProcessPhase phase = read_process_status(process_id).phase;
-  MutexLock lock(mutex_);
-  const auto found = watches_.find(process_id);
-  const std::optional<int> wait_status = found == watches_.end() ? std::nullopt : read_wait_status(found->second.pidfd);
-  return wait_status ? WTERMSIG(*wait_status) != 0 : phase == ProcessPhase::kKilled;
+std::shared_ptr<const ExitWatch> watch_process_exit(ProcessId process_id) {
+  const auto status = procfs::read_status(process_id);
+  if (status && !status->has_address_space && read_process_status(process_id).phase == ProcessPhase::kRunning)
+    return nullptr;
+  return std::make_shared<PidfdWatch>(process_id);
 }
 
 }  // namespace sparsefs::vfs

@@ -23,12 +23,12 @@ class ReferenceScanner {
     return held_file_count_ > 0;
   }
 
-  ReferencesByInode scan_processes() {
+  ReferencesByInode scan_processes(const ListMappings& list_mappings) {
     for (const TaskId process_id : take_list(procfs::kSelf, procfs::list_processes())) {
       // A process whose main thread has exited shows its descriptors and mappings only in its other threads.
-      if (!scan_task(process_id)) {
+      if (!scan_task(process_id, list_mappings)) {
         for (const TaskId thread_id : take_list(process_id, procfs::list_threads(process_id))) {
-          if (thread_id != process_id && scan_task(thread_id)) break;
+          if (thread_id != process_id && scan_task(thread_id, list_mappings)) break;
         }
       }
       if (held_file_count_ == references_.size()) break;
@@ -67,9 +67,13 @@ class ReferenceScanner {
   }
 
   // Returns false if the task has no address space.
-  bool scan_task(TaskId id) {
+  bool scan_task(TaskId id, const ListMappings& list_mappings) {
     scan_descriptors(id);
-    auto mappings = procfs::list_mappings(id);
+    auto mappings = list_mappings(id);
+    if (has_error_code(mappings, ErrorCode::kUnavailable)) {
+      for (auto& [inode_number, references] : references_) references.has_blocked_process = true;
+      return true;
+    }
     const bool may_have_address_space = !mappings || !mappings->empty();
     for (const procfs::Mapping& mapping : take_list(id, std::move(mappings))) {
       if (FileReferences* references = find_references(mapping.file)) {
@@ -97,8 +101,9 @@ class ReferenceScanner {
 
 }  // namespace
 
-ReferencesByInode scan_file_references(dev_t device, const std::set<ino_t>& inode_numbers) {
-  return ReferenceScanner(device, inode_numbers).scan_processes();
+ReferencesByInode scan_file_references(dev_t device, const std::set<ino_t>& inode_numbers,
+                                       const ListMappings& list_mappings) {
+  return ReferenceScanner(device, inode_numbers).scan_processes(list_mappings);
 }
 
 bool has_file_descriptor(uint32_t thread_id, dev_t device, ino_t inode_number) {

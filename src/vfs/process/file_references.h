@@ -3,9 +3,12 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
+
+#include "base/procfs.h"
 
 namespace sparsefs::vfs {
 
@@ -18,13 +21,18 @@ struct FileReferences {
   uint32_t holder_id = 0;  // A thread that has a descriptor.
   // In ticks. Of the newest process of the mount's user that could not be inspected.
   std::optional<uint64_t> untraceable_start_time;
+  bool has_blocked_process = false;  // Its mappings could not be read in time.
 };
 
 using ReferencesByInode = std::map<ino_t, FileReferences>;
 
+// Like procfs::list_mappings(). kUnavailable stands for a blocked process.
+using ListMappings = std::function<Result<std::vector<procfs::Mapping>>(procfs::TaskId)>;
+
 // Reads the descriptors and mappings of every process, and stops once each file has a descriptor. It sends no
 // request to any filesystem but /proc.
-ReferencesByInode scan_file_references(dev_t device, const std::set<ino_t>& inode_numbers);
+ReferencesByInode scan_file_references(dev_t device, const std::set<ino_t>& inode_numbers,
+                                       const ListMappings& list_mappings);
 // Reads one descriptor table. False if unknown.
 bool has_file_descriptor(uint32_t thread_id, dev_t device, ino_t inode_number);
 

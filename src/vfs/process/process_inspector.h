@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -56,6 +57,17 @@ struct ProcessTime {
   ProcessId last_process_id = kUnknownProcess;
 
   auto operator<=>(const ProcessTime&) const = default;
+};
+
+// Tells how one process has ended, without a request from it. Thread-safe.
+class ExitWatch {
+ public:
+  virtual ~ExitWatch() = default;
+
+  // Whether each of its threads has ended, so that it sends no further FLUSH.
+  virtual bool has_ended() const = 0;
+  // Also true while it is still exiting, and if it has ended with an unknown status.
+  virtual bool may_be_killed() const = 0;
 };
 
 // What a request does not say about its caller. Each method names its result for a thread that cannot be inspected.
@@ -124,9 +136,8 @@ class ProcessInspector {
   virtual Visibility get_visibility(ThreadId thread_id) = 0;
   // The process of a thread that waits for a request. A default ProcessStatus if unknown.
   virtual ProcessStatus get_process_status(ThreadId thread_id) = 0;
-  // For a process that may end without a FLUSH. Neither blocks. was_killed() is false if unknown.
-  virtual void watch_exit(ProcessId process_id) = 0;
-  virtual bool was_killed(ProcessId process_id) = 0;
+  // For a process that may end without a FLUSH. Null if it cannot be inspected, and for a kernel thread.
+  virtual std::shared_ptr<const ExitWatch> watch_exit(ProcessId process_id) = 0;
   virtual ProcessTime get_current_time() = 0;
   // Blocks while the process is in an exec, so a FLUSH must not call it. Nothing if unknown.
   virtual std::optional<ProcessTime> get_start_time(ProcessId process_id) = 0;

@@ -5,6 +5,7 @@
 #include "vfs/process/call_tracker.h"
 #include "vfs/process/exit_watcher.h"
 #include "vfs/process/inspection_limits.h"
+#include "vfs/process/mapping_reader.h"
 #include "vfs/process/process_files.h"
 #include "vfs/process/system_call.h"
 
@@ -39,7 +40,8 @@ class ProcfsInspector final : public ProcessInspector {
   void record_lookup(ThreadId thread_id, uint32_t mode) override;
   std::optional<PathArgument> read_path_argument(ThreadId thread_id) override;
   ReferencesByInode find_file_references(dev_t device, const std::set<ino_t>& inode_numbers) override {
-    return scan_file_references(device, inode_numbers);
+    return scan_file_references(device, inode_numbers,
+                                std::bind_front(&MappingReader::list_mappings, &mapping_reader_));
   }
   bool has_descriptor(ThreadId thread_id, dev_t device, ino_t inode_number) override {
     return can_inspect(thread_id) && has_file_descriptor(thread_id, device, inode_number);
@@ -62,9 +64,8 @@ class ProcfsInspector final : public ProcessInspector {
     return can_inspect(thread_id) ? read_visibility(thread_id) : Visibility::kHidden;
   }
   ProcessStatus get_process_status(ThreadId thread_id) override;
-  void watch_exit(ProcessId process_id) override { exit_watcher_.watch_exit(process_id); }
-  bool was_killed(ProcessId process_id) override {
-    return can_inspect(process_id) && exit_watcher_.was_killed(process_id);
+  std::shared_ptr<const ExitWatch> watch_exit(ProcessId process_id) override {
+    return can_inspect(process_id) ? watch_process_exit(process_id) : nullptr;
   }
   ProcessTime get_current_time() override;
   std::optional<ProcessTime> get_start_time(ProcessId process_id) override;
@@ -84,7 +85,7 @@ class ProcfsInspector final : public ProcessInspector {
   const KernelCache& kernel_cache_;
   const bool tracks_calls_;
   ThreadPool memory_pool_{"proc-memory", /*max_thread_count=*/256};
-  ExitWatcher exit_watcher_;
+  MappingReader mapping_reader_{[](procfs::TaskId id) { return procfs::list_mappings(id); }, /*timeout=*/Duration{500}};
   CallTracker call_tracker_{CallTracker::Limits()};
 };
 

@@ -241,7 +241,6 @@ def write_through_ring(connection, path, flags):
     connection.recv()
 
 
-@mark_open_bug("the mount does not watch this writer, and cannot read its status once it is reaped", is_race=True)
 @pytest.mark.parametrize("trigger", ["handover", "direct"])
 def test_death_of_a_writer_whose_file_only_a_ring_holds_commits_no_checkpoint_edit(testbed, trigger):
     if not call_in_process(raw_calls.has_io_uring):
@@ -290,13 +289,32 @@ def test_store_of_an_orphan_does_not_enter_a_save_through_proc(testbed):
     testbed.assert_head(b"written")
 
 
-@mark_open_bug("a revoked descriptor counts as a duplicate of the closed one")
+def test_redirection_over_a_revoked_descriptor_publishes_no_empty_head(testbed):
+    base = publish_checkpoint(testbed)
+    job = Job(testbed).run_statements("revoked = os.open(path, os.O_WRONLY)")
+    job.run_statements("if os.fork() == 0: os.write(revoked, b'half'); os.kill(os.getpid(), signal.SIGKILL)\nos.wait()")
+    job.run_statements("fd = os.open(path, os.O_WRONLY | os.O_TRUNC); os.dup2(fd, revoked); os.close(fd)")
+    testbed.assert_head(base)
+    job.run_statements("os.write(revoked, b'output'); os.close(revoked)")
+    testbed.assert_head(b"output")
+
+
+def test_close_beside_a_duplicate_of_another_handle_waits_for_the_commit_of_its_truncation(testbed):
+    interceptor = use_intercepted_mount(testbed)
+    publish_checkpoint(testbed)
+    assert_truncating_close_waits(Job(testbed).run_statements("os.dup(os.open(path, os.O_WRONLY))"), interceptor)
+
+
 def test_close_beside_a_revoked_descriptor_waits_for_the_commit_of_its_truncation(testbed):
     interceptor = use_intercepted_mount(testbed)
     publish_checkpoint(testbed)
     job = Job(testbed).run_statements("revoked = os.open(path, os.O_WRONLY)")
     job.run_statements("if os.fork() == 0: os.write(revoked, b'half'); os.kill(os.getpid(), signal.SIGKILL)\nos.wait()")
     job.run_statements("with open(path, 'rb') as file: os.fsync(file.fileno())", errno.EIO)
+    assert_truncating_close_waits(job, interceptor)
+
+
+def assert_truncating_close_waits(job, interceptor):
     job.run_statements("fd = os.open(path, os.O_WRONLY | os.O_TRUNC)")
     with interceptor.hold_commits(is_applied=False) as wait_for_commit:
         close_call = BackgroundCall(job.run_statements, "os.close(fd)")

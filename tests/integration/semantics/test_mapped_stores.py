@@ -199,11 +199,14 @@ def test_stores_after_a_close_are_committed_at_the_exit_beside_a_later_idle_mapp
     wait_until(lambda: (testbed.remote / "model").read_bytes() == apply_delta(base), "the commit", timeout=10)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any O_RDWR handle may have made the stores")
-def test_close_by_an_idle_opener_does_not_publish_the_stores_of_another_process(testbed):
+CACHED_OPENER_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its mmap would drop no page")
+
+
+@pytest.mark.parametrize("flags", [os.O_RDWR, pytest.param(os.O_RDWR | os.O_DSYNC, marks=CACHED_OPENER_MARK)])
+def test_close_by_an_idle_opener_does_not_publish_the_stores_of_another_process(testbed, flags):
     base = publish_synced_file(testbed)
     start_mapping_job(testbed).run_statements(f"mapping.store(0, b'x' * {MIB})")
-    Job(testbed).run_statements(f"os.close(os.open(path, {MAPPING_OPEN_FLAGS}))")
+    Job(testbed).run_statements(f"os.close(os.open(path, {flags}))")
     testbed.assert_head(base)
 
 
