@@ -1,6 +1,6 @@
 # An idle `O_RDWR` open and close commits another process's stores
 
-**Open.** Found by a model that tested release 0.3.0 without having written it.
+Found by a model that tested release 0.3.0 without having written it.
 
 **Symptom.** A process is halfway through an edit of a synced checkpoint through a mapping. Another opens the file `O_RDWR` and closes it.
 That commits the half edit, which stays the head if the writer is killed.
@@ -8,6 +8,18 @@ That commits the half edit, which stays the head if the writer is killed.
 **Cause.** The close writes the pages back, and any `O_RDWR` handle may have dirtied them.
 
 **Rejected.** Ignoring the close of a handle that has read no page. The mount sees neither an `mmap` nor a store to a page that another
-handle has cached, so that close could succeed without its own process's stores. `commit=fsync` avoids the fault.
+handle has cached, so that close could succeed without its own process's stores.
 
-**Test.** `test_close_by_an_idle_opener_does_not_publish_the_stores_of_another_process`, an expected failure.
+**Fix.** The close is ignored if the closer has no other handle of the file, and two facts show that this one was never mapped:
+
+- `/proc` showed no mapping in its opener at [any page read](killed-mapper-of-cached-pages-is-taken-for-idle.md) since its open.
+- Writeback names the handle whose first mapping is the newest, and each pending one named a handle that was mapped before this open.
+  That excludes a mapping by a child.
+
+**Open.** The fault remains for a handle with `O_SYNC` or `O_DSYNC`, whose `mmap` drops no page; for one that was opened before the
+editor's first page fault; and after 1 s of checks. Nothing shows that such a handle has no stores, and ignoring its close could break the
+first promise. `commit=fsync` avoids it.
+
+**Tests.** `test_close_by_an_idle_opener_does_not_publish_the_stores_of_another_process`, an expected failure with `O_DSYNC`;
+`test_close_by_an_idle_opener_publishes_no_store_that_was_made_while_it_was_open`; and
+`test_close_commits_stores_to_pages_that_an_earlier_mapping_has_cached`.

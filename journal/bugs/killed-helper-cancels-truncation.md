@@ -21,6 +21,10 @@ same: an opener truncates the file and executes a shell, a child is killed, and 
 replaces a synced checkpoint by an empty file. A rule that the opener has not called `exec` since its open would fix
 this script and break that one, so it was not built.
 
+No exact rule exists. Let `export_model` be `sh -c 'kill -KILL $$'`. That is the script of the test below, so one sequence of
+system calls needs both results. The sender of the signal does not tell them apart either, since a script also kills a command
+that has timed out. Nor does the exit status, which is 0 in both.
+
 Of the two errors, this one keeps a whole revision and is reported: the draft raises an alert, and the next `fsync` or
 rename gives `EIO`. `commit=always` commits the truncation.
 

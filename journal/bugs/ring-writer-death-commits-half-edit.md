@@ -8,7 +8,11 @@ handover before the kill, or `O_DIRECT`, which the documents did not name.
 **Cause.** The ring sends no FLUSH, so the mount must watch the process. It picks such writers by thread names and
 flags, and a handover drops the watches.
 
-**Open.** No fix has been attempted. One would watch every writer through a handle whose opener has closed it, and hand
-the watches over.
+**Fix.** Each file watches every process that has written to it, with a pidfd, until that process closes it. One that has ended
+without a FLUSH was killed, unless its status shows an exit. After a handover the new mount watches the same processes. The guess from
+names and flags is gone, and so is the limit of 1,024 watches.
 
-**Test.** `test_death_of_a_writer_whose_file_only_a_ring_holds_commits_no_checkpoint_edit`, an expected failure.
+**Cost.** A pidfd for each writer of each open file. The status of a reaped process is unknown before Linux 6.15, and if it ends during
+a handover. A ring's writer that exits normally then, with an unflushed checkpoint edit, leaves a draft.
+
+**Test.** `test_death_of_a_writer_whose_file_only_a_ring_holds_commits_no_checkpoint_edit`.

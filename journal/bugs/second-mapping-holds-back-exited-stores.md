@@ -10,4 +10,8 @@
 **Rejected.** Committing at the release of any handle that may be mapped would let an idle reader's exit publish half of an edit. The two
 cases send the same requests.
 
+Two other sources of evidence were examined, and not built. A page read names the handle that faulted, but the exiting process may only have
+loaded the pages to which the other then stores. The survivor's `smaps` and `pagemap` do not show its stores either: writeback has cleaned
+its page table before the request arrives, and it may have unmapped that range. Both would trade this draft for a torn head.
+
 **Test.** `test_stores_after_a_close_are_committed_at_the_exit_beside_a_later_idle_mapping`, an expected failure.

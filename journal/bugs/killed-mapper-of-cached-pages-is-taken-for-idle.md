@@ -1,0 +1,21 @@
+# A killed process that stored to cached pages counts as idle
+
+Found by a model that tested 0.4.0 before its release. Release 0.3.0 has it too.
+
+**Symptom.** Two workers each opened and mapped a synced file, and another process read it. The first worker stored and was killed. The
+other's `close` succeeded and committed the half edit.
+
+**Cause.** A death counted only if its handle had read a page. A store to a cached page needs no read, and writeback names the handle that
+was mapped last.
+
+**Fix.** An `mmap` of a direct handle drops the file's pages, so each page that a process stores to was read while it had the mapping. At
+each page read, the mount looks in `/proc` for a writable mapping in the opener of each `O_RDWR` handle that has neither changed the file
+nor read a page. A death counts if one was found or the answer was unknown, and always for a handle with `O_SYNC` or `O_DSYNC`.
+
+**Rejected.** Counting the death of every `O_RDWR` holder, which fails an edit beside an idle one.
+
+**Cost.** Page reads beside an idle handle are slower, by 1 s in all for each such handle. After that it counts as mapped. The death of an
+opener that counts as mapped, but never stored, abandons the unsynced stores of others. A read-only mapping that `mprotect` makes writable
+after the last page read is missed.
+
+**Test.** `test_killed_mapper_of_pages_that_another_process_has_cached_leaves_a_draft`.
