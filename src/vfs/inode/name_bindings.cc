@@ -109,11 +109,8 @@ void NameBindings::record_writer(KernelInode& node, uint32_t uid, std::vector<ui
   InodeState& state = table_.access_state(node);
   InodeState::Open& open = state.open;
   if (!open.writer_credentials) {
-    // Nothing is known of the users of handles that an earlier release has handed over.
-    const bool has_unknown_writer = node.get_handles().has_handle(
-        [](const FileHandle& handle) { return is_open_for_writing(handle.get_open_flags()) && handle.check_usable(); });
-    open.writer_credentials = {.is_empty = !has_unknown_writer};
-    open.has_writer_before_removal = has_unknown_writer;
+    open.writer_credentials.emplace();
+    open.has_writer_before_removal = false;
   }
   open.writer_credentials->add_writer(uid, std::move(group_ids));
   open.has_writer_before_removal |= !is_after_removal;

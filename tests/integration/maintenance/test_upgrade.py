@@ -219,3 +219,16 @@ def test_file_that_is_open_across_the_upgrade_keeps_its_conflict_policy(old_clus
             file.close()
     wait_until(lambda: b"hung" in list_revisions(cluster, first / "run/latest"), "the draft", timeout=60)
     assert (second / "run/latest").read_bytes() == b"successor"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_file_that_is_open_across_the_upgrade_commits_to_a_replacement_with_another_owner(old_cluster):
+    first, second = old_cluster.mounts
+    for name in ("model", "temporary"):
+        (second / name).write_bytes(b"base")
+    os.chown(second / "temporary", 1001, 1001)
+    with (first / "model").open("r+b", buffering=0) as file:
+        old_cluster.restart("mount-0")
+        (second / "temporary").replace(second / "model")
+        file.write(b"edit")
+    assert (second / "model").read_bytes() == b"edit"
