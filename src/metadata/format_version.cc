@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "etcd/etcd_gateway.h"
 #include "metadata/keys.h"
+#include "metadata/locks/lock_keys.h"
 #include "metadata/records.h"
 #include "net/retry.h"
 
@@ -43,6 +44,7 @@ class FormatSnapshot {
     const auto format = read.add_get({keys::kFormat});
     const auto generation = read.add_get({etcd::kRestoreGenerationKey});
     const auto placement = read.add_get({keys::kStorePlacement});
+    const auto grace_period = read.add_get({keys::kLockGracePeriod});
     const auto result = TRY(etcd.execute(read, context));
     if (result.find_key(format) == nullptr) return make_no_filesystem_error();
 
@@ -54,7 +56,8 @@ class FormatSnapshot {
     }
     if (snapshot.generation_.min_format_version == kSupportedFormatVersion) return snapshot;
     TRY(snapshot.add_outdated_hosts(etcd, context));
-    if (is_recent_restore(snapshot.generation_)) {
+    // The offset of a restore can be ahead of its time. The grace period that it starts needs no wall clock.
+    if (result.find_key(grace_period) != nullptr || is_recent_restore(snapshot.generation_)) {
       snapshot.state_.outdated_processes.emplace_back("any host that has not registered since the metadata restore");
     }
     if (const etcd::KeyValue* key = result.find_key(placement)) {

@@ -336,6 +336,8 @@ Result<net::HttpBody> StoreService::execute_operation(store::Operation operation
       return operations_.sweep_groups(body, shutdown_.get_token());
     case store::Operation::kRepair:
       return operations_.repair_groups(body, shutdown_.get_token());
+    case store::Operation::kPlacement:
+      return net::HttpBody{Buffer::copy_from(as_byte_span(placement_.get_map()->serialize()))};
     case store::Operation::kStatus:
       if (!disk_.health().is_hung()) std::ignore = disk_.check_files();  // The status has the error.
       return net::HttpBody{store::encode_json_message(get_status())};

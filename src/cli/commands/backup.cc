@@ -231,6 +231,8 @@ class RestoreBackupCommand : public Command {
     } else {
       spdlog::warn("the restored cluster lists its backups only once maintenance reaches the chunk store: {}",
                    source.error().message);
+      TRY(maintenance::adopt_placement_map(*connection.cluster.http, *connection.cluster.etcd, backup,
+                                           connection.contexts.make_context()));
     }
     return backup;
   }

@@ -7,6 +7,7 @@
 #include "fuse/control_client.h"
 #include "maintenance/audit/fsck_scope.h"
 #include "metadata/filesystem_binding.h"
+#include "store/cluster/placement_query.h"
 
 namespace sparsefs::cli {
 namespace {
@@ -71,7 +72,12 @@ Result<maintenance::FsckReport> run_check(const config::Config& config, const ma
     next_log_time = make_deadline(kProgressLogInterval);
     std::cerr << text << '\n';
   };
-  return maintenance::check_filesystem(*connection.etcd, *connection.store, scope, contexts, show_progress);
+  maintenance::FsckReport report =
+      TRY(maintenance::check_filesystem(*connection.etcd, *connection.store, scope, contexts, show_progress));
+  if (!report.damaged_revisions.empty() && !config.store.s3) {
+    TRY(store::check_placement_map_is_current(*connection.http, *connection.etcd, contexts.make_context()));
+  }
+  return report;
 }
 
 class FsckCommand : public Command {

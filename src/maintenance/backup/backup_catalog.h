@@ -19,6 +19,9 @@ class BackupCatalog {
  public:
   virtual ~BackupCatalog() = default;
 
+  // Fails if the copy belongs to another etcd cluster, so that publish_backups() would refuse to change it.
+  virtual Status check_ownership(const CallContext& /*context*/) { return {}; }
+
   // Returns once the copy durably lists every finished backup of `backups`, which was read from etcd.
   virtual Status publish_backups(const metadata::ImageRootList& backups, const CallContext& context) = 0;
 

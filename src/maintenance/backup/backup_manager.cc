@@ -146,6 +146,7 @@ Status BackupManager::delete_replaced_backups() {
 }
 
 Status BackupManager::delete_backup(etcd::Sequence id) {
+  TRY(catalog_.check_ownership(contexts_.make_context()));
   const auto has_id = [&](const ImageRoot& backup) { return backup.sequence == id; };
   if (TRY(delete_backups(TRY(list_backups()).roots, has_id)) > 0) return {};
   return make_error(ErrorCode::kNotFound, "there is no backup {}; `sparsefs metadata backups` lists them", id);

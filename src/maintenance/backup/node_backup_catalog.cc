@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <charconv>
+#include <map>
+#include <ranges>
 
 #include "metadata/backup/recovery_record.h"
 #include "metadata/keys.h"
@@ -13,11 +15,30 @@ namespace {
 
 using metadata::RecoveryRecord;
 using store::PlacementMap;
+using RecordsByNode = std::map<std::string, RecoveryRecord>;
 
 constexpr Duration kPollInterval{100};
 // A running node confirms within this time. If too few have, fewer copies suffice, as they do for a put.
 constexpr Duration kConfirmationTimeout = std::chrono::seconds(3);
 constexpr size_t kMinCopyCount = 2;
+
+bool is_serving_node(const PlacementMap& map, const std::string& name) {
+  const std::optional<store::NodeIndex> node = map.find_member(name);
+  return node && map.members()[*node].state != store::ServerState::kRemoved;
+}
+
+// A removed node confirms no backup, so its record does not show that a list is complete.
+std::vector<etcd::Sequence> list_serving_node_sequences(const RecordsByNode& records, const PlacementMap& map) {
+  std::vector<etcd::Sequence> sequences;
+  for (const auto& [name, record] : records) {
+    if (is_serving_node(map, name)) sequences.push_back(record.sequence);
+  }
+  return sequences;
+}
+
+const RecoveryRecord& find_newest_record(const RecordsByNode& records) {
+  return std::ranges::max_element(records, {}, [](const auto& entry) { return entry.second.sequence; })->second;
+}
 
 class NodeBackupCatalog final : public BackupCatalog {
  public:
@@ -43,12 +64,15 @@ class NodeBackupCatalog final : public BackupCatalog {
   }
 
   Result<std::vector<metadata::ImageRoot>> read_backups(const CallContext& context) override {
-    const size_t node_count = TRY(store::read_placement_map(etcd_, context)).list_serving_nodes().size();
     for (const CallContext wait_context = context.with_timeout(kConfirmationTimeout);;) {
-      const std::vector<RecoveryRecord> records = TRY(read_records(metadata::keys::kBackupReports, context));
+      const RecordsByNode records = TRY(read_records(metadata::keys::kBackupReports, context));
+      // A node puts a lost placement map back before it reports.
+      const PlacementMap map = TRY(store::read_placement_map(etcd_, context));
+      const size_t node_count = map.list_serving_nodes().size();
+      const std::vector<etcd::Sequence> sequences = list_serving_node_sequences(records, map);
       const bool is_last_poll = wait_context.is_expired();
-      if (!records.empty() && (records.size() >= node_count || (is_last_poll && is_quorum(records, node_count)))) {
-        return std::ranges::max_element(records, {}, &RecoveryRecord::sequence)->backups;
+      if (!records.empty() && (sequences.size() >= node_count || (is_last_poll && is_quorum(sequences, node_count)))) {
+        return find_newest_record(records).backups;
       }
       // Another process may have completed the import, which deletes the reports.
       if (auto list = TRY(list_finished_backups(context)); !list.pending_import) return std::move(list.roots);
@@ -56,7 +80,7 @@ class NodeBackupCatalog final : public BackupCatalog {
         return make_error(ErrorCode::kUnavailable,
                           "only {} of {} store nodes have reported their backups since the metadata restore: start or "
                           "remove the others",
-                          records.size(), node_count);
+                          sequences.size(), node_count);
       }
       sleep_unless_stopped(kPollInterval, context.stop_token);
     }
@@ -65,18 +89,19 @@ class NodeBackupCatalog final : public BackupCatalog {
   Result<RecoverySource> read_recovery_source(Duration node_timeout, const CallContext& context) override {
     const CallContext wait_context = context.with_timeout(node_timeout);
     for (;;) {
-      const std::vector<RecoveryRecord> records = TRY(read_records(metadata::keys::kRecoveryOffers, context));
+      const RecordsByNode records = TRY(read_records(metadata::keys::kRecoveryOffers, context));
       if (!records.empty()) {
-        const RecoveryRecord& newest = *std::ranges::max_element(records, {}, &RecoveryRecord::sequence);
+        const RecoveryRecord& newest = find_newest_record(records);
         PlacementMap map = TRY(PlacementMap::parse(newest.placement_map));
         TRY(check_same_cluster(records, map.cluster_id()));
+        const std::vector<etcd::Sequence> sequences = list_serving_node_sequences(records, map);
         if (const size_t node_count = map.list_serving_nodes().size();
-            records.size() >= node_count || wait_context.is_expired()) {
+            sequences.size() >= node_count || wait_context.is_expired()) {
           RecoverySource source = make_source(newest, std::move(map));
-          source.is_complete = records.size() >= node_count;
+          source.is_complete = sequences.size() >= node_count;
           if (!source.is_complete) {
             spdlog::warn("only {} of {} store nodes have reported. The others may list newer backups, which stay",
-                         records.size(), node_count);
+                         sequences.size(), node_count);
           }
           return source;
         }
@@ -95,9 +120,9 @@ class NodeBackupCatalog final : public BackupCatalog {
   }
 
  private:
-  // Whether `records` includes that of a node that confirmed the newest backup. A node with an empty disk knows none.
-  bool is_quorum(const std::vector<RecoveryRecord>& records, size_t node_count) const {
-    const size_t record_count = records.size() - std::ranges::count(records, 0, &RecoveryRecord::sequence);
+  // Whether `sequences` includes that of a node that confirmed the newest backup. A node with an empty disk knows none.
+  bool is_quorum(const std::vector<etcd::Sequence>& sequences, size_t node_count) const {
+    const size_t record_count = sequences.size() - std::ranges::count(sequences, 0);
     return record_count + std::min<size_t>(scheme_.parity_fragments, (node_count - 1) / 2) >= node_count;
   }
 
@@ -135,18 +160,18 @@ class NodeBackupCatalog final : public BackupCatalog {
     return count;
   }
 
-  Result<std::vector<RecoveryRecord>> read_records(const std::string& prefix, const CallContext& context) {
-    std::vector<RecoveryRecord> records;
+  Result<RecordsByNode> read_records(const std::string& prefix, const CallContext& context) {
+    RecordsByNode records;
     const auto add_record = [&](const etcd::KeyValue& key) -> Status {
-      records.push_back(TRY(metadata::decode_recovery_record(key.value, key.key)));
+      records[key.key.substr(prefix.size())] = TRY(metadata::decode_recovery_record(key.value, key.key));
       return {};
     };
     TRY(etcd_.scan(prefix, 0, add_record, context));
     return records;
   }
 
-  static Status check_same_cluster(const std::vector<RecoveryRecord>& records, const std::string& cluster_id) {
-    for (const RecoveryRecord& record : records) {
+  static Status check_same_cluster(const RecordsByNode& records, const std::string& cluster_id) {
+    for (const RecoveryRecord& record : records | std::views::values) {
       const std::string other_id = TRY(PlacementMap::parse(record.placement_map)).cluster_id();
       if (other_id == cluster_id) continue;
       return make_error(ErrorCode::kConflict,

@@ -2,7 +2,7 @@
 
 #include "maintenance/backup/metadata_image.h"
 #include "metadata/keys.h"
-#include "store/policy/placement.h"
+#include "store/cluster/placement_query.h"
 
 namespace sparsefs::maintenance {
 namespace {
@@ -53,6 +53,16 @@ Status add_store_state(const RecoverySource& source, metadata::BackupContents& b
     backup.store_sequence = std::max(backup.store_sequence, root.sequence);
   }
   backup.has_backup_list = source.is_complete && !is_outdated;
+  return {};
+}
+
+Status adopt_placement_map(net::HttpClient& http, etcd::KeyValueStore& etcd, metadata::BackupContents& backup,
+                           const CallContext& context) {
+  const auto key = std::ranges::find(backup.keys, metadata::keys::kStorePlacement, &etcd::Put::key);
+  if (key == backup.keys.end()) return {};
+  const store::PlacementMap map = TRY(store::PlacementMap::parse(key->value));
+  const store::PlacementMap newest_map = store::query_newest_placement_map(http, etcd, map, context);
+  if (newest_map.version() > map.version()) key->value = newest_map.serialize();
   return {};
 }
 

@@ -23,12 +23,15 @@ class S3BackupCatalog final : public BackupCatalog {
   S3BackupCatalog(store::S3Options options, std::unique_ptr<store::S3Bucket> bucket, etcd::KeyValueStore& etcd)
       : options_(std::move(options)), bucket_(std::move(bucket)), etcd_(etcd) {}
 
-  Status publish_backups(const metadata::ImageRootList& backups, const CallContext& context) override {
+  Status check_ownership(const CallContext& context) override {
     // A copy of the metadata in another etcd cluster must not replace the owner's backups.
     const std::optional<std::string> marker = TRY(store::read_s3_binding(etcd_, context));
     if (!marker) return make_error(ErrorCode::kConflict, "etcd is not bound to {}", options_.format_location());
-    TRY(store::check_s3_binding(*bucket_, etcd_, *marker, context));
+    return store::check_s3_binding(*bucket_, etcd_, *marker, context);
+  }
 
+  Status publish_backups(const metadata::ImageRootList& backups, const CallContext& context) override {
+    TRY(check_ownership(context));
     std::set<etcd::Sequence> unlisted = TRY(list_sequences(context));
     for (const metadata::ImageRoot& backup : backups.roots) {
       const bool is_stored = unlisted.erase(backup.sequence) != 0;

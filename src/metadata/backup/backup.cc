@@ -260,9 +260,7 @@ Result<BackupSummary> restore_contents(net::HttpClient& http, etcd::EtcdOptions 
     std::erase_if(backup.keys,
                   [prefix = format_backup_root_prefix()](const etcd::Put& key) { return key.key.starts_with(prefix); });
   }
-  if (!backup.has_backup_list && generation.min_format_version >= kMinBackupImportFormatVersion) {
-    backup.keys.push_back(make_pending_import_put(backup.sequence));
-  }
+  if (!backup.has_backup_list) backup.keys.push_back(make_pending_import_put(backup.sequence));
   if (retained_keys) std::erase_if(backup.keys, [&](const etcd::Put& key) { return retained_keys->contains(key.key); });
   TRY(begin_restore(etcd, previous, generation, retained_keys ? list_store_prefixes() : std::vector<std::string>(),
                     backup.root_key, context));

@@ -7,9 +7,6 @@
 // the restore.
 namespace sparsefs::metadata {
 
-// A store node of an older version does not report its list.
-inline constexpr uint64_t kMinBackupImportFormatVersion = 3;
-
 etcd::Put make_pending_import_put(etcd::Sequence restored_sequence);
 Result<PendingImport> decode_pending_import(const etcd::KeyValue& key);
 

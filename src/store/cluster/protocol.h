@@ -30,7 +30,8 @@ enum class Operation {
   kVerify,
   kFind,
   kProbe,
-  kHeartbeat
+  kHeartbeat,
+  kPlacement
 };
 
 std::string get_operation_target(Operation operation);

@@ -341,3 +341,55 @@ def test_restore_does_not_wait_for_a_confirmed_deletion(start_s3_cluster, tmp_pa
     cluster.run_with_config("metadata", "delete-backup", take_backup(cluster, tmp_path / "backup"))
     assert collect_garbage(cluster)["deleted_bytes"] > 0
     assert "has not confirmed" not in restore_metadata(cluster, tmp_path / "backup", "--overwrite").stderr
+
+
+def test_removed_store_nodes_do_not_complete_the_list_of_backups(start_cluster, tmp_path):
+    config = {"store.data_fragments": 1, "store.parity_fragments": 0, "maintenance.interval": "200ms"}
+    cluster = start_cluster(meta=1, stores=1, mounts=1, backend="nodes", config=config)
+    cluster.add_node("store")
+    cluster.run_with_config("nodes", "drain", "store-0")
+    wait_until(lambda: cluster.run_with_config("nodes", "remove", "store-0", check=False).returncode == 0, "the drain")
+    wait_until(lambda: "removed" in read_recovery_record(cluster, "store-0"), "the node's copy of the placement map")
+    cluster.kill("store-0")
+    take_backup(cluster, tmp_path / "backup")
+    newest_id = take_backup(cluster)
+    for name in cluster.get_running_pids():
+        cluster.kill(name)
+    lose_etcd_disks(cluster)
+    cluster.restart("store-0")
+    restore_metadata(cluster, tmp_path / "backup")
+    cluster.restart("store-1")
+    take_backup(cluster)
+    assert newest_id in [backup["id"] for backup in list_backups(cluster)]
+
+
+def test_second_etcd_finds_chunks_that_moved_after_the_backup(start_cluster, tmp_path):
+    config = {"store.data_fragments": 1, "store.parity_fragments": 0, "maintenance.interval": "200ms"}
+    cluster = start_cluster(meta=1, stores=1, mounts=1, backend="nodes", config=config | {"mount.chunk_size": "64KiB"})
+    publish_file(cluster.mounts[0] / "model", 4 * MIB)
+    take_backup(cluster, tmp_path / "backup")
+
+    def move_chunks_to_new_node(drained_name):
+        cluster.add_node("store")
+        cluster.run_with_config("nodes", "drain", drained_name)
+        wait_until(lambda: not cluster.run_with_config("nodes", "remove", drained_name, check=False).returncode)
+
+    move_chunks_to_new_node("store-0")
+    with run_second_etcd(cluster, tmp_path / "etcd") as arguments:
+        restore_metadata(cluster, tmp_path / "backup", *arguments)
+        cluster.run_with_config("fsck", *arguments)
+        move_chunks_to_new_node("store-1")
+        result = cluster.run_with_config("fsck", *arguments, check=False)
+    assert (result.returncode, result.stdout) == (1, "") and "cannot find chunks that have moved" in result.stderr
+
+
+def test_refused_deletion_keeps_the_backup(start_s3_cluster):
+    cluster = start_s3_cluster(mounts=1)
+    backup_id = take_backup(cluster)
+    take_backup(cluster)
+    lose_etcd_disks(cluster)
+    restore_metadata(cluster, "--from-store")
+    assert cluster.run_with_config("metadata", "delete-backup", backup_id, check=False).returncode == 1
+    cluster.run_with_config("metadata", "claim-bucket")
+    take_backup(cluster)
+    assert backup_id in [backup["id"] for backup in list_backups(cluster)]

@@ -20,6 +20,7 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import BINARY, Cluster, wait_until
+from support.backups import list_backups, lose_etcd_disks, take_backup
 from support.etcd_members import Etcd, encode
 from support.jobs import sync_path
 from support.maintenance_support import replace_file, run_fsck
@@ -238,6 +239,19 @@ def test_backup_as_the_first_step_of_an_upgrade_binds_mounts_to_the_filesystem(s
     cluster.restart("meta-0")
     with pytest.raises(OSError, match="Input/output error"):
         (cluster.mounts[0] / "hard").read_bytes()
+
+
+def test_restore_of_an_old_format_keeps_newer_backups(start_cluster):
+    cluster = start_cluster(**LAYOUT)
+    load_archive(cluster, "format-2.tar.xz", "etcd directory")
+    cluster.up()
+    newer_id = take_backup(cluster)
+    cluster.down()
+    lose_etcd_disks(cluster)
+    cluster.run_with_config("metadata", "restore", cluster.directory / "data/backup")
+    cluster.up()
+    take_backup(cluster)
+    assert newer_id in [backup["id"] for backup in list_backups(cluster)]
 
 
 @pytest.mark.parametrize("metadata_source", ["etcd directory", "backup"])

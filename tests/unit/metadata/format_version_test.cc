@@ -1,6 +1,7 @@
 #include "metadata/format_version.h"
 
 #include "metadata/keys.h"
+#include "metadata/locks/lock_keys.h"
 #include "support/etcd_fixture.h"
 #include "support/memory_key_value_store.h"
 
@@ -62,6 +63,10 @@ TEST_F(FormatVersionTest, StaysAfterARestoreUntilTheHostsHaveRegisteredAgain) {
   put_key(keys::kFormat, encode_format_version(3));
   restore_at(get_wall_time());
   EXPECT_EQ(raise_version().version, 3);
+  put_key(keys::kLockGracePeriod, keys::kLiveHolderValue);
+  restore_at(get_wall_time() + std::chrono::minutes(71));
+  EXPECT_EQ(raise_version().version, 3);
+  unwrap(store.execute({.on_success = {etcd::Delete{keys::kLockGracePeriod}}}, context));
   restore_at(get_wall_time() - std::chrono::minutes(1));
   EXPECT_EQ(raise_version().version, etcd::kSupportedFormatVersion);
 }
