@@ -15,6 +15,7 @@
 #include <span>
 #include <vector>
 
+#include "base/thread_pool.h"
 #include "fuse/barrier.h"
 
 namespace sparsefs::fuse {
@@ -106,13 +107,22 @@ int write_back_ranges(const File& file, const BarrierCommand& command, std::span
   return 0;
 }
 
+// As fork(), with a shared descriptor table. At a limit on tasks it waits until idle threads have exited.
+pid_t start_child() {
+  for (const Deadline deadline = make_deadline(2 * ThreadPool::kDefaultIdleTimeout); true;) {
+    const auto pid = static_cast<pid_t>(syscall(SYS_clone, CLONE_FILES | SIGCHLD, nullptr, nullptr, nullptr, nullptr));
+    if (pid >= 0 || errno != EAGAIN || SteadyClock::now() >= deadline) return pid;
+    std::this_thread::sleep_for(Duration(10));
+  }
+}
+
 // An munmap() waits for the writeback of the whole file, under the mmap lock. In the helper that would block its other
 // requests, and after a crash of the daemon also the code that must refuse that writeback. So a child with its own
 // address space maps the file. It shares the descriptor table, so that its exit closes nothing, and it allocates no
 // memory.
 int write_back_ranges_in_child(const File& file, const BarrierCommand& command) {
   std::vector<unsigned char> buffer(kMaxMappingLength / getpagesize());
-  const auto pid = static_cast<pid_t>(syscall(SYS_clone, CLONE_FILES | SIGCHLD, nullptr, nullptr, nullptr, nullptr));
+  const pid_t pid = start_child();
   if (pid == 0) syscall(SYS_exit_group, write_back_ranges(file, command, buffer));
   int status = 0;
   if (pid < 0 || TEMP_FAILURE_RETRY(waitpid(pid, &status, 0)) != pid) return errno;

@@ -16,7 +16,6 @@ namespace {
 
 constexpr Duration kClaimTimeout{30000};
 constexpr int kPollMilliseconds = 10;
-constexpr int64_t kAttributesOnly = -1;
 
 // The address is abstract, because a socket file would keep its disk from being unmounted.
 std::string format_keeper_address(dev_t device_number) { return std::format("@sparsefs-keeper-{}", device_number); }
@@ -44,15 +43,6 @@ Result<File> connect_to_keeper(dev_t device_number) {
     if (!has_full_backlog || SteadyClock::now() >= deadline) return socket;
     sleep_unless_stopped(Duration(kPollMilliseconds), {});
   }
-}
-
-// An `offset` of kAttributesOnly drops no page, and so waits for nothing.
-void invalidate_inode(int descriptor, uint64_t node_id, int64_t offset) {
-  const struct {
-    fuse_out_header header;
-    fuse_notify_inval_inode_out argument;
-  } notification{{.len = sizeof notification, .error = FUSE_NOTIFY_INVAL_INODE}, {.ino = node_id, .off = offset}};
-  std::ignore = write(descriptor, &notification, sizeof notification);  // The kernel may have forgotten the node.
 }
 
 // After any other error of a LOOKUP, the kernel takes the name for removed, and detaches the mounts on and below it.

@@ -1,6 +1,11 @@
 #include "fuse/crash_recovery.h"
 
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
 #include "fuse/connection_keeper.h"
+#include "fuse/dentry_cache.h"
 #include "fuse/raw_request.h"
 
 namespace sparsefs::fuse {
@@ -8,36 +13,91 @@ namespace {
 
 // The node IDs between two crashes. At 100,000 new nodes a second they would last for over a year.
 constexpr uint64_t kNodeIdsPerCrash = uint64_t{1} << 42;
+constexpr size_t kMaxRestoredFileCount = 4096;  // Each costs a read of etcd, during which calls wait.
 
 bool is_node_lost(const ConnectionState& connection, uint64_t node_id) {
   return node_id > vfs::kRootKernelInodeId && vfs::remove_generation(node_id) < connection.first_node_id &&
-         !std::ranges::binary_search(connection.restored_node_ids, node_id);
+         !std::ranges::binary_search(connection.restored_node_ids, vfs::remove_generation(node_id));
+}
+
+// Selects the newest node of each file that the kernel still uses. A node that had a handle stays lost, because that
+// handle would read the pages of later revisions.
+std::map<uint64_t, uint64_t> select_restored_files(RecoveryTable::Contents contents, const File& device) {
+  for (const uint64_t node_id : contents.open_node_ids) contents.files.erase(vfs::remove_generation(node_id));
+  std::map<uint64_t, uint64_t> files;
+  std::set<uint64_t> inode_ids;
+  for (const auto& [node_id, inode_id] : contents.files | std::views::reverse) {
+    if (!invalidate_inode(device.descriptor(), node_id, kAttributesOnly) || !inode_ids.insert(inode_id).second)
+      continue;
+    if (files.size() == kMaxRestoredFileCount) {
+      spdlog::warn("the kernel has over {} files cached, so a mount on one of them may be detached", files.size());
+      break;
+    }
+    files[node_id] = inode_id;
+  }
+  return files;
+}
+
+// Replaces the placeholder attributes of a restored node, or removes the node if its file is gone.
+bool load_restored_file(Server& server, uint64_t node_id) {
+  vfs::InodeTable& inodes = server.filesystem.get_inodes();
+  const auto description = server.filesystem.get_attribute_operations().get_attributes(*inodes.get_node(node_id), {});
+  if (description && !S_ISDIR(description->attributes.st_mode)) return true;
+  inodes.forget_node(node_id, inodes.get_state(*inodes.get_node(node_id)).lookup_count);
+  return false;
 }
 
 }  // namespace
 
 Result<std::unique_ptr<KernelSession>> resume_crashed_mount(Server& server, const std::filesystem::path& mountpoint) {
+  // Leaves the files that a mount or a descriptor uses. It needs the helper, which still answers requests.
+  std::ignore = shrink_dentry_cache(mountpoint);
   KeptConnection kept = TRY(claim_kept_connection(server.connection.identity.device));
-  auto [connection, directories, written_node_ids] = TRY(RecoveryTable::read_contents(kept.recovery_table));
+  const RecoveryTable::Contents contents = TRY(RecoveryTable::read_contents(kept.recovery_table));
+  ConnectionState connection = contents.connection;
   TRY(check_same_identity(connection.identity, server.connection.identity));
   connection.first_node_id += kNodeIdsPerCrash;
   if (vfs::extract_generation(connection.first_node_id) != 0) {
     return make_error(ErrorCode::kTooLarge, "the connection has no node IDs left");
   }
-  for (const auto& [node_id, inode_id] : directories) connection.restored_node_ids.push_back(node_id);
 
   auto session = TRY(KernelSession::adopt(server, std::move(connection), kept.device, mountpoint));
   server.handles.inherit_handles(server.connection.process_number, {});
-  server.filesystem.get_inodes().restore_directories(directories, server.connection.first_node_id);
-  for (const auto& [node_id, inode_id] : directories) server.recovery_table.add_directory(node_id, inode_id);
+  std::map<uint64_t, uint64_t> nodes = select_restored_files(contents, kept.device);
+  nodes.insert(contents.directories.begin(), contents.directories.end());
+  server.filesystem.get_inodes().restore_directories(nodes, server.connection.first_node_id);
+  for (const auto& [node_id, inode_id] : nodes) {
+    if (contents.directories.contains(node_id)) {
+      server.recovery_table.add_directory(node_id, inode_id);
+    } else if (load_restored_file(server, node_id)) {
+      server.recovery_table.add_file(node_id, inode_id);
+    } else {
+      continue;
+    }
+    server.connection.restored_node_ids.push_back(node_id);
+  }
   return session;
 }
 
-void record_directory(Server& server, const vfs::InodeDescription& description) {
-  if (!S_ISDIR(description.attributes.st_mode) || description.id <= vfs::kRootKernelInodeId) return;
-  if (server.recovery_table.has_directory(description.id)) return;
+void record_node(Server& server, const vfs::InodeDescription& description) {
+  // A restored node starts at generation 0, and must not reach the page cache of a later one.
+  if (vfs::extract_generation(description.id) != 0) {
+    return server.recovery_table.remove_node(vfs::remove_generation(description.id));
+  }
+  if (description.id <= vfs::kRootKernelInodeId || server.recovery_table.has_node(description.id)) return;
   if (server.filesystem.get_inodes().get_node(description.id)->is_virtual()) return;
-  server.recovery_table.add_directory(description.id, description.attributes.st_ino);
+  if (S_ISDIR(description.attributes.st_mode)) {
+    server.recovery_table.add_directory(description.id, description.attributes.st_ino);
+  } else {
+    server.recovery_table.add_file(description.id, description.attributes.st_ino);
+  }
+}
+
+void record_forget(Server& server, vfs::KernelInode& node) {
+  if (server.recovery_table.has_node(node.get_id()) &&
+      server.filesystem.get_inodes().get_state(node).lookup_count == 0) {
+    server.recovery_table.remove_node(node.get_id());
+  }
 }
 
 int check_for_lost_state(const ConnectionState& connection, ByteSpan request) {

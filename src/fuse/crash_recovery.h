@@ -1,7 +1,8 @@
 #pragma once
 
 // Serves the FUSE connection of a daemon that has crashed. Directories keep their node IDs, so bind mounts and working
-// directories go on. Every file gets a new node, and so a new page cache; the old ones and all old handles give errors.
+// directories go on. So do the files that a mount refers to, unless they were open. Every other file gets a new node,
+// and so a new page cache; the old ones and all old handles give errors.
 
 #include "fuse/kernel_session.h"
 
@@ -11,7 +12,10 @@ namespace sparsefs::fuse {
 Result<std::unique_ptr<KernelSession>> resume_crashed_mount(Server& server, const std::filesystem::path& mountpoint);
 
 // Must precede each reply that can make `description` part of a path.
-void record_directory(Server& server, const vfs::InodeDescription& description);
+void record_node(Server& server, const vfs::InodeDescription& description);
+
+// Must follow each FORGET.
+void record_forget(Server& server, vfs::KernelInode& node);
 
 // Returns the errno for a request that names a node or a handle that a crash has lost, and otherwise 0.
 int check_for_lost_state(const ConnectionState& connection, ByteSpan request);

@@ -60,8 +60,9 @@ vfs::Handle* HandleTable::find_handle(uint64_t id) {
 
 void HandleTable::insert_handle(uint64_t id, const std::shared_ptr<vfs::Handle>& handle) {
   const auto* file = dynamic_cast<const vfs::FileHandle*>(handle.get());
-  if (file != nullptr && vfs::is_open_for_writing(file->get_open_flags())) {
-    recovery_table_.add_writable_handle(id, vfs::add_generation(file->get_node()->get_id(), file->get_generation()));
+  if (file != nullptr) {
+    recovery_table_.add_handle(id, vfs::add_generation(file->get_node()->get_id(), file->get_generation()),
+                               vfs::is_open_for_writing(file->get_open_flags()));
   }
   MutexLock lock(mutex_);
   handles_[id] = handle;

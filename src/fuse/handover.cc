@@ -92,6 +92,7 @@ Result<std::unique_ptr<KernelSession>> load_mount(Server& server, vfs::StateTran
                                  TRY(transfer.load_state(state, {make_deadline(kRegistrationCheckTimeout)})));
   const RecoveryTable::Contents recovery = TRY(RecoveryTable::read_contents(files[kRecoveryTable]));
   for (const auto& [node_id, inode_id] : recovery.directories) server.recovery_table.add_directory(node_id, inode_id);
+  for (const auto& [node_id, inode_id] : recovery.files) server.recovery_table.add_file(node_id, inode_id);
   server.workers.add_inherited_requests(std::move(kernel_state.unanswered_requests));
   return session;
 }

@@ -8,7 +8,7 @@ namespace {
 
 Status reply_entry(fuse_req_t request, const vfs::InodeDescription& description) {
   const fuse_entry_param entry = encode_entry(request, description);
-  record_directory(*static_cast<Server*>(fuse_req_userdata(request)), description);
+  record_node(*static_cast<Server*>(fuse_req_userdata(request)), description);
   fuse_reply_entry(request, &entry);
   return {};
 }
@@ -25,9 +25,11 @@ Status handle_lookup(Server& server, fuse_req_t request, fuse_ino_t parent_id, c
 }
 
 Status handle_forget(Server& server, fuse_req_t request, fuse_ino_t node_id, uint64_t lookup_count) {
-  server.filesystem.get_inodes().forget_node(node_id, lookup_count);
-  if (server.recovery_table.has_directory(node_id) && !server.filesystem.get_inodes().has_node(node_id)) {
-    server.recovery_table.remove_directory(node_id);
+  // After a crash, the kernel also forgets nodes that this process never had.
+  if (vfs::InodeTable& inodes = server.filesystem.get_inodes(); inodes.has_node(node_id)) {
+    const vfs::KernelInodePointer node = inodes.get_node(node_id);
+    inodes.forget_node(node_id, lookup_count);
+    record_forget(server, *node);
   }
   fuse_reply_none(request);
   return {};

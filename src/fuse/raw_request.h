@@ -50,4 +50,16 @@ inline void send_error_reply(int descriptor, const fuse_in_header& request, int 
   std::ignore = write(descriptor, &reply, sizeof reply);
 }
 
+inline constexpr int64_t kAttributesOnly = -1;
+
+// An `offset` of kAttributesOnly drops no page, and so waits for nothing. Returns false if the kernel has forgotten the
+// node.
+inline bool invalidate_inode(int descriptor, uint64_t node_id, int64_t offset) {
+  const struct {
+    fuse_out_header header;
+    fuse_notify_inval_inode_out argument;
+  } notification{{.len = sizeof notification, .error = FUSE_NOTIFY_INVAL_INODE}, {.ino = node_id, .off = offset}};
+  return write(descriptor, &notification, sizeof notification) > 0;
+}
+
 }  // namespace sparsefs::fuse

@@ -42,22 +42,27 @@ void RecoveryTable::create_file(ConnectionState connection) {
 
 void RecoveryTable::add_directory(uint64_t node_id, uint64_t inode_id) {
   MutexLock lock(mutex_);
-  add_slot(directory_indexes_, node_id, {node_id, inode_id});
+  add_slot(node_indexes_, node_id, {node_id, inode_id});
 }
 
-bool RecoveryTable::has_directory(uint64_t node_id) {
+void RecoveryTable::add_file(uint64_t node_id, uint64_t inode_id) {
   MutexLock lock(mutex_);
-  return directory_indexes_.contains(node_id);
+  add_slot(node_indexes_, node_id, {node_id, inode_id | kFileFlag});
 }
 
-void RecoveryTable::remove_directory(uint64_t node_id) {
+bool RecoveryTable::has_node(uint64_t node_id) {
   MutexLock lock(mutex_);
-  remove_slot(directory_indexes_, node_id);
+  return node_indexes_.contains(node_id);
 }
 
-void RecoveryTable::add_writable_handle(uint64_t handle_id, uint64_t node_id) {
+void RecoveryTable::remove_node(uint64_t node_id) {
   MutexLock lock(mutex_);
-  add_slot(handle_indexes_, handle_id, {node_id});
+  remove_slot(node_indexes_, node_id);
+}
+
+void RecoveryTable::add_handle(uint64_t handle_id, uint64_t node_id, bool is_writable) {
+  MutexLock lock(mutex_);
+  add_slot(handle_indexes_, handle_id, {node_id, is_writable ? 0 : kFileFlag});
 }
 
 void RecoveryTable::remove_handle(uint64_t handle_id) {
@@ -77,10 +82,12 @@ Result<RecoveryTable::Contents> RecoveryTable::read_contents(const File& file) {
   for (size_t offset = sizeof header; offset + sizeof(Slot) <= bytes.size(); offset += sizeof(Slot)) {
     Slot slot;
     bytes.copy(reinterpret_cast<char*>(&slot), sizeof slot, offset);
-    if (slot.inode_id != 0) {
-      contents.directories[slot.node_id] = slot.inode_id;
+    const bool has_file_flag = (slot.inode_id & kFileFlag) != 0;
+    if (const uint64_t inode_id = slot.inode_id & ~kFileFlag; inode_id != 0) {
+      (has_file_flag ? contents.files : contents.directories)[slot.node_id] = inode_id;
     } else if (slot.node_id != 0) {
-      contents.written_node_ids.insert(slot.node_id);
+      contents.open_node_ids.insert(slot.node_id);
+      if (!has_file_flag) contents.written_node_ids.insert(slot.node_id);
     }
   }
   return contents;
@@ -88,7 +95,7 @@ Result<RecoveryTable::Contents> RecoveryTable::read_contents(const File& file) {
 
 void RecoveryTable::add_slot(SlotIndexes& indexes, uint64_t key, Slot slot) {
   if (indexes.contains(key)) return;
-  if (free_indexes_.empty()) free_indexes_.push_back(directory_indexes_.size() + handle_indexes_.size());
+  if (free_indexes_.empty()) free_indexes_.push_back(node_indexes_.size() + handle_indexes_.size());
   write_slot(indexes[key] = free_indexes_.back(), slot);
   free_indexes_.pop_back();
 }

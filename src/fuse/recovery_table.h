@@ -21,6 +21,8 @@ class RecoveryTable {
     ConnectionState connection;
     // Inode IDs by node ID. Any of them may be the root of a bind mount, or a working directory.
     std::map<uint64_t, uint64_t> directories;
+    std::map<uint64_t, uint64_t> files;  // The same. Any of them may be the root of a bind mount, or covered by one.
+    std::set<uint64_t> open_node_ids;
     std::set<uint64_t> written_node_ids;  // Their cached pages may hold writes that the crash has lost.
   };
 
@@ -29,15 +31,19 @@ class RecoveryTable {
   const File& get_file() const { return file_; }
 
   void add_directory(uint64_t node_id, uint64_t inode_id) EXCLUDES(mutex_);
-  bool has_directory(uint64_t node_id) EXCLUDES(mutex_);
-  void remove_directory(uint64_t node_id) EXCLUDES(mutex_);
+  void add_file(uint64_t node_id, uint64_t inode_id) EXCLUDES(mutex_);
+  bool has_node(uint64_t node_id) EXCLUDES(mutex_);
+  void remove_node(uint64_t node_id) EXCLUDES(mutex_);
   // `node_id` includes the cache generation.
-  void add_writable_handle(uint64_t handle_id, uint64_t node_id) EXCLUDES(mutex_);
+  void add_handle(uint64_t handle_id, uint64_t node_id, bool is_writable) EXCLUDES(mutex_);
   void remove_handle(uint64_t handle_id) EXCLUDES(mutex_);
 
   static Result<Contents> read_contents(const File& file);
 
  private:
+  // In Slot::inode_id, it marks a file or a read-only handle. No inode ID has this bit.
+  static constexpr uint64_t kFileFlag = uint64_t{1} << 63;
+
   struct Slot {
     uint64_t node_id = 0;   // 0 if the slot is free.
     uint64_t inode_id = 0;  // 0 for a handle.
@@ -52,7 +58,7 @@ class RecoveryTable {
   File file_;
   Mutex mutex_;
   bool has_failed_ GUARDED_BY(mutex_) = false;
-  SlotIndexes directory_indexes_ GUARDED_BY(mutex_);
+  SlotIndexes node_indexes_ GUARDED_BY(mutex_);
   SlotIndexes handle_indexes_ GUARDED_BY(mutex_);
   std::vector<size_t> free_indexes_ GUARDED_BY(mutex_);
 };

@@ -43,9 +43,10 @@ Status kill_node(const std::filesystem::path& directory, const ClusterProcess& n
 Result<Daemon> start_daemon(const std::filesystem::path& directory, const ClusterProcess& node, bool takes_over) {
   const ProcessDetails details = get_process_details(directory, node);
   TRY(create_private_directory(details.log_file.parent_path()));
-  // The node itself reports a directory that could not be created.
+  // The node itself reports a directory that could not be created. A stat() would block on a mount whose killed
+  // process cannot exit.
   std::error_code ignored;
-  create_directories(details.mountpoint, ignored);
+  if (!fuse::resolve_mountpoint(details.mountpoint)) create_directories(details.mountpoint, ignored);
   std::vector<std::string> arguments{std::string(get_role_name(node.role)),
                                      "--config=" + (directory / node.config_file).string()};
   for (const std::string& assignment : node.overrides) arguments.push_back("--set=" + assignment);

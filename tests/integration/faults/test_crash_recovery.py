@@ -17,6 +17,7 @@ from support.jobs import WRITE_DELTA, Job, apply_delta
 from support.live_mounts import call_in_process
 
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount and unmount")
+detaches_mount = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an open file gets a new node ID")
 
 
 @pytest.fixture(autouse=True)
@@ -75,16 +76,41 @@ def test_nested_mount_survives_a_lookup_during_a_crash(testbed, tmp_path, is_loo
 
 
 @requires_root
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file gets a new node ID, which detaches the mount")
-def test_mount_on_a_file_survives_a_crash(testbed, tmp_path):
+@pytest.mark.parametrize("is_open", [False, pytest.param(True, marks=detaches_mount)])
+def test_mount_on_a_file_survives_a_crash(testbed, tmp_path, is_open):
     base = testbed.publish_file()
     (tmp_path / "state").touch()
     container = Job(testbed, prefix=["unshare", "--mount"])
+    if is_open:
+        container.run_statements("reader = open(path)")
     container.run_statements(f"subprocess.check_call(['mount', '--bind', '{tmp_path}/state', path])")
-    testbed.cluster.kill(testbed.local.name)
-    testbed.cluster.restart(testbed.local.name)
+    for _ in range(2):
+        testbed.cluster.restart(testbed.local.name)  # A handover.
+        testbed.cluster.kill(testbed.local.name)
+        testbed.cluster.restart(testbed.local.name)
+    assert_same_bytes((testbed.local / "model").read_bytes(), base, "a read outside the container")
     container.run_statements("with open(path, 'w') as file: file.write('saved')")
     testbed.assert_head(base)
+    assert (tmp_path / "state").read_text() == "saved"
+
+
+@requires_root
+def test_bind_mount_of_a_file_has_the_current_head_after_a_crash(testbed, tmp_path):
+    (testbed.remote / "model").write_text("old")
+    (tmp_path / "model").touch()
+    container = Job(testbed, prefix=["unshare", "--mount"])
+    container.run_statements(f"subprocess.check_call(['mount', '--bind', path, '{tmp_path}/model'])")
+    read_file = f"with open('{tmp_path}/model') as file: result = file.read()"
+    container.run_statements(read_file, "old")
+    testbed.cluster.restart(testbed.local.name)  # A handover, which waits for the RELEASE.
+    testbed.cluster.kill(testbed.local.name)
+    (testbed.remote / "model").write_text("new and longer")
+    testbed.cluster.restart(testbed.local.name)
+    container.run_statements(read_file, "new and longer")
+    testbed.cluster.kill(testbed.local.name)
+    (testbed.remote / "model").unlink()
+    testbed.cluster.restart(testbed.local.name)
+    container.run_statements(f"os.stat('{tmp_path}/model')", errno.ENOTCONN)
 
 
 def test_handles_from_before_a_crash_give_errors(testbed):

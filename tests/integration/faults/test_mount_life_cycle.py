@@ -219,3 +219,32 @@ def test_crash_of_a_mount_in_a_user_namespace_releases_its_callers(cluster, tmp_
             (tmp_path / f"connections/{connection_number}/abort").write_text("1")
             run_command("umount", tmp_path / "connections")
     assert have_ended
+
+
+@pytest.mark.skipif("SPARSEFS_TEST_GUEST" not in os.environ, reason="blocks threads in the kernel, so it needs a guest")
+@pytest.mark.parametrize(
+    "has_restart",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="no process is left to abort"))],
+)
+def test_kill_of_a_mount_and_its_helper_releases_its_callers(cluster, has_restart):
+    path = cluster.mounts[0] / "model"
+    path.write_bytes(os.urandom(MIB))
+    cluster.restart("mount-0", is_cold=True)
+    cluster.run_cluster_command("fault", "--stall-gets")
+    pid = cluster.get_running_pids()["mount-0"]
+    callers = []
+    # The punch makes the daemon invalidate a page that the stalled read has locked.
+    for command in (["head", "-c1", path], ["fallocate", "--punch-hole", "--length=4096", path]):
+        callers.append(subprocess.Popen(command, stdout=subprocess.DEVNULL))
+        time.sleep(3)
+    (helper_pid,) = list_child_pids(pid)
+    os.kill(helper_pid, signal.SIGSTOP)
+    for killed_pid in (pid, helper_pid):
+        os.kill(killed_pid, signal.SIGKILL)
+    cluster.set_faults()
+    if has_restart:
+        cluster.restart("mount-0")
+        assert "aborting the connection" in cluster.read_node_log("mount-0")
+    have_ended = all(has_exited(caller, 10) for caller in callers)
+    cluster.restart("mount-0")
+    assert have_ended and len(path.read_bytes()) == MIB
