@@ -9,9 +9,13 @@ commits.
 
 **Fix.** A writable mount or a maintenance process whose endpoint, bucket or prefix differs from the last one creates an object with a
 random key, and records that key in etcd. An alias of the bucket has the object, and an earlier copy lacks it. Each client looks
-for it at its start, and again if the record has changed at an upload's first put or at a sweep. Settings that were never used
+for it at its start, and again if the record has changed at an upload's first put or at a sweep. A process that changes the record
 must also reach the root nodes of the last commit and upload, so a copy is refused if a host has committed to the old prefix since.
 `metadata claim-bucket` overrides both checks.
+
+**Mistakes.** A model that tested the first version found three. It looked for the last commit neither under settings that had been
+used before, nor at an upgrade, so an outdated copy could lock out the right one. And it did not start on a full bucket; the first
+put now completes the move.
 
 **Not chosen.** Comparing the settings refuses aliases. A new step for a move protects nobody who follows the old procedure. A new
 object for each upload would be exact, but adds a PUT and an etcd write before each commit's first PUT.
@@ -19,7 +23,7 @@ object for each upload would be exact, but adds a PUT and an etcd write before e
 **Left.** An upload that began before the move, on a host that was not stopped, still commits to the old prefix. A copy that is reached
 under identical settings, by a change of DNS, is not told apart. Hosts of release 0.3.0 check nothing.
 
-**Cost.** On S3, one etcd read before the first put of an upload. The first start under new settings reads all roots.
+**Cost.** On S3, one etcd read before the first put of an upload. A start under other settings than the last one reads all roots.
 
-**Test.** `test_host_with_the_prefix_from_before_a_move_commits_nothing` and the three tests after it in
+**Test.** `test_host_with_the_prefix_from_before_a_move_commits_nothing` and the tests after it in
 `tests/integration/maintenance/test_restore_safety.py`.

@@ -19,7 +19,6 @@ inline constexpr const char* kEtcdId = "sparsefs-etcd-id";
 inline constexpr const char* kS3ClusterId = "sparsefs/store/s3/cluster_id";
 inline constexpr const char* kS3Binding = "sparsefs/store/s3/binding";
 inline constexpr const char* kS3Location = "sparsefs/store/s3/location";
-inline constexpr std::string_view kS3Aliases = "sparsefs/store/s3/alias/";
 // Outside kAll, so that a restore neither deletes these keys nor brings them back.
 inline constexpr const char* kS3Deletions = "sparsefs-s3-deletion/";
 inline constexpr std::string_view kStoreVersions = "sparsefs/store/version/";

@@ -35,8 +35,7 @@ std::set<format::ChunkKey> list_newest_root_nodes(const metadata::RootSnapshot& 
 S3Location::S3Location(S3Bucket& bucket, const S3Options& options, etcd::KeyValueStore& etcd)
     : bucket_(bucket),
       etcd_(etcd),
-      name_(options.format_location() + (options.endpoint.empty() ? "" : " at " + options.endpoint)),
-      alias_key_(std::format("{}{}", metadata::keys::kS3Aliases, name_)) {}
+      name_(options.format_location() + (options.endpoint.empty() ? "" : " at " + options.endpoint)) {}
 
 Status S3Location::check_current(const CallContext& context) {
   TRY(read_verified_record(context));
@@ -44,27 +43,38 @@ Status S3Location::check_current(const CallContext& context) {
 }
 
 Status S3Location::check_current_at(etcd::Sequence sequence, const CallContext& context) {
+  if (is_adoption_pending_) TRY(finish_adoption(context));
   if (const MutexLock lock(mutex_); sequence <= verified_sequence_) return {};
   return check_current(context);
 }
 
 Status S3Location::adopt_prefix(const CallContext& context) {
+  is_adoption_pending_ = true;
+  Status status = finish_adoption(context);
+  // Only a running mount and maintenance can free a full bucket.
+  const bool is_put_refused =
+      has_error_code(status, ErrorCode::kNoSpace) || has_error_code(status, ErrorCode::kPermissionDenied);
+  return is_put_refused ? Status() : status;
+}
+
+Status S3Location::finish_adoption(const CallContext& context) {
+  const MutexLock lock(adoption_mutex_);
+  if (!is_adoption_pending_) return {};
   const ContextFactory contexts(context);
-  const Record record = TRY(read_verified_record(context));
-  if (record.name == name_) return {};
-  const bool is_new_name = record.mod_revision != 0 && !TRY(etcd_.get(alias_key_, context));
-  if (is_new_name) TRY(check_newest_revisions(context));
-  const etcd::Compare is_unchanged = etcd::require_mod_revision(metadata::keys::kS3Location, record.mod_revision);
-  // The object of a concurrent writer serves as well, if this prefix has it.
-  if (!TRY(write_record({is_unchanged}, contexts.make_context()))) return check_current(contexts.make_context());
-  if (is_new_name) spdlog::info("the cluster now uses {}, and last used {}", name_, record.name);
+  if (const Record record = TRY(read_verified_record(context)); record.name != name_) {
+    const std::string object_key = TRY(create_object(context));
+    TRY(check_newest_revisions(contexts.make_context()));
+    TRY(replace_record(record.mod_revision, object_key, contexts.make_context()));
+    if (record.mod_revision != 0) spdlog::info("the cluster now uses {}, and last used {}", name_, record.name);
+  }
+  is_adoption_pending_ = false;
   return {};
 }
 
 Status S3Location::force_prefix(const CallContext& context) {
+  const std::string object_key = TRY(create_object(context));
   const auto key = TRY(etcd_.get(metadata::keys::kS3Location, context));
-  TRY(write_record({etcd::require_mod_revision(metadata::keys::kS3Location, key ? key->mod_revision : 0)}, context));
-  return check_current(context);
+  return replace_record(key ? key->mod_revision : 0, object_key, context);
 }
 
 Result<S3Location::Record> S3Location::read_verified_record(const CallContext& context) {
@@ -92,15 +102,22 @@ Result<S3Location::Record> S3Location::read_verified_record(const CallContext& c
 }
 
 // No object is ever deleted, since a metadata restore may bring its key back.
-Result<bool> S3Location::write_record(std::vector<etcd::Compare> conditions, const CallContext& context) {
-  const std::string object_key = "locations/" + generate_random_id();
+Result<std::string> S3Location::create_object(const CallContext& context) {
+  std::string object_key = "locations/" + generate_random_id();
   const Buffer body = Buffer::copy_from(as_byte_span(name_));
   TRY(net::retry_while_unavailable(
       context, [&] { return bucket_.put_object(object_key, body, /*only_if_absent=*/false, context); }));
+  return object_key;
+}
+
+Status S3Location::replace_record(etcd::Sequence mod_revision, const std::string& object_key,
+                                  const CallContext& context) {
   const std::string value = etcd::Json{{"name", name_}, {"object_key", object_key}}.dump();
-  const etcd::Transaction update{std::move(conditions),
-                                 {etcd::Put{metadata::keys::kS3Location, value}, etcd::Put{alias_key_}}};
-  return TRY(etcd_.execute(update, context)).succeeded;
+  TRY(etcd_.execute({{etcd::require_mod_revision(metadata::keys::kS3Location, mod_revision)},
+                     {etcd::Put{metadata::keys::kS3Location, value}}},
+                    context));
+  // The object of a concurrent writer serves as well, if this prefix has it.
+  return check_current(context);
 }
 
 // Collection may delete a node of an older snapshot, so a missing one is looked up again in a new snapshot.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "base/mutex.h"
 #include "etcd/key_value_store.h"
 #include "store/s3/s3_bucket.h"
@@ -20,6 +22,7 @@ class S3Location {
   // The same, with no request if a check has succeeded at `sequence` or later.
   Status check_current_at(etcd::Sequence sequence, const CallContext& context) EXCLUDES(mutex_);
   // Moves the cluster to this prefix, unless it is there. Fails with kConflict if the prefix is an outdated copy.
+  // If the bucket refuses puts, check_current_at() repeats the attempt.
   Status adopt_prefix(const CallContext& context) EXCLUDES(mutex_);
   // Moves the cluster to this prefix, even if that is outdated.
   Status force_prefix(const CallContext& context);
@@ -32,15 +35,18 @@ class S3Location {
   };
 
   Result<Record> read_verified_record(const CallContext& context) EXCLUDES(mutex_);
-  // Returns whether `conditions` held.
-  Result<bool> write_record(std::vector<etcd::Compare> conditions, const CallContext& context);
+  Status finish_adoption(const CallContext& context) EXCLUDES(adoption_mutex_, mutex_);
+  // Returns the key of the new object.
+  Result<std::string> create_object(const CallContext& context);
+  Status replace_record(etcd::Sequence mod_revision, const std::string& object_key, const CallContext& context);
   Status check_newest_revisions(const CallContext& context);
   Result<bool> has_object(const std::string& key, const CallContext& context);
 
   S3Bucket& bucket_;
   etcd::KeyValueStore& etcd_;
-  const std::string name_;       // The bucket, prefix and endpoint.
-  const std::string alias_key_;  // Exists in etcd once a writer has used `name_`.
+  const std::string name_;  // The bucket, prefix and endpoint.
+  std::atomic<bool> is_adoption_pending_ = false;
+  Mutex adoption_mutex_;  // Held across requests, so that concurrent puts read the roots once.
   Mutex mutex_;
   etcd::Sequence verified_sequence_ GUARDED_BY(mutex_) = 0;
   std::string verified_object_key_ GUARDED_BY(mutex_);

@@ -236,6 +236,31 @@ def test_copy_that_lacks_the_last_commit_is_refused_until_it_is_claimed(start_s3
     cluster.run_cluster_command("restart", "mount-1", setting)
 
 
+@pytest.mark.parametrize("event", ["move back", "upgrade"])
+def test_former_prefix_that_lacks_the_last_commit_is_refused(start_s3_cluster, minio, prefix, event):
+    cluster = start_s3_cluster()
+    cluster.kill("mount-0", signal.SIGTERM)
+    copy_prefix(minio, prefix, f"{prefix}-moved")
+    cluster.restart("mount-1", config={"s3.prefix": f"{prefix}-moved"}, is_cold=True)
+    if event == "move back":
+        copy_prefix(minio, f"{prefix}-moved", prefix)
+    else:
+        Etcd(cluster).call_until_success("meta-0", "kv/deleterange", key=encode(b"sparsefs/store/s3/location"))
+    publish_file(cluster.mounts[1] / "model", MIB)
+    assert "is an outdated copy" in cluster.run_cluster_command("restart", "mount-0", check=False).stderr
+    publish_file(cluster.mounts[1] / "later", MIB)
+
+
+def test_mount_with_another_endpoint_starts_on_a_full_bucket(start_s3_cluster, proxy):
+    cluster = start_s3_cluster(mounts=1)
+    refusal = 507, format_error_document("XMinioStorageFull")
+    proxy.intercept = lambda request: refusal if request.method == "PUT" else None
+    cluster.restart("mount-0", config={"s3.endpoint": f"{proxy.endpoint}/"}, is_cold=True)
+    proxy.intercept = lambda request: None
+    publish_file(cluster.mounts[0] / "model", MIB)
+    assert "the cluster now uses" in cluster.read_node_log("mount-0")
+
+
 def test_hosts_share_a_bucket_through_two_endpoints(start_s3_cluster, minio, prefix):
     cluster = start_s3_cluster()
     publish_file(cluster.mounts[0] / "model", MIB)
