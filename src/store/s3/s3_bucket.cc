@@ -159,6 +159,12 @@ class SdkBucket : public S3Bucket {
     const auto reply = TRY(send_request("GetObject", key, context, [&] { return client_.GetObject(request); }));
     const std::streamoff size = reply.GetBody().tellp();
     if (size < 0) return make_error(ErrorCode::kUnavailable, "S3 GetObject of {}: the reply is too long", key);
+    // A gateway's own page, or a connection that closed inside the headers, is no evidence of a damaged object.
+    if (std::cmp_not_equal(size, range.length) && reply.GetETag().empty() && reply.GetContentRange().empty()) {
+      return make_error(ErrorCode::kUnavailable,
+                        "S3 GetObject of {}: the reply has neither an ETag nor a Content-Range (check s3.endpoint)",
+                        key);
+    }
     return buffer.slice(0, size);
   }
 

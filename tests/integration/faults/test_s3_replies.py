@@ -1,5 +1,7 @@
 """Replies of a bucket, or of a gateway before it, that are not what their status says."""
 
+import os
+
 import pytest
 
 from harness.cluster import wait_until
@@ -73,3 +75,13 @@ def test_full_bucket_releases_the_automatic_backup(start_s3_cluster, proxy, is_b
     (cluster.mounts[0] / "model").unlink()
     cluster.restart("mount-0", is_cold=True)  # Releases the pins.
     assert collect_garbage(cluster)["deleted_bytes"] > 8 * MIB
+
+
+@pytest.mark.parametrize("body", [b"<html>Down for maintenance</html>", b""], ids=["page", "empty"])
+def test_page_of_a_gateway_is_not_taken_for_a_damaged_object(start_s3_cluster, proxy, body):
+    cluster = start_s3_cluster()
+    contents = publish_file(cluster.mounts[0] / "model", MIB)
+    replies = [(200, body)] * 7
+    proxy.intercept = lambda request: replies.pop() if replies else None
+    with open(os.open(cluster.mounts[1] / "model", os.O_RDWR), "rb") as file:  # The page cache would retry.
+        assert file.read() == contents
