@@ -24,9 +24,8 @@ no name of ours, so each such call resolves the whole path again. Implementing L
 
 | An empty list is answered with | `ls -l` 9.11 of 1,000 files at depth 3, five alternating runs on an overloaded machine |
 |---|---|
-| The empty list | 798, 2516, 472, 384 and 503 ms |
+| **The empty list** | 798, 2516, 472, 384 and 503 ms |
 | `EOPNOTSUPP` for every caller | Not built: `os.listxattr` would raise on most files |
-| **`EOPNOTSUPP` if the thread's name is `ls`** | 354, 217, 356, 320 and 251 ms |
+| `EOPNOTSUPP` if the thread's name is `ls` | 354, 217, 356, 320 and 251 ms |
 
-A rule on a program's name is inelegant, but the answer is true for what `ls` asks, its output is the same, and reading the name
-takes no lock that a caller can hold. Other listing programs get the exact answer and pay for it.
+Release 0.3.0 had the rule on the name. It was [removed](bugs/clone-drops-extended-attributes.md), since any program can have that name.

@@ -73,9 +73,6 @@ Status handle_getxattr(Server& server, fuse_req_t request, fuse_ino_t node_id, c
 Status handle_listxattr(Server& server, fuse_req_t request, fuse_ino_t node_id, size_t size) {
   std::string names;
   for (const auto& [name, value] : TRY(get_extended_attributes(server, request, node_id))) names += name + '\0';
-  if (names.empty() && server.filesystem.get_attribute_operations().is_acl_probe(get_caller(request))) {
-    return reply_errno(request, EOPNOTSUPP);
-  }
   return reply_bytes(request, names, size);
 }
 

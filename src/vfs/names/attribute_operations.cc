@@ -130,10 +130,6 @@ Result<metadata::ExtendedAttributes> AttributeOperations::get_extended_attribute
   return inodes_.get_inode(node).extended_attributes;
 }
 
-bool AttributeOperations::is_acl_probe(const Caller& caller) {
-  return processes_.get_thread_name(caller.thread_id) == "ls";
-}
-
 void AttributeOperations::refresh_open_node(KernelInode& node) {
   if (inodes_.has_cached_attributes(node, options_.cache_timeout / 2)) return;
   if (!fetch_attributes(node, contexts_.make_context().with_timeout(options_.cache_timeout))) {

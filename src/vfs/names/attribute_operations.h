@@ -20,9 +20,6 @@ class AttributeOperations {
   Status change_attributes(KernelInode& node, const metadata::AttributeChange& change, const Caller& caller);
   // As recent as the result of a stat.
   Result<metadata::ExtendedAttributes> get_extended_attributes(KernelInode& node, const Caller& caller);
-  // Whether the caller is `ls`, which lists extended attributes only to find ACLs and security labels. It resolves each
-  // path a second time for that, until one call gives EOPNOTSUPP (journal/extended-attributes.md).
-  bool is_acl_probe(const Caller& caller);
   // Does what Linux does when an unprivileged caller changes the contents of a file.
   Status clear_set_id_bits(KernelInode& node, const Caller& caller);
 

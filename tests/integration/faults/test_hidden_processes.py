@@ -325,7 +325,6 @@ def assert_truncating_close_waits(job, interceptor):
     assert not has_returned_early
 
 
-@mark_open_bug("the mount guesses from the thread's name that the caller looks only for ACLs")
 def test_program_named_ls_gets_an_empty_attribute_list(testbed):
     (testbed.local / "model").touch()
     Job(testbed).run_statements("open('/proc/self/comm', 'w').write('ls'); result = os.listxattr(path)", [])

@@ -74,13 +74,6 @@ def test_attribute_size_is_limited(testbed):
     assert read_attributes(testbed.remote / "file") == {"user.a": value}
 
 
-def test_empty_attribute_list_tells_ls_to_stop_asking(testbed):
-    (testbed.local / "model").touch()
-    job = Job(testbed).run_statements("result = os.listxattr(path)", [])
-    job.run_statements("open('/proc/self/comm', 'w').write('ls'); os.listxattr(path)", errno.EOPNOTSUPP)
-    job.run_statements("os.setxattr(path, 'user.a', b''); result = os.listxattr(path)", ["user.a"])
-
-
 def test_snapshots_keep_attributes(testbed):
     directory = testbed.local / "run"
     (directory / "step").mkdir(parents=True)
