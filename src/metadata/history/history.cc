@@ -83,7 +83,13 @@ class SegmentReader {
       PrefixRead entries = add_prefix_get(transaction, keys::kHistories, link.segment_id);
       reads.emplace_back(std::move(entries), add_prefix_get(transaction, keys::kHistoryLinks, link.segment_id));
     }
-    const auto result = TRY(etcd_.execute(transaction, contexts_.make_context()));
+    const auto reply = etcd_.execute(transaction, contexts_.make_context());
+    if (has_error_code(reply, ErrorCode::kTooLarge) && links.size() > 1) {
+      TRY(read_batch(links.first(links.size() / 2), segments));
+      return read_batch(links.subspan(links.size() / 2), segments);
+    }
+    if (!reply) return std::unexpected(reply.error());
+    const etcd::TransactionResult& result = *reply;
     if (revision_ == 0) revision_ = result.revision;
     for (const auto& [link, read] : std::views::zip(links, reads)) {
       const auto add_link = [&](const etcd::KeyValue& key) -> Status {

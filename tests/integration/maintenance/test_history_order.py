@@ -126,3 +126,16 @@ def test_copied_history_begins_with_the_replaced_head(cluster):
     os.link(path, cluster.mounts[0] / "best")
     replace_file(path, b"next")
     assert read_revisions(cluster, path) == [b"next", b"good", b"bad"]
+
+
+def test_history_over_the_reply_limit_of_etcd_is_read(start_cluster):
+    cluster = start_cluster(meta=1, stores=1, mounts=1, maintenance=0)
+    cluster.restart("mount-0", config={"mount.host_name": "h" * 30_000}, is_cold=True)
+    directory = cluster.mounts[0]
+    for _ in range(20):
+        with (directory / "temporary").open("wb", buffering=0) as file:
+            for _ in range(10):
+                file.write(b"row")
+                os.fsync(file.fileno())
+        (directory / "temporary").replace(directory / "model")
+    assert len(cluster.get_log(directory / "model")) == 200
