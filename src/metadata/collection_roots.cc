@@ -22,7 +22,7 @@ Status add_base_pin(etcd::KeyValueStore& etcd, const etcd::KeyValue& key, RootSn
     if (!stored) return make_error(stored.error().code, "cannot resolve pin {}: {}", key.key, stored.error().message);
     pin.head = stored->inode.head;
   }
-  snapshot.roots.push_back({CollectionRoot::Kind::kBasePin, pin.inode_id, *pin.head});
+  snapshot.roots.push_back({CollectionRoot::Kind::kBasePin, pin.inode_id, *pin.head, key.mod_revision});
   return {};
 }
 
@@ -58,7 +58,7 @@ Result<RootSnapshot> scan_roots(etcd::KeyValueStore& etcd, const CallContext& co
     if (!key.key.ends_with("/head")) return {};
     const CommitRecord commit = TRY(decode_commit(key));
     heads[commit.inode_id] = commit.entry.head;
-    snapshot.roots.push_back({CollectionRoot::Kind::kHead, commit.inode_id, commit.entry.head});
+    snapshot.roots.push_back({CollectionRoot::Kind::kHead, commit.inode_id, commit.entry.head, key.mod_revision});
     return {};
   };
   const auto add_history_entry = [&](const etcd::KeyValue& key) -> Status {
@@ -70,7 +70,8 @@ Result<RootSnapshot> scan_roots(etcd::KeyValueStore& etcd, const CallContext& co
     if (head.sequence != commit.entry.head.sequence || head.revision != commit.entry.head.revision) {
       const auto owner = segment_owners.find(segment_id);
       snapshot.roots.push_back({CollectionRoot::Kind::kHistory,
-                                owner != segment_owners.end() ? owner->second : segment_id, commit.entry.head});
+                                owner != segment_owners.end() ? owner->second : segment_id, commit.entry.head,
+                                key.mod_revision});
     }
     return {};
   };

@@ -14,6 +14,7 @@ struct CollectionRoot {
   Kind kind = Kind::kHead;
   InodeId inode_id = 0;
   Head head;
+  format::UploadId upload_id_limit = UINT64_MAX;  // Every chunk of the revision has a lower upload ID.
 };
 
 // A chunk is garbage if no root reaches it, its upload ID is from `min_upload_id` to `sequence`, and that ID is not

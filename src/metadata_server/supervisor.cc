@@ -9,6 +9,7 @@
 #include "etcd/space_manager.h"
 #include "etcd/space_policy.h"
 #include "metadata/backup/backup.h"
+#include "metadata/keys.h"
 #include "metadata_server/consistency_monitor.h"
 #include "metadata_server/defragmentation_schedule.h"
 #include "metadata_server/etcd_arguments.h"
@@ -252,6 +253,8 @@ class Supervisor {
       TRY(metadata::write_backup(etcd, backup_path, context));
     }
     TRY(metadata::restore_backup(environment_.http, etcd_options, backup_path, true, context));
+    // The cluster that this disk comes from may still run, so only an operator can give this one its bucket.
+    TRY(admin.delete_key(metadata::keys::kEtcdId, context));
     TRY(drop_old_revisions(admin, context));
     if (TRY(admin.get_status(context)).database_size > options_.quota / 2) {
       // After a failure, the member defragments once it serves.

@@ -12,6 +12,7 @@
 
 #include "base/range_map.h"
 #include "store_server/index_loader.h"
+#include "store_server/preallocated_file.h"
 
 namespace sparsefs::store_server {
 namespace {
@@ -70,6 +71,7 @@ Result<std::unique_ptr<FragmentDisk>> FragmentDisk::open(const std::filesystem::
                                                          Duration timeout) {
   std::unique_ptr<FragmentDisk> disk(
       new FragmentDisk(directory, TRY(File::open(directory / "index", O_RDWR | O_CREAT)), capacity, timeout));
+  disable_copy_on_write(disk->index_file_.file());
   for (size_t index = 0; index < kDataFileCount; ++index) {
     File file = TRY(File::open(directory / get_data_file_name(index), O_RDWR | O_CREAT));
     // The writes of a killed process may still be in flight. They hold its lock, and must end before space is reused.

@@ -34,9 +34,9 @@ std::vector<store::NodeAvailability> classify_nodes(const store::PlacementMap& m
   return availability;
 }
 
-// A dead node may return, so its rebuild must not fail the saves of the hosts, unless one more loss would destroy data.
+// A rebuild must not fail the saves of the hosts, unless one more loss would destroy data.
 bool must_keep_reserve(const store::RepairRequest& request, std::span<const store::FragmentHolder> holders) {
-  if (request.dead_nodes.empty()) return false;
+  if (!request.keeps_reserve) return false;
   const store::Redundancy redundancy = store::assess_redundancy(holders);
   return redundancy.intact_count > redundancy.layout.count_data_fragments();
 }
@@ -96,7 +96,7 @@ CallContext GroupRepair::Pass::make_context() const {
 
 Result<store::RepairReply> GroupRepair::repair_groups(const store::RepairRequest& request,
                                                       const std::stop_token& stop_token) {
-  Pass pass{client_.placement().get_map(), request.options, stop_token};
+  Pass pass{client_.placement().get_map(), request.options, stop_token, request.keeps_reserve};
   if (pass.map->version() < request.placement_version) {
     TRY(client_.placement().refresh(0ms, pass.make_context()));
     pass.map = client_.placement().get_map();
@@ -226,6 +226,7 @@ Status GroupRepair::transfer_fragments(const Pass& pass, Job& job) {
     }
     ++(is_copy ? job.result.moved_fragment_count : job.result.rebuilt_fragment_count);
     job.result.written_bytes += id.get_record_size();
+    if (!is_copy) job.keeps_reserve = pass.keeps_reserve;  // The chunk has a spare fragment now.
   }
   return status;
 }

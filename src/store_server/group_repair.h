@@ -20,6 +20,7 @@ class GroupRepair {
     std::shared_ptr<const store::PlacementMap> map;
     store::RepairOptions options;
     std::stop_token stop_token;
+    bool keeps_reserve = false;
 
     CallContext make_context() const;
   };

@@ -28,7 +28,9 @@ class IndexSummarizer::Classifier {
   // `cache` is that of `group`.
   uint8_t compute_flags(uint32_t group, FragmentShape shape, std::vector<Candidates>& cache) const {
     const auto [data_count, parity_count] = shape.scheme;
+    const store::ChunkLayout layout{{{}, shape.block_count * format::kBlockSize}, shape.scheme};
     return compute_placement_flags(group, shape, cache) |
+           (layout.count_fragments() >= active_count_ ? store::kNoSpareNodeFlag : 0) |
            (parity_count < request_.scheme.parity_fragments ? store::kLowParityFlag : 0) |
            (data_count > max_data_counts_.at(parity_count) ? store::kTooFewRacksFlag : 0);
   }
@@ -72,6 +74,7 @@ class IndexSummarizer::Classifier {
   const store::SummaryRequest& request_;
   const store::PlacementMap& map_;
   const store::NodeIndex self_;
+  const size_t active_count_ = map_.version() == request_.placement_version ? map_.count_active_nodes() : SIZE_MAX;
   std::vector<uint8_t> is_writable_;
   size_t writable_count_ = 0;
   // By parity count: the most data fragments with which a chunk can survive the loss of a rack.

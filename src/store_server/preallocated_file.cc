@@ -1,6 +1,8 @@
 #include "store_server/preallocated_file.h"
 
 #include <fcntl.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -15,11 +17,19 @@ constexpr size_t kGrowthReserve = 16 * kKiB;
 // A failed allocation is no error: the blocks that the file has may suffice.
 Result<File> open_preallocated_file(const std::string& path, size_t content_size) {
   File file = TRY(File::open(path, O_WRONLY | O_CREAT));
+  disable_copy_on_write(file);
   std::ignore = ::fallocate(file.descriptor(), 0, 0, content_size + kGrowthReserve);
   return file;
 }
 
 }  // namespace
+
+void disable_copy_on_write(const File& file) {
+  int flags = 0;
+  if (::ioctl(file.descriptor(), FS_IOC_GETFLAGS, &flags) != 0) return;
+  flags |= FS_NOCOW_FL;
+  ::ioctl(file.descriptor(), FS_IOC_SETFLAGS, &flags);
+}
 
 Status write_preallocated_json(const std::filesystem::path& path, std::string json) {
   const std::string spare_path = path.string() + ".spare";

@@ -1,6 +1,7 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
+#include "base/context_factory.h"
 #include "cli/connection.h"
 #include "cli/output.h"
 #include "store/cluster/node_lifecycle.h"
@@ -82,8 +83,10 @@ class NamedNodeCommand : public NodesCommand {
 class DrainCommand : public NamedNodeCommand {
   Status run_connected(const config::Config& config, const Connection& connection,
                        const CallContext& context) override {
+    const ContextFactory contexts(context);
+    TRY(store::check_drainable_codes(*connection.http, *connection.etcd, name_, context));
     TRY(store::drain_store_node(*connection.etcd, name_, config.store.data_fragments + config.store.parity_fragments,
-                                context));
+                                contexts.make_context()));
     std::cout << name_ << " is draining. Remove it once `sparsefs nodes list` shows no fragments on it.\n";
     return {};
   }

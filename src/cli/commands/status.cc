@@ -5,6 +5,7 @@
 #include "cli/connection.h"
 #include "cli/metadata_health.h"
 #include "cli/output.h"
+#include "maintenance/audit/garbage_classifier.h"
 #include "maintenance/audit/redundancy_check.h"
 #include "metadata/filesystem_binding.h"
 #include "metadata/format_version.h"
@@ -77,9 +78,12 @@ Result<RedundancyFindings> find_redundancy_problem(const config::Config& config,
   store::NodeClient client(*connection.http, placement);
   const store::ErasureScheme scheme{static_cast<uint8_t>(config.store.data_fragments),
                                     static_cast<uint8_t>(config.store.parity_fragments)};
-  const store::RedundancyScanReport scan =
-      TRY(store::run_redundancy_scan(client, *connection.etcd, scheme, make_context()));
   const auto store = TRY(store::open_chunk_store(config.store, *connection.http, *connection.etcd, make_context()));
+  const ContextFactory contexts{config.connect_timeout, Priority::kMaintenance, stop_token};
+  maintenance::GarbageClassifier classifier(*connection.etcd, *store, contexts);
+  const store::RedundancyScanReport scan =
+      TRY(store::run_redundancy_scan(client, *connection.etcd, scheme, make_context(),
+                                     std::bind_front(&maintenance::GarbageClassifier::are_garbage, &classifier)));
   const auto find_absent_chunks = [&](std::vector<format::ChunkRef> chunks) {
     return store::find_absent_chunks(client, std::move(chunks), make_context());
   };
@@ -87,8 +91,7 @@ Result<RedundancyFindings> find_redundancy_problem(const config::Config& config,
     return store::find_unreadable_chunks(client, chunks, make_context());
   };
   std::string problem = TRY(maintenance::explain_redundancy_scan(
-      scan, etcd_token, *connection.etcd, *store, {find_absent_chunks, find_unreadable_chunks},
-      {config.connect_timeout, Priority::kMaintenance, stop_token}));
+      scan, etcd_token, *connection.etcd, *store, {find_absent_chunks, find_unreadable_chunks}, contexts));
   return RedundancyFindings{std::move(problem), scan.has_scheme_with_too_few_racks};
 }
 

@@ -23,8 +23,6 @@ struct Losses {
 
 using Roots = std::vector<metadata::CollectionRoot>;
 
-bool is_loss(const Error& error) { return error.code == ErrorCode::kNotFound || error.code == ErrorCode::kCorrupt; }
-
 // Checks revisions, and skips those that an earlier call has found whole.
 class RevisionAuditor {
  public:

@@ -20,9 +20,6 @@ RootKey get_root_key(const metadata::CollectionRoot& root) {
   return {root.inode_id, root.head.sequence, root.head.revision.root};
 }
 
-// Tells damage from a failure of the check itself, such as an unreachable store.
-bool is_damage(const Error& error) { return error.code == ErrorCode::kNotFound || error.code == ErrorCode::kCorrupt; }
-
 std::optional<DamagedRevision> find_worst_damage(const metadata::CollectionRoot& root, const Chunks& chunks,
                                                  const DamagedChunks& damaged_chunks) {
   std::optional<DamagedRevision> worst;
@@ -87,7 +84,7 @@ class Checker {
     std::set<metadata::InodeId> selected_files;
     TRY(marker_.mark_files(roots,
                            [&](metadata::InodeId id, const std::expected<FileMark, MarkFailure>& mark) -> Status {
-                             if (!mark && !is_damage(mark.error().error)) return std::unexpected(mark.error().error);
+                             if (!mark && !is_loss(mark.error().error)) return std::unexpected(mark.error().error);
                              MutexLock lock(mutex);
                              if (!mark || visitor.visit_file(mark->chunks)) selected_files.insert(id);
                              return {};
@@ -95,10 +92,12 @@ class Checker {
     for (const metadata::CollectionRoot& root : roots) {
       if (!selected_files.contains(root.inode_id)) continue;
       auto chunks = marker_.mark_revisions({&root.head.revision, 1});
-      if (!chunks && is_damage(chunks.error())) {
+      if (chunks) {
+        visitor.visit_revision(root, *chunks);
+      } else if (is_loss(chunks.error())) {
         unreadable_revisions.push_back({root, false, "extent tree: " + chunks.error().message});
       } else {
-        visitor.visit_revision(root, TRY(std::move(chunks)));
+        return std::unexpected(chunks.error());
       }
     }
     return {};

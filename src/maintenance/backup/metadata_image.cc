@@ -97,7 +97,7 @@ Status append_image_revisions(store::ChunkStore& store, const metadata::ImageRoo
   const Kind kind = root.is_automatic ? Kind::kAutomaticImage : Kind::kImage;
   if (const auto& node = root.image.value().root; node && !known_root_nodes.insert(*node).second) return {};
   // Never kAutomaticImage, which counts the space that a replacement of the image would free.
-  roots.push_back({Kind::kImage, 0, {root.image.value()}});
+  roots.push_back({Kind::kImage, 0, {root.image.value()}, root.sequence});
   const auto add_revision = [&](const etcd::Put& key) -> Status {
     if (key.key.starts_with(metadata::keys::kImageRoots)) {
       metadata::ImageRoot snapshot = TRY(metadata::decode_image_root({key.key, key.value}));
@@ -107,7 +107,8 @@ Status append_image_revisions(store::ChunkStore& store, const metadata::ImageRoo
     if (!metadata::keys::is_head_or_history_entry(key.key)) return {};
     const metadata::CommitRecord commit = TRY(metadata::decode_commit({key.key, key.value}));
     const std::optional<format::ChunkRef>& node = commit.entry.head.revision.root;
-    if (node && known_root_nodes.insert(*node).second) roots.push_back({kind, commit.inode_id, commit.entry.head});
+    if (node && known_root_nodes.insert(*node).second)
+      roots.push_back({kind, commit.inode_id, commit.entry.head, root.sequence});
     return {};
   };
   return read_image(store, root.image.value(), add_revision, contexts);

@@ -77,13 +77,12 @@ class Collection {
     for (int attempt = 1;; ++attempt) {
       metadata::RootSnapshot snapshot = TRY(read_snapshot());
       const auto mark_start = SteadyClock::now();
-      std::expected<MarkedKeys, MarkFailure> marked = mark_snapshot(snapshot);
+      std::expected<MarkedKeys, MarkFailure> marked = mark_snapshot(snapshot, attempt >= kMaxAttemptCount);
       if (!marked) {
         const MarkFailure& failure = marked.error();
         if (contexts_.get_stop_token().stop_requested()) return std::unexpected(failure.error);
         // A collector with a later snapshot may have deleted, wholly or in part, a node that only this one reaches.
-        const bool is_missing = failure.error.code == ErrorCode::kNotFound || failure.error.code == ErrorCode::kCorrupt;
-        if (!is_missing || attempt >= kMaxAttemptCount) return describe_mark_failure(failure);
+        if (!is_loss(failure.error)) return describe_mark_failure(failure, "nothing was deleted");
         if (attempt > 1 && failure.retainer == Retainer::kAutomaticImage) try_release_automatic_backup();
         if (attempt > 1 && failure.retainer == Retainer::kImage) skips_preserved_backups_ = true;
         continue;
@@ -94,6 +93,11 @@ class Collection {
         continue;
       }
       const double mark_seconds = measure_seconds_since(mark_start);
+      if (const std::optional<MarkFailure> loss = marked->loss; loss && marked->min_upload_id != 0) {
+        const std::string effect = std::format("nothing was deleted from before sequence {}", marked->min_upload_id);
+        TRY(sweep_snapshot(snapshot, *std::move(marked)));
+        return describe_mark_failure(*loss, effect);
+      }
       CollectionReport report = TRY(sweep_snapshot(snapshot, *std::move(marked)));
       report.mark_seconds = mark_seconds;
       return report;
@@ -130,7 +134,7 @@ class Collection {
   }
 
   // Adds the revisions of the images to `snapshot.roots`.
-  std::expected<MarkedKeys, MarkFailure> mark_snapshot(metadata::RootSnapshot& snapshot) {
+  std::expected<MarkedKeys, MarkFailure> mark_snapshot(metadata::RootSnapshot& snapshot, bool skips_lost_trees) {
     if (skips_preserved_backups_) retain_preserved_backups_without_mark(snapshot);
     format::ChunkSet root_nodes;
     for (const metadata::CollectionRoot& root : snapshot.roots) {
@@ -138,17 +142,25 @@ class Collection {
     }
     // A revision counts for an automatic image only if no other root has it.
     std::ranges::stable_sort(snapshot.image_roots, {}, &metadata::ImageRoot::is_automatic);
+    std::optional<MarkFailure> image_loss;
+    format::UploadId min_upload_id = 0;
     for (const metadata::ImageRoot& image : snapshot.image_roots) {
       const Status status = append_image_revisions(store_, image, root_nodes, snapshot.roots, contexts_);
       if (status) continue;
       const Error error{status.error().code, std::format("{} {}: {}", image.origin ? "snapshot" : "backup",
                                                          image.sequence, status.error().message)};
-      return std::unexpected(MarkFailure{0, error, image.is_automatic ? Retainer::kAutomaticImage : Retainer::kImage});
+      image_loss = MarkFailure{0, error, image.is_automatic ? Retainer::kAutomaticImage : Retainer::kImage};
+      if (!skips_lost_trees || !is_loss(error)) return std::unexpected(*image_loss);
+      min_upload_id = std::max(min_upload_id, image.sequence);
     }
-    return Marker(make_store_loader(store_, contexts_.get_timeout()), contexts_.make_pass_context())
-        .mark_keys(snapshot.roots, [&](uint64_t byte_count) {
-          if (options_.progress) options_.progress(byte_count, false);
-        });
+    const auto report_progress = [&](uint64_t byte_count) {
+      if (options_.progress) options_.progress(byte_count, false);
+    };
+    MarkedKeys marked = TRY(Marker(make_store_loader(store_, contexts_.get_timeout()), contexts_.make_pass_context())
+                                .mark_keys(snapshot.roots, report_progress, skips_lost_trees));
+    if (image_loss && (!marked.loss || marked.loss->retainer != Retainer::kFilesystem)) marked.loss = image_loss;
+    marked.min_upload_id = std::max(marked.min_upload_id, min_upload_id);
+    return marked;
   }
 
   bool try_release_automatic_backup() {
@@ -158,15 +170,15 @@ class Collection {
     return status.has_value();
   }
 
-  std::unexpected<Error> describe_mark_failure(const MarkFailure& failure) {
+  std::unexpected<Error> describe_mark_failure(const MarkFailure& failure, std::string_view effect) {
     if (failure.retainer != Retainer::kFilesystem) {
       return make_error(
           failure.error.code,
-          "nothing was deleted, because a snapshot or a backup is unreadable: {}. If the store is down in part, bring "
+          "{}, because a snapshot or a backup is unreadable: {}. If the store is down in part, bring "
           "it back. If the data is lost, delete the snapshots that `sparsefs fsck` lists, and the backups that "
           "reference it with `sparsefs metadata "
           "delete-backup`, oldest first",
-          failure.error.message);
+          effect, failure.error.message);
     }
     const metadata::InodeId id = failure.inode_id;
     std::string file = std::format("inode {}", id);
@@ -175,10 +187,10 @@ class Collection {
                                   : " (removed, but open on a host)";
     }
     return make_error(failure.error.code,
-                      "nothing was deleted, because an extent tree of {} is unreadable: {}. If the store is down in "
+                      "{}, because an extent tree of {} is unreadable: {}. If the store is down in "
                       "part, bring it back. If the tree is lost, make a `sparsefs clone` of a revision that `sparsefs "
                       "fsck` does not list, close the file on every host, and remove it",
-                      file, failure.error.message);
+                      effect, file, failure.error.message);
   }
 
   Result<CollectionReport> sweep_snapshot(const metadata::RootSnapshot& snapshot, MarkedKeys marked) {
@@ -200,7 +212,7 @@ class Collection {
         .max_upload_id = snapshot.sequence,
         .pinned_upload_ids = {snapshot.pinned_upload_ids.begin(), snapshot.pinned_upload_ids.end()},
         .marked_keys = std::move(marked.keys),
-        .min_upload_id = snapshot.min_upload_id,
+        .min_upload_id = std::max(snapshot.min_upload_id, marked.min_upload_id),
         .continues_in_background = options_.continues_sweep_in_background};
     // A restore brings back roots that the snapshot lacks.
     TRY(etcd_.check_sequence(snapshot.sequence, contexts_.make_context()));

@@ -40,8 +40,9 @@ struct CollectionOptions {
   bool continues_sweep_in_background = false;  // See store::SweepRequest.
 };
 
-// One full collection: trims each history, takes a snapshot of the roots, marks and sweeps. Deletes nothing unless the
-// whole mark succeeded.
+// One full collection: trims each history, takes a snapshot of the roots, marks and sweeps. If a tree is lost, it
+// deletes only the garbage that was uploaded after that tree, and fails. After any other error of the mark it deletes
+// nothing.
 Result<CollectionReport> collect_garbage(etcd::KeyValueStore& etcd, store::StoreBackend& store,
                                          const CollectionOptions& options, const ContextFactory& contexts);
 

@@ -142,15 +142,22 @@ Status Marker::mark_files(std::span<const metadata::CollectionRoot> roots, const
 }
 
 std::expected<MarkedKeys, MarkFailure> Marker::mark_keys(std::span<const metadata::CollectionRoot> roots,
-                                                         const std::function<void(uint64_t)>& progress) {
+                                                         const std::function<void(uint64_t)>& progress,
+                                                         bool skips_lost_trees) {
   Mutex mutex;
   MarkedKeys marked;
   std::optional<MarkFailure> failure;
+  std::set<metadata::InodeId> damaged_ids;
   size_t key_count = 0;
   std::vector<std::vector<format::ChunkKey>> keys_by_file;
   const auto add_file = [&](metadata::InodeId id, const std::expected<FileMark, MarkFailure>& mark) -> Status {
     if (!mark) {
       MutexLock lock(mutex);
+      if (skips_lost_trees && is_loss(mark.error().error)) {
+        if (!marked.loss || mark.error().retainer < marked.loss->retainer) marked.loss = mark.error();
+        damaged_ids.insert(id);
+        return {};
+      }
       if (!failure) failure = mark.error();
       return std::unexpected(mark.error().error);
     }
@@ -168,6 +175,20 @@ std::expected<MarkedKeys, MarkFailure> Marker::mark_keys(std::span<const metadat
     return {};
   };
   if (!mark_files(roots, add_file)) return std::unexpected(failure.value());
+  // Only the lost revisions of a file limit the sweep, and not those that were committed since.
+  format::ChunkSet intact_chunks;
+  for (const metadata::CollectionRoot& root : roots) {
+    if (!damaged_ids.contains(root.inode_id)) continue;
+    const auto chunks = mark_revisions({&root.head.revision, 1});
+    if (chunks) {
+      for (const format::ChunkRef& chunk : *chunks) intact_chunks.insert(chunk);
+    } else if (is_loss(chunks.error())) {
+      marked.min_upload_id = std::max(marked.min_upload_id, root.upload_id_limit);
+    } else {
+      return std::unexpected(MarkFailure{root.inode_id, chunks.error(), get_retainer(root)});
+    }
+  }
+  if (!damaged_ids.empty()) std::ignore = add_file(0, FileMark{intact_chunks.take_chunks()});
   // Each file's keys are freed as they are copied, so the peak stays near one copy.
   marked.keys.reserve(key_count);
   for (; !keys_by_file.empty(); keys_by_file.pop_back()) {

@@ -11,6 +11,11 @@
 
 namespace sparsefs::maintenance {
 
+// Tells a missing or damaged chunk from a failure to ask for it, such as an unreachable store.
+inline bool is_loss(const Error& error) {
+  return error.code == ErrorCode::kNotFound || error.code == ErrorCode::kCorrupt;
+}
+
 // Reads whole chunks from `store`, each within `io_timeout`.
 format::TreeNodeLoader make_store_loader(store::ChunkStore& store, Duration io_timeout);
 
@@ -24,16 +29,6 @@ struct FileUsage {
   uint64_t stored_bytes = 0;
 };
 
-// A chunk appears, and counts, once for each file that references it.
-struct MarkedKeys {
-  std::vector<format::ChunkKey> keys;
-  uint64_t byte_count = 0;
-  // The parts of `byte_count` that only images retain, and that only automatic images retain.
-  uint64_t image_bytes = 0;
-  uint64_t automatic_image_bytes = 0;
-  std::vector<FileUsage> files;
-};
-
 // Which roots retain a chunk. The first one that applies counts.
 enum class Retainer { kFilesystem, kImage, kAutomaticImage };
 
@@ -42,6 +37,19 @@ struct MarkFailure {
   metadata::InodeId inode_id = 0;
   Error error;
   Retainer retainer = Retainer::kFilesystem;
+};
+
+// A chunk appears, and counts, once for each file that references it.
+struct MarkedKeys {
+  std::vector<format::ChunkKey> keys;
+  uint64_t byte_count = 0;
+  // The parts of `byte_count` that only images retain, and that only automatic images retain.
+  uint64_t image_bytes = 0;
+  uint64_t automatic_image_bytes = 0;
+  std::vector<FileUsage> files;
+  // If a tree is lost, `keys` lacks retained chunks, whose upload IDs are all below `min_upload_id`.
+  std::optional<MarkFailure> loss;
+  format::UploadId min_upload_id = 0;
 };
 
 struct FileMark {
@@ -61,9 +69,11 @@ class Marker {
   Result<std::vector<format::ChunkRef>> mark_revisions(std::span<const format::Revision> revisions);
   // Marks the roots of each file together, since they share most of their chunks, and several files in parallel.
   Status mark_files(std::span<const metadata::CollectionRoot> roots, const FileVisitor& visitor);
-  // Fails unless every file is marked. `progress` receives the byte count so far, from one thread at a time.
+  // Fails unless every tree is marked, or is lost and `skips_lost_trees`.
+  // `progress` receives the byte count so far, from one thread at a time.
   std::expected<MarkedKeys, MarkFailure> mark_keys(std::span<const metadata::CollectionRoot> roots,
-                                                   const std::function<void(uint64_t)>& progress = {});
+                                                   const std::function<void(uint64_t)>& progress = {},
+                                                   bool skips_lost_trees = false);
 
  private:
   // `roots` are those of one file, sorted by Retainer.

@@ -29,6 +29,8 @@ inline constexpr uint8_t kRackRiskFlag = 2;
 inline constexpr uint8_t kLowParityFlag = 4;
 // The racks are too few for a fragment's scheme to survive the loss of one. Likewise.
 inline constexpr uint8_t kTooFewRacksFlag = 8;
+// A fragment's chunk needs every active node. Likewise.
+inline constexpr uint8_t kNoSpareNodeFlag = 16;
 
 struct SummaryRequest {
   std::vector<uint16_t> groups;  // Empty for all.

@@ -1,7 +1,7 @@
 #include "store/cluster/node_lifecycle.h"
 
 #include "net/retry.h"
-#include "store/cluster/request_group.h"
+#include "store/cluster/index_comparison.h"
 
 namespace sparsefs::store {
 namespace {
@@ -62,6 +62,23 @@ Status drain_store_node(etcd::KeyValueStore& etcd, const std::string& name, size
                       name, map.count_active_nodes() - 1, min_active_count);
   };
   return set_node_state(etcd, name, ServerState::kDraining, check_change, context);
+}
+
+Status check_drainable_codes(net::HttpClient& http, etcd::KeyValueStore& etcd, const std::string& name,
+                             const CallContext& context) {
+  constexpr Duration kSummaryTimeout = std::chrono::seconds(5);  // A dead node may be drained too.
+  const PlacementMap map = TRY(read_placement_map(etcd, context));
+  const NodeIndex node = TRY(find_node(map, name));
+  if (map.members()[node].state != ServerState::kActive) return {};
+  PlacementCache placement(etcd, map, std::chrono::hours(1));
+  NodeClient client(http, placement);
+  IndexComparison comparison(client, placement.get_map(), {node}, {.has_summaries = true});
+  comparison.find_suspect_groups(0, context.with_timeout(kSummaryTimeout));
+  if ((comparison.get_seen_flags() & kNoSpareNodeFlag) == 0) return {};
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "draining {} would leave {} active store nodes, and the code of its stored chunks needs more: add a node first",
+      name, map.count_active_nodes() - 1);
 }
 
 Status activate_store_node(etcd::KeyValueStore& etcd, const std::string& name, const CallContext& context) {

@@ -10,6 +10,10 @@ namespace sparsefs::store {
 Status drain_store_node(etcd::KeyValueStore& etcd, const std::string& name, size_t min_active_count,
                         const CallContext& context);
 
+// Fails if the node is active and reports a chunk that needs every active node, so that its drain could not end.
+Status check_drainable_codes(net::HttpClient& http, etcd::KeyValueStore& etcd, const std::string& name,
+                             const CallContext& context);
+
 // Returns a draining or removed node to service.
 Status activate_store_node(etcd::KeyValueStore& etcd, const std::string& name, const CallContext& context);
 

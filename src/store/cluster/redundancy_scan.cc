@@ -38,6 +38,12 @@ std::vector<GroupCells> collect_cells(const DeficientChunks& chunks) {
   return cells;
 }
 
+void drop_degraded_garbage(DeficientChunks& chunks, const GarbagePredicate& are_garbage) {
+  const auto is_degraded = [](const auto& entry) { return entry.second.is_readable() && !entry.second.is_full(); };
+  const auto degraded = chunks | std::views::filter(is_degraded) | std::views::keys | std::ranges::to<std::vector>();
+  if (!degraded.empty() && are_garbage(degraded)) std::erase_if(chunks, is_degraded);
+}
+
 class RedundancyScan {
  public:
   RedundancyScan(NodeClient& client, std::shared_ptr<const PlacementMap> map, const IndexComparison::Options& options,
@@ -49,7 +55,7 @@ class RedundancyScan {
         fragment_count_(fragment_count),
         context_(std::move(context)) {}
 
-  Result<RedundancyScanReport> run() {
+  Result<RedundancyScanReport> run(const GarbagePredicate& are_garbage) {
     TRY(probe_disks());
     const std::vector<uint16_t> suspect_groups = comparison_.find_suspect_groups(fragment_count_, context_);
     std::span<const uint16_t> groups = suspect_groups;  // Not yet narrowed to cells.
@@ -67,6 +73,7 @@ class RedundancyScan {
         chunks.merge(TRY(list_next_cells(cells)));
       }
       TRY(recheck_chunks(chunks));
+      if (are_garbage) drop_degraded_garbage(chunks, are_garbage);
       for (const auto& [chunk, redundancy] : chunks) {
         if (redundancy.tolerates_losses(parity_count_)) {
           ++report.rack_dependent_chunk_count;
@@ -153,7 +160,8 @@ class RedundancyScan {
 }  // namespace
 
 Result<RedundancyScanReport> run_redundancy_scan(NodeClient& client, etcd::KeyValueStore& etcd,
-                                                 ErasureScheme configured_scheme, const CallContext& context) {
+                                                 ErasureScheme configured_scheme, const CallContext& context,
+                                                 const GarbagePredicate& are_garbage) {
   const auto map = client.placement().get_map();
   uint64_t fragment_count = 0;
   std::vector<uint64_t> tokens;
@@ -170,7 +178,7 @@ Result<RedundancyScanReport> run_redundancy_scan(NodeClient& client, etcd::KeyVa
     tokens.push_back(status.continuity_token);
     has_chunks_without_parity = has_chunks_without_parity || status.has_chunks_without_parity;
   }
-  RedundancyScanReport report = TRY(RedundancyScan(client, map, options, fragment_count, context).run());
+  RedundancyScanReport report = TRY(RedundancyScan(client, map, options, fragment_count, context).run(are_garbage));
   // A token vouches only for a process that ran throughout the redundancy scan.
   const std::vector<NodeReport> final_reports = query_node_statuses(client, map, context);
   for (size_t index = 0; index < tokens.size(); ++index) {

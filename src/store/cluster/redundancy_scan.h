@@ -21,10 +21,15 @@ struct RedundancyScanReport {
   bool has_chunks_without_parity = false;   // On a node, or under the configured scheme.
 };
 
+// Returns whether nothing retains any of the chunks.
+using GarbagePredicate = std::function<bool(std::span<const format::ChunkRef>)>;
+
 // Fails unless every node that has not been removed answers, and its disk passes a probe. A put in progress gets 3 s to
 // finish, and a chunk that a sweep has begun to delete is ignored. The search for rack-dependent chunks is complete
-// only if the racks suffice for `configured_scheme`.
+// only if the racks suffice for `configured_scheme`. A batch of degraded chunks for which `are_garbage` holds is
+// ignored too.
 Result<RedundancyScanReport> run_redundancy_scan(NodeClient& client, etcd::KeyValueStore& etcd,
-                                                 ErasureScheme configured_scheme, const CallContext& context);
+                                                 ErasureScheme configured_scheme, const CallContext& context,
+                                                 const GarbagePredicate& are_garbage = nullptr);
 
 }  // namespace sparsefs::store

@@ -205,7 +205,9 @@ Result<RepairCoordinator::ClusterSnapshot> RepairCoordinator::take_snapshot(cons
     if (!status->accepts_puts) request.full_nodes.push_back(nodes[index]);
     if (status->used_bytes + format::kMaxChunkSize > status->get_unreserved_capacity())
       request.reserved_nodes.push_back(nodes[index]);
+    if (!status->disk_error.empty()) request.keeps_reserve = true;
   }
+  if (!request.dead_nodes.empty()) request.keeps_reserve = true;
   request.options.bytes_per_second = options.compute_rate_limit(
       estimate_rebuild_bytes(reports, scheme_, request.dead_nodes.size(), snapshot.workers.size()));
   snapshot.fingerprint += as_string_view(encode_json_message(request).span());

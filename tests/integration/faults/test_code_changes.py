@@ -99,3 +99,12 @@ def test_deploy_refuses_racks_that_let_a_chunk_depend_on_one_machine(tmp_path, s
     assert (result.returncode != 0) == is_refused, result.stderr
     assert ("the loss of host-1 would destroy data" in result.stderr) == is_refused
     assert (not list(tmp_path.iterdir())) == is_refused
+
+
+def test_drain_is_refused_while_stored_chunks_need_every_node(start_cluster):
+    cluster = start_cluster(meta=1, mounts=1, maintenance=0, backend="nodes")
+    publish_file(cluster.mounts[0] / "model", MIB)
+    arguments = ["nodes", "drain", "store-0", "--set=store.parity_fragments=1"]
+    assert "its stored chunks needs more" in cluster.run_with_config(*arguments, check=False).stderr
+    cluster.add_node("store")
+    cluster.run_with_config(*arguments)

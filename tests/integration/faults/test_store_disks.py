@@ -10,7 +10,7 @@ import pytest
 from harness.processes import wait_until
 from support.cold_files import MIB, publish_file
 from support.etcd_members import get_data_directory, run_status
-from support.maintenance_support import flip_stored_bit, replace_disks, run_fsck
+from support.maintenance_support import collect_garbage, flip_stored_bit, replace_disks, run_fsck
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a bind mount needs root")
@@ -103,3 +103,27 @@ def test_rebuild_uses_the_reserve_of_the_hosts(start_cluster, reason):
     if reason == "removed node":
         cluster.run_with_config("nodes", "remove", "store-0", "--force")
     wait_until(lambda: not run_fsck(cluster), "full redundancy")
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or not shutil.which("mkfs.btrfs"), reason="needs root and mkfs.btrfs")
+def test_full_node_on_btrfs_is_swept(start_cluster, tmp_path):
+    cluster = start_cluster(
+        stores=1, mounts=1, meta=1, maintenance=0, backend="nodes", config={"mount.chunk_size": "512KiB"}
+    )
+    directory = get_data_directory(cluster, "store-0")
+    cluster.kill("store-0")
+    subprocess.run(["truncate", "--size=300M", tmp_path / "image"], check=True)
+    subprocess.run(["mkfs.btrfs", "--quiet", tmp_path / "image"], check=True)
+    subprocess.run(["mount", "-o", "loop", tmp_path / "image", directory], check=True)
+    try:
+        cluster.restart("store-0")
+        publish_file(cluster.mounts[0] / "garbage", 64 * MIB)
+        (cluster.mounts[0] / "garbage").unlink()
+        cluster.restart("mount-0", is_cold=True)  # Releases the pins.
+        for index, block_size in enumerate(["1M", "4k", "4k"]):
+            subprocess.run(["dd", "if=/dev/zero", f"of={directory}/filler-{index}", f"bs={block_size}"], check=False)
+            subprocess.run(["sync", "--file-system", directory], check=True)
+        assert collect_garbage(cluster)["deleted_bytes"] > 64 * MIB
+        publish_file(cluster.mounts[0] / "model", 32 * MIB)
+    finally:
+        subprocess.run(["umount", "--lazy", directory], check=True)

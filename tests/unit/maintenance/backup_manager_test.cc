@@ -154,7 +154,7 @@ TEST_F(Backups, BackupWhoseLastReplyWasLostOutlivesItsPredecessor) {
   EXPECT_TRUE(read_from_backup(list_backups()[0]) == first_contents);
 }
 
-TEST_F(Backups, LostImageStopsCollectionUnlessTheBackupIsAutomatic) {
+TEST_F(Backups, LostImageKeepsOlderChunksUnlessTheBackupIsAutomatic) {
   const CollectionOptions options{
       .release_automatic_backup = [&] { return backups.release_automatic_backup(*session); }};
   unwrap(backups.replace_automatic_backup(*session));
@@ -166,7 +166,8 @@ TEST_F(Backups, LostImageStopsCollectionUnlessTheBackupIsAutomatic) {
   const auto report = collect_garbage(etcd, store, options, contexts);
   ASSERT_FALSE(report);
   EXPECT_TRUE(report.error().message.contains(std::format("backup {}", manual.sequence)));
-  EXPECT_EQ(store.sweeps.size(), 1);
+  ASSERT_EQ(store.sweeps.size(), 2);
+  EXPECT_EQ(store.sweeps.back().min_upload_id, manual.sequence);
 }
 
 TEST_F(Backups, PutThatFindsTheStoreFullGetsTheSpaceOfTheAutomaticBackupAndOfDrafts) {

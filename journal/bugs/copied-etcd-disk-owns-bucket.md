@@ -1,0 +1,16 @@
+# A cluster that was recovered from a copied etcd disk collected the bucket
+
+**Found by.** A model that read release 0.3.0 suspected it, and another reproduced it.
+
+**Symptom.** After `recover --new-cluster` on an old copy, `gc` deleted the original cluster's later commits.
+
+**Cause.** The copy had the ID that `owner.json` names.
+
+**Fix.** `--new-cluster` drops that ID, so collection and backups wait for `metadata claim-bucket`, as after a restore into a new etcd.
+
+**Cost.** One more step after `--new-cluster` on S3.
+
+**Left.** A copy of a single member's disk that is started with no recovery cannot be told from the original.
+
+**Test.** `test_new_cluster_from_a_copied_disk_does_not_own_the_bucket` in
+`tests/integration/maintenance/test_blocked_collection.py`.

@@ -1,0 +1,18 @@
+# A full store node on btrfs stayed full
+
+**Found by.** The documents of release 0.3.0 admitted it, and a model reproduced it.
+
+**Symptom.** After `rm` of every file, saves still gave `ENOSPC`.
+
+**Cause.** A sweep overwrites index entries, and the release of a backup overwrites `recovery.json`. On btrfs both need free blocks.
+
+**Fix.** A node creates those files with `FS_NOCOW_FL`.
+
+**Failed attempt.** A reserve of a sixteenth of the disk, computed from `statvfs`. btrfs reported its free space tens of MiB late, so puts
+used the reserve up.
+
+**Left.** The flag has no effect on existing files, or on another copy-on-write filesystem. `store_node.capacity` keeps space free there.
+
+**Test.** `test_full_node_on_btrfs_is_swept` in
+`tests/integration/faults/test_store_disks.py`.
+It is skipped without `mkfs.btrfs`.
