@@ -15,8 +15,9 @@ A draft counted as published while a head had the same tree, and compaction repl
 ## Fix
 
 The commit that publishes a first save deletes its draft from the history. A draft that `sparsefs restore` has committed
-stays there, and can still be listed again.
+stays there with its author, and from format version 4 that commit records the draft's sequence.
 
 ## Test
 
-`test_published_draft_leaves_the_history` in `tests/integration/semantics/test_draft_publication.py`.
+`test_published_draft_leaves_the_history` in `tests/integration/semantics/test_draft_publication.py`, and
+`test_restored_draft_stays_published_after_compaction` in `tests/integration/maintenance/test_compaction.py`.

@@ -6,7 +6,7 @@
 
 **Cause.** The TOML library recurses for each nested table.
 
-**Fix.** **Open; no fix was built.**
+**Fix.** A chain of over 127 dots is refused before the parser runs, and values nest at most 16 deep. A limit for each line or for the
+file would refuse long lists of hosts.
 
-**Test.** `test_key_with_very_many_dots_is_refused` in `tests/integration/cli/test_unusual_input.py`, an expected
-failure.
+**Test.** `test_key_with_very_many_dots_is_refused` and the two tests after it in `tests/integration/cli/test_unusual_input.py`.

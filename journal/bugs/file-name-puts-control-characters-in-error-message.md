@@ -6,8 +6,8 @@
 
 **Cause.** Only tables replace control characters.
 
-**Fix.** **Open; no fix was built.** Some messages have several lines of their own, so names must be escaped where they
-enter.
+**Fix.** The final message of a command and a usage error replace them too, U+0080 to U+009F included. Commands that read a config or
+start processes keep their line breaks, since their messages have several lines; they quote the names that they find in the filesystem.
 
-**Test.** `test_error_message_has_no_control_character_of_a_file_name` in `tests/integration/cli/test_unusual_input.py`,
-an expected failure.
+**Test.** `test_error_message_has_no_control_character_of_a_file_name` and `test_usage_error_has_no_control_character_of_an_argument` in
+`tests/integration/cli/test_unusual_input.py`.

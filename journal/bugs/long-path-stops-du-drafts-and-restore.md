@@ -6,7 +6,8 @@
 
 **Cause.** The length of the path is what bounds their recursion.
 
-**Fix.** **Open; no fix was built.**
+**Fix.** They work through descriptors, so `PATH_MAX` never applied. The bounds are now 2,048 levels and 65,535 bytes. Past those,
+`du` and `drafts` name the directory, print the rest and exit with 1; `restore`, `clone` and `diff` still fail.
 
-**Test.** `test_long_path_does_not_stop_commands_on_its_ancestors` in `tests/integration/cli/test_unusual_input.py`, an
-expected failure.
+**Test.** `test_long_path_does_not_stop_commands_on_its_ancestors` and `test_file_beyond_path_max_is_counted_and_restored` in
+`tests/integration/cli/test_unusual_input.py`.

@@ -7,13 +7,13 @@ a save of 8 MiB gave `ENOSPC`, and its request for space deleted every draft.
 
 **Cause.** Repair stops only at a node that refuses puts, and keeps no reserve for the hosts.
 
-**Fix.** While a node is dead, repair leaves the last eighth of each node to the hosts, as compaction does. It uses that space for a
+**Fix.** While a node is dead or its disk has failed, repair leaves the last eighth of each node to the hosts, as compaction does. It uses that space for one fragment of a
 chunk that one more loss would destroy, and for every chunk once the node is removed. The target checks the limit with each
 put, since one batch of the workers can exceed a small node's reserve. Drafts stay until a repair pass has reached every node,
 because that pass deletes the rebuilt copies of a node that has returned.
 
 **Cost.** In a store that a rebuild would fill beyond seven eighths, chunks stay short of full redundancy until the node
-returns, is removed, or another is added. `status` fails meanwhile. With one parity fragment, a rebuild can still fill the store.
+returns, is removed, or another is added. `status` fails meanwhile. With m nodes missing, a rebuild can still fill the store.
 
 **Test.** `test_rebuild_leaves_space_for_a_small_save` and `test_rebuild_uses_the_reserve_of_the_hosts` in
 `tests/integration/faults/test_store_disks.py`, and `Backups.FullStoreKeepsDraftsUntilRepairHasReachedEveryNode`.

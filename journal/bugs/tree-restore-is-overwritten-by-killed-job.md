@@ -6,8 +6,14 @@
 
 **Cause.** The head still equals the snapshot's, so the restore skips the file, and the commit finds its base.
 
-**Fix.** **Open; no fix was built.** Replacing every file that some host holds would also replace those of readers, and
-the holders do not say who writes.
+**Fix.** If a host holds an unchanged file, the restore commits its head again, in place and with the same mtime, and then compares
+it once more. The background commit has lost its base, and becomes a draft. With `conflict=refuse` it used to accept an equal
+revision as its base, and now requires the same commit.
 
-**Test.** `test_restore_outlasts_the_background_commit_of_a_killed_job` in
-`tests/integration/maintenance/test_restore_targets.py`, an expected failure.
+**Not chosen.** Replacing each held file: a lock file would lose its inode.
+
+**Left.** A file that has never had a commit, that has a set-ID bit, or that the caller may not write is still skipped.
+
+**Cost.** One query for each file, and one more history entry for each unchanged file that is open, also by a reader.
+
+**Test.** `test_restore_outlasts_the_background_commit_of_a_killed_job` in `tests/integration/maintenance/test_restore_targets.py`.

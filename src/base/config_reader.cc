@@ -3,6 +3,7 @@
 #include <spdlog/fmt/ranges.h>
 // toml++ asserts on some malformed input, such as "[.name]", just before the code that reports it as an error.
 #define TOML_ASSERT(condition) static_assert(true)
+#define TOML_MAX_NESTED_VALUES 16
 // Its whitespace test also declares U+00A1 to U+0499 unreachable, which "é" in a key or after a value reaches.
 #include <toml++/impl/preprocessor.h>
 #pragma push_macro("TOML_UNREACHABLE")
@@ -26,6 +27,7 @@ namespace sparsefs {
 namespace {
 
 constexpr uint64_t kMaxConfigSize = kMiB;
+constexpr size_t kMaxKeyDotCount = 127;  // No host name has more.
 constexpr std::string_view kWhitespace = " \t\r";
 
 using UnitTable = std::map<std::string, uint64_t>;
@@ -63,7 +65,36 @@ bool quote_quantity(std::string& text, size_t line_number) {
   return true;
 }
 
+// Returns the offset of the first token after the key component at `offset`, or npos if there is no such component.
+size_t skip_key_component(std::string_view text, size_t offset) {
+  const size_t start = text.find_first_not_of(kWhitespace, offset);
+  if (start == std::string_view::npos) return start;
+  size_t end = start + 1;
+  if (const char quote = text[start]; quote == '"' || quote == '\'') {
+    while (end < text.size() && text[end] != quote) end += quote == '"' && text[end] == '\\' ? 2 : 1;
+    ++end;
+  } else {
+    end = text.find_first_of(" \t\r\n.,=#\"'", start);
+  }
+  return end == start ? std::string_view::npos : text.find_first_not_of(kWhitespace, end);
+}
+
+// toml++ recurses for each component of a dotted key, with no limit. This also counts the dots in strings and comments.
+Status check_key_depth(std::string_view text, const std::filesystem::path& path) {
+  std::vector<uint8_t> earlier_dot_counts(text.size());
+  for (size_t dot = text.find('.'); dot != std::string_view::npos; dot = text.find('.', dot + 1)) {
+    if (earlier_dot_counts[dot] == kMaxKeyDotCount) {
+      return make_error(ErrorCode::kInvalidArgument, "{}:{}: a dotted name has at most {} dots", path.string(),
+                        1 + std::ranges::count(text.substr(0, dot), '\n'), kMaxKeyDotCount);
+    }
+    if (const size_t next = skip_key_component(text, dot + 1); next < text.size())
+      earlier_dot_counts[next] = std::max<uint8_t>(earlier_dot_counts[next], earlier_dot_counts[dot] + 1);
+  }
+  return {};
+}
+
 Result<toml::table> parse_toml(std::string text, const std::filesystem::path& path) {
+  TRY(check_key_depth(text, path));
   if (text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff")) {
     return make_error(ErrorCode::kInvalidArgument, "{}: the file is UTF-16; save it as UTF-8", path.string());
   }
@@ -87,6 +118,9 @@ Status apply_override(toml::table& root, const std::string& assignment) {
     return make_error(ErrorCode::kInvalidArgument, "'{}' does not have the form section.key=value", assignment);
   }
   std::string_view key = trim_whitespace(std::string_view(assignment).substr(0, separator));
+  if (std::cmp_greater(std::ranges::count(key, '.'), kMaxKeyDotCount)) {
+    return make_error(ErrorCode::kInvalidArgument, "--set: a key has at most {} dots", kMaxKeyDotCount);
+  }
   const std::string value = assignment.substr(separator + 1);
   toml::table* table = &root;
   for (size_t dot = key.find('.'); dot != std::string_view::npos; dot = key.find('.')) {

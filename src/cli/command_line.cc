@@ -8,6 +8,7 @@
 #include "base/config_reader.h"
 #include "base/process.h"
 #include "cli/command.h"
+#include "cli/output.h"
 
 namespace sparsefs::cli {
 namespace {
@@ -116,6 +117,9 @@ int run_command_line(int argc, char** argv, const std::stop_token& stop_token) {
   CLI::App root("A shared filesystem for editing very large files in place.", "sparsefs");
   root.set_version_flag("--version", "sparsefs " SPARSEFS_VERSION);
   root.require_subcommand(0, 1);
+  root.failure_message([](const CLI::App* app, const CLI::Error& error) {
+    return CLI::FailureMessage::simple(app, CLI::Error(error.get_name(), replace_control_characters(error.what())));
+  });
   const auto commands = add_subcommands(root);
   try {
     root.parse(argc, argv);
@@ -132,7 +136,10 @@ int run_command_line(int argc, char** argv, const std::stop_token& stop_token) {
   Status status = commands.at(selected)->run(stop_token);
   if (status && !std::cout.flush() && errno != EPIPE) status = make_system_error("cannot write to standard output");
   if (status) return 0;
-  std::cerr << kErrorPrefix << status.error().message << '\n';
+  // Only the problems of a config and the logs of a cluster's processes have several lines.
+  const bool keeps_line_breaks =
+      selected->get_option_no_throw("--set") != nullptr || selected->get_option_no_throw("--dir") != nullptr;
+  std::cerr << kErrorPrefix << replace_control_characters(status.error().message, keeps_line_breaks) << '\n';
   return 1;
 }
 

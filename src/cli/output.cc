@@ -19,6 +19,15 @@ void OutputFormat::print(const nlohmann::json& value, std::string_view text) con
   std::cout << text << std::flush;
 }
 
+std::string replace_control_characters(std::string text, bool keeps_line_breaks) {
+  for (size_t index = 0; index < text.size(); ++index) {
+    const auto byte = static_cast<unsigned char>(text[index]);
+    if (byte == 0xc2 && (text[index + 1] & 0xe0) == 0x80) text.replace(index, 2, "??");  // U+0080 to U+009F.
+    if (std::iscntrl(byte) && (byte != '\n' || !keeps_line_breaks)) text[index] = '?';
+  }
+  return text;
+}
+
 std::string format_table(const TableRows& rows) {
   std::vector<size_t> widths;
   for (const auto& row : rows) {
@@ -32,7 +41,7 @@ std::string format_table(const TableRows& rows) {
     for (size_t column = 0; column < row.size(); ++column) {
       line += row[column] + std::string(widths[column] + 2 - row[column].size(), ' ');
     }
-    std::ranges::replace_if(line, [](unsigned char byte) { return std::iscntrl(byte); }, '?');
+    line = replace_control_characters(std::move(line));
     text += line.substr(0, line.find_last_not_of(' ') + 1) + '\n';
   }
   return text;

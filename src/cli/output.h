@@ -25,4 +25,7 @@ using TableRows = std::vector<std::vector<std::string>>;
 // Aligns the columns, and replaces control characters, which a terminal would interpret.
 std::string format_table(const TableRows& rows);
 
+// Replaces each byte of a control character by '?', so that a file name cannot forge a line or control the terminal.
+std::string replace_control_characters(std::string text, bool keeps_line_breaks = false);
+
 }  // namespace sparsefs::cli

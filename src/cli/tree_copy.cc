@@ -135,7 +135,57 @@ Status set_policy(const OpenDirectory& directory, const metadata::PolicyValues& 
   return {};
 }
 
-// The first phase of a restore: clones entries into a staging directory, and changes nothing else.
+// The name appears only with the policy, because a second run keeps the policy of an existing directory.
+Result<OpenDirectory> create_subdirectory_with_policy(const OpenDirectory& parent, const std::string& name,
+                                                      const metadata::PolicyValues& policy) {
+  if (policy.empty()) return create_private_subdirectory(parent, name);
+  const std::string temporary_name = ".restore-" + generate_random_id();
+  OpenDirectory directory = TRY(create_private_subdirectory(parent, temporary_name));
+  directory.path = parent.path / name;
+  const int descriptor = parent.file.descriptor();
+  const Status status = set_policy(directory, policy).and_then([&] {
+    return parent.check_call(
+        ::renameat2(descriptor, temporary_name.c_str(), descriptor, name.c_str(), RENAME_NOREPLACE), "create", name);
+  });
+  if (status) return directory;
+  std::ignore = remove_tree(parent, temporary_name);
+  return std::unexpected(status.error());
+}
+
+// False too if the mount is of a release that cannot tell.
+bool has_holders(const OpenDirectory& directory, const struct stat& attributes) {
+  const auto holders =
+      fuse::query_open_file(directory.file, directory.path, {{"command", "holders"}, {"inode", attributes.st_ino}});
+  return holders && !holders->empty();
+}
+
+// Makes the head a new commit, so that the commit of a killed job, which requires its base, becomes a draft.
+Status commit_head_again(const OpenDirectory& directory, const std::string& name) {
+  const File file = TRY(directory.open_file(name, O_RDWR));
+  const std::filesystem::path path = directory.path / name;
+  const auto identity = TRY(fuse::query_open_file(file, path, {{"command", "snapshot"}, {"action", "identify"}}));
+  TRY(fuse::query_open_file(file, path,
+                            {{"command", "restore"}, {"sequence", identity["sequence"]}, {"keeps_mtime", true}}));
+  return {};
+}
+
+// Whether the entry `name` of `target` equals that of `source`, and stays so. False if they cannot be compared.
+bool confirm_unchanged_entry(const std::string& name, const OpenDirectory& source, const struct stat& attributes,
+                             const OpenDirectory& target, const struct stat& old_attributes) {
+  const auto is_equal = [&] {
+    return compare_entries(name, source, attributes, target, old_attributes) == EntryDifference::kNone;
+  };
+  // Asked first, since the comparison opens the file. A commit could clear a set-ID bit.
+  const bool is_held =
+      (old_attributes.st_mode & (S_IFMT | S_ISUID | S_ISGID)) == S_IFREG && has_holders(target, old_attributes);
+  if (!is_equal()) return false;
+  if (!is_held) return true;
+  // It fails for a read-only file, and for one without a commit, such as a lock file, which must keep its inode.
+  std::ignore = commit_head_again(target, name);
+  return is_equal();
+}
+
+// The first phase of a restore: clones entries into a staging directory, and changes no name or contents.
 class RestorePlanner {
  public:
   RestorePlanner(const OpenDirectory& staging, const struct stat& target_attributes, bool deletes_extra_entries,
@@ -181,7 +231,7 @@ class RestorePlanner {
         // An entry that cannot be compared is replaced, and so is each name of a file that has several in the source.
         // If the source has separate files for the names of an old one, only the first name stays.
         if (has_counterpart && attributes.st_nlink == 1 &&
-            compare_entries(name, source, attributes, *target, old_entry.mapped()) == EntryDifference::kNone &&
+            confirm_unchanged_entry(name, source, attributes, *target, old_entry.mapped()) &&
             (old_entry.mapped().st_nlink == 1 || kept_inode_numbers_.insert(old_entry.mapped().st_ino).second)) {
           continue;
         }
@@ -233,7 +283,6 @@ class RestorePlanner {
 Status apply_plan(const PlannedEntry& plan, const OpenDirectory& staging, const OpenDirectory& target,
                   bool deletes_extra_entries, RestoreReport& report) {
   make_writable(target);
-  TRY(set_policy(target, plan.own_policy));
   for (const PlannedEntry& entry : plan.children) {
     if (entry.removes_old_entry) TRY(remove_tree(target, entry.name));
     if (!entry.staged_name.empty()) {
@@ -244,7 +293,8 @@ Status apply_plan(const PlannedEntry& plan, const OpenDirectory& staging, const 
       continue;
     }
     const OpenDirectory subdirectory =
-        TRY(entry.is_new ? create_private_subdirectory(target, entry.name) : target.open_subdirectory(entry.name));
+        TRY(entry.is_new ? create_subdirectory_with_policy(target, entry.name, entry.own_policy)
+                         : target.open_subdirectory(entry.name));
     TRY(apply_plan(entry, staging, subdirectory, deletes_extra_entries, report));
     TRY(copy_attributes(subdirectory, ".", entry.attributes));
   }
@@ -360,8 +410,9 @@ Result<std::vector<std::filesystem::path>> create_parents(const std::filesystem:
   metadata::PolicyValues inherited = TRY(read_policy(source_directory, "policy"));
   for (const auto& [key, value] : TRY(read_policy(source_directory, "own_policy"))) inherited.erase(key);
   for (const std::filesystem::path& path : paths) {
-    const OpenDirectory parent = TRY(create_private_subdirectory(TRY(open_parent_directory(path)), path.filename()));
-    if (path == paths.back()) TRY(set_policy(parent, inherited));
+    const OpenDirectory parent =
+        TRY(create_subdirectory_with_policy(TRY(open_parent_directory(path)), path.filename(),
+                                            path == paths.back() ? inherited : metadata::PolicyValues()));
     TRY(copy_attributes(parent, ".", attributes));
   }
   return paths;

@@ -46,12 +46,14 @@ Result<File> OpenDirectory::open_file(const std::string& name, int flags) const 
 }
 
 Result<OpenDirectory> OpenDirectory::open_subdirectory(const std::string& name) const {
-  // This also bounds the depth of each recursion.
-  if (path.native().size() + name.size() >= PATH_MAX) {
-    return make_error(ErrorCode::kNameTooLong, "a path below {} exceeds the limit of {} bytes", path.string(),
-                      PATH_MAX);
+  // These bound the stack and the memory of each recursion. Any path within PATH_MAX is within both.
+  constexpr size_t kMaxDepth = 2048;
+  constexpr size_t kMaxPathLength = 65535;
+  if (depth == kMaxDepth || path.native().size() + name.size() >= kMaxPathLength) {
+    return make_error(ErrorCode::kNameTooLong, "the path {:.256}... exceeds the limit of {} bytes or {} levels",
+                      path.string(), kMaxPathLength, kMaxDepth);
   }
-  return OpenDirectory{TRY(open_file(name, O_RDONLY | O_DIRECTORY)), path / name};
+  return OpenDirectory{TRY(open_file(name, O_RDONLY | O_DIRECTORY)), path / name, depth + 1};
 }
 
 Result<struct stat> OpenDirectory::read_attributes() const {

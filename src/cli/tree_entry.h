@@ -14,6 +14,7 @@ namespace sparsefs::cli {
 struct OpenDirectory {
   File file;
   std::filesystem::path path;  // For messages.
+  size_t depth = 0;            // Below the directory that was opened by its path.
 
   static Result<OpenDirectory> open(const std::filesystem::path& path);
   Result<OpenDirectory> open_subdirectory(const std::string& name) const;

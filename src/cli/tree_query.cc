@@ -21,7 +21,8 @@ class TreeWalker {
       if (stop_token_.stop_requested()) return make_error(ErrorCode::kCancelled, "interrupted");
       Status status = visit_entry(directory, name);
       if (status || has_error_code(directory.read_entry_attributes(name), ErrorCode::kNotFound)) continue;
-      if (status.error().code != ErrorCode::kPermissionDenied) return status;
+      if (status.error().code != ErrorCode::kPermissionDenied && status.error().code != ErrorCode::kNameTooLong)
+        return status;
       std::cerr << format_table({{status.error().message}});
       ++denied_count_;
     }

@@ -62,7 +62,8 @@ class RestoreCommand : public Command {
         TRY(fuse::query_mount(path_, {{"command", "restore"}, {"sequence", sequence}}, O_RDWR));
     // An open replaces the attributes that this host has cached.
     std::ignore = File::open(path_, O_RDONLY);
-    std::println("restored sequence {} of {} as sequence {}", sequence, path_.string(), new_sequence);
+    std::println("restored sequence {} of {} as sequence {}", sequence, replace_control_characters(path_.string()),
+                 new_sequence);
     return {};
   }
 

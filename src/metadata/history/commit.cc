@@ -21,6 +21,7 @@ constexpr Duration kWaiterTimeout{2000};
 constexpr size_t kMinRoundsBeforeEviction = 3;
 // An older release drops the author when it rewrites a record.
 constexpr uint64_t kMinAuthorFormatVersion = 3;
+constexpr uint64_t kMinRestoredDraftFormatVersion = 4;
 
 // Learns the outcome of the commits that were sent on one pin, and keeps the pin's state in step with etcd. Each
 // commit is conditional on the pin's commit key and writes its record there. An empty value is a cancellation.
@@ -175,8 +176,11 @@ class Committer {
   }
   // Equal contents are no conflict for a policy, as when two hosts truncate one lock file.
   bool is_base(const Head& head) const {
-    return head.sequence == base_.head.sequence ||
-           (request_.conflict != ConflictPolicy::kReplace && head.revision == base_.head.revision);
+    // A restore of an unchanged file commits the same revision again, which must stop a killed job's commit.
+    const bool accepts_equal_revision =
+        request_.conflict == ConflictPolicy::kAppend ||
+        (request_.conflict == ConflictPolicy::kRefuse && request_.kind != CommitKind::kBackground);
+    return head.sequence == base_.head.sequence || (accepts_equal_revision && head.revision == base_.head.revision);
   }
   std::string get_history_key() const { return keys::format_history_entry(target_.inode_id, request_.commit_id); }
 
@@ -368,6 +372,8 @@ class Committer {
                          .time = get_wall_time(),
                          .written_bytes = request_.is_draft ? request_.written_bytes : std::nullopt}};
     if (etcd_.get_format_version() >= kMinAuthorFormatVersion) record.entry.author = request_.author;
+    if (etcd_.get_format_version() >= kMinRestoredDraftFormatVersion)
+      record.entry.restored_draft_sequence = request_.restored_draft_sequence;
     if (is_guarded()) record.entry.head.guard_locks = request_.guard_locks;
     etcd::Transaction transaction{make_conditions(), {etcd::Put{get_history_key(), encode_commit(record)}}};
     std::ranges::copy(order_conditions, std::back_inserter(transaction.conditions));

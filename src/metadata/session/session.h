@@ -74,6 +74,7 @@ struct CommitRequest {
   EntryName guarded_name;
   // If not empty, the history key of the draft that `revision` comes from. The commit deletes it.
   std::string published_draft_key;
+  etcd::Sequence restored_draft_sequence = 0;  // As in HistoryEntry.
   // The commit fails with kStale if replaces_guarded_update() holds. A draft and an append to the head ignore them.
   std::vector<GuardLock> guard_locks;
 };

@@ -82,9 +82,13 @@ bool ControlQueries::lacks_write_token(const KernelInode& node, std::string_view
 Result<json> ControlQueries::describe_history(InodeId inode_id, const CallContext& context) {
   json history = json::array();
   std::map<std::string, json> later_head_sequences;  // By revision ID.
+  std::map<etcd::Sequence, json> restore_sequences;  // By the sequence of the draft, which compaction keeps.
   for (const metadata::HistoryEntry& entry : TRY(metadata::list_file_revisions(directory_tree_, inode_id, context))) {
     const std::string revision_id = encode_hex(format::compute_revision_id(entry.head.revision).bytes);
     if (entry.was_head) later_head_sequences[revision_id] = entry.head.sequence;
+    restore_sequences[entry.restored_draft_sequence] = entry.head.sequence;
+    json published_sequence = restore_sequences[entry.head.sequence];
+    if (published_sequence.is_null()) published_sequence = later_head_sequences[revision_id];
     history.push_back({{"revision", revision_id},
                        {"sequence", entry.head.sequence},
                        {"size", entry.head.revision.size},
@@ -95,7 +99,7 @@ Result<json> ControlQueries::describe_history(InodeId inode_id, const CallContex
                        {"base_sequence", entry.base_sequence},
                        {"replaced_sequence", entry.replaced_sequence},
                        {"was_head", entry.was_head},
-                       {"published_sequence", entry.was_head ? json() : later_head_sequences[revision_id]},
+                       {"published_sequence", entry.was_head ? json() : published_sequence},
                        {"is_synced", entry.head.is_synced}});
   }
   return history;
@@ -145,7 +149,7 @@ Result<json> ControlQueries::describe_differences(InodeId inode_id, const json& 
   return ranges;
 }
 
-Result<json> ControlQueries::restore_revision(Handle& handle, InodeId inode_id, const json& sequence,
+Result<json> ControlQueries::restore_revision(Handle& handle, InodeId inode_id, const json& sequence, bool keeps_mtime,
                                               const Caller& caller, const CallContext& context) {
   auto* file_handle = dynamic_cast<FileHandle*>(&handle);
   if (file_handle == nullptr || !is_open_for_writing(file_handle->get_open_flags()) || !sequence.is_number_unsigned()) {
@@ -170,9 +174,10 @@ Result<json> ControlQueries::restore_revision(Handle& handle, InodeId inode_id, 
   metadata::CommitRequest request{.commit_id = generate_random_id(),
                                   .base_pin = head.pin,
                                   .revision = source.inode.head.revision,
-                                  .mtime = get_wall_time(),
+                                  .mtime = keeps_mtime ? head.inode.mtime : get_wall_time(),
                                   .source_pins = {source.pin},
                                   .kind = metadata::CommitKind::kSync};
+  if (!entry->was_head) request.restored_draft_sequence = entry->head.sequence;
   if (file_handle->get_author()) request.author = *file_handle->get_author();
   return TRY(session_.commit(request, context)).sequence;
 }
@@ -221,7 +226,8 @@ Result<json> ControlQueries::run_query(Handle& handle, std::string_view text, co
   if (query["command"] == "chunks") return describe_chunks(TRY(list_retained_chunks(environment_, inode.id, caller)));
   if (query["command"] == "diff")
     return describe_differences(inode.id, query["from"], query["to"], query["offset"], context);
-  if (query["command"] == "restore") return restore_revision(handle, inode.id, query["sequence"], caller, context);
+  if (query["command"] == "restore")
+    return restore_revision(handle, inode.id, query["sequence"], query["keeps_mtime"] == true, caller, context);
   return make_error(ErrorCode::kInvalidArgument, "unknown command");
 }
 

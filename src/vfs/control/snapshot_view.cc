@@ -58,7 +58,11 @@ Result<std::vector<metadata::DirectoryEntry>> SnapshotView::list_directory(Kerne
   std::vector<metadata::DirectoryEntry> page;
   if (kind == KernelInodeKind::kSnapshotEntry) {
     const etcd::Sequence snapshot_id = directory.head.sequence;
-    page = TRY(manager_->load_tree_by_id(snapshot_id, contexts))->list_directory(directory.id, after);
+    const auto tree = manager_->load_tree_by_id(snapshot_id, contexts);
+    // glibc takes ENOENT for the end of the directory, which would then seem empty.
+    if (has_error_code(tree, ErrorCode::kNotFound)) return make_error(ErrorCode::kStale, "{}", tree.error().message);
+    if (!tree) return std::unexpected(tree.error());
+    page = (*tree)->list_directory(directory.id, after);
     for (auto& entry : page) entry.inode.id = make_snapshot_inode_number(entry.inode.id, snapshot_id);
     return page;
   }

@@ -173,3 +173,17 @@ def test_mostly_overwritten_chunks_are_rewritten_until_storage_is_within_the_bou
     idle_cluster.add_node("maintenance", {"maintenance.keep_revisions": 1})
     wait_until(lambda: measure_stored_bytes(idle_cluster) < 1.5 * FILE_SIZE, "compaction and collection")
     assert_committed(idle_cluster, "file", contents)
+
+
+def test_restored_draft_stays_published_after_compaction(idle_cluster):
+    directory = idle_cluster.mounts[0]
+    contents = bytearray(publish_file(directory / "file", FILE_SIZE))
+    idle_cluster.run("policy", "set", directory, "commit=fsync")
+    commit_deltas(directory / "file", contents, random.Random(1), *TINY_WRITES)
+    wait_until(lambda: len(idle_cluster.get_log(directory / "file")) == 2, "the draft")
+    idle_cluster.run("restore", directory / "file", idle_cluster.get_log(directory / "file")[0]["sequence"])
+    head = idle_cluster.get_log(directory / "file")[0]
+    idle_cluster.add_node("maintenance")
+    wait_until(lambda: idle_cluster.get_log(directory / "file")[0]["revision"] != head["revision"], "compaction")
+    assert idle_cluster.get_log(directory / "file")[1]["published_sequence"] == head["sequence"]
+    assert idle_cluster.run("drafts", directory, "--json").stdout == "[]\n"

@@ -1,6 +1,7 @@
 """`restore` from a snapshot changes only what it was asked to, and removes data only with --delete."""
 
 import contextlib
+import errno
 import json
 import os
 import shutil
@@ -11,7 +12,7 @@ import sys
 import pytest
 
 from harness.processes import run_command, wait_until
-from support.file_model import BackgroundCall
+from support.file_model import BackgroundCall, expect_errno
 from support.jobs import Job
 from support.maintenance_support import collect_garbage, replace_file
 
@@ -260,14 +261,50 @@ def test_clone_of_a_file_that_this_host_edits_is_one_revision(shared_cluster, sh
         assert len({os.pread(file.fileno(), 4096, index << 30) for index in range(64)}) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the restore skips a file whose head has not changed yet")
-def test_restore_outlasts_the_background_commit_of_a_killed_job(testbed):
+@pytest.mark.parametrize("conflict", ["replace", "refuse"])
+def test_restore_outlasts_the_background_commit_of_a_killed_job(testbed, conflict):
+    testbed.cluster.run("policy", "set", testbed.remote.directory, f"conflict={conflict}")
     base = testbed.publish_file()
+    attributes = (testbed.remote / "model").stat()
     testbed.cluster.run("snapshot", "create", testbed.remote.directory, "good")
     with testbed.stall_store("puts") as wait_for_stall:
         Job(testbed).run_statements("os.write(os.open(path, os.O_WRONLY | os.O_TRUNC), b'half')").kill_process()
         wait_for_stall()
         testbed.cluster.run("restore", testbed.remote.directory, "good")
-    wait_until(lambda: len(testbed.get_log()) > 1, "the end of the background commit")
+    wait_until(lambda: len(b"half") in [entry["size"] for entry in testbed.get_log()], "the background commit")
     testbed.cluster.run("snapshot", "delete", testbed.remote.directory, "good")
     testbed.assert_head(base)
+    new_attributes = (testbed.remote / "model").stat()
+    assert (new_attributes.st_ino, new_attributes.st_mtime_ns) == (attributes.st_ino, attributes.st_mtime_ns)
+
+
+def test_restored_directory_appears_with_its_policy(shared_cluster, directory):
+    """A second run keeps the policy of a directory that the first one has created."""
+    (directory / "checkpoints").mkdir()
+    shared_cluster.run("policy", "set", directory / "checkpoints", "commit=fsync")
+    shared_cluster.run("snapshot", "create", directory, "best")
+    for _ in range(10):
+        (directory / "checkpoints").rmdir()
+        with subprocess.Popen([shared_cluster.binary, "restore", directory, "best"]) as restore:
+            while restore.poll() is None and not (directory / "checkpoints").exists():
+                pass
+            restore.kill()
+        shared_cluster.run("restore", directory, "best")
+        policy = json.loads(shared_cluster.run("policy", "show", directory / "checkpoints", "--json").stdout)
+        assert policy["commit"] == "fsync"
+
+
+def test_directory_of_a_deleted_snapshot_does_not_seem_empty(start_cluster):
+    """`restore --delete` and `rsync --delete` would remove the entries of their target."""
+    cluster = start_cluster(meta=1, stores=1, mounts=1, maintenance=0)
+    directory = cluster.mounts[0]
+    (directory / "model").write_bytes(b"weights")
+    cluster.run("snapshot", "create", directory, "best")
+    descriptor = os.open(directory / ".sparsefs/snapshots/best", os.O_RDONLY)
+    try:
+        cluster.run("snapshot", "delete", directory, "best")
+        cluster.restart("mount-0")  # Empties its cache of snapshots.
+        with expect_errno(errno.ESTALE):
+            os.listdir(descriptor)
+    finally:
+        os.close(descriptor)
