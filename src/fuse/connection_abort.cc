@@ -29,9 +29,11 @@ std::optional<dev_t> find_served_device(procfs::TaskId pid) {
   return std::nullopt;
 }
 
-// Returns false after kDaemonExitTimeout.
-Result<bool> wait_for_daemon_exit(const File& socket, const std::stop_token& stop_token) {
-  for (const Deadline deadline = make_deadline(kDaemonExitTimeout); !has_peer_closed(socket.descriptor());) {
+// Waits until only the zombie main thread is left, and so every descriptor is closed. Returns false after
+// kDaemonExitTimeout.
+Result<bool> wait_for_daemon_exit(procfs::TaskId pid, const std::stop_token& stop_token) {
+  const Deadline deadline = make_deadline(kDaemonExitTimeout);
+  while (procfs::list_threads(pid).value_or(std::vector<procfs::TaskId>{}).size() > 1) {
     if (SteadyClock::now() >= deadline) return false;
     if (!sleep_unless_stopped(Duration(10), stop_token)) return make_error(ErrorCode::kCancelled, "interrupted");
   }
@@ -55,16 +57,16 @@ Status abort_abandoned_connection(const MountOptions& options, const std::stop_t
   if (!socket) return {};
   const auto pid = static_cast<procfs::TaskId>(TRY(get_peer_credentials(*socket)).pid);
   const Result<procfs::TaskStatus> status = procfs::read_status(pid);
-  if (!status || !status->is_zombie || TRY(wait_for_daemon_exit(*socket, stop_token))) return {};
+  if (!status || !status->is_zombie || TRY(wait_for_daemon_exit(pid, stop_token))) return {};
   const std::optional<dev_t> device = find_served_device(pid);
   if (!device || device != get_device(options.mountpoint)) return {};
   spdlog::warn("aborting the connection of process {}, which was killed and cannot exit", pid);
-  if (!File(open_abort_file(*device)).write_at(0, as_byte_span("1"))) {
+  if (write(File(open_abort_file(*device)).descriptor(), "1", 1) != 1) {
     return make_error(ErrorCode::kIo,
                       "cannot abort the connection of killed process {}: run `umount --force {}` as root", pid,
                       options.mountpoint.string());
   }
-  TRY(wait_for_daemon_exit(*socket, stop_token));
+  TRY(wait_for_daemon_exit(pid, stop_token));
   return {};
 }
 
