@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "model/handle_model.h"
 
 namespace sparsefs::model {
@@ -9,9 +11,11 @@ namespace sparsefs::model {
 class DiscardErrorModel {
  public:
   // `is_unreported`: no close has failed for the changes, whose writers died from `first_death_step` to
-  // `last_death_step`.
+  // `last_death_step`. The first of the changes was made at `first_change_step`.
   void record_discard(Certainty is_discarded, Certainty is_unreported, StepIndex first_death_step,
-                      StepIndex last_death_step, StepIndex step);
+                      StepIndex last_death_step, StepIndex first_change_step, StepIndex step);
+  // An fsync, an unlock or a rename by the process has failed.
+  void record_seen_failure(ProcessId process_id) { informed_processes_.insert(process_id); }
   void record_write(Certainty has_written) { is_written_ = is_written_ | has_written; }
 
   // Whether an fsync or a rename by the process gets the error.
@@ -31,6 +35,8 @@ class DiscardErrorModel {
   Certainty is_written_;  // Since the last discard.
   StepIndex first_death_step_ = 0;
   StepIndex last_death_step_ = 0;
+  StepIndex first_change_step_ = 0;  // A process that started earlier is older than the last certain discard.
+  std::set<ProcessId> informed_processes_;
 };
 
 }  // namespace sparsefs::model

@@ -20,6 +20,7 @@ void OpenFileModel::record_change(HandleModel& handle, ProcessId process_id, Cha
                "a change failed, although no fault was injected");
   require_rule(!contents || !is_refused.is_certain, "abandoned", "an inheritor wrote to abandoned changes");
   if (is_refused.is_certain) return;
+  if (!is_dirty() && !has_lost_stores_) first_change_step_ = step_;
   discard_error_.record_write(kUnknown | (contents && change.kind != ChangeKind::kTruncation));
   // A living holder, such as a mapping, may have made the change.
   handle.has_killed_last_closer = handle.has_killed_last_closer & kUnknown;
@@ -56,7 +57,9 @@ Flush OpenFileModel::begin_sync(HandleModel& handle, ProcessId process_id) {
 Flush OpenFileModel::begin_path_truncation(HandleModel& handle, ProcessId process_id) {
   Flush flush = begin_flush(handle, process_id);
   flush.is_close = true;
-  path_truncation_change_ = changes_.size();
+  if (std::max(get_progress().applied_count, path_truncation_change_) + 1 == changes_.size()) {
+    path_truncation_change_ = changes_.size();
+  }
   flush.reports_discard = discard_error_.applies_to_close(host_, process_id, /*has_failed_before=*/false);
   flush.is_refused = flush.is_refused | flush.reports_discard;
   flush.commits = !flush.is_refused.is_certain;
@@ -119,6 +122,7 @@ void OpenFileModel::take_cut(const Flush& flush) {
 void OpenFileModel::end_flush(const Flush& flush, bool has_succeeded) {
   --running_flush_count_;
   HandleModel& handle = *flush.handle;
+  if (!has_succeeded && !flush.is_close) discard_error_.record_seen_failure(flush.process_id);
   if (!flush.is_close || !handle.is_usable() || !handle.is_writable) return;
   const ProcessId id = flush.process_id;
   const ProcessState state = host_.processes.at(id).state;
@@ -226,7 +230,7 @@ void OpenFileModel::check_observation(const Observation& observation) {
   // Stores were lost, although the file has no other change.
   if (has_lost_stores_ && !is_dirty()) {
     const Certainty is_discarded = kUnknown | !observation.revoked_handles.empty();
-    discard_error_.record_discard(is_discarded, kUnknown, first_death_step_, step_, step_);
+    discard_error_.record_discard(is_discarded, kUnknown, first_death_step_, step_, first_change_step_, step_);
   }
   for (HandleModel* handle : observation.revoked_handles) handle->is_revoked = true;
   if (!is_dirty() && (!observation.revoked_handles.empty() || !handles_.has_usable_handle(&HandleModel::is_mappable))) {
@@ -363,7 +367,8 @@ void OpenFileModel::check_end_of_changes(const Observation& observation) {
   if (is_discarded.is_possible) head_.permit_draft(contents_, /*is_required=*/!host_.has_faults);
   discard_error_.record_discard(is_discarded & (kUnknown | (path_truncation_change_ != changes_.size())),
                                 is_abandoned_ | has_failed_in_background_, first_death_step_,
-                                has_failed_in_background_.is_possible ? step_ : last_death_step_, step_);
+                                has_failed_in_background_.is_possible ? step_ : last_death_step_, first_change_step_,
+                                step_);
   if (is_committed) {
     committed_ = *cuts_.back();
   } else {

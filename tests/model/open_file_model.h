@@ -121,8 +121,9 @@ class OpenFileModel {
   StepIndex possible_failed_close_step_ = 0;
   Certainty has_failed_in_background_;
   StepIndex last_sync_step_ = 0;
+  StepIndex first_change_step_ = 0;  // Since the file was last clean.
 
-  size_t path_truncation_change_ = 0;  // The last one. If it is the only change, no call has acknowledged any.
+  size_t path_truncation_change_ = 0;  // The last one that followed no acknowledged, uncommitted change.
   bool has_lost_stores_ = false;
   bool may_be_behind_own_commit_ = false;
   bool is_stopped_ = false;
