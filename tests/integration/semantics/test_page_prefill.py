@@ -3,6 +3,7 @@
 import mmap
 import os
 import random
+import time
 import zipfile
 
 import pytest
@@ -64,17 +65,21 @@ def test_visits_to_the_members_of_a_checkpoint_start_the_prefill_of_its_mapping(
     path = testbed.local / "model.pt"
     wait_until(lambda: path.exists() and path.stat().st_size == len(expected), "the checkpoint")
     with path.open("rb") as file, Mapping(file.fileno(), len(expected), mmap.MAP_SHARED, mmap.PROT_READ) as mapping:
-        with path.open("rb") as visitor:
 
-            def visit_members():
+        def visit_members_once():
+            with path.open("rb") as visitor:
                 for offset in offsets[:5]:
                     os.posix_fadvise(visitor.fileno(), offset // MIB * MIB, MIB, os.POSIX_FADV_DONTNEED)
                     assert os.pread(visitor.fileno(), 4, offset) == b"PK\3\4"
-                return testbed.local.get_counter("page_prefill_bytes") > 0
+                    time.sleep(0.1)
+                has_started = testbed.local.get_counter("page_prefill_bytes") > 0
+                if has_started:
+                    wait_until(lambda: testbed.local.get_counter("page_prefill_bytes") > 48 * MIB, "the prefill")
+                return has_started
 
-            # The mount loads the index in the background, and does not recognize visits that precede it.
-            wait_until(visit_members, "the first prefilled pages")
-            wait_until(lambda: testbed.local.get_counter("page_prefill_bytes") > 48 * MIB, "the prefill")
+        # Each handle loads the index in the background, and does not recognize visits that precede it. An attempt
+        # that loses this race leaves no state, so one pass must start the prefill.
+        wait_until(visit_members_once, "the first prefilled pages")
         if is_changed:
             with path.open("r+b") as writer:
                 for offset in range(0, 80 * MIB, 4 * MIB):  # Every second page is one that the prefill leaves out.

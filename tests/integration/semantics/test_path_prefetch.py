@@ -2,9 +2,11 @@
 
 import contextlib
 import errno
+import math
 import os
 import statistics
 import subprocess
+import time
 from functools import partial
 from itertools import pairwise
 
@@ -15,6 +17,7 @@ from support.file_model import expect_errno
 
 DATASET_DIRECTORY = "a/b/c/d"
 FILE_COUNT = 30
+PERIODIC_REQUEST_SECONDS = {"heartbeat": 5, "filesystem binding": 5, "trackers": 3, "placement": 60, "pins": 60}
 
 
 @pytest.fixture
@@ -60,7 +63,7 @@ def replace_directory(directory, name):
 
 
 def test_reading_an_unchanged_file_at_depth_5_needs_at_most_two_etcd_requests(cluster, directories):
-    """One for the open, and at most one for the close. Heartbeats count too, so a total would depend on the speed."""
+    """One for the open, and at most one for the close. The mount's periodic requests count too."""
     paths = [directories[0] / DATASET_DIRECTORY / str(index) for index in range(FILE_COUNT)]
 
     def count_requests():
@@ -74,11 +77,15 @@ def test_reading_an_unchanged_file_at_depth_5_needs_at_most_two_etcd_requests(cl
 
     for path in paths:
         wait_until(partial(is_read_with_one_request, path), f"a read of {path} with one request")
+    start_time = time.monotonic()
     totals = [count_requests()]
     for path in paths:
         assert path.read_bytes() == b"old"
         totals.append(count_requests())
     assert statistics.median(later - earlier for earlier, later in pairwise(totals)) <= 2, totals
+    seconds = time.monotonic() - start_time
+    periodic_count = sum(math.ceil(seconds / interval) for interval in PERIODIC_REQUEST_SECONDS.values())
+    assert totals[-1] - totals[0] <= 2 * FILE_COUNT + periodic_count, totals
 
 
 @pytest.mark.parametrize("name", ["a/b", DATASET_DIRECTORY], ids=["middle", "last"])

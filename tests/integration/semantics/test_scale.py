@@ -29,13 +29,22 @@ def assert_memory_below(byte_count, limit):
     assert os.environ.get("SPARSEFS_TEST_SANITIZER") or byte_count < limit
 
 
+def count_descriptors(host):
+    return len(os.listdir(f"/proc/{host.get_pid()}/fd"))
+
+
+def wait_for_descriptor_count_below(host, limit):
+    """Counts pooled descriptors too, of which the surplus expires within 40 s."""
+    wait_until(lambda: count_descriptors(host) < limit, f"fewer than {limit} descriptors", timeout=120)
+
+
 def count_unpooled_descriptors(host):
     """Leaves out idle connections and event loops. They expire, and their count follows the recent peak concurrency."""
     stats = host.get_stats()
     descriptors_per_event_loop = 3
     pooled_count = stats["http_idle_connections"] + descriptors_per_event_loop * stats["http_idle_event_loops"]
     assert pooled_count < 320  # A connection or loop that is never reused would add one for each file or commit.
-    return len(os.listdir(f"/proc/{host.get_pid()}/fd")) - pooled_count
+    return count_descriptors(host) - pooled_count
 
 
 def publish_striped_file(testbed, stripe_count):
@@ -223,10 +232,12 @@ def test_file_churn_leaks_no_memory_and_no_descriptors(testbed):
         return get_memory_bytes(pid) - cache_bytes, count_unpooled_descriptors(testbed.local)
 
     initial_memory_bytes, initial_descriptor_count = churn_and_measure()
+    initial_total_count = count_descriptors(testbed.local)
     churn_and_measure()
     memory_bytes, descriptor_count = churn_and_measure()
     assert_memory_below(memory_bytes - initial_memory_bytes, 16 * MIB)
     assert descriptor_count - initial_descriptor_count < 32
+    wait_for_descriptor_count_below(testbed.local, initial_total_count + 32)
 
 
 def test_tree_memory_and_descriptors_level_off_over_1000_commits(testbed):
@@ -247,7 +258,9 @@ def test_tree_memory_and_descriptors_level_off_over_1000_commits(testbed):
         return get_memory_bytes(pid), count_unpooled_descriptors(testbed.local)
 
     initial_memory_bytes, initial_descriptor_count = commit_and_measure()
+    initial_total_count = count_descriptors(testbed.local)
     memory_bytes, descriptor_count = commit_and_measure()
     assert_memory_below(memory_bytes - initial_memory_bytes, 16 * MIB)
     assert descriptor_count - initial_descriptor_count < 32
+    wait_for_descriptor_count_below(testbed.local, initial_total_count + 32)
     testbed.assert_head(expected)
