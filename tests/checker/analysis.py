@@ -232,6 +232,27 @@ def check_published_file(calls: list[Call], report: Report) -> None:
             report.add_violation("atomic-rename", f"read {read['id']} returned replaced file {read['stamp']}")
 
 
+def remove_reads_after_shutdown(calls: list[Call], faults: FaultLog) -> list[Call]:
+    """A stopping mount discards the changes of living sessions. Their writable handles must then fail.
+
+    A new read-only handle gets a commit instead, and so does fstat, for which the kernel names no handle.
+    """
+    usable_times = {}  # By writing session: when its changes were last known to exist.
+    for call in (call for call in calls if "session" in call and not call["error"]):
+        is_own_read = call["kind"] == "read" and not call.get("is_new_handle") and call["session"] in usable_times
+        if call["kind"] in ("write", "truncate") or call.get("is_last") or is_own_read:
+            usable_times[call["session"]] = call["start"]
+
+    def may_follow_discard(call: Call) -> bool:
+        return (
+            (call["kind"] == "stat" or call.get("is_new_handle", False))
+            and call["end"] > usable_times.get(call["session"], math.inf)
+            and faults.has_mount_shutdown(call["start"], call["end"])
+        )
+
+    return [call for call in calls if not may_follow_discard(call)]
+
+
 def check_sessions(calls: list[Call], clock_skew: float, report: Report) -> None:
     for file in sorted({call["file"] for call in calls if "file" in call}):
         FileAnalysis(file, [call for call in calls if call.get("file") == file], clock_skew, report).run_checks()
@@ -258,7 +279,7 @@ def analyze_calls(calls_by_workload: dict[str, list[Call]], faults: list[Call], 
     for workload, unsorted_calls in calls_by_workload.items():
         calls = sorted(unsorted_calls, key=lambda call: call["start"])
         if workload == SESSION_WORKLOAD:
-            check_sessions(calls, clock_skew, report)
+            check_sessions(remove_reads_after_shutdown(calls, fault_log), clock_skew, report)
         else:
             check_workload(workload, calls, fault_log, clock_skew, report)
         check_errors(workload, calls, fault_log, report)

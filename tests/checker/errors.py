@@ -31,7 +31,9 @@ class FaultLog:
 
     def has_mount_shutdown(self, start: float, end: float) -> bool:
         return any(
-            fault["name"].startswith("restart_nodes:mount") and fault["start"] < end and start < fault["end"]
+            fault["name"].startswith(("restart_nodes:mount", "stop_busy_mount"))
+            and fault["start"] < end
+            and start < fault["end"]
             for fault in self._cluster_faults
         )
 
@@ -110,24 +112,33 @@ def check_worker_kills(calls: list[Call], faults: FaultLog, report: Report) -> N
         check_discard_errors(file_calls, [Discard(kill["start"], kill["end"]) for kill in kills], faults, report)
 
 
+def may_cause_discard_error(call: Call) -> bool:
+    if call["error"] == "ESTALE" and not is_close(call):
+        return "process_start" in call  # The process that saw it is exempt, and only `edits` has another.
+    # The close that follows a failed `append_row` is not recorded.
+    is_flush = "reports_discard" in call or call["kind"] in ("close", "append_row")
+    return is_flush and call["error"] in DISCARD_ERRORS
+
+
 def check_failed_sessions(calls: list[Call], faults: FaultLog, report: Report) -> None:
     """A failed flush may end in a discard, which the file's next fsync or rename on that host reports."""
     files_by_session = {call["session"]: call["file"] for call in calls if "session" in call and "file" in call}
-    failure_times: dict[tuple[int, str | None], float] = {}
+    failures_by_file: dict[tuple[int, str | None], list[Call]] = defaultdict(list)
     for call in calls:
-        key = get_process_index(call["id"]), call.get("file", files_by_session.get(call.get("session")))
+        session = call.get("session")
+        failures = failures_by_file[get_process_index(call["id"]), call.get("file", files_by_session.get(session))]
         is_sync = "reports_discard" in call and not is_close(call)
-        if is_sync and key in failure_times:
-            if is_unexplained_eio(call, faults):
-                if not call.get("is_discard_error"):
-                    mark_discard_error(call, report)
-                del failure_times[key]
-            elif not call["error"] and call["reports_discard"] and call["start"] > failure_times[key]:
-                del failure_times[key]
-        # The close that follows a failed `append_row` is not recorded.
-        may_discard = "reports_discard" in call or call["kind"] in ("close", "append_row")
-        if may_discard and call["error"] in DISCARD_ERRORS and not (is_sync and call.get("is_discard_error")):
-            failure_times[key] = max(call["end"], failure_times.get(key, 0))
+        if is_sync and failures and is_unexplained_eio(call, faults):
+            if not call.get("is_discard_error"):
+                mark_discard_error(call, report)
+            failures.clear()
+        elif not call["error"] and call.get("reports_discard"):
+            # A close proves only that the changes of its own session's failed fsync were not discarded.
+            for failure in [failure for failure in failures if failure["end"] < call["start"]]:
+                if is_sync or (failure.get("session") == session and not is_close(failure)):
+                    failures.remove(failure)
+        if may_cause_discard_error(call) and not (is_sync and call.get("is_discard_error")):
+            failures.append(call)
 
 
 def check_errors(workload: str, calls: list[Call], faults: FaultLog, report: Report) -> None:

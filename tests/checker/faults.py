@@ -7,7 +7,7 @@ import random
 import shutil
 import subprocess
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -19,6 +19,7 @@ from harness.cluster import wait_until
 from harness.disk import allocate_free_space
 from harness.proxy import Proxy
 
+ETCD_UNREACHABLE_MESSAGE = "no etcd member in meta.endpoints answered"
 EVIDENCE_TIMEOUT_SECONDS = 30
 REPAIR_TIMEOUT_SECONDS = 180
 
@@ -39,6 +40,38 @@ class Injection:
             time.sleep(0.2)
         return condition()
 
+    def retry_during_etcd_outage(self, command: Callable[[], object]) -> None:
+        """A node or a command that cannot reach etcd at its start exits after a timeout, and systemd starts it again.
+
+        Raises every other error of `command`, and that one too unless another fault had taken etcd's quorum.
+        """
+        while True:
+            start_time = get_time()
+            try:
+                command()
+                return
+            except RuntimeError as error:
+                is_own_outage = not set(self.targets).isdisjoint(self.testbed.list_names("meta"))
+                has_outage = start_time < self.testbed.etcd_outage_end_time and not is_own_outage
+                if not has_outage or ETCD_UNREACHABLE_MESSAGE not in str(error):
+                    raise
+
+    def restart_targets(self, is_cold: bool = False) -> None:
+        cluster = self.testbed.cluster
+
+        def restart_all_or_none() -> None:
+            try:
+                cluster.restart(*self.targets, is_cold=is_cold)
+            except RuntimeError:
+                for name in cluster.get_running_pids().keys() & self.targets:
+                    cluster.kill(name)
+                raise
+
+        self.retry_during_etcd_outage(restart_all_or_none)
+
+    def change_node_state(self, subcommand: str, name: str) -> None:
+        self.retry_during_etcd_outage(lambda: self.testbed.cluster.run_with_config("nodes", subcommand, name))
+
     def get_data_directory(self) -> Path:
         return Path(self.testbed.nodes[self.targets[0]]["data_dir"]).resolve()
 
@@ -47,14 +80,14 @@ def kill_nodes(injection: Injection) -> bool:
     for name in injection.targets:
         injection.testbed.cluster.kill(name)
     time.sleep(injection.seconds)
-    injection.testbed.cluster.restart(*injection.targets)
+    injection.restart_targets()
     return True
 
 
 def restart_nodes(injection: Injection) -> bool:
     cluster = injection.testbed.cluster
     old_pid = cluster.get_node(injection.targets[0])["pid"]
-    cluster.restart(*injection.targets, is_cold=True)
+    injection.restart_targets(is_cold=True)
     return cluster.get_node(injection.targets[0])["pid"] != old_pid
 
 
@@ -68,6 +101,29 @@ def hand_over_mount(injection: Injection) -> bool:
             handover_count += 1
         assert injection.targets[0] in injection.testbed.cluster.get_running_pids(), "a handover ended the mount"
     return handover_count > 0
+
+
+@contextlib.contextmanager
+def _delay_uploads(injection: Injection, latency_ms: int) -> Iterator[None]:
+    """Makes a worker's mount the target, and slows the store, so that many of the mount's flushes are running."""
+    testbed = injection.testbed
+    injection.targets = [f"mount-{injection.generator.randrange(testbed.options.worker_count)}"]
+    for name in testbed.list_names("store"):
+        testbed.cluster.set_faults(name, latency_ms=latency_ms)
+    yield
+    for name in testbed.list_names("store"):
+        testbed.cluster.set_faults(name)
+
+
+def hand_over_busy_mount(injection: Injection) -> bool:
+    with _delay_uploads(injection, latency_ms=50):
+        return hand_over_mount(injection)
+
+
+def stop_busy_mount(injection: Injection) -> bool:
+    """The mount serves the workloads' calls for as long as its last uploads take."""
+    with _delay_uploads(injection, latency_ms=500):
+        return restart_nodes(injection)
 
 
 def pause_nodes(injection: Injection) -> bool:
@@ -236,7 +292,7 @@ def cut_power(injection: Injection) -> bool:
         cluster.kill(name)
         disks[name].restore_power()
     time.sleep(injection.seconds)
-    cluster.restart(*injection.targets)
+    injection.restart_targets()
     return True
 
 
@@ -335,9 +391,9 @@ def corrupt_disk(injection: Injection) -> bool:
 
 
 def drain_node(injection: Injection) -> bool:
-    injection.testbed.cluster.run_with_config("nodes", "drain", injection.targets[0])
+    injection.change_node_state("drain", injection.targets[0])
     time.sleep(injection.seconds + 4)
-    injection.testbed.cluster.run_with_config("nodes", "activate", injection.targets[0])
+    injection.change_node_state("activate", injection.targets[0])
     return True
 
 
@@ -345,7 +401,7 @@ def add_and_remove_node(injection: Injection) -> bool:
     cluster = injection.testbed.cluster
     name = cluster.add_node("store")["name"]
     time.sleep(injection.seconds + 2)
-    cluster.run_with_config("nodes", "drain", name)
+    injection.change_node_state("drain", name)
     wait_until(
         lambda: cluster.run_with_config("nodes", "remove", name, check=False).returncode == 0,
         f"{name} to drain",
@@ -378,17 +434,25 @@ class Fault:
     is_destructive: bool = False
     # Overlaps no fault of an etcd member, since the end of its partition would unblock the same proxies.
     needs_etcd_proxies: bool = False
+    # Runs once, alone, and before the shuffled faults, whose recovery time would excuse its errors.
+    is_initial: bool = False
 
     def excludes_faults_of(self, role: str) -> bool:
         is_server = role != "mount"
         return role in self.roles or (self.is_destructive and is_server) or (self.needs_etcd_proxies and role == "meta")
 
     @property
+    def removes_etcd_quorum(self) -> bool:
+        return "meta" in self.roles and self.target_count != 1
+
+    @property
     def name(self) -> str:
         return f"{self.inject.__name__}:{'+'.join(self.roles)}:{self.target_count or 'all'}"
 
 
+INITIAL_FAULTS = [Fault(inject, ("mount",), is_initial=True) for inject in (hand_over_busy_mount, stop_busy_mount)]
 SHORT_RUN_FAULTS = [
+    *INITIAL_FAULTS,
     Fault(drop_commit_replies, ("mount",)),
     Fault(kill_nodes, ("store",)),
     Fault(kill_nodes, ("mount",)),
@@ -416,6 +480,7 @@ PRIVATE_DISK_FAULTS = [
     *(Fault(fill_disks, (role,), count) for role in ("store", "mount") for count in (1, None)),
 ]
 ALL_FAULTS = [
+    *INITIAL_FAULTS,
     *(
         Fault(inject, (role,), count)
         for inject in (kill_nodes, pause_nodes, partition_nodes)

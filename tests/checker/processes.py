@@ -20,7 +20,7 @@ from checker.host import Host
 from checker.records import AUDITOR_INDEX, Recorder
 from checker.system_calls import exit_with_parent
 from checker.worker import run_worker
-from checker.workloads import SESSION_WORKLOAD, WORKLOADS, policies
+from checker.workloads import SESSION_WORKLOAD, WORKLOADS, drafts, policies
 
 AUDIT_INTERVAL_SECONDS = 0.5
 
@@ -36,6 +36,7 @@ def create_files(mountpoint: Path, worker_count: int, program: Path) -> None:
         workload.create_files(directory / name, worker_count)
     for name, settings in policies.POLICIES.items():
         subprocess.check_output([program, "policy", "set", directory / "policies" / name, *settings])
+    subprocess.check_output([program, "policy", "set", directory / "drafts", *drafts.POLICY])
     layout.create_hot_files(directory)
 
 

@@ -22,6 +22,7 @@ from checker.workloads import SESSION_WORKLOAD, WORKLOADS
 from harness.cluster import wait_until
 
 CONCURRENT_FAULT_COUNT = 2
+INITIAL_FAULT_SECONDS = 2
 LOCAL_CLOCK_SKEW_SECONDS = 0.02
 SHORT_FAULT_SECONDS = [0.2, 1, 2, 3]
 LONG_FAULT_SECONDS = [0.2, 0.5, 1, 2, 3, 5, 12]  # The longest exceeds mount.io_timeout.
@@ -40,7 +41,9 @@ class FaultScheduler:
         self._recorder = Recorder(testbed.options.output_directory / "faults.jsonl", FAULT_INJECTOR_INDEX)
         self._role_locks = {role: threading.Lock() for role in ("maintenance", "meta", "mount", "store")}
         self._schedule_lock = threading.Lock()
-        self._schedule = self._generate_schedule(faults, fault_seconds, time.monotonic() + duration)
+        self._initial_faults = [fault for fault in faults if fault.is_initial]
+        shuffled_faults = [fault for fault in faults if not fault.is_initial]
+        self._schedule = self._generate_schedule(shuffled_faults, fault_seconds, time.monotonic() + duration)
         self._has_failed = False
         self._corrupted_names: set[str] = set()  # Store nodes whose bit rot may still be undetected.
 
@@ -48,7 +51,7 @@ class FaultScheduler:
         self, faults: list[Fault], fault_seconds: list[float], deadline: float
     ) -> Iterator[tuple[Fault, Injection]]:
         generator = random.Random(self._testbed.options.seed)
-        for round_index in itertools.count():
+        for round_index in itertools.count() if faults else ():
             for fault in generator.sample(faults, len(faults)):
                 if self._has_failed or (round_index > 0 and time.monotonic() > deadline):
                     return
@@ -77,9 +80,11 @@ class FaultScheduler:
                 assert self._testbed.nodes[name]["role"] not in fault.roles, f"{name} exited without being stopped"
             if fault.is_destructive:
                 self._wait_for_redundancy(fault, injection.targets)
+            if fault.removes_etcd_quorum:
+                locks.enter_context(self._testbed.record_etcd_outage())
             with self._recorder.record_call("fault", name=fault.name, targets=injection.targets) as result:
                 result["has_fired"] = fault.inject(injection)
-                result["worker_index"] = injection.worker_index
+                result.update(targets=injection.targets, worker_index=injection.worker_index)
                 if fault.is_destructive and "store" in fault.roles:
                     result.update(read_recent_revisions(self._testbed))
 
@@ -97,6 +102,10 @@ class FaultScheduler:
                 raise
 
     def run(self) -> None:
+        generator = random.Random(self._testbed.options.seed)
+        for fault in self._initial_faults:
+            self._inject_fault(fault, Injection(self._testbed, generator, [], INITIAL_FAULT_SECONDS))
+            time.sleep(INITIAL_FAULT_SECONDS)  # The calls that it affected return before the next fault.
         run_concurrently([self._inject_faults] * CONCURRENT_FAULT_COUNT)
 
 

@@ -2,16 +2,18 @@
 
 import contextlib
 import itertools
+import math
 import os
 import subprocess
 import sys
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
 from checker import layout
 from checker.holding_proxy import HoldingEtcdProxy
 from checker.processes import create_files, get_record_path
-from checker.records import Call, load_calls
+from checker.records import Call, get_time, load_calls
 from checker.workloads import WORKLOAD_NAMES
 from harness.cluster import Cluster
 from harness.disk import Disk
@@ -62,6 +64,8 @@ class TestbedOptions:
 class Testbed(contextlib.ExitStack):
     """mount-N carries worker N; the last mount carries the auditor."""
 
+    __test__ = False  # Not a pytest class.
+
     def __init__(self, options: TestbedOptions):
         super().__init__()
         self.options = options
@@ -77,6 +81,7 @@ class Testbed(contextlib.ExitStack):
         self.store_proxies: dict[str, Proxy] = {}
         self.etcd_proxies: dict[str, list[HoldingEtcdProxy]] = {}  # By client: one proxy for each member.
         self.disks: dict[str, Disk] = {}
+        self.etcd_outage_end_time = 0.0  # Of the last fault that removed the quorum. Infinite while it lasts.
         self._clients: dict[int, subprocess.Popen] = {}
         self._start_count = 0
 
@@ -114,6 +119,14 @@ class Testbed(contextlib.ExitStack):
             subprocess.run(["cp", "-r", self.cluster.directory / "logs", self.options.output_directory], check=False)
         for process in self._clients.values():
             process.wait(EXIT_TIMEOUT_SECONDS)
+
+    @contextlib.contextmanager
+    def record_etcd_outage(self) -> Iterator[None]:
+        self.etcd_outage_end_time = math.inf
+        try:
+            yield
+        finally:
+            self.etcd_outage_end_time = get_time()
 
     def start_client(self, index: int, *extra_arguments: str) -> None:
         self._start_count += 1

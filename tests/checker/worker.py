@@ -256,7 +256,7 @@ class Session:
             generator.choice([self._fsync, self._close_duplicate])(self._descriptor)
 
     def _read_range(self, descriptor: int, start: int, end: int) -> None:
-        with self._record("read", range=(start, end)) as result:
+        with self._record("read", range=(start, end), is_new_handle=descriptor != self._descriptor) as result:
             data = layout.read_cells(descriptor, start, end)
             result.update(end=get_time(), extents=decode_cells(data, start))
 

@@ -11,16 +11,32 @@ Each is a module that works in a subdirectory of its name, and defines:
 A call that compares its own result records a difference as `mismatch`, which violates the rule `exact-read`.
 """
 
-from checker.workloads import edits, locks, policies, readers, removals, rotation, snapshots
+from checker.workloads import (
+    drafts,
+    edits,
+    locks,
+    mappings,
+    policies,
+    readers,
+    removals,
+    rotation,
+    saves,
+    snapshots,
+    writers,
+)
 
 SESSION_WORKLOAD = "sessions"
 WORKLOADS = {
+    "drafts": drafts,
     "edits": edits,
     "locks": locks,
+    "mappings": mappings,
     "policies": policies,
     "readers": readers,
     "removals": removals,
     "rotation": rotation,
+    "saves": saves,
     "snapshots": snapshots,
+    "writers": writers,
 }
 WORKLOAD_NAMES = [SESSION_WORKLOAD, *WORKLOADS]

@@ -180,6 +180,8 @@ def _permit_lost_lock_errors(calls: list[Call]) -> None:
     for call in calls:
         if call["kind"] in ("save", "sync_base") and call["session"] in sessions:
             call["fault_errors"] = ["ESTALE"]
+            if not call["error"]:  # The job's later changes do not depend on that lock.
+                sessions.remove(call["session"])
 
 
 def check_calls(calls: list[Call], faults: FaultLog, clock_skew: float, report: Report) -> None:

@@ -241,3 +241,21 @@ def test_oracle_rejects_an_open_of_a_replaced_revision():
     calls[8] = create_call(8, "open", 30, session=8)
     calls[9] = create_call(9, "read", 32, session=8, range=(0, 1), extents=[(0, 1, 2)])
     assert find_violated_rules(calls, revisions) == {"close-to-open"}
+
+
+@pytest.mark.parametrize(
+    ("read_fields", "close_fields", "fault_name", "expected_rules"),
+    [
+        ({"kind": "stat"}, FAILED, "stop_busy_mount", set()),
+        ({"is_new_handle": True}, FAILED, "stop_busy_mount", set()),
+        ({}, FAILED, "stop_busy_mount", {"exact-read"}),
+        ({"kind": "stat"}, {}, "stop_busy_mount", {"exact-read"}),
+        ({"kind": "stat"}, FAILED, "fence_host", {"exact-read"}),
+    ],
+)
+def test_only_a_discard_at_a_shutdown_hides_acknowledged_writes(read_fields, close_fields, fault_name, expected_rules):
+    calls, revisions = create_valid_history()
+    calls[6].update(read_fields, byte_count=0, extents=[])
+    calls[7].update(close_fields)
+    faults = [create_call(1, "fault", 12, 17, name=fault_name)]
+    assert find_violated_rules(calls, revisions, faults=faults) == expected_rules

@@ -26,7 +26,30 @@ def create_head(sequence, checksum):
     return create_call(20 + sequence, "read_revision", name="f", entry=entry, checksum=checksum)
 
 
+JOB_RULES = {"drafts": "draft-publication", "mappings": "mapped-stores", "writers": "shared-save"}
+JOB_HISTORY = [
+    create_call(1, "publish", session=100, method="msync", length=4),
+    create_call(2, "publish", session=100, method="fsync", length=8, is_complete=True, error="EIO"),
+    create_call(3, "publish", session=200, method="fsync", length=8),
+    create_call(4, "remove_job", job_id=200),
+    create_call(20, "read_job", job_id=100, size=8, correct_length=4),
+]
+WRONG_JOB_CHANGES = [
+    {20: {"correct_length": 3}},
+    {2: {"error": None}},
+    {2: {"error": None}, 20: {"size": 9, "correct_length": 8}},
+    {4: {"job_id": 300}},
+    {1: {"method": "rename"}, 20: {"is_temporary": True}},
+]
 VALID_HISTORIES = {
+    **dict.fromkeys(JOB_RULES, JOB_HISTORY),
+    "saves": [
+        create_call(1, "replace", name="f", checksum="first"),
+        create_call(2, "replace", name="f", checksum="failed", error="EIO"),
+        create_call(3, "read_checkpoint", name="f", size=1, checksum="first"),
+        create_call(4, "replace", name="f", checksum="second"),
+        create_call(5, "read_checkpoint", name="f", size=1, checksum="second"),
+    ],
     "edits": [
         create_save(1, 1, "first"),
         create_save(2, 1, "failed", error="EIO", is_last=True),
@@ -104,6 +127,10 @@ def test_oracle_accepts_a_valid_history_only_with_a_final_audit(workload):
 @pytest.mark.parametrize(
     ("workload", "rule", "changes_by_id"),
     [
+        *((workload, rule, changes) for workload, rule in JOB_RULES.items() for changes in WRONG_JOB_CHANGES),
+        ("saves", "whole-save", {5: {"size": 0, "checksum": "empty"}}),
+        ("saves", "whole-save", {3: {"checksum": "second"}}),
+        ("saves", "close-to-open", {5: {"checksum": "first"}}),
         ("edits", "exact-read", {5: {"mismatch": "1 wrong byte"}}),
         ("edits", "exact-revision", {22: {"checksum": "unknown"}}),
         ("edits", "exact-revision", {7: {"checksum": "abandoned"}}),  # An open sees what a killed job wrote.
@@ -187,6 +214,35 @@ def test_successor_of_a_killed_lock_holder_may_get_estale_only_if_that_commit_fa
     changes_by_id = {5: {"kind": "lock"}, 6: RESIZED, 7: COMMITTED, 9: {"error": "ESTALE"}}
     rules = find_violated_rules("edits", changes_by_id | {22: {"checksum": head_checksum}})
     assert ("errors" in rules) == is_violation
+
+
+def test_lost_lock_excuses_no_estale_after_a_successful_flush():
+    changes_by_id = {5: {"kind": "lock"}, 6: RESIZED, 7: COMMITTED, 10: {"error": "ESTALE"}}
+    assert "errors" in find_violated_rules("edits", changes_by_id)
+
+
+@pytest.mark.parametrize(
+    ("flushes", "is_violation"),
+    [
+        ([("close", "EIO")], False),
+        ([("close", "ESTALE")], False),
+        ([("fsync", "EIO")], False),
+        ([("close", "EIO"), ("close", None)], False),
+        ([("close", None)], True),
+        ([("fsync", "ESTALE")], True),
+        ([("fsync", "EIO"), ("close", None)], True),
+        ([("close", "EIO"), ("fsync", None)], True),
+    ],
+)
+def test_late_eio_needs_a_possible_discard(flushes, is_violation):
+    fields = {"reports_discard": True, "fault_errors": ["ESTALE"]}
+    calls = [
+        create_call(call_id, "update", session=1, release=release, error=error, **fields)
+        for call_id, (release, error) in enumerate(flushes, 1)
+    ]
+    calls.append(create_call(90, "update", session=90, release="fsync", error="EIO", **fields))
+    report = analyze_calls({"locks": calls}, [create_call(1, "fault", name="fence_host")], clock_skew=0)
+    assert ("errors" in dict(report.violations)) == is_violation
 
 
 def test_comparison_reports_wrong_bytes_and_a_wrong_length():
