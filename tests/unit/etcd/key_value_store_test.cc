@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "base/metrics.h"
 #include "etcd/etcd_admin.h"
 #include "etcd/etcd_client.h"
 #include "support/etcd_fixture.h"
@@ -136,7 +137,9 @@ std::string format_outcome(const Result<TransactionResult>& result) {
   return text;
 }
 
-TEST(MemoryKeyValueStoreTest, AnswersRandomTransactionsAsEtcdDoes) {
+// Sets `is_complete` unless the client resent a slow transaction, which may then have applied twice.
+void compare_random_transactions(bool& is_complete) {
+  const auto count_retries = [] { return get_counter("etcd_retries", "").Value(); };
   EtcdBackend real;
   MemoryBackend fake;
   // The supervisor announces its version in a key, which takes a revision.
@@ -145,14 +148,24 @@ TEST(MemoryKeyValueStoreTest, AnswersRandomTransactionsAsEtcdDoes) {
   TransactionGenerator generator(1);
   for (int step = 1; step <= 2000; ++step) {
     const Transaction transaction = generator.generate_transaction(fake.store.get_revision());
-    ASSERT_EQ(format_outcome(fake.store.execute(transaction, make_context())),
-              format_outcome(real.store.execute(transaction, make_context())))
-        << "step " << step;
+    const double retry_count = count_retries();
+    const std::string expected = format_outcome(real.store.execute(transaction, make_context()));
+    if (count_retries() != retry_count) return;
+    ASSERT_EQ(format_outcome(fake.store.execute(transaction, make_context())), expected) << "step " << step;
     if (step % 200 != 0) continue;
     real.compact_revisions(fake.store.get_revision() - 5);
     fake.compact_revisions(fake.store.get_revision() - 5);
   }
   EXPECT_GT(fake.store.get_revision(), 500);
+  is_complete = true;
+}
+
+TEST(MemoryKeyValueStoreTest, AnswersRandomTransactionsAsEtcdDoes) {
+  bool is_complete = false;
+  for (int attempt = 0; attempt < 5 && !is_complete && !HasFailure(); ++attempt) {
+    compare_random_transactions(is_complete);
+  }
+  EXPECT_TRUE(is_complete);
 }
 
 TEST(MemoryKeyValueStoreTest, InjectsEachOutcomeOfALostMessage) {

@@ -5,6 +5,7 @@
 #include "metadata/backup/backup_import.h"
 #include "metadata/keys.h"
 #include "support/manual_clock.h"
+#include "support/wait.h"
 
 namespace sparsefs::maintenance {
 namespace {
@@ -182,6 +183,17 @@ TEST_F(Backups, PutThatFindsTheStoreFullGetsTheSpaceOfTheAutomaticBackupAndOfDra
   Collector collector({etcd, *session, store, backups, nullptr, clock}, {}, contexts);
   const std::jthread maintenance([&](const std::stop_token& stop_token) {
     while (sleep_unless_stopped(10ms, stop_token)) EXPECT_TRUE(collector.serve_space_request());
+  });
+  // Each poll of a space request waits for its acceptance, so that the acceptance timeout cannot end the request.
+  etcd.set_fault_hook([this, thread_id = std::this_thread::get_id()](const etcd::Transaction& transaction) {
+    if (std::this_thread::get_id() == thread_id &&
+        std::ranges::contains(transaction.conditions, metadata::keys::kSpaceRequest, &etcd::Compare::key)) {
+      wait_until([this] {
+        const auto request = unwrap(etcd.get(metadata::keys::kSpaceRequest, context));
+        return !request || !request->value.empty();
+      });
+    }
+    return MemoryKeyValueStore::Fault::kNone;
   });
   ReclaimingStore reclaiming_store(store, etcd);
   const auto pin = unwrap(session->create_upload_pin(context));

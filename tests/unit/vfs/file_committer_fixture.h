@@ -8,7 +8,10 @@ namespace sparsefs::vfs {
 // The file `name` starts as "base", which is not synced. `observer` is a second host.
 class FileCommitterTest : public MetadataTest {
  protected:
-  explicit FileCommitterTest(const Options& options = kOptions) : host_options(options) { create_file(); }
+  explicit FileCommitterTest(const Options& options = kOptions, Clock& clock = get_system_clock())
+      : host_options(options), host_clock(clock) {
+    create_file();
+  }
 
   void create_file() {
     name = std::format("file-{}", ++file_count);
@@ -69,12 +72,13 @@ class FileCommitterTest : public MetadataTest {
   static constexpr overlay::OverlayOptions kOverlayOptions{.staging_size = 8 * kMiB};
 
   const Options host_options;
+  Clock& host_clock;
   FaultyChunkStore store;
   std::unique_ptr<metadata::Session> session = start_host(etcd, "host");
   std::unique_ptr<metadata::Session> observer_session = start_host(etcd, "observer");
   metadata::ClusterLocks locks{etcd, get_system_clock(), "host"};
   metadata::ClusterLocks observer_locks{etcd, get_system_clock(), "observer"};
-  SimulatedHost host{*names, *session, locks, store, host_options, kOverlayOptions};
+  SimulatedHost host{*names, *session, locks, store, host_options, kOverlayOptions, {}, host_clock};
   SimulatedHost observer{*names, *observer_session, observer_locks, store, kOptions, kOverlayOptions};
   size_t file_count = 0;
   std::string name;

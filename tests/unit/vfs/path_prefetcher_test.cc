@@ -1,12 +1,19 @@
+#include "support/manual_clock.h"
 #include "vfs/file_committer_fixture.h"
 
 namespace sparsefs::vfs {
 namespace {
 
+// Never advances, so no walk expires, however slowly a test runs.
+Clock& get_stopped_clock() {
+  static ManualClock clock;
+  return clock;
+}
+
 // "a/b/file" is a second link of the fixture's file, and `caller` is in a read-only open of that path.
 class PathPrefetcherTest : public FileCommitterTest {
  protected:
-  PathPrefetcherTest() {
+  PathPrefetcherTest() : FileCommitterTest(kOptions, get_stopped_clock()) {
     unwrap(names->link(inode_id, {inner_id, "file"}, context));
     host.get_processes().path_argument = {"/mnt/a/./b//file", /*is_read_only_open=*/true};
     start_call();
