@@ -1,6 +1,7 @@
 """Which calls may fail: those near a fault, and those that report a discard of acknowledged changes."""
 
 import math
+import re
 from collections import defaultdict
 from dataclasses import dataclass
 
@@ -28,6 +29,12 @@ class FaultLog:
 
     def may_have_killed(self, call: Call) -> bool:
         return any(call["start"] < kill["end"] + RECOVERY_SECONDS for kill in self.worker_kills)
+
+    def has_mount_crash(self, start: float, end: float) -> bool:
+        return not self._is_recorded or any(
+            re.match("(kill_nodes|cut_power):.*mount", fault["name"]) and fault["start"] < end and start < fault["end"]
+            for fault in self._cluster_faults
+        )
 
     def has_mount_shutdown(self, start: float, end: float) -> bool:
         return any(
@@ -157,6 +164,8 @@ def check_errors(workload: str, calls: list[Call], faults: FaultLog, report: Rep
             continue  # The file was renamed or the revision trimmed.
         if call["error"] == "EROFS" and faults.has_mount_shutdown(call["start"], call["end"]):
             continue  # A mount that is shutting down refuses new changes.
+        if call["error"] in ("EINTR", "ENOMEM") and faults.has_mount_crash(call["start"], call["end"]):
+            continue  # Any other error of a running lookup would make the kernel detach bind mounts.
         if call["error"] == "UNFINISHED" and faults.may_have_killed(call):
             continue
         is_explained = faults.may_affect_cluster(session_starts.get(call.get("session"), call["start"]), call["end"])

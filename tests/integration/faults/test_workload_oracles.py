@@ -175,6 +175,15 @@ def test_lock_may_be_lost_only_near_a_fault(fault_id, expected_rules):
     assert find_violated_rules("locks", {}, [create_call(fault_id, "fault", name="fence_host")]) == expected_rules
 
 
+@pytest.mark.parametrize(
+    ("fault_id", "name", "expected_rules"),
+    [(4, "kill_nodes:mount:1", set()), (1, "kill_nodes:mount:1", {"errors"}), (4, "kill_nodes:store:1", {"errors"})],
+)
+def test_call_may_be_interrupted_only_by_the_crash_of_a_mount(fault_id, name, expected_rules):
+    faults = [create_call(1, "fault", name="fence_host"), create_call(fault_id, "fault", name=name)]
+    assert find_violated_rules("locks", {4: {"error": "EINTR"}}, faults) == expected_rules
+
+
 RESIZED = {"protected_bases": "synced"}
 COMMITTED = {"checksum": "abandoned"}
 SURVIVOR = {"process_start": 0}

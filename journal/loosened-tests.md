@@ -1,0 +1,60 @@
+# Review of loosened tests
+
+A model that had written none of them reviewed each change that let a test or an oracle accept more.
+
+## Before 0.3.0
+
+| Commit | What it permitted | Verdict | Now |
+|---|---|---|---|
+| 456dc25 | The checker runs `fsck` before bit rot could be loss m + 1 | It hid [a fault](bugs/status-ignores-bit-rot.md): the manual relied on `status` | Kept, since the manual now requires `fsck` before every erasure. The checker runs it less often than that |
+| 7f6eb03 | A later flush may repeat a failed commit over a newer head | Correct: the writes of a failed `fsync` stay dirty, and the last commit wins | Kept. An oracle test rejects such a commit after the session's last flush |
+| b313290 | `ESTALE` in a job that joined the uncommitted writes of a killed lock holder | Correct, but it covered the whole job | Only until the job's first successful flush |
+| 3615f28 | After a discard, revisions of equal bytes have an unknown synced mark | Too wide, and 328afe0 had already narrowed it to runs with faults, and to those revisions | Kept |
+| 6bca5fa | The median of etcd requests per open, in place of their total | Too wide: 14 of 30 opens could make any number | The total is bounded again, plus the periodic requests of the elapsed time. Its other four tests are as strict as before |
+| 1e3b5b7 | Up to 320 pooled descriptors do not count as a leak | Too wide: a pool that never expires passed | The total must also return to the old limit. The test waits for the expiry |
+| 86d5054 | A handle repeats its visits until the prefill starts | Too wide: a loader makes one pass | Each attempt is one pass on a new handle. The retry stays, because nothing shows when the index has loaded |
+
+## Since 0.3.0
+
+| Change | Verdict | Now |
+|---|---|---|
+| `check_failed_sessions`: any failed flush excuses one later `EIO` | Too wide. `policies` and `locks` get `ESTALE` all the time, so an excuse was nearly always pending | No excuse from an `ESTALE` that the file's only process saw in an `fsync` or unlock, nor from a failed `fsync` that its session then committed |
+| `check_discard_errors`: the closes of one session may fail before the `fsync` | Stricter, since a close no longer uses up the error | Kept |
+| `applies_to_process`: after a failed close and a write, any result | Too wide: it accepted a parent's `fsync` that omits a worker's discarded writes | The error is required of a process that is older than those writes, and has seen no failure. For a later one it depends on the errno, which the model lacks |
+| `may_commit_failed_close` | Correct: such writes are committed or discarded with those of the writer that kept them. It holds for one step | Kept |
+| `path_truncation_change_`: no error or revocation is required after a failed `truncate` by path | Too wide: it applied if the truncation was the last change | Only if no acknowledged change is pending |
+| Any writable handle may be revoked | The promise changed, and the model now requires it of each | Kept |
+| An open may fail after a refused rename | Documented, and limited to one read-only open by that process | Kept |
+| No `max_pending_draft_count`; open flags in each write; a rewritten broken build | They follow the code, and permit nothing | Kept |
+
+## What the checker newly permits
+
+Oracle tests reject each of these outside its condition.
+
+- **`fstat` and new read-only handles, once a stopping mount may have discarded the changes.** The first stop under load gave the
+  head's size to an `fstat` on a revoked handle. The kernel's `fuse_getattr` sends no handle, so the mount cannot refuse that call
+  alone. Reads through the writable handle must still be exact or fail.
+- **`EINTR` or `ENOMEM` during a mount's crash,** the documented cost of [keeping bind mounts](bugs/crash-detaches-nested-bind-mount.md).
+
+## The incomplete 4+2 run
+
+The scheduler was wrong. A mount that cannot reach etcd exits after `meta.connect_timeout`, as documented, and its systemd unit starts
+it again. The scheduler had no such supervisor. Keeping the two faults apart would have tested less, so it repeats the start: only
+after that error, and only if another fault had removed the quorum during the attempt. The same holds for store nodes, maintenance and `nodes drain`.
+The test is `test_failed_start_is_repeated_only_during_an_injected_etcd_outage`.
+
+## Unit tests that fail after a pause
+
+The unit tests, apart from the model and the simulator, ran twice with up to six pauses of 3 s each, by SIGSTOP.
+
+| Test | Cause | Change |
+|---|---|---|
+| `Backups.PutThatFindsTheStoreFull...` | The pause uses up the 3 s in which maintenance must accept a space request. `request_space` then gave up without reading the answer | Each poll of the test waits for the acceptance. That also needs `request_space` to poll once after its deadline |
+| `MemoryKeyValueStoreTest.AnswersRandom...` | The client resends a transaction after 1 s, and a random one is not idempotent | After a resend the comparison starts again on a new etcd. All 2,000 answers must still match |
+| `PathPrefetcherTest.OneCallSees...` | A walk expires after 1 s | A manual clock |
+| `SessionTest.PinOutlivesTheHistoryAndTheFile` | Probably the 2 s that a session's destructor has for its request | None. It failed once, and in none of 40 runs with one pause |
+| `DurabilityTest.IdleRepairPass...` | Unknown | The same |
+
+## A wrong guess
+
+The first audit of `mappings` reported lost stores on both releases. It had read the target of a rename that never happened.
