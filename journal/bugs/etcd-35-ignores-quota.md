@@ -19,4 +19,4 @@ transaction. An etcd without a supervisor, and clients of 0.3.0, are not bounded
 **Cost.** One read a second by the leader's supervisor. The database can exceed the quota by a second of updates.
 
 **Test.** `test_quota_limits_the_updates_of_a_mount` in `tests/integration/faults/test_etcd_space.py`, under `make
-test-etcd-3.5`.
+test`.

@@ -1,4 +1,4 @@
-# A single bundled etcd member confirms a commit before it is on disk (open)
+# A single bundled etcd member confirmed a commit before it was on disk
 
 **Found by.** A model that tested release 0.3.0 without having written it.
 
@@ -8,8 +8,16 @@ frozen disk had the old bytes.
 **Cause.** etcd 3.4.16 applies and answers an entry of a single member while it is still syncing its log. etcd fixed
 that in 3.4.21 and 3.5.5.
 
-**Fix.** None yet. It needs a newer bundled etcd, and a refusal of one member on an older one. Three members, or
-`meta_node.etcd_program` set to 3.5, avoid it.
+**Fix.** A build on Debian bundles Debian's newest etcd 3.5, which was 3.5.30. A supervisor refuses an etcd without the
+fix if it is the only member, or is to become the only voter by `recover --new-cluster`.
 
-**Test.** `test_single_member_acknowledges_no_write_before_it_is_on_disk` in
-`tests/integration/faults/test_etcd_recovery.py` is expected to fail.
+**Not chosen.** conda-forge ends at 3.4.16. Debian 13's 3.5.16 lacks the fix for stale reads after a pause (3.5.28), so
+apt also looks at Debian 14. Should that move to 3.6, the build gets Debian 13's version, and
+`test_bundled_etcd_has_the_fix_for_stale_reads` fails. The stale read itself was never reproduced here, and a client
+does nothing more against it on an older etcd.
+
+**Cost.** Debian's etcd needs glibc 2.34. A build on another system needs `ETCD_PROGRAM`, or bundles 3.4.16 and then needs
+several members. etcd cannot return to 3.4.
+
+**Test.** `test_single_member_acknowledges_no_write_before_it_is_on_disk` and the two tests before it in
+`tests/integration/faults/test_etcd_recovery.py`. The upgrades are in `test_etcd_restarts.py`.

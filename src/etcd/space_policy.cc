@@ -1,27 +1,12 @@
 #include "etcd/space_policy.h"
 
 #include <algorithm>
-#include <array>
-#include <charconv>
-#include <ranges>
 
 #include "base/units.h"
 #include "etcd/compaction_hold.h"
+#include "etcd/version.h"
 
 namespace sparsefs::etcd {
-namespace {
-
-using Version = std::array<int, 3>;
-
-Version parse_version(std::string_view text) {
-  Version version{};
-  for (auto [number, part] : std::views::zip(version, std::views::split(text, '.'))) {
-    std::from_chars(part.data(), part.data() + part.size(), number);
-  }
-  return version;
-}
-
-}  // namespace
 
 bool is_database_full(const EtcdMemberStatus& status, uint64_t quota) {
   return status.has_space_alarm || status.database_size >= quota;
@@ -53,9 +38,7 @@ bool is_defragmentation_urgent(const EtcdMemberStatus& status, uint64_t quota) {
 }
 
 bool is_online_defragmentation_safe(std::string_view version_text, size_t member_count) {
-  const Version version = parse_version(version_text);
-  const auto has_fix_of = [&](const Version& fix) { return version >= fix && version < Version{3, fix[1] + 1, 0}; };
-  return member_count == 1 || has_fix_of({3, 4, 38}) || has_fix_of({3, 5, 23}) || version >= Version{3, 6, 5};
+  return member_count == 1 || has_fix(version_text, {{3, 4, 38}, {3, 5, 23}, {3, 6, 5}});
 }
 
 void CompactionSchedule::add_sample(SteadyClock::time_point now, const EtcdMemberStatus& status) {

@@ -8,6 +8,7 @@
 
 #include "base/file.h"
 #include "base/spawn.h"
+#include "etcd/version.h"
 
 namespace sparsefs::metadata_server {
 namespace {
@@ -43,6 +44,16 @@ Status check_etcd_version(const std::filesystem::path& program, const CallContex
   return make_error(ErrorCode::kUnsupported,
                     "meta_node.etcd_program must be etcd 3.4 or 3.5, but `{} --version` prints \"{}\"",
                     program.string(), line);
+}
+
+Status check_single_voter_support(const std::filesystem::path& program, const CallContext& context) {
+  const std::string line = TRY(read_version_line(program, context));
+  const std::string version = line.substr(line.rfind(' ') + 1);
+  if (etcd::has_fix(version, {{3, 4, 21}, {3, 5, 5}})) return {};
+  return make_error(ErrorCode::kUnsupported,
+                    "{} is etcd {}, which as the only voter acknowledges a write before it is on disk: set "
+                    "meta_node.etcd_program to etcd 3.5.5 or a later 3.5",
+                    program.string(), version);
 }
 
 }  // namespace sparsefs::metadata_server

@@ -11,4 +11,7 @@ namespace sparsefs::metadata_server {
 // writes etcd's private log format before each start.
 Status check_etcd_version(const std::filesystem::path& program, const CallContext& context);
 
+// Fails with kUnsupported if `program`, as the only voter, could lose an acknowledged write in a power loss.
+Status check_single_voter_support(const std::filesystem::path& program, const CallContext& context);
+
 }  // namespace sparsefs::metadata_server

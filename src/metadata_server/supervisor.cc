@@ -91,6 +91,9 @@ class Supervisor {
     TRY(check_etcd_version(etcd_program_, environment_.make_context(kVersionTimeout)));
     TRY(directory_.check_start_allowed());
     const StartupPlan plan = TRY(prepare_startup(environment_, failed_start_count_, consistency_.has_diverged()));
+    if (options_.members.size() == 1 || plan.mode == StartupPlan::Mode::kNewCluster) {
+      TRY(check_single_voter_support(etcd_program_, environment_.make_context(kVersionTimeout)));
+    }
     consistency_.clear_divergence();
     if (plan.mode == StartupPlan::Mode::kNewCluster) TRY(force_new_cluster());
     TRY(directory_.clear_recovery_request());

@@ -8,4 +8,4 @@ test-alerts: $(PROMTOOL)
 	$(abspath $(PROMTOOL)) test rules tests/integration/cli/alert_cases.yml
 
 $(DEBIAN_PROMTOOL):
-	tests/integration/fetch_debian_package.sh promtool $(CURDIR)/.env-promtool
+	packaging/fetch_debian_package.sh promtool $(CURDIR)/.env-promtool '*' trixie

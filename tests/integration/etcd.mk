@@ -1,4 +1,4 @@
-.PHONY: test-etcd-model test-etcd-leader-kills test-etcd-3.5 test-etcd-3.5-sample
+.PHONY: test-etcd-model test-etcd-leader-kills test-etcd-3.4 test-etcd-3.4-sample
 
 # The larger bounds of the model of restarts.
 test-etcd-model:
@@ -10,17 +10,13 @@ test-etcd-leader-kills:
 	SPARSEFS_TEST_LEADER_KILLS=$(LEADER_KILLS) $(MAKE) test-integration TEST_JOBS=0 \
 	  PYTEST_ARGUMENTS='-s tests/integration/faults/test_etcd_restarts.py -k leader_kills'
 
-# ETCD names another program to test. By default apt fetches Debian 13's, and installs nothing.
-DEBIAN_ETCD := $(CURDIR)/.env-etcd/usr/bin/etcd
-ETCD ?= $(DEBIAN_ETCD)
-ETCD_TESTS := tests/integration/faults/test_meta_nodes.py $(wildcard tests/integration/faults/test_etcd_*.py)
+# ETCD names another program to test.
+ETCD ?= $(CONDA_ETCD)
+ETCD_TESTS := $(wildcard tests/integration/faults/test_etcd_*.py)
 
-test-etcd-3.5: $(ETCD)
+test-etcd-3.4:
 	SPARSEFS_TEST_ETCD=$(abspath $(ETCD)) $(MAKE) test-integration PYTEST_ARGUMENTS='$(ETCD_TESTS) $(PYTEST_ARGUMENTS)'
 
-# The part of test-etcd-3.5 that CI runs.
-test-etcd-3.5-sample:
-	$(MAKE) test-etcd-3.5 PYTEST_ARGUMENTS='-k "upgrade or old_or_empty_disk or default_timers or quota_limits"'
-
-$(DEBIAN_ETCD):
-	tests/integration/fetch_debian_package.sh etcd-server $(CURDIR)/.env-etcd
+# The part of test-etcd-3.4 that CI runs.
+test-etcd-3.4-sample:
+	$(MAKE) test-etcd-3.4 PYTEST_ARGUMENTS='-k "old_or_empty_disk or default_timers"'

@@ -8,7 +8,16 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.disk import Disk
-from support.etcd_members import MEMBERS, encode, get_data_directory, kill_members, replace_disk, request_recovery
+from support.etcd_members import (
+    BUNDLED_ETCD_PROGRAM,
+    MEMBERS,
+    PREVIOUS_ETCD_PROGRAM,
+    encode,
+    get_data_directory,
+    kill_members,
+    replace_disk,
+    request_recovery,
+)
 
 
 def flip_bit_in_log_header(directory):
@@ -82,7 +91,22 @@ def test_trust_disk_is_refused_during_an_unfinished_recovery(start_members):
     assert result.returncode != 0 and "is unfinished" in result.stderr
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="etcd 3.4.16 races its reply with the sync of its log")
+def test_single_member_refuses_an_etcd_that_acknowledges_before_its_sync(start_members):
+    with pytest.raises(RuntimeError, match="acknowledges a write before it is on disk"):
+        start_members(meta=1, etcd_program=PREVIOUS_ETCD_PROGRAM)
+
+
+def test_new_cluster_recovery_waits_for_an_etcd_that_syncs_first(start_members):
+    cluster, etcd = start_members(mounts=1, etcd_program=PREVIOUS_ETCD_PROGRAM)
+    etcd.write_keys("meta-0")
+    kill_members(cluster, MEMBERS)
+    request_recovery(cluster, "meta-0", "--new-cluster")
+    with pytest.raises(RuntimeError, match="acknowledges a write before it is on disk"):
+        cluster.restart("meta-0")
+    cluster.restart("meta-0", config={"meta_node.etcd_program": BUNDLED_ETCD_PROGRAM})
+    assert etcd.list_keys("meta-0", b"test")
+
+
 @pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/dev/loop-control"), reason="a loop device needs root")
 def test_single_member_acknowledges_no_write_before_it_is_on_disk(start_members, tmp_path):
     cluster, etcd = start_members(meta=1)

@@ -6,9 +6,11 @@ import os
 import shutil
 import signal
 import statistics
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -17,6 +19,7 @@ from support.etcd_members import (
     BUNDLED_ETCD_PROGRAM,
     MEMBERS,
     OTHER_ETCD_PROGRAM,
+    PREVIOUS_ETCD_PROGRAM,
     copy_disk,
     encode,
     get_data_directory,
@@ -235,23 +238,43 @@ def test_leader_kills_in_a_row_under_load_lose_nothing(start_members):
     )
 
 
-@pytest.mark.skipif(not OTHER_ETCD_PROGRAM, reason="needs SPARSEFS_TEST_ETCD: run `make test-etcd-3.5`")
 @pytest.mark.parametrize("is_rolling", [True, False])
-def test_upgrade_from_the_bundled_etcd_keeps_disks_and_files(start_members, is_rolling):
-    cluster, etcd = start_members(mounts=1, etcd_program=BUNDLED_ETCD_PROGRAM, snapshot_count=10)
+def test_upgrade_from_the_previous_etcd_keeps_disks_and_files(start_members, is_rolling):
+    cluster, etcd = start_members(mounts=1, etcd_program=PREVIOUS_ETCD_PROGRAM, snapshot_count=10)
     contents = os.urandom(100_000)
     (cluster.mounts[0] / "file").write_bytes(contents)
     etcd.write_keys("meta-0", 30)
     disks = describe_disks(cluster, etcd)
     for names in [[name] for name in MEMBERS] if is_rolling else [MEMBERS]:
         assert all(etcd.get_status(name)["version"].startswith("3.4.") for name in names)
-        cluster.restart(*names, config={"meta_node.etcd_program": OTHER_ETCD_PROGRAM})
+        cluster.restart(*names, config={"meta_node.etcd_program": BUNDLED_ETCD_PROGRAM})
         etcd.write_keys(names[0])
     assert not any(etcd.get_status(name)["version"].startswith("3.4.") for name in MEMBERS)
     assert describe_disks(cluster, etcd) == disks
     etcd.assert_complete()
     with cluster.open_cold_mount() as mountpoint:
         assert (mountpoint / "file").read_bytes() == contents
+
+
+def test_single_member_opens_the_data_of_the_previous_etcd(start_members):
+    cluster, etcd = start_members(meta=1, snapshot_count=10)
+    arguments = Path(f"/proc/{cluster.get_etcd_pid('meta-0')}/cmdline").read_text().split("\0")[1:-1]
+    kill_members(cluster, ["meta-0"])
+    replace_disk(cluster, "meta-0")
+    with subprocess.Popen([PREVIOUS_ETCD_PROGRAM, *arguments], env={}) as process:
+        try:
+            etcd.write_keys("meta-0", 30)
+            assert etcd.get_status("meta-0")["version"] == "3.4.16"
+            etcd.append_log_entries("meta-0", 10)  # It can lose its last acknowledged writes.
+        finally:
+            process.kill()
+    cluster.restart("meta-0")
+    etcd.assert_complete()
+
+
+def test_bundled_etcd_has_the_fix_for_stale_reads():
+    version = subprocess.check_output([BUNDLED_ETCD_PROGRAM, "--version"], text=True).split()[2]
+    assert tuple(map(int, version.split("."))) >= (3, 5, 28)
 
 
 def test_missing_etcd_program_is_refused_and_leaves_the_data(start_members, tmp_path):

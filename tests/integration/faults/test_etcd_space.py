@@ -13,6 +13,7 @@ from support.etcd_members import (
     BUNDLED_ETCD_PROGRAM,
     MEMBERS,
     OTHER_ETCD_PROGRAM,
+    PREVIOUS_ETCD_PROGRAM,
     encode,
     get_data_directory,
     list_metadata_problems,
@@ -83,7 +84,7 @@ def test_status_reports_a_database_full_of_live_data_until_the_quota_is_raised(s
 def test_member_of_a_vulnerable_version_defragments_only_while_its_etcd_is_stopped(start_members):
     """A stopped etcd receives no snapshot, which together with a defragmentation could corrupt its database."""
     cluster, etcd = start_members(
-        etcd_program=BUNDLED_ETCD_PROGRAM,
+        etcd_program=PREVIOUS_ETCD_PROGRAM,
         compaction_retention="1s",
         defragmentation_interval="1s",
         defragmentation_threshold="1MiB",

@@ -8,6 +8,7 @@ import os
 import shutil
 import signal
 import ssl
+import sys
 from pathlib import Path
 
 import pytest
@@ -17,7 +18,9 @@ from harness.processes import wait_until
 
 MEMBERS = ["meta-0", "meta-1", "meta-2"]
 BUNDLED_ETCD_PROGRAM = BINARY.parents[1] / "libexec/sparsefs/etcd"
-# `make test-etcd-3.5` sets it, and `start_members` then runs that program.
+# etcd 3.4.16, which release 0.3.0 bundled.
+PREVIOUS_ETCD_PROGRAM = Path(sys.prefix) / "bin/etcd"
+# `make test-etcd-3.4` sets it, and `start_members` then runs that program.
 OTHER_ETCD_PROGRAM = os.environ.get("SPARSEFS_TEST_ETCD")
 
 
@@ -101,6 +104,8 @@ def start_members(start_cluster):
 
     def start(meta=3, mounts=0, maintenance=0, **settings):
         if OTHER_ETCD_PROGRAM:
+            if meta == 1 and PREVIOUS_ETCD_PROGRAM.samefile(OTHER_ETCD_PROGRAM):
+                pytest.skip("a single member refuses etcd 3.4.16")
             settings.setdefault("etcd_program", OTHER_ETCD_PROGRAM)
         config = {f"meta_node.{key}": value for key, value in settings.items()}
         cluster = start_cluster(meta=meta, stores=1, mounts=mounts, maintenance=maintenance, config=config)
