@@ -1,4 +1,4 @@
-# A mount creates an empty filesystem after the loss of etcd (open)
+# A mount created an empty filesystem after the loss of etcd
 
 **Found by.** A model that tested release 0.3.0 without having written it.
 
@@ -6,11 +6,16 @@
 that had served the old filesystem. A committed file gave `ENOENT`, and a save that was synced then was gone after the
 recovery.
 
-**Cause.** Only a store node with data can tell an emptied etcd from a new one. A mount remembers no filesystem, and
-creates one if etcd has none.
+**Cause.** Only a store node with data can tell an emptied etcd from a new one. A mount remembered no filesystem, and
+created one if etcd had none.
 
-**Fix.** None yet, and none was attempted. A mount could keep the filesystem's ID in its data directory. A new host
-would still create one, unless only an explicit command did.
+**Fix.** A mount keeps the filesystem's identity in `filesystem.json` in its data directory, and refuses to start unless
+etcd has that filesystem or a restored one. So it does not join an empty filesystem that a new host has created either.
 
-**Test.** `test_mount_of_a_lost_filesystem_creates_no_empty_one` in `tests/integration/faults/test_etcd_recovery.py` is
-expected to fail.
+**Not chosen, or left.** If etcd, every running store node and the mount all have empty disks, no running process has
+any trace of the old filesystem, and the mount creates one. Only an explicit command for the creation could tell that from a
+first start, and it would break every documented way to start a cluster. Running nodes with data report it, as before.
+
+**Cost.** To use a data directory for another filesystem, remove that file.
+
+**Test.** `test_mount_of_a_lost_filesystem_creates_no_empty_one` in `tests/integration/faults/test_etcd_recovery.py`.

@@ -10,6 +10,7 @@
 #include "fuse/handover.h"
 #include "fuse/kernel_session.h"
 #include "fuse/start_checks.h"
+#include "metadata/filesystem_record.h"
 #include "metadata/session/etcd_session.h"
 #include "metadata/session/live_peers.h"
 #include "net/retry.h"
@@ -116,7 +117,10 @@ Status run_mount(MountOptions options, const MountServices& services, std::optio
   if (!takeover) TRY(check_no_running_mount(options));
 
   const CallContext context{make_deadline(kStartTimeout), Priority::kCommit, stop_token};
+  // A takeover checks the registration of the running mount instead.
+  if (!takeover) TRY(metadata::check_filesystem_record(services.etcd, options.data_directory, context));
   const auto directory_tree = TRY(metadata::Namespace::open(services.etcd, context));
+  const etcd::RestoreGeneration generation = TRY(etcd::read_restore_generation(services.etcd, context));
   const metadata::Inode root = TRY(find_root(*directory_tree, options.subdirectory, context));
   cache::CacheOptions cache_options = services.cache;
   cache_options.peers.timeouts.limit_to_fraction_of(options.io_timeout);
@@ -174,6 +178,10 @@ Status run_mount(MountOptions options, const MountServices& services, std::optio
   vfs::StateTransfer transfer(filesystem, *overlay, *session);
   const auto kernel_session = TRY(takeover ? take_over_mount(server, transfer, options, takeover->on_commit, stop_token)
                                            : resume_or_mount(server, options.mountpoint));
+  // An error would now end the mount under its jobs.
+  if (const Status status = metadata::write_filesystem_record(generation, options.data_directory); !status) {
+    spdlog::warn("cannot record the filesystem's identity: {}", status.error().message);
+  }
   cluster_locks.start();
   return serve_requests(server, *kernel_session, transfer, options, directory_lock, takeover.has_value(), on_ready,
                         stop_token);

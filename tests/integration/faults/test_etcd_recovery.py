@@ -15,6 +15,7 @@ from support.etcd_members import (
     encode,
     get_data_directory,
     kill_members,
+    remove_filesystem_record,
     replace_disk,
     request_recovery,
 )
@@ -128,12 +129,19 @@ def test_single_member_acknowledges_no_write_before_it_is_on_disk(start_members,
         disk.unmount()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mount remembers no filesystem")
 def test_mount_of_a_lost_filesystem_creates_no_empty_one(start_members):
-    cluster, _ = start_members(meta=1, mounts=1)
+    cluster, etcd = start_members(meta=1, mounts=1)
     (cluster.mounts[0] / "file").write_bytes(b"contents")
     cluster.down()
     for name in ("store-0", "meta-0"):
         replace_disk(cluster, name)
     cluster.restart("meta-0", "store-0")
-    assert cluster.run_cluster_command("restart", "mount-0", check=False).returncode != 0
+    with pytest.raises(RuntimeError, match="than this mount served before"):
+        cluster.restart("mount-0")
+    assert encode(b"sparsefs/format") not in etcd.list_keys("meta-0", b"sparsefs")
+    cluster.add_node("mount")
+    with pytest.raises(RuntimeError, match="than this mount served before"):
+        cluster.restart("mount-0")
+    remove_filesystem_record(cluster, "mount-0")
+    cluster.restart("mount-0")
+    assert os.listdir(cluster.mounts[0]) == []

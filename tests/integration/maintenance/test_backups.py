@@ -11,6 +11,7 @@ import pytest
 from harness.cluster import wait_until
 from support.backups import list_backups, lose_etcd_disks, take_backup
 from support.cold_files import MIB, publish_file
+from support.etcd_members import remove_filesystem_record
 from support.maintenance_support import (
     assert_committed,
     collect_garbage,
@@ -164,6 +165,7 @@ def test_mount_that_starts_before_the_store_nodes_creates_no_filesystem(start_cl
     # A node with an empty disk cannot tell this from a new cluster, but the next node can.
     store_directory = cluster.list_nodes("store")[0]["data_dir"]
     shutil.move(store_directory, tmp_path / "store")
+    remove_filesystem_record(cluster, "mount-0")
     cluster.restart("store-0", "mount-0", is_cold=True)
     for name in ("store-1", "mount-0"):
         with pytest.raises(RuntimeError, match="another filesystem"):
@@ -175,6 +177,7 @@ def test_mount_that_starts_before_the_store_nodes_creates_no_filesystem(start_cl
         cluster.kill(name)
         shutil.rmtree(directory)
         shutil.move(tmp_path / saved_name, directory)
+    remove_filesystem_record(cluster, "mount-0")
     cluster.up()
     collect_garbage(cluster)
     assert_committed(cluster, "model", contents)
@@ -193,6 +196,7 @@ def test_emptied_store_node_no_longer_blocks_the_mounts_of_a_new_filesystem(star
     cluster.down()
     lose_etcd_disks(cluster)
     shutil.rmtree(directories[0])
+    remove_filesystem_record(cluster, "mount-0")
     cluster.restart("store-0", "mount-0")
     with pytest.raises(RuntimeError, match="empty data directory"):
         cluster.restart("store-1")

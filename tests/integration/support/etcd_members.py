@@ -118,6 +118,11 @@ def get_data_directory(cluster, name):
     return Path(cluster.get_node(name)["data_dir"])
 
 
+def remove_filesystem_record(cluster, mount_name):
+    """Makes the mount start like that of a new host."""
+    (get_data_directory(cluster, mount_name) / "filesystem.json").unlink()
+
+
 def kill_members(cluster, names):
     """Stops the members at nearly the same instant."""
     for pid in [node["pid"] for node in cluster.list_nodes("meta") if node["name"] in names]:
