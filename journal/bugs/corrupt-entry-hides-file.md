@@ -1,14 +1,20 @@
-# A corrupt directory entry hides a committed file (open)
+# A corrupt directory entry hid a committed file
 
 **Found by.** A model that tested release 0.3.0 without having written it.
 
 **How it showed.** One bit of an inode number was flipped in the database of one member. A read of the file gave
 `ENOENT`, and `status` succeeded.
 
-**Cause.** Directory entries have no checksum, because transactions compare them by value. The members compare their
+**Cause.** Directory entries had no checksum, because a pin compares them by value. The members compare their
 databases only every 10 minutes.
 
-**Fix.** None yet, and none was attempted. Entries need a checksum, and transactions must then compare their revisions.
+**Fix.** From format version 4 an entry has a checksum, so a client asks the next member. A pin compares the value with a
+range that holds both stored forms; comparing revisions would have needed each name's revision in the mount. An older
+entry that names no inode gives `EIO` in a lookup or listing.
 
-**Test.** `test_corrupt_directory_entry_hides_no_file` in `tests/integration/faults/test_etcd_divergence.py` is expected
-to fail.
+**Cost.** 20 bytes an entry. A pin needs two conditions for a name, so it checks 60 hard links of a file instead of 120.
+
+**Left.** A checksum cannot show that a key is missing. If a member restarts on a database with a corrupt key, it answers
+without that entry until the comparison that follows each start has ended.
+
+**Test.** `test_corrupt_directory_entry_hides_no_file` in `tests/integration/faults/test_etcd_divergence.py`.

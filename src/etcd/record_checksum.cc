@@ -19,9 +19,10 @@ std::string format_suffix(std::string_view key, std::string_view value) {
 }  // namespace
 
 bool needs_record_checksum(std::string_view key, std::string_view value) {
-  return key.starts_with("sparsefs/") && !key.starts_with("sparsefs/entry/") && value.starts_with("{\"") &&
-         value.ends_with('}');
+  return key.starts_with("sparsefs/") && value.starts_with("{\"") && value.ends_with('}');
 }
+
+uint64_t get_checksum_format_version(std::string_view key) { return key.starts_with("sparsefs/entry/") ? 4 : 3; }
 
 std::string add_record_checksum(std::string_view key, std::string value) {
   if (needs_record_checksum(key, value)) value.replace(value.size() - 1, 1, format_suffix(key, value));
@@ -37,6 +38,14 @@ Result<std::string> verify_record_checksum(std::string_view key, std::string sto
   std::string value = stored_value.substr(0, suffix_offset) + '}';
   if (suffix == format_suffix(key, value)) return value;
   return make_error(ErrorCode::kCorrupt, "the record {} does not match its checksum", fmt::format("{:?}", key));
+}
+
+// The last field is followed by ',' or '}', and both sort before '~'.
+std::array<Compare, 2> require_record(const std::string& key, std::string_view value) {
+  const std::string fields(value.substr(0, value.size() - 1));
+  constexpr Compare::Target kTarget = Compare::Target::kValue;
+  return {Compare{.key = key, .target = kTarget, .comparison = Compare::Operator::kGreater, .value = fields},
+          Compare{.key = key, .target = kTarget, .comparison = Compare::Operator::kLess, .value = fields + '~'}};
 }
 
 }  // namespace sparsefs::etcd

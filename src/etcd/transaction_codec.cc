@@ -111,7 +111,7 @@ std::string TransactionCodec::encode_compare(const Compare& compare) const {
 
 std::string TransactionCodec::encode_operation(const Operation& operation) const {
   if (const auto* put = std::get_if<Put>(&operation)) {
-    const bool has_checksums = known_.generation.min_format_version >= kChecksumFormatVersion;
+    const bool has_checksums = known_.generation.min_format_version >= get_checksum_format_version(put->key);
     ProtobufWriter request;
     request.add_bytes(rpc::put_request::kKey, put->key);
     request.add_bytes(rpc::put_request::kValue, has_checksums ? add_record_checksum(put->key, put->value) : put->value);

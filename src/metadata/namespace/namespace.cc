@@ -211,8 +211,13 @@ Result<std::vector<DirectoryEntry>> read_entry_inodes(etcd::KeyValueStore& etcd,
 
   std::vector<DirectoryEntry> page;
   for (const auto& [entry, read] : std::views::zip(entries, reads)) {
-    Inode inode = TRY(read.decode_result(result));
-    page.push_back({entry.key.substr(keys::kEntries.size() + keys::kNumberLength + 1), std::move(inode)});
+    Result<Inode> inode = read.decode_result(result);
+    // An entry from before format version 4 has no checksum.
+    if (has_error_code(inode, ErrorCode::kNotFound)) {
+      return make_error(ErrorCode::kCorrupt, "the entry {} is corrupt: {}", quote_name(entry.key),
+                        inode.error().message);
+    }
+    page.push_back({entry.key.substr(keys::kEntries.size() + keys::kNumberLength + 1), TRY(std::move(inode))});
   }
   return page;
 }

@@ -2,6 +2,7 @@
 
 #include "base/weak_pointers.h"
 #include "etcd/compaction_retry.h"
+#include "etcd/record_checksum.h"
 #include "metadata/backup/image_roots.h"
 #include "metadata/history/history.h"
 #include "metadata/keys.h"
@@ -10,7 +11,7 @@ namespace sparsefs::metadata {
 namespace {
 
 // Leaves room in a transaction for the conditions that every pin has.
-constexpr size_t kMaxExpectedNameCount = 120;
+constexpr size_t kMaxExpectedNameCount = 60;
 
 BasePinState make_base_state(const CreatedPin& pin, InodeId id, const Head& head, std::string history_key) {
   return {.handle = pin.handle,
@@ -35,8 +36,8 @@ Result<PinnedInode> BasePinTable::try_pin_head(InodeId id, std::span<const Entry
   request.reads_inode = true;
   request.attached_read = attached_read;
   for (const EntryName& name : expected_names.first(std::min(expected_names.size(), kMaxExpectedNameCount))) {
-    request.conditions.push_back(
-        {.key = keys::format_entry(name), .target = etcd::Compare::Target::kValue, .value = encode_entry({id, false})});
+    std::ranges::move(etcd::require_record(keys::format_entry(name), encode_entry({id, false})),
+                      std::back_inserter(request.conditions));
   }
   request.adds_spare_upload_pin = true;
   const auto pin = TRY(writer_.create_pin(request, context));

@@ -159,12 +159,15 @@ def test_mount_reads_a_corrupt_commit_record_from_another_member(start_members):
     wait_until(read_past_corruption, "a read of the corrupt record")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="directory entries have no checksum")
-def test_corrupt_directory_entry_hides_no_file(start_members):
+@pytest.mark.parametrize("has_checksum", [True, False])
+def test_corrupt_directory_entry_hides_no_file(start_members, has_checksum):
     cluster, etcd = start_members(mounts=2)
     (cluster.mounts[0] / "file").write_bytes(b"contents")
     inode = (cluster.mounts[0] / "file").stat().st_ino
     original, replacement = (b'"inode":%d,"is_directory"' % number for number in (inode, inode ^ 1))
+    if not has_checksum:
+        key, value = b"sparsefs/entry/0000000000000001/file", b"{" + original + b":false}"
+        etcd.call_until_success("meta-0", "kv/put", key=encode(key), value=encode(value))
 
     def is_entry_corrupt(name):
         replace_database_bytes(cluster, name, original, replacement)

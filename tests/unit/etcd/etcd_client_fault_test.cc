@@ -26,8 +26,8 @@ class EtcdClientFaultTest : public testing::Test {
     send_request("/v3/kv/put", {{"key", encode_base64(key)}, {"value", encode_base64(value)}});
   }
 
-  std::string read_stored_value() const {
-    const Json reply = send_request("/v3/kv/range", {{"key", encode_base64(kKey)}});
+  std::string read_stored_value(const std::string& key = kKey) const {
+    const Json reply = send_request("/v3/kv/range", {{"key", encode_base64(key)}});
     return decode_base64(reply.at("kvs").at(0).at("value").get<std::string>());
   }
 
@@ -35,6 +35,24 @@ class EtcdClientFaultTest : public testing::Test {
   TestEtcd server;
   EtcdClient client{*server.http, {{server.options.client_address}}};
 };
+
+TEST_F(EtcdClientFaultTest, EntryHasAChecksumFromFormatVersion4AndIsComparedInBothForms) {
+  const std::string key = "sparsefs/entry/0000000000000001/name";
+  const std::string value = R"({"inode":12,"is_directory":false})";
+  const auto has_record = [&](std::string_view expected) {
+    const auto conditions = require_record(key, expected);
+    return unwrap(client.execute({{conditions.begin(), conditions.end()}}, context)).succeeded;
+  };
+  EXPECT_FALSE(has_record(value));
+  for (const uint64_t version : {3, 4}) {
+    write_stored_value(kRestoreGenerationKey, encode_restore_generation({.min_format_version = version}));
+    unwrap(client.execute({.on_success = {Put{key, value}}}, context));
+    EXPECT_EQ(read_stored_value(key), version == 3 ? value : add_record_checksum(key, value));
+    EXPECT_TRUE(has_record(value));
+    EXPECT_FALSE(has_record(R"({"inode":1,"is_directory":false})"));
+    EXPECT_FALSE(has_record(R"({"inode":123,"is_directory":false})"));
+  }
+}
 
 TEST_F(EtcdClientFaultTest, RecordsHaveAChecksumFromFormatVersion3) {
   for (const uint64_t version : {2, 3}) {

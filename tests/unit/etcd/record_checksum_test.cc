@@ -18,11 +18,8 @@ TEST(RecordChecksumTest, StoredFormIsJsonWithOneMoreField) {
 }
 
 TEST(RecordChecksumTest, OtherValuesAreStoredUnchanged) {
-  const std::vector<Put> puts = {{kKey, ""},
-                                 {kKey, "{}"},
-                                 {kKey, R"(text,"crc32c":"00000000"})"},
-                                 {"sparsefs/entry/0000000000000001/name", kValue},
-                                 {"sparsefs-epoch", kValue}};
+  const std::vector<Put> puts = {
+      {kKey, ""}, {kKey, "{}"}, {kKey, R"(text,"crc32c":"00000000"})"}, {"sparsefs-epoch", kValue}};
   for (const auto& [key, value] : puts) {
     EXPECT_EQ(add_record_checksum(key, value), value);
     EXPECT_EQ(unwrap(verify_record_checksum(key, value)), value);
