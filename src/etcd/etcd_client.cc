@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <map>
 
 #include "base/metrics.h"
@@ -171,6 +172,7 @@ struct EtcdClient::State {
   MemberTransport transport{http, options.endpoints};
   Mutex mutex;
   KnownGeneration known_generation GUARDED_BY(mutex);
+  std::atomic<Sequence> last_revision = 0;  // Of a recent reply.
   Status availability GUARDED_BY(mutex);
 };
 
@@ -188,8 +190,13 @@ Result<TransactionResult> EtcdClient::execute(const Transaction& transaction, co
 
   const Duration last_latency = state_->transport.get_selector().get_last_latency();
   Attempts attempts{.timeout = std::clamp(4 * last_latency, kMinAttemptTimeout, kMaxAttemptTimeout)};
+  const Sequence min_revision = state_->last_revision;
   auto result =
       net::retry_while_unavailable(context, [&] { return state_->try_each_member(transaction, context, attempts); });
+  if (result) {
+    result->min_revision = min_revision;
+    state_->last_revision = result->revision;
+  }
   retries.Increment(static_cast<double>(attempts.count - 1));
   if (has_error_code(result, ErrorCode::kUnavailable)) {
     if (context.stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "{}", result.error().message);

@@ -72,6 +72,7 @@ struct TransactionResult {
   std::vector<std::vector<KeyValue>> results;  // One entry per operation of the branch that ran.
   std::vector<uint64_t> counts;                // Likewise: how many keys a Get matched.
   bool was_resent = false;                     // An earlier copy had an unknown outcome.
+  Sequence min_revision = 0;                   // No copy was applied before this revision.
 
   // The Get of `handle` must be in the branch that ran.
   const std::vector<KeyValue>& get_keys(ResultHandle handle) const;

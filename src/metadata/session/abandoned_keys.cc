@@ -9,10 +9,6 @@
 namespace sparsefs::metadata {
 namespace {
 
-// A request slot that this many etcd updates have passed is taken to be of a dead process. If it is not, its owner
-// makes a new one.
-constexpr etcd::Sequence kMaxRequestSlotAge = 1000000;
-
 Status delete_abandoned_keys(etcd::KeyValueStore& etcd, const CallContext& context) {
   const ContextFactory contexts(context);
   const etcd::Sequence now =

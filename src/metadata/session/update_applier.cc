@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "metadata/keys.h"
+#include "metadata/session/abandoned_keys.h"
 
 namespace sparsefs::metadata {
 namespace {
@@ -46,6 +47,11 @@ Result<std::optional<AppliedUpdate>> UpdateApplier::apply_in_slot(Slot& slot, Up
   const etcd::KeyValue* stored = result.find_key(slot_key);
   if (!result.was_resent && stored != nullptr && stored->mod_revision == slot.revision) {
     slot.has_pending_update = false;
+    return std::nullopt;
+  }
+  // A slot that a copy of this update had written would be too young to have been pruned.
+  if (stored == nullptr && result.min_revision != 0 && result.revision <= result.min_revision + kMaxRequestSlotAge) {
+    slot = {slot.key};
     return std::nullopt;
   }
   const std::optional<etcd::Sequence> sequence = TRY(resolve_pending_update(slot, context));

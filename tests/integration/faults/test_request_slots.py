@@ -3,13 +3,10 @@
 import contextlib
 import os
 
-import pytest
-
 from support.etcd_members import Etcd, encode
 from support.interceptors import use_intercepted_mount
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without its slot, a resent update has no known outcome")
 def test_update_is_resent_after_its_idle_slot_was_deleted(testbed):
     testbed.is_cluster_reusable = False
     interceptor = use_intercepted_mount(testbed)
