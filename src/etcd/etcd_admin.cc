@@ -115,6 +115,19 @@ Result<std::vector<KeyRevisions>> EtcdAdmin::list_keys(std::string_view prefix, 
   });
 }
 
+Result<bool> EtcdAdmin::has_foreign_keys(const CallContext& context) const {
+  const std::string prefix = "sparsefs";
+  const std::string no_bound(1, '\0');
+  for (const auto& [key, range_end] : {std::pair(no_bound, prefix), std::pair(get_prefix_end(prefix), no_bound)}) {
+    const Json request = {{"key", encode_base64(key)}, {"range_end", encode_base64(range_end)}, {"count_only", true}};
+    const std::string body = TRY(call_gateway(http_, address_, "/v3/kv/range", request, context));
+    if (TRY(decode_json(body, "etcd's reply", [](const Json& reply) { return get_integer(reply, "count"); })) > 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
 Status EtcdAdmin::refresh_used_size(const CallContext& context) const {
   return put_empty_key("sparsefs-size-refresh", context);
 }

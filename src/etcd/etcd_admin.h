@@ -84,6 +84,8 @@ class EtcdAdmin {
   Status put_empty_key(std::string_view key, const CallContext& context) const;
   Status delete_key(std::string_view key, const CallContext& context) const;
   Result<std::vector<KeyRevisions>> list_keys(std::string_view prefix, const CallContext& context) const;
+  // Whether any key does not start with "sparsefs".
+  Result<bool> has_foreign_keys(const CallContext& context) const;
 
  private:
   net::HttpClient& http_;

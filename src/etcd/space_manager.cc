@@ -56,6 +56,12 @@ class SpaceManager {
     const bool is_full = is_database_full(status, quota_);
     std::optional<uint64_t> revision = schedule_.choose_revision(clock_.now(), status, quota_);
     if (revision && !is_full) revision = TRY(limit_revision_to_holds(admin, *revision));
+    if (revision && !options_.is_supervisor && TRY(admin.has_foreign_keys(make_context()))) {
+      log_warning(
+          "etcd has keys of another application, so maintenance does not compact it. Unless `sparsefs meta` "
+          "runs it, it needs --auto-compaction-retention");
+      revision.reset();
+    }
     if (!revision && !is_full) return {};
     if (const Duration retention = get_effective_retention(options_.retention, status, quota_);
         retention < options_.retention) {

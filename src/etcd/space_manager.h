@@ -7,7 +7,8 @@ namespace sparsefs::etcd {
 struct SpaceManagerOptions {
   std::vector<std::string> endpoints;
   Duration retention{};
-  // A member's supervisor acts only while that member leads, and does the defragmentation itself.
+  // A member's supervisor acts only while that member leads, and does the defragmentation itself. Other
+  // processes compact no etcd that has the keys of another application.
   bool is_supervisor = false;
 };
 

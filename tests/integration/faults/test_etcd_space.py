@@ -102,17 +102,36 @@ def test_member_of_a_vulnerable_version_defragments_only_while_its_etcd_is_stopp
     etcd.assert_complete()
 
 
-def test_maintenance_compacts_and_recovers_an_etcd_without_a_supervisor(start_members, request):
-    cluster, etcd = start_members(meta=1, mounts=1, maintenance=1, quota=QUOTA, compaction_retention="2s")
-    (cluster.mounts[0] / "file").write_bytes(b"contents")
+def run_etcd_without_supervisor(cluster, request):
     arguments = Path(f"/proc/{cluster.get_etcd_pid('meta-0')}/cmdline").read_text().split("\0")[1:-1]
     assert not any("compaction" in argument for argument in arguments)
     cluster.kill("maintenance-0")
     cluster.kill("meta-0")
     process = subprocess.Popen([OTHER_ETCD_PROGRAM or BUNDLED_ETCD_PROGRAM, *arguments], env={})
     request.addfinalizer(lambda: (process.kill(), process.wait()))
+
+
+@pytest.mark.parametrize("key", [b"/registry/key", b"zone"])
+def test_maintenance_keeps_the_history_of_another_application(start_members, request, key):
+    cluster, etcd = start_members(meta=1, mounts=1, maintenance=1, compaction_retention="1s")
+    run_etcd_without_supervisor(cluster, request)
+    revisions = [etcd.call_until_success("meta-0", "kv/put", key=encode(key))["header"]["revision"] for _ in range(3)]
+    cluster.restart("maintenance-0")
+
+    def read_first_revision():
+        return etcd.call("meta-0", "kv/range", key=encode(key), revision=revisions[0])
+
+    wait_until(lambda: "does not compact" in cluster.read_node_log("maintenance-0") or not read_first_revision())
+    assert read_first_revision()
+
+
+def test_maintenance_compacts_and_recovers_an_etcd_without_a_supervisor(start_members, request):
+    cluster, etcd = start_members(meta=1, mounts=1, maintenance=1, quota=QUOTA, compaction_retention="2s")
+    (cluster.mounts[0] / "file").write_bytes(b"contents")
+    run_etcd_without_supervisor(cluster, request)
+    etcd.key_prefix = b"sparsefs-test"
     etcd.write_keys("meta-0")
-    fill_database(etcd, lambda: b"filler")
+    fill_database(etcd, lambda: b"sparsefs-filler")
     assert "full and refuses updates" in list_metadata_problems(cluster)[0]
 
     cluster.restart("maintenance-0")

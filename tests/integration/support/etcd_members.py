@@ -32,6 +32,7 @@ class Etcd:
         tls = cluster.get_tls_files()
         self.tls_context = ssl.create_default_context(cafile=tls["ca_file"])
         self.tls_context.load_cert_chain(tls["certificate_file"], tls["key_file"])
+        self.key_prefix = b"test"
         self.acknowledged_keys = set()
 
     def connect(self, name):
@@ -53,7 +54,7 @@ class Etcd:
 
     def write_keys(self, name, count=3):
         for _ in range(count):
-            key = encode(b"test/" + os.urandom(8))
+            key = encode(self.key_prefix + b"/" + os.urandom(8))
             self.call_until_success(name, "kv/put", key=key)
             self.acknowledged_keys.add(key)
 
@@ -74,7 +75,7 @@ class Etcd:
     def assert_complete(self):
         """Every member is a voter and has every acknowledged write."""
         for name in self.addresses:
-            assert self.list_keys(name, b"test") >= self.acknowledged_keys
+            assert self.list_keys(name, self.key_prefix) >= self.acknowledged_keys
             members = self.call_until_success(name, "cluster/member/list")["members"]
             assert sorted(member["name"] for member in members if not member.get("isLearner")) == list(self.addresses)
 
