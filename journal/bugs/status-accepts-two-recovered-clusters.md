@@ -10,8 +10,12 @@ clients committed to a cluster of one voter, whose disk then failed.
 **Fix.** `status` fails unless every member lists the same voters. The manual says which survivor to choose, and how to
 give a cluster up.
 
-**Not chosen, or left.** Two requests still make two clusters: each overrides the wait for the other members, which is
-its purpose.
+A member with such a request also shows a claim on its peer port, for three election timeouts and then throughout the
+recovery. One that sees another's claim drops its own request, and later joins. Of two that begin together, the newer log goes on.
 
-**Test.** `test_status_reports_two_clusters_that_were_recovered_from_one` in
+**Left.** Two members that cannot reach each other still make two clusters. Each sees exactly what the only survivor would
+see, and the request is the operator's statement that the others are gone.
+
+**Test.** `test_two_requests_for_a_new_cluster_make_one_cluster` and
+`test_status_reports_two_clusters_that_were_recovered_from_one` in
 `tests/integration/faults/test_etcd_membership.py`.

@@ -147,8 +147,10 @@ Status MemberDirectory::clear_recovery_request() const {
   TRY(remove_durably(path_ / kNoMajorityMarker));
   // A backup that outlived its request would be restored by the next one.
   TRY(remove_durably(get_recovery_backup_path()));
-  return remove_durably(path_ / kRecoveryMarker);
+  return drop_recovery_request();
 }
+
+Status MemberDirectory::drop_recovery_request() const { return remove_durably(path_ / kRecoveryMarker); }
 
 Status MemberDirectory::remove_durably(const std::filesystem::path& path) const {
   std::error_code error;

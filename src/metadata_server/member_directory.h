@@ -48,6 +48,8 @@ class MemberDirectory {
   std::optional<RecoveryMode> find_recovery_request() const;
   // Also removes the backup that a recovery made, and undoes block_start().
   Status clear_recovery_request() const;
+  // Removes only the request, for a recovery that has not begun.
+  Status drop_recovery_request() const;
   std::filesystem::path get_recovery_backup_path() const;
 
  private:

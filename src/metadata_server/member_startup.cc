@@ -55,11 +55,13 @@ class MemberStartup {
       spdlog::warn("{} counts as without data: {}", options_.name, unusable_data_reason_);
     Deadline next_log_time = environment_.clock.now() + 3 * options_.election_timeout;
     do {
+      state_.claims_new_cluster = directory_.find_recovery_request() == RecoveryMode::kNewCluster;
       server_->publish_state(state_);
       const ClusterView view = query_view();
       const auto voter_address = find_member_with_leader(view);
       // Others who count this member as waiting may start an old disk, and invalidate a barrier that is in flight.
       if (voter_address) server_->publish_state({});
+      if (voter_address || !state_.claims_new_cluster) claim_time_.reset();
       auto plan = TRY(voter_address ? try_start_beside_quorum(*voter_address) : try_start_without_quorum(view));
       if (plan) return *std::move(plan);
       if (environment_.clock.now() >= next_log_time) {
@@ -214,11 +216,36 @@ class MemberStartup {
     return false;
   }
 
+  // A claim is shown for three election timeouts. In the first, a member with a newer log waits for the others to give
+  // up. The rest lets a member that has just finished its recovery, and so shows no claim, elect itself.
+  Result<std::optional<StartupPlan>> try_start_new_cluster(const ClusterView& view) {
+    if (!claim_time_) claim_time_ = environment_.clock.now();
+    const auto claim_age = environment_.clock.now() - *claim_time_;
+    std::error_code error;
+    // Only an interrupted recovery's backup has the complete data, so such a request is never dropped.
+    const bool is_resuming = exists(directory_.get_recovery_backup_path(), error) || error;
+    for (size_t index = 0; index < view.states.size(); ++index) {
+      const StartupState& other = view.states[index];
+      if (index == view.own_index || !other.claims_new_cluster) continue;
+      const bool has_priority = state_.log == other.log ? view.own_index < index : state_.log > other.log;
+      if (!is_resuming && (!has_priority || claim_age >= options_.election_timeout)) {
+        spdlog::error("{} drops its request for a new cluster, because {} starts one", options_.name,
+                      view.members[index].name);
+        TRY(directory_.drop_recovery_request());
+      }
+      return std::nullopt;
+    }
+    if (view.members.size() > 1 && claim_age < 3 * options_.election_timeout) return std::nullopt;
+    TRY(directory_.finish_join());
+    return StartupPlan{.mode = Mode::kNewCluster, .claim_server = std::move(server_)};
+  }
+
   Result<std::optional<StartupPlan>> try_start_without_quorum(const ClusterView& view) {
-    if (const auto recovery = directory_.find_recovery_request()) {
+    if (state_.claims_new_cluster) return try_start_new_cluster(view);
+    if (directory_.find_recovery_request() == RecoveryMode::kTrustDisk) {
       spdlog::warn("{} starts from its disk, as requested", options_.name);
       TRY(directory_.finish_join());
-      return StartupPlan{recovery == RecoveryMode::kNewCluster ? Mode::kNewCluster : Mode::kVoter};
+      return StartupPlan();
     }
     if (const MemberIdentity& voter = view.states[view.own_index].voter; voter != listed_voter_) {
       listed_voter_ = voter;
@@ -320,8 +347,9 @@ class MemberStartup {
   std::vector<MemberAddress> full_stop_members_;
   uint64_t full_stop_term_ = 0;
   std::optional<uint64_t> first_barrier_term_;
-  MemberIdentity listed_voter_;           // At this member's address, by the running members.
-  SteadyClock::time_point listing_time_;  // The last change of `listed_voter_`.
+  std::optional<SteadyClock::time_point> claim_time_;  // Since when the peer port shows the claim of a new cluster.
+  MemberIdentity listed_voter_;                        // At this member's address, by the running members.
+  SteadyClock::time_point listing_time_;               // The last change of `listed_voter_`.
 };
 
 }  // namespace

@@ -31,6 +31,8 @@ struct StartupPlan {
   uint64_t bootstrap_token = 0;  // For kBootstrap.
   uint64_t learner_id = 0;       // For kLearner.
   std::string voter_address;     // For kLearner: where to ask for the promotion.
+  // For kNewCluster: shows the claim to the other members. Destroy it before etcd binds the peer port.
+  std::unique_ptr<PeerStateServer> claim_server;
 };
 
 // Waits until startup_rules.h or an operator allows this member to start etcd, and prepares the data directory for it.

@@ -14,6 +14,7 @@ using Phase = StartupState::Phase;
 // etcd answers this target on its peer port with a JSON array, and a waiting supervisor with an object.
 constexpr const char* kStateTarget = "/members";
 constexpr const char* kWaitingField = "sparsefs_waiting_v2";
+constexpr const char* kNewClusterField = "sparsefs_new_cluster";
 constexpr Duration kMaxPeerRequestAge = std::chrono::seconds(5);
 
 struct PeerReply {
@@ -23,6 +24,11 @@ struct PeerReply {
 
 PeerReply decode_reply(const Json& json) {
   if (json.is_object()) {
+    if (const auto claim = json.find(kNewClusterField); claim != json.end()) {
+      return {{.log = {claim->at("log_term"), claim->at("log_index")},
+               .error = "it starts a new cluster",
+               .claims_new_cluster = true}};
+    }
     if (!json.contains(kWaitingField)) return {{.error = "it waits, but runs another version of sparsefs"}};
     const Json& waiting = json.at(kWaitingField);
     return {{.phase = Phase::kWaiting,
@@ -149,7 +155,7 @@ net::HttpResponse PeerStateServer::make_response(const std::string& target) {
   last_request_time_ = SteadyClock::now();
   // Any other target is Raft traffic of a running member.
   if (target != kStateTarget || state_.phase != Phase::kWaiting) return {.status = 503};
-  const Json reply = {{kWaitingField,
+  const Json reply = {{state_.claims_new_cluster ? kNewClusterField : kWaitingField,
                        {{"log_term", state_.log.term},
                         {"log_index", state_.log.index},
                         {"term", state_.term},

@@ -26,6 +26,8 @@ struct StartupState {
   uint64_t member_id = 0;   // If waiting with a log.
   MemberIdentity voter;     // The voter that a running member lists at this member's address, or zeros.
   std::string error;        // If unreachable.
+  // It is about to start a new cluster from `log`. The others count it as unreachable.
+  bool claims_new_cluster = false;
 };
 
 // Whether a member must not run on a log with the voters `log_ids`, because these could form a quorum that shares no

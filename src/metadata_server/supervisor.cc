@@ -90,13 +90,14 @@ class Supervisor {
   Status run_etcd() {
     TRY(check_etcd_version(etcd_program_, environment_.make_context(kVersionTimeout)));
     TRY(directory_.check_start_allowed());
-    const StartupPlan plan = TRY(prepare_startup(environment_, failed_start_count_, consistency_.has_diverged()));
+    StartupPlan plan = TRY(prepare_startup(environment_, failed_start_count_, consistency_.has_diverged()));
     if (options_.members.size() == 1 || plan.mode == StartupPlan::Mode::kNewCluster) {
       TRY(check_single_voter_support(etcd_program_, environment_.make_context(kVersionTimeout)));
     }
     consistency_.clear_divergence();
     if (plan.mode == StartupPlan::Mode::kNewCluster) TRY(force_new_cluster());
     TRY(directory_.clear_recovery_request());
+    plan.claim_server.reset();
     TRY(start_etcd(make_arguments(options_, plan.bootstrap_token)));
     if (plan.mode == StartupPlan::Mode::kLearner) TRY(promote_learner(plan));
     for (;;) {

@@ -221,6 +221,19 @@ def test_swapped_disks_are_kept_until_they_are_swapped_back(start_members, tmp_p
     etcd.assert_complete()
 
 
+def test_two_requests_for_a_new_cluster_make_one_cluster(start_members):
+    cluster, etcd = start_members(mounts=1)
+    etcd.write_keys("meta-0")
+    etcd.assert_complete()
+    kill_members(cluster, MEMBERS)
+    replace_disk(cluster, "meta-2")
+    for name in MEMBERS[:2]:
+        request_recovery(cluster, name, "--new-cluster")
+    cluster.restart(*MEMBERS)
+    assert sum(cluster.read_node_log(name).count("starts a new cluster from its own data") for name in MEMBERS) == 1
+    etcd.assert_complete()
+
+
 def test_status_reports_two_clusters_that_were_recovered_from_one(start_members):
     cluster, etcd = start_members(mounts=1)
     etcd.write_keys("meta-0")
