@@ -69,14 +69,14 @@ TEST_F(EtcdClientFaultTest, RecordsHaveAChecksumFromFormatVersion3) {
 }
 
 TEST_F(EtcdClientFaultTest, UpdateAtTheQuotaHasAnUnknownOutcome) {
-  // etcd does not count the size of a nested put, so it refuses one only once the database is full.
+  // etcd does not count the size of a nested put, so one is refused only once the database is full.
   wait_until([&] {
     const auto result =
         client.execute({.on_success = {Put{kKey, std::string(kMiB, 'v')}}}, make_context(std::chrono::seconds(3)));
     if (result) return false;
     // A slow put that reaches its deadline has an unknown outcome too, but does not end the test.
     EXPECT_EQ(result.error().code, ErrorCode::kUnavailable) << result.error().message;
-    return result.error().message.contains("database space exceeded");
+    return result.error().message.contains("has reached meta_node.quota");
   });
 }
 
