@@ -156,7 +156,8 @@ class EtcdSession final : public TransferableSession {
   void run_background_work(const std::stop_token& stop_token) {
     uint64_t heartbeat_count = 0;
     bool was_healthy = true;
-    while (sleep_unless_stopped(kUnpinInterval, stop_token)) {
+    // After a handover a heartbeat is due at once, since the registration still has the old settings.
+    do {
       const CallContext context{make_deadline(kBackgroundTimeout), Priority::kCommit, stop_token};
       if (SteadyClock::now() >= next_heartbeat_) {
         next_heartbeat_ = make_deadline(registrar_.get_host().heartbeat_interval);
@@ -168,7 +169,7 @@ class EtcdSession final : public TransferableSession {
       pin_writer_.release_expired_spare();
       // After a failure the pins stay queued for the next round.
       std::ignore = pin_writer_.get_registry()->delete_released_pins(etcd_, context);
-    }
+    } while (sleep_unless_stopped(kUnpinInterval, stop_token));
   }
 
   etcd::KeyValueStore& etcd_;
