@@ -6,7 +6,8 @@
 
 **Cause.** A sweep overwrites index entries, and the release of a backup overwrites `recovery.json`. On btrfs both need free blocks.
 
-**Fix.** A node creates those files with `FS_NOCOW_FL`.
+**Fix.** A node creates those files with `FS_NOCOW_FL`. A write to `recovery.json` still failed now and then, so if the nodes of a full
+store do not record the last backup, the automatic one is released as if its successor did not fit.
 
 **Failed attempt.** A reserve of a sixteenth of the disk, computed from `statvfs`. btrfs reported its free space tens of MiB late, so puts
 used the reserve up.

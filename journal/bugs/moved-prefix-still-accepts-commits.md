@@ -13,7 +13,8 @@ for it at its start, and again if the record has changed at an upload's first pu
 must also reach the root nodes of the last commit and upload, so a copy is refused if a host has committed to the old prefix since.
 `metadata claim-bucket` overrides both checks.
 
-**Mistakes.** A model that tested the first version found three. It looked for the last commit neither under settings that had been
+**Mistakes.** A model that tested the first version found four. A restore into an empty etcd forgot a move, and now records its own prefix.
+The check looked for the last commit neither under settings that had been
 used before, nor at an upgrade, so an outdated copy could lock out the right one. And it did not start on a full bucket; the first
 put now completes the move.
 

@@ -196,6 +196,10 @@ class RestoreBackupCommand : public Command {
                                fmt::join(summary->newer_backup_ids, ", "));
     }
     if (config.store.s3) {
+      // The backup may name the prefix from before a move. After a failure, `claim-bucket` records this one.
+      config.store.adopts_prefix = true;
+      std::ignore = store::open_chunk_store(config.store, *connection.cluster.http, *connection.cluster.etcd,
+                                            connection.contexts.make_context().with_timeout(config.connect_timeout));
       std::cout << "If this etcd cluster replaces a lost one, run `sparsefs metadata claim-bucket`: until then "
                    "it neither collects nor takes backups.\n";
     }

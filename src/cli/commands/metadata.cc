@@ -22,7 +22,8 @@ class RecoverCommand : public Command {
     if (trusts_disk_ == starts_new_cluster_) {
       return make_error(ErrorCode::kInvalidArgument, "expected exactly one of --trust-disk and --new-cluster");
     }
-    const metadata_server::MetadataServerOptions options = TRY(load_config(config_arguments_)).meta_node;
+    const config::Config config = TRY(load_config(config_arguments_));
+    const metadata_server::MetadataServerOptions& options = config.meta_node;
     TRY(metadata_server::request_recovery(options, trusts_disk_ ? metadata_server::RecoveryMode::kTrustDisk
                                                                 : metadata_server::RecoveryMode::kNewCluster));
     std::cout << std::format("{} will recover now if it is running, and otherwise when it next starts.\n",
@@ -30,6 +31,10 @@ class RecoverCommand : public Command {
     if (starts_new_cluster_) {
       std::cout << "If this member was behind, a backup may be newer than its data. Once the members run, check with "
                    "`sparsefs fsck` and `sparsefs metadata backups --from-store`.\n";
+      if (config.store.s3) {
+        std::cout << "Then run `sparsefs metadata claim-bucket`: until then the cluster neither collects nor takes "
+                     "backups.\n";
+      }
     }
     return {};
   }

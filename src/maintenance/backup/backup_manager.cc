@@ -100,6 +100,11 @@ Result<ImageRoot> BackupManager::take_backup(metadata::Session& session, const I
   // Fails if the store is not this cluster's, or does not list the last backup yet, so that backups cannot pile up.
   const Status publication = catalog_.publish_backups(TRY(list_backups()), context);
   is_store_full = has_error_code(publication, ErrorCode::kNoSpace);
+  if (has_error_code(publication, ErrorCode::kUnavailable)) {
+    // A node on a full copy-on-write filesystem cannot record a backup until this store has space again.
+    const auto usage = store_.get_usage(contexts_.make_context());
+    is_store_full = usage && usage->available_bytes < format::kMaxChunkSize;
+  }
   TRY(publication);
   ImageRoot backup = TRY(etcd::retry_with_compaction_hold(etcd_, context, [&](const CallContext& attempt) {
     return create_backup_root(session, prototype, path, is_store_full, attempt);

@@ -91,6 +91,16 @@ def test_rebuild_leaves_space_for_a_small_save(start_cluster):
     publish_file(cluster.mounts[0] / "small", 4 * MIB)
 
 
+def test_rebuild_of_a_failed_disk_leaves_the_reserve(start_cluster):
+    config = {"store_node.capacity": "50MiB", "mount.chunk_size": "512KiB", "maintenance.repair_rate": 0}
+    cluster = start_cluster(stores=4, mounts=1, meta=1, backend="nodes", config=config | {"maintenance.interval": "1s"})
+    publish_file(cluster.mounts[0] / "checkpoint", 52 * MIB)
+    cluster.restart("store-0", "store-1", "store-2", "store-3")  # Repair skips fragments that were just written.
+    (get_data_directory(cluster, "store-3") / "data.0").unlink()
+    wait_until(lambda: "repair rebuilt" in cluster.read_node_log("maintenance-0"), "the rebuild")
+    assert all(node["available_bytes"] >= 5 * MIB for node in run_status(cluster)["store"] if node["name"] != "store-3")
+
+
 @pytest.mark.parametrize("reason", ["last copy", "removed node"])
 def test_rebuild_uses_the_reserve_of_the_hosts(start_cluster, reason):
     """Each of the remaining nodes needs 58 of its 64 MiB."""

@@ -228,6 +228,8 @@ def test_new_cluster_from_a_lagging_member_keeps_newer_backups(start_cluster, tm
     shutil.move(tmp_path / "etcd", etcd_directory)
     cluster.run_with_config("metadata", "recover", "--new-cluster", f"--set=meta_node.data_directory={etcd_directory}")
     cluster.restart("meta-0")
+    if backend == "s3":
+        cluster.run_with_config("metadata", "claim-bucket")
     expected_kinds = ["automatic", "preserved", "manual"]
     wait_until(lambda: [backup["kind"] for backup in list_backups(cluster)] == expected_kinds, "the import")
     assert f"backup {automatic_id} is newer" in cluster.read_node_log("maintenance-0")

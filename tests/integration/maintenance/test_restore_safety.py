@@ -251,6 +251,16 @@ def test_former_prefix_that_lacks_the_last_commit_is_refused(start_s3_cluster, m
     publish_file(cluster.mounts[1] / "later", MIB)
 
 
+def test_restore_of_a_backup_from_before_a_move_keeps_the_new_prefix(start_s3_cluster, minio, prefix):
+    cluster = start_s3_cluster(mounts=1)
+    take_backup(cluster)
+    cluster.kill("mount-0", signal.SIGTERM)
+    copy_prefix(minio, prefix, f"{prefix}-moved")
+    lose_etcd_disks(cluster)
+    restore_metadata(cluster, "--from-store", f"--set=s3.prefix={prefix}-moved")
+    assert "is an outdated copy" in cluster.run_cluster_command("restart", "mount-0", check=False).stderr
+
+
 def test_mount_with_another_endpoint_starts_on_a_full_bucket(start_s3_cluster, proxy):
     cluster = start_s3_cluster(mounts=1)
     refusal = 507, format_error_document("XMinioStorageFull")
