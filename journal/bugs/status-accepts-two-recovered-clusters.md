@@ -19,3 +19,4 @@ see, and the request is the operator's statement that the others are gone.
 **Test.** `test_two_requests_for_a_new_cluster_make_one_cluster` and
 `test_status_reports_two_clusters_that_were_recovered_from_one` in
 `tests/integration/faults/test_etcd_membership.py`.
+`test_survivors_that_cannot_reach_each_other_make_one_cluster` there is expected to fail.

@@ -120,6 +120,13 @@ class MemberStartup {
     if (self == members->end() || self->is_learner) return TRY(add_learner(voter_address, *members, *barrier));
     // Otherwise a machine that was replaced would run under the ID of its replacement.
     if (!server_->is_reached_by_peers()) return std::nullopt;
+    // The machine with the lost disk may only be suspended. Its etcd would resume without asking its supervisor.
+    if (!disk_.log.position.has_data() && !disk_.has_unreadable_data && !self->client_address.empty() &&
+        are_other_voters_serving(*members)) {
+      spdlog::info("{} takes a new ID, because it has no data", options_.name);
+      TRY(check_disk_unchanged());
+      return TRY(add_learner(voter_address, *members, *barrier));
+    }
     if (TRY(needs_new_identity(voter, *members, self->id))) {
       spdlog::warn("{} takes a new ID, because its log has or would pass through other voters", options_.name);
       TRY(check_disk_unchanged());
@@ -144,6 +151,14 @@ class MemberStartup {
     spdlog::info("{} starts from its disk beside a quorum", options_.name);
     TRY(directory_.prepare_voter({barrier->cluster_id, self->id}, barrier->term));
     return StartupPlan();
+  }
+
+  // A voter that misses a change of ID may count as a lost disk after a full stop: see has_outdated_voters().
+  bool are_other_voters_serving(const std::vector<etcd::EtcdMember>& members) const {
+    return std::ranges::all_of(members, [&](const etcd::EtcdMember& member) {
+      return member.is_learner || member.peer_address == options_.peer_address ||
+             etcd::EtcdAdmin(environment_.http, member.client_address).commit_barrier(make_context()).has_value();
+    });
   }
 
   // Under its ID, the member could elect a leader of earlier voters if it were cut off before it has caught up.

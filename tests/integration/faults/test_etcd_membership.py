@@ -4,6 +4,8 @@ import base64
 import os
 import shutil
 import signal
+import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -11,6 +13,7 @@ from harness.processes import wait_until
 from support.deployment import Deployment
 from support.etcd_members import (
     MEMBERS,
+    encode,
     get_data_directory,
     kill_members,
     list_metadata_problems,
@@ -126,6 +129,42 @@ def test_replaced_machine_does_not_start_beside_its_replacement(deployment, is_f
     assert_serving(deployment, 3)
 
 
+KEEPS_ID = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a member keeps its ID while a voter is down")
+
+
+@pytest.mark.parametrize("is_other_voter_down", [False, pytest.param(True, marks=KEEPS_ID)])
+def test_etcd_of_a_replaced_machine_cannot_resume_as_a_voter(start_members, tmp_path, is_other_voter_down):
+    """An etcd that is started without its supervisor stands for one that was only suspended."""
+    cluster, etcd = start_members(meta=5 if is_other_voter_down else 3)
+    if is_other_voter_down:
+        kill_members(cluster, ["meta-4"])
+    etcd.write_keys("meta-2")
+    command = Path(f"/proc/{cluster.get_etcd_pid('meta-2')}/cmdline").read_text().split("\0")[:-1]
+    kill_members(cluster, ["meta-2"])
+    old_directory = shutil.copytree(get_data_directory(cluster, "meta-2"), tmp_path / "old")
+    replace_disk(cluster, "meta-2")
+    cluster.restart("meta-2")
+    kill_members(cluster, ["meta-2"])
+    etcd.write_keys("meta-0")
+    # A new leader does not remember how long the replacement's log is.
+    names = ["meta-0", "meta-1", "meta-3"] if is_other_voter_down else MEMBERS[:2]
+    names_by_id = {etcd.get_member_id(name): name for name in names}
+    leader_id = wait_until(lambda: etcd.get_status("meta-0").get("leader"))
+    leader = names_by_id.pop(leader_id)
+
+    def transfer_leadership():
+        etcd.call(leader, "maintenance/transfer-leadership", targetID=min(names_by_id))
+        return etcd.get_status(leader).get("leader") in names_by_id
+
+    wait_until(transfer_leadership)
+    with subprocess.Popen([*command, f"--data-dir={old_directory}/etcd"], env={}) as process:
+        try:
+            wait_until(lambda: process.poll() is not None or etcd.call("meta-2", "kv/put", key=encode(b"key")))
+            assert process.poll() is not None
+        finally:
+            process.kill()
+
+
 @pytest.mark.parametrize(("disk", "snapshot_count"), [("old", 10), ("old", 10000), ("empty", 10000)])
 def test_former_single_member_cannot_elect_itself_from_an_old_or_empty_disk(tmp_path, disk, snapshot_count):
     """Its log has, or would pass through, a list of voters with only its ID. A new ID is in no such list."""
@@ -234,7 +273,8 @@ def test_two_requests_for_a_new_cluster_make_one_cluster(start_members):
     etcd.assert_complete()
 
 
-def test_status_reports_two_clusters_that_were_recovered_from_one(start_members):
+@pytest.fixture
+def twice_recovered_cluster(start_members):
     cluster, etcd = start_members(mounts=1)
     etcd.write_keys("meta-0")
     kill_members(cluster, MEMBERS)
@@ -248,7 +288,17 @@ def test_status_reports_two_clusters_that_were_recovered_from_one(start_members)
         cluster.resume(name)
     cluster.restart("meta-2")
     wait_until(lambda: all(member["up"] for member in run_status(cluster)["meta"]), "every member")
-    assert any("separate etcd clusters" in problem for problem in list_metadata_problems(cluster))
+    return cluster
+
+
+def test_status_reports_two_clusters_that_were_recovered_from_one(twice_recovered_cluster):
+    assert any("separate etcd clusters" in problem for problem in list_metadata_problems(twice_recovered_cluster))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a survivor cannot tell a cut-off member from a lost one")
+def test_survivors_that_cannot_reach_each_other_make_one_cluster(twice_recovered_cluster):
+    logs = "".join(map(twice_recovered_cluster.read_node_log, MEMBERS))
+    assert logs.count("starts a new cluster from its own data") == 1
 
 
 def test_status_lists_a_member_that_has_not_announced_this_release(start_members):

@@ -22,7 +22,7 @@ from support.etcd_members import (
 )
 
 
-def test_member_keeps_its_identity_with_an_old_or_empty_disk(start_members, tmp_path):
+def test_member_returns_with_an_old_or_empty_disk(start_members, tmp_path):
     cluster, etcd = start_members(snapshot_count=10)
     old_copy = copy_disk(cluster, "meta-1", tmp_path / "old")
     # More entries than etcd keeps behind a snapshot, so that the member has to receive the snapshot.
@@ -34,7 +34,7 @@ def test_member_keeps_its_identity_with_an_old_or_empty_disk(start_members, tmp_
         cluster.kill(name)
         replace_disk(cluster, name, disk)
         cluster.restart(name)
-        assert etcd.get_member_id(name) == member_id
+        assert (etcd.get_member_id(name) == member_id) == (disk is not None)
         etcd.write_keys(name)
         etcd.assert_complete()
 
