@@ -7,8 +7,8 @@
 **Cause.** A restore deletes the registrations, so the version waits for 30 s. The time of the restore was taken from the sequence
 offset, which can be 71 minutes ahead.
 
-**Fix.** The version also waits while the key of the locks' grace period exists. Every restore writes it, and maintenance removes
-it after 20 s on a monotonic clock. Treating each future offset as recent would hold an upgrade back for as long as a clock had
-been wrong.
+**Fix.** If the offset is ahead of the clock, the version waits while the key of the locks' grace period exists. Every restore writes it,
+and maintenance removes it after 20 s. A first fix waited for that key after any restore, so a cluster without maintenance never got
+the new format.
 
 **Test.** `FormatVersionTest.StaysAfterARestoreUntilTheHostsHaveRegisteredAgain`.

@@ -29,11 +29,13 @@ Result<std::vector<std::string>> decode_store_node_names(const etcd::KeyValue& p
 }
 
 // A restore deletes every registration, and a running host makes a new one with its next heartbeat.
-bool is_recent_restore(const etcd::RestoreGeneration& generation) {
+bool is_recent_restore(const etcd::RestoreGeneration& generation, bool has_lock_grace_period) {
   constexpr Duration kRegistrationTimeout = std::chrono::seconds(30);
   const std::chrono::microseconds restore_time(generation.sequence_offset);
   const auto now = std::chrono::floor<std::chrono::microseconds>(get_wall_time().time_since_epoch());
-  return std::chrono::abs(now - restore_time) < kRegistrationTimeout;
+  // An offset that is ahead of the clock is no time. The locks' grace period also starts with the restore, but it ends
+  // only if maintenance runs or a host requests a lock.
+  return std::chrono::abs(now - restore_time) < kRegistrationTimeout || (restore_time > now && has_lock_grace_period);
 }
 
 // The stored versions and the registered processes as of one revision.
@@ -56,8 +58,7 @@ class FormatSnapshot {
     }
     if (snapshot.generation_.min_format_version == kSupportedFormatVersion) return snapshot;
     TRY(snapshot.add_outdated_hosts(etcd, context));
-    // The offset of a restore can be ahead of its time. The grace period that it starts needs no wall clock.
-    if (result.find_key(grace_period) != nullptr || is_recent_restore(snapshot.generation_)) {
+    if (is_recent_restore(snapshot.generation_, result.find_key(grace_period) != nullptr)) {
       snapshot.state_.outdated_processes.emplace_back("any host that has not registered since the metadata restore");
     }
     if (const etcd::KeyValue* key = result.find_key(placement)) {

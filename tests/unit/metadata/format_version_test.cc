@@ -67,6 +67,8 @@ TEST_F(FormatVersionTest, StaysAfterARestoreUntilTheHostsHaveRegisteredAgain) {
   restore_at(get_wall_time() + std::chrono::minutes(71));
   EXPECT_EQ(raise_version().version, 3);
   unwrap(store.execute({.on_success = {etcd::Delete{keys::kLockGracePeriod}}}, context));
+  EXPECT_TRUE(unwrap(read_format_state(store, context)).outdated_processes.empty());
+  put_key(keys::kLockGracePeriod, keys::kLiveHolderValue);
   restore_at(get_wall_time() - std::chrono::minutes(1));
   EXPECT_EQ(raise_version().version, etcd::kSupportedFormatVersion);
 }
