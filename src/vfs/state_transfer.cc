@@ -6,9 +6,7 @@
 #include "vfs/state_codecs.h"
 
 namespace sparsefs::vfs {
-namespace {
 
-// Release 0.3.0 has no InodeState::Open::writer_credentials, but its handles name their openers.
 void record_missing_writers(InodeTable& inodes, const OpenHandles& handles) {
   std::vector<FileHandlePointer> writers;
   for (const FileHandlePointer& handle : handles.files | std::views::values) {
@@ -23,8 +21,6 @@ void record_missing_writers(InodeTable& inodes, const OpenHandles& handles) {
     inodes.get_names().record_writer(*handle->get_node(), opener.uid, std::move(group_ids), /*is_after_removal=*/false);
   }
 }
-
-}  // namespace
 
 void StateTransfer::prepare_save(const CallContext& context) {
   // The new process checks the registration, and may have a configuration that reaches etcd where this one does not.
