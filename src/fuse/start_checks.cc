@@ -2,6 +2,8 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 
 #include "base/procfs.h"
 #include "fuse/control_client.h"
@@ -55,6 +57,18 @@ Status check_mountpoint_is_empty(const File& directory, const std::filesystem::p
                       "saved it to the local disk. End that job, move the entries elsewhere, and mount again",
                       mountpoint.string(), metadata::quote_name(name));
   }
+  return {};
+}
+
+Status make_mountpoint_immutable(const std::filesystem::path& mountpoint) {
+  const std::filesystem::path path = TRY(resolve_mountpoint(mountpoint));
+  if (get_device(path) != get_device(path.parent_path())) return {};
+  const File directory = TRY(File::open(path, O_RDONLY | O_DIRECTORY));
+  TRY(check_mountpoint_is_empty(directory, path));
+  int flags = 0;
+  if (ioctl(directory.descriptor(), FS_IOC_GETFLAGS, &flags) != 0) return make_system_error("FS_IOC_GETFLAGS");
+  flags |= FS_IMMUTABLE_FL;
+  if (ioctl(directory.descriptor(), FS_IOC_SETFLAGS, &flags) != 0) return make_system_error("FS_IOC_SETFLAGS");
   return {};
 }
 

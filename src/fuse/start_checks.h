@@ -17,4 +17,8 @@ Status check_no_running_mount(const MountOptions& options);
 // before the mount has saved there, or still will through its working directory or a bind mount.
 Status check_mountpoint_is_empty(const File& directory, const std::filesystem::path& mountpoint);
 
+// Sets the immutable flag of `mountpoint`, so that no job can save to the directory that the mount covers. Does nothing
+// if that is already covered. Fails if it is not empty, because nobody could then move its entries.
+Status make_mountpoint_immutable(const std::filesystem::path& mountpoint);
+
 }  // namespace sparsefs::fuse

@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -27,6 +28,10 @@ class MountCommand : public ServerCommand {
     arguments.add_optional("--io-timeout", &io_timeout_, "Time without progress before a call fails (default: 5m)");
     arguments.add_optional("--read-only", &is_read_only_, "Refuse every change");
     arguments.add_optional("--subdirectory", &subdirectory_, "Mount this directory instead of the root");
+    // It keeps early jobs from saving to the local disk. It is off because the flag outlasts the mount, and makes rmdir
+    // and fusermount3 fail. Use it on a permanent mountpoint (journal/bugs/mount-hides-early-writes.md).
+    arguments.add_optional("--immutable-mountpoint", &has_immutable_mountpoint_,
+                           "Run chattr +i on the directory, so that no job writes below the mount");
     arguments.add_optional("--take-over", &takes_over_,
                            "Replace the process of the running mount, if any, without unmounting");
     arguments.add_optional("--reload", &reloads_,
@@ -53,6 +58,10 @@ class MountCommand : public ServerCommand {
                        const std::stop_token& stop_token) override {
     TRY(fuse::abort_abandoned_connection(config.mount, stop_token));
     TRY(fuse::check_no_descriptor_on_mount(config.mount.mountpoint));
+    if (has_immutable_mountpoint_) {
+      const Status status = fuse::make_mountpoint_immutable(config.mount.mountpoint);
+      if (!status) spdlog::warn("--immutable-mountpoint has no effect: {}", status.error().message);
+    }
     if (!takes_over_) return {};
     if (auto directory_lock = TRY(fuse::contact_running_mount(config.mount, stop_token))) {
       takeover_.emplace(*std::move(directory_lock), [&notifier] { notifier.notify_main_process(); });
@@ -95,6 +104,7 @@ class MountCommand : public ServerCommand {
   std::vector<std::string> make_daemon_arguments() const {
     std::vector<std::string> arguments{"mount", "--config=" + config_arguments_.path.string()};
     for (const std::string& assignment : config_arguments_.overrides) arguments.push_back("--set=" + assignment);
+    if (has_immutable_mountpoint_) arguments.emplace_back("--immutable-mountpoint");
     if (takes_over_) arguments.emplace_back("--take-over");
     return arguments;
   }
@@ -132,6 +142,7 @@ class MountCommand : public ServerCommand {
   bool is_read_only_ = false;
   std::string subdirectory_;
   std::filesystem::path background_log_;
+  bool has_immutable_mountpoint_ = false;
   bool takes_over_ = false;
   bool reloads_ = false;
   std::optional<fuse::Takeover> takeover_;

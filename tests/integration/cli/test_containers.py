@@ -25,6 +25,7 @@ from support.containers import (
     make_job_spec,
     make_mount_spec,
 )
+from support.immutable_flag import open_covered_directory
 from support.jobs import WRITE_DELTA, Job, apply_delta, publish_synced_file
 
 pytestmark = pytest.mark.skipif(not can_create_containers(), reason="needs root, namespaces and writable cgroups")
@@ -66,6 +67,7 @@ class Node:
         self.volume = self.mountpoint / (testbed.remote / "model").parent.name
         for name in ("mnt/sparsefs", "data", "config"):
             (self._directory / name).mkdir(parents=True)
+        exit_stack.enter_context(open_covered_directory(self.mountpoint))
         run_command("mount", "--bind", "--make-shared", self.mountpoint.parent, self.mountpoint.parent)
         exit_stack.callback(run_command, "umount", "--lazy", self.mountpoint.parent)
         self._write_config()

@@ -2,7 +2,6 @@
 
 import contextlib
 import ctypes
-import fcntl
 import os
 import signal
 import socket
@@ -16,6 +15,7 @@ import pytest
 from harness.cluster import format_overrides, wait_until
 from harness.processes import list_child_pids, run_command
 from support.file_model import KERNEL_VERSION, MIB, TIMEOUT_SECONDS
+from support.immutable_flag import clear_inode_flags, open_covered_directory
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 HOLDER_PROGRAM = """
@@ -154,21 +154,21 @@ def test_mount_does_not_hide_what_a_job_saved_before_it(cluster, create_entry, r
     "is_immutable",
     [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="the covered directory stays writable"))],
 )
-def test_job_in_the_covered_directory_does_not_save_to_the_local_disk(cluster, is_immutable):
-    fs_ioc_setflags, fs_immutable_fl = 0x40086602, 0x10
-    cluster.kill("mount-0", signal.SIGTERM)
-    with contextlib.ExitStack() as stack:
-        directory = os.open(cluster.mounts[0], os.O_RDONLY)
-        stack.callback(os.close, directory)
-        if is_immutable:
+def test_job_in_the_covered_directory_does_not_save_to_the_local_disk(cluster, tmp_path, is_immutable):
+    mountpoint = tmp_path / "mountpoint"
+    mountpoint.mkdir()
+    command = [cluster.binary, "mount", "--config", cluster.config_path, mountpoint]
+    command += format_overrides({"mount.data_directory": tmp_path / "data", "cache.use_peers": False})
+    with open_covered_directory(mountpoint) as directory:
+        if not clear_inode_flags(directory):
+            pytest.skip("needs the immutable flag")
+        with subprocess.Popen(command + ["--immutable-mountpoint"] * is_immutable) as mount:
             try:
-                fcntl.ioctl(directory, fs_ioc_setflags, ctypes.c_long(fs_immutable_fl))
-            except OSError:
-                pytest.skip("needs the immutable flag")
-            stack.callback(fcntl.ioctl, directory, fs_ioc_setflags, ctypes.c_long(0))
-        cluster.restart("mount-0")
-        with pytest.raises(PermissionError):
-            os.mkdir("checkpoints", dir_fd=directory)
+                wait_until(mountpoint.is_mount, "the mount")
+                with pytest.raises(PermissionError):
+                    os.mkdir("checkpoints", dir_fd=directory)
+            finally:
+                mount.terminate()
 
 
 ROOTLESS_CRASH_PROGRAM = """
