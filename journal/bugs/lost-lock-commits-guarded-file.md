@@ -29,5 +29,5 @@ the second row below.
 | Their commits need the lock's key | After one long pause, a job that holds a lock for its lifetime can never save again |
 | Their commits need their base | Misses a rewrite, a rename, and a next holder that commits last. The same rule gave [`ESTALE` to readers of LMDB](lmdb-reader-makes-other-commits-stale.md) |
 
-**Tests.** `tests/integration/semantics/test_lock_files.py`. Its expected failure is
+**Tests.** `tests/integration/semantics/test_guarded_files.py`. Its expected failure is
 `test_next_holder_that_has_read_through_another_open_keeps_a_late_commit`.

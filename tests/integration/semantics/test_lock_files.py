@@ -1,165 +1,100 @@
-"""A holder of a lock file does not replace another holder's update of a file that the lock guards."""
+"""Lock files that their holder removes, as filelock does."""
 
-import contextlib
 import errno
 import fcntl
 import os
-import subprocess
 
 import pytest
 
-from harness.processes import wait_until
 from support.file_model import expect_errno
-from support.locks import try_lock
 
-LOCK_TIMEOUT_SECONDS = 60
-
-
-def edit_counter(directory, value):
-    with (directory / "counter").open("r+b", buffering=0) as file:
-        file.write(value)
+LOCK_FILE_FLAGS = os.O_RDWR | os.O_CREAT | os.O_TRUNC
+INCREMENT_COUNT = 8
 
 
-def rewrite_counter(directory, value):
-    (directory / "counter").write_bytes(value)
+@pytest.mark.parametrize("contents", [b"", b"1234"])
+def test_link_count_is_0_after_a_lock_on_a_file_that_the_previous_holder_removed(testbed, contents):
+    (testbed.remote / "lock").write_bytes(contents)
+    with open(testbed.local / "lock", "ab") as waiter:
+        assert os.fstat(waiter.fileno()).st_nlink == 1
+        (testbed.remote / "lock").unlink()
+        fcntl.flock(waiter, fcntl.LOCK_EX)
+        assert os.fstat(waiter.fileno()).st_nlink == 0
+        assert not (testbed.local / "lock").exists()
 
 
-def replace_counter(directory, value):
-    (directory / "temporary").write_bytes(value)
-    os.replace(directory / "temporary", directory / "counter")
+def test_name_is_gone_after_a_lock_on_a_file_that_the_previous_holder_renamed(testbed):
+    with open(testbed.local / "lock", "ab") as waiter:
+        assert (testbed.local / "lock").exists()
+        (testbed.remote / "lock").rename(testbed.remote / "released")
+        fcntl.flock(waiter, fcntl.LOCK_EX)
+        assert not (testbed.local / "lock").exists()
 
 
-UPDATE_FUNCTIONS = [edit_counter, rewrite_counter, replace_counter]
-
-
-@contextlib.contextmanager
-def hold_lock(directory, name="lock"):
-    with (directory / name).open("rb") as lock_file:
-        wait_until(lambda: try_lock(fcntl.flock, lock_file), "the lock", timeout=LOCK_TIMEOUT_SECONDS)
-        yield
-        fcntl.flock(lock_file, fcntl.LOCK_UN)
-
-
-@contextlib.contextmanager
-def pause_local_mount(testbed):
-    testbed.cluster.pause(testbed.local.name)
-    try:
-        yield
-    finally:
-        testbed.cluster.resume(testbed.local.name)
-
-
-def create_files(testbed):
+def test_flush_of_a_removed_file_succeeds_only_while_it_is_empty(testbed):
     (testbed.remote / "lock").touch()
-    (testbed.remote / "counter").write_bytes(b"0")
-
-
-def unlock_before_close(testbed):
-    with hold_lock(testbed.local):
-        file = testbed.open_file(testbed.local / "counter")
-        file.write(0, b"1")
-    return file
-
-
-@pytest.mark.parametrize("update_counter", UPDATE_FUNCTIONS)
-def test_close_after_the_unlock_does_not_replace_the_next_update(testbed, update_counter):
-    create_files(testbed)
-    file = unlock_before_close(testbed)
+    file = testbed.open_file(testbed.local / "lock", LOCK_FILE_FLAGS)
     (testbed.remote / "lock").unlink()
-    (testbed.remote / "lock").touch()
-    with hold_lock(testbed.remote):
-        update_counter(testbed.remote, b"2")
+    os.fsync(file.descriptor)
+    file.write_random(0, 10)
     with expect_errno(errno.ESTALE):
         file.close()
-    testbed.assert_head(b"2", "counter")
 
 
-def test_next_holder_does_not_replace_a_commit_that_followed_the_unlock(testbed):
-    create_files(testbed)
-    file = unlock_before_close(testbed)
-    with hold_lock(testbed.remote):
-        next_file = testbed.open_file(testbed.remote / "counter")
-        next_file.write(0, b"2")
-        file.close()
-        with expect_errno(errno.ESTALE):
-            next_file.close()
-    testbed.assert_head(b"1", "counter")
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_close_by_a_refused_waiter_leaves_the_next_lock_file_unchanged(testbed, is_replaced):
+    (testbed.remote / "lock").write_bytes(b"first")
+    with open(testbed.remote / "lock", "rb") as holder:
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        waiter = testbed.open_file(testbed.local / "lock", LOCK_FILE_FLAGS)
+        with expect_errno(errno.EAGAIN):
+            fcntl.flock(waiter.descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        (testbed.remote / "lock").unlink()
+    if is_replaced:
+        (testbed.remote / "lock").write_bytes(b"second")
+    waiter.close()
+    assert [path.read_bytes() for path in testbed.remote.directory.iterdir()] == [b"second"] * is_replaced
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mount does not know what a holder has read")
-def test_next_holder_that_has_read_through_another_open_keeps_a_late_commit(testbed):
-    create_files(testbed)
-    file = unlock_before_close(testbed)
-    with contextlib.suppress(OSError):
-        with hold_lock(testbed.remote):
-            value = int((testbed.remote / "counter").read_bytes())
-            file.close()
-            replace_counter(testbed.remote, b"%d" % (value + 1))
-        testbed.assert_head(b"2", "counter")
+def test_lock_through_a_removed_file_that_is_still_open_covers_its_replacement(testbed):
+    testbed.open_file(testbed.local / "lock", LOCK_FILE_FLAGS)
+    (testbed.remote / "lock").unlink()
+    with open(testbed.remote / "lock", "wb") as first, open(testbed.local / "lock", "wb") as second:
+        for holder, waiter in ((first, second), (second, first)):
+            fcntl.flock(holder, fcntl.LOCK_EX)
+            with expect_errno(errno.EAGAIN):
+                fcntl.flock(waiter, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            fcntl.flock(holder, fcntl.LOCK_UN)
 
 
-def test_host_that_lost_the_lock_does_not_replace_the_next_update(testbed):
-    testbed.use_private_mount()
-    create_files(testbed)
-    with hold_lock(testbed.local):
-        file = testbed.open_file(testbed.local / "counter")
-        file.write(0, b"1")
-        with pause_local_mount(testbed), hold_lock(testbed.remote):
-            edit_counter(testbed.remote, b"2")
-        with expect_errno(errno.ESTALE):
-            file.close()
-        for update_counter in UPDATE_FUNCTIONS:
-            with expect_errno(errno.ESTALE):
-                update_counter(testbed.local, b"1")
-    testbed.assert_head(b"2", "counter")
-    with hold_lock(testbed.local):
-        rewrite_counter(testbed.local, b"3")
-    testbed.assert_head(b"3", "counter")
+def try_increment_counter(directory, operation):
+    descriptor = os.open(directory / "lock", LOCK_FILE_FLAGS)
+    try:
+        os.fchmod(descriptor, 0o644)
+        fcntl.flock(descriptor, operation)
+        if os.fstat(descriptor).st_nlink == 0:
+            return False
+        counter_path = directory / "counter"
+        counter_path.write_text(str(int(counter_path.read_text()) + 1))
+        (directory / "lock").unlink()
+        fcntl.flock(descriptor, fcntl.LOCK_UN)
+        return True
+    except BlockingIOError:
+        return False
+    finally:
+        os.close(descriptor)
 
 
-def test_lock_of_a_shell_guards_the_files_of_its_commands(testbed):
-    create_files(testbed)
-    script = """exec 9<lock; flock 9
-        (printf 1; until [ "$(cat counter)" = 1 ]; do sleep 0.05; done; flock -u 9; echo >&2; read -r _) |
-            dd of=counter bs=1 conv=notrunc status=none"""
-    pipes = {"stdin": subprocess.PIPE, "stderr": subprocess.PIPE}
-    with subprocess.Popen(["sh", "-c", script], cwd=testbed.local / "", **pipes) as shell:
-        assert shell.stderr.readline() == b"\n"
-        with hold_lock(testbed.remote):
-            edit_counter(testbed.remote, b"2")
-        assert b"Stale file handle" in shell.communicate(b"\n")[1]
-    testbed.assert_head(b"2", "counter")
+def increment_counter(_, directory, operation):
+    success_count = 0
+    while success_count < INCREMENT_COUNT:
+        success_count += try_increment_counter(directory, operation)
 
 
-@pytest.mark.parametrize("remote_lock_name", [None, "other-lock"])
-def test_last_commit_wins_if_the_writers_share_no_lock(testbed, remote_lock_name):
-    create_files(testbed)
-    (testbed.remote / "other-lock").touch()
-    file = unlock_before_close(testbed)
-    with hold_lock(testbed.remote, remote_lock_name) if remote_lock_name else contextlib.nullcontext():
-        edit_counter(testbed.remote, b"2")
-    file.close()
-    testbed.assert_head(b"1", "counter")
-
-
-def test_file_that_was_synced_before_the_unlock_is_no_longer_guarded(testbed):
-    create_files(testbed)
-    with hold_lock(testbed.local):
-        file = testbed.open_file(testbed.local / "counter")
-        file.write(0, b"1")
-        file.fsync()
-    with hold_lock(testbed.remote):
-        edit_counter(testbed.remote, b"2")
-    file.write(0, b"3")
-    file.close()
-    testbed.assert_head(b"3", "counter")
-
-
-@pytest.mark.parametrize("update_counter", UPDATE_FUNCTIONS)
-def test_holders_update_in_turn_beside_a_reader_of_an_old_revision(testbed, update_counter):
-    create_files(testbed)
-    with (testbed.local / "counter").open("rb"):
-        for value, directory in enumerate([testbed.local, testbed.remote] * 2 + [testbed.local], start=1):
-            with hold_lock(directory):
-                update_counter(directory, b"%d" % value)
-    testbed.assert_head(b"5", "counter")
+@pytest.mark.parametrize("operation", [fcntl.LOCK_EX, fcntl.LOCK_EX | fcntl.LOCK_NB])
+def test_lock_file_that_each_holder_removes_loses_no_update(testbed, operation):
+    (testbed.remote / "counter").write_text("0")
+    hosts = [testbed.local, testbed.remote] * 3
+    children = [testbed.start_process(increment_counter, host.directory, operation) for host in hosts]
+    assert [child.wait_for_exit() for child in children] == [0] * len(hosts)
+    assert int((testbed.remote / "counter").read_text()) == INCREMENT_COUNT * len(hosts)

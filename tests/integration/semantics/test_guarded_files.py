@@ -1,0 +1,165 @@
+"""A holder of a lock file does not replace another holder's update of a file that the lock guards."""
+
+import contextlib
+import errno
+import fcntl
+import os
+import subprocess
+
+import pytest
+
+from harness.processes import wait_until
+from support.file_model import expect_errno
+from support.locks import try_lock
+
+LOCK_TIMEOUT_SECONDS = 60
+
+
+def edit_counter(directory, value):
+    with (directory / "counter").open("r+b", buffering=0) as file:
+        file.write(value)
+
+
+def rewrite_counter(directory, value):
+    (directory / "counter").write_bytes(value)
+
+
+def replace_counter(directory, value):
+    (directory / "temporary").write_bytes(value)
+    os.replace(directory / "temporary", directory / "counter")
+
+
+UPDATE_FUNCTIONS = [edit_counter, rewrite_counter, replace_counter]
+
+
+@contextlib.contextmanager
+def hold_lock(directory, name="lock"):
+    with (directory / name).open("rb") as lock_file:
+        wait_until(lambda: try_lock(fcntl.flock, lock_file), "the lock", timeout=LOCK_TIMEOUT_SECONDS)
+        yield
+        fcntl.flock(lock_file, fcntl.LOCK_UN)
+
+
+@contextlib.contextmanager
+def pause_local_mount(testbed):
+    testbed.cluster.pause(testbed.local.name)
+    try:
+        yield
+    finally:
+        testbed.cluster.resume(testbed.local.name)
+
+
+def create_files(testbed):
+    (testbed.remote / "lock").touch()
+    (testbed.remote / "counter").write_bytes(b"0")
+
+
+def unlock_before_close(testbed):
+    with hold_lock(testbed.local):
+        file = testbed.open_file(testbed.local / "counter")
+        file.write(0, b"1")
+    return file
+
+
+@pytest.mark.parametrize("update_counter", UPDATE_FUNCTIONS)
+def test_close_after_the_unlock_does_not_replace_the_next_update(testbed, update_counter):
+    create_files(testbed)
+    file = unlock_before_close(testbed)
+    (testbed.remote / "lock").unlink()
+    (testbed.remote / "lock").touch()
+    with hold_lock(testbed.remote):
+        update_counter(testbed.remote, b"2")
+    with expect_errno(errno.ESTALE):
+        file.close()
+    testbed.assert_head(b"2", "counter")
+
+
+def test_next_holder_does_not_replace_a_commit_that_followed_the_unlock(testbed):
+    create_files(testbed)
+    file = unlock_before_close(testbed)
+    with hold_lock(testbed.remote):
+        next_file = testbed.open_file(testbed.remote / "counter")
+        next_file.write(0, b"2")
+        file.close()
+        with expect_errno(errno.ESTALE):
+            next_file.close()
+    testbed.assert_head(b"1", "counter")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mount does not know what a holder has read")
+def test_next_holder_that_has_read_through_another_open_keeps_a_late_commit(testbed):
+    create_files(testbed)
+    file = unlock_before_close(testbed)
+    with contextlib.suppress(OSError):
+        with hold_lock(testbed.remote):
+            value = int((testbed.remote / "counter").read_bytes())
+            file.close()
+            replace_counter(testbed.remote, b"%d" % (value + 1))
+        testbed.assert_head(b"2", "counter")
+
+
+def test_host_that_lost_the_lock_does_not_replace_the_next_update(testbed):
+    testbed.use_private_mount()
+    create_files(testbed)
+    with hold_lock(testbed.local):
+        file = testbed.open_file(testbed.local / "counter")
+        file.write(0, b"1")
+        with pause_local_mount(testbed), hold_lock(testbed.remote):
+            edit_counter(testbed.remote, b"2")
+        with expect_errno(errno.ESTALE):
+            file.close()
+        for update_counter in UPDATE_FUNCTIONS:
+            with expect_errno(errno.ESTALE):
+                update_counter(testbed.local, b"1")
+    testbed.assert_head(b"2", "counter")
+    with hold_lock(testbed.local):
+        rewrite_counter(testbed.local, b"3")
+    testbed.assert_head(b"3", "counter")
+
+
+def test_lock_of_a_shell_guards_the_files_of_its_commands(testbed):
+    create_files(testbed)
+    script = """exec 9<lock; flock 9
+        (printf 1; until [ "$(cat counter)" = 1 ]; do sleep 0.05; done; flock -u 9; echo >&2; read -r _) |
+            dd of=counter bs=1 conv=notrunc status=none"""
+    pipes = {"stdin": subprocess.PIPE, "stderr": subprocess.PIPE}
+    with subprocess.Popen(["sh", "-c", script], cwd=testbed.local / "", **pipes) as shell:
+        assert shell.stderr.readline() == b"\n"
+        with hold_lock(testbed.remote):
+            edit_counter(testbed.remote, b"2")
+        assert b"Stale file handle" in shell.communicate(b"\n")[1]
+    testbed.assert_head(b"2", "counter")
+
+
+@pytest.mark.parametrize("remote_lock_name", [None, "other-lock"])
+def test_last_commit_wins_if_the_writers_share_no_lock(testbed, remote_lock_name):
+    create_files(testbed)
+    (testbed.remote / "other-lock").touch()
+    file = unlock_before_close(testbed)
+    with hold_lock(testbed.remote, remote_lock_name) if remote_lock_name else contextlib.nullcontext():
+        edit_counter(testbed.remote, b"2")
+    file.close()
+    testbed.assert_head(b"1", "counter")
+
+
+def test_file_that_was_synced_before_the_unlock_is_no_longer_guarded(testbed):
+    create_files(testbed)
+    with hold_lock(testbed.local):
+        file = testbed.open_file(testbed.local / "counter")
+        file.write(0, b"1")
+        file.fsync()
+    with hold_lock(testbed.remote):
+        edit_counter(testbed.remote, b"2")
+    file.write(0, b"3")
+    file.close()
+    testbed.assert_head(b"3", "counter")
+
+
+@pytest.mark.parametrize("update_counter", UPDATE_FUNCTIONS)
+def test_holders_update_in_turn_beside_a_reader_of_an_old_revision(testbed, update_counter):
+    create_files(testbed)
+    with (testbed.local / "counter").open("rb"):
+        for value, directory in enumerate([testbed.local, testbed.remote] * 2 + [testbed.local], start=1):
+            with hold_lock(directory):
+                update_counter(directory, b"%d" % value)
+    testbed.assert_head(b"5", "counter")
