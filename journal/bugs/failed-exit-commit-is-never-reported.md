@@ -45,3 +45,6 @@ close.
 `test_failed_close_that_no_program_sees_fails_the_next_publication`,
 `test_later_process_does_not_complete_a_save_whose_close_failed`,
 `test_retry_after_a_failed_fsync_gets_no_further_error` in `tests/integration/semantics/test_discard_errors.py`.
+
+Only the writer's host knows of a discard, which may be due to its loss of etcd. That has the expected failure
+`test_rename_on_another_host_reports_a_discard`.

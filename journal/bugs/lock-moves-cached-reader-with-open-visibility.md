@@ -16,3 +16,5 @@ each in turn, would get `ESTALE`. So its own cached reader still moves with its 
 **Cost.** `ESTALE` also if the other process has opened the file and read nothing.
 
 **Test.** `test_lock_never_moves_a_reader_of_cached_pages_with_visibility_open`.
+
+What remains has the expected failure `test_lock_never_moves_a_reader_of_its_own_process_with_visibility_open`.

@@ -9,15 +9,19 @@ holder's update, with no error.
 **Cause.** The flush of an unlock and the fencing key apply to the locked file alone. No call tells the mount which
 other files a lock guards.
 
-**Fix.** A lock guards a file that two of its holders write. `GuardLockTable` notes the exclusive locks that an opener or its
-ancestors hold, and the commit stores them with the etcd revision of each grant. A commit or a rename gives `ESTALE` if the head is
+**Fix.** A lock guards a file that two of its holders write. `GuardLockTable` notes the exclusive locks under which a
+file is opened, and the commit stores them with the etcd revision of each grant. A commit or a rename gives `ESTALE` if the head is
 from a later grant. So does a commit whose base lacks an earlier holder's commit that followed its own grant. Holders that
 close before they unlock meet neither condition. A lock is identified by its directory and name, because `filelock` removes its file.
 
 **Cost.** A commit of a file that was opened under such a lock takes five etcd requests in place of one, by reading; the time was not
 measured. While a host holds such a lock, each writable open and rename reads the ancestors of its caller in `/proc`.
 
-**Still open.** The next holder reads the file and closes it, the late commit arrives, and that holder then writes through a new open or a
+**Mistakes.** A model that tested the first version found three. The name alone made a job that still had a removed HDF5 file open
+look like an earlier holder. A worker thread's `flock` guarded nothing. And a lock guarded the files of all threads and children,
+so a background save could get `ESTALE`; it now guards those of the locking thread, and of processes started under it.
+
+**Still open.** Files that a pool of older threads or processes opens for the holder. And this order: the next holder reads the file and closes it, the late commit arrives, and that holder then writes through a new open or a
 rename. Its calls are those of a holder that read after the late commit, or that never reads. Refusing the late commit itself is
 the second row below.
 

@@ -28,3 +28,5 @@ loads its last checkpoint after a failed rotation. A handover between the two ca
 
 `test_move_does_not_copy_an_empty_file_whose_rename_was_refused` in
 `tests/integration/semantics/test_discard_errors.py`.
+
+What remains has the expected failure `test_move_does_not_copy_old_bytes_after_a_refused_rename`.

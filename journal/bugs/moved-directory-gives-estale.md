@@ -21,3 +21,4 @@ directory in either path, until any other call has looked the name up.
 **Tests.** `test_directory_can_be_renamed_after_a_remote_move`,
 `test_open_below_a_moved_directory_succeeds_beside_local_renames`,
 `test_renames_after_a_remote_move_keep_the_path_of_an_open_directory`.
+The limit has the expected failure `test_directory_can_be_renamed_through_descriptors_after_a_remote_move`.

@@ -19,3 +19,5 @@ head. So does one that arrives while the commit of all changes is in flight, if 
 
 **Tests.** `test_explicit_mtime_of_a_dirty_file_is_committed_with_its_bytes`,
 `test_explicit_mtime_is_discarded_with_its_bytes`, `test_touch_of_a_dirty_file_reaches_other_hosts_at_once`.
+
+What remains has the expected failure `test_old_contents_do_not_get_the_mtime_of_a_draft`.

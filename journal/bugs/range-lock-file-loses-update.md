@@ -39,3 +39,5 @@ query of the reserved byte ignores read locks: `test_sqlite_does_not_take_a_read
 `test_sqlite_writer_begins_beside_a_reader_of_another_host`.
 
 **Test.** `test_write_range_excludes_other_hosts_from_the_whole_file`.
+
+What remains has the expected failure `test_exact_ranges_of_a_lock_file_lose_no_update`.

@@ -23,3 +23,4 @@ replaced them. To drop them, copy the file, remove it, and rename the copy.
 **Cost.** `restore` lists the history once more. A later `chmod` or `chown` does not open up replaced revisions.
 
 **Tests.** `test_replaced_revisions_keep_their_permissions`, `test_path_descriptor_does_not_open_a_later_private_revision`.
+The limit has the expected failure `test_revision_that_was_replaced_before_format_4_keeps_its_owner`.

@@ -31,3 +31,5 @@ Two commands in a row, of which only the second syncs, make the same calls as an
 
 `test_fsync_of_a_reopened_file_reports_the_changes_that_were_closed` in
 `tests/integration/semantics/test_draft_publication.py`.
+
+What remains has the expected failure `test_fsync_of_a_second_command_includes_the_edit_of_the_first_or_fails`.

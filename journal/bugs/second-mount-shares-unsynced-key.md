@@ -10,3 +10,6 @@ attempt installed an empty file.
 **Fix.** The key also has a hash of the mount's data directory, which survives a restart and a handover. No cost.
 
 **Test.** `test_mount_with_the_same_host_name_cannot_publish_a_new_file`.
+
+**Mistake.** The first version hashed the path as it was spelled, so a handover with a relative `--config` lost the mount's own keys.
+A model that tested the fix found that.

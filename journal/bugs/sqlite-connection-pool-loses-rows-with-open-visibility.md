@@ -15,3 +15,5 @@ inode. It gives `ESTALE`, as under the default policy.
 connection in that interval still reads its older revision, because the mount gets no lock call.
 
 **Test.** `test_connection_that_has_read_an_old_revision_under_a_shared_lock_cannot_write`.
+
+What remains has the expected failure `test_older_connection_reads_the_head_beside_a_query_of_its_process`.

@@ -9,3 +9,6 @@
 **Fix.** It returns the handle's `EIO`, and the lock is still released. No cost.
 
 **Test.** `test_unlock_reports_that_the_writes_of_its_holder_were_discarded`.
+
+**Mistake.** The first version also failed a holder that had lost no write, as a model that tested it found:
+`test_killed_waiter_does_not_fail_the_unlock_of_a_holder_without_changes`.

@@ -13,7 +13,10 @@ constexpr Duration kPollInterval{200};
 Result<bool> request_space(etcd::KeyValueStore& etcd, Duration acceptance_timeout, const CallContext& context) {
   std::optional<etcd::Sequence> request;  // The creation of a key that was not accepted before this call.
   Deadline acceptance_deadline = make_deadline(acceptance_timeout);
+  // A pause of this process must not end the wait without another read.
+  Deadline poll_time;
   do {
+    poll_time = SteadyClock::now();
     etcd::Transaction transaction{{etcd::require_absent(keys::kSpaceRequest)}};
     if (!request) transaction.on_success = {etcd::Put{keys::kSpaceRequest}};
     const auto stored = transaction.add_get({keys::kSpaceRequest}, etcd::Branch::kBoth);
@@ -25,8 +28,8 @@ Result<bool> request_space(etcd::KeyValueStore& etcd, Duration acceptance_timeou
     } else {
       request = key->create_revision;
     }
-  } while (sleep_unless_stopped(kPollInterval, context.stop_token) &&
-           SteadyClock::now() < std::min(acceptance_deadline, context.deadline));
+  } while (poll_time < acceptance_deadline && sleep_unless_stopped(kPollInterval, context.stop_token) &&
+           !context.is_expired());
   return false;
 }
 

@@ -160,6 +160,7 @@ struct StateCodec<vfs::FileHandle> {
     // Not carried: synchronous_writer_id_, which only saves time.
     TRANSFER_MEMBER(has_taken_range_lock_);
     TRANSFER_MEMBER(is_revoked_);
+    TRANSFER_MEMBER(has_lost_changes_);
     TRANSFER_MEMBER(has_requested_lock_);
     TRANSFER_MEMBER(author_);
     TRANSFER_MEMBER(is_appending_);
@@ -273,6 +274,7 @@ struct StateCodec<vfs::DiscardRecorder> {
   static void transfer(StateArchive& archive, vfs::DiscardRecorder& self) {
     TRANSFER_MEMBER(changes_);
     TRANSFER_MEMBER(mapped_inode_id_);
+    TRANSFER_MEMBER(has_flushed_);
   }
 };
 
@@ -322,12 +324,12 @@ struct StateCodec<vfs::LocalLocks> {
   static void transfer(StateArchive& archive, vfs::LocalLocks& self) { TRANSFER_MEMBER(locks_); }
 };
 
-// Not carried: each waiting request is repeated, and adds itself to blocking_owners_ again.
 template <>
 struct StateCodec<vfs::GuardLockTable> {
   static void transfer(StateArchive& archive, vfs::GuardLockTable& self) WHILE_IDLE { TRANSFER_MEMBER(grants_); }
 };
 
+// Not carried: each waiting request is repeated, and adds itself to blocking_owners_ again.
 template <>
 struct StateCodec<vfs::FileLocks> {
   static void transfer(StateArchive& archive, vfs::FileLocks& self) WHILE_IDLE {

@@ -400,8 +400,10 @@ void OpenFileModel::check_discard(const Observation& observation) {
   require_rule(observation.contents.value_or(committed_.contents) == committed_.contents, "exact-read",
                "after a discard the file is not at a commit of this host or at its base");
   for (HandleModel& handle : handles_.list_handles()) {
+    // A logger cannot have read the changes of an ended process.
+    const bool may_be_spared = handle.is_appending && !handle.is_mappable && has_failed_in_background_.is_possible;
     const bool is_affected = handle.last_change > committed_.change_count ||
-                             (handle.is_writable && path_truncation_change_ != changes_.size());
+                             (handle.is_writable && !may_be_spared && path_truncation_change_ != changes_.size());
     require_rule(!handle.is_usable() || !is_affected || std::ranges::contains(observation.revoked_handles, &handle),
                  "revoked", "a writable handle is still usable after a discard");
   }

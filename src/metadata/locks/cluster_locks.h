@@ -44,6 +44,7 @@ class LockKey {
   const std::string& get_key() const { return key_; }
   // A revision at which the key was new. 0 for a key that release 0.3.0 has handed over.
   etcd::Sequence get_creation_sequence() const { return creation_sequence_; }
+  const std::shared_ptr<LockHolder>& get_holder() const { return holder_; }
   // False is only a hint: the host learns of a revocation with its next heartbeat.
   bool is_revoked() const { return holder_->is_revoked; }
 

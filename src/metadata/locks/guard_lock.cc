@@ -9,7 +9,8 @@ namespace sparsefs::metadata {
 bool has_later_grant(std::span<const GuardLock> locks, std::span<const GuardLock> other_locks) {
   return std::ranges::any_of(locks, [&](const GuardLock& lock) {
     return !std::ranges::contains(other_locks, lock) && std::ranges::any_of(other_locks, [&](const GuardLock& other) {
-      return other.name_hash == lock.name_hash && other.grant_sequence < lock.grant_sequence;
+      return other.name_hash == lock.name_hash && other.grant_sequence < lock.grant_sequence &&
+             (other.has_ended || other.inode_id == lock.inode_id);
     });
   });
 }

@@ -14,11 +14,16 @@ inline constexpr size_t kMaxGuardLockCount = 8;  // Of one commit.
 struct GuardLock {
   uint64_t name_hash = 0;  // Of the lock file's directory and name, because holders may remove and recreate it.
   etcd::Sequence grant_sequence = 0;
+  uint64_t inode_id = 0;
+  bool has_ended = false;  // This host has released the grant, or knows that it is lost. Not stored.
 
-  bool operator==(const GuardLock&) const = default;
+  bool operator==(const GuardLock& other) const {
+    return grant_sequence == other.grant_sequence && inode_id == other.inode_id;
+  }
 };
 
-// Whether `locks` has a later grant of one of `other_locks`.
+// Whether `locks` has a later grant of one of `other_locks`. Grants on two files of one name can be held together, so
+// such a grant counts only once the earlier one has ended.
 bool has_later_grant(std::span<const GuardLock> locks, std::span<const GuardLock> other_locks);
 
 struct Head;

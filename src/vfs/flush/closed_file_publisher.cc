@@ -38,14 +38,24 @@ ClosedFilePublisher::ClosedFilePublisher(const Environment& environment, InodeTa
       commits_(commits) {}
 
 Status ClosedFilePublisher::settle_open_file(KernelInode& node, FirstSaveAction action, const Caller& caller) {
-  return record_result(inodes_.get_inode(node), CommitKind::kClose, caller,
-                       committer_.settle_published_file(node, action, caller));
+  const Inode inode = inodes_.get_inode(node);
+  TRY(record_result(inode, CommitKind::kClose, caller, committer_.settle_published_file(node, action, caller)));
+  const auto file = inodes_.get_file(node);
+  const overlay::FileState state = file ? file->get_state() : overlay::FileState();
+  if (inode.policy.commit != CommitPolicy::kFsync || !state.is_dirty || state.size > 0 || state.committed_size > 0)
+    return {};
+  // The truncation of an empty file has deleted the earlier keys, and its commit would delete those of later saves.
+  const auto writes = TRY(convert_io_result(metadata::list_unsynced_writes(etcd_, {inode.id}, make_context(caller))));
+  return check_unsynced_writes(writes, CommitKind::kClose, caller);
 }
 
 Status ClosedFilePublisher::publish_file(const Inode& inode, CommitKind kind, const Caller& caller) {
   if (!S_ISREG(inode.mode) || environment_.options.is_read_only) return {};
   // The flush of an fsync reports a discard itself, in order with its cut.
-  if (kind == CommitKind::kSync && has_local_changes(inode.id)) return {};
+  if (kind == CommitKind::kSync && has_local_changes(inode.id)) {
+    forget_overwritten_discard(inode.id);
+    return {};
+  }
   if (kind != CommitKind::kSync) copy_guard_.clear_refusals(caller.thread_id);
   TRY(record_result(inode, kind, caller, settle_discard(inode, kind, caller)));
   if (inode.policy.commit != CommitPolicy::kFsync || has_local_changes(inode.id)) return {};
@@ -226,9 +236,22 @@ Status ClosedFilePublisher::record_result(const Inode& inode, CommitKind kind, c
   return status;
 }
 
-bool ClosedFilePublisher::has_local_changes(InodeId inode_id) {
+void ClosedFilePublisher::forget_overwritten_discard(InodeId inode_id) {
+  const std::optional<DiscardEntry> entry = committer_.get_discards().find_entry(inode_id);
+  const auto file = entry && !entry->ranges_after_sync.empty() ? find_open_file(inode_id) : nullptr;
+  if (file &&
+      std::ranges::all_of(entry->ranges_after_sync, [&](ByteRange range) { return file->has_overwritten(range); })) {
+    committer_.get_discards().record_publication(inode_id, entry->close_number);
+  }
+}
+
+std::shared_ptr<overlay::OpenFile> ClosedFilePublisher::find_open_file(InodeId inode_id) {
   const KernelInodePointer node = inodes_.find_open_node(inode_id);
-  const auto file = node ? inodes_.get_file(*node) : nullptr;
+  return node ? inodes_.get_file(*node) : nullptr;
+}
+
+bool ClosedFilePublisher::has_local_changes(InodeId inode_id) {
+  const auto file = find_open_file(inode_id);
   return file && file->get_state().is_dirty;
 }
 

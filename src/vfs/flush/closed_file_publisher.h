@@ -41,6 +41,8 @@ class ClosedFilePublisher {
                                const Caller& caller);
   // Returns `status`, the result of a check of `inode`, and logs and remembers a failure.
   Status record_result(const Inode& inode, metadata::CommitKind kind, const Caller& caller, Status status);
+  void forget_overwritten_discard(InodeId inode_id);
+  std::shared_ptr<overlay::OpenFile> find_open_file(InodeId inode_id);
   bool has_local_changes(InodeId inode_id);
   CallContext make_context(const Caller& caller) const {
     return environment_.contexts.make_caller_context(caller.stop_token, Priority::kCommit);

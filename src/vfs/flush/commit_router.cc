@@ -58,7 +58,7 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
       return error;
     }
     request.lock_key = open.lock_key;
-    request.guard_locks = open.guard_locks;
+    request.guard_locks = file_locks_.get_guard_locks().refresh_locks(open.guard_locks);
     request.fallback_permissions = state.get_authorized_permissions();
     if (open.file) request.mtime = open.file->get_state().commit_mtime;
     // The truncation of a lock file must not reach the next holder's file.

@@ -15,7 +15,7 @@ class DiscardLog {
     std::optional<DiscardEntry> entry;  // `survivors` and `close_number` are not stored.
     // Present while the file has uncommitted changes: the ID of its directory.
     std::optional<metadata::InodeId> dirty_directory_id;
-    bool is_journal = false;  // Of a dirty file. See is_journal_name().
+    bool is_journal = false;  // Of a dirty file. See DiscardRecorder::is_database_journal().
   };
   using Records = std::map<metadata::InodeId, Record>;
 

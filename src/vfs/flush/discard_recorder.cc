@@ -5,11 +5,12 @@ namespace {
 
 // A process past this limit gets one more error.
 constexpr size_t kMaxInformedProcessCount = 256;
+constexpr size_t kMaxRangeCount = 16;  // Of DiscardEntry::ranges_after_sync.
 
 }  // namespace
 
 void DiscardRecorder::record_change() {
-  if (changes_.inode_id == 0) changes_ = {.inode_id = add_dirty_file()};
+  if (changes_.inode_id == 0) changes_ = {.inode_id = add_dirty_file(), .is_journal = is_database_journal()};
   ++changes_.change_count;
   changes_.is_unacknowledged = false;
 }
@@ -21,8 +22,16 @@ void DiscardRecorder::set_mapped(bool is_mapped) {
 
 InodeId DiscardRecorder::add_dirty_file() {
   const InodeState state = inodes_.get_state(node_);
-  table_.add_dirty_file(state.inode.id, state.last_name);
+  table_.add_dirty_file(state.inode.id, state.last_name.parent, is_database_journal());
   return state.inode.id;
+}
+
+bool DiscardRecorder::is_database_journal() const {
+  EntryName name = inodes_.get_state(node_).last_name;
+  if (!is_journal_name(name.name)) return false;
+  if (is_reader_table_name(name.name)) return true;
+  name.name.erase(name.name.rfind('-'));
+  return inodes_.get_names().find_bound_inode(name).id != 0;
 }
 
 void DiscardRecorder::record_close(ProcessTime time, bool may_be_continued) {
@@ -37,6 +46,7 @@ void DiscardRecorder::record_failed_flush(ProcessId process_id) {
 void DiscardRecorder::record_successful_flush() {
   changes_.informed_processes.clear();
   changes_.may_be_continued = false;
+  has_flushed_ = true;
 }
 
 void DiscardRecorder::record_clean_file() {
@@ -60,9 +70,12 @@ DiscardTable::DraftCallback DiscardRecorder::record_discard(ClosePhase phase, st
                      .mtime = file.mtime,
                      .directory_id = state.last_name.parent,
                      .stored_mtime = state.inode.mtime};
-  if (is_journal_name(state.last_name.name) && !death_time) {
+  if (changes_.is_journal && !death_time) {
     entry.facts.was_written_since = true;
     entry.facts.applies_to_later_processes = false;
+  }
+  if (std::exchange(has_flushed_, false) && is_unsynced_close) {
+    entry.ranges_after_sync = state.open.file->list_overwritten_ranges(kMaxRangeCount);
   }
   if (!death_time) entry.informed_processes = changes_.informed_processes;
   const bool loses_no_byte = (phase == ClosePhase::kCloseFailed && changes_.is_unacknowledged) ||

@@ -22,6 +22,9 @@ class DiscardRecorder {
   // The process has received the error of a flush other than a close.
   void record_failed_flush(ProcessId process_id);
   void record_successful_flush();
+  // A close has failed with kStale.
+  void record_conflict() { changes_.has_conflict = true; }
+  bool has_conflict() const { return changes_.has_conflict; }
   // The last change was a truncate(2), which has failed with its commit.
   void record_failed_truncation() { changes_.is_unacknowledged = changes_.change_count == 1; }
   // Whether the only change is such a truncation, so that its discard loses nothing.
@@ -44,15 +47,20 @@ class DiscardRecorder {
     std::set<ProcessId> informed_processes;
     uint64_t change_count = 0;
     bool is_unacknowledged = false;
+    bool is_journal = false;
+    bool has_conflict = false;
   };
 
   InodeId add_dirty_file();
+  // Whether the file belongs to a database, which recovers from its loss by itself.
+  bool is_database_journal() const;
 
   DiscardTable& table_;
   InodeTable& inodes_;
   KernelInode& node_;
   Changes changes_;
   InodeId mapped_inode_id_ = 0;  // As `Changes::inode_id`.
+  bool has_flushed_ = false;     // Since the last discard.
 };
 
 }  // namespace sparsefs::vfs

@@ -20,6 +20,7 @@ DiscardEntry merge_entries(const DiscardEntry& earlier, DiscardEntry later) {
                 [&](ProcessId process_id) { return must_report_discard(get_caller_facts(earlier, process_id)); });
   later.death_time = std::max(later.death_time, earlier.death_time);
   later.survivors = earlier.survivors;
+  later.ranges_after_sync.clear();
   later.facts = merge_discard_facts(earlier.facts, later.facts);
   return later;
 }
@@ -73,10 +74,10 @@ DiscardTable::DraftCallback DiscardTable::record_discard(InodeId inode_id, Disca
   };
 }
 
-void DiscardTable::add_dirty_file(InodeId inode_id, const metadata::EntryName& name) {
+void DiscardTable::add_dirty_file(InodeId inode_id, InodeId directory_id, bool is_journal) {
   MutexLock lock(mutex_);
   DirtyFile& file = dirty_files_[inode_id];
-  file = {name.parent, file.node_count + 1, is_journal_name(name.name)};
+  file = {directory_id, file.node_count + 1, is_journal};
   store_record(inode_id);
 }
 

@@ -23,7 +23,7 @@ class DiscardTable {
   // must never be published.
   DraftCallback record_discard(InodeId inode_id, DiscardEntry entry) EXCLUDES(mutex_);
   // A crash between these two calls is a discard. The calls for one file may overlap.
-  void add_dirty_file(InodeId inode_id, const metadata::EntryName& name) EXCLUDES(mutex_);
+  void add_dirty_file(InodeId inode_id, InodeId directory_id, bool is_journal) EXCLUDES(mutex_);
   void remove_dirty_file(InodeId inode_id) EXCLUDES(mutex_);
 
   std::optional<DiscardEntry> find_entry(InodeId inode_id) EXCLUDES(mutex_);

@@ -192,6 +192,8 @@ bool FlushController::has_pending_writeback() {
 }
 
 void FlushController::record_first_write(FileHandle& handle) {
+  // A lookup may have superseded the node while it was clean, and later opens must find these writes.
+  if (has_open_visibility(inodes_.get_inode(*node_).policy)) inodes_.get_locks().try_make_current(node_);
   shared_.discards.record_write(get_inode_id(), handle.get_file()->get_state().committed_size == 0);
 }
 
@@ -403,6 +405,7 @@ Status FlushController::commit_close(FileHandle& handle, const Closer& closer, C
     state_.record_failure(ClosePhase::kCloseFailed);
     // After a conflict or an earlier discard, a later process begins a new save.
     discards_.record_close(failure_time, !has_discard_error && status.error().code != ErrorCode::kStale);
+    if (status.error().code == ErrorCode::kStale) discards_.record_conflict();
     is_discard_requested_ = false;  // Until settle_failed_close() knows whether the closer holds a duplicate.
     // An exit sees no error.
     if (has_discard_error && is_exiting) record_unreported_failure(closer.end_time, state_.get_epoch());
@@ -786,6 +789,9 @@ void FlushController::resolve_failure() {
     // The last RELEASE of these handles settles the changes, unless an open comes first.
     const bool may_be_flushed =
         is_requested ? !is_abandoned && writers_.has_active_writer() : !affected_handles.empty();
+    std::vector<FileHandle*> changed_handles = writers_.list_handles();
+    std::erase_if(changed_handles,
+                  [&](FileHandle* handle) REQUIRES(mutex_) { return !writers_.has_pending_change(*handle); });
     const FailureAction resolution = state_.resolve(file->get_state(), may_be_flushed && !is_stopped_);
     if (state_.get_phase() != ClosePhase::kNormal) return;
     const std::optional<ProcessTime> failure_time = std::exchange(unreported_failure_time_, std::nullopt);
@@ -797,17 +803,23 @@ void FlushController::resolve_failure() {
         metadata::ConflictPolicy::kRefuse)
       discard.fallback = {node_state.open.opened_name, node_state.get_authorized_permissions()};
     const bool is_unacknowledged = phase == ClosePhase::kCloseFailed && discards_.is_unacknowledged();
+    // The other processes of an LMDB database keep reading their mappings. Their commits would meet the same conflict.
+    const bool is_conflict = phase == ClosePhase::kCloseFailed && discards_.has_conflict() &&
+                             node_state.open.lock_key.empty() && node_state.last_name.name.ends_with("mdb");
     discard.on_saved = discards_.record_discard(phase, failure_time, current_time);
     marker_.reset();
     // Any other writable handle may have read the changes, or have them in a dirty page, and its next flush would
     // confirm the file without them. An unused one after an unsynced close has no part, nor has any in a failed
-    // truncate(2).
+    // truncate(2), nor a logger without changes in the failed commit of an ended process.
     for (FileHandle* handle : writers_.list_handles()) {
-      const bool has_no_part = is_unacknowledged || (phase == ClosePhase::kUnsynced && !handle->has_accessed());
+      const bool is_logger = handle->is_appending() && (handle->get_open_flags() & O_ACCMODE) == O_WRONLY;
+      const bool has_no_part = is_unacknowledged || is_conflict || (is_logger && failure_time) ||
+                               (phase == ClosePhase::kUnsynced && !handle->has_accessed());
       if (!has_no_part && !std::ranges::contains(affected_handles, handle)) affected_handles.push_back(handle);
     }
     process_by_thread_.clear();
     // First, so that a read which finds the changes gone also finds its handle revoked.
+    for (FileHandle* handle : changed_handles) handle->record_lost_changes();
     for (FileHandle* handle : affected_handles) handle->mark_revoked();
     shared_.revoked_handle_count += affected_handles.size();
     shared_.drafts.save_draft(std::move(discard), file->discard_changes());

@@ -11,7 +11,8 @@ namespace sparsefs::vfs {
 using metadata::CommitPolicy;
 
 std::string get_mount_name(const Services& services) {
-  const Hash hash = compute_hash({as_byte_span(services.discard_log_path.native())});
+  std::error_code error;
+  const Hash hash = compute_hash({as_byte_span(weakly_canonical(services.discard_log_path, error).native())});
   return services.host_name + "#" + encode_hex(ByteSpan(hash.bytes).first(4));
 }
 

@@ -94,6 +94,9 @@ class FileHandle : public Handle {
   // Fails if the handle was shared with a writer whose changes were discarded. Every read must check it first.
   Status check_usable() const;
   void mark_revoked() { is_revoked_ = true; }
+  // Whether the discard that revoked the handle had changes that were made through it.
+  bool has_lost_changes() const { return has_lost_changes_; }
+  void record_lost_changes() { has_lost_changes_ = true; }
 
   // The process that opened a writable handle; otherwise null. It is set before any other thread has the handle.
   const std::shared_ptr<const metadata::Author>& get_author() const { return author_; }
@@ -124,6 +127,7 @@ class FileHandle : public Handle {
   std::atomic<bool> has_requested_lock_ = false;
   std::atomic<bool> has_taken_range_lock_ = false;
   std::atomic<bool> is_revoked_ = false;
+  std::atomic<bool> has_lost_changes_ = false;
   std::shared_ptr<FlushController> flush_controller_;
   std::shared_ptr<const metadata::Author> author_;
 };

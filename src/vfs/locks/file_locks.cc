@@ -406,6 +406,16 @@ bool FileLocks::needs_whole_file(KernelInode& node, const FileLock& request) con
          node.get_handles().has_handle(&FileHandle::may_have_writable_mapping);
 }
 
+bool FileLocks::has_revoked_mapper(LockedFile& file) {
+  MutexLock lock(mutex_);
+  return std::ranges::any_of(file.locks.list_locks(), [&](const FileLock& held_lock) {
+    const auto* handle = static_cast<const FileHandle*>(held_lock.handle);  // Null from its release on.
+    if (handle == nullptr || !handle->has_taken_range_lock() || handle->check_usable()) return false;
+    const std::string name = inodes_.get_state(*handle->get_node()).last_name.name;
+    return name.ends_with("-shm") || is_reader_table_name(name);
+  });
+}
+
 bool FileLocks::is_idle_writer(InodeId id) {
   std::set<KernelInodePointer> nodes;
   bool was_accessed = false;
@@ -503,6 +513,11 @@ Result<bool> FileLocks::try_change(LockedFile& file, Attempt& attempt) {
   if (locks.list_locks().size() > kMaxLockCount) {
     return make_error(ErrorCode::kTooLarge, "a file can have at most {} locks on one host", kMaxLockCount);
   }
+  // A database trusts its shared memory while another process has it locked, but the discard has set it back.
+  if (request.mode && has_revoked_mapper(file)) {
+    return make_error(ErrorCode::kIo, "a holder of a lock on inode {} has lost its mapping in a discard",
+                      file.inode_id);
+  }
   if (file.inode_id != 0 && request.mode && !request.is_host_local(file.scope)) {
     LockScope scope = file.scope;
     if (scope == LockScope::kByteRange && needs_whole_file(*attempt.handle.get_node(), request))
@@ -542,7 +557,7 @@ Result<bool> FileLocks::try_change(LockedFile& file, Attempt& attempt) {
   // Holders of ranges may work at the same time.
   const auto key = file.grant.keys.find({LockMode::kExclusive});
   if (request.mode == LockMode::kExclusive && key != file.grant.keys.end() && !is_sqlite_lock(request)) {
-    guard_locks_.record_grant(file.inode_id, key->second->get_creation_sequence(), attempt.handle, request.process_id);
+    guard_locks_.record_grant(file.inode_id, *key->second, attempt.handle, attempt.caller.thread_id);
   }
   return true;
 }
@@ -656,7 +671,9 @@ Status FileLocks::flush_nodes(std::span<const KernelInodePointer> nodes, const C
 }
 
 Status FileLocks::flush_changes(FileHandle& handle, const Caller& caller) {
-  TRY(handle.check_usable());
+  if (Status status = handle.check_usable(); !status) {
+    return handle.has_lost_changes() || handle.may_have_writable_mapping() ? status : Status();
+  }
   const bool may_have_changes =
       handle.get_file()->get_state().is_dirty || handle.get_node()->get_page_cache().may_have_cached_pages();
   return may_have_changes ? committer_.flush_file(handle, caller) : Status();

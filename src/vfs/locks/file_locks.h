@@ -122,6 +122,8 @@ class FileLocks {
   bool needs_whole_file(KernelInode& node, const FileLock& request) const;
   // Whether one of the processes, or a descendant, may have opened `node` for writing.
   bool may_be_opened_by(KernelInode& node, const std::set<ProcessId>& process_ids);
+  // Whether a handle whose mapping a discard has revoked still holds a lock on the shared memory of SQLite or LMDB.
+  bool has_revoked_mapper(LockedFile& file) EXCLUDES(mutex_);
   bool is_idle_writer(InodeId id) EXCLUDES(mutex_);
 
   Status retry_until_granted(LockedFile& file, Attempt& attempt) EXCLUDES(mutex_);

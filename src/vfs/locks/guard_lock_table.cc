@@ -17,14 +17,22 @@ uint64_t hash_name(const EntryName& name) {
 
 }  // namespace
 
-void GuardLockTable::record_grant(InodeId lock_file_id, etcd::Sequence grant_sequence, const FileHandle& handle,
-                                  ProcessId holder_id) {
-  if (grant_sequence == 0) return;
-  const metadata::GuardLock guard_lock{hash_name(inodes_.get_state(*handle.get_node()).last_name), grant_sequence};
+void GuardLockTable::record_grant(InodeId lock_file_id, const metadata::LockKey& key, const FileHandle& handle,
+                                  ThreadId thread_id) {
+  if (key.get_creation_sequence() == 0) return;
+  const metadata::GuardLock guard_lock{hash_name(inodes_.get_state(*handle.get_node()).last_name),
+                                       key.get_creation_sequence(), lock_file_id};
+  const ProcessTime time = processes_.get_current_time();
+  const ProcessId process_id = processes_.get_process_status(thread_id).id;
+  const ThreadId opener_thread_id = handle.get_opener().thread_id;
+  const ProcessId opener_id =
+      opener_thread_id == thread_id ? process_id : processes_.get_process_status(opener_thread_id).id;
   MutexLock lock(mutex_);
-  Grant& grant = grants_.try_emplace(lock_file_id, guard_lock).first->second;
+  Grant& grant = grants_.try_emplace(lock_file_id, guard_lock, key.get_holder(), time).first->second;
+  if (grant.thread_ids.size() >= kMaxHolderCount) return;
   // After `exec 9>lock; flock 9`, the process that took the lock has exited, and the opener holds it.
-  if (grant.holder_ids.size() < kMaxHolderCount) grant.holder_ids.insert({holder_id, handle.get_opener().thread_id});
+  grant.thread_ids.insert({thread_id, opener_id == process_id ? thread_id : opener_thread_id});
+  grant.process_ids.insert({process_id, opener_id});
 }
 
 void GuardLockTable::record_release(InodeId lock_file_id) {
@@ -64,17 +72,36 @@ void GuardLockTable::record_commit(KernelInode& node) {
   drop_released_locks(node);
 }
 
-std::vector<metadata::GuardLock> GuardLockTable::list_held_locks(ThreadId thread_id) {
-  if (MutexLock lock(mutex_); grants_.empty()) return {};
-  const std::vector<ProcessId> process_ids = list_process_and_ancestors(processes_, thread_id);
-  std::vector<metadata::GuardLock> locks;
+std::vector<metadata::GuardLock> GuardLockTable::refresh_locks(std::vector<metadata::GuardLock> locks) {
   MutexLock lock(mutex_);
-  for (const Grant& grant : grants_ | std::views::values) {
-    if (std::ranges::any_of(process_ids, [&](ProcessId id) { return grant.holder_ids.contains(id); })) {
-      locks.push_back(grant.lock);
-    }
+  for (metadata::GuardLock& guard_lock : locks) {
+    const auto found = grants_.find(guard_lock.inode_id);
+    guard_lock.has_ended =
+        found == grants_.end() || found->second.lock != guard_lock || found->second.registration->is_revoked;
   }
   return locks;
+}
+
+std::vector<metadata::GuardLock> GuardLockTable::list_held_locks(ThreadId thread_id) {
+  if (MutexLock lock(mutex_); grants_.empty() || thread_id == kUnknownThread) return {};
+  const std::vector<ProcessId> process_ids = list_process_and_ancestors(processes_, thread_id);
+  std::vector<metadata::GuardLock> locks;
+  std::vector<std::tuple<metadata::GuardLock, ProcessTime, ProcessId>> locks_of_ancestors;
+  {
+    MutexLock lock(mutex_);
+    for (const Grant& grant : grants_ | std::views::values) {
+      const auto holder = std::ranges::find_first_of(process_ids, grant.process_ids);
+      if (grant.thread_ids.contains(thread_id)) {
+        locks.push_back(grant.lock);
+      } else if (holder != process_ids.end() && holder != process_ids.begin()) {
+        locks_of_ancestors.emplace_back(grant.lock, grant.time, *std::prev(holder));
+      }
+    }
+  }
+  for (const auto& [lock, grant_time, child_id] : locks_of_ancestors) {
+    if (processes_.get_start_time(child_id) > grant_time) locks.push_back(lock);
+  }
+  return refresh_locks(std::move(locks));
 }
 
 void GuardLockTable::drop_released_locks(KernelInode& node) {

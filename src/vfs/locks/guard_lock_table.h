@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/state_codec.h"
+#include "metadata/locks/cluster_locks.h"
 #include "metadata/locks/guard_lock.h"
 #include "vfs/inode/handle.h"
 #include "vfs/inode/inode_table.h"
@@ -17,14 +18,18 @@ class GuardLockTable {
  public:
   GuardLockTable(InodeTable& inodes, ProcessInspector& processes) : inodes_(inodes), processes_(processes) {}
 
-  // `holder_id` has got, through `handle`, an exclusive lock that excludes other hosts from all of `lock_file_id`.
-  void record_grant(InodeId lock_file_id, etcd::Sequence grant_sequence, const FileHandle& handle, ProcessId holder_id)
+  // The thread has got, through `handle`, an exclusive lock whose `key` excludes other hosts from all of
+  // `lock_file_id`.
+  void record_grant(InodeId lock_file_id, const metadata::LockKey& key, const FileHandle& handle, ThreadId thread_id)
       EXCLUDES(mutex_);
   void record_release(InodeId lock_file_id) EXCLUDES(mutex_);
 
   void add_writable_handle(const FileHandle& handle) EXCLUDES(mutex_);
   void record_commit(KernelInode& node) EXCLUDES(mutex_);
-  // The locks that the thread's process or an ancestor has not released, even if this host has lost them.
+  // Returns `locks` with the present value of `has_ended`.
+  std::vector<metadata::GuardLock> refresh_locks(std::vector<metadata::GuardLock> locks) EXCLUDES(mutex_);
+  // The unreleased locks that the thread has taken, or under which an ancestor has started its process. Other threads
+  // and older children of a holder may be doing unrelated work.
   std::vector<metadata::GuardLock> list_held_locks(ThreadId thread_id) EXCLUDES(mutex_);
 
  private:
@@ -32,7 +37,10 @@ class GuardLockTable {
 
   struct Grant {
     metadata::GuardLock lock;
-    std::set<ProcessId> holder_ids;
+    std::shared_ptr<metadata::LockHolder> registration;
+    ProcessTime time;
+    std::set<ThreadId> thread_ids;
+    std::set<ProcessId> process_ids;
     std::set<KernelInodePointer> guarded_nodes;
   };
 

@@ -290,3 +290,15 @@ def test_stored_cluster_opens_and_accepts_commits(start_cluster, archive_name, m
 
 if __name__ == "__main__":
     write_archive(ARCHIVE_DIRECTORY / sys.argv[1])
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="chown needs root")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rename before format version 4 stored no permissions")
+def test_revision_that_was_replaced_before_format_4_keeps_its_owner(start_cluster):
+    cluster = start_cluster(**LAYOUT)
+    load_archive(cluster, "format-3.tar.xz", "backup")
+    cluster.up()
+    path = cluster.mounts[0] / "directory/saved"
+    replaced_sequence = cluster.get_log(path)[-1]["sequence"]
+    os.chown(path, 4711, -1)
+    assert (path.parent / f".sparsefs/revisions/saved/{replaced_sequence}").stat().st_uid != 4711

@@ -1,13 +1,16 @@
 """A file that was opened with `conflict=append` or `refuse` never replaces a head that it has not read."""
 
+import contextlib
 import errno
 import fcntl
 import os
 
 import pytest
 
+from harness.processes import wait_until
 from support.file_model import BackgroundCall, expect_errno
 from support.interceptors import use_intercepted_mount
+from support.jobs import Job
 
 APPEND_FLAGS = os.O_WRONLY | os.O_APPEND
 
@@ -121,3 +124,53 @@ def test_o_append_from_fcntl_appends_to_the_head(testbed):
     append_row(testbed.remote / "logs/log", b"remote\n")
     sync_row(descriptor, b"local\n")
     testbed.assert_head(b"remote\nlocal\n", "logs/log")
+
+
+@pytest.mark.parametrize("size", [0, 2])
+def test_truncation_through_an_appender_is_not_merged_as_an_append(testbed, size):
+    testbed.cluster.run("policy", "set", testbed.remote / "", "conflict=append")
+    log = testbed.open_file(testbed.local / "log", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    (testbed.remote / "log").write_bytes(b"row\n")
+    os.ftruncate(log.descriptor, size)
+    with expect_errno(errno.ESTALE) if size else contextlib.nullcontext():
+        os.fsync(log.descriptor)
+    testbed.assert_head(b"row\n" if size else b"", "log")
+
+
+def test_stat_does_not_hide_later_rows_from_their_own_host(testbed):
+    testbed.cluster.run("policy", "set", testbed.remote / "", "conflict=append", "visibility=open")
+    with (testbed.local / "log").open("ab", buffering=0) as log:
+        (testbed.remote / "log").write_bytes(b"remote\n")
+        wait_until(lambda: (testbed.local / "log").stat().st_size > 0, "the remote row")
+        log.write(b"local\n")
+        assert b"local\n" in (testbed.local / "log").read_bytes()
+        os.fsync(log)
+        assert (testbed.local / "log").read_bytes() == b"remote\nlocal\n"
+
+
+def test_failed_commit_of_a_killed_logger_does_not_revoke_another(testbed):
+    with (testbed.local / "model").open("ab", buffering=0) as log:
+        worker = Job(testbed).run_statements("os.write(os.open(path, os.O_WRONLY | os.O_APPEND), b'worker')")
+        (testbed.remote / "model").write_bytes(b"remote")
+        worker.kill_process()
+        wait_until(lambda: not testbed.get_log()[-1]["was_head"], "the worker's draft")
+        log.write(b"survivor")
+        with expect_errno(errno.EIO):
+            os.fsync(log)
+        os.fsync(log)
+    testbed.assert_head(b"survivor")
+
+
+def test_refused_close_of_an_lmdb_writer_does_not_revoke_the_others(testbed):
+    testbed.cluster.run("policy", "set", testbed.remote / "", "conflict=refuse")
+    reader, base = testbed.open_base_file(name="data.mdb", size=10)
+    writer = Job(testbed, testbed.local / "data.mdb").run_statements(
+        "fd = os.open(path, os.O_RDWR); os.write(fd, b'new')"
+    )
+    testbed.publish_file("data.mdb", size=10)
+    writer.run_statements("os.close(fd)", expected=errno.ESTALE)
+    wait_until(lambda: not testbed.get_log("data.mdb")[-1]["was_head"], "the draft")
+    assert os.pread(reader.descriptor, 10, 0) == base
+    reader.write(0, b"new")
+    with expect_errno(errno.ESTALE):
+        reader.close()

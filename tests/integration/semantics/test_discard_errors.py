@@ -1,6 +1,7 @@
 """After a discard, the next call that confirms or publishes the file fails, also after a restart of the mount."""
 
 import errno
+import fcntl
 import os
 import shutil
 import subprocess
@@ -226,3 +227,60 @@ def test_sqlite_recovers_after_a_crash_of_the_mount(testbed):
         "result = connection.execute('SELECT sum(data) FROM steps').fetchone()[0]",
         expected=3,
     )
+
+
+def test_name_of_a_journal_without_a_database_hides_no_discard(testbed):
+    testbed.use_private_mount(SHORT_TIMEOUT_CONFIG)
+    with testbed.stall_store("puts"):
+        assert run_shell(testbed.local, "bash -c 'printf new' > daily-journal") == 0
+    assert run_shell(testbed.local, "sync daily-journal") != 0
+
+
+def test_discarded_wal_index_cannot_be_locked_beside_its_earlier_holder(testbed):
+    testbed.use_private_mount(SHORT_TIMEOUT_CONFIG)
+    index_path = testbed.local / "database-shm"
+    index_path.write_bytes(bytes(4096))
+    index = testbed.open_file(index_path)
+    fcntl.lockf(index.descriptor, fcntl.LOCK_SH, 1, 128)
+    with testbed.stall_store("puts"):
+        assert run_shell(testbed.local, "bash -c 'printf new' 1<> database-shm") == 0
+    with index_path.open("r+b") as file, expect_errno(errno.EIO):
+        fcntl.lockf(file, fcntl.LOCK_SH, 1, 128)
+    with expect_errno(errno.EIO):
+        index.close()
+    with index_path.open("r+b") as file:
+        fcntl.lockf(file, fcntl.LOCK_EX, 1, 128)
+
+
+def fail_save_over_synced_file(testbed):
+    testbed.use_private_mount(SHORT_TIMEOUT_CONFIG)
+    publish_synced_file(testbed)
+    with testbed.stall_store("puts"):
+        assert run_shell(testbed.local, "printf new > model") == 0
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a job may load the file after a failed rename")
+def test_move_does_not_copy_old_bytes_after_a_refused_rename(testbed):
+    fail_save_over_synced_file(testbed)
+    with expect_errno(errno.EIO):
+        shutil.move(testbed.local / "model", testbed.local / "moved")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the writer's host knows of a discard")
+def test_rename_on_another_host_reports_a_discard(testbed):
+    fail_save_over_synced_file(testbed)
+    with expect_errno(errno.EIO):
+        os.rename(testbed.remote / "model", testbed.remote / "moved")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the discard is recorded for the removed inode")
+def test_discard_of_a_file_that_another_host_had_replaced_is_reported(testbed):
+    testbed.use_private_mount(SHORT_TIMEOUT_CONFIG)
+    publish_synced_file(testbed)
+    job = Job(testbed).run_statements("fd = os.open(path, os.O_WRONLY)")
+    testbed.publish_file("replacement")
+    os.rename(testbed.remote / "replacement", testbed.remote / "model")
+    with testbed.stall_store("puts"):
+        job.run_statements("os.write(fd, b'new'); os.dup2(0, fd)")
+    with expect_errno(errno.EIO):
+        sync_path(testbed.local / "model")

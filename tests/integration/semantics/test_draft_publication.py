@@ -1,11 +1,14 @@
 """With `commit=fsync`, a rename, link or fsync of a closed file publishes exactly its writes on any host, or fails."""
 
+import contextlib
 import errno
 import json
 import os
 import shutil
+import subprocess
 import time
 
+import h5py
 import pytest
 
 from harness.cluster import wait_until
@@ -278,3 +281,52 @@ def test_mount_with_the_same_host_name_cannot_publish_a_new_file(testbed):
     for _ in range(2):
         with expect_errno(errno.EIO):
             publish_file(renamer, "rename")
+
+
+def test_rename_of_an_open_empty_file_does_not_omit_the_save_of_another_host(testbed):
+    (testbed.local / "run/tmp").touch()
+    with (testbed.local / "run/tmp").open("wb"):
+        (testbed.remote / "run/tmp").write_bytes(b"body")
+        with expect_errno(errno.EIO):
+            publish_file(testbed.local, "rename")
+
+
+def test_hdf5_job_that_syncs_each_save_gets_no_error(testbed):
+    for step in range(4):
+        with h5py.File(testbed.local / "model", "a") as file:
+            file.require_dataset("weights", (99_999,), "i8")[:] = step
+            file.flush()
+            os.fsync(file.id.get_vfd_handle())
+        with h5py.File(testbed.remote / "model") as file:
+            assert file["weights"][-1] == step
+
+
+def test_fsync_reports_a_write_after_an_earlier_fsync_unless_it_is_overwritten(testbed):
+    with (testbed.local / "model").open("wb", buffering=0) as file:
+        file.write(b"old")
+        os.fsync(file)
+        os.pwrite(file.fileno(), b"AB", 0)
+    with (testbed.local / "model").open("r+b", buffering=0) as file:
+        file.write(b"C")
+        with expect_errno(errno.EIO):
+            os.fsync(file)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="these are the calls of an interrupted job and its restart"
+)
+def test_fsync_of_a_second_command_includes_the_edit_of_the_first_or_fails(testbed):
+    save_synced_file(testbed.local, b"00")
+    script = "printf A | dd of=tmp conv=notrunc; printf B | dd of=tmp bs=1 seek=1 conv=notrunc,fsync"
+    if subprocess.run(["sh", "-c", script], cwd=testbed.local / "run", check=False).returncode == 0:
+        testbed.assert_head(b"AB", "run/tmp")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a utime after the unsynced close applies to the head")
+def test_old_contents_do_not_get_the_mtime_of_a_draft(testbed):
+    save_synced_file(testbed.local, b"old")
+    (testbed.local / "run/tmp").write_bytes(b"new")
+    wait_until(lambda: not testbed.get_log("run/tmp")[-1]["was_head"], "the draft")
+    with contextlib.suppress(OSError):
+        os.utime(testbed.local / "run/tmp", (1000, 1000))
+    assert (testbed.cold / "run/tmp").stat().st_mtime != 1000

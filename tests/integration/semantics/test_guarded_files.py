@@ -9,7 +9,7 @@ import subprocess
 import pytest
 
 from harness.processes import wait_until
-from support.file_model import expect_errno
+from support.file_model import BackgroundCall, expect_errno
 from support.locks import try_lock
 
 LOCK_TIMEOUT_SECONDS = 60
@@ -163,3 +163,43 @@ def test_holders_update_in_turn_beside_a_reader_of_an_old_revision(testbed, upda
             with hold_lock(directory):
                 update_counter(directory, b"%d" % value)
     testbed.assert_head(b"5", "counter")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="holders of exact ranges may write at the same time")
+def test_exact_ranges_of_a_lock_file_lose_no_update(testbed):
+    create_files(testbed)
+    hosts = [testbed.add_host({"mount.exact_lock_ranges": True}) for _ in range(2)]
+    with contextlib.suppress(OSError):
+        for index, host in enumerate(hosts):
+            fcntl.lockf(testbed.open_file(host / "lock").descriptor, fcntl.LOCK_EX, 1, index)
+        values = [(host / "counter").read_bytes() for host in hosts]
+        for host, value in zip(hosts, values, strict=True):
+            rewrite_counter(host, value + b"+")
+        testbed.assert_head(b"0++", "counter")
+
+
+def test_lock_guards_the_files_of_its_own_thread_alone(testbed):
+    create_files(testbed)
+    file = BackgroundCall(unlock_before_close, testbed).result()
+    with hold_lock(testbed.local):
+        unrelated_file = BackgroundCall(testbed.open_file, testbed.local / "model", os.O_RDWR | os.O_CREAT).result()
+        unrelated_file.write(0, b"local")
+    with hold_lock(testbed.remote):
+        edit_counter(testbed.remote, b"2")
+        testbed.publish_file(size=10)
+    with expect_errno(errno.ESTALE):
+        file.close()
+    unrelated_file.close()
+    testbed.assert_head(b"local")
+
+
+def test_holders_of_two_files_with_one_name_write_in_turn(testbed):
+    create_files(testbed)
+    with hold_lock(testbed.local):
+        (testbed.remote / "lock").unlink()
+        (testbed.remote / "lock").touch()
+        with hold_lock(testbed.remote):
+            for update_counter in UPDATE_FUNCTIONS:
+                update_counter(testbed.remote, b"1")
+                update_counter(testbed.local, b"2")
+    testbed.assert_head(b"2", "counter")

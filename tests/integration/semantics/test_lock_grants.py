@@ -4,6 +4,7 @@ import errno
 import fcntl
 import os
 import sqlite3
+import subprocess
 from contextlib import closing, suppress
 
 import pytest
@@ -189,3 +190,20 @@ def test_end_of_an_lmdb_reader_does_not_fail_the_others(testbed, setting, is_kil
     start_reader(testbed.local)
     survivor.run_statements("table[:8] = os.urandom(8); table.close(); os.close(fd)")
     (testbed.local / "dataset").rename(testbed.local / "moved")
+
+
+def test_killed_waiter_does_not_fail_the_unlock_of_a_holder_without_changes(testbed):
+    open_file = "import fcntl; fd = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC)"
+    holder = Job(testbed).run_statements(
+        f"{open_file}; fcntl.flock(fd, fcntl.LOCK_EX); os.write(fd, b'1'); os.fsync(fd)"
+    )
+    Job(testbed).run_statements(open_file).kill_process()
+    Job(testbed).run_statements(open_file)
+    holder.run_statements("fcntl.flock(fd, fcntl.LOCK_UN)")
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="an open can race with the discard of a truncation")
+def test_concurrent_shell_locks_get_no_error_with_commit_fsync(testbed):
+    set_policy(testbed, "commit=fsync")
+    script = "for job in 1 2 3 4; do for round in $(seq 20); do (flock 9; /bin/true) 9>lock; done & done; wait"
+    assert subprocess.run(["bash", "-c", script], cwd=testbed.local / "", capture_output=True, check=True).stderr == b""

@@ -144,3 +144,11 @@ def test_slow_rename_fails_no_call_in_a_moved_directory(testbed, job_directories
     rename_call.result()
     parent_call.result()
     assert list_status_directories(testbed) == ["failed"]
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="the kernel cannot move its entry under the rename's own lock")
+def test_directory_can_be_renamed_through_descriptors_after_a_remote_move(testbed, job_directories):
+    open_directory(testbed, "running/job")
+    source, target = (open_directory(testbed, name) for name in ("failed", "done"))
+    move_job(testbed.remote, "running", "failed")
+    os.rename("job", "job", src_dir_fd=source, dst_dir_fd=target)
