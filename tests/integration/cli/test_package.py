@@ -95,7 +95,9 @@ def test_man_page_describes_the_command_of_each_systemd_unit():
     units = list((REPOSITORY / "packaging/systemd").iterdir())
     assert len(units) == 4
     for unit in units:
-        role = re.search(r"^ExecStart=sparsefs (\w+) --config /etc/sparsefs/\1-%i.toml$", unit.read_text(), re.M)[1]
+        options = " --immutable-mountpoint" if "mount" in unit.name else ""
+        pattern = rf"^ExecStart=sparsefs (\w+) --config /etc/sparsefs/\1-%i.toml{options}$"
+        role = re.search(pattern, unit.read_text(), re.M)[1]
         assert f".SS sparsefs \\&{role}\n" in page
 
 
