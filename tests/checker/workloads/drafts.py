@@ -12,7 +12,7 @@ from checker.report import Report
 from checker.workloads import job_files
 
 PROGRESS_KIND = "publish"
-POLICY = ["commit=fsync", "conflict=refuse"]
+POLICY = ["commit=fsync"]  # Each job inherits it.
 
 audit = job_files.audit
 
@@ -26,6 +26,7 @@ def run_iteration(host: Host, directory: int, generator: random.Random) -> None:
     method = generator.choice(["fsync", "link", "rename", "directory rename"])
     directories = {"src_dir_fd": directory, "dst_dir_fd": directory}
     with job_files.Job(host, directory) as job:
+        job.set_policy("drafts", generator.choice([[], ["conflict=refuse"]]))
         path = {"fsync": job.path, "directory rename": f"{job.id}.tmp/model"}.get(method, f"{job.path}.tmp")
         with job.record_call("create"):
             if method == "directory rename":

@@ -59,6 +59,7 @@ def _sync_with_retry(job: job_files.Job, mapping: SharedMapping, length: int) ->
 def _fill_file(job: job_files.Job, descriptor: int, mapping: SharedMapping, generator: random.Random) -> None:
     size = len(mapping.view)
     is_growing = generator.random() < 0.5
+    write_probability = generator.choice([0, 0, 0.2])  # With 0, only the kernel knows that the file has changes.
     if not is_growing:
         with job.record_call("extend"):
             os.ftruncate(descriptor, size)
@@ -66,7 +67,7 @@ def _fill_file(job: job_files.Job, descriptor: int, mapping: SharedMapping, gene
         if is_growing:
             with job.record_call("extend"):
                 _extend_file(descriptor, start, end, generator.choice(["pwrite", "pwrite", "ftruncate", "fallocate"]))
-        is_store = generator.random() < 0.9
+        is_store = generator.random() >= write_probability
         with job.record_call("store" if is_store else "write", range=[start, end]):
             job.store_range(mapping, start, end) if is_store else job.write_range(descriptor, start, end)
         if generator.random() < 0.1:
