@@ -25,6 +25,9 @@ A model that had written none of them reviewed each change that let a test or an
 | `path_truncation_change_`: no error or revocation is required after a failed `truncate` by path | Too wide: it applied if the truncation was the last change | Only if no acknowledged change is pending |
 | Any writable handle may be revoked | The promise changed, and the model now requires it of each | Kept |
 | An open may fail after a refused rename | Documented, and limited to one read-only open by that process | Kept |
+| `may_be_spared`: a write-only appender need not be revoked | It follows the documented exception, and one with pending changes must still be revoked. The model does not require that it is spared | Kept |
+| e9e1d4a: the test of a delayed S3 deletion expects an unreadable file if nothing retained the backup | Weaker than the expected failure that it replaced: it proves that the restore waits, and accepts that it then succeeds without that data | Kept, since that deletion was decided before the restore. Only `fsck` reports the loss |
+| ccee3a9: `ENOMEM` in place of `ECONNABORTED` for a lookup at a crash | As strict: an aborted lookup is what detaches the mount, and now fails the test | Kept |
 | No `max_pending_draft_count`; open flags in each write; a rewritten broken build | They follow the code, and permit nothing | Kept |
 
 ## What the checker newly permits
@@ -42,6 +45,12 @@ The scheduler was wrong. A mount that cannot reach etcd exits after `meta.connec
 it again. The scheduler had no such supervisor. Keeping the two faults apart would have tested less, so it repeats the start: only
 after that error, and only if another fault had removed the quorum during the attempt. The same holds for store nodes, maintenance and `nodes drain`.
 The test is `test_failed_start_is_repeated_only_during_an_injected_etcd_outage`.
+
+Two 4+2 runs with the seed `early` then completed, each with 71 faults and no wrong byte. Each had one false error:
+
+- A `close` gave `EIO` on a working store. Each overwritten chunk waits for a turn of a saturated upload pool, and counted as no progress.
+- A process of `writers` got `ESTALE` beside two discards of its file within 0.3 s. Probably the second one retired the cache generation of
+  the open that the kernel had already repeated. About 850 concurrent opens after a single discard did not reproduce it.
 
 ## Unit tests that fail after a pause
 
