@@ -28,3 +28,4 @@ under identical settings, by a change of DNS, is not told apart. Hosts of releas
 
 **Test.** `test_host_with_the_prefix_from_before_a_move_commits_nothing` and the tests after it in
 `tests/integration/maintenance/test_restore_safety.py`.
+`test_upload_that_spans_a_move_commits_nothing_unreadable` is an expected failure.

@@ -17,3 +17,4 @@ returns, is removed, or another is added. `status` fails meanwhile. With m nodes
 
 **Test.** `test_rebuild_leaves_space_for_a_small_save` and `test_rebuild_uses_the_reserve_of_the_hosts` in
 `tests/integration/faults/test_store_disks.py`, and `Backups.FullStoreKeepsDraftsUntilRepairHasReachedEveryNode`.
+`test_rebuild_of_last_copies_leaves_space_for_a_save` is an expected failure.

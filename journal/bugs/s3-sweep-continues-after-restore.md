@@ -23,3 +23,4 @@ after a failed deletion; the mounts work meanwhile.
 **Test.** `test_sweep_of_a_bucket_ends_at_a_restore` and `test_restore_waits_for_a_delayed_deletion_of_its_data` in
 `tests/integration/maintenance/test_restore_safety.py`. The second replaces an expected failure that required a request which was
 already signed and sent to have no effect.
+That requirement stays, as an expected failure, for a restore after the loss of etcd.

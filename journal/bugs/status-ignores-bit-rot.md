@@ -1,4 +1,4 @@
-# The manual let a disk be erased on the word of `status`, which reads no data
+# `status` succeeds despite bit rot that nothing has read (open)
 
 **Found by.** A model that tested release 0.3.0 without having written it.
 
@@ -7,7 +7,7 @@ and the file gave `EIO`.
 
 **Cause.** `status` compares indexes. The scrub takes a week, and began at a random group after each restart.
 
-**Fix.** Each procedure that gives up a working disk, and the output of `status`, now ask for `fsck`, which reads every
+**Fix.** In part. Each procedure that gives up a working disk, and the output of `status`, now ask for `fsck`, which reads every
 fragment. The scrub stores its placement group each minute and when it stops, in preallocated space. A first version stored
 only every 64th group, which is ten minutes of a week's scrub, and stored nothing on a full disk.
 
@@ -15,6 +15,5 @@ only every 64th group, which is ten minutes of a week's scrub, and stored nothin
 whole store. Reading a sample would find the damage only in a test. So `status` still succeeds beside unread damage, and
 promises only that nodes may be stopped with their disks kept.
 
-**Test.** `test_file_with_bit_rot_survives_the_documented_replacement_of_two_disks` and the test before it in
-`tests/integration/faults/test_store_disks.py`, and `FragmentDiskTest.ScrubContinuesWhereItStopped`. The first replaces an
-expected failure that required `status` itself to find the damage.
+**Test.** `test_status_finds_bit_rot` in `tests/integration/faults/test_store_disks.py` is expected to fail. The tests beside it cover
+the documented procedure, and the two `FragmentDiskTest.Scrub*` tests the scrub.

@@ -17,3 +17,4 @@ revision as its base, and now requires the same commit.
 **Cost.** One query for each file, and one more history entry for each unchanged file that is open, also by a reader.
 
 **Test.** `test_restore_outlasts_the_background_commit_of_a_killed_job` in `tests/integration/maintenance/test_restore_targets.py`.
+Its case with a set-ID bit is an expected failure.

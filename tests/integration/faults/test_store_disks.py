@@ -52,6 +52,11 @@ def test_status_leaves_the_erasure_of_a_disk_to_fsck_which_finds_bit_rot(rotten_
     assert run_fsck(rotten_cluster)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="status reads no file data")
+def test_status_finds_bit_rot(rotten_cluster):
+    assert not run_status(rotten_cluster)["is_fully_redundant"]
+
+
 def test_file_with_bit_rot_survives_the_documented_replacement_of_two_disks(rotten_cluster):
     cluster = rotten_cluster
     maintenance_name = cluster.add_node("maintenance")["name"]
@@ -101,6 +106,17 @@ def test_rebuild_of_a_failed_disk_leaves_the_reserve(start_cluster):
     assert all(node["available_bytes"] >= 5 * MIB for node in run_status(cluster)["store"] if node["name"] != "store-3")
 
 
+@pytest.mark.xfail(strict=True, raises=OSError, reason="a chunk with no spare fragment may use the hosts' reserve")
+def test_rebuild_of_last_copies_leaves_space_for_a_save(start_cluster):
+    config = {"store_node.capacity": "64MiB", "mount.chunk_size": "512KiB", "store.parity_fragments": 1}
+    config |= {"maintenance.interval": "1s", "maintenance.repair_rate": 0, "mount.io_timeout": "5s"}
+    cluster = start_cluster(mounts=1, meta=1, backend="nodes", config=config)
+    publish_file(cluster.mounts[0] / "checkpoint", 58 * MIB)
+    cluster.kill("store-0")
+    wait_until(lambda: not run_fsck(cluster), "full redundancy")
+    publish_file(cluster.mounts[0] / "small", 7 * MIB)
+
+
 @pytest.mark.parametrize("reason", ["last copy", "removed node"])
 def test_rebuild_uses_the_reserve_of_the_hosts(start_cluster, reason):
     """Each of the remaining nodes needs 58 of its 64 MiB."""
@@ -116,7 +132,11 @@ def test_rebuild_uses_the_reserve_of_the_hosts(start_cluster, reason):
 
 
 @pytest.mark.skipif(os.geteuid() != 0 or not shutil.which("mkfs.btrfs"), reason="needs root and mkfs.btrfs")
-def test_full_node_on_btrfs_is_swept(start_cluster, tmp_path):
+@pytest.mark.parametrize(
+    "has_old_index",
+    [False, pytest.param(True, marks=pytest.mark.xfail(raises=RuntimeError, reason="its blocks are copied on write"))],
+)
+def test_full_node_on_btrfs_is_swept(start_cluster, tmp_path, has_old_index):
     cluster = start_cluster(
         stores=1, mounts=1, meta=1, maintenance=0, backend="nodes", config={"mount.chunk_size": "512KiB"}
     )
@@ -130,6 +150,10 @@ def test_full_node_on_btrfs_is_swept(start_cluster, tmp_path):
         publish_file(cluster.mounts[0] / "garbage", 64 * MIB)
         (cluster.mounts[0] / "garbage").unlink()
         cluster.restart("mount-0", is_cold=True)  # Releases the pins.
+        if has_old_index:
+            cluster.kill("store-0")
+            shutil.copyfile(directory / "index", directory / "copy").replace(directory / "index")
+            cluster.restart("store-0")
         for index, block_size in enumerate(["1M", "4k", "4k"]):
             subprocess.run(["dd", "if=/dev/zero", f"of={directory}/filler-{index}", f"bs={block_size}"], check=False)
             subprocess.run(["sync", "--file-system", directory], check=True)

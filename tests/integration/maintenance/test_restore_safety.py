@@ -428,3 +428,42 @@ def test_refused_deletion_keeps_the_backup(start_s3_cluster):
     cluster.run_with_config("metadata", "claim-bucket")
     take_backup(cluster)
     assert backup_id in [backup["id"] for backup in list_backups(cluster)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the records of pending deletions are lost with etcd")
+def test_deletion_that_is_delayed_past_the_loss_of_etcd_deletes_nothing(start_s3_cluster, proxy, tmp_path):
+    cluster = start_s3_cluster(mounts=1)
+    publish_file(cluster.mounts[0] / "model", MIB)
+    cluster.run_with_config("metadata", "delete-backup", take_backup(cluster, tmp_path / "backup"))
+    (cluster.mounts[0] / "model").unlink()
+    cluster.restart("mount-0", is_cold=True)  # Releases the pins.
+
+    def is_deletion(request):
+        return request.method == "POST" and b"/chunks/" in request.body
+
+    proxy.intercept = lambda request: (403, format_error_document("AccessDenied")) if is_deletion(request) else None
+    cluster.run_with_config("gc", check=False)
+    lose_etcd_disks(cluster)
+    restore_metadata(cluster, tmp_path / "backup")
+    proxy.forward_request(next(filter(is_deletion, proxy.requests)))
+    assert run_fsck(cluster) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the prefix is checked only when an upload begins")
+def test_upload_that_spans_a_move_commits_nothing_unreadable(start_s3_cluster, minio, prefix, proxy):
+    cluster = start_s3_cluster()
+    copy_prefix(minio, prefix, f"{prefix}-moved")
+    has_put_begun, has_moved = threading.Event(), threading.Event()
+
+    def throttle_put(request):
+        if request.method == "PUT" and "/chunks/" in request.target and not has_moved.is_set():
+            has_put_begun.set()
+            return 503, format_error_document("SlowDown")
+
+    proxy.intercept = throttle_put
+    save = BackgroundCall(subprocess.run, ["cp", __file__, cluster.mounts[0] / "model"])
+    wait_until(has_put_begun.is_set, "the upload")
+    cluster.restart("mount-1", config={"s3.prefix": f"{prefix}-moved"}, is_cold=True)
+    has_moved.set()
+    save.result()
+    assert cluster.run_with_config("fsck", f"--set=s3.prefix={prefix}-moved", check=False).returncode == 0

@@ -261,10 +261,19 @@ def test_clone_of_a_file_that_this_host_edits_is_one_revision(shared_cluster, sh
         assert len({os.pread(file.fileno(), 4096, index << 30) for index in range(64)}) == 1
 
 
-@pytest.mark.parametrize("conflict", ["replace", "refuse"])
-def test_restore_outlasts_the_background_commit_of_a_killed_job(testbed, conflict):
+skips_set_id_file = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a set-ID file is not committed again")
+
+
+@pytest.mark.parametrize(
+    ("conflict", "mode"),
+    [("replace", 0o644), ("refuse", 0o644), pytest.param("replace", 0o4644, marks=skips_set_id_file)],
+)
+def test_restore_outlasts_the_background_commit_of_a_killed_job(testbed, conflict, mode):
+    if mode & stat.S_ISUID and os.geteuid() != 0:
+        pytest.skip("only the writes of root keep a set-ID bit")
     testbed.cluster.run("policy", "set", testbed.remote.directory, f"conflict={conflict}")
     base = testbed.publish_file()
+    (testbed.remote / "model").chmod(mode)
     attributes = (testbed.remote / "model").stat()
     testbed.cluster.run("snapshot", "create", testbed.remote.directory, "good")
     with testbed.stall_store("puts") as wait_for_stall:

@@ -8,6 +8,7 @@
 
 #include <future>
 
+#include "base/metrics.h"
 #include "base/range_map.h"
 #include "store/cluster/erasure_code.h"
 #include "store_server/scrubber.h"
@@ -317,6 +318,24 @@ TEST_F(FragmentDiskTest, ReadThatRacesWithReplacementReportsNoDamage) {
     while (!stop_token.stop_requested()) ASSERT_TRUE(disk->read(fragments[0].id, {0, format::kBlockSize}));
   });
   for (int count = 0; count < 200; ++count) unwrap(write_fragment(fragments[count % 2]));
+}
+
+TEST_F(FragmentDiskTest, ScrubStoresTheGroupOfItsNextFragment) {
+  for (uint64_t seed = 0; seed < 128; ++seed) unwrap(write_fragment({100, seed}));
+  std::set<uint64_t> groups;
+  for (const store::StoredFragment& fragment : disk->list({}))
+    groups.insert(store::get_placement_group(fragment.id.layout.chunk.key.id));
+  auto& scrubbed_bytes = get_counter("node_scrubbed_bytes", "Fragment bytes read to detect bit rot");
+  // A stop between two passes stores nothing.
+  wait_until([&] {
+    const double initial_bytes = scrubbed_bytes.Value();
+    std::jthread scrubber(
+        [&](const std::stop_token& token) { run_scrubber(*disk, directory, std::chrono::seconds(1), token); });
+    wait_until([&] { return scrubbed_bytes.Value() > initial_bytes; });
+    scrubber = {};
+    return exists(directory / "scrub");
+  });
+  EXPECT_TRUE(groups.contains(std::stoul(unwrap(read_file(directory / "scrub")))));
 }
 
 TEST_F(FragmentDiskTest, ScrubContinuesWhereItStopped) {
