@@ -168,9 +168,34 @@ Status check_store(const config::Config& config, const Connection& connection, u
   return {};
 }
 
+bool has_low_parity(const metadata::HostRegistration& host, const store::StoreOptions& options) {
+  return host.parity_count && *host.parity_count < options.parity_fragments;
+}
+
+// After a handover, a registration has the old parity count until the next heartbeat, so a low one is read again then.
+Result<std::vector<metadata::HostRegistration>> list_current_hosts(const store::StoreOptions& options,
+                                                                   etcd::KeyValueStore& etcd,
+                                                                   const CallContext& context) {
+  constexpr Duration kHeartbeatTimeout = std::chrono::seconds(6);
+  constexpr Duration kPollInterval{200};
+  std::vector<metadata::HostRegistration> hosts = TRY(metadata::list_hosts(etcd, context));
+  etcd::Sequence last_heartbeat = 0;
+  for (const metadata::HostRegistration& host : hosts) last_heartbeat = std::max(last_heartbeat, host.heartbeat);
+  const auto is_unconfirmed = [&](const metadata::HostRegistration& host) {
+    return has_low_parity(host, options) && host.heartbeat <= last_heartbeat &&
+           host.heartbeat_time >= get_wall_time() - kMaxHeartbeatAge;
+  };
+  const CallContext wait_context = context.with_timeout(kHeartbeatTimeout);
+  while (std::ranges::any_of(hosts, is_unconfirmed) && sleep_unless_stopped(kPollInterval, context.stop_token) &&
+         !wait_context.is_expired()) {
+    hosts = TRY(metadata::list_hosts(etcd, context));
+  }
+  return hosts;
+}
+
 Status check_clients(const store::StoreOptions& options, etcd::KeyValueStore& etcd, const CallContext& context,
                      HealthReport& report) {
-  std::vector<metadata::HostRegistration> hosts = TRY(metadata::list_hosts(etcd, context));
+  std::vector<metadata::HostRegistration> hosts = TRY(list_current_hosts(options, etcd, context));
   // A killed process stays registered until maintenance fences it, and a killed maintenance node fences nobody.
   const size_t stale_heartbeat_count =
       std::erase_if(hosts, [oldest_time = get_wall_time() - kMaxHeartbeatAge](const auto& host) {
@@ -190,7 +215,7 @@ Status check_clients(const store::StoreOptions& options, etcd::KeyValueStore& et
     for (const std::string& problem : host.problems) {
       report.problems.push_back(std::format("Host {}: {}", host.name, problem));
     }
-    if (host.parity_count && *host.parity_count < options.parity_fragments) {
+    if (has_low_parity(host, options)) {
       report.problems.push_back(
           std::format("Host {} writes {} parity fragments, and store.parity_fragments is {}. Restart or reload it with "
                       "that setting.",
