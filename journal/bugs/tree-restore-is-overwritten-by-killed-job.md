@@ -6,15 +6,10 @@
 
 **Cause.** The head still equals the snapshot's, so the restore skips the file, and the commit finds its base.
 
-**Fix.** If a host holds an unchanged file, the restore commits its head again, in place and with the same mtime, and then compares
-it once more. The background commit has lost its base, and becomes a draft. With `conflict=refuse` it used to accept an equal
-revision as its base, and now requires the same commit.
+**Fix.** **Open; one fix was built and undone.** It committed the head of each unchanged file that a host held again, so that the
+background commit lost its base. That passed the test, but the holders do not say who writes. A model that tested it found that a mere
+reader then cost the file its oldest revision, and that a live job's later stores to a mapping became a draft. Replacing each held
+file has the same faults, and takes the inode of a lock file. A fix needs a mark that affects only the changes which precede the restore.
 
-**Not chosen.** Replacing each held file: a lock file would lose its inode.
-
-**Left.** A file that has never had a commit, that has a set-ID bit, or that the caller may not write is still skipped.
-
-**Cost.** One query for each file, and one more history entry for each unchanged file that is open, also by a reader.
-
-**Test.** `test_restore_outlasts_the_background_commit_of_a_killed_job` in `tests/integration/maintenance/test_restore_targets.py`.
-Its case with a set-ID bit is an expected failure.
+**Test.** `test_restore_outlasts_the_background_commit_of_a_killed_job` in
+`tests/integration/maintenance/test_restore_targets.py`, an expected failure.

@@ -152,40 +152,7 @@ Result<OpenDirectory> create_subdirectory_with_policy(const OpenDirectory& paren
   return std::unexpected(status.error());
 }
 
-// False too if the mount is of a release that cannot tell.
-bool has_holders(const OpenDirectory& directory, const struct stat& attributes) {
-  const auto holders =
-      fuse::query_open_file(directory.file, directory.path, {{"command", "holders"}, {"inode", attributes.st_ino}});
-  return holders && !holders->empty();
-}
-
-// Makes the head a new commit, so that the commit of a killed job, which requires its base, becomes a draft.
-Status commit_head_again(const OpenDirectory& directory, const std::string& name) {
-  const File file = TRY(directory.open_file(name, O_RDWR));
-  const std::filesystem::path path = directory.path / name;
-  const auto identity = TRY(fuse::query_open_file(file, path, {{"command", "snapshot"}, {"action", "identify"}}));
-  TRY(fuse::query_open_file(file, path,
-                            {{"command", "restore"}, {"sequence", identity["sequence"]}, {"keeps_mtime", true}}));
-  return {};
-}
-
-// Whether the entry `name` of `target` equals that of `source`, and stays so. False if they cannot be compared.
-bool confirm_unchanged_entry(const std::string& name, const OpenDirectory& source, const struct stat& attributes,
-                             const OpenDirectory& target, const struct stat& old_attributes) {
-  const auto is_equal = [&] {
-    return compare_entries(name, source, attributes, target, old_attributes) == EntryDifference::kNone;
-  };
-  // Asked first, since the comparison opens the file. A commit could clear a set-ID bit.
-  const bool is_held =
-      (old_attributes.st_mode & (S_IFMT | S_ISUID | S_ISGID)) == S_IFREG && has_holders(target, old_attributes);
-  if (!is_equal()) return false;
-  if (!is_held) return true;
-  // It fails for a read-only file, and for one without a commit, such as a lock file, which must keep its inode.
-  std::ignore = commit_head_again(target, name);
-  return is_equal();
-}
-
-// The first phase of a restore: clones entries into a staging directory, and changes no name or contents.
+// The first phase of a restore: clones entries into a staging directory, and changes nothing else.
 class RestorePlanner {
  public:
   RestorePlanner(const OpenDirectory& staging, const struct stat& target_attributes, bool deletes_extra_entries,
@@ -231,7 +198,7 @@ class RestorePlanner {
         // An entry that cannot be compared is replaced, and so is each name of a file that has several in the source.
         // If the source has separate files for the names of an old one, only the first name stays.
         if (has_counterpart && attributes.st_nlink == 1 &&
-            confirm_unchanged_entry(name, source, attributes, *target, old_entry.mapped()) &&
+            compare_entries(name, source, attributes, *target, old_entry.mapped()) == EntryDifference::kNone &&
             (old_entry.mapped().st_nlink == 1 || kept_inode_numbers_.insert(old_entry.mapped().st_ino).second)) {
           continue;
         }

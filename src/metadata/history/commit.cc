@@ -176,11 +176,8 @@ class Committer {
   }
   // Equal contents are no conflict for a policy, as when two hosts truncate one lock file.
   bool is_base(const Head& head) const {
-    // A restore of an unchanged file commits the same revision again, which must stop a killed job's commit.
-    const bool accepts_equal_revision =
-        request_.conflict == ConflictPolicy::kAppend ||
-        (request_.conflict == ConflictPolicy::kRefuse && request_.kind != CommitKind::kBackground);
-    return head.sequence == base_.head.sequence || (accepts_equal_revision && head.revision == base_.head.revision);
+    return head.sequence == base_.head.sequence ||
+           (request_.conflict != ConflictPolicy::kReplace && head.revision == base_.head.revision);
   }
   std::string get_history_key() const { return keys::format_history_entry(target_.inode_id, request_.commit_id); }
 

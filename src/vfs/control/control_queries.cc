@@ -149,7 +149,7 @@ Result<json> ControlQueries::describe_differences(InodeId inode_id, const json& 
   return ranges;
 }
 
-Result<json> ControlQueries::restore_revision(Handle& handle, InodeId inode_id, const json& sequence, bool keeps_mtime,
+Result<json> ControlQueries::restore_revision(Handle& handle, InodeId inode_id, const json& sequence,
                                               const Caller& caller, const CallContext& context) {
   auto* file_handle = dynamic_cast<FileHandle*>(&handle);
   if (file_handle == nullptr || !is_open_for_writing(file_handle->get_open_flags()) || !sequence.is_number_unsigned()) {
@@ -174,7 +174,7 @@ Result<json> ControlQueries::restore_revision(Handle& handle, InodeId inode_id, 
   metadata::CommitRequest request{.commit_id = generate_random_id(),
                                   .base_pin = head.pin,
                                   .revision = source.inode.head.revision,
-                                  .mtime = keeps_mtime ? head.inode.mtime : get_wall_time(),
+                                  .mtime = get_wall_time(),
                                   .source_pins = {source.pin},
                                   .kind = metadata::CommitKind::kSync};
   if (!entry->was_head) request.restored_draft_sequence = entry->head.sequence;
@@ -226,8 +226,7 @@ Result<json> ControlQueries::run_query(Handle& handle, std::string_view text, co
   if (query["command"] == "chunks") return describe_chunks(TRY(list_retained_chunks(environment_, inode.id, caller)));
   if (query["command"] == "diff")
     return describe_differences(inode.id, query["from"], query["to"], query["offset"], context);
-  if (query["command"] == "restore")
-    return restore_revision(handle, inode.id, query["sequence"], query["keeps_mtime"] == true, caller, context);
+  if (query["command"] == "restore") return restore_revision(handle, inode.id, query["sequence"], caller, context);
   return make_error(ErrorCode::kInvalidArgument, "unknown command");
 }
 

@@ -34,7 +34,7 @@ class ControlQueries {
   Result<nlohmann::json> describe_differences(InodeId inode_id, const nlohmann::json& from, const nlohmann::json& to,
                                               const nlohmann::json& offset, const CallContext& context);
   Result<nlohmann::json> restore_revision(Handle& handle, InodeId inode_id, const nlohmann::json& sequence,
-                                          bool keeps_mtime, const Caller& caller, const CallContext& context);
+                                          const Caller& caller, const CallContext& context);
 
   const Environment& environment_;
   const Options& options_;

@@ -261,30 +261,17 @@ def test_clone_of_a_file_that_this_host_edits_is_one_revision(shared_cluster, sh
         assert len({os.pread(file.fileno(), 4096, index << 30) for index in range(64)}) == 1
 
 
-skips_set_id_file = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a set-ID file is not committed again")
-
-
-@pytest.mark.parametrize(
-    ("conflict", "mode"),
-    [("replace", 0o644), ("refuse", 0o644), pytest.param("replace", 0o4644, marks=skips_set_id_file)],
-)
-def test_restore_outlasts_the_background_commit_of_a_killed_job(testbed, conflict, mode):
-    if mode & stat.S_ISUID and os.geteuid() != 0:
-        pytest.skip("only the writes of root keep a set-ID bit")
-    testbed.cluster.run("policy", "set", testbed.remote.directory, f"conflict={conflict}")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the restore skips a file whose head has not changed yet")
+def test_restore_outlasts_the_background_commit_of_a_killed_job(testbed):
     base = testbed.publish_file()
-    (testbed.remote / "model").chmod(mode)
-    attributes = (testbed.remote / "model").stat()
     testbed.cluster.run("snapshot", "create", testbed.remote.directory, "good")
     with testbed.stall_store("puts") as wait_for_stall:
         Job(testbed).run_statements("os.write(os.open(path, os.O_WRONLY | os.O_TRUNC), b'half')").kill_process()
         wait_for_stall()
         testbed.cluster.run("restore", testbed.remote.directory, "good")
-    wait_until(lambda: len(b"half") in [entry["size"] for entry in testbed.get_log()], "the background commit")
+    wait_until(lambda: len(testbed.get_log()) > 1, "the end of the background commit")
     testbed.cluster.run("snapshot", "delete", testbed.remote.directory, "good")
     testbed.assert_head(base)
-    new_attributes = (testbed.remote / "model").stat()
-    assert (new_attributes.st_ino, new_attributes.st_mtime_ns) == (attributes.st_ino, attributes.st_mtime_ns)
 
 
 def test_restored_directory_appears_with_its_policy(shared_cluster, directory):
