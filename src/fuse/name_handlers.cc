@@ -1,6 +1,7 @@
 #include <cstdio>
 
 #include "fuse/crash_recovery.h"
+#include "fuse/nested_mounts.h"
 #include "fuse/request.h"
 
 namespace sparsefs::fuse {
@@ -13,6 +14,14 @@ Status reply_entry(fuse_req_t request, const vfs::InodeDescription& description)
   return {};
 }
 
+// After any error but ENOMEM, the kernel may take the name for removed, and detach the mounts on and below it.
+Status reply_lookup_failure(Server& server, fuse_req_t request, const Error& error) {
+  const int error_number = choose_error_number(server, error);
+  const bool must_keep_name =
+      error_number == EINTR || (error_number == EIO && has_nested_mount(server.connection.identity.device));
+  return reply_errno(request, must_keep_name ? ENOMEM : error_number);
+}
+
 Status handle_lookup(Server& server, fuse_req_t request, fuse_ino_t parent_id, const char* name) {
   if (const auto node_id = server.barrier.parse_alias(name, fuse_req_ctx(request)->pid)) {
     auto description = server.filesystem.get_inodes().lookup_open_node(*node_id);
@@ -20,8 +29,8 @@ Status handle_lookup(Server& server, fuse_req_t request, fuse_ino_t parent_id, c
     description->id = vfs::decode_exact_generation(*node_id).value_or(description->id);
     return reply_entry(request, *description);
   }
-  return reply_entry(request,
-                     TRY(server.filesystem.get_name_resolver().lookup_entry(parent_id, name, get_caller(request))));
+  const auto description = server.filesystem.get_name_resolver().lookup_entry(parent_id, name, get_caller(request));
+  return description ? reply_entry(request, *description) : reply_lookup_failure(server, request, description.error());
 }
 
 Status handle_forget(Server& server, fuse_req_t request, fuse_ino_t node_id, uint64_t lookup_count) {

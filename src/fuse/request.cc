@@ -95,11 +95,15 @@ int convert_to_errno(const Error& error) {
   }
 }
 
-void reply_failure(Server& server, fuse_req_t request, const Error& error) {
+int choose_error_number(Server& server, const Error& error) {
   // A killed caller never sees the result, and its cancelled request is no I/O error to log or count.
   const bool is_caller_killed =
       KillWatchdog::Watch::get_stop_token().stop_requested() && !server.filesystem.get_stop_token().stop_requested();
-  fuse_reply_err(request, is_caller_killed ? EINTR : convert_to_errno(error));
+  return is_caller_killed ? EINTR : convert_to_errno(error);
+}
+
+void reply_failure(Server& server, fuse_req_t request, const Error& error) {
+  fuse_reply_err(request, choose_error_number(server, error));
 }
 
 }  // namespace sparsefs::fuse

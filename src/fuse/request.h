@@ -43,6 +43,8 @@ fuse_entry_param encode_entry(fuse_req_t request, const vfs::InodeDescription& d
 // Call it before the first request: an alert cannot see the increase that creates a counter.
 prometheus::Counter& get_io_error_counter();
 int convert_to_errno(const Error& error);
+// As convert_to_errno(), but EINTR if the caller of the current request was killed.
+int choose_error_number(Server& server, const Error& error);
 void reply_failure(Server& server, fuse_req_t request, const Error& error);
 
 // Adapts `Status handler(Server&, fuse_req_t, ...)` to libfuse. The handler replies only if it succeeds.

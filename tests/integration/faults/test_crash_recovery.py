@@ -42,21 +42,50 @@ def test_bind_mounts_work_again_after_a_crash(testbed, tmp_path):
     assert (testbed.local / "model").read_bytes() == b"01"
 
 
-@requires_root
-@pytest.mark.parametrize("is_lookup_running", [False, True])
-def test_nested_mount_survives_a_lookup_during_a_crash(testbed, tmp_path, is_lookup_running):
-    interceptor = use_intercepted_mount(testbed)
+def start_job_with_nested_mount(testbed, tmp_path):
     for name in ("data/out", "outputs"):
         (testbed.remote / name).mkdir(parents=True)
     container = Job(testbed, prefix=["unshare", "--mount"])
     for source, target in (("data", tmp_path), ("outputs", tmp_path / "out")):
         container.run_statements(f"subprocess.check_call(['mount', '--bind', '{testbed.local / source}', '{target}'])")
     container.run_statements(f"path = '{tmp_path}/out/model'; os.stat('{tmp_path}'); os.stat('{tmp_path}/out')")
+    return container
+
+
+def is_lookup_of_nested_mount(body):
+    return b"/out" in b"".join(map(base64.b64decode, re.findall(rb'"key": "(.*?)"', body)))
+
+
+@requires_root
+def test_nested_mount_survives_a_lookup_that_times_out(testbed, tmp_path):
+    interceptor = use_intercepted_mount(testbed, {"mount.io_timeout": "3s"})
+    container = start_job_with_nested_mount(testbed, tmp_path)
+    released_event = threading.Event()
+
+    def hold_lookup(body, forward):
+        if is_lookup_of_nested_mount(body):
+            released_event.wait(TIMEOUT_SECONDS)
+        return forward()
+
+    with interceptor.use_rule(hold_lookup):
+        container.send_statements("open(path, 'w')")
+        error_number = json.loads(container.process.stdout.readline())
+        released_event.set()
+    assert error_number == errno.ENOMEM, "Linux 6.12 detaches the mount after EIO"
+    container.run_statements("with open(path, 'w') as file: file.write('saved')")
+    assert [os.listdir(testbed.remote / name) for name in ("outputs", "data/out")] == [["model"], []]
+
+
+@requires_root
+@pytest.mark.parametrize("is_lookup_running", [False, True])
+def test_nested_mount_survives_a_lookup_during_a_crash(testbed, tmp_path, is_lookup_running):
+    interceptor = use_intercepted_mount(testbed)
+    container = start_job_with_nested_mount(testbed, tmp_path)
     if is_lookup_running:
         held_event, released_event = threading.Event(), threading.Event()
 
         def hold_lookup(body, forward):
-            if b"/out" in b"".join(map(base64.b64decode, re.findall(rb'"key": "(.*?)"', body))):
+            if is_lookup_of_nested_mount(body):
                 held_event.set()
                 released_event.wait(TIMEOUT_SECONDS)
             return forward()
