@@ -151,7 +151,11 @@ Buffer take_payload(ByteSpan bytes) {
   for (size_t index = 0; index < worker_count; ++index) {
     std::thread([&] { Worker(sink_addresses).upload_chunks(queue); }).detach();
   }
-  const MinimalFsOptions options{.read_request = fuse::receive_request,
+  const auto read_request = [](int descriptor, void* buffer, size_t capacity) {
+    fuse_in_header header{};
+    return fuse::receive_request(descriptor, buffer, capacity, header);
+  };
+  const MinimalFsOptions options{.read_request = read_request,
                                  .consume_write = [&](ByteSpan bytes) { queue.add_write(take_payload(bytes)); },
                                  .wait_for_writes = [&] { queue.wait_for_chunks(); }};
   std::_Exit(serve_minimal_fs(mountpoint, options) ? 0 : 1);  // The workers never return.
