@@ -70,6 +70,12 @@ class DeployCommand : public Command {
     ConfigReader reader = TRY(ConfigReader::load(config_path_, overrides_));
     const std::optional<store::ErasureScheme> current_code = TRY(read_current_code(output_));
     const deploy::DeploymentPlan plan = TRY(deploy::plan_deployment(reader, current_code));
+    if (std::error_code error; exists(output_ / "hosts.txt", error) && !exists(output_ / "ca/ca.pem", error)) {
+      return make_error(
+          ErrorCode::kNotFound,
+          "{} is missing, and a new certificate authority would cut off the deployed machines: put it back",
+          (output_ / "ca/ca.pem").string());
+    }
     TRY(local_cluster::ensure_certificate_authority(output_ / "ca"));
     std::vector<std::string> hosts;
     std::string host_list;

@@ -55,6 +55,17 @@ def test_deployed_machines_run_the_main_job_and_rotate_their_ca(tmp_path):
         run_on_machines(machines, "down", "--force")
 
 
+def test_second_run_creates_no_second_certificate_authority(tmp_path):
+    config = tmp_path / "deployment.toml"
+    config.write_text('[deploy]\nmeta_hosts = ["127.0.0.[1-3]"]\nstore_hosts = ["127.0.0.[1-3]"]\n')
+    command = ["deploy", "--config", config, "--output", tmp_path / "output"]
+    run_sparsefs(*command)
+    (tmp_path / "output/ca").rename(tmp_path / "ca")
+    with pytest.raises(RuntimeError, match="certificate authority"):
+        run_sparsefs(*command)
+    assert not (tmp_path / "output/ca").exists()
+
+
 def test_example_scales_to_700_machines_and_a_second_run_keeps_credentials(tmp_path):
     command = ["deploy", "--config", REPOSITORY / "packaging/deployment.toml", "--output", tmp_path]
     run_sparsefs(*command)
