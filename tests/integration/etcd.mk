@@ -12,11 +12,13 @@ test-etcd-leader-kills:
 
 # ETCD names another program to test.
 ETCD ?= $(CONDA_ETCD)
-ETCD_TESTS := $(wildcard tests/integration/faults/test_etcd_*.py)
+ETCD_TESTS := tests/integration/faults/test_meta_nodes.py $(wildcard tests/integration/faults/test_etcd_*.py)
+# etcd 3.4.16 is refused as the only voter. A -k in PYTEST_ARGUMENTS replaces this one.
+ETCD_FILTER := -k "not (single_member or new_cluster or survivor or recovered or majority)"
 
 test-etcd-3.4:
-	SPARSEFS_TEST_ETCD=$(abspath $(ETCD)) $(MAKE) test-integration PYTEST_ARGUMENTS='$(ETCD_TESTS) $(PYTEST_ARGUMENTS)'
+	SPARSEFS_TEST_ETCD=$(abspath $(ETCD)) $(MAKE) test-integration PYTEST_ARGUMENTS='$(ETCD_TESTS) $(ETCD_FILTER) $(PYTEST_ARGUMENTS)'
 
 # The part of test-etcd-3.4 that CI runs.
 test-etcd-3.4-sample:
-	$(MAKE) test-etcd-3.4 PYTEST_ARGUMENTS='-k "old_or_empty_disk or default_timers"'
+	$(MAKE) test-etcd-3.4 PYTEST_ARGUMENTS='-k "returns_with_an_old_or_empty_disk or default_timers"'
