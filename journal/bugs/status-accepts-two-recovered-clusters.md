@@ -11,7 +11,8 @@ clients committed to a cluster of one voter, whose disk then failed.
 give a cluster up.
 
 A member with such a request also shows a claim on its peer port, for three election timeouts and then throughout the
-recovery. One that sees another's claim drops its own request, and later joins. Of two that begin together, the newer log goes on.
+recovery. Of two claims, one whose recovery has begun goes on, or else the newer log. The other member drops its request, and
+later joins. At first the age of the own claim stood for whether the other had begun; a model that tested the fix made both drop theirs.
 
 **Left.** Two members that cannot reach each other still make two clusters. Each sees exactly what the only survivor would
 see, and the request is the operator's statement that the others are gone.

@@ -56,6 +56,8 @@ class MemberStartup {
     Deadline next_log_time = environment_.clock.now() + 3 * options_.election_timeout;
     do {
       state_.claims_new_cluster = directory_.find_recovery_request() == RecoveryMode::kNewCluster;
+      std::error_code error;
+      state_.is_recovering = exists(directory_.get_recovery_backup_path(), error) || error;
       server_->publish_state(state_);
       const ClusterView view = query_view();
       const auto voter_address = find_member_with_leader(view);
@@ -231,27 +233,27 @@ class MemberStartup {
     return false;
   }
 
-  // A claim is shown for three election timeouts. In the first, a member with a newer log waits for the others to give
-  // up. The rest lets a member that has just finished its recovery, and so shows no claim, elect itself.
+  // Of two claims, one whose recovery has begun goes on, or else the newer log. A claim must be the only one for three
+  // election timeouts, in which a member that has just finished its recovery, and so shows no claim, elects itself.
   Result<std::optional<StartupPlan>> try_start_new_cluster(const ClusterView& view) {
     if (!claim_time_) claim_time_ = environment_.clock.now();
-    const auto claim_age = environment_.clock.now() - *claim_time_;
-    std::error_code error;
-    // Only an interrupted recovery's backup has the complete data, so such a request is never dropped.
-    const bool is_resuming = exists(directory_.get_recovery_backup_path(), error) || error;
     for (size_t index = 0; index < view.states.size(); ++index) {
       const StartupState& other = view.states[index];
       if (index == view.own_index || !other.claims_new_cluster) continue;
+      claim_time_.reset();
       const bool has_priority = state_.log == other.log ? view.own_index < index : state_.log > other.log;
-      if (!is_resuming && (!has_priority || claim_age >= options_.election_timeout)) {
-        spdlog::error("{} drops its request for a new cluster, because {} starts one", options_.name,
-                      view.members[index].name);
-        TRY(directory_.drop_recovery_request());
-      }
-      return std::nullopt;
+      // Only an interrupted recovery's backup has the complete data, so such a request is never dropped.
+      if (state_.is_recovering || (has_priority && !other.is_recovering)) continue;
+      spdlog::error("{} drops its request for a new cluster, because {} starts one", options_.name,
+                    view.members[index].name);
+      TRY(directory_.drop_recovery_request());
     }
-    if (view.members.size() > 1 && claim_age < 3 * options_.election_timeout) return std::nullopt;
+    if (!claim_time_ ||
+        (view.members.size() > 1 && environment_.clock.now() < *claim_time_ + 3 * options_.election_timeout))
+      return std::nullopt;
     TRY(directory_.finish_join());
+    state_.is_recovering = true;
+    server_->publish_state(state_);
     return StartupPlan{.mode = Mode::kNewCluster, .claim_server = std::move(server_)};
   }
 
@@ -362,9 +364,10 @@ class MemberStartup {
   std::vector<MemberAddress> full_stop_members_;
   uint64_t full_stop_term_ = 0;
   std::optional<uint64_t> first_barrier_term_;
-  std::optional<SteadyClock::time_point> claim_time_;  // Since when the peer port shows the claim of a new cluster.
-  MemberIdentity listed_voter_;                        // At this member's address, by the running members.
-  SteadyClock::time_point listing_time_;               // The last change of `listed_voter_`.
+  // Since when this member has been the only one that claims a new cluster.
+  std::optional<SteadyClock::time_point> claim_time_;
+  MemberIdentity listed_voter_;           // At this member's address, by the running members.
+  SteadyClock::time_point listing_time_;  // The last change of `listed_voter_`.
 };
 
 }  // namespace

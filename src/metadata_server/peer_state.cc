@@ -27,7 +27,8 @@ PeerReply decode_reply(const Json& json) {
     if (const auto claim = json.find(kNewClusterField); claim != json.end()) {
       return {{.log = {claim->at("log_term"), claim->at("log_index")},
                .error = "it starts a new cluster",
-               .claims_new_cluster = true}};
+               .claims_new_cluster = true,
+               .is_recovering = claim->at("is_recovering")}};
     }
     if (!json.contains(kWaitingField)) return {{.error = "it waits, but runs another version of sparsefs"}};
     const Json& waiting = json.at(kWaitingField);
@@ -161,6 +162,7 @@ net::HttpResponse PeerStateServer::make_response(const std::string& target) {
                         {"term", state_.term},
                         {"has_seen_full_stop", state_.has_seen_full_stop},
                         {"is_joining", state_.is_joining},
+                        {"is_recovering", state_.is_recovering},
                         {"bootstrap_token", state_.bootstrap_token},
                         {"cluster_id", state_.cluster_id},
                         {"member_id", state_.member_id}}}};

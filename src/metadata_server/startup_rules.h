@@ -28,6 +28,7 @@ struct StartupState {
   std::string error;        // If unreachable.
   // It is about to start a new cluster from `log`. The others count it as unreachable.
   bool claims_new_cluster = false;
+  bool is_recovering = false;  // It has begun that, and so does not withdraw the claim.
 };
 
 // Whether a member must not run on a log with the voters `log_ids`, because these could form a quorum that shares no

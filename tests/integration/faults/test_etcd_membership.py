@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -260,15 +261,22 @@ def test_swapped_disks_are_kept_until_they_are_swapped_back(start_members, tmp_p
     etcd.assert_complete()
 
 
-def test_two_requests_for_a_new_cluster_make_one_cluster(start_members):
+@pytest.mark.parametrize("delay_seconds", [0, 2.5])
+def test_two_requests_for_a_new_cluster_make_one_cluster(start_members, delay_seconds):
     cluster, etcd = start_members(mounts=1)
     etcd.write_keys("meta-0")
     etcd.assert_complete()
     kill_members(cluster, MEMBERS)
     replace_disk(cluster, "meta-2")
+    cluster.run_cluster_command("restart", *MEMBERS[:2], "--timeout=1ms", check=False)
     for name in MEMBERS[:2]:
-        request_recovery(cluster, name, "--new-cluster")
-    cluster.restart(*MEMBERS)
+        wait_for_log(cluster, name, "meta-2 is unreachable")
+    request_recovery(cluster, "meta-0", "--new-cluster")
+    time.sleep(delay_seconds)
+    request_recovery(cluster, "meta-1", "--new-cluster", check=False)
+    cluster.restart("meta-2")
+    for name in MEMBERS:
+        etcd.write_keys(name)
     assert sum(cluster.read_node_log(name).count("starts a new cluster from its own data") for name in MEMBERS) == 1
     etcd.assert_complete()
 
