@@ -8,9 +8,13 @@ of its key after `meta_node.compaction_retention`.
 **Cause.** A compaction covers all keys.
 
 **Fix.** Before each compaction, maintenance counts the keys that do not start with `sparsefs`. If there are any, it logs
-that instead. A supervisor owns its etcd, and still compacts it.
+that instead, unless half of the quota is in use. A supervisor owns its etcd, and still compacts it.
 
-**Cost.** The owner of a shared etcd must compact it. An application that has no key at that moment is not seen.
+**A failed attempt.** At first maintenance never compacted such an etcd. A model that tested the fix showed that one stray key
+then fills it, which stops every application.
+
+**Left.** If its owner does not compact a shared etcd, it still loses its history at half of the quota.
+An application that has no key at that moment is not seen.
 
 **Not chosen.** A setting that allows the compaction: etcd has one, `--auto-compaction-retention`.
 

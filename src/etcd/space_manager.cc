@@ -56,10 +56,10 @@ class SpaceManager {
     const bool is_full = is_database_full(status, quota_);
     std::optional<uint64_t> revision = schedule_.choose_revision(clock_.now(), status, quota_);
     if (revision && !is_full) revision = TRY(limit_revision_to_holds(admin, *revision));
-    if (revision && !options_.is_supervisor && TRY(admin.has_foreign_keys(make_context()))) {
-      log_warning(
-          "etcd has keys of another application, so maintenance does not compact it. Unless `sparsefs meta` "
-          "runs it, it needs --auto-compaction-retention");
+    // A full database would stop the other application too.
+    const bool has_ample_space = !is_full && status.used_database_size < quota_ / 2;
+    if (revision && has_ample_space && !options_.is_supervisor && TRY(admin.has_foreign_keys(make_context()))) {
+      log_warning("etcd has keys of another application, so maintenance does not compact it below half of its quota");
       revision.reset();
     }
     if (!revision && !is_full) return {};

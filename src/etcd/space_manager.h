@@ -8,7 +8,7 @@ struct SpaceManagerOptions {
   std::vector<std::string> endpoints;
   Duration retention{};
   // A member's supervisor acts only while that member leads, and does the defragmentation itself. Other
-  // processes compact no etcd that has the keys of another application.
+  // processes compact an etcd with the keys of another application only from half of its quota.
   bool is_supervisor = false;
 };
 

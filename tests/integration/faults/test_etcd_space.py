@@ -131,11 +131,12 @@ def test_maintenance_compacts_and_recovers_an_etcd_without_a_supervisor(start_me
     run_etcd_without_supervisor(cluster, request)
     etcd.key_prefix = b"sparsefs-test"
     etcd.write_keys("meta-0")
-    fill_database(etcd, lambda: b"sparsefs-filler")
+    fill_database(etcd, lambda: b"filler")
     assert "full and refuses updates" in list_metadata_problems(cluster)[0]
 
     cluster.restart("maintenance-0")
     assert (cluster.mounts[0] / "file").read_bytes() == b"contents"
+    etcd.call_until_success("meta-0", "kv/deleterange", key=encode(b"filler"))
     revision = etcd.get_status("meta-0")["header"]["revision"]
     etcd.write_keys("meta-0")
     wait_until(lambda: not etcd.call("meta-0", "kv/range", key=encode(b"key"), revision=revision), "a compaction")
