@@ -1,0 +1,12 @@
+# Two hosts that have a file open both succeed in `unlink` (open)
+
+**Found by.** A model that tested release 0.3.0 suspected it, and another reproduced it.
+
+**Symptom.** A queue whose workers open a job and then claim it by `unlink` would run it twice.
+
+**Cause.** An open file keeps its name on its host, so the second `unlink` removes only that.
+
+**Fix.** None was built. `ENOENT` would fail `rm` of a name that the host still shows.
+
+**Test.** `test_only_one_of_two_hosts_removes_a_file_that_both_have_open` in
+`tests/integration/semantics/test_stale_descriptors.py`, an expected failure.

@@ -1,0 +1,69 @@
+"""Calls beside a descriptor whose name, directory position or lock is no longer current."""
+
+import contextlib
+import ctypes
+import fcntl
+import os
+
+import pytest
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a directory offset counts entries")
+def test_seekdir_returns_to_its_entry_after_an_earlier_one_was_removed(testbed):
+    for index in range(1100):
+        os.mknod(testbed.local / f"{index:04}")
+    libc = ctypes.CDLL(None)
+    libc.opendir.restype = libc.readdir.restype = ctypes.c_void_p
+    libc.telldir.restype = ctypes.c_long
+    stream = ctypes.c_void_p(libc.opendir(bytes(testbed.local.directory)))
+    name_offset = 19  # Of d_name in struct dirent.
+
+    def read_name():
+        entry = libc.readdir(stream)
+        return entry and ctypes.string_at(entry + name_offset)
+
+    try:
+        while read_name() not in (b"0000", None):
+            pass
+        position = ctypes.c_long(libc.telldir(stream))
+        names = list(iter(read_name, None))
+        (testbed.local / "0000").unlink()
+        libc.seekdir(stream, position)
+        assert read_name() == names[0]
+    finally:
+        libc.closedir(stream)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an open file keeps its name on its host")
+def test_only_one_of_two_hosts_removes_a_file_that_both_have_open(testbed):
+    (testbed.local / "job").write_bytes(b"arguments")
+    with (testbed.local / "job").open(), (testbed.remote / "job").open():
+        (testbed.local / "job").unlink()
+        with pytest.raises(FileNotFoundError):
+            (testbed.remote / "job").unlink()
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="the name resolves to the open file, which is gone")
+def test_name_that_another_host_has_replaced_is_linked_beside_a_reader(testbed):
+    (testbed.local / "model").write_bytes(b"old")
+    with (testbed.local / "model").open():
+        (testbed.remote / "temporary").write_bytes(b"new")
+        (testbed.remote / "temporary").replace(testbed.remote / "model")
+        os.link(testbed.local / "model", testbed.local / "link")
+    assert (testbed.remote / "link").read_bytes() in (b"old", b"new")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new mount does not know which processes had locks")
+def test_lock_that_a_crash_of_the_mount_lost_refuses_a_commit_through_a_new_open(start_cluster):
+    cluster = start_cluster(meta=1, stores=1)
+    path, remote_path = (mount / "counter" for mount in cluster.mounts)
+    path.write_bytes(b"first")
+    with contextlib.suppress(OSError), path.open() as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        cluster.kill("mount-0")
+        cluster.restart("mount-0")
+        with remote_path.open("r+b") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            file.write(b"later")
+        path.write_bytes(b"stale")
+    assert remote_path.read_bytes() == b"later"
