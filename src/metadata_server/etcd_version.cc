@@ -14,6 +14,7 @@ namespace sparsefs::metadata_server {
 namespace {
 
 constexpr Duration kExitPollInterval{5};
+constexpr Duration kPeerTimeout{2000};
 constexpr size_t kMaxLineLength = 100;
 
 Result<std::string> read_version_line(const std::filesystem::path& program, const CallContext& context) {
@@ -54,6 +55,20 @@ Status check_single_voter_support(const std::filesystem::path& program, const Ca
                     "{} is etcd {}, which as the only voter acknowledges a write before it is on disk: set "
                     "meta_node.etcd_program to etcd 3.5.5 or a later 3.5",
                     program.string(), version);
+}
+
+Status check_no_downgrade(const std::filesystem::path& program, net::HttpClient& http, const std::string& peer_address,
+                          const CallContext& context) {
+  if (!TRY(read_version_line(program, context)).starts_with("etcd Version: 3.4.")) return {};
+  const auto response =
+      http.send(peer_address, {.method = "GET", .target = "/version"}, context.with_timeout(kPeerTimeout));
+  if (!response || response->body.empty() ||
+      !as_string_view(response->body.front().span()).contains(R"("etcdcluster":"3.5.)"))
+    return {};
+  return make_error(
+      ErrorCode::kUnsupported,
+      "{} is etcd 3.4, to which a cluster of version 3.5 cannot return: set meta_node.etcd_program to etcd 3.5",
+      program.string());
 }
 
 }  // namespace sparsefs::metadata_server

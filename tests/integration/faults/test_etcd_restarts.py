@@ -272,6 +272,23 @@ def test_single_member_opens_the_data_of_the_previous_etcd(start_members):
     etcd.assert_complete()
 
 
+def test_return_to_the_previous_etcd_is_refused_and_leaves_the_data(start_members):
+    cluster, etcd = start_members(etcd_program=BUNDLED_ETCD_PROGRAM)
+
+    def read_versions(name):
+        with etcd.connect(name) as connection:
+            connection.request("GET", "/version")
+            return connection.getresponse().read()
+
+    wait_until(lambda: all(b'"etcdcluster":"3.5' in read_versions(name) for name in MEMBERS), "cluster version 3.5")
+    etcd.write_keys("meta-0")
+    with pytest.raises(RuntimeError, match="cannot return"):
+        cluster.restart("meta-0", config={"meta_node.etcd_program": PREVIOUS_ETCD_PROGRAM})
+    assert not (get_data_directory(cluster, "meta-0") / "etcd.previous").exists()
+    cluster.restart("meta-0", config={"meta_node.etcd_program": BUNDLED_ETCD_PROGRAM})
+    etcd.assert_complete()
+
+
 def test_bundled_etcd_has_the_fix_for_stale_reads():
     version = subprocess.check_output([BUNDLED_ETCD_PROGRAM, "--version"], text=True).split()[2]
     assert tuple(map(int, version.split("."))) >= (3, 5, 28)
