@@ -20,10 +20,11 @@ up to 1.5 s after that decision, the cluster came back with every write and with
 
 **A failed attempt.** At first the ID changed whenever there was a quorum. A fifth member that was down meanwhile then had outdated
 voters, and counted as a third lost disk after a full stop. The ID therefore changes only if every other voter serves.
+Nor does it change during an upgrade of etcd: a model that tested the fix saw the last member on 3.4 fail to rejoin in 3 of 56 runs.
 
 **Not chosen, or left.** The finder suggested reading a token back through the own address. A machine often resolves its
 own name through `/etc/hosts`, and would pass. Not covered: a suspended machine that was replaced while another voter was
-down, and an old machine that some members still resolve. The manual says to power it off first.
+down or during an upgrade of etcd, and an old machine that some members still resolve. The manual says to power it off first.
 
 **Test.** `test_replaced_machine_does_not_start_beside_its_replacement` and
 `test_etcd_of_a_replaced_machine_cannot_resume_as_a_voter` in `tests/integration/faults/test_etcd_membership.py`. The second

@@ -57,14 +57,17 @@ Status check_single_voter_support(const std::filesystem::path& program, const Ca
                     program.string(), version);
 }
 
+bool has_cluster_version(net::HttpClient& http, const std::string& peer_address, std::string_view version,
+                         const CallContext& context) {
+  const auto response = http.send(peer_address, {.method = "GET", .target = "/version"}, context);
+  const std::string field = std::format(R"("etcdcluster":"{})", version.substr(0, version.rfind('.') + 1));
+  return response && !response->body.empty() && as_string_view(response->body.front().span()).contains(field);
+}
+
 Status check_no_downgrade(const std::filesystem::path& program, net::HttpClient& http, const std::string& peer_address,
                           const CallContext& context) {
   if (!TRY(read_version_line(program, context)).starts_with("etcd Version: 3.4.")) return {};
-  const auto response =
-      http.send(peer_address, {.method = "GET", .target = "/version"}, context.with_timeout(kPeerTimeout));
-  if (!response || response->body.empty() ||
-      !as_string_view(response->body.front().span()).contains(R"("etcdcluster":"3.5.)"))
-    return {};
+  if (!has_cluster_version(http, peer_address, "3.5.0", context.with_timeout(kPeerTimeout))) return {};
   return make_error(
       ErrorCode::kUnsupported,
       "{} is etcd 3.4, to which a cluster of version 3.5 cannot return: set meta_node.etcd_program to etcd 3.5",

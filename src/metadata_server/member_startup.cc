@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "metadata_server/etcd_arguments.h"
+#include "metadata_server/etcd_version.h"
 
 namespace sparsefs::metadata_server {
 namespace {
@@ -124,7 +125,7 @@ class MemberStartup {
     if (!server_->is_reached_by_peers()) return std::nullopt;
     // The machine with the lost disk may only be suspended. Its etcd would resume without asking its supervisor.
     if (!disk_.log.position.has_data() && !disk_.has_unreadable_data && !self->client_address.empty() &&
-        are_other_voters_serving(*members)) {
+        can_change_identity(*members)) {
       spdlog::info("{} takes a new ID, because it has no data", options_.name);
       TRY(check_disk_unchanged());
       return TRY(add_learner(voter_address, *members, *barrier));
@@ -156,10 +157,14 @@ class MemberStartup {
   }
 
   // A voter that misses a change of ID may count as a lost disk after a full stop: see has_outdated_voters().
-  bool are_other_voters_serving(const std::vector<etcd::EtcdMember>& members) const {
+  // And the removal of the last member on an older etcd would raise the cluster's version, which excludes that etcd.
+  bool can_change_identity(const std::vector<etcd::EtcdMember>& members) const {
     return std::ranges::all_of(members, [&](const etcd::EtcdMember& member) {
-      return member.is_learner || member.peer_address == options_.peer_address ||
-             etcd::EtcdAdmin(environment_.http, member.client_address).commit_barrier(make_context()).has_value();
+      if (member.is_learner || member.peer_address == options_.peer_address) return true;
+      const etcd::EtcdAdmin admin(environment_.http, member.client_address);
+      const auto status = admin.get_status(make_context());
+      return status && admin.commit_barrier(make_context()) &&
+             has_cluster_version(environment_.http, member.peer_address, status->version, make_context());
     });
   }
 

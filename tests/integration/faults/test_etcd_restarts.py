@@ -289,6 +289,18 @@ def test_return_to_the_previous_etcd_is_refused_and_leaves_the_data(start_member
     etcd.assert_complete()
 
 
+def test_last_member_on_the_previous_etcd_keeps_its_id_with_an_empty_disk(start_members):
+    """Its removal would raise the cluster's version to 3.5."""
+    cluster, etcd = start_members(etcd_program=PREVIOUS_ETCD_PROGRAM)
+    for name in MEMBERS[:2]:
+        cluster.restart(name, config={"meta_node.etcd_program": BUNDLED_ETCD_PROGRAM})
+    member_id = etcd.get_member_id("meta-2")
+    kill_members(cluster, ["meta-2"])
+    replace_disk(cluster, "meta-2")
+    cluster.restart("meta-2", config={"meta_node.etcd_program": PREVIOUS_ETCD_PROGRAM})
+    assert etcd.get_member_id("meta-2") == member_id
+
+
 def test_bundled_etcd_has_the_fix_for_stale_reads():
     version = subprocess.check_output([BUNDLED_ETCD_PROGRAM, "--version"], text=True).split()[2]
     assert tuple(map(int, version.split("."))) >= (3, 5, 28)
