@@ -61,7 +61,14 @@ Status handle_setattr(Server& server, fuse_req_t request, fuse_ino_t node_id, st
   const bool has_size = (fields & FUSE_SET_ATTR_SIZE) != 0;
   if (has_size) {
     vfs::FileHandle* handle = info != nullptr ? &get_handle(info) : nullptr;
-    TRY(filesystem.truncate_file(node_id, handle, attributes->st_size, get_caller(request)));
+    const Status status = filesystem.truncate_file(node_id, handle, attributes->st_size, get_caller(request));
+    if (!status) {
+      // A truncation whose commit failed stays applied, but the kernel keeps its pages. Dropping them needs writeback,
+      // which the kernel blocks until the reply.
+      reply_failure(server, request, status.error());
+      if (handle == nullptr) server.notifier.invalidate_pages(*node, vfs::kWholeFile);
+      return {};
+    }
   }
   const metadata::AttributeChange change = decode_attribute_change(*attributes, fields);
   if (!has_size || change.permissions) {

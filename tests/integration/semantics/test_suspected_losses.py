@@ -1,0 +1,73 @@
+"""Sequences that were suspected of losing data (journal/data-leads.md)."""
+
+import errno
+import os
+
+import pytest
+
+from harness.processes import wait_until
+from support.file_model import MIB, assert_same_bytes, expect_errno, repeat_in_background
+from support.jobs import Job, apply_delta, publish_synced_file
+
+
+def test_direct_and_synchronous_appends_beside_stat_keep_every_row(testbed):
+    path = testbed.local / "log"
+    rows = []
+
+    def append_row(descriptor, row):
+        os.write(descriptor, row + b"\n")
+        rows.append(row)
+
+    direct, synchronous = (os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND | flag) for flag in (0, os.O_DSYNC))
+    with repeat_in_background(path.stat), repeat_in_background(lambda: append_row(direct, b"d" * 99)):
+        for _ in range(200):
+            append_row(synchronous, b"s" * 149)
+    os.close(direct)
+    os.close(synchronous)
+    assert_same_bytes(b"\n".join(sorted((testbed.cold / "log").read_bytes().split())), b"\n".join(sorted(rows)))
+
+
+def test_read_only_truncation_beside_a_scan_leaves_no_old_page(testbed):
+    for index in range(10):
+        (testbed.remote / str(index)).write_bytes(b"x" * 64 * MIB)
+        path = testbed.local / str(index)
+        with path.open("rb", buffering=0) as reader:
+            for _ in range(16 + index):
+                reader.read(MIB)
+            os.close(os.open(path, os.O_RDONLY | os.O_TRUNC))
+            assert os.pread(reader.fileno(), 1, 40 * MIB) == b""
+            os.truncate(path, 64 * MIB)
+            assert_same_bytes(os.pread(reader.fileno(), 64 * MIB, 0), bytes(64 * MIB))
+        path.unlink()
+
+
+def test_failed_truncation_by_path_leaves_readers_with_what_is_committed(testbed):
+    testbed.use_private_mount({"mount.io_timeout": "3s"})
+    testbed.publish_file()
+    path = testbed.local / "model"
+    writer = Job(testbed).run_statements("fd = os.open(path, os.O_RDWR)")
+    with path.open("rb", buffering=0) as reader:
+        with testbed.stall_store("puts"):
+            writer.run_statements("os.pwrite(fd, b'edit', 0)")
+            os.pread(reader.fileno(), 4096, MIB)
+            with expect_errno(errno.EIO):
+                os.truncate(path, 8192)
+        writer.run_statements(f"os.pwrite(fd, b'tail', {(testbed.remote / 'model').stat().st_size}); os.fsync(fd)")
+        expected = (testbed.cold / "model").read_bytes()[MIB : MIB + 4096]
+        wait_until(lambda: os.pread(reader.fileno(), 4096, MIB) == expected, "the invalidation", timeout=10)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the exit gets the EIO of the earlier discard")
+@pytest.mark.parametrize("is_holder_killed", [True, False])
+def test_update_after_a_killed_writer_under_a_lock_file_is_committed(testbed, is_holder_killed):
+    base = publish_synced_file(testbed)
+    take_lock = "lock = open(path + '.lock', 'a'); fcntl.flock(lock, fcntl.LOCK_EX)"
+    holder, waiter = Job(testbed).run_statements(take_lock), Job(testbed)
+    writer = holder if is_holder_killed else Job(testbed)
+    waiter.run_statements("pass").send_statements(take_lock)
+    writer.run_statements("os.pwrite(os.open(path, os.O_RDWR), b'half', 100)").kill_process()
+    if not is_holder_killed:
+        holder.exit_process()
+    waiter.process.stdout.readline()
+    waiter.run_statements("os.pwrite(os.open(path, os.O_RDWR), b'whole', 0)").exit_process()
+    testbed.assert_head(apply_delta(base, b"whole"))
