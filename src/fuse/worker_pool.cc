@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "base/address_space.h"
 #include "base/call_context.h"
 #include "base/thread_start.h"
 #include "fuse/raw_request.h"
@@ -17,6 +18,11 @@ constexpr size_t kMaxReaderCount = 128;
 constexpr size_t kMaxReaderCountNearTaskLimit = 2;
 constexpr Duration kStartRetryInterval{10};
 constexpr Duration kTimerInterval{100};
+// The fractions of RLIMIT_AS that new threads and queued writes leave free for the running requests. A queued write
+// takes at most half as much as one with a thread (journal/bugs/blocked-writers-abort-mount.md).
+constexpr uint64_t kThreadReserveDivisor = 4;
+constexpr uint64_t kQueueReserveDivisor = 8;
+constexpr size_t kMinThreadCountAtAddressSpaceLimit = 64;
 
 // The handler of a stop signal must not interrupt the system calls of a request.
 void block_stop_signals() {
@@ -24,6 +30,17 @@ void block_stop_signals() {
   sigemptyset(&signals);
   for (const int signal_number : {SIGTERM, SIGINT}) sigaddset(&signals, signal_number);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+void refuse_write(int descriptor, const fuse_in_header& header) {
+  static std::atomic<Deadline> next_log_time;
+  if (SteadyClock::now() >= next_log_time.load()) {
+    next_log_time = make_deadline(std::chrono::seconds(10));
+    spdlog::error(
+        "failing writes with ENOMEM, because blocked calls fill the address space: raise RLIMIT_AS "
+        "(LimitAS or `ulimit -v`)");
+  }
+  send_error_reply(descriptor, header, ENOMEM);
 }
 
 }  // namespace
@@ -158,6 +175,7 @@ bool WorkerPool::add_thread() {
     return nullptr;
   };
   if (is_stopping_ || has_thread_start_failed(kStartRetryInterval)) return false;
+  if (thread_count_ >= kMinThreadCountAtAddressSpaceLimit && is_address_space_low(kThreadReserveDivisor)) return false;
   if (!try_start_thread(kThreadName, run_thread, this)) return false;
   ++thread_count_;
   ++parked_count_;
@@ -225,7 +243,11 @@ bool WorkerPool::admit_request(ByteSpan request, ByteSpan payload) {
     state = &get_class(RequestClass::kHelper);
     if (state->queue.empty() && try_start_request(*state)) return true;
   }
-  enqueue_request(*state, copy_request(request, payload));
+  if (request_class == RequestClass::kWrite && is_address_space_low(kQueueReserveDivisor)) {
+    refuse_write(descriptor_, header);
+  } else {
+    enqueue_request(*state, copy_request(request, payload));
+  }
   return false;
 }
 

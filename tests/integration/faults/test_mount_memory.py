@@ -1,17 +1,18 @@
 """No job makes a mount exceed the memory that its settings permit."""
 
-import contextlib
 import ctypes
+import errno
 import mmap
 import os
+import resource
 import subprocess
 import threading
-import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
 
-from support.file_model import GIB, KIB, MIB, Mapping, check_libc_result, libc
+from support.file_model import GIB, KIB, MIB, Mapping, check_libc_result, get_errno, libc
 
 SMALL_MEMORY_CONFIG = {
     "mount.staging_size": "16MiB",
@@ -61,34 +62,30 @@ def write_to_each_file(connection, directory, file_count):
     connection.send("ready")
     connection.recv()
 
-    def write_payload(descriptor):
-        with contextlib.suppress(OSError):
-            os.write(descriptor, payload)
-
     threading.stack_size(256 * KIB)
-    for descriptor in descriptors:
-        threading.Thread(target=write_payload, args=[descriptor]).start()
-    connection.send("started")
+    with ThreadPoolExecutor(file_count) as pool:
+        calls = [pool.submit(get_errno, os.write, descriptor, payload) for descriptor in descriptors]
+        wait(calls, timeout=20)
+        connection.send("started")
+    connection.send([call.result() for call in calls])
+    connection.recv()
 
 
-def get_address_space_size(process_id):
-    try:
-        return int(Path(f"/proc/{process_id}/statm").read_text().split()[0]) * mmap.PAGESIZE
-    except (FileNotFoundError, ProcessLookupError) as error:
-        raise AssertionError(f"the mount, process {process_id}, has ended") from error
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="nothing bounds the threads of blocked writes")
-def test_blocked_writers_take_a_bounded_address_space(testbed):
-    """Under RLIMIT_AS, the allocation that fails ends the mount."""
+@pytest.mark.skipif("SPARSEFS_TEST_SANITIZER" in os.environ, reason="a sanitizer reserves terabytes of address space")
+@pytest.mark.parametrize(("file_count", "expected_errnos"), [(100, {0}), (900, {0, errno.ENOMEM})])
+def test_blocked_writers_do_not_end_a_mount_with_an_address_space_limit(testbed, file_count, expected_errnos):
     testbed.use_private_mount(SMALL_MEMORY_CONFIG)
     testbed.is_cluster_reusable = False
-    job = testbed.start_process(write_to_each_file, testbed.local.directory, 900)
+    file, _ = testbed.open_base_file()
+    file.write_random(0, 100)
+    job = testbed.start_process(write_to_each_file, testbed.local.directory, file_count)
     assert job.receive_message() == "ready"
-    initial_size = get_address_space_size(testbed.local.get_pid())
+    pid = testbed.local.get_pid()
+    limit = int(Path(f"/proc/{pid}/statm").read_text().split()[0]) * mmap.PAGESIZE + GIB
+    resource.prlimit(pid, resource.RLIMIT_AS, (limit, limit))
     with testbed.stall_store("puts"):
         job.connection.send("write")
         assert job.receive_message() == "started"
-        time.sleep(5)
-        growth = get_address_space_size(testbed.local.get_pid()) - initial_size
-    assert growth < GIB
+    assert set(job.receive_message()) == expected_errnos
+    file.fsync()
+    testbed.assert_head(file.expected)

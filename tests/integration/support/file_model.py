@@ -224,3 +224,11 @@ class Mapping:
 
     def msync(self):
         check_libc_result(libc.msync(self.address, self.length, MS_SYNC))
+
+
+def get_errno(function, *arguments):
+    try:
+        function(*arguments)
+    except OSError as error:
+        return error.errno
+    return 0
