@@ -19,8 +19,12 @@ constexpr uint64_t kFillOverheadBytes = 4 * kKiB;  // Block hashes and index ent
 // A prefetch that takes longer shows a saturated link or store, where more concurrency only delays demand reads.
 constexpr Duration kTargetPrefetchLatency = 250ms;
 constexpr uint64_t kMinRunningPrefetchBytes = 8 * format::kMaxChunkSize;
+// One prefetch runs at a time until a fetch has shown that the store is not throttled.
+constexpr uint64_t kInitialPrefetchLimit = 1;
 // Bounds how long a demand read that joins a running prefetch stays at the low priority. Doubles with each retry.
 constexpr Duration kFirstPrefetchTimeout = 10s;
+// After a prefetch has timed out, only faster fetches than this let the limit return to kMinRunningPrefetchBytes.
+constexpr Duration kRecoveryLatency = kFirstPrefetchTimeout / 4;
 constexpr Duration kPrefetchLifetime = 5min;
 // After this time another prefetch may evict an unread fill that is not on disk.
 constexpr Duration kUnreadRetention = 5s;
@@ -125,7 +129,7 @@ FillTable::FillTable(DiskCache& disk, uint64_t memory_size)
       memory_size_(memory_size),
       memory_gauge_(get_gauge("cache_memory_bytes", "Memory reserved for blocks that are resident or being fetched")),
       prefetched_counter_(get_counter("cache_read_ahead_bytes", "Bytes loaded into memory by read-ahead")),
-      running_prefetch_limit_(memory_size / 2),
+      running_prefetch_limit_(kInitialPrefetchLimit),
       write_pool_("cache-write", kWriteThreadCount),
       fetch_pool_("cache-fetch", kMaxRunningDemandCount + kMaxRunningPrefetchCount) {
   CHECK(memory_size >= 4 * format::kMaxChunkSize);
@@ -154,7 +158,7 @@ std::optional<Buffer> FillTable::read_resident_range(const format::ChunkRef& chu
 void FillTable::prefetch(const format::ChunkRef& chunk, CoverageMap blocks, const std::shared_ptr<BlockSource>& source,
                          const std::stop_token& stop_token, Pacing pacing) {
   MutexLock lock(mutex_);
-  if (stop_token.stop_requested()) return;
+  if (stop_token.stop_requested() || running_prefetch_limit_ == 0) return;
   for (const FillPointer& fill : get_fills(chunk)) blocks.remove(CoverageMap(fill->range));
   CoverageMap on_disk = disk_.get_coverage(chunk);
   on_disk.intersect(blocks);
@@ -327,7 +331,36 @@ void FillTable::run_fill(const FillPointer& fill) {
     if (!context) return finish_fill(fill, make_error(ErrorCode::kCancelled, "no reader needs the blocks"));
     auto result = source->fetch(fill->chunk, fill->range, fill->ticket, *context);
     if (!has_error_code(result, ErrorCode::kUnavailable)) return finish_fill(fill, std::move(result));
+    if (context->priority == Priority::kReadAhead && SteadyClock::now() >= context->deadline) suspend_prefetches();
     backoff.wait({make_deadline(1s), context->priority, context->stop_token});
+  }
+}
+
+// The bytes of a prefetch that times out are sent in vain, and delay the demand reads.
+void FillTable::suspend_prefetches() {
+  MutexLock lock(mutex_);
+  running_prefetch_limit_ = 0;
+  for (FillList* list : {&prefetch_queue_, &running_}) {
+    for (auto next = list->begin(); next != list->end();) {
+      const FillPointer& fill = *next++;
+      if (fill->readers.empty()) remove_fill(fill);
+    }
+  }
+}
+
+void FillTable::adjust_prefetch_limit(const Fill& fill, bool has_succeeded) {
+  const SteadyClock::duration latency = fill.finish_time - fill.start_time;
+  const uint64_t min_limit = std::min(kMinRunningPrefetchBytes, memory_size_ / 2);
+  if (running_prefetch_limit_ < min_limit) {
+    if (!has_succeeded || latency >= kRecoveryLatency) return;
+    running_prefetch_limit_ = running_prefetch_limit_ == kInitialPrefetchLimit
+                                  ? memory_size_ / 2
+                                  : running_prefetch_limit_ + fill.range.length;
+  } else if (fill.is_started_as_prefetch) {
+    const uint64_t step = fill.range.length / 2;
+    const uint64_t limit =
+        latency < kTargetPrefetchLatency ? running_prefetch_limit_ + step : running_prefetch_limit_ - step;
+    running_prefetch_limit_ = std::clamp(limit, min_limit, memory_size_ / 2);
   }
 }
 
@@ -357,13 +390,10 @@ void FillTable::finish_fill(const FillPointer& fill, Result<format::VerifiedBloc
     running_prefetch_bytes_ -= fill->range.length;
     --running_prefetch_count_;
     if (result) prefetched_counter_.Increment(fill->range.length);
-    const bool is_fast = fill->finish_time - fill->start_time < kTargetPrefetchLatency;
-    const uint64_t step = fill->range.length / 2;
-    const uint64_t limit = is_fast ? running_prefetch_limit_ + step : running_prefetch_limit_ - step;
-    running_prefetch_limit_ = std::min(std::max(limit, kMinRunningPrefetchBytes), memory_size_ / 2);
   } else {
     --running_demand_count_;
   }
+  adjust_prefetch_limit(*fill, result.has_value());
   fill->result = std::move(result);  // write_to_disk() reads it without the mutex.
   if (*fill->result && fill->list != nullptr) {
     move_fill(fill, fill->is_speculative ? &unread_ : &recently_read_);

@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "base/call_context.h"
+#include "format/load_context.h"
 #include "format/tree_node.h"
 
 namespace sparsefs::format {
@@ -50,7 +50,7 @@ class ExtentTrees {
   // sorted, disjoint and end at or before `size`. Visits only the subtrees in which an edit begins or ends. New
   // nodes are written in parallel, are durable on return, and stay in the cache.
   Result<Revision> compose(const Revision& base, std::span<const RangeEdit> edits, uint64_t size, UploadId upload_id,
-                           const TreeNodeWriter& writer, const CallContext& context);
+                           const TreeNodeWriter& writer, const LoadContext& context);
 
   // Returns the sorted, maximal ranges whose extents differ, skipping shared subtrees. Bytes that come from the same
   // offset of equal chunks are equal, and so are a hole and the bytes past the end of a revision.

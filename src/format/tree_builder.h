@@ -12,7 +12,7 @@ namespace sparsefs::format {
 class TreeBuilder {
  public:
   TreeBuilder(TreeNodeCache& cache, ThreadPool& pool, size_t max_entries, UploadId upload_id,
-              const TreeNodeWriter& writer, const CallContext& context)
+              const TreeNodeWriter& writer, const LoadContext& context)
       : cache_(cache),
         pool_(pool),
         max_entries_(max_entries),
@@ -43,7 +43,7 @@ class TreeBuilder {
   const size_t max_entries_;
   const UploadId upload_id_;
   const TreeNodeWriter& writer_;
-  const CallContext& context_;
+  const LoadContext& context_;
   // Entries of a greater height precede those of a lesser one in the file; `extents_` come last.
   std::vector<Extent> extents_;
   std::array<std::vector<Subtree>, kMaxTreeHeight + 1> subtrees_by_height_;

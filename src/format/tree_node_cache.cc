@@ -14,20 +14,20 @@ uint64_t estimate_memory_bytes(const CachedTreeNode& node) {
 
 }  // namespace
 
-Result<TreeNodePointer> TreeNodeCache::load_root(const Revision& revision, const CallContext& context) {
+Result<TreeNodePointer> TreeNodeCache::load_root(const Revision& revision, const LoadContext& context) {
   TreeNodePointer node = TRY(load(*revision.root, context));
   TRY(check_root_summary(revision, node->summary));
   return node;
 }
 
-Result<TreeNodePointer> TreeNodeCache::load_child(const Subtree& child, const CallContext& context) {
+Result<TreeNodePointer> TreeNodeCache::load_child(const Subtree& child, const LoadContext& context) {
   TreeNodePointer node = TRY(load(child.node, context));
   TRY(check_child_summary(child, node->summary));
   return node;
 }
 
 Result<std::vector<TreeNodePointer>> TreeNodeCache::load_children(std::span<const Subtree> children,
-                                                                  const CallContext& context) {
+                                                                  const LoadContext& context) {
   std::vector<TreeNodePointer> nodes(children.size());
   std::vector<size_t> missing_indexes;
   {
@@ -64,7 +64,9 @@ void TreeNodeCache::insert(const ChunkKey& key, TreeNodePointer node) {
 }
 
 // A failure is not shared: it may come from the other caller's context, so the next waiter fetches for itself.
-Result<TreeNodePointer> TreeNodeCache::load(const ChunkRef& chunk, const CallContext& context) {
+Result<TreeNodePointer> TreeNodeCache::load(const ChunkRef& chunk, const LoadContext& load_context) {
+  const auto& [limit, load_timeout, on_load] = load_context;
+  const CallContext context = load_timeout ? limit.with_timeout(*load_timeout) : limit;
   {
     MutexLock lock(mutex_);
     while (true) {
@@ -79,6 +81,7 @@ Result<TreeNodePointer> TreeNodeCache::load(const ChunkRef& chunk, const CallCon
   }
   Result<TreeNodePointer> node = fetch(chunk, context);
   if (node) insert(chunk.key, *node);
+  if (node && on_load) on_load();
   MutexLock lock(mutex_);
   keys_in_flight_.erase(chunk.key);
   fetch_finished_.notify_all();

@@ -6,6 +6,7 @@
 
 #include "base/thread_pool.h"
 #include "format/extent_tree.h"
+#include "format/load_context.h"
 #include "format/tree_node.h"
 
 namespace sparsefs::format {
@@ -29,17 +30,17 @@ class TreeNodeCache {
       : loader_(std::move(loader)), capacity_bytes_(capacity_bytes), pool_(pool) {}
 
   // `revision` must have a root.
-  Result<TreeNodePointer> load_root(const Revision& revision, const CallContext& context) EXCLUDES(mutex_);
-  Result<TreeNodePointer> load_child(const Subtree& child, const CallContext& context) EXCLUDES(mutex_);
+  Result<TreeNodePointer> load_root(const Revision& revision, const LoadContext& context) EXCLUDES(mutex_);
+  Result<TreeNodePointer> load_child(const Subtree& child, const LoadContext& context) EXCLUDES(mutex_);
   // Fetches the missing nodes in parallel.
-  Result<std::vector<TreeNodePointer>> load_children(std::span<const Subtree> children, const CallContext& context)
+  Result<std::vector<TreeNodePointer>> load_children(std::span<const Subtree> children, const LoadContext& context)
       EXCLUDES(mutex_);
   void insert(const ChunkKey& key, TreeNodePointer node) EXCLUDES(mutex_);
 
  private:
   using LruList = std::list<std::pair<ChunkKey, TreeNodePointer>>;
 
-  Result<TreeNodePointer> load(const ChunkRef& chunk, const CallContext& context) EXCLUDES(mutex_);
+  Result<TreeNodePointer> load(const ChunkRef& chunk, const LoadContext& context) EXCLUDES(mutex_);
   Result<TreeNodePointer> fetch(const ChunkRef& chunk, const CallContext& context) EXCLUDES(mutex_);
   TreeNodePointer find(const ChunkKey& key) REQUIRES(mutex_);
 

@@ -54,12 +54,14 @@ Result<PinnedTree> TreeComposer::apply_edits(PinnedTree tree, std::span<const fo
                                              uint64_t size) const {
   const format::UploadId upload_id = TRY(upload_pin_->get_upload_id(services_.session, make_context()));
   const format::TreeNodeWriter writer = [&](const format::VerifiedBlocks& node) {
-    return services_.store.put(upload_id, node, make_context());
+    return services_.store.put(upload_id, node, make_context()).transform(on_progress_);
   };
+  format::LoadContext load_context(limit_);
+  load_context.load_timeout = options_.io_timeout;
+  load_context.on_load = on_progress_;
   const std::optional<format::Revision> composed = upload_pin_->find_composed_tree(tree.revision, edits, size);
-  tree.revision = composed
-                      ? *composed
-                      : TRY(services_.trees.compose(tree.revision, edits, size, upload_id, writer, make_context()));
+  tree.revision =
+      composed ? *composed : TRY(services_.trees.compose(tree.revision, edits, size, upload_id, writer, load_context));
   tree.pins.merge({.uploads = {upload_pin_}});
   return tree;
 }

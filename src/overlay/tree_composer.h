@@ -5,12 +5,18 @@
 namespace sparsefs::overlay {
 
 // Writes the tree nodes of one operation under one upload pin. `limit` bounds the whole operation, and io_timeout each
-// of its steps. Must not outlive its arguments.
+// of its steps. Several threads call `on_progress`, after each node that they have loaded or stored. Must not outlive
+// its arguments.
 class TreeComposer {
  public:
-  TreeComposer(const OverlayOptions& options, const OverlayServices& services,
-               std::shared_ptr<LazyUploadPin> upload_pin, const CallContext& limit)
-      : options_(options), services_(services), upload_pin_(std::move(upload_pin)), limit_(limit) {}
+  TreeComposer(
+      const OverlayOptions& options, const OverlayServices& services, std::shared_ptr<LazyUploadPin> upload_pin,
+      const CallContext& limit, std::function<void()> on_progress = [] {})
+      : options_(options),
+        services_(services),
+        upload_pin_(std::move(upload_pin)),
+        limit_(limit),
+        on_progress_(std::move(on_progress)) {}
 
   // Returns one tree with the contents and the size of `fold` over `trees`.
   Result<TreeStack> merge_fold(TreeStack trees, const Fold& fold) const;
@@ -33,6 +39,7 @@ class TreeComposer {
   const OverlayServices& services_;
   const std::shared_ptr<LazyUploadPin> upload_pin_;
   const CallContext& limit_;
+  const std::function<void()> on_progress_;
 };
 
 }  // namespace sparsefs::overlay

@@ -52,6 +52,7 @@ struct WriteState {
   store::PutTrace put_trace;  // Since the last flush.
   SteadyClock::time_point last_progress_time;
   std::optional<Error> last_background_error;
+  SteadyClock::time_point last_upload_error_time;
   std::optional<Error> permanent_error;
   std::optional<Error> commit_refusal;     // Fails flushes only.
   std::optional<metadata::Author> author;  // Of the last change.

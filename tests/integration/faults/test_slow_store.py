@@ -9,15 +9,7 @@ import pytest
 
 from harness.cluster import wait_until
 from harness.s3_proxy import format_error_document
-from support.file_model import KIB, MIB, BackgroundCall, copy_range, generate_bytes
-
-
-def get_errno(function, *arguments):
-    try:
-        function(*arguments)
-    except OSError as error:
-        return error.errno
-    return 0
+from support.file_model import KIB, MIB, BackgroundCall, copy_range, generate_bytes, get_errno
 
 
 def test_read_of_a_collected_chunk_is_resolved_again_beside_a_dead_node(testbed):
@@ -49,7 +41,6 @@ def test_read_of_a_collected_chunk_is_resolved_again_beside_a_dead_node(testbed)
     assert read.result() in versions
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="read-ahead times out and is sent again from its start")
 def test_sequential_reader_of_a_throttled_store_gets_no_error(start_cluster):
     cluster = start_cluster(meta=1, maintenance=0, config={"mount.io_timeout": "30s", "cache.use_peers": False})
     (cluster.mounts[1] / "model").write_bytes(generate_bytes(128 * MIB))
@@ -59,7 +50,6 @@ def test_sequential_reader_of_a_throttled_store_gets_no_error(start_cluster):
             assert get_errno(file.read, MIB) == 0, f"the read at {index} MiB"
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="all loads of one composition share a deadline")
 def test_flush_that_composes_for_longer_than_the_timeout_succeeds(start_cluster):
     stride, extent_count, copy_count = 4 * KIB, 16384, 256
     cluster = start_cluster(meta=1, maintenance=0, config={"store_node.io_thread_count": 2})
@@ -79,7 +69,6 @@ def test_flush_that_composes_for_longer_than_the_timeout_succeeds(start_cluster)
     assert get_errno(os.close, descriptor) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the uploader retries every error until the timeout")
 def test_access_denied_fails_fsync_long_before_the_timeout(start_s3_cluster, proxy):
     cluster = start_s3_cluster()
     with (cluster.mounts[0] / "file").open("wb", buffering=0) as file:

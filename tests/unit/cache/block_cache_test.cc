@@ -130,6 +130,8 @@ TEST_F(BlockCacheTest, RetriesTransientErrorsAndDoesNotCachePermanentOnes) {
 TEST_F(BlockCacheTest, ServesDemandReadsWhileReadAheadIsStalled) {
   const format::ChunkRef cached = store_.add_random_chunk(kMiB);
   const std::vector<format::ChunkRef> chunks = add_chunks(30, kMiB);
+  net::get_value(read_range(store_.add_random_chunk(kMiB), {0, kMiB}));  // Raises the initial limit on prefetches.
+  store_.get_bytes = 0;
   store_.stalls_read_ahead = true;
   for (const format::ChunkRef& chunk : chunks) prefetch_chunk(chunk);
   wait_until([&] { return store_.running_get_bytes >= kMemorySize / 2; });
