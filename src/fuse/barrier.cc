@@ -201,7 +201,8 @@ Status Barrier::write_back_faulting_pages(vfs::KernelInodeId node_id, std::span<
   const ScopedTimer timer(wait_time);
   BarrierCommand command{.operation = BarrierOperation::kWriteBackFaultingPages,
                          .holds_inode_lock = holds_inode_lock,
-                         .has_early_writeback_end = has_early_writeback_end_};
+                         .has_early_writeback_end = has_early_writeback_end_,
+                         .has_locking_close = has_locking_close_};
   for (; !ranges.empty(); ranges = ranges.subspan(command.range_count)) {
     command.range_count = std::min(ranges.size(), command.ranges.size());
     std::ranges::copy(ranges.first(command.range_count), command.ranges.begin());

@@ -53,6 +53,8 @@ class Barrier final : public vfs::WriteBarrier {
   Status resolve_directory(const std::filesystem::path& path, const CallContext& context) override EXCLUDES(mutex_);
   // For a kernel that ends the writeback of a page before the mount has replied.
   void record_early_writeback_end() { has_early_writeback_end_ = true; }
+  // For a kernel in which every close takes the inode lock.
+  void record_locking_close() { has_locking_close_ = true; }
 
   // The helper's opens need no handle, because it reads and writes no byte.
   bool is_helper_thread(pid_t thread_id) const override;
@@ -87,6 +89,7 @@ class Barrier final : public vfs::WriteBarrier {
   const std::filesystem::path mountpoint_;
   const std::string alias_prefix_;
   std::atomic<bool> has_early_writeback_end_ = false;
+  std::atomic<bool> has_locking_close_ = false;
   Connection connection_;  // This and the next are constant after enable_requests().
   bool is_takeover_ = false;
   std::atomic<pid_t> helper_pid_ = 0;  // Until the helper is reaped.

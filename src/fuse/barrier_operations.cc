@@ -157,8 +157,8 @@ void run_barrier_operation(const BarrierRequest& request, void (&send_reply)(con
       // Without O_NONBLOCK, the open would wait for the caller to give up a lease.
       File file(open(request.path, O_RDONLY | O_CLOEXEC | O_NONBLOCK | kHelperMappingFlag));
       const int error_number = file.descriptor() < 0 ? errno : write_back_ranges_in_child(file, request.command);
-      // An open file would fail an unmount that follows the reply. But before Linux 5.16 a close takes the inode lock.
-      if (!request.command.holds_inode_lock) file = {};
+      // An open file would fail an unmount or an F_SETLEASE that follows the reply.
+      if (!request.command.holds_inode_lock || !request.command.has_locking_close) file = {};
       return send_reply(request, error_number);
     }
   }

@@ -41,6 +41,7 @@ struct BarrierCommand {
   bool holds_inode_lock = false;  // The daemon's caller may hold the kernel's inode lock.
   // The rest belongs to kWriteBackFaultingPages.
   bool has_early_writeback_end = false;  // The kernel ends the writeback of a page before the mount has replied.
+  bool has_locking_close = false;        // Every close takes the inode lock.
   size_t range_count = 0;
   std::array<ByteRange, 256> ranges{};
 };

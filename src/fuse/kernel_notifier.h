@@ -5,6 +5,7 @@
 
 #include "base/metrics.h"
 #include "fuse/page_retriever.h"
+#include "fuse/writeback_tracker.h"
 #include "vfs/kernel.h"
 
 namespace sparsefs::fuse {
@@ -34,6 +35,7 @@ class KernelNotifier final : public vfs::KernelCache {
     device_ = device;
   }
   void enable_direct_mappings() { supports_direct_mappings_ = true; }
+  void record_early_writeback_end() { has_early_writeback_end_ = true; }
   void enable_parallel_writes() { supports_parallel_writes_ = true; }
 
   Status store_pages(vfs::KernelInodeId id, uint64_t offset, const Buffer& bytes) override {
@@ -46,6 +48,13 @@ class KernelNotifier final : public vfs::KernelCache {
   }
   Result<Buffer> retrieve_pages(vfs::KernelInodeId id, ByteRange range, const CallContext& context) override {
     return retriever_.retrieve_pages(session_, id, range, context);
+  }
+  Status wait_for_writebacks(vfs::KernelInode& node, const CallContext& context) override {
+    if (!has_early_writeback_end_) return {};
+    const auto send_request = [&] {
+      return retrieve_pages(node.get_current_id(), {0, 1}, context).transform([](const Buffer&) {});
+    };
+    return wait_for_queued_writebacks(node.get_id(), send_request, context);
   }
   PageRetriever& get_retriever() { return retriever_; }
   bool supports_direct_mappings() const override { return supports_direct_mappings_; }
@@ -65,6 +74,7 @@ class KernelNotifier final : public vfs::KernelCache {
   dev_t device_ = 0;
   PageRetriever retriever_;
   prometheus::Gauge& background_count_ = get_gauge("background_requests", "Page reads and writebacks being served");
+  std::atomic<bool> has_early_writeback_end_ = false;
   std::atomic<bool> supports_direct_mappings_ = false;
   std::atomic<bool> supports_parallel_writes_ = false;
 };

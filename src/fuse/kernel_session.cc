@@ -26,6 +26,8 @@ namespace {
 
 // From this many on, the kernel leaves out read-ahead and periodic writeback.
 constexpr unsigned kCongestionThreshold = 256;
+// The protocol of Linux 5.16, which has FOPEN_NOFLUSH.
+constexpr unsigned kNoFlushMinorVersion = 35;
 // The protocol of Linux 6.9, whose inode I/O modes allow parallel writes together with mappings of direct handles.
 constexpr unsigned kIoModesMinorVersion = 40;
 // The protocol of Linux 6.16, in which a page stays under writeback until the reply.
@@ -49,7 +51,9 @@ void initialize_connection(void* user_data, fuse_conn_info* connection) {
   }
   if (connection->proto_minor < kAwaitedWritebackMinorVersion) {
     static_cast<Server*>(user_data)->barrier.record_early_writeback_end();
+    static_cast<Server*>(user_data)->notifier.record_early_writeback_end();
   }
+  if (connection->proto_minor < kNoFlushMinorVersion) static_cast<Server*>(user_data)->barrier.record_locking_close();
   for (const uint64_t feature : {FUSE_CAP_PARALLEL_DIROPS, FUSE_CAP_CACHE_SYMLINKS, FUSE_CAP_IOCTL_DIR}) {
     fuse_set_feature_flag(connection, feature);
   }

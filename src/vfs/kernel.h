@@ -30,6 +30,9 @@ class KernelCache {
   // Returns the bytes of `range` up to the first page that is not cached, and possibly fewer. `id` includes a cache
   // generation. It takes no lock of the kernel, and changes no page.
   virtual Result<Buffer> retrieve_pages(KernelInodeId id, ByteRange range, const CallContext& context) = 0;
+  // Before Linux 6.16, an invalidation overtakes writeback that has already begun. This returns once that is answered.
+  // It takes no lock of the kernel. The caller must hold none of this module.
+  virtual Status wait_for_writebacks(KernelInode& /*node*/, const CallContext& /*context*/) { return {}; }
 
   // From Linux 6.6 on, a direct handle can have shared mappings, and a direct read first writes back dirty pages.
   virtual bool supports_direct_mappings() const = 0;
@@ -84,7 +87,7 @@ class WriteBarrier {
   // A write fault makes a page writable for all threads of its process before it marks the page dirty, so writeback
   // can miss a completed store. This waits for such faults in `ranges`, and returns once their stores have reached the
   // mount. It may take the kernel's inode lock unless the caller has it. It fails if the mount's user may not read the
-  // file. With `holds_inode_lock` it also waits for all queued writeback, and with no `ranges` it needs no permission.
+  // file. With `holds_inode_lock` it also waits for all queued writeback.
   virtual Status write_back_faulting_pages(KernelInodeId id, std::span<const ByteRange> ranges, bool holds_inode_lock,
                                            const CallContext& context) = 0;
 

@@ -21,7 +21,11 @@ MODULE_NAMES = """virtio virtio_ring virtio_pci_modern_dev virtio_pci_legacy_dev
     9pnet 9pnet_virtio 9p fuse loop overlay crc16 crc32c_generic mbcache jbd2 ext4""".split()
 STATUS_PREFIX = "guest exit status: "
 DISK_SIZE = 32 << 30
-KERNEL_PARAMETERS = "console=ttyS0 loglevel=1 oops=panic panic=-1 mitigations=off norandmaps init_on_alloc=0"
+KERNEL_PARAMETERS = (
+    "console=ttyS0 loglevel=1 oops=panic panic=-1 mitigations=off norandmaps init_on_alloc=0 "
+    # Otherwise the first memory cgroup patches the running slab allocator, which can panic an emulated guest.
+    "cgroup.memory=nokmem,nosocket"
+)
 INIT_SCRIPT = """#!/bin/busybox sh
 /bin/busybox --install -s /bin
 for module in /modules/* /modules/*; do insmod $module 2>/dev/null; done

@@ -66,7 +66,7 @@ Status DataPath::add_handle(const FileHandlePointer& handle, bool holds_director
   KernelInode& node = *handle->get_node();
   if (reads_page_cache(*handle)) node.get_tail_readers().add_thread(*handle, caller.thread_id);
   const bool may_follow_clone = mappable_files_.add_handle(handle);
-  if (handle->is_mappable() && node.get_page_cache().may_have_cached_pages()) record_cached_pages(node);
+  if (handle->is_mappable() && node.get_page_cache().may_have_cached_pages()) record_cached_pages(*handle);
   if (!may_follow_clone) return {};
   // The handle must not be mapped before the kernel has dropped the clone's pages, which it does under the inode lock.
   if (holds_directory_lock) return make_error(ErrorCode::kStale, "a clone into the file may be running");
@@ -279,10 +279,7 @@ void DataPath::announce_read_call(FileHandle& handle, ByteRange request, IoPath 
 }
 
 void DataPath::record_page_read(FileHandle& handle, ByteRange range, const Caller& caller) {
-  if (handle.try_mark_first_page_read() && !processes_.find_read_call_range(caller.thread_id)) {
-    handle.mark_mapped();
-    if (handle.is_mappable()) handle.get_flush_controller().record_mapping();
-  }
+  if (handle.try_mark_first_page_read() && !processes_.find_read_call_range(caller.thread_id)) handle.mark_mapped();
   KernelInode& node = *handle.get_node();
   // splice() and sendfile() send no GETATTR.
   if (reads_page_cache(handle) && range.end() > handle.get_file()->get_state().size) {
@@ -291,7 +288,7 @@ void DataPath::record_page_read(FileHandle& handle, ByteRange range, const Calle
   // The pages of a retired generation are never written back.
   if (handle.has_retired_generation()) return;
   node.get_page_cache().record_page_read(range);
-  record_cached_pages(node);
+  record_cached_pages(handle);
   handle.get_flush_controller().detect_mappings();
   // The close of an opener commits the stores anyway.
   const bool may_be_inheritor = handle.is_mappable() && caller.thread_id != handle.get_opener().thread_id;
@@ -300,7 +297,10 @@ void DataPath::record_page_read(FileHandle& handle, ByteRange range, const Calle
   node.get_page_faults().record_fault(range, process_id);
 }
 
-void DataPath::record_cached_pages(KernelInode& node) {
+void DataPath::record_cached_pages(FileHandle& handle) {
+  KernelInode& node = *handle.get_node();
+  // Whichever handle has filled a page, a mapping can then store to it without a request.
+  if (mappable_files_.is_mappable(node)) handle.get_flush_controller().record_mapping();
   if (!mappable_files_.record_cached_pages(node)) return;
   kernel_cache_.invalidate_attributes(node);  // st_blocks counts those pages.
   barrier_.start_lookup(node.get_id());       // For write_back_missed_stores() in an FSYNC.
@@ -385,7 +385,7 @@ Status DataPath::stage_and_apply_write(FileHandle& handle, WriteRequest& request
     if (node.get_handles().may_have_revoked_mapping(handle.get_generation())) {
       return make_error(ErrorCode::kIo,
                         "stores to inode {} may come from a mapping whose changes were discarded: end the processes "
-                        "that held the file at the discard, or open it by name",
+                        "that held the file at the discard",
                         inodes_.get_inode(node).id);
     }
   } else {
@@ -421,7 +421,7 @@ Status DataPath::stage_and_apply_write(FileHandle& handle, WriteRequest& request
   };
   const Status status =
       writeback ? node.get_page_cache().apply_writeback(range, std::ref(apply)) : apply_cached_write();
-  if (!writeback) record_cached_pages(node);
+  if (!writeback) record_cached_pages(handle);
   kernel_cache_.invalidate_retired_pages(node, range);
   if (!writeback) wait_for_tail_readers(node, range, previous_size, caller);
   return status;

@@ -75,7 +75,7 @@ class DataPath {
   // where the call ends, or that the request comes from a page fault.
   void announce_read_call(FileHandle& handle, ByteRange request, IoPath path, const Caller& caller);
   void record_page_read(FileHandle& handle, ByteRange range, const Caller& caller);
-  void record_cached_pages(KernelInode& node);
+  void record_cached_pages(FileHandle& handle);
   // `bytes` are the result of a direct read at `source_offset`. The kernel has pinned the pages of the caller's buffer,
   // and still drops them on many calls. So the parts that lie in a mapping of this mount are also written to its file.
   Status write_mapped_buffers(KernelInode& source, uint64_t source_offset, ByteSpan bytes, const Caller& caller);

@@ -54,18 +54,13 @@ Status write_back_missed_stores(const Environment& environment, InodeTable& inod
   WriteBarrier& barrier = environment.services.barrier;
   const CallContext context{Deadline::max(), Priority::kCommit, stop_token};
   Status status;
+  if (has_lease(environment, inodes, node)) status = make_error(ErrorCode::kWouldBlock, "the file has a lease");
   // If the kernel has evicted the helper's name for the file, a rename or an unlink may hold the root directory's lock
   // while it waits for the caller's inode lock. This lookup detects that, and caches the name otherwise.
-  if (holds_inode_lock) {
+  if (status && holds_inode_lock) {
     status = barrier.refresh_size(node.get_id(), context.with_timeout(environment.options.root_lock_timeout));
   }
   if (status) {
-    if (has_lease(environment, inodes, node)) {
-      kernel_cache.invalidate_pages(node, range);
-      status = barrier.write_back_faulting_pages(node.get_id(), {}, /*holds_inode_lock=*/true,
-                                                 context.with_timeout(environment.options.io_timeout));
-      return convert_io_result(status);
-    }
     status = barrier.write_back_faulting_pages(node.get_id(), ranges, holds_inode_lock,
                                                context.with_timeout(environment.options.io_timeout));
   }
@@ -73,7 +68,7 @@ Status write_back_missed_stores(const Environment& environment, InodeTable& inod
   // An invalidation takes the page locks too, but also drops the pages that a direct read has pinned.
   spdlog::debug("invalidating pages of node {} for their writeback: {}", node.get_id(), status.error().message);
   kernel_cache.invalidate_pages(node, range);
-  return {};
+  return convert_io_result(kernel_cache.wait_for_writebacks(node, context));
 }
 
 // The kernel writes a dirty page back before it drops it. So the file has the stores to a page that was not cached, if

@@ -157,10 +157,13 @@ Status FileCommitter::flush_for_rename(KernelInode& node, const Caller& caller) 
   if (!controller || !shared_.inodes.try_add_reference(node)) return {};
   const auto is_writable = [](const FileHandle& handle) { return is_open_for_writing(handle.get_open_flags()); };
   // Not write_back_pages(): the barrier helper looks the file up in the root directory, which a rename may have locked.
+  Status status;
   if (node.get_handles().has_handle(is_writable) && node.get_page_cache().may_have_cached_pages()) {
-    shared_.environment.services.kernel_cache.invalidate_pages(node, kWholeFile);
+    KernelCache& kernel_cache = shared_.environment.services.kernel_cache;
+    kernel_cache.invalidate_pages(node, kWholeFile);
+    status = kernel_cache.wait_for_writebacks(node, {Deadline::max(), Priority::kCommit, caller.stop_token});
   }
-  Status status = controller->flush_file(nullptr, caller, CutMode::kInodeIsLocked, metadata::CommitKind::kClose);
+  if (status) status = controller->flush_file(nullptr, caller, CutMode::kInodeIsLocked, metadata::CommitKind::kClose);
   shared_.inodes.remove_reference(node);
   return status;
 }

@@ -26,8 +26,7 @@ void FlushIo::write_back_pages(const std::stop_token& stop_token) const {
       !has_lease(environment_, inodes_, node_) && services_.barrier.write_back_pages(node_.get_id(), context);
   if (!is_written_back && !context.is_expired()) {
     services_.kernel_cache.invalidate_pages(node_, kWholeFile);
-    // The invalidation can overtake a writeback that has begun. This variant waits for it without opening the file.
-    std::ignore = services_.barrier.write_back_faulting_pages(node_.get_id(), {}, /*holds_inode_lock=*/true, context);
+    std::ignore = services_.kernel_cache.wait_for_writebacks(node_, context);
   }
 }
 

@@ -162,10 +162,7 @@ std::optional<bool> ProcfsInspector::has_writable_mapping(ProcessId process_id, 
 }
 
 bool ProcfsInspector::has_lease(ThreadId opener_id, metadata::InodeId inode_id) {
-  const procfs::FileIdentity file{kernel_cache_.get_device(), inode_id};
-  if (procfs::has_leased_descriptor(opener_id, file)) return true;
-  // A close removes its descriptor before the FLUSH, and a mapping needs none.
-  return count_writable_descriptors(opener_id, inode_id).value_or(0) == 0 && procfs::has_lease(file);
+  return procfs::has_lease({kernel_cache_.get_device(), inode_id}, opener_id);
 }
 
 bool ProcfsInspector::has_inheriting_descendant(ProcessId process_id, metadata::InodeId inode_id) {

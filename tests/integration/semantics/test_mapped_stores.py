@@ -1,6 +1,7 @@
 """Every completed store to a shared mapping reaches the next read, flush and archive."""
 
 import ctypes
+import errno
 import io
 import mmap
 import os
@@ -23,11 +24,12 @@ from support.file_model import (
     assert_same_bytes,
     check_libc_result,
     generate_bytes,
+    get_errno,
     libc,
     requires_shared_mappings,
     run_concurrently,
 )
-from support.jobs import Job, apply_delta, publish_synced_file
+from support.jobs import Job, apply_delta, publish_synced_file, sync_path
 from support.live_mounts import call_in_process
 
 FALLOC_FL_ZERO_RANGE = 16
@@ -272,3 +274,48 @@ def test_flush_commits_the_stores_of_a_lease_holder_without_a_signal(testbed, fl
     job.run_statements("fcntl.fcntl(fd, fcntl.F_SETLEASE, fcntl.F_WRLCK); mapping.store(0, b'store')")
     job.run_statements(f"{flush_statements}; result = list(signal.sigpending())", expected=[])
     testbed.assert_head(apply_delta(base, b"store"))
+
+
+@requires_shared_mappings
+def test_write_lease_is_granted_directly_after_an_fsync(testbed):
+    testbed.publish_file()
+    start_mapping_job(testbed).run_statements(
+        "for _ in range(20): mapping.load(0, 1); os.fsync(fd); "
+        "fcntl.fcntl(fd, fcntl.F_SETLEASE, fcntl.F_WRLCK); fcntl.fcntl(fd, fcntl.F_SETLEASE, fcntl.F_UNLCK)"
+    )
+
+
+@requires_shared_mappings
+@pytest.mark.parametrize(
+    "store_statements",
+    ["open('/dev/zero', 'rb', 0).readinto(mapping)", "open(path, 'rb').read(); mapping[0] = 1"],
+    ids=["readinto", "cached page"],
+)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a first page fault records a mapping")
+def test_crash_of_the_mount_reports_stores_that_had_no_page_fault_in_user_mode(testbed, store_statements):
+    testbed.use_private_mount()
+    publish_synced_file(testbed)
+    job = Job(testbed).run_statements(f"mapping = mmap.mmap(os.open(path, os.O_RDWR), 0); {store_statements}")
+    testbed.cluster.kill(testbed.local.name)
+    job.exit_process()
+    testbed.cluster.restart(testbed.local.name, is_cold=True)
+    assert get_errno(sync_path, testbed.local / "model") == errno.EIO
+
+
+@requires_shared_mappings
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a second thread counts as an inheritor")
+def test_rename_does_not_publish_the_unsynced_stores_of_a_second_thread(testbed):
+    testbed.cluster.run("policy", "set", testbed.local.directory, "commit=fsync")
+    base = generate_bytes(2 * MIB)
+    with (testbed.remote / "model").open("wb", buffering=0) as file:
+        file.write(base)
+        os.fsync(file.fileno())
+    job = Job(testbed).run_statements("import threading; fd = os.open(path, os.O_RDWR)")
+    job.send_statements("result = os.fork() or time.sleep(600)")
+    testbed.child_stack.callback(os.kill, int(job.process.stdout.readline()), signal.SIGKILL)
+    job.run_statements(
+        "mapping = mmap.mmap(fd, 0); thread = threading.Thread(target=mapping.write, args=[b'half an edit']); "
+        "thread.start(); thread.join(); mapping.close(); os.close(fd)"
+    )
+    assert get_errno(os.rename, testbed.local / "model", testbed.local / "model.old") == errno.EIO
+    testbed.assert_head(base)

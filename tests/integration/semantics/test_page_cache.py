@@ -78,6 +78,21 @@ def test_read_into_a_mapping_survives_calls_that_drop_its_pages(testbed, source_
     testbed.assert_head(target.expected)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kernel drops pinned pages, and sends no request")
+@pytest.mark.parametrize("target_flags", [MAPPING_OPEN_FLAGS, os.O_RDWR | os.O_DSYNC], ids=["default", "page cache"])
+def test_direct_read_of_another_filesystem_into_a_mapping_survives_a_resize(testbed, target_flags):
+    length = 256 * KIB
+    data = testbed.publish_file("source", length)
+    source = testbed.open_file(testbed.cold / "source", os.O_RDWR)
+    create_sparse_file(testbed, length).close()
+    target = testbed.open_file(testbed.local / "model", target_flags, bytes(length))
+    with mmap.mmap(target.descriptor, length) as mapping:
+        with testbed.stall_call("gets", os.preadv, source.descriptor, [mapping], 0):
+            BackgroundCall(target.truncate, length + 1).result()
+        mapping.flush()
+    assert_same_bytes((testbed.remote / "model").read_bytes()[:length], data)
+
+
 @pytest.mark.parametrize("call_name", ["read", "pread", "readv", "preadv"])
 def test_each_read_call_fills_exactly_its_buffers_in_a_mapping(testbed, call_name):
     """The call spans several requests, reaches the end of the source, and has a mapping at a file offset."""
@@ -287,12 +302,13 @@ def test_no_flush_succeeds_after_a_failed_page_writeback(testbed):
     testbed.assert_head(file.expected)
 
 
-@pytest.mark.parametrize("call_name", ["pread", "unlock"])
+@pytest.mark.parametrize("call_name", ["pread", "unlock", "rename"])
 def test_read_and_unlock_include_stores_whose_writeback_has_begun(testbed, call_name):
     """Full staging holds the writeback. The call has to wait for it, although the kernel's pages are clean."""
     testbed.use_private_mount({"mount.staging_size": "8MiB"})
     file, _ = testbed.open_base_file(size=PAGE_SIZE)
     other_file = testbed.open_file(testbed.local / "other", os.O_WRONLY | os.O_CREAT)
+    testbed.publish_file("target", PAGE_SIZE)
     filler = mmap.mmap(-1, 9 * MIB)  # Aligned, so that its requests leave no room in any staging segment.
     filler.write(generate_bytes(9 * MIB))
     with Mapping(file.descriptor, PAGE_SIZE) as mapping:
@@ -305,11 +321,12 @@ def test_read_and_unlock_include_stores_whose_writeback_has_begun(testbed, call_
             check_libc_result(libc.sync_file_range(file.descriptor, 0, PAGE_SIZE, SYNC_FILE_RANGE_WRITE))
             wait_until(lambda: testbed.local.get_stats()["background_requests"] > 0, "the writeback")
             unlock = partial(fcntl.flock, file.descriptor, fcntl.LOCK_UN)
-            call = BackgroundCall(unlock if call_name == "unlock" else file.assert_contents)
+            rename = partial(os.rename, file.path, testbed.local / "target")
+            call = BackgroundCall({"pread": file.assert_contents, "unlock": unlock, "rename": rename}[call_name])
             assert not wait([call], timeout=1).done, f"the call returned, with exception {call.exception()!r}"
         call.result()
-        if call_name == "unlock":
-            testbed.assert_head(file.expected)
+        if call_name != "pread":
+            testbed.assert_head(file.expected, "target" if call_name == "rename" else "model")
 
 
 def list_data_ranges(descriptor):
