@@ -14,3 +14,6 @@ They have the same outdated base, so they cannot commit either. No cost.
 an existing test showed.
 
 **Test.** `test_refused_close_of_an_lmdb_writer_does_not_revoke_the_others`.
+
+Ten of 120 writers then still got the discard's one `EIO`. It is no longer recorded if the writer's own sync had reported the conflict:
+`test_refused_lmdb_transaction_does_not_fail_a_later_sync`.

@@ -78,8 +78,12 @@ DiscardTable::DraftCallback DiscardRecorder::record_discard(ClosePhase phase, st
     entry.ranges_after_sync = state.open.file->list_overwritten_ranges(kMaxRangeCount);
   }
   if (!death_time) entry.informed_processes = changes_.informed_processes;
-  const bool loses_no_byte = (phase == ClosePhase::kCloseFailed && changes_.is_unacknowledged) ||
-                             (is_unsynced_close && file.size == 0 && file.committed_size == 0);
+  // LMDB syncs each transaction, and has aborted one whose sync a conflict refused.
+  const bool is_aborted_transaction =
+      changes_.has_conflict && !changes_.informed_processes.empty() && state.last_name.name.ends_with("mdb");
+  const bool loses_no_byte =
+      (phase == ClosePhase::kCloseFailed && (changes_.is_unacknowledged || is_aborted_transaction)) ||
+      (is_unsynced_close && file.size == 0 && file.committed_size == 0);
   DiscardTable::DraftCallback on_saved =
       loses_no_byte ? nullptr : table_.record_discard(state.inode.id, std::move(entry));
   record_clean_file();

@@ -174,3 +174,24 @@ def test_refused_close_of_an_lmdb_writer_does_not_revoke_the_others(testbed):
     reader.write(0, b"new")
     with expect_errno(errno.ESTALE):
         reader.close()
+
+
+def test_refused_lmdb_transaction_does_not_fail_a_later_sync(testbed):
+    testbed.cluster.run("policy", "set", testbed.remote / "", "conflict=refuse")
+    testbed.publish_file("data.mdb", size=10)
+    writer = Job(testbed, testbed.local / "data.mdb").run_statements(
+        "fd = os.open(path, os.O_RDWR); os.write(fd, b'new')"
+    )
+    testbed.publish_file("data.mdb", size=10)
+    for statement in ("os.fsync(fd)", "os.close(fd)"):
+        writer.run_statements(statement, expected=errno.ESTALE)
+    testbed.open_file(testbed.local / "data.mdb").fsync()
+
+
+def test_logger_can_remove_its_own_incomplete_row(testbed):
+    testbed.cluster.run("policy", "set", testbed.remote / "", "conflict=append")
+    with (testbed.local / "log").open("ab", buffering=0) as log:
+        log.write(b"local\nhalf")
+        (testbed.remote / "log").write_bytes(b"remote\n")
+        log.truncate(len(b"local\n"))
+    testbed.assert_head(b"remote\nlocal\n", "log")
