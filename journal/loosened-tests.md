@@ -64,6 +64,19 @@ The unit tests, apart from the model and the simulator, ran twice with up to six
 | `SessionTest.PinOutlivesTheHistoryAndTheFile` | Probably the 2 s that a session's destructor has for its request | None. It failed once, and in none of 40 runs with one pause |
 | `DurabilityTest.IdleRepairPass...` | Unknown | The same |
 
+## A second review of those changes
+
+Another model reviewed the four changes of the last three sections that accept more.
+
+| Change | Verdict | Now |
+|---|---|---|
+| `remove_reads_after_shutdown` | Its reason holds: `fuse_getattr` passes no file in Linux 6.12. But it was too wide: the stop of any host's mount excused the call, and then any size or bytes passed | Only the caller's mount counts. The size must be that of a revision, and each cell that is read must be a hole or one written for its offset. A read can span the discard, so it need not equal one revision; that remains weaker than the promise |
+| `has_mount_crash` | Too wide: a crash excused `EINTR` and `ENOMEM` on every host. The older rule for `EROFS` had the same fault | Only the caller's mount counts, except for the auditor. It still accepts any call until the restart, where the manual permits only a lookup at the crash: the records show neither lookups nor that instant |
+| `retry_during_etcd_outage` | Correct. It needs that message and another fault's outage, and the first attempt that starts after the outage must succeed. It would miss one needless failure of an attempt that the outage overlaps only in part | Kept |
+| The retry in `AnswersRandomTransactionsAsEtcdDoes` | As strict. Each attempt has the same seed, any mismatch fails at once, and one attempt must match all 2,000 answers. Only the answer to a resent transaction is not compared | Kept |
+
+With the narrower rules, the records of the second 4+2 run give the same single violation.
+
 ## A wrong guess
 
 The first audit of `mappings` reported lost stores on both releases. It had read the target of a rename that never happened.

@@ -6,7 +6,7 @@ import math
 from collections import defaultdict
 from pathlib import Path
 
-from checker.content import CELL_BYTES, Content
+from checker.content import CELL_BYTES, GARBAGE_STAMP, Content
 from checker.errors import FaultLog, check_errors
 from checker.model import Revision, SessionModel
 from checker.records import Call, load_calls
@@ -243,11 +243,20 @@ def remove_reads_after_shutdown(calls: list[Call], faults: FaultLog) -> list[Cal
         if call["kind"] in ("write", "truncate") or call.get("is_last") or is_own_read:
             usable_times[call["session"]] = call["start"]
 
+    committed_sizes = {(call["file"], entry["size"]) for call in calls for entry in call.get("new_entries", ())}
+
+    def may_show_commit(call: Call) -> bool:
+        """A read that spans the discard can mix the changes with the commit, so no revision need equal it."""
+        if call["kind"] == "stat":
+            return (call["file"], call.get("byte_count")) in committed_sizes
+        return all(stamp != GARBAGE_STAMP for _, _, stamp in call.get("extents", ()))
+
     def may_follow_discard(call: Call) -> bool:
         return (
             (call["kind"] == "stat" or call.get("is_new_handle", False))
             and call["end"] > usable_times.get(call["session"], math.inf)
-            and faults.has_mount_shutdown(call["start"], call["end"])
+            and faults.has_mount_shutdown(call)
+            and may_show_commit(call)
         )
 
     return [call for call in calls if not may_follow_discard(call)]

@@ -30,19 +30,22 @@ class FaultLog:
     def may_have_killed(self, call: Call) -> bool:
         return any(call["start"] < kill["end"] + RECOVERY_SECONDS for kill in self.worker_kills)
 
-    def has_mount_crash(self, start: float, end: float) -> bool:
-        return not self._is_recorded or any(
-            re.match("(kill_nodes|cut_power):.*mount", fault["name"]) and fault["start"] < end and start < fault["end"]
+    def _has_mount_fault(self, call: Call, name_pattern: str) -> bool:
+        """Whether such a fault hit the mount of `call` while it ran. The records do not name the auditor's mount."""
+        index = get_process_index(call["id"])
+        return any(
+            re.match(name_pattern, fault["name"])
+            and fault["start"] < call["end"]
+            and call["start"] < fault["end"]
+            and (index == AUDITOR_INDEX or f"mount-{index}" in fault["targets"])
             for fault in self._cluster_faults
         )
 
-    def has_mount_shutdown(self, start: float, end: float) -> bool:
-        return any(
-            fault["name"].startswith(("restart_nodes:mount", "stop_busy_mount"))
-            and fault["start"] < end
-            and start < fault["end"]
-            for fault in self._cluster_faults
-        )
+    def has_mount_crash(self, call: Call) -> bool:
+        return not self._is_recorded or self._has_mount_fault(call, "(kill_nodes|cut_power):.*mount")
+
+    def has_mount_shutdown(self, call: Call) -> bool:
+        return self._has_mount_fault(call, "restart_nodes:mount|stop_busy_mount")
 
 
 @dataclass
@@ -162,9 +165,9 @@ def check_errors(workload: str, calls: list[Call], faults: FaultLog, report: Rep
             continue
         if get_process_index(call["id"]) == AUDITOR_INDEX and call["error"] in ("ENOENT", "EAGAIN"):
             continue  # The file was renamed or the revision trimmed.
-        if call["error"] == "EROFS" and faults.has_mount_shutdown(call["start"], call["end"]):
+        if call["error"] == "EROFS" and faults.has_mount_shutdown(call):
             continue  # A mount that is shutting down refuses new changes.
-        if call["error"] in ("EINTR", "ENOMEM") and faults.has_mount_crash(call["start"], call["end"]):
+        if call["error"] in ("EINTR", "ENOMEM") and faults.has_mount_crash(call):
             continue  # Any other error of a running lookup would make the kernel detach bind mounts.
         if call["error"] == "UNFINISHED" and faults.may_have_killed(call):
             continue

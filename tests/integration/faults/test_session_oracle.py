@@ -244,18 +244,25 @@ def test_oracle_rejects_an_open_of_a_replaced_revision():
 
 
 @pytest.mark.parametrize(
-    ("read_fields", "close_fields", "fault_name", "expected_rules"),
+    ("read_fields", "close_fields", "fault_fields", "expected_rules"),
     [
-        ({"kind": "stat"}, FAILED, "stop_busy_mount", set()),
-        ({"is_new_handle": True}, FAILED, "stop_busy_mount", set()),
-        ({}, FAILED, "stop_busy_mount", {"exact-read"}),
-        ({"kind": "stat"}, {}, "stop_busy_mount", {"exact-read"}),
-        ({"kind": "stat"}, FAILED, "fence_host", {"exact-read"}),
+        ({"kind": "stat"}, FAILED, {}, set()),
+        ({"is_new_handle": True}, FAILED, {}, set()),
+        ({}, FAILED, {}, {"exact-read"}),
+        ({"kind": "stat"}, {}, {}, {"exact-read"}),
+        ({"kind": "stat"}, FAILED, {"name": "fence_host"}, {"exact-read"}),
+        ({"kind": "stat"}, FAILED, {"targets": ["mount-1"]}, {"exact-read"}),
+        ({"kind": "stat", "byte_count": 0}, FAILED, {}, {"exact-read"}),
+        ({"is_new_handle": True, "extents": [(2, 10, GARBAGE_STAMP)]}, FAILED, {}, {"exact-read"}),
     ],
 )
-def test_only_a_discard_at_a_shutdown_hides_acknowledged_writes(read_fields, close_fields, fault_name, expected_rules):
+def test_only_a_discard_at_a_shutdown_hides_acknowledged_writes(
+    read_fields, close_fields, fault_fields, expected_rules
+):
     calls, revisions = create_valid_history()
-    calls[6].update(read_fields, byte_count=0, extents=[])
+    calls[4] = create_write(4, 1, 6, 12, 4, 12)
+    revisions[1] = [(0, 1, 2), (1, 4, 3), (4, 12, 4)]
+    calls[6].update({"byte_count": 10 * CELL_BYTES, "extents": [(2, 10, 3)]} | read_fields)  # The first revision.
     calls[7].update(close_fields)
-    faults = [create_call(1, "fault", 12, 17, name=fault_name)]
+    faults = [create_call(1, "fault", 12, 17, name="stop_busy_mount", targets=["mount-0"]) | fault_fields]
     assert find_violated_rules(calls, revisions, faults=faults) == expected_rules

@@ -176,11 +176,12 @@ def test_lock_may_be_lost_only_near_a_fault(fault_id, expected_rules):
 
 
 @pytest.mark.parametrize(
-    ("fault_id", "name", "expected_rules"),
-    [(4, "kill_nodes:mount:1", set()), (1, "kill_nodes:mount:1", {"errors"}), (4, "kill_nodes:store:1", {"errors"})],
+    ("fault_id", "role", "index", "expected_rules"),
+    [(4, "mount", 0, set()), (4, "mount", 1, {"errors"}), (1, "mount", 0, {"errors"}), (4, "store", 0, {"errors"})],
 )
-def test_call_may_be_interrupted_only_by_the_crash_of_a_mount(fault_id, name, expected_rules):
-    faults = [create_call(1, "fault", name="fence_host"), create_call(fault_id, "fault", name=name)]
+def test_call_may_be_interrupted_only_by_the_crash_of_a_mount(fault_id, role, index, expected_rules):
+    crash = create_call(fault_id, "fault", name=f"kill_nodes:{role}:1", targets=[f"{role}-{index}"])
+    faults = [create_call(1, "fault", name="fence_host"), crash]
     assert find_violated_rules("locks", {4: {"error": "EINTR"}}, faults) == expected_rules
 
 
