@@ -5,6 +5,7 @@ import subprocess
 import pytest
 
 from harness.cluster import wait_until
+from support.file_model import MAPPING_OPEN_FLAGS
 from support.jobs import WRITE_DELTA, Job, publish_synced_file
 
 
@@ -31,3 +32,28 @@ def test_script_that_kills_its_helper_empties_its_output_file(testbed, policy):
     subprocess.run(["bash", "-c", 'bash -c "$0" > "$1"; exit $?', script, testbed.local / "model"], check=True)
     wait_until(lambda: len(testbed.get_log()) > revision_count, "a commit or a draft")
     testbed.assert_head(b"")
+
+
+@pytest.mark.parametrize("policy", list_policies("commit=fsync", "journal/unfixable-losses.md"))
+def test_killed_worker_keeps_a_synced_head_whose_pages_its_parent_read(testbed, policy):
+    testbed.cluster.run("policy", "set", testbed.remote / "", policy)
+    base = publish_synced_file(testbed)
+    Job(testbed).run_statements(
+        f"import contextlib, mmap; fd = os.open(path, {MAPPING_OPEN_FLAGS}); mapping = mmap.mmap(fd, 0); mapping[:]\n"
+        "if os.fork() == 0: mapping[:6] = b'worker'; os.kill(os.getpid(), 9)\n"
+        "os.wait()\n"
+        "with contextlib.suppress(OSError): os.close(fd)"
+    )
+    testbed.assert_head(base)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/unfixable-losses.md")
+def test_removed_hard_link_leaves_no_policy(testbed):
+    path, directory = testbed.local / "model", testbed.local / "checkpoints"
+    path.write_bytes(b"old")
+    directory.mkdir()
+    testbed.cluster.run("policy", "set", directory, "commit=fsync")
+    (directory / "link").hardlink_to(path)
+    (directory / "link").unlink()
+    path.write_bytes(b"new")
+    testbed.assert_head(b"new")

@@ -162,6 +162,13 @@ def test_other_locks_on_an_lmdb_reader_table_exclude_across_hosts(testbed):
     assert not try_lock(fcntl.flock, remote)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/unfixable-losses.md")
+def test_mutex_with_the_name_of_a_reader_table_excludes_across_hosts(testbed):
+    (testbed.remote / "imdb-lock").touch()
+    descriptors = open_on_each_host(testbed, "imdb-lock")
+    assert [try_lock(lock_description, descriptor, fcntl.LOCK_EX, 0, 1) for descriptor in descriptors] == [True, False]
+
+
 def test_sqlite_in_wal_mode_admits_one_host_at_a_time(testbed):
     def connect(host):
         return contextlib.closing(sqlite3.connect(host / "database", timeout=0, isolation_level=None))

@@ -1,0 +1,177 @@
+# Losses that were called unfixable
+
+A triage of release 0.3.0, from reading alone, judged 16 losses and wrong answers to be impossible to fix, or no faults. A model
+that had written neither the code nor that triage tried to refute each. It read the source of Linux 6.12.124, and ran the cases
+marked *reproduced* once each, on two mounts of 829eef6. The rest is argument. **None of the suggested fixes was built.**
+
+Most proofs have one form: two programs send the mount the same requests and need opposite results. Such a proof fails where the
+mount could learn more, as from `/proc`.
+
+| Case | Verdict | Silent |
+|---|---|---|
+| A program closes its unfinished save | Stands. An exit with an error status could be told apart | Yes |
+| A killed writer is committed | Stands for unsynced files and appends. **Refuted** for stores after `close`, and for range locks | Yes |
+| A killed worker stores to pages that its parent read | **Not impossible**, but each fix has a high cost | Yes |
+| An exit ends another thread's write | Stands, except for `sendfile` | Yes |
+| Recovery from lost etcd disks | Stands for this design. Five members are unproven | No, but for five members |
+| Reduced redundancy | Stands for dead nodes. **Refuted** for a slow rack | `status` fails |
+| Locks that exclude within a host only | Stands for directories. **Refuted** for LMDB's names | Yes |
+| A hard-linked file keeps a policy | **Refuted** | Yes, apart from the alert |
+| Stores after `close` fail to commit | Stands | Until the next `fsync` |
+| A snapshot ignores a later `chmod` | Stands | Yes |
+| Survivors of a killed writer get errors | Stands | No |
+| A killed writer's overwrites become a draft | Stands | Until the next `fsync` |
+| A killed tree restore | Stands | For readers |
+| A fenced host, or a failed page writeback | Stands | No |
+| A close after `umount --lazy` | Within the promises, but avoidable | No |
+| A closed mapping holds an old revision | Stands | Yes |
+
+## Refuted in whole or in part
+
+The tests are in `tests/integration/semantics/test_ambiguous_closes.py` unless a file is named, and are expected failures.
+
+### A hard-linked file keeps a policy
+
+The claim was that one inode in two directories has no single right policy. But the key also stays where only one is possible.
+Link a file into a directory with `commit=fsync`, and remove that link. The file has one name, in a directory that never had a
+policy, yet `cp` over it exits with 0 and publishes nothing (reproduced). The same happens if both names are in one directory that
+returns to `commit=inherit` (reproduced; with one name, `cp` publishes). `cp -al` and `rsync --link-dest` make such links.
+
+`compute_inherited_policy` only adds keys while a file has several links, and an unlink does not know the remaining name. A fix
+stores the directories of a linked file in its inode, and computes the policy from them. A smaller one covers the first case: a
+writable open of a file with one link applies its directory's policy. Until then, assign `commit=close` by name.
+
+Test: `test_removed_hard_link_leaves_no_policy`.
+
+### A killed writer is committed
+
+`torch.save` over an unsynced file truncates it and writes from the start, and so does `job > log`. After a kill, the first needs the old
+bytes and the second the new ones. An append to a synced archive and one to a synced log are a second such pair. Those parts stand.
+
+That proof does not cover two exceptions on a *synced* file. In each, a killed job left half an edit as the head, and the next
+`sync` succeeded (reproduced). With the descriptor open, or a lock on the whole file, the head stayed and `sync` failed.
+
+- **Stores to a mapping whose descriptor was closed.** The death sends no FLUSH, and RELEASE names no process. But the mount
+  knows who closed last, and `watch_process_exit` can tell how that process ended: until it is reaped, and from Linux 6.15 afterwards too.
+  A fix asks at the RELEASE. It must not blame a death that follows a finished `munmap`, whose RELEASE is asynchronous.
+- **Writes under a byte-range lock.** They were said to be the calls of SQLite, but SQLite locks only 512 bytes at 1 GiB, which
+  `is_sqlite_lock` already recognizes. A fix limits the exception to those. Other programs that lock records would then lose
+  the unsynced writes of their last lock to a draft, and get one `EIO`.
+
+Both are documented rules, which passing tests assert, so they have no expected failure.
+
+### A killed worker stores to pages that its parent read
+
+The worker's half is published, and every call succeeds (reproduced; without the parent's read, its `close` gives `EIO`).
+The requests do hide the worker. `fuse_page_mkwrite` sends nothing, since inodes have `S_NOCMTIME` without writeback caching.
+`fuse_send_writepage` sets `nocreds`, and `fuse_vma_close` writes the pages of all processes.
+
+That shows only that no rule on requests is exact. Two fixes remain:
+
+- Count the death of any holder while stores are pending. That is safe, but fails each parent that stores, ends a pool of
+  readers by `SIGTERM`, and closes without `msync`. Those jobs work today.
+- Observe the faults. `fork` copies no page table of a shared file mapping (`vma_needs_copy`), so the worker must fault before it
+  stores. An inherited perf event for page faults gives the process and the address. It needs privileges, a buffer that can
+  overflow, and a record for every fault of the job.
+
+Test: `test_killed_worker_keeps_a_synced_head_whose_pages_its_parent_read`.
+
+### Locks that exclude within a host only
+
+Directories stand: `fuse_dir_operations` has neither `lock` nor `flock`, so the kernel grants the lock itself, and the mount cannot
+even refuse it.
+
+The rule for names is the mount's own guess. Two hosts both got a one-byte `lockf` on `imdb-lock`, with no database near it
+(reproduced; `other-lock` excluded). The triage proposed to require the sibling data file. That alone is wrong for a new database, since
+`mdb_env_open` locks before it creates that file. But the doubt has a safe side: exclude across hosts unless the sibling has LMDB's
+magic number. The creator of a database would then block other hosts until it closes.
+
+Test: `test_mutex_with_the_name_of_a_reader_table_excludes_across_hosts` in `test_range_locks.py`.
+
+### Reduced redundancy
+
+Two reachable nodes cannot hold a chunk that survives the loss of two. The only alternative is to wait, which would stop a
+cluster of three at its first death. That is a stated choice, and the dead node is one of the m losses.
+
+A rack that is only slow is no loss. `PutPlanner::select_node` still hedges into a full rack if it has no other node, so the loss of
+that one rack before the repair destroys a confirmed chunk. The [simulator](fleet-simulator.md) had 5 such chunks in 148,000.
+A fix exceeds the rack's limit only once the other nodes are unusable, as the rule for nodes does. Writes would then go at the
+slow rack's speed. No test shows it on real processes.
+
+## Standing
+
+### A program closes its unfinished save
+
+A `with` block closes the file before the exception reaches a handler or sets an exit status. Up to the return of that `close`,
+the program equals one that has finished, for which the first promise requires a commit. See [the same proof](bugs/numpy-tofile-publishes-half-edit.md)
+for duplicates. `numpy.memmap(mode="w+")` empties the file, extends it and closes a duplicate, which commits zeros. A kill then left
+half new bytes and half zeros in place of a synced file (reproduced).
+
+One subset differs: `_exit(1)` with the file still open also publishes (reproduced), although the mount reads that status. To count it as a
+death would discard the finished output of programs whose status is a result, such as `diff` or a test runner.
+
+### An exit ends another thread's write
+
+`fuse_write_args_fill` sends an offset and a size, and neither the call's length nor a last-request flag. `request_wait_answer` removes an
+unread request without a message. So a call that was cut after n requests equals a finished call of n requests, unless `/proc` shows
+its arguments. It shows none for an io_uring worker, or under Yama.
+
+`sendfile` could be decoded: its length is the smaller of its count and the rest of its source. That gains little, since
+an exit between two calls of the same copy publishes a prefix too.
+
+### Recovery from lost etcd disks
+
+A commit is recorded only in etcd, so no procedure can return one whose every copy is gone, and each such recovery is an operator's
+command. It is a limit of the design, and no impossibility: the chunks are still in the store, and a commit record written there
+before each reply would find them. That costs a durable put for every commit and every change of a name, and a replay.
+
+The case of five members needs no command, so this argument does not cover it. It needs two failed disks and a frozen member, exists only
+[on paper](etcd-restart.md#the-model), and is neither reproduced nor excluded.
+
+### Stores after `close` fail to commit
+
+`fuse_vma_close` returns `void`, and no caller waits for RELEASE, so neither `munmap` nor an exit can carry the error. After another host's
+commit, the stores did not become the head, and the next `sync` on their host failed (reproduced). To commit them anyway would replace
+a confirmed revision with an unconfirmed one.
+
+### A snapshot ignores a later `chmod`
+
+A snapshot keeps modes so that a restore can return them, and its file may have no living inode to ask. Whoever can read the copy
+was permitted by its mode at that time. Unlike a snapshot, the history does follow a `chmod`, so users may expect it here.
+Restrict the snapshot's directory, or delete the snapshot.
+
+### Survivors of a killed writer get errors
+
+A file has one set of unsynced changes, and a survivor's may depend on the dead writer's. A new opener must not see the half edit, and
+the survivor's `fsync` must not succeed without it. The open could fail in place of the `fsync`, but then one orphan would block
+every restart. No confirmed byte is lost, and a draft has the rest.
+
+### A killed writer's overwrites become a draft
+
+A download that resumes in a preallocated, synced file makes the calls of a delta cycle: open, `pwrite` within the size, death. A
+library's `flush` is only a `write`. One of the two must lose, and a draft can be restored, whereas a torn head may already have been read.
+
+### A killed tree restore
+
+Every file is whole, no revision is lost, and the command does not report success. A reader can still load shards of two
+checkpoints with no error. etcd bounds a transaction, so only an exchange of directories would be atomic at any size. That would
+detach the histories, snapshots and working directories of the old one. `clone` and a rename give that result to those who prefer it.
+
+### A fenced host, or a failed page writeback
+
+A silent host cannot be told from a dead one, so its pins must expire, or a crash would hold space for ever. Afterwards its
+uploads may be collected, and it has no other copy. It could pin and verify them again, which would avoid the error only if no
+collection had run. After a failed writeback the kernel holds the page as clean and may drop it. The fifth promise permits both errors.
+
+### A close after `umount --lazy`
+
+FLUSH does not hold the inode lock, so a cut beside other threads needs the barrier, whose helper finds the file by a path that no longer
+exists. The `close` fails and a draft has the bytes, which breaks no promise. It is avoidable: the helper could keep an `O_PATH`
+descriptor of each file with several writing threads. That would make a plain `umount` fail until the asynchronous RELEASE.
+
+### A closed mapping holds an old revision
+
+An open through a bind mount of a file makes no lookup, so it gets the mapping's kernel inode, which has one page cache. A direct handle
+could read the head beside it, but would share its size, and its `mmap` would drop or reuse the old pages. `ESTALE` would fail
+a loader that opens its mapped file again. If `/proc` hides the opener, a mapping equals a duplicate descriptor, since both send
+FLUSH and no RELEASE. The third promise requires the old revision for the duplicate.
