@@ -24,3 +24,4 @@ after a failed deletion; the mounts work meanwhile.
 `tests/integration/maintenance/test_restore_safety.py`. The second replaces an expected failure that required a request which was
 already signed and sent to have no effect.
 That requirement stays, as an expected failure, for a restore after the loss of etcd.
+What remains has the expected failure `test_deletion_that_is_delayed_past_the_loss_of_etcd_deletes_nothing`.

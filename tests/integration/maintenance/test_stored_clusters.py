@@ -175,7 +175,12 @@ def write_version_4_structures(cluster, root):
     private.chmod(0o600)
     replace_file(private, b"public")
     private.chmod(0o644)
+    subprocess.run(["flock", "lock", "sh", "-c", "printf guarded > guarded"], cwd=root / "directory", check=True)
     # The policy of this directory is commit=fsync.
+    restored = root / "directory/run/restored"
+    restored.write_bytes(b"restored draft")
+    wait_until(lambda: cluster.get_log(restored), "the first draft")
+    cluster.run("restore", restored, cluster.get_log(restored)[0]["sequence"])
     (root / "directory/run/unsynced").write_bytes(b"closed without fsync")
     wait_until(lambda: cluster.get_log(root / "directory/run/unsynced"), "the draft")
 
@@ -185,6 +190,8 @@ def check_version_4_structures(cluster, root):
     directory = root / "directory/.sparsefs/revisions/private"
     revisions = {path.read_bytes(): stat.S_IMODE(path.stat().st_mode) & 0o044 for path in directory.iterdir()}
     assert revisions == {b"private": 0, b"public": 0o044}
+    assert (root / "directory/guarded").read_bytes() == b"guarded"
+    assert (root / "directory/run/restored").read_bytes() == b"restored draft"
     with pytest.raises(OSError, match="Input/output error"):
         (root / "directory/run/unsynced").rename(root / "directory/run/published")
 
@@ -288,10 +295,6 @@ def test_stored_cluster_opens_and_accepts_commits(start_cluster, archive_name, m
             check_version_3_metadata(cluster, mountpoint)
 
 
-if __name__ == "__main__":
-    write_archive(ARCHIVE_DIRECTORY / sys.argv[1])
-
-
 @pytest.mark.skipif(os.geteuid() != 0, reason="chown needs root")
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rename before format version 4 stored no permissions")
 def test_revision_that_was_replaced_before_format_4_keeps_its_owner(start_cluster):
@@ -302,3 +305,7 @@ def test_revision_that_was_replaced_before_format_4_keeps_its_owner(start_cluste
     replaced_sequence = cluster.get_log(path)[-1]["sequence"]
     os.chown(path, 4711, -1)
     assert (path.parent / f".sparsefs/revisions/saved/{replaced_sequence}").stat().st_uid != 4711
+
+
+if __name__ == "__main__":
+    write_archive(ARCHIVE_DIRECTORY / sys.argv[1])
