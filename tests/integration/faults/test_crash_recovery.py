@@ -17,6 +17,7 @@ from support.jobs import WRITE_DELTA, Job, apply_delta
 from support.live_mounts import call_in_process
 
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount and unmount")
+loses_name = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restored node has no name")
 detaches_mount = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an open file gets a new node ID")
 
 
@@ -140,6 +141,23 @@ def test_bind_mount_of_a_file_has_the_current_head_after_a_crash(testbed, tmp_pa
     (testbed.remote / "model").unlink()
     testbed.cluster.restart(testbed.local.name)
     container.run_statements(f"os.stat('{tmp_path}/model')", errno.ENOTCONN)
+
+
+@requires_root
+@pytest.mark.parametrize("has_crash", [False, pytest.param(True, marks=loses_name)])
+def test_bind_mount_of_a_file_commits_to_its_replacement(testbed, tmp_path, has_crash):
+    for name in ("model", "temporary"):
+        (testbed.remote / name).write_text("old")
+    (tmp_path / "model").touch()
+    container = Job(testbed, prefix=["unshare", "--mount"])
+    container.run_statements(f"subprocess.check_call(['mount', '--bind', path, '{tmp_path}/model'])")
+    if has_crash:
+        testbed.cluster.kill(testbed.local.name)
+        testbed.cluster.restart(testbed.local.name)
+    container.run_statements(f"fd = os.open('{tmp_path}/model', os.O_WRONLY); os.write(fd, b'new')")
+    (testbed.remote / "temporary").replace(testbed.remote / "model")
+    container.run_statements("os.fsync(fd)")
+    testbed.assert_head(b"new")
 
 
 def test_handles_from_before_a_crash_give_errors(testbed):
