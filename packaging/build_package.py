@@ -14,6 +14,7 @@ PACKAGING = Path(__file__).resolve().parent
 REPOSITORY = PACKAGING.parent
 ENVIRONMENT = Path(sys.prefix).resolve()
 TOOL_PREFIX = ENVIRONMENT / "bin/x86_64-conda-linux-gnu-"
+SYSROOT_GLIBC_MINOR_VERSION = 28
 
 DEBIAN_CONTROL = """\
 Package: sparsefs
@@ -22,7 +23,7 @@ Architecture: amd64
 Maintainer: The sparsefs project
 Section: utils
 Priority: optional
-Depends: libc6 (>= 2.28)
+Depends: libc6 (>= 2.{glibc_minor_version})
 Recommends: fuse3, ca-certificates
 Installed-Size: {size_kib}
 Description: shared filesystem for editing very large files in place
@@ -118,6 +119,12 @@ def write_tarball(path: Path, directory: Path, archive_name: str) -> None:
         archive.add(directory, archive_name, filter=set_root_owner)
 
 
+def find_glibc_minor_version(etcd: Path) -> int:
+    """Returns the oldest glibc 2.x that runs both sparsefs and `etcd`."""
+    symbol_versions = run_tool(f"{TOOL_PREFIX}readelf", "--version-info", etcd)
+    return max([SYSROOT_GLIBC_MINOR_VERSION, *map(int, re.findall(r"GLIBC_2\.(\d+)", symbol_versions))])
+
+
 def build_archives(binary: Path, output_directory: Path) -> list[Path]:
     version = run_tool(binary, "--version").split()[-1]
     tarball = output_directory / f"sparsefs-{version}-linux-x86_64.tar.gz"
@@ -129,7 +136,9 @@ def build_archives(binary: Path, output_directory: Path) -> list[Path]:
         write_tarball(tarball, prefix, f"sparsefs-{version}")
 
         size_kib = sum(path.stat().st_size for path in prefix.rglob("*")) // 1024
-        write_text_file(staging / "control/control", DEBIAN_CONTROL.format(version=version, size_kib=size_kib))
+        glibc_minor_version = find_glibc_minor_version(prefix / "libexec/sparsefs/etcd")
+        control = DEBIAN_CONTROL.format(version=version, size_kib=size_kib, glibc_minor_version=glibc_minor_version)
+        write_text_file(staging / "control/control", control)
         write_text_file(staging / "debian-binary", "2.0\n")
         members = [staging / "debian-binary", staging / "control.tar.gz", staging / "data.tar.gz"]
         write_tarball(members[1], staging / "control", ".")
