@@ -15,6 +15,7 @@ entry that names no inode gives `EIO` in a lookup or listing.
 **Cost.** 20 bytes an entry. A pin needs two conditions for a name, so it checks 60 hard links of a file instead of 120.
 
 **Left.** A checksum cannot show that a key is missing. If a member restarts on a database with a corrupt key, it answers
-without that entry until the comparison that follows each start has ended.
+without that entry until the comparison that follows each start has ended. A single member has no comparison.
 
 **Test.** `test_corrupt_directory_entry_hides_no_file` in `tests/integration/faults/test_etcd_divergence.py`.
+`test_corrupt_key_hides_no_file_after_a_restart` there is expected to fail.

@@ -19,3 +19,4 @@ first start, and it would break every documented way to start a cluster. Running
 **Cost.** To use a data directory for another filesystem, remove that file.
 
 **Test.** `test_mount_of_a_lost_filesystem_creates_no_empty_one` in `tests/integration/faults/test_etcd_recovery.py`.
+`test_new_host_creates_no_filesystem_while_a_store_node_with_data_is_down` there is expected to fail.

@@ -182,3 +182,19 @@ def test_corrupt_directory_entry_hides_no_file(start_members, has_checksum):
     with pytest.raises(OSError) as failure:
         (cluster.mounts[1] / "file").read_bytes()
     assert failure.value.errno == errno.EIO
+
+
+@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="no checksum shows that a key is missing")
+def test_corrupt_key_hides_no_file_after_a_restart(start_members):
+    cluster, _ = start_members(meta=1, mounts=1)
+    path = cluster.mounts[0] / "file"
+    path.write_bytes(b"contents")
+    cluster.down()
+    key = b"sparsefs/entry/0000000000000001/file"
+    replace_database_bytes(cluster, "meta-0", key, key[:-1] + b"d")
+    cluster.up()
+    try:
+        assert path.read_bytes() == b"contents"
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise

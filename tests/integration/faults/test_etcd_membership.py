@@ -318,3 +318,18 @@ def test_status_lists_a_member_that_has_not_announced_this_release(start_members
     )
     etcd.call_until_success("meta-0", "kv/deleterange", key=key)
     assert run_status(cluster)["format"]["outdated_processes"] == ["metadata node meta-1"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a member's announcement outlives its supervisor")
+def test_status_lists_a_member_that_returned_to_an_earlier_release(start_members):
+    """An etcd without a supervisor stands for release 0.3.0, which announces nothing."""
+    cluster, etcd = start_members(meta=1, mounts=1)
+    wait_until(lambda: etcd.list_keys("meta-0", b"sparsefs-member-version"), "the announcement")
+    command = Path(f"/proc/{cluster.get_etcd_pid('meta-0')}/cmdline").read_text().split("\0")[:-1]
+    kill_members(cluster, ["meta-0"])
+    with subprocess.Popen(command, env={}) as process:
+        try:
+            etcd.write_keys("meta-0")
+            assert run_status(cluster)["format"]["outdated_processes"] == ["metadata node meta-0"]
+        finally:
+            process.kill()
