@@ -1,17 +1,20 @@
 # Blocked writers end a mount whose address space is limited
 
-**Open.** Found by a model that tested release 0.3.0 without having written it, from a limit that the manual admitted.
+**Found by** a model that tested release 0.3.0 without having written it, from a limit that the manual admitted.
 
 **Symptom.** Under an `RLIMIT_AS` of 2 GiB and a stalled store, 1,500 threads each wrote 1 MiB. The mount ended with `std::bad_alloc`, and
 another job's unsynced write was lost.
 
 **Cause.** Each blocked write holds a thread and its request buffer, and nothing bounds their number.
 
-**Partly avoided.** With the default of serialized writes, each file has at most one blocked write, so it now takes that many files, or
-`mount.parallel_writes`. An error for writes past a limit was not tried: it would fail jobs that survive such a stall today.
+**Fix.** Once three quarters of `RLIMIT_AS` are in use, `WorkerPool` starts no thread beyond 64, and queues the requests. From seven eighths on, a
+write that it would queue fails with `ENOMEM`, and the log names the limit. A fixed bound on blocked writes was rejected: it would fail jobs on a
+mount with no limit.
 
-**Unexplained.** In one run of the test on a crowded machine, the mount ended with no limit set. It logged nothing, and the kernel reported neither
-a fault nor a lack of memory. Nine other runs did not repeat it. Process IDs were being reused quickly, so a signal for another process may
-have hit one of its 900 threads; that is a guess.
+**Limit.** An `RLIMIT_AS` below the documented sum of the mount's buffers can still end it.
 
-**Test.** `test_blocked_writers_take_a_bounded_address_space`, an expected failure.
+**Unexplained.** In one run of an earlier test on a crowded machine, the mount ended with no limit set. It logged nothing, and the kernel reported
+neither a fault nor a lack of memory, which suggests SIGKILL. `kill` accepts any thread's ID, so with 900 threads and a `pid_max` of 32,768, about 3%
+of the machine's stale process IDs named this mount. That remains a guess: no sender was found, and no later run repeated it.
+
+**Test.** `test_blocked_writers_do_not_end_a_mount_with_an_address_space_limit`.

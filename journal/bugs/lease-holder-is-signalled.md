@@ -14,9 +14,10 @@ one, it invalidates the pages, which needs no open. The same holds for the helpe
 | `O_NONBLOCK` on the helper's open | Ends the wait, but the holder still gets its signal |
 | The opener's `fdinfo` alone | Misses a `close`, which removes its descriptor before the FLUSH |
 | `/proc/locks` alone | Each read waits for an RCU grace period: 14 to 32 ms in four reads on Linux 7.3 |
-| `fdinfo` while the opening thread has a descriptor, and else `/proc/locks` | Chosen |
+| The `fdinfo` of all the opener's descriptors, and else `/proc/locks` | A model that tested it measured 105 ms for an `msync` with 4,000 descriptors, against 14 with few |
+| The same for its 64 highest descriptors | Chosen |
 
-**Cost.** The last close of a mapped file with one handle waits for that grace period. A lease holder's flush drops its cached pages.
+**Cost.** The last close of a mapped file with one handle waits for that grace period, and so does each flush through a lower descriptor. A lease holder's flush drops its cached pages.
 
 **Limit.** A lease that is requested during another thread's flush of the file, or during a periodic commit, can still meet the helper's open.
 

@@ -18,3 +18,4 @@ alternating runs against 0.3.0 at a load average near 100, with three copies on 
 `mount.direct_read_min_size` has no effect without the key. A write that waits for staging space delays the other writes to its file.
 
 **Test.** `test_shared_mapping_during_a_write_from_a_nonresident_buffer_does_not_deadlock`, which runs only in a guest: `make test-kernels`.
+Its case with the key is an expected failure.

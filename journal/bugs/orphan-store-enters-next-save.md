@@ -15,5 +15,6 @@ handle. The next job's flushes give `EIO`, the head stays, and the log names the
 miss one that it creates later.
 
 **Cost.** A job that opens the file that way and stores to a mapping fails beside an idle orphan too, or beside its own revoked descriptor.
+So does one that opens it by name while such a writer keeps the old cache generation current.
 
 **Test.** `test_store_of_an_orphan_does_not_enter_a_save_through_proc`.

@@ -1,6 +1,6 @@
 # Read-ahead congests a throttled store
 
-**Open.** Found by a model that tested release 0.3.0 without having written it.
+**Found by** a model that tested release 0.3.0 without having written it.
 
 **Symptom.** With three nodes at 0.25 MiB/s and `mount.io_timeout = 60s`, one sequential reader received 4 MiB in two minutes and got `EIO`.
 Isolated reads took 4 s each. Through a fair proxy of that rate there was no error, but most bytes were sent twice.
@@ -8,6 +8,10 @@ Isolated reads took 4 s each. Through a fair proxy of that rate there was no err
 **Cause.** At least 32 MiB of prefetches may run. Each is cancelled after 10 s even while bytes arrive, and sent again from its start. The
 fault injector also keeps the bandwidth that it has reserved for a cancelled request.
 
-**Not tried.** A timeout only without progress, and a limit that can fall to one chunk.
+**Fix.** A prefetch that times out ends all read-ahead that has no reader. The limit then grows by the bytes of each fetch that takes under 2.5 s.
+That alone failed the test, because the first requests had already filled the nodes' queues. So a new mount also runs one prefetch at a time until
+its first such fetch.
 
-**Test.** `test_sequential_reader_of_a_throttled_store_gets_no_error`, an expected failure.
+**Limit.** The fault injector still keeps its reservations, so a throttle that begins during a fast scan can delay reads past a short timeout.
+
+**Test.** `test_sequential_reader_of_a_throttled_store_gets_no_error`.

@@ -80,3 +80,13 @@ def test_access_denied_fails_fsync_long_before_the_timeout(start_s3_cluster, pro
         finally:
             proxy.intercept = lambda request: None
         assert call.result() == errno.EIO
+
+
+def test_fsync_behind_overwritten_chunks_does_not_time_out(testbed):
+    testbed.use_private_mount({"mount.upload_concurrency": 1, "mount.io_timeout": "5s", "mount.chunk_size": "256KiB"})
+    other, model = (testbed.open_file(testbed.local / name, os.O_WRONLY | os.O_CREAT) for name in ("other", "model"))
+    with testbed.inject_faults(latency_ms=150):
+        for file in (other, model, model):
+            file.write_random(0, 17 * MIB)
+        model.fsync()
+    testbed.assert_head(model.expected)

@@ -92,3 +92,13 @@ def test_asynchronous_read_into_a_mapping_uses_the_page_cache_or_fails(testbed, 
     child = testbed.start_process(read_with_ring_into_mapping, testbed.local.directory, creates_ring_first)
     assert child.receive_message() == [READ_LENGTH if creates_ring_first else -errno.EIO, READ_LENGTH]
     testbed.assert_head(expected, "target")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mount cannot see the buffer of that direct read")
+def test_asynchronous_read_succeeds_through_a_descriptor_that_precedes_its_ring(testbed):
+    if not call_in_process(raw_calls.has_io_uring):
+        pytest.skip("the kernel refuses io_uring")
+    create_edited_file(testbed)
+    testbed.publish_file("target", READ_LENGTH)
+    child = testbed.start_process(read_with_ring_into_mapping, testbed.local.directory, False)
+    assert child.receive_message() == [READ_LENGTH, READ_LENGTH]
