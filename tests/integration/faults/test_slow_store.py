@@ -5,8 +5,6 @@ import os
 import signal
 import time
 
-import pytest
-
 from harness.cluster import wait_until
 from harness.s3_proxy import format_error_document
 from support.file_model import KIB, MIB, BackgroundCall, copy_range, generate_bytes, get_errno
