@@ -18,6 +18,8 @@ def test_cluster_up_takes_no_private_mount_for_the_deployed_one(tmp_path):
         machine.down()
         assert result.returncode != 0 and "nothing is mounted" in result.stderr and "Mounted" not in result.stdout
         wait_until(lambda: not any(map(read_process_fields, pids)), "the exit of the private cluster")
+        # The mount refuses another filesystem than the one that it served before, until this record is removed.
+        (tmp_path / "machines/21/data/mount-0/filesystem.json").unlink()
         machine.run_cluster_command("up")
         assert os.path.ismount(deployment.get_mountpoint(21))
 
