@@ -18,3 +18,6 @@ Locks that a close releases during the stop wait for all commits of the mount.
 **Cost.** During the stop, those calls fail also on files that lack nothing.
 
 **Test.** `test_stopping_mount_confirms_no_refused_store`.
+
+The first version of `test_stopping_mount_confirms_no_refused_store` failed under load. It waited for the `EIO` of `msync`, which
+begins before the stop has saved that file's pages, so its next store could still be saved. It now waits until writeback fails.

@@ -14,6 +14,7 @@ from support.jobs import Job, apply_delta, publish_synced_file
 from support.live_mounts import call_in_process
 
 MAP_FILE = f"fd = os.open(path, {MAPPING_OPEN_FLAGS}); mapping = mmap.mmap(fd, 0)"
+WRITE_AND_WAIT_FLAGS = 7  # Of sync_file_range(2).
 
 
 def wait_for_mount_exit(testbed):
@@ -54,7 +55,11 @@ def test_stopping_mount_confirms_no_refused_store(testbed, call):
     job = Job(testbed).run_statements(f"{MAP_FILE}; fcntl.flock(fd, fcntl.LOCK_EX); mapping[0]")
 
     def is_store_refused():
-        job.send_statements("mapping[:] = mapping[:]; mapping.flush()")
+        """Not by msync, which already fails while the stop still saves this file's pages."""
+        job.send_statements(
+            "libc = ctypes.CDLL(None, use_errno=True); mapping[:] = mapping[:]; zero = ctypes.c_long(); "
+            f"result = libc.sync_file_range(fd, zero, zero, {WRITE_AND_WAIT_FLAGS}) and ctypes.get_errno()"
+        )
         return job.process.stdout.readline() == f"{errno.EIO}\n"
 
     with hold_mount_in_shutdown(testbed):
