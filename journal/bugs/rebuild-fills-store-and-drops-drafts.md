@@ -7,7 +7,7 @@ a save of 8 MiB gave `ENOSPC`, and its request for space deleted every draft.
 
 **Cause.** Repair stops only at a node that refuses puts, and keeps no reserve for the hosts.
 
-**Fix.** While a node is dead or its disk has failed, repair leaves the last eighth of each node to the hosts, as compaction does. It uses that space for one fragment of a
+**Fix.** While a node is missing or its disk has failed, repair leaves the last eighth of each node to the hosts, as compaction does. It uses that space for one fragment of a
 chunk that one more loss would destroy, and for every chunk once the node is removed. The target checks the limit with each
 put, since one batch of the workers can exceed a small node's reserve. Drafts stay until a repair pass has reached every node,
 because that pass deletes the rebuilt copies of a node that has returned.

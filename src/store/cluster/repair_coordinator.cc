@@ -207,7 +207,7 @@ Result<RepairCoordinator::ClusterSnapshot> RepairCoordinator::take_snapshot(cons
       request.reserved_nodes.push_back(nodes[index]);
     if (!status->disk_error.empty()) request.keeps_reserve = true;
   }
-  if (!request.dead_nodes.empty()) request.keeps_reserve = true;
+  if (!request.dead_nodes.empty() || !request.absent_nodes.empty()) request.keeps_reserve = true;
   request.options.bytes_per_second = options.compute_rate_limit(
       estimate_rebuild_bytes(reports, scheme_, request.dead_nodes.size(), snapshot.workers.size()));
   snapshot.fingerprint += as_string_view(encode_json_message(request).span());

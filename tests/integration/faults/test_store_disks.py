@@ -76,13 +76,22 @@ def test_node_does_not_take_the_name_of_a_running_node(start_cluster):
     cluster.restart("store-1")
 
 
+def fill_nodes_evenly(cluster):
+    """Stores 52 MiB as 39 MiB on each of four nodes. With a choice, a put prefers the faster node, and may fill it."""
+    for index in range(4):
+        cluster.kill(f"store-{index}")
+        (cluster.mounts[0] / f"shard-{index}").write_bytes(os.urandom(13 * MIB))
+        cluster.restart(f"store-{index}", "mount-0", is_cold=True)
+
+
 def test_rebuild_leaves_space_for_a_small_save(start_cluster):
     config = {"store_node.capacity": "50MiB", "mount.io_timeout": "15s", "mount.chunk_size": "512KiB"}
     config |= {"maintenance.interval": "1s", "maintenance.dead_node_timeout": "2s"}
-    cluster = start_cluster(stores=4, mounts=1, meta=1, config=config)
+    cluster = start_cluster(stores=4, mounts=1, meta=1, maintenance=0, config=config)
     cluster.skip_test_if_store_nodes_are_absent()
-    publish_file(cluster.mounts[0] / "checkpoint", 52 * MIB)
+    fill_nodes_evenly(cluster)
     cluster.kill("store-3")
+    cluster.add_node("maintenance")
 
     def list_free_bytes():
         return [node["available_bytes"] for node in run_status(cluster)["store"] if node["up"]]
@@ -98,10 +107,14 @@ def test_rebuild_leaves_space_for_a_small_save(start_cluster):
 
 def test_rebuild_of_a_failed_disk_leaves_the_reserve(start_cluster):
     config = {"store_node.capacity": "50MiB", "mount.chunk_size": "512KiB", "maintenance.repair_rate": 0}
-    cluster = start_cluster(stores=4, mounts=1, meta=1, backend="nodes", config=config | {"maintenance.interval": "1s"})
-    publish_file(cluster.mounts[0] / "checkpoint", 52 * MIB)
+    cluster = start_cluster(
+        stores=4, mounts=1, meta=1, maintenance=0, backend="nodes", config=config | {"maintenance.interval": "1s"}
+    )
+    fill_nodes_evenly(cluster)
     cluster.restart("store-0", "store-1", "store-2", "store-3")  # Repair skips fragments that were just written.
     (get_data_directory(cluster, "store-3") / "data.0").unlink()
+    wait_until(lambda: "refuses writes" in str(run_status(cluster)["problems"]), "the failure of the disk")
+    cluster.add_node("maintenance")
     wait_until(lambda: "repair rebuilt" in cluster.read_node_log("maintenance-0"), "the rebuild")
     assert all(node["available_bytes"] >= 5 * MIB for node in run_status(cluster)["store"] if node["name"] != "store-3")
 
