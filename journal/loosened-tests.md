@@ -77,6 +77,13 @@ Another model reviewed the four changes of the last three sections that accept m
 
 With the narrower rules, the records of the second 4+2 run give the same single violation.
 
+It also reviewed 3d7fdc0, after which `test_stopping_mount_confirms_no_refused_store` waits for `EIO` from `sync_file_range`, not from `msync`.
+That is as strict. Only the precondition changed, and that call sends no FSYNC, so its error proves that writeback is refused.
+Stores between the refusal of `msync` and that of writeback are not tested; no call confirms them.
+
+Two changes of its own have had no second reader. `test_cluster_tracks_the_mount_of_an_interrupted_restart` now waits for the new PID, which
+`cluster status` shows only once the old process has exited. The limits of `test_handle_memory.py` now apply only to a plain build, as the others do.
+
 ## A wrong guess
 
 The first audit of `mappings` reported lost stores on both releases. It had read the target of a rename that never happened.

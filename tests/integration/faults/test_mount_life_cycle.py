@@ -117,7 +117,7 @@ def test_cluster_tracks_the_mount_of_an_interrupted_restart(cluster):
         try:
             cluster.set_faults()
             wait_until(lambda: cluster.read_node_log("mount-0").count("mount is ready") == 2, "the handover")
-            assert cluster.get_node("mount-0")["pid"] == pid
+            wait_until(lambda: cluster.get_node("mount-0")["pid"] == pid, "the new PID, after the old process exits")
         finally:
             os.kill(pid, signal.SIGTERM)
             wait_until(lambda: not os.path.exists(f"/proc/{pid}/fd/0"), "the exit of the new process")

@@ -6,6 +6,7 @@ import re
 from pathlib import Path
 
 from support.file_model import MIB, copy_range, run_concurrently
+from support.sanitizers import assert_memory_below
 
 SYMLINK_COUNT = 1100
 HANDLE_COUNT = 100
@@ -31,7 +32,7 @@ def test_directory_handles_share_a_memory_limit(testbed):
     for _ in range(HANDLE_COUNT):
         entries = testbed.child_stack.enter_context(os.scandir(testbed.local.directory))
         next(entries)
-    assert get_peak_memory(testbed.local) - initial_memory < MAX_MEMORY_GROWTH
+    assert_memory_below(get_peak_memory(testbed.local) - initial_memory, MAX_MEMORY_GROWTH)
     assert [entry.name for entry in entries] == [*names[1:], "model"]
     assert os.listdir(testbed.local / ".sparsefs/revisions") == ["model"]
     assert len(os.listdir(testbed.local / ".sparsefs/revisions/model")) == 3
@@ -53,7 +54,7 @@ def test_diff_of_many_ranges_takes_bounded_memory(testbed):
     testbed.use_private_mount({"mount.reserved_memory_size": 0})
     initial_memory = get_peak_memory(testbed.local)
     ranges = json.loads(testbed.cluster.run("diff", testbed.local / "model", "--json").stdout)
-    assert get_peak_memory(testbed.local) - initial_memory < MAX_MEMORY_GROWTH
+    assert_memory_below(get_peak_memory(testbed.local) - initial_memory, MAX_MEMORY_GROWTH)
     assert ranges.pop() == {"offset": 2 * RANGE_COUNT - 1, "length": 11}
     is_equal = ranges == [{"offset": offset, "length": 1} for offset in range(1, 2 * RANGE_COUNT - 1, 2)]
     assert is_equal

@@ -18,15 +18,11 @@ from support.file_model import (
     generate_bytes,
     run_concurrently,
 )
+from support.sanitizers import assert_memory_below
 from support.slot_writers import open_slot_file
 
 THREAD_COUNT = 32
 STRIPE_SIZE = 20 * MIB
-
-
-def assert_memory_below(byte_count, limit):
-    """Most of a sanitized process's memory is the sanitizer's own, so only a plain build is held to the limit."""
-    assert os.environ.get("SPARSEFS_TEST_SANITIZER") or byte_count < limit
 
 
 def count_descriptors(host):
