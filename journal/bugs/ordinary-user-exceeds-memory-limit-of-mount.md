@@ -7,7 +7,7 @@ Found in 0.3.0 by a model that tested the release without having written it.
 **Cause.** Each directory handle kept two pages of whole inodes. `diff` built its whole reply, which the handle kept.
 
 **Fix.** The pages of all handles share 64 MiB. Beyond that a handle keeps only the names of its last reply, and reads its page
-again. `diff` returns 65,536 ranges at a time. A reply is freed once it has been read, and while unread ones hold 128 MiB, a reply
+again. `diff` returns 4,096 ranges at a time. A reply is freed once it has been read, and while unread ones hold 128 MiB, a reply
 of more than 32 KiB is an error.
 
 **Limit.** The number of handles has no limit, and each still takes memory for its last reply. So does each running request.

@@ -14,7 +14,9 @@ namespace {
 
 using nlohmann::json;
 
-constexpr size_t kMaxDifferenceCount = 65536;  // In one reply.
+constexpr size_t kMaxDifferenceCount = 65536;  // In the reply to a query without an offset.
+// Each page may run on another thread, whose malloc arena keeps that page's memory until the next trim.
+constexpr size_t kPageDifferenceCount = 4096;
 
 json describe_metrics() {
   json metrics = json::object();
@@ -127,7 +129,9 @@ Result<json> ControlQueries::describe_differences(InodeId inode_id, const json& 
   const metadata::PinnedInode right = TRY(session_.pin_history(inode_id, to, context));
   const format::Revision& left_revision = left.inode.head.revision;
   const format::Revision& right_revision = right.inode.head.revision;
-  const format::DifferencePage page{offset.is_number_unsigned() ? offset.get<uint64_t>() : 0, kMaxDifferenceCount};
+  const format::DifferencePage page = offset.is_number_unsigned()
+                                          ? format::DifferencePage{offset.get<uint64_t>(), kPageDifferenceCount}
+                                          : format::DifferencePage{0, kMaxDifferenceCount};
   const auto differences =
       TRY(trees_.find_differences(left_revision, right_revision, context, format::ChunkEquality::kSameId, page));
   const bool is_full = differences.size() == page.max_count;
