@@ -18,3 +18,6 @@ neither a fault nor a lack of memory, which suggests SIGKILL. `kill` accepts any
 of the machine's stale process IDs named this mount. That remains a guess: no sender was found, and no later run repeated it.
 
 **Test.** `test_blocked_writers_do_not_end_a_mount_with_an_address_space_limit`.
+
+The first version refused the first write that it would queue, also on a healthy store, as a model that tested it found. A queue of up
+to 128 writes is now always accepted: `test_small_saves_to_a_healthy_store_succeed_near_an_address_space_limit`.

@@ -19,6 +19,11 @@ the closing thread or the main thread lacks `PF_SIGNALED`, which shows that it c
 thread. With several, an exit call by a third thread counts as a death, and a crash after the main thread has left by
 `pthread_exit` as an exit. So the flag was rejected as a replacement for the refusal.
 
+**Open.** A model that tested the fix showed the first case: the finished edit, never closed, becomes a draft. Once that thread is
+gone, `/proc` shows the same as after a crash, so the mount keeps the synced head and reports the discard.
+`test_exit_by_another_thread_of_an_untraceable_job_commits` is an expected failure. The same model found that SQLite's journals were
+refused under `commit=fsync`, which is fixed.
+
 **Cost.** A sidecar, or a mount that serves other users without CAP_SYS_PTRACE, needs `commit=fsync` or
 `mount.allow_hidden_writers`. That setting brings this fault back, and those of `sidecar-*.md`. Each open reads one more
 link in `/proc`.

@@ -8,8 +8,8 @@ before the commit. A crash of the mount then lost the truncation.
 **Cause.** The close of an emptied file is deferred while the closer has a duplicate, and the revoked descriptor counts
 as one.
 
-**Fix.** A writable open counts the descriptors of the file that its caller already has, if the file has another writable handle or the
-mount a revoked one. Each later close of another handle by that process lowers the count, and the rest are no duplicates. This also
+**Fix.** A writable open counts the descriptors of the file that its caller already has, if the file has another writable handle,
+even a revoked one. Each later close of another handle by that process lowers the count, and the rest are no duplicates. This also
 covers a duplicate or an inherited descriptor of a usable handle, which had the same effect.
 
 **Failed attempts.** The first looked for revoked handles on the same kernel inode, but a discard supersedes that. The second counted

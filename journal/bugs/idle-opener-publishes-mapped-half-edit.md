@@ -16,8 +16,8 @@ handle has cached, so that close could succeed without its own process's stores.
 - Writeback names the handle whose first mapping is the newest, and each pending one named a handle that was mapped before this open.
   That excludes a mapping by a child.
 
-**Open.** The fault remains for a handle with `O_SYNC` or `O_DSYNC`, whose `mmap` drops no page; for one that was opened before the
-editor's first page fault; and after 1 s of checks. Nothing shows that such a handle has no stores, and ignoring its close could break the
+**Open.** The fault remains for a handle with `O_SYNC` or `O_DSYNC`, whose `mmap` drops no page, and for one that was opened before the
+editor's first page fault. Nothing shows that such a handle has no stores, and ignoring its close could break the
 first promise. `commit=fsync` avoids it.
 
 **Tests.** `test_close_by_an_idle_opener_does_not_publish_the_stores_of_another_process`, an expected failure with `O_DSYNC`;

@@ -10,12 +10,18 @@ was mapped last.
 
 **Fix.** An `mmap` of a direct handle drops the file's pages, so each page that a process stores to was read while it had the mapping. At
 each page read, the mount looks in `/proc` for a writable mapping in the opener of each `O_RDWR` handle that has neither changed the file
-nor read a page. A death counts if one was found or the answer was unknown, and always for a handle with `O_SYNC` or `O_DSYNC`.
+nor read a page. A death counts if one was found or the answer was unknown, or if both that handle and the mapped one have `O_DSYNC`.
 
-**Rejected.** Counting the death of every `O_RDWR` holder, which fails an edit beside an idle one.
+**Rejected.** Counting the death of every `O_RDWR` holder, which fails an edit beside an idle one. A limit of 1 s on the checks of a
+handle had the same effect after 15,000 page reads, as a model that tested the fix found.
 
-**Cost.** Page reads beside an idle handle are slower, by 1 s in all for each such handle. After that it counts as mapped. The death of an
-opener that counts as mapped, but never stored, abandons the unsynced stores of others. A read-only mapping that `mprotect` makes writable
+**Cost.** Each page read takes one read of `/proc` for each idle handle: about 70 µs on Linux 7.3, and more before 6.11, which formats every
+mapping. The death of an opener that counts as mapped, but never stored, abandons the unsynced stores of others.
+A read-only mapping that `mprotect` makes writable
 after the last page read is missed.
 
 **Test.** `test_killed_mapper_of_pages_that_another_process_has_cached_leaves_a_draft`.
+
+A model that tested this found two limits. Beside an idle opener with 3,000 mappings, 10,000 page faults took 24 to 31 s, against 1.4 s.
+And a killed job with `O_DSYNC` that maps the file a second time is still missed, like the [idle opener](idle-opener-publishes-mapped-half-edit.md)
+with that flag.

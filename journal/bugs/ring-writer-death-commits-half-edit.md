@@ -12,7 +12,14 @@ flags, and a handover drops the watches.
 without a FLUSH was killed, unless its status shows an exit. After a handover the new mount watches the same processes. The guess from
 names and flags is gone, and so is the limit of 1,024 watches.
 
-**Cost.** A pidfd for each writer of each open file. The status of a reaped process is unknown before Linux 6.15, and if it ends during
-a handover. A ring's writer that exits normally then, with an unflushed checkpoint edit, leaves a draft.
+**Cost.** A pidfd for each writing process. A ring's writer that could not be watched, because it ended during a handover or the mount had
+no descriptor, counts as killed.
 
-**Test.** `test_death_of_a_writer_whose_file_only_a_ring_holds_commits_no_checkpoint_edit`.
+**Failed attempts.** A model that tested the fix found two regressions. One pidfd for each file and writer exhausted the mount's
+descriptors. And an unknown status counted as a death, so on Linux 6.12 six of six normal exits left a draft.
+
+**Open.** Before Linux 6.15 a pidfd has no status, so the death of a reaped writer still commits. The kernel's process connector reports
+it, but only to a mount in the initial namespaces and possibly after the ring's release. That was not built.
+
+**Tests.** `test_death_of_a_writer_whose_file_only_a_ring_holds_commits_no_checkpoint_edit`, an expected failure before Linux 6.15;
+`test_exit_of_a_writer_whose_file_only_a_ring_holds_commits`; and `test_files_of_one_writer_share_one_pidfd`.

@@ -76,10 +76,25 @@ bool FileCommitter::has_only_foreign_edit(FileHandle& handle, const Caller& call
 
 metadata::CommitPolicy FileCommitter::get_commit_policy_for_open(KernelInode& node) {
   const auto controller = find_controller(node);
-  if (controller && controller->query_writers(std::mem_fn(&WriterTable::get_handle_count)) > 0)
-    return node.get_commit_policy();
   const InodeState state = shared_.inodes.get_state(node);
-  return choose_commit_policy(state.inode.policy, state.last_name.name);
+  if (controller && controller->query_writers(std::mem_fn(&WriterTable::get_handle_count)) > 0 &&
+      !is_journal_name(state.last_name.name)) {
+    return node.get_commit_policy();
+  }
+  return state.inode.policy.commit.value_or(metadata::CommitPolicy::kClose);
+}
+
+void FileCommitter::record_other_descriptors(FileHandle& handle) {
+  FlushController& controller = handle.get_flush_controller();
+  // A discard usually gives the file another kernel inode.
+  const auto has_revoked_handle_of_file = [&](const auto& other) {
+    return other->has_revoked_handles() &&
+           shared_.inodes.get_inode(*other->get_node()).id == shared_.inodes.get_inode(*handle.get_node()).id;
+  };
+  if (controller.query_writers(std::mem_fn(&WriterTable::get_handle_count)) > 1 ||
+      (shared_.revoked_handle_count > 0 && std::ranges::any_of(list_controllers(), has_revoked_handle_of_file))) {
+    controller.record_other_descriptors(handle);
+  }
 }
 
 void FileCommitter::add_handle(const FileHandlePointer& handle) {

@@ -50,8 +50,11 @@ class FileCommitter {
   // Takes over the caller's reference to the handle's node.
   void add_handle(const FileHandlePointer& handle) EXCLUDES(mutex_);
   // RELEASE. Never waits: what the handle leaves dirty is committed or discarded in the background.
+  // Must follow add_handle() in a writable open, while the opener has no descriptor of `handle`.
+  void record_other_descriptors(FileHandle& handle);
   void release_handle(FileHandle& handle);
-  // The policy that a new handle would get. It is fixed while the file has a writable one.
+  // The policy that a new handle would get. It is fixed while the file has a writable one. For a journal of SQLite it
+  // is that of its database.
   metadata::CommitPolicy get_commit_policy_for_open(KernelInode& node);
   // The newest usable handle of `node` that `thread_id` opened, or null.
   FileHandlePointer find_opened_handle(KernelInode& node, ThreadId thread_id) EXCLUDES(mutex_);

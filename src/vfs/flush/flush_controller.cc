@@ -50,7 +50,6 @@ void FlushController::add_handle(const FileHandlePointer& handle) {
 }
 
 void FlushController::record_other_descriptors(FileHandle& handle) {
-  if (query_writers(std::mem_fn(&WriterTable::get_handle_count)) < 2 && shared_.revoked_handle_count == 0) return;
   const auto count = services_.processes.count_writable_descriptors(handle.get_opener().thread_id, get_inode_id());
   MutexLock lock(mutex_);
   if (count && writers_.has_handle(handle)) writers_.add_other_descriptors(handle, *count);
@@ -214,10 +213,9 @@ void FlushController::record_mapping() {
 
 void FlushController::detect_mappings() {
   for (const auto& [handle, opener_id] : query_writers(std::mem_fn(&WriterTable::list_unmapped_handles))) {
-    const auto start_time = SteadyClock::now();
-    const bool may_be_mapped = services_.processes.has_writable_mapping(opener_id, get_inode_id()).value_or(true);
+    if (!services_.processes.has_writable_mapping(opener_id, get_inode_id()).value_or(true)) continue;
     MutexLock lock(mutex_);
-    writers_.record_mapping_check(handle, may_be_mapped, SteadyClock::now() - start_time);
+    writers_.record_possible_mapping(handle);
   }
 }
 
@@ -237,8 +235,10 @@ void FlushController::record_loaded_changes() {
 }
 
 void FlushController::update_mapped_state() {
-  discards_.set_mapped(std::ranges::any_of(
-      writers_.list_handles(), [](const FileHandle* handle) { return handle->is_mappable() && handle->is_mapped(); }));
+  discards_.set_mapped(std::ranges::any_of(writers_.list_handles(), [&](const FileHandle* handle) {
+    // A store to a cached page needs no request.
+    return handle->is_mappable() && (handle->is_mapped() || node_->get_page_cache().may_have_cached_pages());
+  }));
 }
 
 void FlushController::update_dirty_state() {
@@ -789,9 +789,7 @@ void FlushController::resolve_failure() {
     // The last RELEASE of these handles settles the changes, unless an open comes first.
     const bool may_be_flushed =
         is_requested ? !is_abandoned && writers_.has_active_writer() : !affected_handles.empty();
-    std::vector<FileHandle*> changed_handles = writers_.list_handles();
-    std::erase_if(changed_handles,
-                  [&](FileHandle* handle) REQUIRES(mutex_) { return !writers_.has_pending_change(*handle); });
+    const bool has_living_writer = writers_.has_active_writer();
     const FailureAction resolution = state_.resolve(file->get_state(), may_be_flushed && !is_stopped_);
     if (state_.get_phase() != ClosePhase::kNormal) return;
     const std::optional<ProcessTime> failure_time = std::exchange(unreported_failure_time_, std::nullopt);
@@ -819,7 +817,7 @@ void FlushController::resolve_failure() {
     }
     process_by_thread_.clear();
     // First, so that a read which finds the changes gone also finds its handle revoked.
-    for (FileHandle* handle : changed_handles) handle->record_lost_changes();
+    if (has_living_writer) std::ranges::for_each(affected_handles, &FileHandle::record_lost_changes);
     for (FileHandle* handle : affected_handles) handle->mark_revoked();
     shared_.revoked_handle_count += affected_handles.size();
     shared_.drafts.save_draft(std::move(discard), file->discard_changes());
@@ -867,10 +865,12 @@ Status FlushController::detect_unsynced_close(FirstSaveAction action) {
     if (handles.empty() || has_failure()) return std::nullopt;
     const overlay::FileState file = handles.front()->get_file()->get_state();
     const bool is_kept = file.committed_size == 0 && (action == FirstSaveAction::kKeep || file.size == 0);
-    // An inheritor that stores to a mapping becomes a writer only at its close.
-    if (!file.is_dirty || is_kept || node_->get_page_faults().has_processes()) return std::nullopt;
+    if (!file.is_dirty || is_kept) return std::nullopt;
     may_be_mapped = std::ranges::any_of(handles, &FileHandle::is_mappable);
-    return writers_.list_possible_holders();
+    std::optional<std::set<ProcessId>> process_ids = writers_.list_possible_holders();
+    // An inheritor that stores to a mapping becomes a writer only at its close.
+    if (process_ids) process_ids->merge(node_->get_page_faults().list_processes());
+    return process_ids;
   };
   std::optional<std::set<ProcessId>> holder_ids;
   {

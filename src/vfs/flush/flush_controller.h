@@ -62,7 +62,7 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   void add_handle(const FileHandlePointer& handle) EXCLUDES(mutex_);
   void release_handle(FileHandle& handle) EXCLUDES(mutex_);
   FileHandlePointer find_opened_handle(ThreadId thread_id) { return handles_.find_opened_handle(thread_id); }
-  // Must follow add_handle() in a writable open, while the opener has no descriptor of `handle`.
+  bool has_revoked_handles() { return handles_.count_revoked_handles() > 0; }
   void record_other_descriptors(FileHandle& handle) EXCLUDES(mutex_);
   // See WriterTable. `handle` may belong to another kernel inode of the file.
   void remove_other_descriptor(FileHandle& handle, ProcessId process_id) EXCLUDES(mutex_);

@@ -55,20 +55,19 @@ void WriterTable::record_writeback(FileHandle& handle) {
   const auto found = handles_.find(&handle);
   const uint64_t first_unmapped_open = found == handles_.end() ? 0 : found->second.first_open_after_mapping;
   for (auto& [other_handle, record] : handles_) {
-    if (first_unmapped_open == 0 || record.open_number < first_unmapped_open)
-      record.possible_store_epoch = writeback_epoch_;
+    if (first_unmapped_open != 0 && record.open_number >= first_unmapped_open) continue;
+    record.possible_store_epoch = writeback_epoch_;
+    // Neither mmap() has dropped the cached pages, so no page read need have followed them.
+    record.opener_may_have_mapping |=
+        handle.get_mode() == HandleMode::kPageCache && other_handle->get_mode() == HandleMode::kPageCache;
   }
   if (found == handles_.end()) return;
   found->second.change_epoch = writeback_epoch_;
   found->second.killed_holder_epoch = 0;
 }
 
-void WriterTable::record_mapping_check(FileHandle* handle, bool may_be_mapped, SteadyClock::duration check_time) {
-  constexpr Duration kMaxTotalCheckTime{1000};
-  const auto found = handles_.find(handle);
-  if (found == handles_.end()) return;
-  found->second.mapping_check_time += check_time;
-  found->second.opener_may_have_mapping |= may_be_mapped || found->second.mapping_check_time > kMaxTotalCheckTime;
+void WriterTable::record_possible_mapping(FileHandle* handle) {
+  if (const auto found = handles_.find(handle); found != handles_.end()) found->second.opener_may_have_mapping = true;
 }
 
 void WriterTable::remove_other_descriptor(const FileHandle& closed_handle, ProcessId process_id) {
@@ -209,12 +208,13 @@ bool WriterTable::may_have_stores(FileHandle& handle) const {
 
 // The checks of a handle end at its first change, so that they cost a writer nothing.
 bool WriterTable::may_opener_have_mapping(const FileHandle& handle, const HandleRecord& record) {
-  return record.opener_may_have_mapping || record.change_epoch != 0 || handle.has_read_pages() ||
-         handle.get_mode() == HandleMode::kPageCache;
+  return record.opener_may_have_mapping || record.change_epoch != 0 || handle.has_read_pages();
 }
 
 bool WriterTable::are_stores_foreign(FileHandle& handle, ProcessIdentity process) const {
   const HandleRecord& record = handles_.at(&handle);
+  // Writeback that began before its mmap() can carry the stores of such a handle.
+  if (handle.get_mode() == HandleMode::kPageCache) return false;
   // A handle from release 0.3.0 has no open number.
   if (record.open_number == 0 || may_opener_have_mapping(handle, record) ||
       state_.is_pending(record.possible_store_epoch))

@@ -43,9 +43,8 @@ class WriterTable {
 
   void record_change(FileHandle& handle, ProcessIdentity process, ChangeKind kind);
   void record_writeback(FileHandle& handle);
-  // `handle` is from list_unmapped_handles(), and may have been released since. If its checks take too long in total,
-  // it counts as mapped.
-  void record_mapping_check(FileHandle* handle, bool may_be_mapped, SteadyClock::duration check_time);
+  // `handle` is from list_unmapped_handles(), and may have been released since.
+  void record_possible_mapping(FileHandle* handle);
   // The writable descriptors of the file that the opener of `handle` had before that open.
   void add_other_descriptors(FileHandle& handle, size_t count) {
     handles_.at(&handle).other_descriptor_count += static_cast<int64_t>(count);
@@ -135,7 +134,6 @@ class WriterTable {
     FlushGeneration positioned_write_epoch = 0;
     int64_t other_descriptor_count = 0;  // Less those that the opener has closed since.
     bool opener_may_have_mapping = false;
-    SteadyClock::duration mapping_check_time{};
     // Writeback names the handle whose first mapping is the newest. So a handle is not mapped while writeback names one
     // that was mapped before its open.
     uint64_t open_number = 0;

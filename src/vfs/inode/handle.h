@@ -94,7 +94,7 @@ class FileHandle : public Handle {
   // Fails if the handle was shared with a writer whose changes were discarded. Every read must check it first.
   Status check_usable() const;
   void mark_revoked() { is_revoked_ = true; }
-  // Whether the discard that revoked the handle had changes that were made through it.
+  // Whether the discard that revoked the handle had changes of a living writer.
   bool has_lost_changes() const { return has_lost_changes_; }
   void record_lost_changes() { has_lost_changes_ = true; }
 

@@ -47,7 +47,8 @@ class PidfdWatch final : public ExitWatch {
     // First, because the kernel stores the status for the pidfd before it removes the process from /proc.
     const ProcessStatus status = read_process_status(process_id_);
     if (const std::optional<int> wait_status = read_wait_status(pidfd_)) return WTERMSIG(*wait_status) != 0;
-    if (status.id == kUnknownProcess) return procfs::is_absent(process_id_);
+    // Before Linux 6.15 a pidfd has no status. That is the usual case after a normal exit too, which must commit.
+    if (status.id == kUnknownProcess) return pidfd_.descriptor() < 0 && procfs::is_absent(process_id_);
     return status.phase == ProcessPhase::kKilled;
   }
 
@@ -58,11 +59,16 @@ class PidfdWatch final : public ExitWatch {
 
 }  // namespace
 
-std::shared_ptr<const ExitWatch> watch_process_exit(ProcessId process_id) {
+std::shared_ptr<const ExitWatch> ExitWatcher::watch_exit(ProcessId process_id) {
+  MutexLock lock(mutex_);
+  if (auto watch = watches_[process_id].lock(); watch && !watch->has_ended()) return watch;
+  std::erase_if(watches_, [](const auto& entry) { return entry.second.expired(); });
   const auto status = procfs::read_status(process_id);
   if (status && !status->has_address_space && read_process_status(process_id).phase == ProcessPhase::kRunning)
     return nullptr;
-  return std::make_shared<PidfdWatch>(process_id);
+  auto watch = std::make_shared<const PidfdWatch>(process_id);
+  watches_[process_id] = watch;
+  return watch;
 }
 
 }  // namespace sparsefs::vfs

@@ -66,7 +66,7 @@ class ExitWatch {
 
   // Whether each of its threads has ended, so that it sends no further FLUSH.
   virtual bool has_ended() const = 0;
-  // Also true while it is still exiting, and if it has ended with an unknown status.
+  // Also true while it is still exiting, and if it has ended and could not be watched.
   virtual bool may_be_killed() const = 0;
 };
 

@@ -65,7 +65,7 @@ class ProcfsInspector final : public ProcessInspector {
   }
   ProcessStatus get_process_status(ThreadId thread_id) override;
   std::shared_ptr<const ExitWatch> watch_exit(ProcessId process_id) override {
-    return can_inspect(process_id) ? watch_process_exit(process_id) : nullptr;
+    return can_inspect(process_id) ? exit_watcher_.watch_exit(process_id) : nullptr;
   }
   ProcessTime get_current_time() override;
   std::optional<ProcessTime> get_start_time(ProcessId process_id) override;
@@ -86,6 +86,7 @@ class ProcfsInspector final : public ProcessInspector {
   const bool tracks_calls_;
   ThreadPool memory_pool_{"proc-memory", /*max_thread_count=*/256};
   MappingReader mapping_reader_{[](procfs::TaskId id) { return procfs::list_mappings(id); }, /*timeout=*/Duration{500}};
+  ExitWatcher exit_watcher_;
   CallTracker call_tracker_{CallTracker::Limits()};
 };
 

@@ -17,9 +17,11 @@ from harness.cluster import wait_until
 from support import raw_calls
 from support.file_model import (
     ATTRIBUTE_CACHE_SECONDS,
+    KERNEL_VERSION,
     MIB,
     TIMEOUT_SECONDS,
     BackgroundCall,
+    Mapping,
     requires_shared_mappings,
 )
 from support.interceptors import use_intercepted_mount
@@ -129,6 +131,25 @@ def test_death_of_an_untraceable_job_of_the_mount_user_commits_no_edit(testbed, 
     assert_edit_is_draft(testbed, base)
 
 
+@mark_open_bug("an exit call by a thread that is gone looks like a crash", is_race=True)
+def test_exit_by_another_thread_of_an_untraceable_job_commits(testbed):
+    base = publish_checkpoint(testbed)
+    job = Job(testbed, start_restricted_mount(testbed, WITHOUT_PTRACE) / "model")
+    job.run_statements("os.write(os.open(path, os.O_WRONLY), b'full')")
+    job.send_statements("threading.Timer(0.1, os._exit, [0]).start(); signal.pause()")
+    assert job.process.wait(TIMEOUT_SECONDS) == 0
+    testbed.assert_head(b"full" + base[4:])
+
+
+def test_hidden_process_uses_sqlite_with_commit_fsync(testbed):
+    testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")
+    connect = "import sqlite3; database = sqlite3.connect(path)"
+    job = Job(testbed, start_restricted_mount(testbed, OWN_PID_NAMESPACE) / "model")
+    job.run_statements(f"{connect}; database.execute('create table rows as select 7')").exit_process()
+    reader = Job(testbed, testbed.remote / "model")
+    reader.run_statements(f"{connect}; result = database.execute('select * from rows').fetchall()", [[7]])
+
+
 @pytest.mark.parametrize("ending", ["kill", "close", "fsync"])
 def test_writer_that_becomes_hidden_commits_only_by_fsync(testbed, ending):
     base = publish_checkpoint(testbed)
@@ -231,6 +252,23 @@ def test_hidden_stat_of_a_second_link_has_the_size_of_the_open_file(testbed):
     assert [user.call(os.path.getsize, name) for name in ("model", "latest")] == [SIZE + 4] * 2
 
 
+@pytest.mark.skipif("SPARSEFS_TEST_GUEST" not in os.environ, reason="the blocked job delays every reader of /proc")
+def test_job_that_blocks_its_mappings_in_proc_delays_no_lookup_of_another_file(testbed):
+    testbed.publish_file("cold", MIB)
+    testbed.publish_file(size=SIZE)
+    job = Job(testbed, "cold").run_statements("reader, writer = os.open(path, os.O_RDONLY), os.open(path, os.O_RDWR)")
+    file = testbed.open_file(testbed.local / "model", os.O_RDONLY)
+    with Mapping(file.descriptor, SIZE, mmap.MAP_PRIVATE):
+        file.close()
+        testbed.publish_file(size=100)
+        with testbed.stall_store("gets") as wait_for_stall:
+            job.run_statements("threading.Thread(target=os.read, args=[reader, 1]).start()")
+            wait_for_stall()
+            job.send_statements("mmap.mmap(writer, 0, access=mmap.ACCESS_COPY)")  # Waits under the mmap lock.
+            time.sleep(2 * ATTRIBUTE_CACHE_SECONDS)
+            assert BackgroundCall(os.path.getsize, testbed.local / "model").result(20) == 100
+
+
 def write_through_ring(connection, path, flags):
     ring, delta, descriptor = raw_calls.Ring(), bytearray(b"half"), os.open(path, os.O_WRONLY | flags)
     ring.register_file(descriptor)
@@ -239,8 +277,29 @@ def write_through_ring(connection, path, flags):
     ring.submit_operations(1)
     connection.send(ring.list_results())
     connection.recv()
+    os._exit(0)
 
 
+def test_exit_of_a_writer_whose_file_only_a_ring_holds_commits(testbed):
+    if not call_in_process(raw_calls.has_io_uring):
+        pytest.skip("needs io_uring")
+    base = publish_checkpoint(testbed)
+    job = testbed.start_process(write_through_ring, testbed.local / "model", 0)
+    job.receive_message()
+    job.connection.send("exit")
+    assert job.wait_for_exit() == 0
+    wait_until(lambda: len(testbed.get_log()) > 1, "the commit or the draft of the edit")
+    testbed.assert_head(b"half" + base[4:])
+
+
+def test_files_of_one_writer_share_one_pidfd(testbed):
+    testbed.use_private_mount()
+    Job(testbed).run_statements("for n in range(20): os.write(os.open(f'{path}{n}', os.O_WRONLY | os.O_CREAT), b'x')")
+    listing = subprocess.run(["ls", "-l", f"/proc/{testbed.local.get_pid()}/fd"], capture_output=True, check=False)
+    assert listing.stdout.count(b"pidfd") == 1
+
+
+@pytest.mark.xfail(KERNEL_VERSION < (6, 15), strict=False, reason="the status of a reaped process is unknown")
 @pytest.mark.parametrize("trigger", ["handover", "direct"])
 def test_death_of_a_writer_whose_file_only_a_ring_holds_commits_no_checkpoint_edit(testbed, trigger):
     if not call_in_process(raw_calls.has_io_uring):

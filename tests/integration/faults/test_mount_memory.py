@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.processes import get_memory_bytes
 from support.file_model import GIB, KIB, MIB, Mapping, check_libc_result, get_errno, libc
 
 SMALL_MEMORY_CONFIG = {
@@ -89,3 +90,22 @@ def test_blocked_writers_do_not_end_a_mount_with_an_address_space_limit(testbed,
     assert set(job.receive_message()) == expected_errnos
     file.fsync()
     testbed.assert_head(file.expected)
+
+
+@pytest.mark.skipif("SPARSEFS_TEST_SANITIZER" in os.environ, reason="a sanitizer reserves terabytes of address space")
+def test_small_saves_to_a_healthy_store_succeed_near_an_address_space_limit(testbed):
+    writer_count = 32
+    testbed.use_private_mount(SMALL_MEMORY_CONFIG)
+    pid = testbed.local.get_pid()
+    limit = get_memory_bytes(pid, "VmSize") + 300 * MIB
+    resource.prlimit(pid, resource.RLIMIT_AS, (limit, limit))
+    barrier, payload = threading.Barrier(writer_count, timeout=60), os.urandom(64 * KIB)
+
+    def save_file(index):
+        with (testbed.local / f"file-{index}").open("wb", buffering=0) as file:
+            barrier.wait()
+            assert file.write(payload) + file.write(payload) == 2 * len(payload)
+            os.fsync(file)
+
+    with ThreadPoolExecutor(writer_count) as pool:
+        list(pool.map(save_file, range(3 * writer_count)))

@@ -154,12 +154,13 @@ def test_lost_lock_covers_no_new_holder(testbed):
         request.result()
 
 
-def test_unlock_reports_that_the_writes_of_its_holder_were_discarded(testbed):
+@pytest.mark.parametrize("has_second_descriptor", [False, True])
+def test_unlock_reports_that_the_writes_of_its_holder_were_discarded(testbed, has_second_descriptor):
     base = testbed.publish_file()
     file = testbed.open_file(testbed.local / "model")
     file.fsync()
     fcntl.flock(file.descriptor, fcntl.LOCK_EX)
-    file.write(0, b"holder")
+    (testbed.open_file(testbed.local / "model") if has_second_descriptor else file).write(0, b"holder")
     Job(testbed).run_statements("os.pwrite(os.open(path, os.O_RDWR), b'worker', 10)").kill_process()
     Job(testbed).run_statements("os.open(path, os.O_RDONLY)")
     with expect_errno(errno.EIO):

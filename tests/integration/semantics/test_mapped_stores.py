@@ -299,7 +299,6 @@ def test_write_lease_is_granted_directly_after_an_fsync(testbed):
     ["open('/dev/zero', 'rb', 0).readinto(mapping)", "open(path, 'rb').read(); mapping[0] = 1"],
     ids=["readinto", "cached page"],
 )
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a first page fault records a mapping")
 def test_crash_of_the_mount_reports_stores_that_had_no_page_fault_in_user_mode(testbed, store_statements):
     testbed.use_private_mount()
     publish_synced_file(testbed)
@@ -311,7 +310,6 @@ def test_crash_of_the_mount_reports_stores_that_had_no_page_fault_in_user_mode(t
 
 
 @requires_shared_mappings
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a second thread counts as an inheritor")
 def test_rename_does_not_publish_the_unsynced_stores_of_a_second_thread(testbed):
     testbed.cluster.run("policy", "set", testbed.local.directory, "commit=fsync")
     base = generate_bytes(2 * MIB)

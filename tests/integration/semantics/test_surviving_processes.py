@@ -1,6 +1,7 @@
 """A close or an unlock by one process does not publish the unfinished edit of another."""
 
 import errno
+import os
 
 import pytest
 
@@ -50,6 +51,17 @@ def test_close_by_an_idle_opener_publishes_no_store_that_was_made_while_it_was_o
     editor.run_statements(STORE_DELTA)
     opener.run_statements("os.close(fd)")
     testbed.assert_head(base)
+    editor.run_statements("os.close(fd)")
+    testbed.assert_head(apply_delta(base))
+
+
+@requires_shared_mappings
+@pytest.mark.parametrize("flags", [os.O_RDWR, os.O_RDWR | os.O_DSYNC])
+def test_death_of_an_opener_without_a_mapping_fails_no_stores(testbed, flags):
+    base = publish_synced_file(testbed)
+    opener = Job(testbed).run_statements(f"os.open(path, {flags})")
+    editor = Job(testbed).run_statements(f"{OPEN_FILE}; {MAP_FILE}; {STORE_DELTA}")
+    opener.kill_process()
     editor.run_statements("os.close(fd)")
     testbed.assert_head(apply_delta(base))
 

@@ -74,6 +74,17 @@ TEST_F(CloseDetectorTest, ScanTimeoutGivesAnErrorAndNeverTheOldRevision) {
   EXPECT_EQ(size.value(), 5);
 }
 
+TEST_F(CloseDetectorTest, BlockedProcessFailsOnlyTheLookupThatDependsOnIt) {
+  start_local_host(std::chrono::seconds(2));
+  resume_scans();
+  create_outdated_file("unknown", &SimulatedHost::map_file);
+  host->unmap_files(process);  // With no RELEASE, as if the blocked process had the mapping.
+  create_outdated_file("mapped", &SimulatedHost::map_file);
+  host->get_processes().has_blocked_process = true;
+  EXPECT_EQ(unwrap(lookup_size("mapped")), 5);
+  EXPECT_TRUE(has_error_code(lookup_size("unknown"), ErrorCode::kIo));
+}
+
 TEST_F(CloseDetectorTest, KilledCallerDoesNotWaitForTheScan) {
   start_local_host(kUnreachedTimeout);
   create_outdated_file("model", &SimulatedHost::map_file);

@@ -109,6 +109,17 @@ TEST_F(KilledWriterTest, DeathOfARingWriterIsFoundBeforeItsRelease) {
   }
 }
 
+TEST_F(KilledWriterTest, CloseThatOutlastsItsWaitForADyingWriterCommitsNothing) {
+  const ProcessId survivor = host.start_process();
+  const FileHandlePointer handle = open_and_write(survivor, 3, "!");
+  sync_base();
+  const ProcessId victim = host.fork_process(survivor);
+  ASSERT_TRUE(host.write_text(victim, handle, 0, "K"));
+  host.get_processes().update_process(victim, [](auto& state) { state.phase = ProcessPhase::kKilled; });
+  EXPECT_FALSE(host.close_descriptor(survivor, handle));
+  EXPECT_EQ(read_head(), "base");
+}
+
 TEST_F(KilledWriterTest, SyncedBaseIsProtectedAfterTheHeadHasMoved) {
   const ProcessId survivor = host.start_process();
   const FileHandlePointer handle = open_and_write(survivor, 4, "tail");
