@@ -20,4 +20,4 @@ of the machine's stale process IDs named this mount. That remains a guess: no se
 **Test.** `test_blocked_writers_do_not_end_a_mount_with_an_address_space_limit`.
 
 The first version refused the first write that it would queue, also on a healthy store, as a model that tested it found. A queue of up
-to 128 writes is now always accepted: `test_small_saves_to_a_healthy_store_succeed_near_an_address_space_limit`.
+to about 8 MiB is now always accepted: `test_small_saves_to_a_healthy_store_succeed_near_an_address_space_limit`.

@@ -19,3 +19,6 @@ thread can take one as soon as it is freed.
 
 **Tests.** `test_death_at_the_descriptor_limit_of_the_mount_commits_no_checkpoint_edit` and
 `test_exit_at_the_descriptor_limit_of_the_mount_commits`.
+
+In a guest without RDRAND, those tests aborted the mount, because `std::random_device` opened a file. The backoff now takes its seed
+from `getentropy`. That change has not run in a guest.

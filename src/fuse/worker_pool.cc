@@ -24,7 +24,7 @@ constexpr uint64_t kThreadReserveDivisor = 4;
 constexpr uint64_t kQueueReserveDivisor = 8;
 constexpr size_t kMinThreadCountAtAddressSpaceLimit = 64;
 // The threads of other pools can fill the address space although no writer is blocked.
-constexpr size_t kMinQueueLengthAtAddressSpaceLimit = 128;
+constexpr size_t kMinQueueBytesAtAddressSpaceLimit = 8 * kMiB;
 
 // The handler of a stop signal must not interrupt the system calls of a request.
 void block_stop_signals() {
@@ -245,8 +245,8 @@ bool WorkerPool::admit_request(ByteSpan request, ByteSpan payload) {
     state = &get_class(RequestClass::kHelper);
     if (state->queue.empty() && try_start_request(*state)) return true;
   }
-  if (request_class == RequestClass::kWrite && state->queue.size() >= kMinQueueLengthAtAddressSpaceLimit &&
-      is_address_space_low(kQueueReserveDivisor)) {
+  const bool is_queue_large = (state->queue.size() + 1) * header.len > kMinQueueBytesAtAddressSpaceLimit;
+  if (request_class == RequestClass::kWrite && is_queue_large && is_address_space_low(kQueueReserveDivisor)) {
     refuse_write(descriptor_, header);
   } else {
     enqueue_request(*state, copy_request(request, payload));

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/hash.h"
+
 namespace sparsefs::net {
 
 SteadyClock::duration Backoff::draw_delay(std::minstd_rand& generator) {
@@ -17,7 +19,8 @@ bool Backoff::wait(const CallContext& context) {
 }
 
 std::minstd_rand& get_jitter_generator() {
-  thread_local std::minstd_rand generator(std::random_device{}());
+  // std::random_device can need a descriptor, and throws at the limit.
+  thread_local std::minstd_rand generator(std::hash<std::string>()(generate_random_id()));
   return generator;
 }
 

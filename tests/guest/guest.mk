@@ -4,6 +4,9 @@ GUEST_KERNELS ?= linux-image-amd64 linux-image-6.12-amd64
 GUEST_SHARD_COUNT ?= 6
 GUEST_TESTS ?= $(addprefix tests/integration/,semantics/test_unfinished_saves.py faults/test_killed_callers.py \
   faults/test_fatal_signals.py faults/test_unreadable_files.py faults/test_hidden_processes.py semantics/test_surviving_processes.py faults/test_mount_memory.py \
+  $(addprefix faults/test_mount_life_cycle.py::test_,kill_of_a_mount_and_its_helper_releases_its_callers \
+  crash_of_a_mount_in_a_user_namespace_releases_its_callers) \
+  $(addprefix faults/test_crash_recovery.py::test_nested_mount_survives_a_lookup_,that_times_out during_a_crash) \
   faults/test_untraceable_callers.py semantics/test_unusual_callers.py \
   $(patsubst %,semantics/test_%.py,flush kernel_interface page_cache mixed_operations truncation refusals locks killed_writers \
   lock_coverage restarted_jobs page_prefill readers_beside_writers calls_without_changes kernel_size mapped_stores))

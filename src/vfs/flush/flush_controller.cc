@@ -235,9 +235,11 @@ void FlushController::record_loaded_changes() {
 }
 
 void FlushController::update_mapped_state() {
+  // A stop writes them back.
+  const bool has_cached_pages = !is_stopped_ && node_->get_page_cache().may_have_cached_pages();
   discards_.set_mapped(std::ranges::any_of(writers_.list_handles(), [&](const FileHandle* handle) {
     // A store to a cached page needs no request.
-    return handle->is_mappable() && (handle->is_mapped() || node_->get_page_cache().may_have_cached_pages());
+    return handle->is_mappable() && (handle->is_mapped() || has_cached_pages);
   }));
 }
 
@@ -440,6 +442,7 @@ void FlushController::stop_file(bool is_connected) {
 void FlushController::record_stop(bool may_have_torn_write) {
   MutexLock lock(mutex_);
   is_stopped_ = true;
+  if (!may_have_torn_write) update_mapped_state();
   if (may_have_torn_write) state_.record_failure(ClosePhase::kCloseFailed);
   DeathPolicy policy =
       node_->get_commit_policy() == CommitPolicy::kFsync ? DeathPolicy::kAbandon : DeathPolicy::kCommitAtOnce;
@@ -789,7 +792,11 @@ void FlushController::resolve_failure() {
     // The last RELEASE of these handles settles the changes, unless an open comes first.
     const bool may_be_flushed =
         is_requested ? !is_abandoned && writers_.has_active_writer() : !affected_handles.empty();
-    const bool has_living_writer = writers_.has_active_writer();
+    std::vector<FileHandle*> changed_handles = writers_.list_handles();
+    if (!writers_.has_active_writer()) {
+      std::erase_if(changed_handles,
+                    [&](FileHandle* handle) REQUIRES(mutex_) { return !writers_.has_pending_change(*handle); });
+    }
     const FailureAction resolution = state_.resolve(file->get_state(), may_be_flushed && !is_stopped_);
     if (state_.get_phase() != ClosePhase::kNormal) return;
     const std::optional<ProcessTime> failure_time = std::exchange(unreported_failure_time_, std::nullopt);
@@ -817,7 +824,7 @@ void FlushController::resolve_failure() {
     }
     process_by_thread_.clear();
     // First, so that a read which finds the changes gone also finds its handle revoked.
-    if (has_living_writer) std::ranges::for_each(affected_handles, &FileHandle::record_lost_changes);
+    for (FileHandle* handle : changed_handles) handle->record_lost_changes();
     for (FileHandle* handle : affected_handles) handle->mark_revoked();
     shared_.revoked_handle_count += affected_handles.size();
     shared_.drafts.save_draft(std::move(discard), file->discard_changes());
@@ -865,12 +872,10 @@ Status FlushController::detect_unsynced_close(FirstSaveAction action) {
     if (handles.empty() || has_failure()) return std::nullopt;
     const overlay::FileState file = handles.front()->get_file()->get_state();
     const bool is_kept = file.committed_size == 0 && (action == FirstSaveAction::kKeep || file.size == 0);
-    if (!file.is_dirty || is_kept) return std::nullopt;
-    may_be_mapped = std::ranges::any_of(handles, &FileHandle::is_mappable);
-    std::optional<std::set<ProcessId>> process_ids = writers_.list_possible_holders();
     // An inheritor that stores to a mapping becomes a writer only at its close.
-    if (process_ids) process_ids->merge(node_->get_page_faults().list_processes());
-    return process_ids;
+    if (!file.is_dirty || is_kept || node_->get_page_faults().has_processes()) return std::nullopt;
+    may_be_mapped = std::ranges::any_of(handles, &FileHandle::is_mappable);
+    return writers_.list_possible_holders();
   };
   std::optional<std::set<ProcessId>> holder_ids;
   {

@@ -188,10 +188,11 @@ def test_refused_lmdb_transaction_does_not_fail_a_later_sync(testbed):
     testbed.open_file(testbed.local / "data.mdb").fsync()
 
 
-def test_logger_can_remove_its_own_incomplete_row(testbed):
+@pytest.mark.parametrize("rows", [b"", b"local\n"])
+def test_logger_can_remove_its_own_incomplete_row(testbed, rows):
     testbed.cluster.run("policy", "set", testbed.remote / "", "conflict=append")
     with (testbed.local / "log").open("ab", buffering=0) as log:
-        log.write(b"local\nhalf")
+        log.write(rows + b"half")
         (testbed.remote / "log").write_bytes(b"remote\n")
-        log.truncate(len(b"local\n"))
-    testbed.assert_head(b"remote\nlocal\n", "log")
+        log.truncate(len(rows))
+    testbed.assert_head(b"remote\n" + rows, "log")
