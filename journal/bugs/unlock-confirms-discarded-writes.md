@@ -13,3 +13,6 @@
 **Mistake.** The first version also failed a holder that had lost no write, as a model that tested it found:
 `test_killed_waiter_does_not_fail_the_unlock_of_a_holder_without_changes`.
 The second looked only at the locked handle, and missed writes through another descriptor. Any living writer's lost changes now count.
+
+**Still open.** With `commit=fsync`, writes through a second descriptor that was closed before the discard:
+`test_unlock_reports_the_discard_of_a_closed_second_descriptor`, expected to fail.

@@ -208,3 +208,17 @@ def test_concurrent_shell_locks_get_no_error_with_commit_fsync(testbed):
     set_policy(testbed, "commit=fsync")
     script = "for job in 1 2 3 4; do for round in $(seq 20); do (flock 9; /bin/true) 9>lock; done & done; wait"
     assert subprocess.run(["bash", "-c", script], cwd=testbed.local / "", capture_output=True, check=True).stderr == b""
+
+
+@pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="no handle of the discarded writes is left after its RELEASE"
+)
+def test_unlock_reports_the_discard_of_a_closed_second_descriptor(testbed):
+    testbed.publish_file(size=10)
+    set_policy(testbed, "commit=fsync")
+    holder = Job(testbed).run_statements("fd = os.open(path, os.O_RDWR); fcntl.flock(fd, fcntl.LOCK_EX)")
+    worker = Job(testbed).run_statements("os.pwrite(os.open(path, os.O_WRONLY), b'K', 3)")
+    holder.run_statements("other = os.open(path, os.O_WRONLY); os.write(other, b'N'); os.close(other)")
+    worker.kill_process()
+    Job(testbed).run_statements("os.open(path, os.O_RDONLY)")
+    holder.run_statements("fcntl.flock(fd, fcntl.LOCK_UN)", errno.EIO)
