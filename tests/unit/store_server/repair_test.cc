@@ -111,33 +111,39 @@ TEST_F(RepairTest, AddingAndDrainingANodeMoveOnlyItsShare) {
   put_settled_chunks(36);
   const uint64_t fragment_count = count_fragments();
   EXPECT_ERROR(store::drain_store_node(etcd, "store-0", 6, context), kInvalidArgument);
-  // Only a fragment that is on neither of its candidates may move.
-  const auto count_misplaced_fragments = [&] {
+  // Only a fragment that is on neither of its candidates may move, and it goes to the newer one.
+  const auto list_move_targets = [&] {
     store::PlacementCache placement(etcd, unwrap(store::read_placement_map(etcd, context)), 1h);
     store::NodeClient client(*server.http, placement);
     const auto map = placement.get_map();
     const std::array<store::GroupCells, 2> all_groups{{{0}, {store::kGroupCount - 1}}};
     const auto holders =
         store::IndexComparison(client, map, map->list_serving_nodes(), {}).list_cells(all_groups, context);
-    return std::ranges::count_if(holders, [&](const store::FragmentHolder& holder) {
-      const auto& [layout, index] = holder.fragment.id;
-      return !std::ranges::contains(
-          map->place_chunk(layout.chunk.key.id, layout.count_fragments()).get_candidates(index), holder.node);
-    });
+    std::vector<store::NodeIndex> targets;
+    for (const auto& [fragment, node] : holders) {
+      const auto& [layout, index] = fragment.id;
+      const store::Placement chunk_nodes = map->place_chunk(layout.chunk.key.id, layout.count_fragments());
+      if (!std::ranges::contains(chunk_nodes.get_candidates(index), node))
+        targets.push_back(chunk_nodes.newest_nodes[index]);
+    }
+    return targets;
   };
   add_node();
-  const uint64_t count_after_join = count_misplaced_fragments();
+  const std::vector<store::NodeIndex> join_targets = list_move_targets();
   const uint64_t moved_count = repair_until_settled();
-  EXPECT_EQ(moved_count, count_after_join);
+  EXPECT_EQ(moved_count, join_targets.size());
   EXPECT_GT(moved_count, 0);
-  EXPECT_EQ(moved_count, get_node_status(6).fragment_count);
+  // The primary node that the new one displaces can displace an alternate in turn, which a put may have chosen by load.
+  const uint64_t gained_count = get_node_status(6).fragment_count;
+  EXPECT_EQ(gained_count, std::ranges::count(join_targets, 6));
+  EXPECT_LE(moved_count, gained_count * 3 / 2);
 
   const uint64_t drained_count = get_node_status(0).fragment_count;
   EXPECT_ERROR(store::remove_store_node(*server.http, etcd, "store-0", false, context), kNotEmpty);
   unwrap(store::drain_store_node(etcd, "store-0", 6, context));
   EXPECT_ERROR(store::remove_store_node(*server.http, etcd, "store-0", false, context), kNotEmpty);
   // An alternate that takes the place of the drained node hands over the fragment that it had.
-  const uint64_t count_after_drain = count_misplaced_fragments();
+  const uint64_t count_after_drain = list_move_targets().size();
   const uint64_t written_count = repair_until_settled();
   EXPECT_EQ(written_count, count_after_drain);
   EXPECT_LE(written_count, drained_count * 3 / 2);
