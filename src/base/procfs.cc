@@ -195,6 +195,16 @@ Result<std::vector<FileIdentity>> list_open_files(TaskId id) {
   });
 }
 
+Result<uint64_t> read_open_file_size(TaskId id, int descriptor) {
+  const std::string path = make_path(id, std::format("fd/{}", descriptor));
+  struct statx attributes{};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_SIZE, &attributes) != 0) {
+    return make_system_error("cannot read the size of " + path);
+  }
+  if (!S_ISREG(attributes.stx_mode)) return make_error(ErrorCode::kUnsupported, "{} is not a regular file", path);
+  return attributes.stx_size;
+}
+
 Result<std::vector<Mapping>> list_mappings(TaskId id, uint64_t end_address) {
   return run_despite_descriptor_limit([&]() -> Result<std::vector<Mapping>> {
     const std::string path = make_path(id, "maps");
@@ -229,6 +239,19 @@ Result<std::vector<Mapping>> list_shared_writable_mappings(TaskId id) {
     std::erase_if(mappings, [](const Mapping& mapping) { return !mapping.is_writable || !mapping.is_shared; });
     return mappings;
   });
+}
+
+Result<bool> has_resident_shared_page(TaskId id, FileIdentity file) {
+  std::istringstream lines(TRY(read_text(make_path(id, "smaps"))));
+  bool is_selected = false;
+  for (std::string line; std::getline(lines, line);) {
+    if (const std::optional<Mapping> mapping = parse_mapping(line)) {
+      is_selected = mapping->file == file && mapping->is_shared && mapping->is_writable;
+    } else if (WordReader words(line); is_selected && words.read_word() == "Rss:" && words.read_number() > 0) {
+      return true;
+    }
+  }
+  return false;
 }
 
 Result<bool> has_io_ring(TaskId id) {

@@ -143,10 +143,14 @@ Result<std::filesystem::path> read_link(TaskId id, std::string_view name);
 // The files of the task's descriptors. Sends no request to their filesystems, and leaves out a file that has no cached
 // attributes. Can wait for an exec.
 Result<std::vector<FileIdentity>> list_open_files(TaskId id);
+// The cached size of the regular file behind `descriptor`. Sends no request either, and can wait for an exec.
+Result<uint64_t> read_open_file_size(TaskId id, int descriptor);
 // The mappings that begin below `end_address`, in address order. Waits for an exec and for the mmap lock.
 Result<std::vector<Mapping>> list_mappings(TaskId id, uint64_t end_address = UINT64_MAX);
-// These two wait likewise. From Linux 6.11 on, the first does not format the other mappings, and is far faster.
+// These three wait likewise. From Linux 6.11 on, the first does not format the other mappings, and is far faster.
 Result<std::vector<Mapping>> list_shared_writable_mappings(TaskId id);
+// Whether the task's page table has a page of a shared writable mapping of `file`. Walks the whole page table.
+Result<bool> has_resident_shared_page(TaskId id, FileIdentity file);
 // Whether the task has mapped a ring of io_uring or of io_setup(2).
 Result<bool> has_io_ring(TaskId id);
 // Waits for an exec, for the mmap lock and for the kernel's cgroup mutex. Yama restricts none of these files.

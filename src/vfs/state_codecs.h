@@ -214,6 +214,7 @@ struct StateCodec<vfs::WriterTable> {
     TRANSFER_MEMBER(positioned_write_epoch_);
     TRANSFER_MEMBER(unlocked_change_epoch_);
     TRANSFER_MEMBER(open_count_);
+    TRANSFER_MEMBER(mapped_handle_count_);
   }
 };
 
@@ -228,7 +229,7 @@ struct StateCodec<vfs::HandleList> {
   }
 };
 
-// Not carried: tasks_, deaths_, running_change_count_, is_resolution_postponed_, is_stopped_.
+// Not carried: tasks_, deaths_, running_change_count_, is_resolution_postponed_, is_stopped_, mapping_check_budget_.
 // last_author_ and marker_ are caches.
 template <>
 struct StateCodec<vfs::FlushController> {

@@ -212,11 +212,25 @@ void FlushController::record_mapping() {
 }
 
 void FlushController::detect_mappings() {
-  for (const auto& [handle, opener_id] : query_writers(std::mem_fn(&WriterTable::list_unmapped_handles))) {
-    if (!services_.processes.has_writable_mapping(opener_id, get_inode_id()).value_or(true)) continue;
+  MappingCheck check;
+  {
     MutexLock lock(mutex_);
-    writers_.record_possible_mapping(handle);
+    check = writers_.begin_mapping_check(mapping_check_budget_.is_exhausted(SteadyClock::now()));
   }
+  for (const auto& [handle, opener_id] : check.openers) {
+    const auto start_time = SteadyClock::now();
+    const bool may_have_mapping = services_.processes.has_writable_mapping(opener_id, get_inode_id()).value_or(true);
+    MutexLock lock(mutex_);
+    mapping_check_budget_.record_inspection(start_time, SteadyClock::now());
+    writers_.record_mapping_check(check, handle, may_have_mapping);
+  }
+  if (check.first_mapped_handle == nullptr || node_->get_commit_policy() != CommitPolicy::kClose) return;
+  // A child of one of those openers may have mapped its handle.
+  MappingProcesses mappers = services_.processes.list_mapping_processes(
+      get_inode_id(), query_writers(std::mem_fn(&WriterTable::get_first_open_tick_count)));
+  mappers.ids.erase(check.first_mapper_id);
+  MutexLock lock(mutex_);
+  if (mappers.is_complete && mappers.ids.empty()) writers_.record_only_mapper(check);
 }
 
 void FlushController::record_loaded_changes() {
@@ -872,10 +886,12 @@ Status FlushController::detect_unsynced_close(FirstSaveAction action) {
     if (handles.empty() || has_failure()) return std::nullopt;
     const overlay::FileState file = handles.front()->get_file()->get_state();
     const bool is_kept = file.committed_size == 0 && (action == FirstSaveAction::kKeep || file.size == 0);
-    // An inheritor that stores to a mapping becomes a writer only at its close.
-    if (!file.is_dirty || is_kept || node_->get_page_faults().has_processes()) return std::nullopt;
+    if (!file.is_dirty || is_kept) return std::nullopt;
     may_be_mapped = std::ranges::any_of(handles, &FileHandle::is_mappable);
-    return writers_.list_possible_holders();
+    std::optional<std::set<ProcessId>> process_ids = writers_.list_possible_holders();
+    // An inheritor that stores to a mapping becomes a writer only at its close.
+    if (process_ids) process_ids->merge(node_->get_page_faults().list_processes());
+    return process_ids;
   };
   std::optional<std::set<ProcessId>> holder_ids;
   {
@@ -884,6 +900,11 @@ Status FlushController::detect_unsynced_close(FirstSaveAction action) {
   }
   if (!holder_ids) return {};
   const Result<bool> is_held = has_writable_holder(services_.processes, *holder_ids, get_inode_id(), may_be_mapped);
+  if (!is_held.value_or(false) && may_be_mapped && node_->get_page_cache().may_have_cached_pages() &&
+      has_active_mapping_inheritor(services_.processes, get_inode_id(),
+                                   query_writers(std::mem_fn(&WriterTable::get_first_open_tick_count)))) {
+    return {};
+  }
   MutexLock lock(mutex_);
   if (list_holders() == holder_ids && !TRY(is_held)) state_.record_failure(ClosePhase::kUnsynced);
   return {};

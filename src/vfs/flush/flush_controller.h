@@ -11,6 +11,7 @@
 #include "vfs/flush/writer_table.h"
 #include "vfs/inode/handle_list.h"
 #include "vfs/inode/running_change.h"
+#include "vfs/process/inspection_budget.h"
 #include "vfs/process/process_registry.h"
 
 namespace sparsefs::vfs {
@@ -241,6 +242,7 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   std::shared_ptr<const metadata::Author> last_author_ GUARDED_BY(mutex_);  // Saves a copy for each write.
   ExitWatches exit_watches_ GUARDED_BY(mutex_);                             // Any writer may use a ring.
   std::set<ProcessId> ring_writers_ GUARDED_BY(mutex_);  // The keys of `exit_watches_` at the last handover.
+  InspectionBudget mapping_check_budget_ GUARDED_BY(mutex_);
   ProcessTime last_kill_time_ GUARDED_BY(mutex_);
   Deadline release_deadline_ GUARDED_BY(mutex_);  // For wait_for_last_release().
   // Of the first pending failure whose writer got no error.

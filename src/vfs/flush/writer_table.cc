@@ -54,9 +54,13 @@ void WriterTable::record_writeback(FileHandle& handle) {
   if (!handle.get_node()->is_locked()) unlocked_change_epoch_ = writeback_epoch_;
   const auto found = handles_.find(&handle);
   const uint64_t first_unmapped_open = found == handles_.end() ? 0 : found->second.first_open_after_mapping;
+  const uint64_t mapping_number = found == handles_.end() ? 0 : found->second.mapping_number;
   for (auto& [other_handle, record] : handles_) {
     if (first_unmapped_open != 0 && record.open_number >= first_unmapped_open) continue;
-    record.possible_store_epoch = writeback_epoch_;
+    // Had `other_handle` been mapped after that check, the writeback would name it.
+    const bool is_checked = mapping_number != 0 && record.checked_mapping_number >= mapping_number;
+    if (!is_checked || !found->second.was_only_mapping) record.possible_store_epoch = writeback_epoch_;
+    record.opener_may_have_mapping |= record.has_skipped_check && !is_checked;
     // Neither mmap() has dropped the cached pages, so no page read need have followed them.
     record.opener_may_have_mapping |=
         handle.get_mode() == HandleMode::kPageCache && other_handle->get_mode() == HandleMode::kPageCache;
@@ -66,8 +70,48 @@ void WriterTable::record_writeback(FileHandle& handle) {
   found->second.killed_holder_epoch = 0;
 }
 
-void WriterTable::record_possible_mapping(FileHandle* handle) {
-  if (const auto found = handles_.find(handle); found != handles_.end()) found->second.opener_may_have_mapping = true;
+MappingCheck WriterTable::begin_mapping_check(bool skips_repetitions) {
+  MappingCheck check;
+  size_t mapped_count = 0;
+  for (auto& [handle, record] : handles_) {
+    if (!handle->is_mappable() || !handle->is_mapped()) continue;
+    ++mapped_count;
+    if (record.mapping_number != 0) continue;
+    record.mapping_number = ++mapped_handle_count_;
+    check.first_mapped_handle = handle;
+    check.first_mapper_id = find_opener(record).value_or(kUnknownProcess);
+  }
+  check.mapped_handle_count = mapped_handle_count_;
+  bool has_other_opener = false;
+  for (auto& [handle, record] : handles_) {
+    if (!handle->is_mappable() || may_opener_have_mapping(*handle, record)) continue;
+    if (skips_repetitions && record.checked_mapping_number == mapped_handle_count_) {
+      record.has_skipped_check = true;
+    } else if (const std::optional<ProcessId> opener_id = find_opener(record)) {
+      check.openers[handle] = *opener_id;
+      has_other_opener |= *opener_id != check.first_mapper_id;
+    }
+  }
+  if (mapped_count > 1 || !has_other_opener) check.first_mapped_handle = nullptr;
+  return check;
+}
+
+void WriterTable::record_mapping_check(const MappingCheck& check, FileHandle* handle, bool may_have_mapping) {
+  const auto found = handles_.find(handle);
+  if (found == handles_.end()) return;
+  HandleRecord& record = found->second;
+  record.opener_may_have_mapping |= may_have_mapping;
+  record.checked_mapping_number = std::max(record.checked_mapping_number, check.mapped_handle_count);
+}
+
+void WriterTable::record_only_mapper(const MappingCheck& check) {
+  const auto found = handles_.find(check.first_mapped_handle);
+  if (found != handles_.end()) found->second.was_only_mapping = true;
+}
+
+std::optional<ProcessId> WriterTable::find_opener(const HandleRecord& record) {
+  const auto opener = std::ranges::find_if(record.processes, &ProcessRecord::is_opener);
+  return opener == record.processes.end() ? std::nullopt : std::optional(opener->process.id);
 }
 
 void WriterTable::remove_other_descriptor(const FileHandle& closed_handle, ProcessId process_id) {
@@ -159,14 +203,12 @@ std::vector<FileHandle*> WriterTable::list_handles() const {
   return handles;
 }
 
-std::map<FileHandle*, ProcessId> WriterTable::list_unmapped_handles() const {
-  std::map<FileHandle*, ProcessId> openers;
+uint64_t WriterTable::get_first_open_tick_count() const {
+  uint64_t tick_count = UINT64_MAX;
   for (const auto& [handle, record] : handles_) {
-    if (!handle->is_mappable() || may_opener_have_mapping(*handle, record)) continue;
-    const auto opener = std::ranges::find_if(record.processes, &ProcessRecord::is_opener);
-    if (opener != record.processes.end()) openers[handle] = opener->process.id;
+    if (handle->is_mappable()) tick_count = std::min(tick_count, handle->get_opener_facts().open_tick_count);
   }
-  return openers;
+  return tick_count;
 }
 
 std::set<ProcessId> WriterTable::list_active_writers() const {

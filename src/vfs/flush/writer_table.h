@@ -25,6 +25,15 @@ enum class ChangeKind {
   kTruncation,
 };
 
+// The reads of /proc that must precede the reply to a page read.
+struct MappingCheck {
+  std::map<FileHandle*, ProcessId> openers;  // Of O_RDWR handles. None has had a usable mapping so far.
+  uint64_t mapped_handle_count = 0;
+  // Set once for the file's first mapped handle, if handles of other processes were opened before that mapping.
+  FileHandle* first_mapped_handle = nullptr;
+  ProcessId first_mapper_id = kUnknownProcess;
+};
+
 // The writable handles of one file, and the processes that opened them or changed the file through them.
 //
 // The kernel sends FLUSH for every descriptor that goes away, so a process that has closed none since its open or its
@@ -43,8 +52,12 @@ class WriterTable {
 
   void record_change(FileHandle& handle, ProcessIdentity process, ChangeKind kind);
   void record_writeback(FileHandle& handle);
-  // `handle` is from list_unmapped_handles(), and may have been released since.
-  void record_possible_mapping(FileHandle* handle);
+  // With `skips_repetitions`, leaves out the openers that were checked since the last handle was found to be mapped.
+  MappingCheck begin_mapping_check(bool skips_repetitions);
+  // In these two, the handles of `check` may have been released since.
+  void record_mapping_check(const MappingCheck& check, FileHandle* handle, bool may_have_mapping);
+  // No process but `check.first_mapper_id` had a shared writable mapping.
+  void record_only_mapper(const MappingCheck& check);
   // The writable descriptors of the file that the opener of `handle` had before that open.
   void add_other_descriptors(FileHandle& handle, size_t count) {
     handles_.at(&handle).other_descriptor_count += static_cast<int64_t>(count);
@@ -74,8 +87,8 @@ class WriterTable {
   // `may_miss_close`: a page writeback has failed.
   ReleaseFacts get_release_facts(FileHandle& handle, bool has_failure, bool may_miss_close) const;
   std::vector<FileHandle*> list_handles() const;
-  // The O_RDWR handles whose opener has certainly had no usable mapping so far, each with that opener.
-  std::map<FileHandle*, ProcessId> list_unmapped_handles() const;
+  // Of the oldest O_RDWR handle. See OpenerFacts.
+  uint64_t get_first_open_tick_count() const;
   std::set<ProcessId> list_active_writers() const;
   // Whether a writer with a pending change certainly still holds the file; with `process_id`, whether that one does.
   bool has_active_writer(std::optional<ProcessId> process_id = {}) const;
@@ -139,6 +152,10 @@ class WriterTable {
     uint64_t open_number = 0;
     uint64_t first_open_after_mapping = 0;  // The `open_number` of a later handle, or 0.
     FlushGeneration possible_store_epoch = 0;
+    uint64_t mapping_number = 0;          // Its index, from 1, among the handles that were found to be mapped, or 0.
+    uint64_t checked_mapping_number = 0;  // The highest one at the last check of its opener.
+    bool has_skipped_check = false;
+    bool was_only_mapping = false;  // See record_only_mapper().
   };
 
   // Writeback does not say whose mapping the stores came from.
@@ -146,6 +163,8 @@ class WriterTable {
   // Also counts stores that have not arrived: before Linux 6.16, munmap and exit only queue their writeback.
   bool may_have_stores(FileHandle& handle) const;
   static bool may_opener_have_mapping(const FileHandle& handle, const HandleRecord& record);
+  // Nothing once the opener has exited.
+  static std::optional<ProcessId> find_opener(const HandleRecord& record);
   bool are_stores_foreign(FileHandle& handle, ProcessIdentity process) const;
   bool is_writer(const HandleRecord& handle, const ProcessRecord& process) const;
   // A process with a pending change may still hold a duplicate, whose close must be a flush.
@@ -159,6 +178,7 @@ class WriterTable {
   FlushGeneration positioned_write_epoch_ = 0;
   FlushGeneration unlocked_change_epoch_ = 0;
   uint64_t open_count_ = 0;
+  uint64_t mapped_handle_count_ = 0;
 };
 
 }  // namespace sparsefs::vfs

@@ -17,4 +17,9 @@ Result<bool> has_writable_holder(ProcessInspector& processes, const std::set<Pro
   return make_error(ErrorCode::kIo, "/proc does not show whether the writers of inode {} have closed it", inode_id);
 }
 
+bool has_active_mapping_inheritor(ProcessInspector& processes, metadata::InodeId inode_id, uint64_t open_tick_count) {
+  return std::ranges::any_of(processes.list_mapping_processes(inode_id, open_tick_count).ids,
+                             [&](ProcessId process_id) { return processes.has_used_mapping(process_id, inode_id); });
+}
+
 }  // namespace sparsefs::vfs

@@ -105,6 +105,12 @@ std::optional<bool> has_writable_mapping(TaskId id, procfs::FileIdentity file) {
   return std::ranges::contains(*mappings, file, &procfs::Mapping::file);
 }
 
+std::optional<bool> has_used_mapping(TaskId id, procfs::FileIdentity file) {
+  const Result<bool> has_page = procfs::has_resident_shared_page(find_running_thread(id), file);
+  if (has_page) return *has_page;
+  return procfs::is_absent(id) ? std::optional(false) : std::nullopt;
+}
+
 // Many kernels are built without /proc/PID/task/TID/children.
 std::vector<ProcessId> list_descendants(ProcessId process_id) {
   std::multimap<ProcessId, ProcessId> children_by_parent;

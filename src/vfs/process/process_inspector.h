@@ -59,6 +59,12 @@ struct ProcessTime {
   auto operator<=>(const ProcessTime&) const = default;
 };
 
+// The processes that have a shared writable mapping of one file.
+struct MappingProcesses {
+  std::set<ProcessId> ids;
+  bool is_complete = false;  // False if a process could not be inspected.
+};
+
 // Tells how one process has ended, without a request from it. Thread-safe.
 class ExitWatch {
  public:
@@ -79,8 +85,8 @@ class ProcessInspector {
   // The range that the thread's read(2), or a variant of it, asks for; of length 0 for readv(2) and for a thread that
   // runs or is in another call. Nothing in a page fault, and if unknown.
   virtual std::optional<ByteRange> find_read_call_range(ThreadId thread_id) = 0;
-  // The range that the thread's write(2), or a variant, transfers, if its handle has no O_APPEND. Nothing for any other
-  // call, for one with fewer than `min_buffer_count` buffers, and if unknown.
+  // The range that the thread's write(2), a variant, or sendfile(2) transfers, if its handle has no O_APPEND. Nothing
+  // for any other call, for a write with fewer than `min_buffer_count` buffers, and if unknown.
   virtual std::optional<ByteRange> find_write_call_range(ThreadId thread_id, size_t min_buffer_count) = 0;
   // Waits for the mmap lock of the process, so neither a page read nor a writeback may call it.
   // The mappings that receive `source_range` of the file that the thread is reading, whose st_ino is
@@ -145,6 +151,13 @@ class ProcessInspector {
   virtual std::optional<size_t> count_writable_descriptors(ProcessId process_id, metadata::InodeId inode_id) = 0;
   // Whether the process has a shared writable mapping of that file. False if it is gone, and nothing if unknown.
   virtual std::optional<bool> has_writable_mapping(ProcessId process_id, metadata::InodeId inode_id) = 0;
+  // Of the processes that have started since the given tick, and so can have inherited a handle that was opened then.
+  // Reads the start time of every process.
+  virtual MappingProcesses list_mapping_processes(metadata::InodeId /*inode_id*/, uint64_t /*min_start_tick_count*/) {
+    return {};
+  }
+  // Whether the page table of the process has a page of such a mapping. fork(2) copies none. True if unknown.
+  virtual bool has_used_mapping(ProcessId /*process_id*/, metadata::InodeId /*inode_id*/) { return true; }
   // Whether the only handle of that file, which `opener_id` opened, has a lease of F_SETLEASE. False if unknown.
   virtual bool has_lease(ThreadId /*opener_id*/, metadata::InodeId /*inode_id*/) { return false; }
   // Whether a descendant has a writable descriptor of the file that survives exec. Reads the status of every process.

@@ -14,16 +14,17 @@ namespace {
 
 // For questions whose answer for an unknown call only costs time.
 constexpr Duration kShortTimeout{200};
+constexpr Duration kMappingSearchTimeout{2000};
 
 // Runs `read` on another thread, because it needs the caller's mmap lock, and an mmap() that holds it can wait for this
 // request. Returns an empty value after a timeout.
 template <typename Function>
-std::invoke_result_t<Function> read_caller_memory(ThreadPool& pool, Function read) {
+std::invoke_result_t<Function> read_caller_memory(ThreadPool& pool, Function read, Duration timeout = kShortTimeout) {
   if (pool.is_saturated()) return {};
   std::packaged_task task(std::move(read));
   auto result = task.get_future();
   pool.submit(std::move(task));
-  if (result.wait_for(kShortTimeout) != std::future_status::ready) return {};
+  if (result.wait_for(timeout) != std::future_status::ready) return {};
   return result.get();
 }
 
@@ -36,10 +37,13 @@ std::optional<SystemCall> ProcfsInspector::find_system_call(ThreadId thread_id, 
 }
 
 std::optional<ByteRange> ProcfsInspector::find_write_call_range(ThreadId thread_id, size_t min_buffer_count) {
-  constexpr uint64_t kMaxCallLength = 0x7ffff000;  // MAX_RW_COUNT.
   if (!can_inspect(thread_id)) return std::nullopt;
   const Result<SystemCall> system_call = procfs::read_recurring_system_call(thread_id, kBlockedCallerTimeout);
-  const auto call = system_call ? decode_write_call(*system_call) : std::nullopt;
+  if (!system_call) return std::nullopt;
+  if (const auto copy = decode_sendfile_call(*system_call)) {
+    return read_caller_memory(memory_pool_, [thread_id, call = *copy] { return find_sendfile_range(thread_id, call); });
+  }
+  const auto call = decode_write_call(*system_call);
   if (!call || (call->is_vector() ? call->count : 1) < min_buffer_count) return std::nullopt;
   const auto offset = find_start_offset(thread_id, *call);
   if (!offset) return std::nullopt;
@@ -159,6 +163,33 @@ std::optional<bool> ProcfsInspector::has_writable_mapping(ProcessId process_id, 
   if (!can_inspect(process_id)) return std::nullopt;
   const procfs::FileIdentity file{kernel_cache_.get_device(), inode_id};
   return read_caller_memory(memory_pool_, [=] { return vfs::has_writable_mapping(process_id, file); });
+}
+
+MappingProcesses ProcfsInspector::list_mapping_processes(metadata::InodeId inode_id, uint64_t min_start_tick_count) {
+  constexpr int kMaxTimeoutCount = 3;
+  const auto process_ids = procfs::list_processes();
+  if (!is_procfs_usable_ || !process_ids) return {};
+  const procfs::FileIdentity file{kernel_cache_.get_device(), inode_id};
+  const Deadline deadline = make_deadline(kMaxTimeoutCount * kMappingSearchTimeout);
+  MappingProcesses result{.is_complete = true};
+  for (const ProcessId process_id : *process_ids) {
+    if (SteadyClock::now() >= deadline) return {.ids = std::move(result.ids)};
+    const auto inspect_process = [=]() -> std::optional<bool> {
+      const auto statistics = procfs::read_statistics(process_id);
+      if (statistics && statistics->start_time < min_start_tick_count) return false;
+      return vfs::has_writable_mapping(process_id, file);
+    };
+    const std::optional<bool> has_mapping = read_caller_memory(memory_pool_, inspect_process, kMappingSearchTimeout);
+    result.is_complete &= has_mapping.has_value();
+    if (has_mapping.value_or(false)) result.ids.insert(process_id);
+  }
+  return result;
+}
+
+bool ProcfsInspector::has_used_mapping(ProcessId process_id, metadata::InodeId inode_id) {
+  const procfs::FileIdentity file{kernel_cache_.get_device(), inode_id};
+  const auto inspect_process = [=] { return vfs::has_used_mapping(process_id, file); };
+  return read_caller_memory(memory_pool_, inspect_process, kMappingSearchTimeout).value_or(true);
 }
 
 bool ProcfsInspector::has_lease(ThreadId opener_id, metadata::InodeId inode_id) {

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <utility>
 
 namespace sparsefs::vfs {
 namespace {
@@ -197,6 +198,32 @@ std::optional<TransferCall> decode_read_call(const SystemCall& call) {
 
 std::optional<TransferCall> decode_write_call(const SystemCall& call) {
   return decode_transfer(call, kWriteNumbers, kI386WriteNumbers);
+}
+
+std::optional<SendfileCall> decode_sendfile_call(const SystemCall& call) {
+  if (get_number(call) != SYS_sendfile) return std::nullopt;
+  return SendfileCall{.target_descriptor = static_cast<int>(call.arguments[0]),
+                      .source_descriptor = static_cast<int>(call.arguments[1]),
+                      .offset_address = call.arguments[2],
+                      .count = call.arguments[3]};
+}
+
+// The kernel stores the new offsets only when the call returns.
+std::optional<ByteRange> find_sendfile_range(procfs::TaskId thread_id, const SendfileCall& call) {
+  const auto target = procfs::read_descriptor_state(thread_id, call.target_descriptor);
+  const auto source = procfs::read_descriptor_state(thread_id, call.source_descriptor);
+  const uint64_t source_size = procfs::read_open_file_size(thread_id, call.source_descriptor).value_or(0);
+  // With O_DSYNC, the kernel syncs each request. A file of sysfs has fewer bytes than its size of one page.
+  if (!target || !source || (target->open_flags & O_DSYNC) != 0 || std::cmp_less_equal(source_size, getpagesize())) {
+    return std::nullopt;
+  }
+  uint64_t source_offset = source->position;
+  const MutableByteSpan offset_bytes(reinterpret_cast<MutableByteSpan::pointer>(&source_offset), sizeof source_offset);
+  if (call.offset_address != 0 && !procfs::read_memory(thread_id, call.offset_address, offset_bytes)) {
+    return std::nullopt;
+  }
+  if (source_offset >= source_size) return std::nullopt;
+  return ByteRange{target->position, std::min({call.count, source_size - source_offset, kMaxCallLength})};
 }
 
 std::optional<uint64_t> find_start_offset(procfs::TaskId thread_id, const TransferCall& call) {

@@ -16,6 +16,7 @@ using procfs::SystemCall;
 
 // How long to wait for the call of a thread that cannot go on before the reply, and so only has to get a CPU to sleep.
 inline constexpr Duration kBlockedCallerTimeout{10000};
+inline constexpr uint64_t kMaxCallLength = 0x7ffff000;  // MAX_RW_COUNT.
 
 // read(2), write(2) or a variant.
 struct TransferCall {
@@ -27,6 +28,13 @@ struct TransferCall {
 
   bool is_vector() const { return vector_word_size > 0; }
   bool operator==(const TransferCall&) const = default;
+};
+
+struct SendfileCall {
+  int target_descriptor = -1;
+  int source_descriptor = -1;
+  uint64_t offset_address = 0;  // Of the source's offset, or 0 if the call uses the file position.
+  uint64_t count = 0;
 };
 
 // For LOOKUP.
@@ -48,7 +56,11 @@ bool is_exec_call(const SystemCall& call);
 std::optional<TransferCall> decode_read_call(const SystemCall& call);
 // For WRITE, and for the READ of a page of the call's buffer.
 std::optional<TransferCall> decode_write_call(const SystemCall& call);
+// For WRITE.
+std::optional<SendfileCall> decode_sendfile_call(const SystemCall& call);
 
+// The range of the target that the call transfers. Nothing if unknown. Waits for the process's mmap lock.
+std::optional<ByteRange> find_sendfile_range(procfs::TaskId thread_id, const SendfileCall& call);
 std::optional<uint64_t> find_start_offset(procfs::TaskId thread_id, const TransferCall& call);
 // The address ranges of the call's buffers. Empty if unknown. Reading a vector waits for the process's mmap lock.
 std::vector<ByteRange> list_call_buffers(procfs::TaskId thread_id, const TransferCall& call);

@@ -310,7 +310,6 @@ def test_crash_of_the_mount_reports_stores_that_had_no_page_fault_in_user_mode(t
 
 
 @requires_shared_mappings
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a second thread counts as an inheritor")
 def test_rename_does_not_publish_the_unsynced_stores_of_a_second_thread(testbed):
     testbed.cluster.run("policy", "set", testbed.local.directory, "commit=fsync")
     base = generate_bytes(2 * MIB)
@@ -326,15 +325,3 @@ def test_rename_does_not_publish_the_unsynced_stores_of_a_second_thread(testbed)
     )
     assert get_errno(os.rename, testbed.local / "model", testbed.local / "model.old") == errno.EIO
     testbed.assert_head(base)
-
-
-@requires_shared_mappings
-@pytest.mark.xfail(strict=True, raises=OSError, reason="an inheritor without a page fault counts as idle")
-def test_rename_keeps_the_stores_that_a_living_inheritor_has_mapped(testbed):
-    publish_synced_file(testbed)
-    testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")
-    Job(testbed).run_statements(
-        "fd = os.open(path, os.O_RDWR); mapping = mmap.mmap(fd, 0); mapping[:3] = b'new'; reader, writer = os.pipe(); "
-        "os.fork() or (os.close(writer), os.read(reader, 1), os._exit(0)); mapping.close(); os.close(fd)"
-    )
-    os.rename(testbed.local / "model", testbed.local / "moved")

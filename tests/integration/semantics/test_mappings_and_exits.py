@@ -6,6 +6,7 @@ import itertools
 import mmap
 import os
 import signal
+import tempfile
 import threading
 import time
 
@@ -149,7 +150,7 @@ def test_killed_child_that_stored_to_a_mapping_leaves_a_draft(testbed):
 
 def run_job_with_writer_thread(connection, path, call, ending):
     """One thread makes one large write. Another one ends the process when it receives a message."""
-    descriptor = os.open(path, os.O_RDWR | (os.O_DSYNC if call == "synchronous_pwrite" else 0))
+    descriptor = os.open(path, os.O_RDWR | (os.O_DSYNC if call.startswith("synchronous") else 0))
     data = b"x" * LARGE_WRITE_SIZE
 
     def write_data():
@@ -158,6 +159,11 @@ def run_job_with_writer_thread(connection, path, call, ending):
             os.write(descriptor, data)
         elif call == "writev":
             os.writev(descriptor, [data[: 2 * MIB], data[2 * MIB :]])
+        elif "sendfile" in call:
+            source = os.open(tempfile.gettempdir(), os.O_RDWR | os.O_TMPFILE)
+            os.pwrite(source, data, 7)
+            os.lseek(source, 7 if call == "sendfile" else 0, os.SEEK_SET)
+            os.sendfile(descriptor, source, None if call == "sendfile" else 7, 2 * LARGE_WRITE_SIZE)
         else:
             os.pwrite(descriptor, data, 1)
         connection.send("written")
@@ -180,6 +186,8 @@ WRITE_CALL_CASES = [
     ("write", "exec"),
     ("writev", "exit"),
     ("synchronous_pwrite", "exit"),
+    ("sendfile", "exit"),
+    ("sendfile_with_offset", "exit"),
 ]
 
 
@@ -217,7 +225,7 @@ def test_close_that_waits_for_a_killed_write_commits_no_part_of_it(testbed):
     assert_same_bytes(head, b"x" * LARGE_WRITE_SIZE if head.startswith(b"x" * 8) else base)
 
 
-@pytest.mark.parametrize(("call", "ending"), WRITE_CALL_CASES)
+@pytest.mark.parametrize(("call", "ending"), [*WRITE_CALL_CASES, ("synchronous_sendfile", "exit")])
 def test_exit_after_a_write_of_another_thread_commits(testbed, call, ending):
     base = publish_synced_file(testbed)
     job = testbed.start_process(run_job_with_writer_thread, testbed.local / "model", call, ending)
