@@ -33,6 +33,7 @@ from support.restricted_mounts import (
     make_mount_command,
     start_restricted_mount,
 )
+from support.sanitizers import exhausts_descriptors
 from support.users import FIRST_UID, UserProcess, requires_root
 
 pytestmark = requires_root
@@ -183,6 +184,7 @@ def exhaust_descriptors(process_id):
         resource.prlimit(process_id, resource.RLIMIT_NOFILE, limits)
 
 
+@exhausts_descriptors
 def test_death_at_the_descriptor_limit_of_the_mount_commits_no_checkpoint_edit(testbed):
     testbed.use_private_mount()
     base = publish_checkpoint(testbed)
@@ -193,6 +195,7 @@ def test_death_at_the_descriptor_limit_of_the_mount_commits_no_checkpoint_edit(t
     assert_edit_is_draft(testbed, base)
 
 
+@exhausts_descriptors
 def test_exit_at_the_descriptor_limit_of_the_mount_commits(testbed):
     testbed.use_private_mount()
     base = publish_checkpoint(testbed)

@@ -14,6 +14,7 @@ import pytest
 
 from harness.processes import get_memory_bytes
 from support.file_model import GIB, KIB, MIB, Mapping, check_libc_result, get_errno, libc
+from support.sanitizers import limits_address_space
 
 SMALL_MEMORY_CONFIG = {
     "mount.staging_size": "16MiB",
@@ -72,7 +73,7 @@ def write_to_each_file(connection, directory, file_count):
     connection.recv()
 
 
-@pytest.mark.skipif("SPARSEFS_TEST_SANITIZER" in os.environ, reason="a sanitizer reserves terabytes of address space")
+@limits_address_space
 @pytest.mark.parametrize(("file_count", "expected_errnos"), [(100, {0}), (900, {0, errno.ENOMEM})])
 def test_blocked_writers_do_not_end_a_mount_with_an_address_space_limit(testbed, file_count, expected_errnos):
     testbed.use_private_mount(SMALL_MEMORY_CONFIG)
@@ -92,7 +93,7 @@ def test_blocked_writers_do_not_end_a_mount_with_an_address_space_limit(testbed,
     testbed.assert_head(file.expected)
 
 
-@pytest.mark.skipif("SPARSEFS_TEST_SANITIZER" in os.environ, reason="a sanitizer reserves terabytes of address space")
+@limits_address_space
 def test_small_saves_to_a_healthy_store_succeed_near_an_address_space_limit(testbed):
     writer_count = 32
     testbed.use_private_mount(SMALL_MEMORY_CONFIG)

@@ -12,6 +12,7 @@ import pytest
 from harness.cluster import wait_until
 from support.file_model import MIB, assert_same_bytes, copy_range, generate_bytes
 from support.maintenance_support import assert_committed, collect_garbage, run_fsck
+from support.sanitizers import limits_address_space
 
 EXTENT_STRIDE = 32
 
@@ -107,6 +108,7 @@ def test_corrupt_staging_files_are_neither_read_nor_committed(testbed):
     testbed.assert_history(base)
 
 
+@limits_address_space
 def test_mount_survives_when_no_thread_can_start(testbed):
     """The stack of a new thread is 8 MiB, so the limit refuses it, but leaves room for small allocations."""
     testbed.use_private_mount()
