@@ -14,6 +14,7 @@
 #include "metadata/history/history.h"
 #include "metadata/history/retention.h"
 #include "metadata/keys.h"
+#include "metadata/namespace/link_parents.h"
 #include "metadata/namespace/namespace_transaction.h"
 #include "metadata/namespace/path_read.h"
 #include "metadata/namespace/policy_inheritance.h"
@@ -89,13 +90,16 @@ Result<Inode> plan_removal(NamespaceTransaction& transaction, const EntryName& n
   if (!S_ISDIR(inode.mode) && expects_directory)
     return make_error(ErrorCode::kNotDirectory, "{} is not a directory", quote_name(name.name));
   transaction.order_before_commits(inode);
+  TRY(replace_link_parent(transaction, inode, name.parent, 0));
   TRY(transaction.drop_link(inode));
   transaction.delete_entry(name);
   return inode;
 }
 
-// Gives `inode` the name `destination`. Returns true if that moves a directory to another parent.
-Result<bool> plan_move(NamespaceTransaction& transaction, Inode& inode, const EntryName& destination) {
+// Gives `inode` the name `destination` in place of one in `parent_id`. Returns true if that moves a directory to
+// another parent.
+Result<bool> plan_move(NamespaceTransaction& transaction, Inode& inode, InodeId parent_id,
+                       const EntryName& destination) {
   const bool changes_parent = S_ISDIR(inode.mode) && inode.parent != destination.parent;
   if (changes_parent) {
     TRY(transaction.require_outside(inode.id, destination.parent));
@@ -103,6 +107,7 @@ Result<bool> plan_move(NamespaceTransaction& transaction, Inode& inode, const En
     transaction.add_write(etcd::Put{keys::format_subdirectory(destination.parent, inode.id)});
     inode.parent = destination.parent;
   }
+  TRY(replace_link_parent(transaction, inode, parent_id, destination.parent));
   inherit_policy(transaction, inode, TRY(transaction.get_inode(destination.parent)).policy);
   transaction.put_attributes(inode);
   transaction.put_entry(destination, inode);
@@ -133,9 +138,9 @@ Result<RenameResult> plan_rename(NamespaceTransaction& transaction, const EntryN
   transaction.order_before_commits(result.moved);
   if (result.target) transaction.order_before_commits(*result.target);
   const RenameResult previous = result;
-  bool moves_directory = TRY(plan_move(transaction, result.moved, target));
+  bool moves_directory = TRY(plan_move(transaction, result.moved, source.parent, target));
   if (mode == RenameMode::kExchange) {
-    moves_directory |= TRY(plan_move(transaction, *result.target, source));
+    moves_directory |= TRY(plan_move(transaction, *result.target, target.parent, source));
   } else {
     transaction.delete_entry(source);
   }
@@ -146,6 +151,7 @@ Result<RenameResult> plan_rename(NamespaceTransaction& transaction, const EntryN
     if (!S_ISDIR(result.moved.mode) && S_ISDIR(result.target->mode)) {
       return make_error(ErrorCode::kIsDirectory, "{} is a directory", quote_name(target.name));
     }
+    TRY(replace_link_parent(transaction, *result.target, target.parent, 0));
     TRY(transaction.drop_link(*result.target, S_ISREG(result.moved.mode) ? result.moved.id : 0));
   }
   if (moves_directory) transaction.add_write(etcd::Put{keys::kDirectoryMove});
@@ -372,13 +378,16 @@ Result<PinnedInode> Namespace::create_inode(InodeId id, const EntryName& name, c
   return PinnedInode{pin ? pin->activate(inode.head) : nullptr, inode};
 }
 
-Result<Inode> Namespace::link(InodeId id, const EntryName& name, const CallContext& context) {
+Result<Inode> Namespace::link(InodeId id, const EntryName& name, const CallContext& context,
+                              const EntryName& existing_name) {
   const auto plan = [&](NamespaceTransaction& transaction) -> Result<Inode> {
     TRY(transaction.prefetch({name}, {name.parent, id}));
     const Inode parent = TRY(transaction.require_free_name(name));
     Inode inode = TRY(transaction.get_inode(id));
     if (S_ISDIR(inode.mode)) return make_error(ErrorCode::kPermissionDenied, "cannot hard-link directory {}", id);
     ++inode.link_count;
+    if (state_->etcd.get_format_version() >= kMinLinkParentsFormatVersion)
+      TRY(add_link_parent(transaction, inode, existing_name, name.parent));
     inherit_policy(transaction, inode, parent.policy);
     transaction.put_attributes(inode);
     transaction.put_entry(name, inode);

@@ -84,7 +84,9 @@ class Namespace {
   // Creates a regular file, and pins it in the same transaction if it can. Otherwise the result's `pin` is null.
   Result<PinnedInode> create_and_pin(const EntryName& name, const Inode& prototype, Session& session,
                                      const CallContext& context);
-  Result<Inode> link(InodeId id, const EntryName& name, const CallContext& context);
+  // Unless `existing_name` leads to the file, a policy key stays for as long as the file has several links.
+  Result<Inode> link(InodeId id, const EntryName& name, const CallContext& context,
+                     const EntryName& existing_name = {});
   // Returns the inode as it is afterwards. The last unlink drops its head and history; pins stay.
   Result<Inode> unlink(const EntryName& name, const CallContext& context, const RemovalCheck& check = nullptr);
   Status remove_directory(const EntryName& name, const CallContext& context, const RemovalCheck& check = nullptr);

@@ -2,8 +2,11 @@
 
 #include <sys/stat.h>
 
+#include <ranges>
+
 #include "base/context_factory.h"
 #include "metadata/keys.h"
+#include "metadata/namespace/link_parents.h"
 #include "metadata/namespace/namespace_transaction.h"
 #include "net/retry.h"
 
@@ -60,43 +63,53 @@ class PolicyPropagator {
       std::vector<EntryName> names;
       names.reserve(entries.size());
       for (const etcd::KeyValue& entry : entries) names.push_back({id, entry.key.substr(prefix.size())});
-      TRY(update_entries(names));
+      // The other directories of a file are conditions too, which would not fit into the update of a page.
+      for (const EntryName& name : TRY(update_entries(names))) TRY(update_entries({name}));
       if (names.size() < kPageSize) return {};
       after = names.back().name;
     }
   }
 
-  Status update_entries(const std::vector<EntryName>& names) {
+  // Returns the names of the files that may keep a key for another directory, unless `names` has only one.
+  Result<std::vector<EntryName>> update_entries(const std::vector<EntryName>& names) {
     const CallContext context = make_context();
     for (net::Backoff backoff;;) {
-      Status status = try_update_entries(names, context);
+      auto status = try_update_entries(names, context);
       if (!has_error_code(status, ErrorCode::kConflict)) return status;
       if (!backoff.wait(context)) return make_error(ErrorCode::kUnavailable, "timeout: {}", status.error().message);
     }
   }
 
-  Status try_update_entries(const std::vector<EntryName>& names, const CallContext& context) {
+  Result<std::vector<EntryName>> try_update_entries(const std::vector<EntryName>& names, const CallContext& context) {
     const InodeId parent_id = names.front().parent;
     EntryHints hints;
     NamespaceTransaction transaction(etcd_, hints, context);
     TRY(transaction.prefetch(names));
-    std::set<InodeId> ids;  // Hard links share one.
+    std::map<InodeId, EntryName> names_by_id;  // Hard links share one.
     for (const EntryName& name : names) {
-      if (const auto entry = TRY(transaction.find_entry(name))) ids.insert(entry->id);
+      if (const auto entry = TRY(transaction.find_entry(name))) names_by_id.emplace(entry->id, name);
     }
-    if (ids.empty()) return {};  // The directory may be gone too.
-    std::vector<InodeId> read_ids(ids.begin(), ids.end());
+    std::vector<EntryName> linked_names;
+    if (names_by_id.empty()) return linked_names;  // The directory may be gone too.
+    auto read_ids = names_by_id | std::views::keys | std::ranges::to<std::vector>();
     read_ids.push_back(parent_id);
     TRY(transaction.prefetch({}, read_ids));
     const Policy parent_policy = TRY(transaction.get_inode(parent_id)).policy;
-    for (const InodeId id : ids) {
+    for (const auto& [id, name] : names_by_id) {
       Inode inode = TRY(transaction.get_inode(id));
-      if (inherit_policy(transaction, inode, parent_policy)) transaction.add_write(make_attributes_put(inode));
+      const Policy previous_policy = inode.policy;
+      inherit_policy(transaction, inode, parent_policy);
+      if (names.size() == 1) {
+        TRY(drop_unset_policy_keys(transaction, inode));
+      } else if (!inode.link_parents.empty() && inode.policy != parent_policy) {
+        linked_names.push_back(name);
+      }
+      if (inode.policy != previous_policy) transaction.add_write(make_attributes_put(inode));
     }
     Update update = transaction.take_update();
-    if (update.writes.empty()) return {};
+    if (update.writes.empty()) return linked_names;
     const etcd::Transaction write{std::move(update.conditions), std::move(update.writes)};
-    if (TRY(etcd_.execute(write, context)).succeeded) return {};
+    if (TRY(etcd_.execute(write, context)).succeeded) return linked_names;
     return make_error(ErrorCode::kConflict, "the entries of directory {} changed during a policy update", parent_id);
   }
 

@@ -67,7 +67,8 @@ Result<InodeDescription> NameOperations::link_entry(KernelInode& node, const Ent
   if (node.is_virtual()) return make_error(ErrorCode::kReadOnly, "history is read-only");
   const CallContext context = contexts_.make_caller_context(caller.stop_token);
   const auto change = TRY(name_locks_.begin_change({name}, context));
-  const auto inode = directory_tree_.link(inodes_.get_inode(node).id, name, context);
+  const InodeState state = inodes_.get_state(node);
+  const auto inode = directory_tree_.link(state.inode.id, name, context, state.last_name);
   // ESTALE makes the kernel look both paths up again.
   if (has_error_code(inode, ErrorCode::kNotFound)) return make_error(ErrorCode::kStale, "the inode was removed");
   if (inode) inodes_.get_names().record_name_change(name);

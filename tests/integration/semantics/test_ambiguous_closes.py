@@ -47,13 +47,18 @@ def test_killed_worker_keeps_a_synced_head_whose_pages_its_parent_read(testbed, 
     testbed.assert_head(base)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/unfixable-losses.md")
-def test_removed_hard_link_leaves_no_policy(testbed):
+HAS_MANY_LINKS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an inode stores at most 8 directories")
+
+
+@pytest.mark.parametrize("link_count", [1, 7, pytest.param(8, marks=HAS_MANY_LINKS)])
+def test_removed_hard_link_leaves_no_policy(testbed, link_count):
     path, directory = testbed.local / "model", testbed.local / "checkpoints"
     path.write_bytes(b"old")
     directory.mkdir()
     testbed.cluster.run("policy", "set", directory, "commit=fsync")
-    (directory / "link").hardlink_to(path)
-    (directory / "link").unlink()
+    for index in range(link_count):
+        (directory / str(index)).hardlink_to(path)
+    for link in directory.iterdir():
+        link.unlink()
     path.write_bytes(b"new")
     testbed.assert_head(b"new")

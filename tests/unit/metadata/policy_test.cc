@@ -106,6 +106,30 @@ TEST_F(PolicyTest, HardLinkAddsKeysAndRemovesNone) {
   EXPECT_EQ(get_policy(file_id), fsync_values);
 }
 
+TEST_F(PolicyTest, LinkedFileLosesAKeyWithTheLastDirectoryThatSetsIt) {
+  set_policy(directory_id, fsync_values);
+  const InodeId file_id = create_entry(kRootInodeId, "file", S_IFREG);
+  const auto add_link = [&](const std::string& name) {
+    unwrap(names->link(file_id, {directory_id, name}, context, {kRootInodeId, "file"}));
+    EXPECT_EQ(get_policy(file_id), fsync_values);
+  };
+  add_link("first");
+  add_link("second");
+  unwrap(names->unlink({directory_id, "first"}, context));
+  EXPECT_EQ(get_policy(file_id), fsync_values);
+  unwrap(names->rename({directory_id, "second"}, {kRootInodeId, "second"}, RenameMode::kReplace, context));
+  EXPECT_EQ(get_policy(file_id), PolicyValues());
+
+  add_link("replaced");
+  create_entry(directory_id, "temporary", S_IFREG);
+  unwrap(names->rename({directory_id, "temporary"}, {directory_id, "replaced"}, RenameMode::kReplace, context));
+  EXPECT_EQ(get_policy(file_id), PolicyValues());
+
+  add_link("third");
+  set_policy(directory_id, {{"commit", "inherit"}});
+  EXPECT_EQ(get_policy(file_id), PolicyValues());
+}
+
 // Every change may be interrupted, or overtaken by others, between any two of its requests.
 TEST_F(PolicyTest, ConcurrentAndInterruptedChangesConverge) {
   std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)

@@ -1,0 +1,19 @@
+# A removed hard link left its policy
+
+**Found by.** A model that tested the system without having written it. Release 0.3.0 has the fault too.
+
+**Symptom.** A file was linked into a directory with `commit=fsync`, and that link was removed. `cp` over the file
+exited with 0 and published nothing. A directory's return to `commit=inherit` did not reach linked files either.
+
+**Cause.** An inode did not know the directories of its other links, so it only ever gained keys.
+
+**Fix.** From format 4, a file with 2 to 8 links stores the directory of each. An unlink, a rename and a change of a
+policy drop the keys that none of them sets. That takes one more read of etcd for a linked file that has a policy, and
+one for the first `link` of a file.
+
+**Still open** for a file that was linked before format 4, or has had over 8 links, which is the test's expected
+failure. Each directory is a condition of the update, and a rename over a linked file with a long history leaves room
+for no more.
+
+**Test.** `test_removed_hard_link_leaves_no_policy`, and `LinkedFileLosesAKeyWithTheLastDirectoryThatSetsIt` in
+`metadata_test`.
