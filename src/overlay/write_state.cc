@@ -10,13 +10,18 @@ WriteState WriteState::create(const OverlayOptions& options, const CommittedBase
           .base_pin = base.pin,
           .discarded_commit = base.discarded_commit,
           .base_mtime = base.mtime,
-          .mtime = base.mtime};
+          .mtime = base.mtime,
+          .moved_append_pin = base.moved_append_pin};
 }
 
 CommittedBase WriteState::get_committed_base() const {
   // No commit starts before the discarded one is resolved, so at most one of the two exists.
-  return {layers.get_base(), base_commit, base_mtime, base_pin,
-          discarded_commit ? discarded_commit : layers.get_pending_commit()};
+  return {layers.get_base(),
+          base_commit,
+          base_mtime,
+          base_pin,
+          discarded_commit ? discarded_commit : layers.get_pending_commit(),
+          moved_append_pin};
 }
 
 void WriteState::record_progress() {

@@ -20,6 +20,9 @@ struct CommittedBase {
   std::shared_ptr<metadata::BasePin> pin;
   // A commit on the same pin whose changes were discarded while its outcome was unknown.
   std::shared_ptr<PendingCommit> discarded_commit;
+  // Pins the last commit if that was a moved append. `revision` is then in no history entry, and lacks other hosts'
+  // rows.
+  std::shared_ptr<metadata::BasePin> moved_append_pin;
 };
 
 // What the writers, uploaders and flushers of one file share.
@@ -58,6 +61,7 @@ struct WriteState {
   std::optional<metadata::Author> author;  // Of the last change.
   // The present time that utime(2) has given to the head. A commit must not have it too, or mirrors would skip that.
   std::optional<Timestamp> touch_time;
+  std::shared_ptr<metadata::BasePin> moved_append_pin;
 };
 
 // A WriteState with the file's mutex. The functions passed in run under that mutex, so they must not wait, submit a

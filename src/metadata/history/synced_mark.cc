@@ -6,8 +6,8 @@
 namespace sparsefs::metadata {
 
 // Both puts are conditional on the value that they replace, so they undo no compaction, commit or trim.
-Result<etcd::Sequence> mark_commit_synced(etcd::KeyValueStore& etcd, InodeId id, etcd::KeyValue entry,
-                                          const CallContext& context) {
+Result<SyncedMark> mark_commit_synced(etcd::KeyValueStore& etcd, InodeId id, etcd::KeyValue entry,
+                                      const CallContext& context) {
   const std::string head_key = keys::format_head(id);
   std::optional<etcd::Sequence> head_revision = entry.mod_revision;  // Absent if the head is another commit.
   while (true) {
@@ -28,16 +28,28 @@ Result<etcd::Sequence> mark_commit_synced(etcd::KeyValueStore& etcd, InodeId id,
       }
     }
     const auto result = TRY(etcd.execute(transaction, context));
-    if (result.succeeded || result.find_key(entry_get) == nullptr) return result.revision;
+    if (result.succeeded || result.find_key(entry_get) == nullptr)
+      return SyncedMark{result.revision, result.succeeded && !entry.value.empty()};
 
     entry = *result.find_key(entry_get);
     const CommitRecord commit = TRY(decode_commit(entry));
-    if (commit.entry.head.is_synced) return result.revision;
+    if (commit.entry.head.is_synced) return SyncedMark{result.revision};
     const etcd::KeyValue* head = result.find_key(head_get);
     head_revision.reset();
     if (head != nullptr && TRY(decode_commit(*head)).commit_id == commit.commit_id) head_revision = head->mod_revision;
     TRY(check_context(context, "marking a revision as synced"));
   }
+}
+
+Status check_commit_not_undone(etcd::KeyValueStore& etcd, InodeId id, etcd::Sequence sequence,
+                               const CallContext& context) {
+  if (const auto stored = TRY(etcd.get(keys::format_head(id), context))) {
+    const Head head = TRY(decode_commit(*stored)).entry.head;
+    // A restore creates every key anew.
+    if (head.sequence == sequence || stored->create_revision < sequence) return {};
+  }
+  return make_error(ErrorCode::kFenced,
+                    "commit {} of inode {} is gone: the metadata was restored, or the file was removed", sequence, id);
 }
 
 }  // namespace sparsefs::metadata

@@ -116,18 +116,27 @@ class EtcdSession final : public TransferableSession {
     const auto needs_mark = [&](const BasePinState& state) {
       return state.head.sequence == sequence && !state.head.is_synced && !state.history_key.empty();
     };
-    if (!needs_mark(pin.get_state())) return {};  // Without waiting for a running commit.
-    return pin.run_update(context, [&]() -> Status {
+    bool has_entry = true;
+    const auto store_mark = [&]() -> Status {
       BasePinState state = pin.get_state();
       if (!needs_mark(state)) return {};
-      // The next commit would otherwise take the rewritten head for another host's commit.
-      registrar_.set_observed_revision(TRY(mark_commit_synced(
+      const SyncedMark mark = TRY(mark_commit_synced(
           etcd_, state.inode_id,
-          {.key = state.history_key, .value = state.record, .mod_revision = state.record_revision}, context)));
+          {.key = state.history_key, .value = state.record, .mod_revision = state.record_revision}, context));
+      // The next commit would otherwise take the rewritten head for another host's commit.
+      registrar_.set_observed_revision(mark.revision);
+      has_entry = mark.has_entry;
       state.head.is_synced = true;
       pin.set_state(std::move(state));
       return {};
-    });
+    };
+    if (needs_mark(pin.get_state())) TRY(pin.run_update(context, store_mark));  // It waits for a running commit.
+    // No heartbeat may have noticed a metadata restore yet.
+    if (Status status = has_entry ? Status() : renew_pin(pin, context); !has_error_code(status, ErrorCode::kFenced))
+      TRY(status);
+    const BasePinState state = pin.get_state();
+    if (!state.is_lost || state.last_commit_id.empty()) return {};
+    return check_commit_not_undone(etcd_, state.inode_id, state.head.sequence, context);
   }
 
   uint64_t get_format_version() override { return etcd_.get_format_version(); }

@@ -319,3 +319,25 @@ def test_backup_file_is_written_while_the_store_is_down(start_cluster, tmp_path)
     cluster.restart(*STORE_NODES)
     cluster.run_with_config("metadata", "restore", "--overwrite", tmp_path / "backup")
     assert_committed(cluster, "model", contents)
+
+
+@pytest.mark.parametrize("is_synced", [False, True])
+def test_fsync_fails_after_a_restore_has_undone_its_commit(start_cluster, is_synced):
+    cluster = start_cluster(meta=1, stores=1, mounts=1)
+    with (cluster.mounts[0] / "model").open("wb", buffering=0) as file:
+        take_backup(cluster)
+        file.write(b"weights")
+        os.fsync(file) if is_synced else os.close(os.dup(file.fileno()))
+        lose_etcd_disks(cluster)
+        cluster.run_with_config("metadata", "restore", "--from-store")
+
+        def is_sync_refused():
+            try:
+                os.fsync(file)
+            except OSError as error:
+                return error.errno == errno.EIO
+            return False
+
+        if is_synced:  # Such an fsync sends no request, and the mount learns of the restore by a heartbeat.
+            wait_until(is_sync_refused, "EIO from fsync")
+        assert [is_sync_refused(), is_sync_refused()] == [True, True]

@@ -4,6 +4,7 @@ import contextlib
 import errno
 import fcntl
 import os
+import time
 
 import pytest
 
@@ -196,3 +197,36 @@ def test_logger_can_remove_its_own_incomplete_row(testbed, rows):
         (testbed.remote / "log").write_bytes(b"remote\n")
         log.truncate(len(rows))
     testbed.assert_head(b"remote\n" + rows, "log")
+
+
+def test_fsync_with_nothing_new_protects_a_moved_append_from_a_killed_writer(testbed):
+    create_directory(testbed, "logs", "append")
+    (testbed.remote / "logs/log").write_bytes(b"header\n")
+    logger = testbed.open_file(testbed.remote / "logs/log", APPEND_FLAGS)
+    append_row(testbed.local / "logs/log", b"local\n")
+    append_row(testbed.remote / "logs/log", b"remote\n")
+    os.fsync(logger.descriptor)
+    logger.close()
+    Job(testbed, "logs/log").run_statements("os.write(os.open(path, os.O_WRONLY | os.O_TRUNC), b'x')").kill_process()
+    testbed.assert_draft(b"header\nlocal\nremote\n", b"x", "logs/log")
+
+
+def test_truncation_during_the_upload_of_an_append_does_not_make_it_a_rewrite(start_cluster):
+    cluster = start_cluster(meta=1, stores=1)
+    cluster.run("policy", "set", cluster.mounts[0], "conflict=append")
+    path, remote_path = (mount / "log" for mount in cluster.mounts)
+    remote_path.write_bytes(b"header\n")
+    logger = os.open(path, APPEND_FLAGS)
+    append_row(remote_path, b"remote\n")
+    with contextlib.suppress(OSError), path.open("r+b", buffering=0) as editor:
+        cluster.pause("store-0")
+        try:
+            os.write(logger, b"local\n")
+            close_call = BackgroundCall(os.close, logger).wait_until_blocked()
+            time.sleep(0.5)  # For the cut of the close. A truncation that precedes it is a rewrite, and passes too.
+            editor.truncate(0)
+        finally:
+            cluster.resume("store-0")
+        close_call.result()
+    head_sizes = [entry["size"] for entry in cluster.get_log(remote_path) if entry["was_head"]]
+    assert len(b"header\nlocal\n") not in head_sizes
