@@ -4,7 +4,9 @@
 
 namespace sparsefs::vfs {
 
-bool is_reader_table_name(std::string_view name) { return name == "lock.mdb" || name.ends_with("mdb-lock"); }
+bool is_reader_table_name(std::string_view name) {
+  return name == "lock.mdb" || name.ends_with(".mdb-lock") || name.ends_with("lmdb-lock");
+}
 
 bool is_journal_name(std::string_view file_name) {
   return file_name.ends_with("-wal") || file_name.ends_with("-journal") || is_reader_table_name(file_name);

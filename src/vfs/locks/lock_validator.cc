@@ -40,7 +40,7 @@ Status LockValidator::validate_base(const FileHandle& handle, InodeId locked_id,
   auto name_lock = TRY(name_locks_.lock_name(inodes_.get_names().get_commit_name(*node), context));
   const InodeState state = inodes_.get_state(*node);
   const auto fetch_time = clock_.now();
-  const Result<Inode> current = directory_tree_.get_inode(state.inode.id, context);
+  const Result<Inode> current = fetch_inode(node, state, context);
   name_lock.unlock();
   if (current && current->id != locked_id) {
     return make_error(ErrorCode::kStale, "a commit has moved the file from the locked inode {} to inode {}", locked_id,
@@ -61,6 +61,18 @@ Status LockValidator::validate_base(const FileHandle& handle, InodeId locked_id,
   inodes_.get_locks().record_lock_grant(*node, is_removed ? std::nullopt : std::optional(*current), fetch_time);
   kernel_cache_.invalidate_attributes(*node);
   return {};
+}
+
+// A name that the file has left must not lead to it again if it is removed after the grant.
+Result<Inode> LockValidator::fetch_inode(const KernelInodePointer& node, const InodeState& state,
+                                         const CallContext& context) {
+  const auto has_name = [&] { return inodes_.get_names().find_open_node(state.last_name) == node; };
+  if (!has_name()) return directory_tree_.get_inode(state.inode.id, context);
+  Result<Inode> named = directory_tree_.lookup(state.last_name, context);
+  if (named ? named->id == state.inode.id : named.error().code != ErrorCode::kNotFound) return named;
+  Inode moved = TRY(directory_tree_.get_inode(state.inode.id, context));
+  if (has_name()) inodes_.get_names().record_name_change(state.last_name);
+  return moved;
 }
 
 // On a local disk, an open after the removal would have found the replacement. If both files are empty, it is enough

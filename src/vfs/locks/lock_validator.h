@@ -26,6 +26,7 @@ class LockValidator {
   // Reads from the page cache send no request, so a handle that has never locked may have used the file unseen. Those
   // of the caller's own process are left out, because a job opens its reader and its writer before it locks either.
   bool may_have_read_cache(const FileHandle& handle, const Caller& caller);
+  Result<Inode> fetch_inode(const KernelInodePointer& node, const InodeState& state, const CallContext& context);
   Status check_replacement(const InodeState& state, const CallContext& context);
 
   const Options& options_;

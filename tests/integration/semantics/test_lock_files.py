@@ -23,6 +23,16 @@ def test_link_count_is_0_after_a_lock_on_a_file_that_the_previous_holder_removed
         assert not (testbed.local / "lock").exists()
 
 
+def test_name_leads_to_the_next_lock_file_after_the_renamed_one_is_removed(testbed):
+    (testbed.remote / "lock").write_bytes(b"1234")
+    with open(testbed.local / "lock", "r+b") as waiter:
+        (testbed.remote / "lock").rename(testbed.remote / "released")
+        fcntl.flock(waiter, fcntl.LOCK_EX)
+        (testbed.remote / "released").unlink()
+        (testbed.remote / "lock").write_bytes(b"5678")
+        assert (testbed.local / "lock").stat().st_ino == (testbed.remote / "lock").stat().st_ino
+
+
 def test_name_is_gone_after_a_lock_on_a_file_that_the_previous_holder_renamed(testbed):
     with open(testbed.local / "lock", "ab") as waiter:
         assert (testbed.local / "lock").exists()

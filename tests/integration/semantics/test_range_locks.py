@@ -162,10 +162,13 @@ def test_other_locks_on_an_lmdb_reader_table_exclude_across_hosts(testbed):
     assert not try_lock(fcntl.flock, remote)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/unfixable-losses.md")
-def test_mutex_with_the_name_of_a_reader_table_excludes_across_hosts(testbed):
-    (testbed.remote / "imdb-lock").touch()
-    descriptors = open_on_each_host(testbed, "imdb-lock")
+HAS_LMDB_NAME = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its name identifies a reader table")
+
+
+@pytest.mark.parametrize("name", ["imdb-lock", pytest.param("queue.mdb-lock", marks=HAS_LMDB_NAME)])
+def test_mutex_with_the_name_of_a_reader_table_excludes_across_hosts(testbed, name):
+    (testbed.remote / name).touch()
+    descriptors = open_on_each_host(testbed, name)
     assert [try_lock(lock_description, descriptor, fcntl.LOCK_EX, 0, 1) for descriptor in descriptors] == [True, False]
 
 

@@ -1,0 +1,17 @@
+# A mutex with a name like LMDB's did not exclude other hosts
+
+**Found by.** A model that tested the system without having written it. Release 0.3.0 has the fault too.
+
+**Symptom.** Two hosts both got a one-byte `lockf` on `imdb-lock`.
+
+**Cause.** Every name that ended in `mdb-lock` counted as a reader table of LMDB, whose one-byte locks stay within a
+host.
+
+**Fix.** Only `lock.mdb`, `*.mdb-lock` and `*lmdb-lock` count.
+
+**Still open** for those names. Two exact rules were worked through, and not built. LMDB locks its table before it
+creates the data file, so a test of that file would make a database's creator block all other hosts. A test for the
+magic number in the table would make a second host wait for the first one's lock, and then use a table that it has not
+built, with an outdated transaction ID.
+
+**Test.** `test_mutex_with_the_name_of_a_reader_table_excludes_across_hosts`, an expected failure for `queue.mdb-lock`.
