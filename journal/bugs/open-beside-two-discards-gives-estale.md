@@ -9,6 +9,11 @@ it once. A second discard in that time left the mount's request for a repetition
 
 **Wrong guess.** That the open met a writer of another cache generation. The fault remained, and a log of the reasons showed the cause.
 
-**Fix.** A repeated writable open gives `EIO` in that race, as its handle would have if it had opened a moment earlier. It still fails.
+**Failed attempt.** The first fix only changed the error to `EIO`.
 
-**Test.** The checker's `errors` rule. No test forces the race.
+**Fix.** The repeated open [reserves its node ID](shell-lock-file-is-stale-with-commit-fsync.md), and succeeds.
+
+**Cost.** A writer that opens in that race shares the page cache of the second discard's revoked handles. While one of them is open
+with `O_RDWR`, a store to a mapping makes the writer's flush give `EIO`.
+
+**Test.** `OpenSucceedsIfADiscardFollowsEachOfItsLookups`.

@@ -1,12 +1,15 @@
-# A shell's lock file gives `ESTALE` with `commit=fsync`
+# A shell's lock file gave `ESTALE` with `commit=fsync`
 
 **Found by.** A model that tested the system without having written it. Release 0.3.0 has the fault too.
 
-**Symptom.** Of 80 concurrent runs of `(flock 9; ...) 9>lock`, 2 to 5 fail in the open. A retry works.
+**Symptom.** Of 80 concurrent runs of `(flock 9; ...) 9>lock`, 2 to 5 failed in the open.
 
-**Cause.** Not traced. By reading, each unsynced truncation is discarded, which retires the file's cache generation, and
-an open that meets that twice fails.
+**Cause.** Each unsynced truncation is discarded, which replaces the file's kernel inode. An OPEN whose lookup preceded that
+must be repeated, and the kernel repeats it only once. A CREATE that met a local writer used up that repetition too.
 
-**Fix.** **Open; no fix was built.**
+**Fix.** The lookup of a repeated open reserves its node ID until the OPEN. A discard meanwhile leaves the kernel inode in place, as
+it does beside a reader, and the OPEN replaces its pages and size. That costs one barrier, in that race only.
 
-**Test.** `test_concurrent_shell_locks_get_no_error_with_commit_fsync`, expected to fail.
+**Wrong guess.** That the cache generation was at fault. It changes only for a revoked `O_RDWR` handle.
+
+**Tests.** `test_concurrent_shell_locks_get_no_error_with_commit_fsync`, `OpenSucceedsIfADiscardFollowsEachOfItsLookups`.

@@ -116,20 +116,13 @@ Result<OpenedNode> FileOpener::open_by_path(const KernelInodePointer& node, Cach
   // The kernel will not repeat this open again. Its lookup has no pin if it returned another file than it had read.
   const bool may_read_replaced_file =
       lookup && !is_open_for_writing(open_flags) && lookups_.is_retrying(caller.thread_id);
-  // A discard replaces the node or its generation. A writable open that two of them overtake cannot be repeated again,
-  // and fails like the handles that they have revoked.
-  const bool is_last_attempt = lookup && is_open_for_writing(open_flags) && caller.thread_id != kUnknownThread &&
-                               lookups_.is_retrying(caller.thread_id);
-  const auto retry_after_discard = [&](std::string_view reason) {
-    return is_last_attempt ? make_error(ErrorCode::kIo, "{}", reason) : request_retry(reason);
-  };
   const bool is_retry = lookups_.finish_retry(caller.thread_id, node->get_id());
   const bool has_no_name = is_retry && !lookup;
   const bool is_retired = generation != node->get_handles().get_generation();
-  if (is_retired && !is_retry) return retry_after_discard("the cache generation is retired");
+  if (is_retired && !is_retry) return request_retry("the cache generation is retired");
   // With `visibility=open` each commit can supersede a node, and the kernel repeats an open only once.
   const bool may_be_superseded = has_no_name || (is_retry && has_open_visibility(inodes_.get_inode(*node).policy));
-  if (!may_be_superseded && inodes_.is_superseded(*node)) return retry_after_discard("the kernel inode is superseded");
+  if (!may_be_superseded && inodes_.is_superseded(*node)) return request_retry("the kernel inode is superseded");
   // A name keeps resolving to an open file that another host removed, except for O_CREAT, which makes a new file.
   // If the flags are hidden, a file with unsynced changes keeps the name, without which they could not be committed.
   if (lookup && lookup->is_name_unused && is_open_for_writing(open_flags) &&
@@ -142,8 +135,7 @@ Result<OpenedNode> FileOpener::open_by_path(const KernelInodePointer& node, Cach
   OpenedNode opened{node};
   if (!opened.pending_open.try_join_generation(generation, is_open_for_writing(open_flags))) {
     constexpr std::string_view kReason = "the file has a writer in another cache generation";
-    if (!is_retry) return request_retry(kReason);
-    return make_error(is_last_attempt ? ErrorCode::kIo : ErrorCode::kStale, "{}", kReason);
+    return is_retry ? make_error(ErrorCode::kStale, "{}", kReason) : request_retry(kReason);
   }
   if (is_retired && is_open_for_writing(open_flags)) node->has_stale_kernel_cache_ = true;
   const bool is_open = prefetched && inodes_.open_node(node, prefetched->head, prefetched->fetch_time, create_file_);
@@ -161,7 +153,7 @@ Result<OpenedNode> FileOpener::open_by_path(const KernelInodePointer& node, Cach
   // Another lookup may have superseded it before this open was counted. One host must not have a file open twice.
   if (!may_be_superseded && inodes_.is_superseded(*node)) {
     inodes_.remove_reference(*node);
-    return retry_after_discard("the kernel inode was superseded during the open");
+    return request_retry("the kernel inode was superseded during the open");
   }
   const InodeState state = inodes_.get_state(*node);
   if (is_access_revoked(state, open_flags, {processes_, caller})) {

@@ -32,9 +32,22 @@ bool HandleSet::PendingOpen::try_join_generation(std::optional<CacheGeneration> 
 
 void HandleSet::retire_revoked_mappings() {
   MutexLock lock(mutex_);
-  if (has_revoked_mappable_handle(generation_) && !has_writer()) {
+  if (has_revoked_mappable_handle(generation_) && !has_writer() && id_reservation_.expired()) {
     generation_ = static_cast<CacheGeneration>(++retirement_count_);
   }
+}
+
+HandleSet::IdReservation HandleSet::reserve_id() {
+  retire_revoked_mappings();
+  MutexLock lock(mutex_);
+  IdReservation reservation = id_reservation_.lock();
+  if (!reservation) id_reservation_ = reservation = std::make_shared<bool>();
+  return reservation;
+}
+
+bool HandleSet::is_id_reserved() {
+  MutexLock lock(mutex_);
+  return !id_reservation_.expired();
 }
 
 bool HandleSet::may_have_revoked_mapping(CacheGeneration generation) {

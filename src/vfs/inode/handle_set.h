@@ -42,6 +42,10 @@ class HandleSet {
     bool is_for_writing_ = false;
   };
 
+  // Lives from the lookup of a repeated open until its OPEN, which the kernel would not repeat again. Meanwhile no
+  // discard changes the node ID.
+  using IdReservation = std::shared_ptr<bool>;
+
   // False if no handle was used since its last close, so that every handle may be about to be released.
   bool has_active_handles() const { return active_count_ > 0; }
   // Grows with each open.
@@ -54,8 +58,12 @@ class HandleSet {
   bool may_have_revoked_mapping(CacheGeneration generation) EXCLUDES(mutex_);
 
   CacheGeneration get_generation() const { return generation_; }
-  // Starts a new generation if a revoked handle of the current one may be mapped, and no writer uses it.
+  // Starts a new generation if a revoked handle of the current one may be mapped, no writer uses it, and its ID is not
+  // reserved.
   void retire_revoked_mappings() EXCLUDES(mutex_);
+  // Calls retire_revoked_mappings() first.
+  IdReservation reserve_id() EXCLUDES(mutex_);
+  bool is_id_reserved() EXCLUDES(mutex_);
   // The other generations that have a usable handle. Takes no lock unless a generation was ever retired.
   std::set<CacheGeneration> list_retired_generations() EXCLUDES(mutex_);
 
@@ -79,6 +87,7 @@ class HandleSet {
   std::atomic<uint64_t> retirement_count_ = 0;
   Mutex mutex_;
   std::set<FileHandle*> handles_ GUARDED_BY(mutex_);
+  IdReservation::weak_type id_reservation_ GUARDED_BY(mutex_);
   size_t pending_open_count_ GUARDED_BY(mutex_) = 0;
   size_t pending_writer_count_ GUARDED_BY(mutex_) = 0;  // Those that have joined the current generation for writing.
 };

@@ -184,9 +184,13 @@ void InodeTable::remove_reference(KernelInode& node) {
   CHECK(state.open.reference_count > 0);
   if (--state.open.reference_count > 0) return;
   // The kernel has cached the size and pages of writes that are not the head. Revoked handles may still map them.
-  if (node.has_unknown_kernel_size_.exchange(false)) {
+  if (node.has_unknown_kernel_size_) {
     node.has_stale_kernel_cache_ = true;
-    table_.index.supersede_node(node);
+    // Otherwise the release of the repeated open does this.
+    if (!node.get_handles().is_id_reserved()) {
+      node.has_unknown_kernel_size_ = false;
+      table_.index.supersede_node(node);
+    }
   }
   if (state.open.file->get_state().is_dirty) node.has_stale_kernel_cache_ = true;
   std::exchange(state.open, {}).file->abandon();

@@ -36,7 +36,8 @@ InodeDescription NameBindings::lookup_name(const EntryName& name, const Inode& i
 }
 
 Result<InodeDescription> NameBindings::lookup_fetched_name(const EntryName& name, const FetchedEntry& entry,
-                                                           const std::function<bool()>& is_valid) {
+                                                           const std::function<bool()>& is_valid,
+                                                           HandleSet::IdReservation* reservation) {
   MutexLock lock(table_.mutex);
   if (!is_valid()) return make_error(ErrorCode::kConflict, "this host changed the name during its lookup");
   table_.index.apply_open_visibility(name, entry.inode, entry.fetch_time);
@@ -52,10 +53,11 @@ Result<InodeDescription> NameBindings::lookup_fetched_name(const EntryName& name
     if (!entry.inode || entry.inode->id != table_.access_state(*binding->node).inode.id)
       table_.index.get_names().unbind_name(name);
   }
-  if (entry.inode) return table_.count_lookup(*table_.index.bind_name(name, *entry.inode, entry.fetch_time));
-  const KernelInodePointer node = table_.index.find_by_open_name(name);
+  const KernelInodePointer node =
+      entry.inode ? table_.index.bind_name(name, *entry.inode, entry.fetch_time) : table_.index.find_by_open_name(name);
   if (!node) return make_error(ErrorCode::kNotFound, "{} does not exist", metadata::quote_name(name.name));
-  table_.index.get_names().bind_name(name, {node, entry.fetch_time});
+  if (!entry.inode) table_.index.get_names().bind_name(name, {node, entry.fetch_time});
+  if (reservation != nullptr) *reservation = node->get_handles().reserve_id();
   return table_.count_lookup(*node);
 }
 

@@ -32,9 +32,11 @@ class NameBindings {
   InodeDescription lookup_name(const EntryName& name, const Inode& inode, SteadyClock::time_point fetch_time)
       EXCLUDES(table_.mutex);
   // Fails with kConflict unless `is_valid`, which must not block, returns true. It also does if the name
-  // leads to an open file that `entry` says nothing about.
+  // leads to an open file that `entry` says nothing about. Unless `reservation` is null, it receives that of the
+  // result.
   Result<InodeDescription> lookup_fetched_name(const EntryName& name, const FetchedEntry& entry,
-                                               const std::function<bool()>& is_valid) EXCLUDES(table_.mutex);
+                                               const std::function<bool()>& is_valid,
+                                               HandleSet::IdReservation* reservation) EXCLUDES(table_.mutex);
   // Returns nothing unless the name and its attributes were fetched within the cache timeout.
   std::optional<InodeDescription> lookup_cached_name(const EntryName& name) EXCLUDES(table_.mutex);
   // Extends the cache timeout of the name of an open file, and of its attributes.

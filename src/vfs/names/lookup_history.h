@@ -6,6 +6,7 @@
 
 #include "base/state_codec.h"
 #include "vfs/environment.h"
+#include "vfs/inode/handle_set.h"
 
 namespace sparsefs::vfs {
 
@@ -25,6 +26,7 @@ class LookupHistory {
     InodeId replacement_id = 0;   // Otherwise, the file that has it.
     // Pinned by the lookup of a repeated open, which must succeed even if the file is removed before its OPEN.
     std::optional<metadata::PinnedInode> pinned_head;
+    HandleSet::IdReservation id_reservation;  // Of that lookup too.
   };
 
   explicit LookupHistory(const Environment& environment);

@@ -96,10 +96,10 @@ Result<NameResolver::Fetch> NameResolver::fetch_entry(const Request& request,
   Fetch fetch{{.fetch_time = prefetched ? prefetched->fetch_time : clock_.now()}};
   std::optional<Inode>& inode = fetch.entry.inode;
   if (prefetched) inode = prefetched->inode;
-  const bool is_repeated_open = request.call != PathCall::kAttributeRead && lookups_.is_retrying(request.thread_id);
+  fetch.is_repeated_open = request.call != PathCall::kAttributeRead && lookups_.is_retrying(request.thread_id);
   while (!prefetched && !fetch.pinned_head) {
     inode = TRY(convert_absence(directory_tree_.lookup(request.name, request.context)));
-    if (!is_repeated_open || !inode || !S_ISREG(inode->mode)) break;
+    if (!fetch.is_repeated_open || !inode || !S_ISREG(inode->mode)) break;
     auto head = session_.pin_head(inode->id, {}, request.context);
     if (!has_error_code(head, ErrorCode::kStale)) fetch.pinned_head = TRY(std::move(head));
   }
@@ -143,8 +143,9 @@ Result<InodeDescription> NameResolver::bind_entry(const Request& request, Fetch 
   if (may_be_renaming && inode && lookups_.is_rename_source(request.thread_id, inode->id, request.name)) {
     return inodes_.lookup_alias(*inode, fetch.entry.fetch_time);
   }
-  const InodeDescription description =
-      TRY(inodes_.get_names().lookup_fetched_name(request.name, fetch.entry, is_valid));
+  HandleSet::IdReservation id_reservation;
+  const InodeDescription description = TRY(inodes_.get_names().lookup_fetched_name(
+      request.name, fetch.entry, is_valid, fetch.is_repeated_open ? &id_reservation : nullptr));
   if (request.call == PathCall::kAttributeRead) return description;
   const InodeId inode_id = description.attributes.st_ino;
   const bool is_removed =
@@ -157,7 +158,8 @@ Result<InodeDescription> NameResolver::bind_entry(const Request& request, Fetch 
                                           .is_removed = is_removed,
                                           .is_name_unused = is_removed && !inode,
                                           .replacement_id = inode ? inode->id : 0,
-                                          .pinned_head = std::move(fetch.pinned_head)});
+                                          .pinned_head = std::move(fetch.pinned_head),
+                                          .id_reservation = std::move(id_reservation)});
   return description;
 }
 

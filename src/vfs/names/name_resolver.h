@@ -31,6 +31,7 @@ class NameResolver {
   struct Fetch {
     FetchedEntry entry;
     std::optional<metadata::PinnedInode> pinned_head;
+    bool is_repeated_open = false;
   };
 
   Result<InodeDescription> lookup_for_attributes(Request request);

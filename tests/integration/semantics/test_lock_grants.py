@@ -203,7 +203,6 @@ def test_killed_waiter_does_not_fail_the_unlock_of_a_holder_without_changes(test
     holder.run_statements("fcntl.flock(fd, fcntl.LOCK_UN)")
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="an open can race with the discard of a truncation")
 def test_concurrent_shell_locks_get_no_error_with_commit_fsync(testbed):
     set_policy(testbed, "commit=fsync")
     script = "for job in 1 2 3 4; do for round in $(seq 20); do (flock 9; /bin/true) 9>lock; done & done; wait"

@@ -33,6 +33,29 @@ TEST_F(FileOpenerTest, RepeatedOpenSucceedsIfTheReaderOfAReplacedFileClosesAfter
   filesystem.release_handle(*handle);
 }
 
+TEST_F(FileOpenerTest, OpenSucceedsIfADiscardFollowsEachOfItsLookups) {
+  // With a reader, a discard retires the cache generation. Without one, it supersedes the node.
+  for (const bool has_reader : {false, true}) {
+    create_file();
+    if (has_reader) unwrap(host.open_file(host.start_process(), name, O_RDONLY));
+    Filesystem& filesystem = host.get_filesystem();
+    const Caller caller = host.make_caller(host.start_process());
+    ProcessId writer = host.start_process();
+    open_and_write(writer, 0, "X");
+    const auto open_after_discard = [&] {
+      const KernelInodeId id = unwrap(filesystem.get_name_resolver().lookup_entry(kRootKernelInodeId, name, caller)).id;
+      host.end_process(writer, ProcessPhase::kKilled);
+      writer = host.start_process();
+      open_and_write(writer, 0, "Y");
+      return filesystem.open_file(id, O_RDWR, caller);
+    };
+    ASSERT_TRUE(has_error_code(open_after_discard(), ErrorCode::kStale));
+    const FileHandlePointer handle = unwrap(open_after_discard());
+    EXPECT_EQ(unwrap(host.read_text(handle)), "Yase");
+    filesystem.release_handle(*handle);
+  }
+}
+
 TEST_F(FileOpenerTest, OpenByRootDoesNotAuthorizeAHandleWithoutRecordedCredentials) {
   const ProcessId process = host.start_process();
   const KernelInodePointer node = unwrap(host.open_file(process, name, O_RDONLY))->get_node();
