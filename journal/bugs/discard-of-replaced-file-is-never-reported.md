@@ -7,7 +7,12 @@ store outage. `sync` on the job's host succeeds, and there is no draft.
 
 **Cause.** The commit would have gone to the replacement, but the discard is recorded for the removed inode.
 
-**Fix.** **Open; no fix was built.** An entry that follows the name would also fail the calls on a file that a restarted
-job saved on another host after the discard. The mount learns of neither replacement before the discard.
+**Fix.** After a failed or unsynced close, the mount asks etcd whether the inode still exists. If not, the entry moves to the file that has
+its name. It asks once, before the draft's upload, so that a later save by a restarted job gets no error. If etcd does not answer, the next
+lookup of that name asks.
 
-**Test.** `test_discard_of_a_file_that_another_host_had_replaced_is_reported`, expected to fail.
+**Cost.** One read of etcd for each such discard. After an outage of etcd, a replacement that followed the discard gets the one `EIO` too.
+
+**Limit.** A crash of the mount, or a restart before etcd answers, leaves the entry on the removed inode.
+
+**Tests.** `test_discard_of_a_file_that_another_host_had_replaced_is_reported`, `test_discard_is_not_reported_for_a_later_replacement`.

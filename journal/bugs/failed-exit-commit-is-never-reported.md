@@ -46,5 +46,12 @@ close.
 `test_later_process_does_not_complete_a_save_whose_close_failed`,
 `test_retry_after_a_failed_fsync_gets_no_further_error` in `tests/integration/semantics/test_discard_errors.py`.
 
-Only the writer's host knows of a discard, which may be due to its loss of etcd. That has the expected failure
-`test_rename_on_another_host_reports_a_discard`.
+## Other hosts
+
+A rename on another host still succeeded. A close that fails with `EIO` or `ENOSPC` now stores the key that `commit=fsync` uses, and each
+rename and link reads those keys, which costs one read of etcd: `test_rename_on_another_host_reports_a_discard`,
+`test_other_host_does_not_publish_a_new_file_whose_close_failed`.
+
+A host that has lost etcd cannot store it. A key from before the first write would cost each save a transaction, and would not tell a failed
+save from one that is still open. That has the expected failure `test_rename_on_another_host_reports_a_discard_in_an_outage_of_etcd`.
+A death stores no key, because the job's launcher sees it, and a job that restarts on another host must be able to rotate its checkpoint.

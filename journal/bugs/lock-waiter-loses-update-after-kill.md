@@ -8,8 +8,13 @@
 **Cause.** It started before the discard, so it may be part of the killed job, and its first close gets that job's `EIO`. An exit cannot
 receive the error.
 
-**Fix.** **Open; no fix was built.** Committing instead would publish a part of a save whose other worker was killed. A process that checks its
-`fsync` or `close` gets the error.
+**Fix.** An exit commits if its process opened the file under exclusive locks that were all granted after the death. That is a later
+critical section, which read the file without the killed writer's changes, as a restarted job does. An explicit `close` or `fsync` still gets the error.
 
-**Test.** `test_update_after_a_killed_writer_under_a_lock_file_is_committed` in `tests/integration/semantics/test_suspected_losses.py`, an
-expected failure.
+**Cost.** If such holders were parts of one save, the head has the later part without the killed one. The next `fsync` or rename by any process reports that.
+
+**What remains.** An older process that takes no lock sends the requests of a parent that adds a header to its killed worker's edit. A commit would
+publish that header over the old weights, so its exit still leaves a draft. An error at its write would break the documented retry of `fsync`.
+
+**Tests.** `test_update_after_a_killed_writer_under_a_lock_file_is_committed`;
+`test_update_after_a_killed_writer_without_a_lock_is_committed`, an expected failure.

@@ -19,14 +19,15 @@ which for a new file is empty.
 After a rename or link has failed for an empty file's missing writes, the same thread's next read-only open of that file
 gives `EIO`, unless it has begun another rename or link. Such an open could only read 0 bytes.
 
+A source that had bytes was still copied with those. To refuse that open too would fail a job that loads its last checkpoint after a
+failed rotation. So the copy's second open fails: that of the rename's target, or of the same name in another directory, for writing, while the
+thread has the refused revision open.
+
 ## What remains
 
-A source that had bytes before the failed save is copied with those bytes. To refuse that open too would fail a job that
-loads its last checkpoint after a failed rotation. A handover between the two calls forgets the refusal.
+A handover between those calls forgets the refusal, and the mount does not see a copy to another filesystem.
 
 ## Test
 
-`test_move_does_not_copy_an_empty_file_whose_rename_was_refused` in
-`tests/integration/semantics/test_discard_errors.py`.
-
-What remains has the expected failure `test_move_does_not_copy_old_bytes_after_a_refused_rename`.
+`test_move_does_not_copy_an_empty_file_whose_rename_was_refused`, `test_move_does_not_copy_old_bytes_after_a_refused_rename`,
+`test_job_loads_and_saves_again_after_a_refused_rename`.

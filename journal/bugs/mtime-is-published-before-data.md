@@ -14,10 +14,11 @@ present time is still stored at once, because programs use it as a heartbeat for
 A model that tested this found that the commit then had that same mtime, and that a truncation to the same size stored one
 too. The commit now takes a later time, and that truncation is part of the changes.
 
-**Limit.** Under `commit=fsync`, a `utime` after the unsynced `close`, as by `rsync -a --inplace`, applies to the old
-head. So does one that arrives while the commit of all changes is in flight, if that then fails.
+Under `commit=fsync`, a `utime` after the unsynced `close`, as by `rsync -a --inplace`, still applied to the old head. It now gives `EIO`
+until the discard is reported or the file is saved again. A first save is exempt, because its publication takes that mtime.
+
+**Limit.** An mtime that arrives while the commit of all changes is in flight applies to the old head if that commit fails.
 
 **Tests.** `test_explicit_mtime_of_a_dirty_file_is_committed_with_its_bytes`,
-`test_explicit_mtime_is_discarded_with_its_bytes`, `test_touch_of_a_dirty_file_reaches_other_hosts_at_once`.
-
-What remains has the expected failure `test_old_contents_do_not_get_the_mtime_of_a_draft`.
+`test_explicit_mtime_is_discarded_with_its_bytes`, `test_touch_of_a_dirty_file_reaches_other_hosts_at_once`,
+`test_old_contents_do_not_get_the_mtime_of_a_draft`, `test_mtime_directly_after_an_unsynced_overwrite_fails_until_the_next_save`.

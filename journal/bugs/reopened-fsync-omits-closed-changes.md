@@ -22,14 +22,20 @@ As after a killed writer, only a process that started after the close, or a trun
 
 A process that catches an exception and repeats its edit in place gets one `EIO`. Its next `fsync` commits.
 
+## Two commands in a row
+
+If only the second one syncs, they make the same calls as an interrupted job and its restart, and that `fsync` committed only its own
+writes. They differ in how the first process ends. The mount now keeps a pidfd of the last closer. A later process is no restart
+if that closer is its ancestor, or has exited with 0. A closer that had called `fsync` is not watched: it knows the policy.
+
+A job that answers a signal by closing its half edit and exiting with 0 now costs its restart one `EIO`.
+
 ## What remains
 
-Two commands in a row, of which only the second syncs, make the same calls as an interrupted job and its restart. That
-`fsync` commits only the second one's writes.
+The status of an ended closer is unknown before Linux 6.15, if `/proc` hides it, and after a restart or handover of the mount. The second command then
+counts as a restart. The opposite default would fail every job that is restarted after Ctrl-C or an exception.
 
 ## Test
 
-`test_fsync_of_a_reopened_file_reports_the_changes_that_were_closed` in
-`tests/integration/semantics/test_draft_publication.py`.
-
-What remains has the expected failure `test_fsync_of_a_second_command_includes_the_edit_of_the_first_or_fails`.
+`test_fsync_of_a_reopened_file_reports_the_changes_that_were_closed`, `test_fsync_of_a_command_reports_the_edit_of_its_running_shell`, and
+`test_fsync_of_a_second_command_includes_the_edit_of_the_first_or_fails`, which is expected to fail before Linux 6.15.

@@ -10,6 +10,9 @@ must be repeated, and the kernel repeats it only once. A CREATE that met a local
 **Fix.** The lookup of a repeated open reserves its node ID until the OPEN. A discard meanwhile leaves the kernel inode in place, as
 it does beside a reader, and the OPEN replaces its pages and size. That costs one barrier, in that race only.
 
+A stress test of that fix found a second race, in 1 of 1,200 edits: a last close during another open left a discard, which revoked the
+new handle after its first write. The open now waits for that discard.
+
 **Wrong guess.** That the cache generation was at fault. It changes only for a revoked `O_RDWR` handle.
 
-**Tests.** `test_concurrent_shell_locks_get_no_error_with_commit_fsync`, `OpenSucceedsIfADiscardFollowsEachOfItsLookups`.
+**Tests.** `test_concurrent_edits_get_no_error`, `test_concurrent_shell_locks_get_no_error_with_commit_fsync`, `OpenSucceedsIfADiscardFollowsEachOfItsLookups`.

@@ -14,5 +14,10 @@
 `test_killed_waiter_does_not_fail_the_unlock_of_a_holder_without_changes`.
 The second looked only at the locked handle, and missed writes through another descriptor. Any living writer's lost changes now count.
 
-**Still open.** With `commit=fsync`, writes through a second descriptor that was closed before the discard:
-`test_unlock_reports_the_discard_of_a_closed_second_descriptor`, expected to fail.
+**Closed writers.** That still missed a descriptor that was closed before the discard, and a model that tested it found three more
+cases: a worker whose exit failed to commit, `echo 1 > f` under a lock with `commit=fsync`, and an append to a closed first save. Each unlock
+returned 0. `WriterTable` now remembers the pending changes of a closer that was not killed, and an unlock consults `DiscardTable`.
+It reports after its flush and keeps the entry. To refuse the flush would discard the holder's writes too, and so fail each later holder.
+Byte-range locks are exempt, because SQLite rebuilds a discarded WAL index under them.
+Tests: `test_unlock_reports_the_discard_of_a_closed_second_descriptor`, `test_unlock_reports_the_failed_exit_of_a_worker`,
+`test_unlock_reports_closed_writes_that_it_does_not_publish`.

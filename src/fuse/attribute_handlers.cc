@@ -72,7 +72,7 @@ Status handle_setattr(Server& server, fuse_req_t request, fuse_ino_t node_id, st
   }
   const metadata::AttributeChange change = decode_attribute_change(*attributes, fields);
   if (!has_size || change.permissions) {
-    const Status status = filesystem.get_attribute_operations().change_attributes(*node, change, get_caller(request));
+    const Status status = filesystem.change_attributes(*node, change, get_caller(request));
     if (has_error_code(status, ErrorCode::kPermissionDenied)) return reply_errno(request, EPERM);
     TRY(status);
   }

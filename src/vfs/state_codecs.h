@@ -47,11 +47,12 @@ struct StateCodec<vfs::PartialWriteTable> {
 // Each FileHandle adds itself to handles_. Not carried: pending_open_count_, pending_writer_count_.
 template <>
 struct StateCodec<vfs::HandleSet> {
-  static void transfer(StateArchive& archive, vfs::HandleSet& self) {
+  static void transfer(StateArchive& archive, vfs::HandleSet& self) WHILE_IDLE {
     TRANSFER_MEMBER(active_count_);
     TRANSFER_MEMBER(open_count_);
     TRANSFER_MEMBER(generation_);
     TRANSFER_MEMBER(retirement_count_);
+    TRANSFER_MEMBER(id_reservation_);
   }
 };
 
@@ -213,6 +214,7 @@ struct StateCodec<vfs::WriterTable> {
     TRANSFER_MEMBER(writeback_epoch_);
     TRANSFER_MEMBER(positioned_write_epoch_);
     TRANSFER_MEMBER(unlocked_change_epoch_);
+    TRANSFER_MEMBER(closed_change_epoch_);
     TRANSFER_MEMBER(open_count_);
     TRANSFER_MEMBER(mapped_handle_count_);
   }
@@ -270,6 +272,7 @@ struct StateCodec<vfs::FlushController> {
   }
 };
 
+// Not carried: last_closer_.
 template <>
 struct StateCodec<vfs::DiscardRecorder> {
   static void transfer(StateArchive& archive, vfs::DiscardRecorder& self) {
@@ -279,13 +282,14 @@ struct StateCodec<vfs::DiscardRecorder> {
   }
 };
 
-// Not carried: log_ is written again, because release 0.3.0 has none.
+// Not carried: closers_. log_ is written again, because release 0.3.0 has none.
 template <>
 struct StateCodec<vfs::DiscardTable> {
   static void transfer(StateArchive& archive, vfs::DiscardTable& self) WHILE_IDLE {
     TRANSFER_MEMBER(entries_);
     TRANSFER_MEMBER(unsynced_close_count_);
     TRANSFER_MEMBER(dirty_files_);
+    TRANSFER_MEMBER(unchecked_names_);
     if (archive.should_create()) self.store_all_records();
   }
 };

@@ -8,6 +8,7 @@
 #include "metadata/history/synced_mark.h"
 #include "metadata/history/unsynced_writes.h"
 #include "metadata/keys.h"
+#include "metadata/locks/lock_table.h"
 #include "metadata/session/commit_waiter.h"
 #include "net/retry.h"
 
@@ -165,7 +166,14 @@ class Committer {
 
  private:
   bool has_one_registration() const { return have_one_registration(base_, request_.upload_pins, request_.source_pins); }
-  bool requires_lock() const { return !request_.is_draft && !request_.lock_key.empty(); }
+  bool requires_lock() const {
+    return !request_.is_draft && (!request_.lock_key.empty() || request_.requires_no_write_lock);
+  }
+  etcd::Compare make_lock_condition() const {
+    return request_.requires_no_write_lock
+               ? etcd::require_no_keys(format_kind_prefix(base_.inode_id, LockKind::kExclusive))
+               : etcd::require_present(request_.lock_key);
+  }
   bool requires_base() const {
     return !request_.is_draft &&
            (request_.kind == CommitKind::kBackground || request_.conflict != ConflictPolicy::kReplace);
@@ -187,7 +195,7 @@ class Committer {
     std::ranges::copy(target_.conditions, std::back_inserter(conditions));
     conditions.push_back(etcd::require_present(keys::format_head(target_.inode_id)));
     conditions.push_back(etcd::require_absent(get_history_key()));
-    if (requires_lock()) conditions.push_back(etcd::require_present(request_.lock_key));
+    if (requires_lock()) conditions.push_back(make_lock_condition());
     return conditions;
   }
 
@@ -265,6 +273,10 @@ class Committer {
     if (!has_one_registration() || (!result.succeeded && !was_cancelled)) {
       return make_error(ErrorCode::kFenced, "a pin of the commit to inode {} is no longer valid", base_.inode_id);
     }
+    // Unlike the others, that condition can become true again, for a delayed copy.
+    if (request_.requires_no_write_lock && base_.pending_commit && has_error_code(target, ErrorCode::kStale)) {
+      if (auto applied = TRY(pin_.cancel_pending_commit())) return applied;
+    }
     if (target) target_ = *target;
     if (!target && target.error().code != ErrorCode::kConflict) return std::unexpected(target.error());
     return std::nullopt;
@@ -273,7 +285,7 @@ class Committer {
   Result<CommitTarget> choose_target() {
     const std::string entry_key = keys::format_entry(request_.fallback_name);
     etcd::Transaction read;
-    if (requires_lock()) read.conditions = {etcd::require_present(request_.lock_key)};
+    if (requires_lock()) read.conditions = {make_lock_condition()};
     const auto head = read.add_get({keys::format_head(base_.inode_id)});
     const auto fallback_entry = read.add_get({entry_key});
     const auto guarded_entry = read.add_get({keys::format_entry(request_.guarded_name)});

@@ -23,7 +23,8 @@ Result<UnsyncedWrite> decode_unsynced_write(const etcd::KeyValue& key) {
                          json.at("base_sequence").get<etcd::Sequence>(),
                          json.value("is_reported", false),
                          json.value("is_closed", false),
-                         key.create_revision};
+                         key.create_revision,
+                         json.value("cause", UnsyncedCause::kPolicy)};
   });
 }
 
@@ -36,7 +37,8 @@ Status put_unsynced_write(etcd::KeyValueStore& etcd, const UnsyncedWrite& write,
   const etcd::Json value{{"directory", write.directory_id},
                          {"base_sequence", write.base_sequence},
                          {"is_reported", write.is_reported},
-                         {"is_closed", write.is_closed}};
+                         {"is_closed", write.is_closed},
+                         {"cause", write.cause}};
   TRY(etcd.execute({{etcd::require_present(keys::format_head(write.inode_id))},
                     {etcd::Put{format_file_prefix(write.inode_id) + write.host_name, value.dump()}}},
                    context));

@@ -4,11 +4,18 @@
 
 #include "metadata/inode.h"
 
-// The keys by which a host tells the others that a file with `commit=fsync` has writes which are not in its head
+// The keys by which a host tells the others that a file has writes which are not in its head
 // (docs/metadata.md). Each commit and the removal of the file delete them. Below format version 4 there are none, and
 // these functions make no request.
 
 namespace sparsefs::metadata {
+
+// The values are stored.
+enum class UnsyncedCause {
+  kPolicy = 0,            // The file has `commit=fsync`.
+  kFailedClose = 1,       // The writes were discarded, and their process may have missed the error.
+  kBackgroundCommit = 2,  // A commit that no process waits for has begun.
+};
 
 struct UnsyncedWrite {
   InodeId inode_id = 0;
@@ -18,6 +25,7 @@ struct UnsyncedWrite {
   bool is_reported = false;              // A call on that host has failed for these writes.
   bool is_closed = false;                // By a writer that was not killed.
   etcd::Sequence creation_sequence = 0;  // Of the key. Not stored.
+  UnsyncedCause cause = UnsyncedCause::kPolicy;
 };
 
 bool has_unsynced_write_keys(etcd::KeyValueStore& etcd);

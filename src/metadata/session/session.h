@@ -77,6 +77,7 @@ struct CommitRequest {
   etcd::Sequence restored_draft_sequence = 0;  // As in HistoryEntry.
   // The commit fails with kStale if replaces_guarded_update() holds. A draft and an append to the head ignore them.
   std::vector<GuardLock> guard_locks;
+  bool requires_no_write_lock = false;  // The commit fails with kStale while any host has one on the pinned inode.
 };
 
 struct RevisionPinRequest {

@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "metadata/history/revision_list.h"
+#include "metadata/history/unsynced_writes.h"
 #include "metadata/records.h"
 #include "metadata/session/file_holders.h"
 #include "vfs/flush/retained_chunks.h"
@@ -112,10 +113,16 @@ Result<json> ControlQueries::describe_holders(const json& inode_id, const Caller
   if (!inode_id.is_number_unsigned()) return make_error(ErrorCode::kInvalidArgument, "'inode' must be an inode number");
   InodeId id = inode_id.get<InodeId>();
   if (const KernelInodePointer node = inodes_.find_open_node(id)) id = TRY(resolve_inode(*node, 0, caller, context)).id;
-  TRY(directory_tree_.get_inode(id, context));
+  const etcd::Sequence head_sequence = TRY(directory_tree_.get_inode(id, context)).head.sequence;
   json holders = json::array();
+  const auto writes = TRY(metadata::list_unsynced_writes(directory_tree_.get_etcd(), {id}, context));
   for (const auto& [host, holder] : TRY(metadata::list_file_holders(directory_tree_.get_etcd(), id, context))) {
     holders.push_back({{"host", host}, {"is_open", holder.is_open}, {"locks", holder.lock_kinds}});
+    const auto is_running_commit = [&](const metadata::UnsyncedWrite& write) {
+      return write.cause == metadata::UnsyncedCause::kBackgroundCommit && write.base_sequence == head_sequence &&
+             write.host_name.starts_with(host + "#");
+    };
+    if (std::ranges::any_of(writes, is_running_commit)) holders.back()["has_background_commit"] = true;
   }
   return holders;
 }

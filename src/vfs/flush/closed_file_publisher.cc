@@ -15,6 +15,7 @@ namespace {
 
 using metadata::CommitKind;
 using metadata::CommitPolicy;
+using metadata::UnsyncedCause;
 using metadata::UnsyncedWrite;
 
 constexpr Duration kOpenPollInterval{1};
@@ -58,7 +59,9 @@ Status ClosedFilePublisher::publish_file(const Inode& inode, CommitKind kind, co
   }
   if (kind != CommitKind::kSync) copy_guard_.clear_refusals(caller.thread_id);
   TRY(record_result(inode, kind, caller, settle_discard(inode, kind, caller)));
-  if (inode.policy.commit != CommitPolicy::kFsync || has_local_changes(inode.id)) return {};
+  // With another policy, an fsync that has nothing to commit must not depend on etcd.
+  const bool ignores_other_hosts = kind == CommitKind::kSync && inode.policy.commit != CommitPolicy::kFsync;
+  if (ignores_other_hosts || has_local_changes(inode.id)) return {};
   const auto writes = TRY(convert_io_result(metadata::list_unsynced_writes(etcd_, {inode.id}, make_context(caller))));
   return check_unsynced_writes(writes, kind, caller);
 }
@@ -72,6 +75,7 @@ Status ClosedFilePublisher::publish_directory(InodeId directory_id, const Caller
     if (!TRY(filter.contains_file(state.inode.id, state.last_name.parent, make_context(caller)))) continue;
     TRY(settle_open_file(*node, FirstSaveAction::kDiscard, caller));
   }
+  TRY(convert_io_result(committer_.get_discards().move_to_replacements(std::nullopt, make_context(caller))));
   Status status;
   for (const auto& [file_id, parent_id] : committer_.get_discards().list_files()) {
     if (!TRY(filter.contains_file(file_id, parent_id, make_context(caller)))) continue;
@@ -89,10 +93,18 @@ Status ClosedFilePublisher::publish_directory(InodeId directory_id, const Caller
   return status;
 }
 
-Status ClosedFilePublisher::check_read_only_open(KernelInode& node, const Caller& caller) {
+// A first save is published with the stored mtime, and the head of a file with `ranges_after_sync` is that save.
+Status ClosedFilePublisher::check_explicit_mtime(KernelInode& node, Timestamp mtime) {
+  if (node.is_virtual()) return {};
+  if (inodes_.get_inode(node).head.revision.size > 0) committer_.settle_unsynced_close(node);
   const Inode inode = inodes_.get_inode(node);
-  if (node.is_virtual() || inode.head.revision.size > 0) return {};
-  return copy_guard_.check_open(caller.thread_id, inode.id);
+  const std::optional<DiscardEntry> entry = committer_.get_discards().find_entry(inode.id);
+  if (!entry || !entry->facts.is_unsynced_close || entry->facts.was_written_since || entry->facts.has_empty_base ||
+      !entry->ranges_after_sync.empty() || entry->stored_mtime != inode.mtime || mtime == inode.mtime) {
+    return {};
+  }
+  return make_error(ErrorCode::kIo,
+                    "inode {} was closed without an fsync, so the mtime would describe its old contents", inode.id);
 }
 
 Status ClosedFilePublisher::settle_discard(const Inode& inode, CommitKind kind, const Caller& caller) {
@@ -139,7 +151,7 @@ Result<bool> ClosedFilePublisher::is_only_save(const Inode& inode, const Discard
 Status ClosedFilePublisher::retire_own_key(const Inode& inode, const CallContext& context) {
   for (UnsyncedWrite& write : TRY(metadata::list_unsynced_writes(etcd_, {inode.id}, context))) {
     if (write.host_name != get_mount_name(services_)) continue;
-    if (inode.head.revision.size > 0)
+    if (inode.head.revision.size > 0 || write.cause != UnsyncedCause::kPolicy)
       return metadata::delete_unsynced_writes(etcd_, inode.id, write.host_name, context);
     write.is_reported = true;
     return metadata::put_unsynced_write(etcd_, write, context);
@@ -214,11 +226,14 @@ Status ClosedFilePublisher::check_unsynced_writes(std::span<const UnsyncedWrite>
     const Result<Inode> inode = services_.directory_tree.get_inode(write.inode_id, make_context(caller));
     if (has_error_code(inode, ErrorCode::kNotFound)) continue;
     const metadata::Head head = TRY(convert_io_result(inode)).head;
-    const bool is_current = head.sequence == write.base_sequence;
     const bool is_own = write.host_name == get_mount_name(services_);
+    // DiscardTable decides on this host's own failed close.
+    const bool is_current =
+        head.sequence == write.base_sequence && !(is_own && write.cause == UnsyncedCause::kFailedClose);
+    if (is_current && write.cause == UnsyncedCause::kBackgroundCommit) continue;
     if (is_current && is_own && write.is_reported) continue;
     if (is_current) status = record_result(*inode, kind, caller, make_unsynced_error(write));
-    if (!is_current || head.revision.size > 0) {
+    if (!is_current || head.revision.size > 0 || write.cause != UnsyncedCause::kPolicy) {
       TRY(convert_io_result(
           metadata::delete_unsynced_writes(etcd_, write.inode_id, write.host_name, make_context(caller))));
     } else if (is_own) {
@@ -231,8 +246,7 @@ Status ClosedFilePublisher::check_unsynced_writes(std::span<const UnsyncedWrite>
 Status ClosedFilePublisher::record_result(const Inode& inode, CommitKind kind, const Caller& caller, Status status) {
   if (status) return {};
   spdlog::warn("an fsync, a rename or a link fails: {}", status.error().message);
-  if (kind != CommitKind::kSync && inode.head.revision.size == 0)
-    copy_guard_.record_refusal(caller.thread_id, inode.id);
+  if (kind != CommitKind::kSync) copy_guard_.record_refusal(caller.thread_id, inode);
   return status;
 }
 

@@ -21,8 +21,9 @@ class ClosedFilePublisher {
   Status publish_file(const Inode& inode, metadata::CommitKind kind, const Caller& caller);
   // Does that for each file below the directory, with one error for all.
   Status publish_directory(InodeId directory_id, const Caller& caller);
-  // See CopyFallbackGuard.
-  Status check_read_only_open(KernelInode& node, const Caller& caller);
+  // Fails if `mtime` would go to the contents that an unsynced close has left in place of its own.
+  Status check_explicit_mtime(KernelInode& node, Timestamp mtime);
+  CopyFallbackGuard& get_copy_guard() { return copy_guard_; }
 
  private:
   // Publishes the draft of this host, or reports its discard.
@@ -54,7 +55,7 @@ class ClosedFilePublisher {
   InodeTable& inodes_;
   FileCommitter& committer_;
   CommitRouter& commits_;
-  CopyFallbackGuard copy_guard_;
+  CopyFallbackGuard copy_guard_{inodes_, committer_};
   prometheus::Counter& published_counter_ =
       get_counter("published_drafts", "Unsynced closes whose changes a later rename or fsync has committed");
 };

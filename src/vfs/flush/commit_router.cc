@@ -57,7 +57,10 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
       request.conflict = metadata::ConflictPolicy::kRefuse;
       return error;
     }
-    request.lock_key = open.lock_key;
+    request.requires_no_write_lock = open.is_lock_released && open.was_holder_idle && !request.is_draft;
+    request.lock_key = request.requires_no_write_lock ? "" : open.lock_key;
+    if (request.requires_no_write_lock && request.conflict == metadata::ConflictPolicy::kReplace)
+      request.conflict = metadata::ConflictPolicy::kRefuse;
     request.guard_locks = file_locks_.get_guard_locks().refresh_locks(open.guard_locks);
     request.fallback_permissions = state.get_authorized_permissions();
     if (open.file) request.mtime = open.file->get_state().commit_mtime;

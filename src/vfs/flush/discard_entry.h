@@ -25,6 +25,9 @@ struct DiscardEntry {
   // If not empty, the discarded changes only overwrote these ranges, between an fsync and the close. HDF5 marks its
   // header so. Their loss needs no error once the next save has overwritten them too.
   std::vector<ByteRange> ranges_after_sync;
+  std::set<ProcessId> later_lock_holders;  // They opened the file under a lock that was granted after `death_time`.
+  SteadyClock::time_point discard_time;    // Of the last discard. Not kept over a restart, like the next member.
+  bool is_reported_by_unlock = false;
 };
 
 }  // namespace sparsefs::vfs

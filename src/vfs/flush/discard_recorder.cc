@@ -50,6 +50,7 @@ void DiscardRecorder::record_successful_flush() {
 }
 
 void DiscardRecorder::record_clean_file() {
+  last_closer_.reset();
   if (const InodeId inode_id = std::exchange(changes_, {}).inode_id; inode_id != 0) table_.remove_dirty_file(inode_id);
 }
 
@@ -74,6 +75,9 @@ DiscardTable::DraftCallback DiscardRecorder::record_discard(ClosePhase phase, st
     entry.facts.was_written_since = true;
     entry.facts.applies_to_later_processes = false;
   }
+  // A writer that has called fsync knows that its later writes are unsynced.
+  const bool relies_on_later_sync =
+      is_unsynced_close && !has_flushed_ && changes_.informed_processes.empty() && file.committed_size > 0;
   if (std::exchange(has_flushed_, false) && is_unsynced_close) {
     entry.ranges_after_sync = state.open.file->list_overwritten_ranges(kMaxRangeCount);
   }
@@ -86,6 +90,11 @@ DiscardTable::DraftCallback DiscardRecorder::record_discard(ClosePhase phase, st
       (is_unsynced_close && file.size == 0 && file.committed_size == 0);
   DiscardTable::DraftCallback on_saved =
       loses_no_byte ? nullptr : table_.record_discard(state.inode.id, std::move(entry));
+  if (relies_on_later_sync && last_closer_) table_.watch_closer(state.inode.id, last_closer_);
+  // The replacement of a journal or a lock file has no relation to these changes, and never gets those of a death.
+  if (!loses_no_byte && !death_time && !changes_.is_journal && !state.open.has_lock_requests) {
+    table_.record_name(state.inode.id, state.open.opened_name);
+  }
   record_clean_file();
   return on_saved;
 }

@@ -19,6 +19,8 @@ class DiscardRecorder {
   // A close has left the changes uncommitted. With `may_be_continued`, it has failed, and a process that starts later
   // may depend on them.
   void record_close(ProcessTime time, bool may_be_continued = false);
+  // With `commit=fsync`, for the close of a writer.
+  void record_closer(std::shared_ptr<const ExitWatch> closer) { last_closer_ = std::move(closer); }
   // The process has received the error of a flush other than a close.
   void record_failed_flush(ProcessId process_id);
   void record_successful_flush();
@@ -59,6 +61,7 @@ class DiscardRecorder {
   InodeTable& inodes_;
   KernelInode& node_;
   Changes changes_;
+  std::shared_ptr<const ExitWatch> last_closer_;
   InodeId mapped_inode_id_ = 0;  // As `Changes::inode_id`.
   bool has_flushed_ = false;     // Since the last discard.
 };

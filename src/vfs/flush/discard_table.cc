@@ -1,11 +1,15 @@
 #include "vfs/flush/discard_table.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include "metadata/history/unsynced_writes.h"
+#include "vfs/process/ancestors.h"
 
 namespace sparsefs::vfs {
 namespace {
+
+constexpr size_t kMaxWatchedCloserCount = 256;  // Each may hold a descriptor.
 
 DiscardFacts get_caller_facts(const DiscardEntry& entry, ProcessId process_id) {
   DiscardFacts facts = entry.facts;
@@ -51,6 +55,7 @@ DiscardTable::DiscardTable(const Environment& environment)
 
 DiscardTable::DraftCallback DiscardTable::record_discard(InodeId inode_id, DiscardEntry entry) {
   entry.has_unsynced_key = metadata::has_unsynced_write_keys(directory_tree_.get_etcd());
+  entry.discard_time = SteadyClock::now();
   MutexLock lock(mutex_);
   const bool lacks_earlier_writes = entries_.contains(inode_id);
   const uint64_t close_number = entry.close_number = ++unsynced_close_count_;
@@ -59,9 +64,9 @@ DiscardTable::DraftCallback DiscardTable::record_discard(InodeId inode_id, Disca
   if (entries_.size() > max_entry_count_) {
     const auto oldest =
         std::ranges::min_element(entries_, {}, [](const auto& other) { return other.second.death_time; });
-    const InodeId oldest_id = entries_.extract(oldest).key();
+    const InodeId oldest_id = oldest->first;
+    erase_entry(oldest_id);
     spdlog::warn("no call will report the discard of inode {}: {} later ones are pending", oldest_id, entries_.size());
-    store_record(oldest_id);
   }
   if (lacks_earlier_writes) return nullptr;
   return [this, inode_id, close_number](etcd::Sequence sequence) {
@@ -72,6 +77,48 @@ DiscardTable::DraftCallback DiscardTable::record_discard(InodeId inode_id, Disca
       return true;
     });
   };
+}
+
+void DiscardTable::watch_closer(InodeId inode_id, std::shared_ptr<const ExitWatch> closer) {
+  MutexLock lock(mutex_);
+  if (!entries_.contains(inode_id) || (closers_.contains(inode_id) && closers_.at(inode_id) == closer)) return;
+  classify_closer(inode_id);
+  if (closers_.size() == kMaxWatchedCloserCount) {
+    const auto get_close_number = [&](const auto& other)
+                                      REQUIRES(mutex_) { return entries_.at(other.first).close_number; };
+    classify_closer(std::ranges::min_element(closers_, {}, get_close_number)->first);
+  }
+  closers_[inode_id] = std::move(closer);
+}
+
+void DiscardTable::record_name(InodeId inode_id, const metadata::EntryName& name) {
+  MutexLock lock(mutex_);
+  if (entries_.contains(inode_id) && !name.name.empty()) unchecked_names_[inode_id] = name;
+}
+
+Status DiscardTable::move_to_replacements(const std::optional<metadata::EntryName>& name, const CallContext& context) {
+  std::vector<std::pair<InodeId, metadata::EntryName>> files;
+  {
+    MutexLock lock(mutex_);
+    std::ranges::copy_if(unchecked_names_, std::back_inserter(files),
+                         [&](const auto& file) { return !name || file.second == *name; });
+  }
+  for (const auto& [inode_id, file_name] : files) {
+    Result<metadata::Inode> target = directory_tree_.get_inode(inode_id, context);
+    if (has_error_code(target, ErrorCode::kNotFound)) target = directory_tree_.lookup(file_name, context);
+    const bool is_replaced =
+        !has_error_code(target, ErrorCode::kNotFound) && TRY(target).id != inode_id && S_ISREG(target->mode);
+    MutexLock lock(mutex_);
+    if (unchecked_names_.erase(inode_id) == 0 || !is_replaced) continue;
+    DiscardEntry entry = entries_.at(inode_id);
+    // The draft and the ranges belong to the removed file.
+    entry.facts.has_empty_base = entry.facts.has_saved_draft = false;
+    entry.ranges_after_sync.clear();
+    add_entry(target->id, std::move(entry));
+    store_record(target->id);
+    erase_entry(inode_id);
+  }
+  return {};
 }
 
 void DiscardTable::add_dirty_file(InodeId inode_id, InodeId directory_id, bool is_journal) {
@@ -103,15 +150,14 @@ std::map<InodeId, InodeId> DiscardTable::list_files() {
 
 void DiscardTable::remove_entry(InodeId inode_id) {
   MutexLock lock(mutex_);
-  if (entries_.erase(inode_id) > 0) store_record(inode_id);
+  erase_entry(inode_id);
 }
 
 void DiscardTable::record_publication(InodeId inode_id, uint64_t close_number) {
   MutexLock lock(mutex_);
   const auto found = entries_.find(inode_id);
   if (found == entries_.end() || found->second.close_number != close_number) return;
-  entries_.erase(found);
-  store_record(inode_id);
+  erase_entry(inode_id);
 }
 
 void DiscardTable::record_move(InodeId inode_id, InodeId directory_id) {
@@ -142,15 +188,27 @@ void DiscardTable::record_writer(InodeId inode_id, ProcessId process_id) {
   });
 }
 
+void DiscardTable::record_lock_holder(InodeId inode_id, ThreadId thread_id, ProcessTime grant_time) {
+  if (!has_entry(inode_id)) return;
+  const ProcessId process_id = processes_.get_process_status(thread_id).id;
+  update_entry(inode_id, [&](DiscardEntry& entry) {
+    if (grant_time >= entry.death_time && entry.survivors.contains(process_id))
+      entry.later_lock_holders.insert(process_id);
+    return false;
+  });
+}
+
 Status DiscardTable::take_error(InodeId inode_id, ThreadId thread_id) {
   if (!has_entry(inode_id)) return {};
   const ProcessId process_id = processes_.get_process_status(thread_id).id;
   record_writer(inode_id, process_id);
+  const bool is_next_command = is_descendant_of_closer(inode_id, thread_id);
   MutexLock lock(mutex_);
+  classify_closer(inode_id);
   const auto found = entries_.find(inode_id);
-  if (found == entries_.end() || !must_report_discard(get_caller_facts(found->second, process_id))) return {};
-  entries_.erase(found);
-  store_record(inode_id);
+  if (found == entries_.end()) return {};
+  if (!is_next_command && !must_report_discard(get_caller_facts(found->second, process_id))) return {};
+  erase_entry(inode_id);
   return make_discard_error(inode_id);
 }
 
@@ -160,8 +218,32 @@ Status DiscardTable::check_close(InodeId inode_id, ProcessId process_id, Process
     DiscardFacts facts = get_caller_facts(entry, process_id);
     facts.is_reported_by_close &= !is_repeated;
     if (!must_fail_close(facts)) return false;
+    // An exit cannot receive the error, and this update is a later critical section. Any next fsync or rename gets it.
+    if (phase != ProcessPhase::kRunning && entry.later_lock_holders.contains(process_id)) {
+      return !std::exchange(entry.facts.applies_to_later_processes, true);
+    }
     status = make_discard_error(inode_id);
     return phase == ProcessPhase::kRunning && !std::exchange(entry.facts.is_reported_by_close, true);
+  });
+  return status;
+}
+
+Status DiscardTable::check_unlock(InodeId inode_id, ThreadId thread_id, SteadyClock::time_point lock_time,
+                                  bool has_written) {
+  if (!has_entry(inode_id)) return {};
+  const ProcessId process_id = processes_.get_process_status(thread_id).id;
+  record_writer(inode_id, process_id);
+  Status status;
+  update_entry(inode_id, [&](DiscardEntry& entry) {
+    const DiscardFacts facts = get_caller_facts(entry, process_id);
+    const bool is_lost_close =
+        (facts.is_unsynced_close && entry.ranges_after_sync.empty()) || facts.applies_to_later_processes;
+    const bool concerns_holder = entry.discard_time >= lock_time || (has_written && facts.has_empty_base);
+    if (is_lost_close && concerns_holder && must_report_discard(facts) &&
+        !std::exchange(entry.is_reported_by_unlock, true)) {
+      status = make_discard_error(inode_id);
+    }
+    return false;
   });
   return status;
 }
@@ -169,6 +251,28 @@ Status DiscardTable::check_close(InodeId inode_id, ProcessId process_id, Process
 void DiscardTable::add_entry(InodeId inode_id, DiscardEntry entry) {
   if (const auto earlier = entries_.extract(inode_id)) entry = merge_entries(earlier.mapped(), std::move(entry));
   entries_[inode_id] = std::move(entry);
+}
+
+void DiscardTable::erase_entry(InodeId inode_id) {
+  closers_.erase(inode_id);
+  unchecked_names_.erase(inode_id);
+  if (entries_.erase(inode_id) > 0) store_record(inode_id);
+}
+
+void DiscardTable::classify_closer(InodeId inode_id) {
+  const auto closer = closers_.extract(inode_id);
+  if (!closer || !closer.mapped()->has_exited_successfully()) return;
+  entries_.at(inode_id).facts.applies_to_later_processes = true;
+  store_record(inode_id);
+}
+
+// A running process has one watch.
+bool DiscardTable::is_descendant_of_closer(InodeId inode_id, ThreadId thread_id) {
+  std::shared_ptr<const ExitWatch> closer;
+  if (MutexLock lock(mutex_); closers_.contains(inode_id)) closer = closers_.at(inode_id);
+  if (!closer || closer->has_ended()) return false;
+  return std::ranges::any_of(list_process_and_ancestors(processes_, thread_id),
+                             [&](ProcessId process_id) { return processes_.watch_exit(process_id) == closer; });
 }
 
 bool DiscardTable::has_entry(InodeId inode_id) {

@@ -22,6 +22,15 @@ class DiscardTable {
   // Adds `entry` to that of the file. Returns the function to call once the changes are a draft, or null if that draft
   // must never be published.
   DraftCallback record_discard(InodeId inode_id, DiscardEntry entry) EXCLUDES(mutex_);
+  // These two follow record_discard(). `closer` has closed the file without an fsync. Its descendants are not
+  // its restart, nor is any process once it has exited with 0.
+  void watch_closer(InodeId inode_id, std::shared_ptr<const ExitWatch> closer) EXCLUDES(mutex_);
+  // The save was meant for `name`, which another host may have given to another file.
+  void record_name(InodeId inode_id, const metadata::EntryName& name) EXCLUDES(mutex_);
+  // Checks that once for each such entry, and moves it to the replacement. Must precede this host's next use of
+  // `name`. Without it, checks every entry.
+  Status move_to_replacements(const std::optional<metadata::EntryName>& name, const CallContext& context)
+      EXCLUDES(mutex_);
   // A crash between these two calls is a discard. The calls for one file may overlap.
   void add_dirty_file(InodeId inode_id, InodeId directory_id, bool is_journal) EXCLUDES(mutex_);
   void remove_dirty_file(InodeId inode_id) EXCLUDES(mutex_);
@@ -36,6 +45,8 @@ class DiscardTable {
   void record_write(InodeId inode_id, bool has_empty_base) EXCLUDES(mutex_);
   // For each process that opens the file for writing or changes it: a FLUSH cannot read its caller's start time.
   void record_writer(InodeId inode_id, ProcessId process_id) EXCLUDES(mutex_);
+  // The thread opens the file for writing under exclusive locks, of which the first was granted at `grant_time`.
+  void record_lock_holder(InodeId inode_id, ThreadId thread_id, ProcessTime grant_time) EXCLUDES(mutex_);
 
   // For an fsync, a rename or a link. Fails with kIo, and removes the entry, if must_report_discard() says so.
   Status take_error(InodeId inode_id, ThreadId thread_id) EXCLUDES(mutex_);
@@ -43,6 +54,10 @@ class DiscardTable {
   // never see the result of a close. Fails with kIo if must_fail_close() says so, which ends with the first failure of
   // a running process; with `is_repeated`, also after that.
   Status check_close(InodeId inode_id, ProcessId process_id, ProcessPhase phase, bool is_repeated) EXCLUDES(mutex_);
+  // After the flush of an unlock. Fails with kIo, once, if a close has lost writes since `lock_time`, or if the holder
+  // `has_written` to a file that lacks its first save. Keeps the entry, like check_close().
+  Status check_unlock(InodeId inode_id, ThreadId thread_id, SteadyClock::time_point lock_time, bool has_written)
+      EXCLUDES(mutex_);
 
  private:
   friend StateCodec<DiscardTable>;
@@ -54,6 +69,10 @@ class DiscardTable {
   };
 
   void add_entry(InodeId inode_id, DiscardEntry entry) REQUIRES(mutex_);
+  void erase_entry(InodeId inode_id) REQUIRES(mutex_);
+  // Ends the watch of watch_closer(), if any, and stores its result in the entry.
+  void classify_closer(InodeId inode_id) REQUIRES(mutex_);
+  bool is_descendant_of_closer(InodeId inode_id, ThreadId thread_id) EXCLUDES(mutex_);
   bool has_entry(InodeId inode_id) EXCLUDES(mutex_);
   // Applies `update` to the file's entry, if any. It returns whether it has changed a stored member.
   void update_entry(InodeId inode_id, const std::function<bool(DiscardEntry&)>& update) EXCLUDES(mutex_);
@@ -68,6 +87,9 @@ class DiscardTable {
   std::map<InodeId, DiscardEntry> entries_ GUARDED_BY(mutex_);
   uint64_t unsynced_close_count_ GUARDED_BY(mutex_) = 0;  // The last `close_number`.
   std::map<InodeId, DirtyFile> dirty_files_ GUARDED_BY(mutex_);
+  // Each key of these two has an entry.
+  std::map<InodeId, std::shared_ptr<const ExitWatch>> closers_ GUARDED_BY(mutex_);
+  std::map<InodeId, metadata::EntryName> unchecked_names_ GUARDED_BY(mutex_);
   DiscardLog log_ GUARDED_BY(mutex_);
 };
 

@@ -42,6 +42,15 @@ Status FileCommitter::settle_published_file(KernelInode& node, FirstSaveAction a
   return settle_failed_changes(node, std::nullopt, context.with_timeout(environment.options.resolution_timeout));
 }
 
+void FileCommitter::settle_unsynced_close(KernelInode& node) {
+  if (const auto controller = find_controller(node)) controller->settle_unsynced_close();
+}
+
+bool FileCommitter::has_failed_changes(KernelInode& node) {
+  const auto controller = find_controller(node);
+  return controller && controller->has_failed_changes();
+}
+
 bool FileCommitter::may_need_discard(KernelInode& node) {
   const auto controller = find_controller(node);
   return controller && (node.get_commit_policy() == metadata::CommitPolicy::kFsync || controller->has_dying_writer() ||
@@ -53,9 +62,9 @@ Status FileCommitter::wait_until_draft_is_saved(InodeId inode_id, const CallCont
   return metadata::check_context(context, "waiting for a draft");
 }
 
-void FileCommitter::record_truncation_to_zero(KernelInode& node) {
+void FileCommitter::record_truncation_to_zero(KernelInode& node, const Caller& caller) {
   shared_.discards.remove_entry(shared_.inodes.get_inode(node).id);
-  if (const auto controller = find_controller(node)) controller->record_truncation_to_zero();
+  if (const auto controller = find_controller(node)) controller->record_truncation_to_zero(caller);
 }
 
 void FileCommitter::write_back_unlocked_stores(FileHandle& handle, const Caller& caller) {

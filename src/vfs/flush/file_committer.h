@@ -30,15 +30,18 @@ class FileCommitter {
   Status detect_unsynced_close(KernelInode& node, FirstSaveAction action) EXCLUDES(mutex_);
   // The three above, for a call that publishes `node` and may hold the kernel's inode and directory locks.
   Status settle_published_file(KernelInode& node, FirstSaveAction action, const Caller& caller) EXCLUDES(mutex_);
+  // See FlushController.
+  void settle_unsynced_close(KernelInode& node) EXCLUDES(mutex_);
   // False if settle_published_file() would do nothing. Does not wait.
   bool may_need_discard(KernelInode& node) EXCLUDES(mutex_);
   // Returns once each draft of the file is saved or lost.
   Status wait_until_draft_is_saved(InodeId inode_id, const CallContext& context);
   DiscardTable& get_discards() { return shared_.discards; }
   // The file no longer depends on any change that was discarded.
-  void record_truncation_to_zero(KernelInode& node) EXCLUDES(mutex_);
+  void record_truncation_to_zero(KernelInode& node, const Caller& caller) EXCLUDES(mutex_);
   // Whether the file has changes that a killed writer or a failed close left.
   bool has_failed_changes(FileHandle& handle) { return handle.get_flush_controller().has_failed_changes(); }
+  bool has_failed_changes(KernelInode& node) EXCLUDES(mutex_);
   bool has_written(FileHandle& handle) {
     return handle.get_flush_controller().query_writers(
         [&](const WriterTable& writers) { return writers.has_written(handle); });

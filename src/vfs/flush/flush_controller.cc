@@ -374,6 +374,7 @@ Status FlushController::close_without_flush(FileHandle& handle, const Closer& cl
     if (node_->get_commit_policy() == CommitPolicy::kFsync) {
       release_deadline_ = make_deadline(options_.resolution_timeout);
       if (writers_.get_role(closer.process) != ProcessRole::kInheritor) discards_.record_close(closer.end_time);
+      if (exit_watches_.contains(closer.process.id)) discards_.record_closer(exit_watches_.at(closer.process.id));
     }
     if (action == CloseAction::kRecordDeath) {
       const bool is_active_writer = writers_.has_active_writer(closer.process.id);
@@ -434,6 +435,7 @@ Status FlushController::commit_close(FileHandle& handle, const Closer& closer, C
 void FlushController::record_close(FileHandle& handle, const Closer& closer, FlushGeneration epoch,
                                    bool covers_all_handles) {
   const bool is_exiting = closer.phase != ProcessPhase::kRunning;
+  if (closer.phase != ProcessPhase::kKilled) writers_.record_living_closer(closer.process);
   for (FileHandle* closed_handle : is_exiting&& covers_all_handles ? writers_.list_handles() : std::vector{&handle}) {
     writers_.record_close(*closed_handle, closer.process, is_exiting, epoch);
   }
@@ -571,6 +573,7 @@ void FlushController::start_commit(overlay::Cut cut) {
 void FlushController::continue_flush(Flush flush) {
   start_task([this, flush = std::move(flush)]() mutable {
     const ProcessTime start_time = services_.processes.get_current_time();
+    if (flush.file->get_state().is_dirty) marker_.mark_background_commit();
     const Status status = run_flush(flush, {}, CutMode::kUseBarrier);
     MutexLock lock(mutex_);
     if (!status && !deaths_.has_abandoned_changes(flush.epoch)) {
@@ -807,7 +810,7 @@ void FlushController::resolve_failure() {
     const bool may_be_flushed =
         is_requested ? !is_abandoned && writers_.has_active_writer() : !affected_handles.empty();
     std::vector<FileHandle*> changed_handles = writers_.list_handles();
-    if (!writers_.has_active_writer()) {
+    if (!writers_.has_active_writer() && !writers_.has_closed_change()) {
       std::erase_if(changed_handles,
                     [&](FileHandle* handle) REQUIRES(mutex_) { return !writers_.has_pending_change(*handle); });
     }
@@ -818,14 +821,18 @@ void FlushController::resolve_failure() {
 
     DraftSaver::Discard discard{get_inode_id(), io_.describe_file(), phase};
     const InodeState node_state = inodes_.get_state(*node_);
-    if (choose_conflict_policy(node_state.inode.policy, node_state.open.conflict_policy) ==
-        metadata::ConflictPolicy::kRefuse)
-      discard.fallback = {node_state.open.opened_name, node_state.get_authorized_permissions()};
+    discard.fallback = {node_state.open.opened_name, node_state.get_authorized_permissions()};
     const bool is_unacknowledged = phase == ClosePhase::kCloseFailed && discards_.is_unacknowledged();
     // The other processes of an LMDB database keep reading their mappings. Their commits would meet the same conflict.
     const bool is_conflict = phase == ClosePhase::kCloseFailed && discards_.has_conflict() &&
                              node_state.open.lock_key.empty() && node_state.last_name.name.ends_with("mdb");
     discard.on_saved = discards_.record_discard(phase, failure_time, current_time);
+    // If this fails, the next lookup of the name repeats it.
+    discard.on_start = [&shared = shared_, name = node_state.open.opened_name] {
+      const Environment& environment = shared.environment;
+      std::ignore = shared.discards.move_to_replacements(
+          name, environment.contexts.make_context().with_timeout(environment.options.resolution_timeout));
+    };
     marker_.reset();
     // Any other writable handle may have read the changes, or have them in a dirty page, and its next flush would
     // confirm the file without them. An unused one after an unsynced close has no part, nor has any in a failed
@@ -852,6 +859,8 @@ void FlushController::resolve_failure() {
     update_mapped_state();
   }
   io_.replace_pages_and_size();
+  const std::optional<DiscardEntry> entry = shared_.discards.find_entry(get_inode_id());
+  if (entry && entry->facts.applies_to_later_processes && !entry->facts.was_written_since) marker_.mark_failed_close();
 }
 
 Status FlushController::settle_failed_changes(std::optional<ThreadId> opener_id, const CallContext& context) {
@@ -908,6 +917,16 @@ Status FlushController::detect_unsynced_close(FirstSaveAction action) {
   MutexLock lock(mutex_);
   if (list_holders() == holder_ids && !TRY(is_held)) state_.record_failure(ClosePhase::kUnsynced);
   return {};
+}
+
+void FlushController::settle_unsynced_close() {
+  if (node_->get_commit_policy() != CommitPolicy::kFsync) return;
+  wait_for_last_release();
+  {
+    MutexLock lock(mutex_);
+    if (state_.get_phase() == ClosePhase::kUnsynced) request_discard();
+  }
+  tasks_.wait_for_resolutions({make_deadline(options_.resolution_timeout)});
 }
 
 void FlushController::request_discard() {

@@ -111,8 +111,10 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   Status settle_failed_changes(std::optional<ThreadId> opener_id, const CallContext& context) EXCLUDES(mutex_);
   // With `commit=fsync`, records an unsynced close if only inheritors hold the changes. Fails if that is unknown.
   Status detect_unsynced_close(FirstSaveAction action) EXCLUDES(mutex_);
+  // Waits, for resolution_timeout at most, for the discard that the last close of a file with `commit=fsync` begins.
+  void settle_unsynced_close() EXCLUDES(mutex_);
   // Must follow each truncation to 0, under the kernel's inode lock.
-  void record_truncation_to_zero() EXCLUDES(mutex_) { marker_.remove_first_save(); }
+  void record_truncation_to_zero(const Caller& caller) EXCLUDES(mutex_) { marker_.remove_first_save(caller); }
   // Must precede the reply to a close that leaves the changes of a file with `commit=fsync` uncommitted.
   Status announce_unsynced_close(const Closer& closer) EXCLUDES(mutex_) {
     return marker_.mark_closed_file(closer.caller, closer.phase);

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hash.h"
-#include "metadata/history/unsynced_writes.h"
 #include "vfs/io_error.h"
 
 namespace sparsefs::vfs {
@@ -42,31 +41,41 @@ Status UnsyncedWriteMarker::mark_closed_file(const Caller& caller, ProcessPhase 
 
 // A failed writeback would lose the stores, so this gives up after a short time.
 void UnsyncedWriteMarker::mark_late_stores() {
-  if (has_marked_stores_.exchange(true)) return;
+  if (!has_marked_stores_.exchange(true)) try_put_key(metadata::UnsyncedCause::kPolicy);
+}
+
+void UnsyncedWriteMarker::try_put_key(metadata::UnsyncedCause cause) {
+  // A mount has one key for a file, and that of the policy is the strictest.
+  if (cause != metadata::UnsyncedCause::kPolicy && node_.get_commit_policy() == CommitPolicy::kFsync) return;
   const CallContext context =
       environment_.contexts.make_context().with_timeout(environment_.options.resolution_timeout);
   const InodeState state = inodes_.get_state(node_);
-  if (const Status status = put_key(state, /*is_closed=*/true, context); !status) {
-    spdlog::warn("other hosts may publish inode {} without its stores: {}", state.inode.id, status.error().message);
+  const bool is_closed = cause != metadata::UnsyncedCause::kBackgroundCommit;
+  if (const Status status = put_key(state, is_closed, context, cause); !status) {
+    spdlog::warn("other hosts do not know that inode {} has uncommitted writes: {}", state.inode.id,
+                 status.error().message);
   }
 }
 
 // A key that is not deleted fails a later call, and loses nothing.
-void UnsyncedWriteMarker::remove_first_save() {
+void UnsyncedWriteMarker::remove_first_save(const Caller& caller) {
   const Inode inode = inodes_.get_inode(node_);
   if (node_.get_commit_policy() != CommitPolicy::kFsync || inode.head.revision.size > 0) return;
-  std::ignore = metadata::delete_unsynced_writes(environment_.services.directory_tree.get_etcd(), inode.id,
-                                                 std::nullopt, environment_.contexts.make_context());
+  std::ignore =
+      metadata::delete_unsynced_writes(environment_.services.directory_tree.get_etcd(), inode.id, std::nullopt,
+                                       environment_.contexts.make_caller_context(caller.stop_token));
   reset();
 }
 
-Status UnsyncedWriteMarker::put_key(const InodeState& state, bool is_closed, const CallContext& context) {
+Status UnsyncedWriteMarker::put_key(const InodeState& state, bool is_closed, const CallContext& context,
+                                    metadata::UnsyncedCause cause) {
   const Services& services = environment_.services;
   metadata::UnsyncedWrite write{.inode_id = state.inode.id,
                                 .host_name = get_mount_name(services),
                                 .directory_id = state.last_name.parent,
                                 .base_sequence = state.inode.head.sequence,
-                                .is_closed = is_closed};
+                                .is_closed = is_closed,
+                                .cause = cause};
   // A close follows every commit so far, also if an open handle has kept this host at an older base.
   if (is_closed) {
     const Result<Inode> current = services.directory_tree.get_inode(write.inode_id, context);

@@ -141,6 +141,18 @@ void WriterTable::record_close(FileHandle& handle, ProcessIdentity process, bool
   });
 }
 
+void WriterTable::record_living_closer(ProcessIdentity process) {
+  for (const auto& [handle, record] : handles_) {
+    for (const ProcessRecord& other : record.processes) {
+      if (!is_same_process(other.process, process)) continue;
+      // The truncation of an empty lock file changes nothing.
+      if (other.has_written || (other.has_truncated && handle->get_file()->get_state().committed_size > 0)) {
+        closed_change_epoch_ = std::max(closed_change_epoch_, other.change_epoch);
+      }
+    }
+  }
+}
+
 void WriterTable::record_duplicate(FileHandle& handle, ProcessIdentity process) {
   for (ProcessRecord& other : handles_.at(&handle).processes) {
     if (is_same_process(other.process, process)) other.has_closed = false;

@@ -67,6 +67,8 @@ class WriterTable {
   void begin_close(FileHandle& handle, ProcessIdentity process);
   // `epoch` is that of the start of the close. A process that has changed the file since then holds a duplicate.
   void record_close(FileHandle& handle, ProcessIdentity process, bool is_exiting, FlushGeneration epoch);
+  // Must precede record_close() if the process was not killed.
+  void record_living_closer(ProcessIdentity process);
   // The process still has a descriptor of `handle` after its close.
   void record_duplicate(FileHandle& handle, ProcessIdentity process);
   // The close of a duplicate left a truncation uncommitted.
@@ -110,6 +112,8 @@ class WriterTable {
     return has_handle(handle) && handles_.at(&handle).has_discard_error;
   }
   bool has_pending_change(FileHandle& handle) const;
+  // Whether such a process has left a pending change.
+  bool has_closed_change() const { return state_.is_pending(closed_change_epoch_); }
   bool has_pending_writeback() const { return state_.is_pending(writeback_epoch_); }
   // Whether a write through a handle without O_APPEND is pending.
   bool has_positioned_write() const { return state_.is_pending(positioned_write_epoch_); }
@@ -177,6 +181,7 @@ class WriterTable {
   FlushGeneration writeback_epoch_ = 0;
   FlushGeneration positioned_write_epoch_ = 0;
   FlushGeneration unlocked_change_epoch_ = 0;
+  FlushGeneration closed_change_epoch_ = 0;
   uint64_t open_count_ = 0;
   uint64_t mapped_handle_count_ = 0;
 };

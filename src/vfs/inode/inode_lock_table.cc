@@ -50,10 +50,11 @@ void InodeLockTable::set_lock_key(KernelInode& node, std::string lock_key) {
   open.is_lock_released = false;
 }
 
-void InodeLockTable::record_lock_release(KernelInode& node) {
+void InodeLockTable::record_lock_release(KernelInode& node, bool was_holder_idle) {
   MutexLock lock(table_.mutex);
   InodeState::Open& open = table_.access_state(node).open;
   open.is_lock_released = open.file != nullptr;
+  open.was_holder_idle = was_holder_idle;
 }
 
 void InodeLockTable::clear_released_lock_key(KernelInode& node) {

@@ -24,7 +24,7 @@ class InodeLockTable {
   // See InodeState::Open::lock_key.
   void set_lock_key(KernelInode& node, std::string lock_key) EXCLUDES(table_.mutex);
   // The lock ends while the file is dirty. Its key stays until clear_released_lock_key().
-  void record_lock_release(KernelInode& node) EXCLUDES(table_.mutex);
+  void record_lock_release(KernelInode& node, bool was_holder_idle) EXCLUDES(table_.mutex);
   void clear_released_lock_key(KernelInode& node) EXCLUDES(table_.mutex);
   void set_guard_locks(KernelInode& node, std::vector<metadata::GuardLock> locks) EXCLUDES(table_.mutex);
   void record_table_init(KernelInode& node) EXCLUDES(table_.mutex);

@@ -79,6 +79,9 @@ struct InodeState {
     EntryName opened_name;
     bool is_truncating_creation = false;  // The file was created with O_TRUNC, and has had no commit from this host.
     std::vector<metadata::GuardLock> guard_locks;  // Only GuardLockTable changes them.
+    // With `is_lock_released`: the holder was killed, and the changes are those of a living writer. They may still be
+    // committed while their base is the head and no host has a write lock.
+    bool was_holder_idle = false;
   };
 
   Inode inode;  // Of a virtual inode: the inode that it describes.

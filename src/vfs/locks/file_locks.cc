@@ -172,7 +172,10 @@ Result<std::optional<FileLock>> FileLocks::find_conflict(FileHandle& handle, con
 
 void FileLocks::add_handle(FileHandle& handle) {
   if (!is_open_for_writing(handle.get_open_flags())) return;
-  guard_locks_.add_writable_handle(handle);
+  if (const std::optional<ProcessTime> grant_time = guard_locks_.add_writable_handle(handle)) {
+    committer_.get_discards().record_lock_holder(inodes_.get_inode(*handle.get_node()).id,
+                                                 handle.get_opener().thread_id, *grant_time);
+  }
   LockedFilePointer file = find_file(*handle.get_node());
   if (!file) return;
   {
@@ -227,7 +230,7 @@ Status FileLocks::close_descriptor(FileHandle& handle, const Caller& caller, Clo
   }
   const auto is_selected = [&](const FileLock& lock) { return lock.has_same_owner(unlock); };
   const auto lock_time = get_lock_time(*file);
-  std::function<void()> release_locks = detach_locks(std::move(file), is_selected, outcome);
+  std::function<void()> release_locks = detach_locks(std::move(file), handle, is_selected, outcome);
   if (waits_for_all_files || !other_nodes.empty()) {
     committer_.run_after_all_tasks(lock_time, std::move(release_locks));
   } else if (outcome != CloseOutcome::kFailed) {
@@ -264,7 +267,7 @@ void FileLocks::release_handle(FileHandle& handle) {
     return committer_.release_handle(handle);
   }
   const auto lock_time = get_lock_time(*file);
-  std::function<void()> release_locks = detach_locks(std::move(file), is_selected, outcome);
+  std::function<void()> release_locks = detach_locks(std::move(file), handle, is_selected, outcome);
   committer_.release_handle(handle);
   // The lock may protect other files, whose commits on behalf of a killed process must precede the next holder's.
   if (closed_handle.had_killed_process || !other_nodes.empty())
@@ -543,17 +546,24 @@ Result<bool> FileLocks::try_change(LockedFile& file, Attempt& attempt) {
     FileCommitter::write_back_unlocked_stores(attempt.handle, attempt.caller);
   }
   Status flushed;
+  Status earlier_writes;
   if (previous_locks.releases_exclusive_lock(request)) {
     if (!committer_.has_only_foreign_edit(attempt.handle, attempt.caller)) {
       flushed = flush_changes(attempt.handle, attempt.caller);
     }
     if (flushed) flushed = flush_nodes(list_other_fenced_nodes(file, attempt.handle), attempt.caller);
+    // A database recovers by itself from the loss of a file whose ranges it locks.
+    if (flushed && !attempt.handle.has_taken_range_lock() && file.inode_id != 0) {
+      earlier_writes = committer_.get_discards().check_unlock(
+          file.inode_id, attempt.caller.thread_id, get_lock_time(file), committer_.has_written(attempt.handle));
+    }
   }
   if (file.scope == LockScope::kReaderTable && is_building_table(previous_locks)) {
     inodes_.get_locks().record_table_init(*attempt.handle.get_node());
   }
   apply_change(file, {request}, !flushed);
   TRY(flushed);
+  TRY(earlier_writes);
   // Holders of ranges may work at the same time.
   const auto key = file.grant.keys.find({LockMode::kExclusive});
   if (request.mode == LockMode::kExclusive && key != file.grant.keys.end() && !is_sqlite_lock(request)) {
@@ -679,15 +689,17 @@ Status FileLocks::flush_changes(FileHandle& handle, const Caller& caller) {
   return may_have_changes ? committer_.flush_file(handle, caller) : Status();
 }
 
-void FileLocks::apply_change(LockedFile& file, std::initializer_list<FileLock> requests, bool has_failed_flush) {
+void FileLocks::apply_change(LockedFile& file, std::initializer_list<FileLock> requests, bool has_failed_flush,
+                             bool was_holder_idle) {
   LocalLocks locks = get_locks(file);
   for (const FileLock& request : requests) locks.apply_request(request);
+  was_holder_idle &= !file.had_failed_flush;
   if (!file.fencing_key.empty() && has_failed_flush && requests.size() > 0) file.had_failed_flush = true;
   const CallContext context = contexts_.make_context().with_timeout(kReleaseTimeout);
   std::vector<LockKeyPointer> released_keys =
       file.grant.reduce_keys(locks.list_cluster_ranges(file.scope), cluster_locks_, file.inode_id, context);
   if (std::ranges::contains(released_keys, file.fencing_key, &metadata::LockKey::get_key)) {
-    replace_fencing_key(file, has_failed_flush, context);
+    replace_fencing_key(file, has_failed_flush, was_holder_idle, context);
   }
   if (!file.grant.keys.contains({LockMode::kExclusive})) guard_locks_.record_release(file.inode_id);
   const bool has_write_range = file.grant.has_write_range();
@@ -707,7 +719,8 @@ void FileLocks::apply_change(LockedFile& file, std::initializer_list<FileLock> r
   lock_released_.notify_all();
 }
 
-void FileLocks::replace_fencing_key(LockedFile& file, bool has_failed_flush, const CallContext& context) {
+void FileLocks::replace_fencing_key(LockedFile& file, bool has_failed_flush, bool was_holder_idle,
+                                    const CallContext& context) {
   std::string previous_key;
   std::set<KernelInodePointer> nodes;
   {
@@ -734,14 +747,14 @@ void FileLocks::replace_fencing_key(LockedFile& file, bool has_failed_flush, con
         choose_conflict_policy(state.inode.policy, open.conflict_policy) == metadata::ConflictPolicy::kAppend;
     if (keeps_previous_key && contents.is_dirty && !is_unlocked_append &&
         (contents.size > 0 || contents.committed_size > 0)) {
-      inodes_.get_locks().record_lock_release(*node);
+      inodes_.get_locks().record_lock_release(*node, was_holder_idle);
       if (open.file->get_state().is_dirty) continue;  // Otherwise a discard has overtaken the call.
     }
     validator_.replace_lock_key(*node, file.fencing_key, context);
   }
 }
 
-std::function<void()> FileLocks::detach_locks(LockedFilePointer file,
+std::function<void()> FileLocks::detach_locks(LockedFilePointer file, FileHandle& handle,
                                               const std::function<bool(const FileLock&)>& is_selected,
                                               CloseOutcome outcome) {
   uint64_t owner = 0;
@@ -756,12 +769,18 @@ std::function<void()> FileLocks::detach_locks(LockedFilePointer file,
   std::vector<std::function<bool()>> watchers;
   watchers.reserve(unflushed_nodes.size());
   for (const KernelInodePointer& node : unflushed_nodes) watchers.push_back(committer_.watch_changes(*node));
-  return [this, file = std::move(file), owner, watchers = std::move(watchers)]() mutable {
+  if (outcome != CloseOutcome::kKilled || committer_.has_written(handle)) unflushed_nodes.clear();
+  return [this, file = std::move(file), owner, watchers = std::move(watchers),
+          nodes = std::move(unflushed_nodes)]() mutable {
+    const bool was_holder_idle = !nodes.empty() && std::ranges::none_of(nodes, [&](const KernelInodePointer& node) {
+      return committer_.has_failed_changes(*node);
+    });
     {
       LockedFile& locked_file = *file;
       const TimedMutexLock change_lock(locked_file.change_mutex, locked_file.change_mutex.lock_without_deadline());
       apply_change(locked_file, {{LockFamily::kFlock, owner}, {LockFamily::kRecord, owner}},
-                   std::ranges::any_of(watchers, [](const auto& has_pending_change) { return has_pending_change(); }));
+                   std::ranges::any_of(watchers, [](const auto& has_pending_change) { return has_pending_change(); }),
+                   was_holder_idle);
     }
     remove_if_unused(std::move(file));
   };

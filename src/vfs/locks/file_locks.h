@@ -144,18 +144,19 @@ class FileLocks {
   Status flush_database_log(KernelInode& database, const Caller& caller);
   Status flush_nodes(std::span<const KernelInodePointer> nodes, const Caller& caller);
   // Call before the release of the fencing key. Commits become conditional on another key, if one is left.
-  void replace_fencing_key(LockedFile& file, bool has_failed_flush, const CallContext& context)
+  void replace_fencing_key(LockedFile& file, bool has_failed_flush, bool was_holder_idle, const CallContext& context)
       REQUIRES(file.change_mutex) EXCLUDES(mutex_);
   Status flush_changes(FileHandle& handle, const Caller& caller);
   // Applies `requests`, and releases the keys that the remaining locks do not need. With `has_failed_flush`, the
-  // changes that are still dirty stay conditional on the released lock.
-  void apply_change(LockedFile& file, std::initializer_list<FileLock> requests, bool has_failed_flush)
-      REQUIRES(file.change_mutex) EXCLUDES(mutex_);
+  // changes that are still dirty stay conditional on the released lock. See InodeState::Open for `was_holder_idle`.
+  void apply_change(LockedFile& file, std::initializer_list<FileLock> requests, bool has_failed_flush,
+                    bool was_holder_idle = false) REQUIRES(file.change_mutex) EXCLUDES(mutex_);
 
   // Gives the selected locks to an owner that no caller has, because the kernel reuses owners at once. Returns the
   // function that releases them.
-  std::function<void()> detach_locks(LockedFilePointer file, const std::function<bool(const FileLock&)>& is_selected,
-                                     CloseOutcome outcome) EXCLUDES(mutex_);
+  std::function<void()> detach_locks(LockedFilePointer file, FileHandle& handle,
+                                     const std::function<bool(const FileLock&)>& is_selected, CloseOutcome outcome)
+      EXCLUDES(mutex_);
 
   const Options& options_;
   const ContextFactory& contexts_;

@@ -44,17 +44,20 @@ void GuardLockTable::record_release(InodeId lock_file_id) {
   }
 }
 
-void GuardLockTable::add_writable_handle(const FileHandle& handle) {
+std::optional<ProcessTime> GuardLockTable::add_writable_handle(const FileHandle& handle) {
   const KernelInodePointer& node = handle.get_node();
   const std::vector<metadata::GuardLock> held_locks = list_held_locks(handle.get_opener().thread_id);
-  if (held_locks.empty() && inodes_.get_state(*node).open.guard_locks.empty()) return;
+  if (held_locks.empty() && inodes_.get_state(*node).open.guard_locks.empty()) return std::nullopt;
   MutexLock lock(mutex_);
   if (!may_have_changes(*node)) drop_released_locks(*node);  // Their changes were discarded.
   const InodeState state = inodes_.get_state(*node);
   std::vector<metadata::GuardLock> locks = state.open.guard_locks;
+  std::optional<ProcessTime> first_grant_time;
   for (auto& [lock_file_id, grant] : grants_) {
-    if (lock_file_id == state.inode.id || !std::ranges::contains(held_locks, grant.lock) ||
-        std::ranges::contains(locks, grant.lock) || locks.size() == metadata::kMaxGuardLockCount) {
+    if (!std::ranges::contains(held_locks, grant.lock)) continue;
+    first_grant_time = std::min(grant.time, first_grant_time.value_or(grant.time));
+    if (lock_file_id == state.inode.id || std::ranges::contains(locks, grant.lock) ||
+        locks.size() == metadata::kMaxGuardLockCount) {
       continue;
     }
     locks.push_back(grant.lock);
@@ -65,6 +68,7 @@ void GuardLockTable::add_writable_handle(const FileHandle& handle) {
     grant.guarded_nodes.insert(node);
   }
   inodes_.get_locks().set_guard_locks(*node, std::move(locks));
+  return first_grant_time;
 }
 
 void GuardLockTable::record_commit(KernelInode& node) {

@@ -24,7 +24,8 @@ class GuardLockTable {
       EXCLUDES(mutex_);
   void record_release(InodeId lock_file_id) EXCLUDES(mutex_);
 
-  void add_writable_handle(const FileHandle& handle) EXCLUDES(mutex_);
+  // Returns when the first of the opener's locks was granted, or nothing if it holds none.
+  std::optional<ProcessTime> add_writable_handle(const FileHandle& handle) EXCLUDES(mutex_);
   void record_commit(KernelInode& node) EXCLUDES(mutex_);
   // Returns `locks` with the present value of `has_ended`.
   std::vector<metadata::GuardLock> refresh_locks(std::vector<metadata::GuardLock> locks) EXCLUDES(mutex_);

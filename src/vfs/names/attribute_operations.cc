@@ -8,11 +8,11 @@ namespace sparsefs::vfs {
 namespace {
 
 // An explicit mtime, as `cp -p` sets before its close, describes the new bytes, and the old head must not get it. The
-// present time may be a heartbeat that other hosts watch. With `commit=fsync`, the changes of a closed file are about
-// to be discarded, and their publication takes the stored mtime.
+// present time may be a heartbeat that other hosts watch. With `commit=fsync`, the first save of a closed file is about
+// to be discarded, and its publication takes the stored mtime.
 bool is_mtime_of_unsynced_changes(KernelInode& node, overlay::OpenFile& file, const metadata::AttributeChange& change) {
   if (!change.mtime || !change.has_explicit_time || !file.get_state().is_dirty) return false;
-  return node.get_commit_policy() != metadata::CommitPolicy::kFsync ||
+  return node.get_commit_policy() != metadata::CommitPolicy::kFsync || file.get_state().committed_size > 0 ||
          node.get_handles().has_handle([](const FileHandle& handle) {
            return handle.is_active() && is_open_for_writing(handle.get_open_flags());
          });

@@ -1,5 +1,7 @@
 #include "vfs/names/name_resolver.h"
 
+#include "vfs/flush/file_committer.h"
+
 namespace sparsefs::vfs {
 namespace {
 
@@ -23,7 +25,7 @@ Result<EntryName> make_entry_name(InodeTable& inodes, KernelInodeId parent_id, s
 
 NameResolver::NameResolver(const Environment& environment, InodeTable& inodes, NameLocks& name_locks,
                            LookupHistory& lookups, PathPrefetcher& prefetcher, CloseDetector& close_detector,
-                           HistoryView& history)
+                           HistoryView& history, FileCommitter& committer)
     : options_(environment.options),
       contexts_(environment.contexts),
       clock_(environment.services.clock),
@@ -36,6 +38,7 @@ NameResolver::NameResolver(const Environment& environment, InodeTable& inodes, N
       prefetcher_(prefetcher),
       close_detector_(close_detector),
       history_(history),
+      committer_(committer),
       relocator_(environment, inodes) {}
 
 Result<InodeDescription> NameResolver::lookup_entry(KernelInodeId parent_id, std::string_view name,
@@ -80,6 +83,7 @@ Result<InodeDescription> NameResolver::resolve_name(const Request& request) {
   Fetch fetch = TRY(fetch_entry(request, prefetched));
   if (may_prefetch && fetch.entry.inode) processes_.record_lookup(request.thread_id, fetch.entry.inode->mode);
   TRY(check_open_nodes(request, fetch.entry));
+  TRY(committer_.get_discards().move_to_replacements(request.name, request.context));
   auto description =
       bind_entry(request, std::move(fetch), [&] { return name_locks_.is_unchanged(request.name, version); });
   if (!has_error_code(description, ErrorCode::kConflict)) return description;

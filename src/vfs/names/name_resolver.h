@@ -8,6 +8,8 @@
 
 namespace sparsefs::vfs {
 
+class FileCommitter;
+
 // Fails for a name that is too long or reserved, and in a virtual directory.
 Result<EntryName> make_entry_name(InodeTable& inodes, KernelInodeId parent_id, std::string_view name);
 
@@ -16,7 +18,8 @@ Result<EntryName> make_entry_name(InodeTable& inodes, KernelInodeId parent_id, s
 class NameResolver {
  public:
   NameResolver(const Environment& environment, InodeTable& inodes, NameLocks& name_locks, LookupHistory& lookups,
-               PathPrefetcher& prefetcher, CloseDetector& close_detector, HistoryView& history);
+               PathPrefetcher& prefetcher, CloseDetector& close_detector, HistoryView& history,
+               FileCommitter& committer);
 
   // The result counts as a lookup.
   Result<InodeDescription> lookup_entry(KernelInodeId parent_id, std::string_view name, const Caller& caller);
@@ -52,6 +55,7 @@ class NameResolver {
   PathPrefetcher& prefetcher_;
   CloseDetector& close_detector_;
   HistoryView& history_;
+  FileCommitter& committer_;
   DirectoryRelocator relocator_;
 };
 

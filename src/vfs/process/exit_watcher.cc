@@ -52,6 +52,8 @@ class PidfdWatch final : public ExitWatch {
     return status.phase == ProcessPhase::kKilled;
   }
 
+  bool has_exited_successfully() const override { return read_wait_status(pidfd_) == 0; }
+
  private:
   const ProcessId process_id_;
   const File pidfd_;

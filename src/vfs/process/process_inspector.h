@@ -74,6 +74,8 @@ class ExitWatch {
   virtual bool has_ended() const = 0;
   // Also true while it is still exiting, and if it has ended and could not be watched.
   virtual bool may_be_killed() const = 0;
+  // Whether it was reaped with the exit status 0. False before Linux 6.15. Does not read /proc.
+  virtual bool has_exited_successfully() const { return false; }
 };
 
 // What a request does not say about its caller. Each method names its result for a thread that cannot be inspected.

@@ -24,6 +24,7 @@ from support.file_model import (
     run_concurrently,
 )
 from support.interceptors import intercept_store_gets, use_intercepted_mount
+from support.jobs import Job
 from support.live_mounts import SHORT_TIMEOUT_CONFIG, call_in_process
 
 STORE_NAMES = ["store-0", "store-1", "store-2"]
@@ -207,6 +208,20 @@ def test_full_store_gives_enospc(testbed):
     testbed.cluster.restart(*STORE_NAMES, config={"store_node.capacity": "1GiB"})
     file.fsync()
     testbed.assert_history(base, file.expected)
+
+
+def test_unchecked_close_on_a_full_store_fails_the_next_rename(testbed):
+    base = testbed.publish_file()
+    testbed.is_cluster_reusable = False
+    testbed.cluster.restart(*STORE_NAMES, config={"store_node.capacity": "64MiB"})
+    testbed.use_private_mount(SHORT_TIMEOUT_CONFIG)
+    job = Job(testbed, "tmp").run_statements("fd = os.open(path, os.O_WRONLY | os.O_CREAT)")
+    with testbed.stall_store("puts"):  # So that the write succeeds.
+        job.run_statements(f"result = os.write(fd, os.urandom({96 * MIB}))", 96 * MIB)
+    job.exit_process()
+    with expect_errno(errno.EIO):
+        (testbed.local / "tmp").rename(testbed.local / "model")
+    testbed.assert_head(base)
 
 
 @requires_root

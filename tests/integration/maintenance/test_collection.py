@@ -4,6 +4,8 @@ import json
 import os
 import random
 import shutil
+import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -167,6 +169,24 @@ def test_fenced_host_loses_its_upload_and_cannot_commit_missing_chunks(start_clu
     assert_committed(cluster, "file", contents)
     assert run_fsck(cluster) == []
     assert_committed(cluster, "after", publish_file(cluster.mounts[0] / "after", MIB))
+
+
+def test_unchecked_close_of_a_fenced_host_fails_the_next_rename(start_cluster):
+    cluster = start_cluster(meta=1, config=make_interval_config("200ms") | {"maintenance.fence_timeout": "15s"})
+    path = cluster.mounts[0] / "tmp"
+    program = (
+        f"import os; os.write(os.open('{path}', os.O_WRONLY | os.O_CREAT), os.urandom({FILE_SIZE})); os.read(0, 1)"
+    )
+    with subprocess.Popen([sys.executable, "-c", program], stdin=subprocess.PIPE) as writer:
+        wait_for_upload(cluster, FILE_SIZE)
+        cluster.pause("mount-0")
+        try:
+            wait_until(lambda: measure_stored_bytes(cluster) < FILE_SIZE / 2, "the fenced host's upload to be deleted")
+        finally:
+            cluster.resume("mount-0")
+    assert writer.returncode == 0
+    with pytest.raises(OSError, match="Input/output error"):
+        path.rename(path.with_name("model"))
 
 
 def test_pins_of_a_killed_and_restarted_mount_go_when_it_is_fenced(start_cluster):

@@ -261,15 +261,20 @@ def test_clone_of_a_file_that_this_host_edits_is_one_revision(shared_cluster, sh
         assert len({os.pread(file.fileno(), 4096, index << 30) for index in range(64)}) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the restore skips a file whose head has not changed yet")
 def test_restore_outlasts_the_background_commit_of_a_killed_job(testbed):
     base = testbed.publish_file()
     testbed.cluster.run("snapshot", "create", testbed.remote.directory, "good")
     with testbed.stall_store("puts") as wait_for_stall:
         Job(testbed).run_statements("os.write(os.open(path, os.O_WRONLY | os.O_TRUNC), b'half')").kill_process()
         wait_for_stall()
+        testbed.cluster.pause(testbed.local.name)  # The restore needs the store.
+    try:
         testbed.cluster.run("restore", testbed.remote.directory, "good")
-    wait_until(lambda: len(testbed.get_log()) > 1, "the end of the background commit")
+    finally:
+        testbed.cluster.resume(testbed.local.name)
+    wait_until(
+        lambda: any(entry["size"] == len(b"half") for entry in testbed.get_log()), "the end of the background commit"
+    )
     testbed.cluster.run("snapshot", "delete", testbed.remote.directory, "good")
     testbed.assert_head(base)
 

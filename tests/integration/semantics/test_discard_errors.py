@@ -259,21 +259,61 @@ def fail_save_over_synced_file(testbed):
         assert run_shell(testbed.local, "printf new > model") == 0
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a job may load the file after a failed rename")
 def test_move_does_not_copy_old_bytes_after_a_refused_rename(testbed):
     fail_save_over_synced_file(testbed)
+    contents = testbed.publish_file("moved")
     with expect_errno(errno.EIO):
         shutil.move(testbed.local / "model", testbed.local / "moved")
+    testbed.assert_head(contents, "moved")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the writer's host knows of a discard")
+@pytest.mark.parametrize("source_name", ["run/shard", "run"])
+def test_move_does_not_copy_the_base_of_a_killed_writer(testbed, source_name):
+    assert run_shell(testbed.local, "mkdir run && printf base > run/shard && sync run/shard") == 0
+    Job(testbed, "run/shard").run_statements(WRITE_DELTA).kill_process()
+    with pytest.raises(OSError, match="Input/output error"):
+        shutil.move(testbed.local / source_name, testbed.local / "moved")
+    testbed.assert_head(b"base", "run/shard")
+
+
+def test_job_loads_and_saves_again_after_a_refused_rename(testbed):
+    base = publish_synced_file(testbed)
+    source, target = testbed.local / "model", testbed.local / "moved"
+    Job(testbed).run_statements(WRITE_DELTA).kill_process()
+    with expect_errno(errno.EIO):
+        source.rename(target)
+    with source.open("rb") as file:
+        (testbed.local / "log").write_text("loading")
+        assert file.read() == base
+    target.write_bytes(b"other")
+    source.write_bytes(b"new")
+    shutil.copyfile(source, target)
+    testbed.assert_head(b"new", "moved")
+
+
 def test_rename_on_another_host_reports_a_discard(testbed):
     fail_save_over_synced_file(testbed)
     with expect_errno(errno.EIO):
         os.rename(testbed.remote / "model", testbed.remote / "moved")
+    os.rename(testbed.remote / "model", testbed.remote / "moved")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the discard is recorded for the removed inode")
+@pytest.mark.parametrize("command", PUBLICATION_COMMANDS[1:])
+def test_other_host_does_not_publish_a_new_file_whose_close_failed(testbed, command):
+    testbed.use_private_mount(SHORT_TIMEOUT_CONFIG)
+    with testbed.stall_store("puts"):
+        assert run_shell(testbed.local, "mkdir run && bash -c 'printf new' > run/tmp") == 0
+    assert run_shell(testbed.remote, command) != 0
+    assert run_shell(testbed.remote, command) == 0
+
+
+@pytest.mark.parametrize("command", ["printf again > model", "! sync model"])
+def test_other_host_gets_no_error_for_a_save_that_was_repeated_or_reported(testbed, command):
+    fail_save_over_synced_file(testbed)
+    assert run_shell(testbed.local, command) == 0
+    os.rename(testbed.remote / "model", testbed.remote / "moved")
+
+
 def test_discard_of_a_file_that_another_host_had_replaced_is_reported(testbed):
     testbed.use_private_mount(SHORT_TIMEOUT_CONFIG)
     publish_synced_file(testbed)
@@ -284,3 +324,52 @@ def test_discard_of_a_file_that_another_host_had_replaced_is_reported(testbed):
         job.run_statements("os.write(fd, b'new'); os.dup2(0, fd)")
     with expect_errno(errno.EIO):
         sync_path(testbed.local / "model")
+
+
+@pytest.mark.parametrize("host_name", ["local", "remote"])
+def test_discard_is_not_reported_for_a_later_replacement(testbed, host_name):
+    fail_save_over_synced_file(testbed)
+    wait_for_draft(testbed)
+    assert run_shell(getattr(testbed, host_name), "printf again > tmp && mv tmp model") == 0
+    sync_path(testbed.local / "model")
+
+
+@pytest.mark.parametrize("redirection", ["9<", "9<>"])
+def test_unlock_reports_the_failed_exit_of_a_worker(testbed, redirection):
+    testbed.use_private_mount(SHORT_TIMEOUT_CONFIG)
+    publish_synced_file(testbed)
+    with testbed.stall_store("puts"):
+        script = f"exec {redirection} model; flock 9 && bash -c 'printf new' 1<> model && ! flock -u 9"
+        assert run_shell(testbed.local, script) == 0
+    assert run_shell(testbed.local, "exec 9< model; flock 9 && flock -u 9 && ! sync model") == 0
+
+
+def test_unlock_does_not_report_a_discard_before_its_lock(testbed):
+    fail_save_over_synced_file(testbed)
+    assert run_shell(testbed.local, "exec 9<> model; flock 9 && printf again >&9 && flock -u 9") == 0
+
+
+def test_killed_editor_of_a_replaced_file_leaves_a_draft(testbed):
+    base = publish_synced_file(testbed)
+    job = Job(testbed).run_statements(WRITE_DELTA)
+    replacement = testbed.publish_file("replacement")
+    os.rename(testbed.remote / "replacement", testbed.remote / "model")
+    job.kill_process()
+    wait_for_draft(testbed)
+    testbed.assert_draft(replacement, apply_delta(base))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the writer's host cannot store the discard")
+def test_rename_on_another_host_reports_a_discard_in_an_outage_of_etcd(testbed):
+    testbed.use_private_mount(SHORT_TIMEOUT_CONFIG)
+    publish_synced_file(testbed)
+    job = Job(testbed).run_statements(WRITE_DELTA)
+    names = [node["name"] for node in testbed.cluster.list_nodes("meta")]
+    testbed.is_cluster_reusable = False
+    for name in names:
+        testbed.cluster.pause(name)
+    job.exit_process()
+    for name in names:
+        testbed.cluster.resume(name)
+    with expect_errno(errno.EIO):
+        os.rename(testbed.remote / "model", testbed.remote / "moved")

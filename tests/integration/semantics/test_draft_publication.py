@@ -12,7 +12,7 @@ import h5py
 import pytest
 
 from harness.cluster import wait_until
-from support.file_model import Mapping, expect_errno, requires_shared_mappings
+from support.file_model import KERNEL_VERSION, Mapping, expect_errno, requires_shared_mappings
 from support.jobs import Job, sync_path
 from support.live_mounts import SHORT_TIMEOUT_CONFIG
 
@@ -313,7 +313,7 @@ def test_fsync_reports_a_write_after_an_earlier_fsync_unless_it_is_overwritten(t
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="these are the calls of an interrupted job and its restart"
+    KERNEL_VERSION < (6, 15), strict=True, raises=AssertionError, reason="the status of a reaped process is unknown"
 )
 def test_fsync_of_a_second_command_includes_the_edit_of_the_first_or_fails(testbed):
     save_synced_file(testbed.local, b"00")
@@ -322,7 +322,34 @@ def test_fsync_of_a_second_command_includes_the_edit_of_the_first_or_fails(testb
         testbed.assert_head(b"AB", "run/tmp")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a utime after the unsynced close applies to the head")
+def test_fsync_of_a_command_reports_the_edit_of_its_running_shell(testbed):
+    save_synced_file(testbed.local, b"00")
+    script = "printf A 1<> tmp; ! printf B | dd of=tmp bs=1 seek=1 conv=notrunc,fsync"
+    subprocess.run(["sh", "-c", script], cwd=testbed.local / "run", check=True)
+    testbed.assert_head(b"00", "run/tmp")
+
+
+def test_concurrent_edits_get_no_error(testbed):
+    script = "for job in 1 2 3 4; do for round in $(seq 100); do echo row 1<> tmp; done & done; wait"
+    assert (
+        subprocess.run(["bash", "-c", script], cwd=testbed.local / "run", capture_output=True, check=True).stderr == b""
+    )
+
+
+def test_mtime_directly_after_an_unsynced_overwrite_fails_until_the_next_save(testbed):
+    path = testbed.local / "run/tmp"
+    save_synced_file(testbed.local, b"old")
+    for _ in range(2):
+        path.write_bytes(b"new")
+        with expect_errno(errno.EIO):
+            os.utime(path, (1000, 1000))
+    with (testbed.remote / "run/tmp").open("wb", buffering=0) as file:
+        file.write(b"new")
+        os.fsync(file)
+    os.utime(path, (1000, 1000))
+    assert (testbed.cold / "run/tmp").stat().st_mtime == 1000
+
+
 def test_old_contents_do_not_get_the_mtime_of_a_draft(testbed):
     save_synced_file(testbed.local, b"old")
     (testbed.local / "run/tmp").write_bytes(b"new")
@@ -330,3 +357,22 @@ def test_old_contents_do_not_get_the_mtime_of_a_draft(testbed):
     with contextlib.suppress(OSError):
         os.utime(testbed.local / "run/tmp", (1000, 1000))
     assert (testbed.cold / "run/tmp").stat().st_mtime != 1000
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "touch tmp; exec 9< tmp; flock 9; echo row > tmp; cat tmp",
+        "echo header > tmp; exec 9>> tmp; flock 9; echo row >&9",
+    ],
+)
+def test_unlock_reports_closed_writes_that_it_does_not_publish(testbed, script):
+    subprocess.run(["bash", "-ec", f"{script}; ! flock -u 9"], cwd=testbed.local / "run", check=True)
+
+
+@pytest.mark.parametrize("call_name", ["rename", "rename of the directory", "link"])
+def test_other_host_reports_an_unsynced_close_after_the_policy_is_removed(testbed, call_name):
+    (testbed.local / "run/tmp").write_bytes(b"new")
+    testbed.cluster.run("policy", "set", testbed.remote / "", "commit=inherit")
+    with expect_errno(errno.EIO):
+        publish_file(testbed.remote, call_name)

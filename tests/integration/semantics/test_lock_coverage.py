@@ -249,14 +249,33 @@ def test_killed_holder_does_not_fail_a_logger_of_another_revision(testbed):
     testbed.assert_head(b"remote\nlocal")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an edit that begins under a lock counts as its holder's")
-def test_killed_holder_does_not_fail_an_unrelated_edit_that_began_under_its_lock(testbed):
+def start_edit_under_killed_holder(testbed):
     testbed.publish_file(size=2)
     holder = Job(testbed).run_statements("fcntl.flock(os.open(path, os.O_RDONLY), fcntl.LOCK_EX)")
     editor = Job(testbed).run_statements("fd = os.open(path, os.O_RDWR); os.write(fd, b'12')")
     holder.kill_process()
-    read_under_lock(testbed.remote / "model")
+    return editor
+
+
+def test_killed_holder_does_not_fail_an_unrelated_edit_that_began_under_its_lock(testbed):
+    editor = start_edit_under_killed_holder(testbed)
+    with (testbed.remote / "model").open("rb") as file:
+        BackgroundCall(fcntl.flock, file, fcntl.LOCK_EX).result()
+        fcntl.flock(file, fcntl.LOCK_UN)  # A close returns before its release.
     editor.run_statements("os.fsync(fd)")
+    testbed.assert_head(b"12")
+
+
+@pytest.mark.parametrize("is_unlocked", [False, True])
+def test_edit_under_a_killed_holder_does_not_overwrite_the_next_holder(testbed, is_unlocked):
+    editor = start_edit_under_killed_holder(testbed)
+    with (testbed.remote / "model").open("r+b", buffering=0) as file:
+        BackgroundCall(fcntl.flock, file, fcntl.LOCK_EX).result()
+        file.write(b"34")
+        if is_unlocked:
+            fcntl.flock(file, fcntl.LOCK_UN)
+        editor.run_statements("os.fsync(fd)", errno.ESTALE)
+    testbed.assert_head(b"34")
 
 
 def test_lmdb_reader_does_not_make_its_other_commits_stale(testbed):

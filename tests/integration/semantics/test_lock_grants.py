@@ -209,9 +209,6 @@ def test_concurrent_shell_locks_get_no_error_with_commit_fsync(testbed):
     assert subprocess.run(["bash", "-c", script], cwd=testbed.local / "", capture_output=True, check=True).stderr == b""
 
 
-@pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="no handle of the discarded writes is left after its RELEASE"
-)
 def test_unlock_reports_the_discard_of_a_closed_second_descriptor(testbed):
     testbed.publish_file(size=10)
     set_policy(testbed, "commit=fsync")

@@ -57,7 +57,6 @@ def test_failed_truncation_by_path_leaves_readers_with_what_is_committed(testbed
         wait_until(lambda: os.pread(reader.fileno(), 4096, MIB) == expected, "the invalidation", timeout=10)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the exit gets the EIO of the earlier discard")
 @pytest.mark.parametrize("is_holder_killed", [True, False])
 def test_update_after_a_killed_writer_under_a_lock_file_is_committed(testbed, is_holder_killed):
     base = publish_synced_file(testbed)
@@ -70,4 +69,14 @@ def test_update_after_a_killed_writer_under_a_lock_file_is_committed(testbed, is
         holder.exit_process()
     waiter.process.stdout.readline()
     waiter.run_statements("os.pwrite(os.open(path, os.O_RDWR), b'whole', 0)").exit_process()
+    testbed.assert_head(apply_delta(base, b"whole"))
+    Job(testbed).run_statements("os.fsync(os.open(path, os.O_RDONLY))", errno.EIO)  # For the killed writer.
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the exit gets the EIO of the earlier discard")
+def test_update_after_a_killed_writer_without_a_lock_is_committed(testbed):
+    base = publish_synced_file(testbed)
+    updater = Job(testbed).run_statements("pass")
+    Job(testbed).run_statements("os.pwrite(os.open(path, os.O_RDWR), b'half', 100)").kill_process()
+    updater.run_statements("os.pwrite(os.open(path, os.O_RDWR), b'whole', 0)").exit_process()
     testbed.assert_head(apply_delta(base, b"whole"))
