@@ -13,5 +13,8 @@ link-etcd: $(filter-out $(CONDA_ETCD),$(ETCD_PROGRAM))
 	@mkdir -p $(BUILD)/libexec/sparsefs
 	@ln -sfn $(abspath $(ETCD_PROGRAM)) $(BUILD)/libexec/sparsefs/etcd
 
+# Debian 14 still changes: it may leave 3.5, or need a newer glibc than this machine's. Debian 13 keeps 3.5.16.
+FETCH_ETCD := packaging/fetch_debian_package.sh etcd-server $(CURDIR)/.env-etcd-server '3.5.*'
 $(DEBIAN_ETCD):
-	packaging/fetch_debian_package.sh etcd-server $(CURDIR)/.env-etcd-server '3.5.*' trixie forky
+	$(FETCH_ETCD) forky && $@ --version || \
+	  { echo "Bundling Debian 13's etcd, which can serve a stale read: set ETCD_PROGRAM to 3.5.28 or later"; $(FETCH_ETCD) trixie; }
