@@ -3,7 +3,10 @@
 import errno
 import os
 import signal
+import subprocess
 import time
+
+import pytest
 
 from harness.cluster import wait_until
 from harness.s3_proxy import format_error_document
@@ -65,6 +68,25 @@ def test_flush_that_composes_for_longer_than_the_timeout_succeeds(start_cluster)
     for index in range(0, extent_count * copy_count, 1024):
         os.pwrite(descriptor, b"new", index * stride + 100)
     assert get_errno(os.close, descriptor) == 0
+
+
+@pytest.mark.parametrize(
+    "is_brief",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="a close waits for mount.io_timeout"))],
+)
+def test_close_outlasts_only_a_brief_denial(start_s3_cluster, proxy, is_brief):
+    """For 8 s, both cases look the same to the mount."""
+    cluster = start_s3_cluster()
+    proxy.intercept = lambda request: (403, format_error_document("AccessDenied"))
+    save = BackgroundCall(subprocess.run, ["cp", __file__, cluster.mounts[0] / "file"])
+    try:
+        wait_until(lambda: any("/chunks/" in request.target for request in proxy.requests), "the upload")
+        time.sleep(8)
+        assert is_brief or save.done()
+    finally:
+        proxy.intercept = lambda request: None
+        result = save.result()
+    assert (result.returncode == 0) == is_brief
 
 
 def test_access_denied_fails_fsync_long_before_the_timeout(start_s3_cluster, proxy):
