@@ -15,6 +15,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/algorithm/string/erase.hpp>
 #include <cctype>
 #include <charconv>
 #include <cmath>
@@ -110,6 +111,9 @@ Result<toml::table> parse_toml(std::string text, const std::filesystem::path& pa
     }
   }
 }
+
+// toml++ prints a number from its value, and so changes the digits of one that is a name.
+constexpr std::string_view kNumberMarker = "<sparsefs-unquoted-number>";
 
 // The value is a string without quotes, unless it is a boolean, an integer or a TOML array.
 Status apply_override(toml::table& root, const std::string& assignment) {
@@ -223,12 +227,30 @@ struct ConfigReader::State {
            std::views::take(source.end.column - source.begin.column) | std::ranges::to<std::string>();
   }
 
+  // `deploy` of release 0.3.0 wrote 2024.11 with 17 digits, as 2024.1099999999999.
+  std::string get_number_text(const toml::node& node) const {
+    std::string text = get_source_text(node.source());
+    const auto* number = node.as_floating_point();
+    return number && text == std::format("{:.17g}", number->get()) ? std::format("{}", number->get()) : text;
+  }
+
+  // Returns `table` with each number of the file as a string of its digits between two kNumberMarkers.
+  toml::table mark_numbers(const toml::table& table) const {
+    toml::table marked = table;
+    for (const auto& [name, node] : table) {
+      if (node.is_table()) marked.insert_or_assign(name, mark_numbers(*node.as_table()));
+      if (node.is_number() && node.source().begin)
+        marked.insert_or_assign(name, std::format("{0}{1}{0}", kNumberMarker, get_number_text(node)));
+    }
+    return marked;
+  }
+
   // Returns the value as text. If `is_name`, a number keeps its digits: 2024.10 and 2024.1 are two directories.
   std::optional<std::string> find_text(std::string_view key, bool is_name) {
     const toml::node* node = find_node(key);
     if (!node) return std::nullopt;
     if (const auto* text = node->as_string()) return text->get();
-    if (is_name && node->is_number() && node->source().begin) return get_source_text(node->source());
+    if (is_name && node->is_number() && node->source().begin) return get_number_text(*node);
     if (const auto* integer = node->as_integer()) return std::to_string(integer->get());
     if (const auto* number = node->as_floating_point()) return std::format("{}", number->get());
     if (const auto* boolean = node->as_boolean()) return std::format("{}", boolean->get());
@@ -407,8 +429,11 @@ void ConfigReader::erase_section(std::string_view name) { state_->root.erase(nam
 
 std::string ConfigReader::format_toml() const {
   std::ostringstream output;
-  output << toml::toml_formatter(state_->root, toml::format_flags::allow_unicode_strings) << '\n';
-  return output.str();
+  output << toml::toml_formatter(state_->mark_numbers(state_->root), toml::format_flags::allow_unicode_strings) << '\n';
+  std::string text = output.str();
+  boost::algorithm::erase_all(text, std::format("\"{}", kNumberMarker));
+  boost::algorithm::erase_all(text, std::format("{}\"", kNumberMarker));
+  return text;
 }
 
 }  // namespace sparsefs

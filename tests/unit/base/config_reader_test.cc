@@ -55,6 +55,15 @@ TEST(ConfigTest, AcceptsByteOrderMarkCarriageReturnsAndUnquotedQuantities) {
   EXPECT_EQ(options.path, "/etc/a b");
 }
 
+TEST(ConfigTest, RewrittenFileKeepsTheDigitsOfANumber) {
+  for (const std::string name : {"2024.10", "2024.11", "0x10", "7"}) {
+    const std::string text = ConfigReader::parse("[test]\ncount = 8.0\npath = " + name, "file").value().format_toml();
+    EXPECT_EQ(parse_options(text).value().path, "/etc/" + name);
+    EXPECT_EQ(parse_options(text).value().count, 8u);
+  }
+  EXPECT_EQ(parse_options("test.path = 2024.1099999999999").value().path, "/etc/2024.11");
+}
+
 TEST(ConfigTest, UnquotedNumberKeepsItsDigits) {
   for (const std::string name : {"2024.10", "0x10", "1e2", "1_000", "7"}) {
     EXPECT_EQ(parse_options(std::format("\xef\xbb\xbf"
