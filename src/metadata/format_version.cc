@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <charconv>
+
 #include "base/hash.h"
 #include "etcd/etcd_gateway.h"
 #include "metadata/keys.h"
@@ -29,10 +31,15 @@ Result<std::vector<std::string>> decode_store_node_names(const etcd::KeyValue& p
 }
 
 // A restore deletes every registration, and a running host makes a new one with its next heartbeat.
-bool is_recent_restore(const etcd::RestoreGeneration& generation, bool has_lock_grace_period) {
+bool is_recent_restore(const etcd::RestoreGeneration& generation, const etcd::KeyValue* end_time_key,
+                       bool has_lock_grace_period) {
   constexpr Duration kRegistrationTimeout = std::chrono::seconds(30);
   const std::chrono::microseconds restore_time(generation.sequence_offset);
   const auto now = std::chrono::floor<std::chrono::microseconds>(get_wall_time().time_since_epoch());
+  int64_t end_time = 0;
+  if (end_time_key != nullptr)
+    std::from_chars(end_time_key->value.data(), end_time_key->value.data() + end_time_key->value.size(), end_time);
+  if (std::chrono::abs(now - std::chrono::microseconds(end_time)) < kRegistrationTimeout) return true;
   // An offset that is ahead of the clock is no time. The locks' grace period also starts with the restore, but it ends
   // only if maintenance runs or a host requests a lock.
   return std::chrono::abs(now - restore_time) < kRegistrationTimeout || (restore_time > now && has_lock_grace_period);
@@ -47,6 +54,7 @@ class FormatSnapshot {
     const auto generation = read.add_get({etcd::kRestoreGenerationKey});
     const auto placement = read.add_get({keys::kStorePlacement});
     const auto grace_period = read.add_get({keys::kLockGracePeriod});
+    const auto restore_end_time = read.add_get({keys::kRestoreEndTime});
     const auto result = TRY(etcd.execute(read, context));
     if (result.find_key(format) == nullptr) return make_no_filesystem_error();
 
@@ -58,7 +66,8 @@ class FormatSnapshot {
     }
     if (snapshot.generation_.min_format_version == kSupportedFormatVersion) return snapshot;
     TRY(snapshot.add_outdated_hosts(etcd, context));
-    if (is_recent_restore(snapshot.generation_, result.find_key(grace_period) != nullptr)) {
+    if (is_recent_restore(snapshot.generation_, result.find_key(restore_end_time),
+                          result.find_key(grace_period) != nullptr)) {
       snapshot.state_.outdated_processes.emplace_back("any host that has not registered since the metadata restore");
     }
     if (const etcd::KeyValue* key = result.find_key(placement)) {

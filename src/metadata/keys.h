@@ -21,6 +21,8 @@ inline constexpr const char* kS3Binding = "sparsefs/store/s3/binding";
 inline constexpr const char* kS3Location = "sparsefs/store/s3/location";
 // Outside kAll, so that a restore neither deletes these keys nor brings them back.
 inline constexpr const char* kS3Deletions = "sparsefs-s3-deletion/";
+// The end of the last metadata restore, in decimal microseconds since 1970. Release 0.3.0 does not write it.
+inline constexpr const char* kRestoreEndTime = "sparsefs-restore-time";
 inline constexpr std::string_view kStoreVersions = "sparsefs/store/version/";
 inline constexpr std::string_view kCommitWaiters = "sparsefs/commit-waiter/";
 inline constexpr std::string_view kInodes = "sparsefs/inode/";

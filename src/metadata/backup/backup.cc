@@ -146,6 +146,8 @@ Status finish_restore(etcd::KeyValueStore& etcd, etcd::RestoreGeneration generat
   etcd::Transaction transaction{
       {is_running}, {etcd::Put{etcd::kRestoreGenerationKey, value}, etcd::make_prefix_delete(keys::kRecoveryOffers)}};
   transaction.on_success.emplace_back(etcd::Put{keys::kLockGracePeriod, keys::kLiveHolderValue});
+  const auto now = std::chrono::floor<std::chrono::microseconds>(get_wall_time().time_since_epoch());
+  transaction.on_success.emplace_back(etcd::Put{keys::kRestoreEndTime, std::to_string(now.count())});
   const auto stored = transaction.add_get({etcd::kRestoreGenerationKey}, etcd::Branch::kBoth);
   const auto result = TRY(etcd.execute(transaction, context));
   const etcd::KeyValue* key = result.find_key(stored);

@@ -73,6 +73,20 @@ TEST_F(FormatVersionTest, StaysAfterARestoreUntilTheHostsHaveRegisteredAgain) {
   EXPECT_EQ(raise_version().version, etcd::kSupportedFormatVersion);
 }
 
+TEST_F(FormatVersionTest, StaysAfterASlowRestore) {
+  const auto get_past_time = [](int minute_count) {
+    const Timestamp time = get_wall_time() - std::chrono::minutes(minute_count);
+    return static_cast<uint64_t>(std::chrono::floor<std::chrono::microseconds>(time.time_since_epoch()).count());
+  };
+  put_key(keys::kFormat, encode_format_version(3));
+  put_key(etcd::kRestoreGenerationKey,
+          etcd::encode_restore_generation({.sequence_offset = get_past_time(2), .min_format_version = 3}));
+  put_key(keys::kRestoreEndTime, std::to_string(get_past_time(0)));
+  EXPECT_EQ(raise_version().version, 3);
+  put_key(keys::kRestoreEndTime, std::to_string(get_past_time(1)));
+  EXPECT_EQ(raise_version().version, etcd::kSupportedFormatVersion);
+}
+
 TEST_F(FormatVersionTest, VersionOneRisesDespiteTheRegistrationOfAKilledHost) {
   put_key(keys::kFormat, encode_format_version(1));
   put_key(keys::format_host("killed"), R"({"name":"gpu-7","peer_address":""})");
