@@ -34,11 +34,18 @@ std::vector<store::NodeAvailability> classify_nodes(const store::PlacementMap& m
   return availability;
 }
 
-// A rebuild must not fail the saves of the hosts, unless one more loss would destroy data.
-bool must_keep_reserve(const store::RepairRequest& request, std::span<const store::FragmentHolder> holders) {
-  if (!request.keeps_reserve) return false;
+// A rebuild must not fail the saves of the hosts, unless one more loss would destroy data. Nor must a drain or a rise
+// of the parity count, whose chunks have lost nothing.
+bool must_keep_reserve(const store::PlacementMap& map, const store::RepairRequest& request,
+                       std::span<const store::FragmentHolder> holders) {
   const store::Redundancy redundancy = store::assess_redundancy(holders);
-  return redundancy.intact_count > redundancy.layout.count_data_fragments();
+  const auto is_draining = [&](const store::FragmentHolder& holder) {
+    return map.members()[holder.node].state == store::ServerState::kDraining;
+  };
+  if (redundancy.is_full() && (redundancy.layout.scheme.parity_fragments < request.scheme.parity_fragments ||
+                               std::ranges::any_of(holders, is_draining)))
+    return true;
+  return request.keeps_reserve && redundancy.intact_count > redundancy.layout.count_data_fragments();
 }
 
 std::vector<store::NodeAvailability> exclude_reserved_nodes(const store::RepairRequest& request,
@@ -78,7 +85,7 @@ std::optional<store::RepairPlan> plan_chunk(store::GroupPlacements& placements, 
     }
   }
   store::RepairPlan plan =
-      must_keep_reserve(request, holders)
+      must_keep_reserve(placements.map(), request, holders)
           ? store::plan_repair(placements, exclude_reserved_nodes(request, availability), holders, request.scheme)
           : store::plan_repair(placements, availability, holders, request.scheme);
   if (plan.has_work()) reply.found_no_work = false;
@@ -124,7 +131,7 @@ Result<store::RepairReply> GroupRepair::repair_groups(const store::RepairRequest
     std::optional<store::RepairPlan> plan = plan_chunk(placements, request, availability, chunk_holders, reply);
     if (!plan) continue;
     batch_size += estimate_transfer_size(*plan);
-    jobs.push_back({chunk_holders, *std::move(plan), must_keep_reserve(request, chunk_holders)});
+    jobs.push_back({chunk_holders, *std::move(plan), must_keep_reserve(*pass.map, request, chunk_holders)});
     if (jobs.size() == kMaxJobsPerBatch || batch_size >= pacer_.compute_batch_size(pass.options.bytes_per_second)) {
       run_jobs(pass, jobs, reply.result);
       batch_size = 0;
@@ -226,7 +233,7 @@ Status GroupRepair::transfer_fragments(const Pass& pass, Job& job) {
     }
     ++(is_copy ? job.result.moved_fragment_count : job.result.rebuilt_fragment_count);
     job.result.written_bytes += id.get_record_size();
-    if (!is_copy) job.keeps_reserve = pass.keeps_reserve;  // The chunk has a spare fragment now.
+    if (!is_copy && pass.keeps_reserve) job.keeps_reserve = true;  // The chunk has a spare fragment now.
   }
   return status;
 }

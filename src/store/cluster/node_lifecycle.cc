@@ -1,6 +1,7 @@
 #include "store/cluster/node_lifecycle.h"
 
 #include "net/retry.h"
+#include "store/cluster/cluster_maintenance.h"
 #include "store/cluster/index_comparison.h"
 
 namespace sparsefs::store {
@@ -62,6 +63,29 @@ Status drain_store_node(etcd::KeyValueStore& etcd, const std::string& name, size
                       name, map.count_active_nodes() - 1, min_active_count);
   };
   return set_node_state(etcd, name, ServerState::kDraining, check_change, context);
+}
+
+Status check_drain_space(net::HttpClient& http, etcd::KeyValueStore& etcd, const std::string& name,
+                         const CallContext& context) {
+  PlacementCache placement(etcd, TRY(read_placement_map(etcd, context)), std::chrono::hours(1));
+  NodeClient client(http, placement);
+  uint64_t required_bytes = 0;
+  uint64_t free_bytes = 0;
+  for (const auto& [member, status] : query_node_statuses(client, placement.get_map(), context)) {
+    if (member.name == name && member.state != ServerState::kActive) return {};
+    if (member.name == name || member.state == ServerState::kDraining) {
+      required_bytes += status ? status->used_bytes : 0;
+    } else if (status) {
+      free_bytes += status->get_unreserved_capacity() - std::min(status->get_unreserved_capacity(), status->used_bytes);
+    } else {
+      return {};  // The space of this node is unknown. Repair keeps the reserve in any case.
+    }
+  }
+  if (required_bytes <= free_bytes) return {};
+  return make_error(ErrorCode::kNoSpace,
+                    "draining {} needs {} bytes, and the other store nodes have {} free below seven eighths of their "
+                    "capacity: add a node, or delete data first",
+                    name, required_bytes, free_bytes);
 }
 
 Status check_drainable_codes(net::HttpClient& http, etcd::KeyValueStore& etcd, const std::string& name,

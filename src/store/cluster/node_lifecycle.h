@@ -10,6 +10,9 @@ namespace sparsefs::store {
 Status drain_store_node(etcd::KeyValueStore& etcd, const std::string& name, size_t min_active_count,
                         const CallContext& context);
 
+// Fails if the node is active, and its data would take the other nodes into the reserve of the hosts.
+Status check_drain_space(net::HttpClient& http, etcd::KeyValueStore& etcd, const std::string& name,
+                         const CallContext& context);
 // Fails if the node is active and reports a chunk that needs every active node, so that its drain could not end.
 Status check_drainable_codes(net::HttpClient& http, etcd::KeyValueStore& etcd, const std::string& name,
                              const CallContext& context);

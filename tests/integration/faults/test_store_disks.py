@@ -119,6 +119,23 @@ def test_rebuild_of_a_failed_disk_leaves_the_reserve(start_cluster):
     assert all(node["available_bytes"] >= 5 * MIB for node in run_status(cluster)["store"] if node["name"] != "store-3")
 
 
+@pytest.mark.parametrize("change", ["drain", "parity"])
+def test_planned_change_leaves_the_reserve(start_cluster, change):
+    config = {"store_node.capacity": "50MiB", "mount.chunk_size": "512KiB", "maintenance.repair_rate": 0}
+    cluster = start_cluster(
+        stores=4, mounts=1, meta=1, maintenance=0, backend="nodes", config=config | {"maintenance.interval": "1s"}
+    )
+    fill_nodes_evenly(cluster)
+    if change == "drain":
+        assert "add a node" in cluster.run_with_config("nodes", "drain", "store-3", check=False).stderr
+        cluster.kill("store-0")  # Its free space is then unknown.
+        cluster.run_with_config("nodes", "drain", "store-3")
+    cluster.restart("store-0", "store-1", "store-2", "store-3")  # Repair skips fragments that were just written.
+    cluster.add_node("maintenance", {"store.parity_fragments": 3} if change == "parity" else {})
+    wait_until(lambda: "repair rebuilt" in cluster.read_node_log("maintenance-0"), "a repair pass")
+    assert all(node["available_bytes"] >= 5 * MIB for node in run_status(cluster)["store"] if node["name"] != "store-3")
+
+
 @pytest.mark.xfail(strict=True, raises=OSError, reason="a chunk with no spare fragment may use the hosts' reserve")
 def test_rebuild_of_last_copies_leaves_space_for_a_save(start_cluster):
     config = {"store_node.capacity": "64MiB", "mount.chunk_size": "512KiB", "store.parity_fragments": 1}

@@ -1,0 +1,18 @@
+# A drain filled the store, and collection dropped the drafts
+
+**Found by.** A model that tested the fixes of this release without having written them.
+
+**Symptom.** Four nodes with three copies were 78% full. After `nodes drain` of one, or a rise of m, saves gave `ENOSPC`, and a file that
+was closed under `commit=fsync` was lost with the drafts.
+
+**Cause.** Repair kept the [reserve of the hosts](rebuild-fills-store-and-drops-drafts.md) only while a node was missing.
+
+**Fix.** It also keeps it for an intact chunk that leaves a draining node or gets more parity. `nodes drain` refuses if the data
+cannot fit.
+
+**Not chosen.** Keeping it for every move. In a store that is nearly full, that would stop the moves which restore the spread over racks, and
+the conversions which free space.
+
+**Cost.** A drain or a rise of m needs enough space below seven eighths.
+
+**Test.** `test_planned_change_leaves_the_reserve` in `tests/integration/faults/test_store_disks.py`.
