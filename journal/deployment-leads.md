@@ -10,7 +10,7 @@ The models that tested release 0.3.0 left these suspicions unconfirmed.
 | A kill during a learner's join needs an operator | Not in 16 runs, with kills of the leader or of all three members up to 1.5 s into the join |
 | An old `--new-cluster` request applies at a boot without a network | Not run. It is the open case of [survivors that cannot reach each other](bugs/status-accepts-two-recovered-clusters.md) |
 | A crash before a new cluster's first replicated entry leaves data on one member | Not run. No write has been confirmed by then |
-| `status` does not list a metadata node that went back to 0.3.0, because its announcement stays | Open: `test_status_lists_a_member_that_returned_to_an_earlier_release` is expected to fail. The format version does not depend on that list |
+| `status` does not list a metadata node that went back to 0.3.0, because its announcement stays | [Fixed](bugs/status-omits-outdated-metadata-nodes.md) |
 | `cluster down` misses a node that a second `deploy` moved to another machine | Not run |
 | A host that is listed several times can lose only its last store node | Not run |
 | Directories that were restored after a crash lengthen each later handover | Not run |

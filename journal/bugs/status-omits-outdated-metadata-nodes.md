@@ -14,3 +14,6 @@ release keeps its key.
 
 **Test.** `test_status_lists_a_member_that_has_not_announced_this_release` in
 `tests/integration/faults/test_etcd_membership.py`.
+
+**A node that went back to 0.3.0** kept its announcement. The key now ends with the start time of the etcd process, which `status` compares with that in the
+member's metrics. A lease would have listed every member that is merely down. The test is `test_status_lists_a_member_that_returned_to_an_earlier_release`.

@@ -14,6 +14,7 @@ struct MemberHealth {
   bool is_caught_up = false;
   std::optional<uint64_t> quota;
   std::vector<etcd::EtcdMember> voters;  // Sorted by ID; empty unless `is_caught_up`.
+  uint64_t start_time = 0;               // 0 if unknown.
 };
 
 struct MemberReply {
@@ -29,6 +30,7 @@ Result<MemberHealth> query_member_health(const etcd::EtcdAdmin& admin, const Cal
   std::erase_if(health.voters, [](const etcd::EtcdMember& member) { return member.is_learner; });
   std::ranges::sort(health.voters, {}, &etcd::EtcdMember::id);
   if (const auto quota = admin.get_quota(context)) health.quota = *quota;
+  health.start_time = admin.get_start_time(context).value_or(0);
   return health;
 }
 
@@ -128,6 +130,7 @@ MetadataHealth check_metadata(std::span<const std::string> endpoints, net::HttpC
     check_member(reply, report);
     if (!reply.health) continue;
     metadata.etcd_token += reply.health->status.member_id;
+    if (reply.health->start_time != 0) metadata.start_times[reply.health->status.member_id] = reply.health->start_time;
     if (reply.health->status.leader_id == 0) continue;
     alias_count += !serving_ids.insert(reply.health->status.member_id).second;
     if (metadata.serving_address.empty() || reply.health->is_caught_up) metadata.serving_address = reply.address;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "etcd/etcd_admin.h"
@@ -17,6 +18,7 @@ struct MetadataHealth {
   std::string serving_address;  // Of a member that has a leader; empty if none has.
   std::vector<etcd::EtcdMember> voters;
   uint64_t etcd_token = 0;  // The sum of the member IDs. A recovery from one member gives the others new ones.
+  std::map<uint64_t, uint64_t> start_times;  // By member ID, as from EtcdAdmin::get_start_time().
 };
 
 // Checks `endpoints`, and each other voter that they list. Takes at most twice `kMemberTimeout`.

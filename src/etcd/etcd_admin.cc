@@ -35,16 +35,25 @@ Result<EtcdMemberStatus> EtcdAdmin::get_status(const CallContext& context) const
 }
 
 // Before etcd 3.6, only the metrics show the quota.
-Result<uint64_t> EtcdAdmin::get_quota(const CallContext& context) const {
-  constexpr std::string_view kMetric = "\netcd_server_quota_backend_bytes ";
+Result<uint64_t> EtcdAdmin::read_metric(std::string_view name, double scale, const CallContext& context) const {
+  const std::string prefix = std::format("\n{} ", name);
   const net::HttpResponse response = TRY(http_.send(address_, {.method = "GET", .target = "/metrics"}, context));
   const std::string_view body = response.body.empty() ? "" : as_string_view(response.body.front().span());
-  double quota = 0;
-  if (const size_t offset = body.find(kMetric); offset != std::string_view::npos) {
-    std::from_chars(body.data() + offset + kMetric.size(), body.data() + body.size(), quota);
+  double value = 0;
+  if (const size_t offset = body.find(prefix); offset != std::string_view::npos) {
+    std::from_chars(body.data() + offset + prefix.size(), body.data() + body.size(), value);
   }
-  if (quota >= 1 && quota < 0x1p63) return static_cast<uint64_t>(quota);
-  return make_error(ErrorCode::kNotFound, "the metrics of etcd at {} show no quota", address_);
+  value *= scale;
+  if (value >= 1 && value < 0x1p63) return static_cast<uint64_t>(value);
+  return make_error(ErrorCode::kNotFound, "the metrics of etcd at {} lack {}", address_, name);
+}
+
+Result<uint64_t> EtcdAdmin::get_quota(const CallContext& context) const {
+  return read_metric("etcd_server_quota_backend_bytes", 1, context);
+}
+
+Result<uint64_t> EtcdAdmin::get_start_time(const CallContext& context) const {
+  return read_metric("process_start_time_seconds", 1000, context);
 }
 
 Result<std::vector<EtcdMember>> EtcdAdmin::list_members(const CallContext& context) const {

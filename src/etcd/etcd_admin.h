@@ -11,7 +11,7 @@ inline constexpr const char* kDivergedMembers = "sparsefs-diverged/";
 // transaction then, so every update is conditional on its absence. It must be the next key after kRestoreGenerationKey.
 inline constexpr const char* kFullDatabaseKey = "sparsefs-epoch-full";
 
-// The prefix of one empty key for each member, by name, whose supervisor has supported `format_version`.
+// The prefix of one empty key, NAME/START_TIME, for each etcd process whose supervisor supports `format_version`.
 inline std::string format_member_version_prefix(uint64_t format_version) {
   return std::format("sparsefs-member-version/{}/", format_version);
 }
@@ -61,6 +61,8 @@ class EtcdAdmin {
   Result<EtcdMemberStatus> get_status(const CallContext& context) const;
   // The database size at which this member raises the space alarm.
   Result<uint64_t> get_quota(const CallContext& context) const;
+  // Of the etcd process, in milliseconds since 1970. It changes when the machine's clock is set.
+  Result<uint64_t> get_start_time(const CallContext& context) const;
 
   Result<std::vector<EtcdMember>> list_members(const CallContext& context) const;
   // Returns the learner's ID.
@@ -88,6 +90,9 @@ class EtcdAdmin {
   Result<bool> has_foreign_keys(const CallContext& context) const;
 
  private:
+  // Returns the positive value of the metric `name`, times `scale`.
+  Result<uint64_t> read_metric(std::string_view name, double scale, const CallContext& context) const;
+
   net::HttpClient& http_;
   const std::string address_;
 };

@@ -103,18 +103,20 @@ struct EtcdClient::State {
   // Sends the transaction as often as there are members, or until the outcome is anything but kUnavailable.
   Result<TransactionResult> try_each_member(const Transaction& transaction, const CallContext& context,
                                             Attempts& attempts) {
-    for (size_t remaining_count = options.endpoints.size();;) {
-      const MemberSelector::Attempt attempt = transport.get_selector().start_attempt();
+    const std::shared_ptr<MemberTransport> transport = get_transport();
+    const size_t member_count = transport->get_endpoints().size();
+    for (size_t remaining_count = member_count;;) {
+      const MemberSelector::Attempt attempt = transport->get_selector().start_attempt();
       const CallContext attempt_context = context.with_timeout(attempts.timeout);
-      auto result = send_to_member(attempt, transaction, attempt_context);
+      auto result = send_to_member(*transport, attempt, transaction, attempt_context);
       ++attempts.count;
       if (result) {
         result->was_resent = attempts.count > 1;
         return result;
       }
-      if (!attempts.record_error(attempt.index, result.error(), options.endpoints.size())) return result;
-      transport.get_selector().report_failure(attempt);
-      if (attempt_context.is_expired() && ++attempts.timeout_count % options.endpoints.size() == 0) {
+      if (!attempts.record_error(attempt.index, result.error(), member_count)) return result;
+      transport->get_selector().report_failure(attempt);
+      if (attempt_context.is_expired() && ++attempts.timeout_count % member_count == 0) {
         attempts.timeout = std::min(2 * attempts.timeout, kMaxAttemptTimeout);
       }
       if (--remaining_count == 0 || context.is_expired()) {
@@ -123,9 +125,9 @@ struct EtcdClient::State {
     }
   }
 
-  Result<TransactionResult> send_to_member(const MemberSelector::Attempt& attempt, const Transaction& transaction,
-                                           const CallContext& context) {
-    const std::string& endpoint = options.endpoints[attempt.index];
+  Result<TransactionResult> send_to_member(MemberTransport& transport, const MemberSelector::Attempt& attempt,
+                                           const Transaction& transaction, const CallContext& context) {
+    const std::string& endpoint = transport.get_endpoints()[attempt.index];
     for (;;) {
       TRY(check_availability());
       const KnownGeneration known = get_generation();
@@ -167,10 +169,16 @@ struct EtcdClient::State {
     return known_generation;
   }
 
+  std::shared_ptr<MemberTransport> get_transport() {
+    const MutexLock lock(mutex);
+    return current_transport;
+  }
+
   net::HttpClient& http;
   const EtcdOptions options;
-  MemberTransport transport{http, options.endpoints};
   Mutex mutex;
+  std::shared_ptr<MemberTransport> current_transport GUARDED_BY(mutex) =
+      std::make_shared<MemberTransport>(http, options.endpoints);
   KnownGeneration known_generation GUARDED_BY(mutex);
   std::atomic<Sequence> last_revision = 0;  // Of a recent reply.
   Status availability GUARDED_BY(mutex);
@@ -188,7 +196,7 @@ Result<TransactionResult> EtcdClient::execute(const Transaction& transaction, co
   const std::vector<std::string>& endpoints = state_->options.endpoints;
   if (endpoints.empty()) return make_error(ErrorCode::kInvalidArgument, "meta.endpoints is not set");
 
-  const Duration last_latency = state_->transport.get_selector().get_last_latency();
+  const Duration last_latency = state_->get_transport()->get_selector().get_last_latency();
   Attempts attempts{.timeout = std::clamp(4 * last_latency, kMinAttemptTimeout, kMaxAttemptTimeout)};
   const Sequence min_revision = state_->last_revision;
   auto result =
@@ -226,6 +234,13 @@ uint64_t EtcdClient::get_format_version() { return state_->get_generation().gene
 void EtcdClient::set_availability(Status availability) {
   const MutexLock lock(state_->mutex);
   state_->availability = std::move(availability);
+}
+
+void EtcdClient::set_endpoints(std::vector<std::string> endpoints) {
+  CHECK(!endpoints.empty());
+  auto transport = std::make_shared<MemberTransport>(state_->http, std::move(endpoints));
+  const MutexLock lock(state_->mutex);
+  state_->current_transport = std::move(transport);
 }
 
 Sequence EtcdClient::get_sequence_offset() { return state_->get_generation().generation.sequence_offset; }

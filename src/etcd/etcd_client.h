@@ -30,6 +30,8 @@ class EtcdClient final : public KeyValueStore {
   // While `availability` is an error, nothing is sent: a call waits as if etcd were down, and then fails with
   // kUnavailable and that error's message.
   void set_availability(Status availability);
+  // Also applies to the retries of running calls.
+  void set_endpoints(std::vector<std::string> endpoints);
 
  private:
   Sequence get_sequence_offset() override;

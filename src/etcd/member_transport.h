@@ -11,6 +11,7 @@ class MemberTransport {
   MemberTransport(net::HttpClient& http, std::vector<std::string> endpoints);
 
   MemberSelector& get_selector() { return *selector_; }
+  const std::vector<std::string>& get_endpoints() const { return endpoints_; }
   // `request` is a TxnRequest. Fails with kUnavailable, and an unknown outcome, as soon as `attempt` is
   // slow and etcd is known to have elected another leader.
   Result<net::HttpResponse> send_transaction(const MemberSelector::Attempt& attempt, std::string_view request,

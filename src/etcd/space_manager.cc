@@ -33,6 +33,7 @@ class SpaceManager {
       schedule_.add_sample(clock_.now(), *status);
       refresh_quota_if_expired(admin);
       interval = get_check_interval(options_.retention, *status, quota_);
+      std::ignore = clear_outdated_full_mark(admin, status->leader_id);  // The next check tries again.
       if (options_.is_supervisor && !status->is_leader()) continue;
       if (const Status result = reclaim_space(admin, *status); !result && !stop_token_.stop_requested()) {
         log_warning("cannot reclaim space in etcd: " + result.error().message);
@@ -49,6 +50,18 @@ class SpaceManager {
     if (clock_.now() < quota_expiry_) return;
     quota_ = admin.get_quota(make_context()).value_or(quota_);
     quota_expiry_ = clock_.now() + kQuotaLifetime;
+  }
+
+  // The supervisor of a leader on etcd 3.4, or of release 0.3.0, does not delete the mark of an earlier leader.
+  Status clear_outdated_full_mark(const EtcdAdmin& admin, uint64_t leader_id) const {
+    if (TRY(admin.list_keys(kFullDatabaseKey, make_context())).empty()) return {};
+    for (const EtcdMember& member : TRY(admin.list_members(make_context()))) {
+      if (member.id != leader_id) continue;
+      const EtcdAdmin leader(http_, member.client_address);
+      const uint64_t size = TRY(leader.get_status(make_context())).database_size;
+      if (size < TRY(leader.get_quota(make_context()))) TRY(admin.delete_key(kFullDatabaseKey, make_context()));
+    }
+    return {};
   }
 
   Status reclaim_space(const EtcdAdmin& admin, const EtcdMemberStatus& status) {

@@ -27,6 +27,7 @@ constexpr Duration kSupervisionInterval{250};
 constexpr Duration kHealthyStatusInterval = std::chrono::seconds(1);
 constexpr Duration kRecoveryTimeout = std::chrono::minutes(30);
 constexpr Duration kVersionTimeout = std::chrono::minutes(1);
+constexpr Duration kAnnouncementInterval = std::chrono::minutes(1);
 constexpr int kMaxFailedStartCount = 8;
 constexpr uint64_t kRecoveryQuotaFactor = 4;
 
@@ -117,8 +118,9 @@ class Supervisor {
         if (environment_.clock.now() >= full_stop_time) TRY(check_full_stop());
       }
       has_served_ = true;
+      next_announcement_time_ = {};
       TRY(follow_membership(barrier->member_id));
-      announce_version();
+      std::ignore = announce_version();
       consistency_.record_start();
       TRY(consistency_.check_if_due());
       spdlog::info("{} serves as a voter", options_.name);
@@ -140,7 +142,7 @@ class Supervisor {
         return status;
       } else {
         TRY(follow_membership(status->member_id));
-        announce_version();
+        std::ignore = announce_version();
         TRY(consistency_.check_if_due());
         next_status_time = environment_.clock.now() + kHealthyStatusInterval;
       }
@@ -179,10 +181,19 @@ class Supervisor {
                           : self_.delete_key(etcd::kFullDatabaseKey, context);
   }
 
-  void announce_version() {
-    const std::string key = etcd::format_member_version_prefix(etcd::kSupportedFormatVersion) + options_.name;
-    has_announced_version_ =
-        has_announced_version_ || self_.put_empty_key(key, environment_.make_context(kProbeTimeout));
+  // A key that names the etcd process cannot vouch for a later one, which an earlier release may have started.
+  Status announce_version() {
+    if (environment_.clock.now() < next_announcement_time_) return {};
+    const CallContext context = environment_.make_context(kProbeTimeout);
+    const std::string prefix = etcd::format_member_version_prefix(etcd::kSupportedFormatVersion) + options_.name + "/";
+    const std::string key = prefix + std::to_string(TRY(self_.get_start_time(context)));
+    const std::vector<etcd::KeyRevisions> stored_keys = TRY(self_.list_keys(prefix, context));
+    if (!std::ranges::contains(stored_keys, key, &etcd::KeyRevisions::key)) TRY(self_.put_empty_key(key, context));
+    for (const etcd::KeyRevisions& stored : stored_keys) {
+      if (stored.key != key) TRY(self_.delete_key(stored.key, context));
+    }
+    next_announcement_time_ = environment_.clock.now() + kAnnouncementInterval;
+    return {};
   }
 
   Status promote_learner(const StartupPlan& plan) {
@@ -331,7 +342,7 @@ class Supervisor {
   ConsistencyMonitor consistency_{environment_};
   std::unique_ptr<EtcdProcess> process_;
   bool has_served_ = false;  // Since the last wait for a start.
-  bool has_announced_version_ = false;
+  Deadline next_announcement_time_;
   int failed_start_count_ = 0;
 };
 

@@ -1,6 +1,7 @@
 #include <thread>
 
 #include "cli/server_command.h"
+#include "etcd/member_discovery.h"
 #include "etcd/space_manager.h"
 #include "store/cluster/node_monitor.h"
 
@@ -20,6 +21,8 @@ class MaintenanceCommand : public ServerCommand {
     config::Config client_config = config;
     client_config.store.adopts_prefix = true;
     const Connection connection = TRY(connect_to_cluster(client_config, stop_token));
+    const std::jthread member_discovery =
+        etcd::start_member_discovery(*connection.http, {connection.etcd.get()}, config.etcd.endpoints);
     std::jthread node_monitor;
     if (!config.store.s3) {
       node_monitor = std::jthread(store::run_node_monitor, std::ref(*http), std::ref(*connection.etcd));

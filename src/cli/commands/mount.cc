@@ -10,6 +10,7 @@
 #include "base/process.h"
 #include "base/spawn.h"
 #include "cli/server_command.h"
+#include "etcd/member_discovery.h"
 #include "fuse/connection_abort.h"
 #include "fuse/start_checks.h"
 #include "maintenance/collection/reclaiming_store.h"
@@ -86,8 +87,10 @@ class MountCommand : public ServerCommand {
     const Connection connection = TRY(connect_to_cluster(client_config, stop_token));
     TRY(metadata::wait_until_mountable(*connection.etcd,
                                        {make_deadline(config.connect_timeout), Priority::kDemandRead, stop_token}));
+    etcd::EtcdClient monitor_etcd(*connection.http, config.etcd);
+    const std::jthread member_discovery =
+        etcd::start_member_discovery(*connection.http, {connection.etcd.get(), &monitor_etcd}, config.etcd.endpoints);
     const std::jthread binding_monitor([&](const std::stop_token& monitor_stop_token) {
-      etcd::EtcdClient monitor_etcd(*connection.http, config.etcd);
       metadata::monitor_filesystem_binding(monitor_etcd,
                                            std::bind_front(&etcd::EtcdClient::set_availability, connection.etcd.get()),
                                            monitor_stop_token);

@@ -255,7 +255,10 @@ void report_outdated_members(const MetadataHealth& members, net::HttpClient& htt
   }
   std::vector<std::string> names;
   for (const etcd::EtcdMember& voter : members.voters) {
-    if (std::ranges::contains(*keys, prefix + voter.name, &etcd::KeyRevisions::key)) continue;
+    // A member that does not answer is judged by its last announcement.
+    std::string expected_prefix = prefix + voter.name + "/";
+    if (members.start_times.contains(voter.id)) expected_prefix += std::to_string(members.start_times.at(voter.id));
+    if (std::ranges::any_of(*keys, [&](const auto& key) { return key.key.starts_with(expected_prefix); })) continue;
     names.push_back(voter.name);
     if (report.details.contains("format"))
       report.details["format"]["outdated_processes"].push_back("metadata node " + voter.name);

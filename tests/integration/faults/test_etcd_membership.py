@@ -2,6 +2,7 @@
 
 import base64
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -59,6 +60,26 @@ def test_members_that_were_not_restarted_after_growth_take_part_in_a_full_stop(d
     deployment.kill_members([3, 4, 5])
     deployment.restart_members([3, 4, 5])
     assert_serving(deployment, 5)
+
+
+def test_running_clients_use_the_members_that_were_added(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        deployment.deploy(meta=[1])
+        deployment.start_machines()
+        (deployment.get_mountpoint(21) / "file").write_bytes(CONTENTS)
+        deployment.deploy(meta=[1, 2, 3])
+        deployment.start_machines()
+        assert_serving(deployment, 3)
+
+        def have_clients_found_the_members():
+            nodes = [(21, "mount-0"), (11, "store-0"), (11, "maintenance-0")]
+            logs = [deployment.get_machine(number).read_node_log(name) for number, name in nodes]
+            return all(re.search("now using .*, .*, ", log) for log in logs)
+
+        wait_until(have_clients_found_the_members)
+        deployment.kill_members([1])
+        (deployment.get_mountpoint(21) / "file").write_bytes(CONTENTS)
+        assert (deployment.get_mountpoint(21) / "file").read_bytes() == CONTENTS
 
 
 def test_running_supervisor_rejoins_after_its_etcd_has_missed_the_growth(deployment):
@@ -314,13 +335,12 @@ def test_status_lists_a_member_that_has_not_announced_this_release(start_members
     wait_until(lambda: len(etcd.list_keys("meta-0", b"sparsefs-member-version")) == 3, "the announcements")
     assert run_status(cluster)["format"]["outdated_processes"] == []
     key = next(
-        key for key in etcd.list_keys("meta-0", b"sparsefs-member-version") if base64.b64decode(key).endswith(b"meta-1")
+        key for key in etcd.list_keys("meta-0", b"sparsefs-member-version") if b"/meta-1/" in base64.b64decode(key)
     )
     etcd.call_until_success("meta-0", "kv/deleterange", key=key)
     assert run_status(cluster)["format"]["outdated_processes"] == ["metadata node meta-1"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a member's announcement outlives its supervisor")
 def test_status_lists_a_member_that_returned_to_an_earlier_release(start_members):
     """An etcd without a supervisor stands for release 0.3.0, which announces nothing."""
     cluster, etcd = start_members(meta=1, mounts=1)

@@ -163,3 +163,10 @@ def test_quota_limits_the_updates_of_a_mount(start_members):
     cluster.restart("meta-0", config={"meta_node.quota": 256 * QUOTA})
     wait_until(lambda: not list_metadata_problems(cluster), "a healthy status")
     wait_until(lambda: not is_link_refused(), "a new link")
+
+
+def test_full_mark_of_an_earlier_leader_is_removed_under_a_leader_on_the_previous_etcd(start_members):
+    cluster, etcd = start_members(mounts=1, etcd_program=PREVIOUS_ETCD_PROGRAM)
+    etcd.call_until_success("meta-0", "kv/put", key=encode(b"sparsefs-epoch-full"))
+    (cluster.mounts[0] / "file").write_bytes(b"contents")
+    assert (cluster.mounts[0] / "file").read_bytes() == b"contents"
