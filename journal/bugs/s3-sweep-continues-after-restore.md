@@ -15,13 +15,16 @@ follows is final.
 **Not chosen.** Recording the batches in the bucket: a full bucket could then not be swept. Copying the endangered objects to other
 keys: every reader would need a second lookup.
 
-**Left.** The records are lost with etcd, and a collector of release 0.3.0 writes none.
+**After the loss of etcd** the records are gone too. No collector can sign a new deletion then, so the restore of a backup that the bucket does
+not list waits for the whole 20 minutes.
+
+**Left.** A collector of release 0.3.0 writes no records. A restore that cannot read the bucket's list does not wait. A first version did, which delayed the
+documented restore of a retained backup without the store by 20 minutes.
 
 **Cost.** One etcd read and two writes for each 1,000 listed objects with garbage. Such a restore returns up to 20 minutes
-after a failed deletion; the mounts work meanwhile.
+after a failed deletion, and always that late after the loss of etcd; the mounts work meanwhile.
 
 **Test.** `test_sweep_of_a_bucket_ends_at_a_restore` and `test_restore_waits_for_a_delayed_deletion_of_its_data` in
 `tests/integration/maintenance/test_restore_safety.py`. The second replaces an expected failure that required a request which was
 already signed and sent to have no effect.
-That requirement stays, as an expected failure, for a restore after the loss of etcd.
-What remains has the expected failure `test_deletion_that_is_delayed_past_the_loss_of_etcd_deletes_nothing`.
+`test_restore_waits_for_a_deletion_that_is_delayed_past_the_loss_of_etcd` replaces another such test.

@@ -14,6 +14,7 @@
 #include "maintenance/backup/backup_manager.h"
 #include "maintenance/backup/recovery.h"
 #include "metadata/format_version.h"
+#include "metadata/keys.h"
 #include "metadata/session/etcd_session.h"
 #include "store/s3/s3_deletion.h"
 
@@ -183,6 +184,9 @@ class RestoreBackupCommand : public Command {
     const CallContext context{make_deadline(kRestoreTimeout), Priority::kMaintenance, stop_token};
     metadata::BackupContents backup = TRY(read_contents(connection));
     const bool was_retained = backup.root_key.has_value();
+    if (config.store.s3 && !TRY(connection.cluster.etcd->get(metadata::keys::kS3Binding, context)) &&
+        backup.has_backup_list && !backup.is_listed_by_store)
+      TRY(store::record_unknown_deletions(*connection.cluster.etcd, context));
     const auto summary =
         metadata::restore_contents(*connection.cluster.http, config.etcd, std::move(backup), overwrite_, context);
     if (has_error_code(summary, ErrorCode::kExists)) {
