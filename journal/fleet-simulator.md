@@ -60,8 +60,8 @@ The figures at the real size are in [sizing](../docs/sizing.md). No run had a ch
 **Two hedges could overfill a rack.** With replies delayed by a random 100 ms, 9 of 148,000 chunks on 12 nodes in 4 or 5 racks had three
 fragments of 4+2 in one rack. A hedge moved a fragment's count to its new rack, a second hedge took the vacancy, and the first request
 then succeeded after all. Now each pending attempt counts in its rack. Three versions of the test passed without the fix, because the
-race needs suspect nodes that change between the hedges. Five such chunks remain: a hedge still goes to a full rack if no healthy node
-is left elsewhere. Waiting instead would let one slow rack stop all writes, and `status` reports such a chunk until repair moves it.
+race needs suspect nodes that change between the hedges. Five such chunks remained, because a hedge went to a full rack if no healthy node
+was left elsewhere. It [now waits](bugs/slow-rack-leaves-chunk-in-one-rack.md).
 
 **The loss of a rack stops a cycle for 0.65 s,** which is 1.39 link times at 100 Gbit/s where the prototype gave 1.21 to 1.26. We blamed the
 64 failover tokens, since 128 puts have 180 requests in one rack. That was wrong. For cycles of 12 GiB that take 1.66 s without the fault:

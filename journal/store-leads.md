@@ -5,6 +5,7 @@ Models that read release 0.3.0 suspected these faults, and did not reproduce the
 ## Reproduced and fixed
 
 - [A rebuild fills the store](bugs/rebuild-fills-store-and-drops-drafts.md), and [the scrub starts again](bugs/status-ignores-bit-rot.md) after a restart.
+- [Compaction during an outage](bugs/compaction-during-outage-lowers-redundancy.md) lowers the redundancy.
 - [A drain never ends](bugs/drain-never-ends-with-wider-code.md) with a wider code.
 - [A gateway's page](bugs/gateway-page-counts-as-damaged-object.md) counts as a damaged object.
 - [A copy of an etcd disk](bugs/copied-etcd-disk-owns-bucket.md) owns the bucket.
@@ -16,7 +17,6 @@ Models that read release 0.3.0 suspected these faults, and did not reproduce the
 
 | Suspicion | Why it stays |
 |---|---|
-| Compaction during an outage rewrites data with fewer copies | With three copies and one node down it writes two, so a loss takes two more failures, which is more than m in all. `status` fails until repair has added the third. With m above 2, or too few racks left, the rewritten data tolerates less than it did |
 | Repair retries a target for ever that reports space and refuses puts | Nothing is lost, and `status` fails for the degraded chunks |
 | On S3, `status` succeeds while objects are missing | It would have to list the bucket. `fsck` finds them, and the manual now says so |
 | A full bucket never drops drafts | It errs on the side of keeping data |

@@ -15,6 +15,8 @@ etcd has that filesystem or a restored one. So it does not join an empty filesys
 **Not chosen, or left.** If etcd, every running store node and the mount all have empty disks, no running process has
 any trace of the old filesystem, and the mount creates one. Only an explicit command for the creation could tell that from a
 first start, and it would break every documented way to start a cluster. Running nodes with data report it, as before.
+An ID in the config does not help, since the config is the same before and after the first start. Waiting for every store node does not either: only
+the lost etcd listed them, and a new cluster must start with some of its machines.
 
 **Cost.** To use a data directory for another filesystem, remove that file.
 

@@ -21,11 +21,14 @@ put now completes the move.
 **Not chosen.** Comparing the settings refuses aliases. A new step for a move protects nobody who follows the old procedure. A new
 object for each upload would be exact, but adds a PUT and an etcd write before each commit's first PUT.
 
-**Left.** An upload that began before the move, on a host that was not stopped, still commits to the old prefix. A copy that is reached
-under identical settings, by a change of DNS, is not told apart. Hosts of release 0.3.0 check nothing.
+**An upload that spanned the move** passed those checks. So each commit is now conditional on the record being unchanged since the host's last
+check, and repeats the check otherwise. A commit can also land between the mover's look at the roots and its new record, so the mover looks again
+afterwards, and puts the old record back if an object is missing.
 
-**Cost.** On S3, one etcd read before the first put of an upload. A start under other settings than the last one reads all roots.
+**Left.** A copy that is reached under identical settings, by a change of DNS, is not told apart. Hosts of release 0.3.0 check nothing.
+
+**Cost.** On S3, one etcd read before the first put of an upload, and one condition in each commit. A start under other settings than the
+last one reads all roots twice.
 
 **Test.** `test_host_with_the_prefix_from_before_a_move_commits_nothing` and the tests after it in
 `tests/integration/maintenance/test_restore_safety.py`.
-`test_upload_that_spans_a_move_commits_nothing_unreadable` is an expected failure.

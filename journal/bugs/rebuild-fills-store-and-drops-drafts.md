@@ -15,6 +15,10 @@ because that pass deletes the rebuilt copies of a node that has returned.
 **Cost.** In a store that a rebuild would fill beyond seven eighths, chunks stay short of full redundancy until the node
 returns, is removed, or another is added. `status` fails meanwhile. With m nodes missing, a rebuild can still fill the store.
 
+**Why that stays.** In the expected failure, each node that is left has 64 MiB, the second copies need 58 and the save needs 7. No rule fits both.
+Keeping the reserve would leave confirmed data with one copy, to spare an unconfirmed save its `ENOSPC`. Deleting rebuilt fragments when a save needs
+space is the same choice, made later.
+
 **Test.** `test_rebuild_leaves_space_for_a_small_save` and `test_rebuild_uses_the_reserve_of_the_hosts` in
 `tests/integration/faults/test_store_disks.py`, and `Backups.FullStoreKeepsDraftsUntilRepairHasReachedEveryNode`.
 `test_rebuild_of_last_copies_leaves_space_for_a_save` is an expected failure.

@@ -15,7 +15,9 @@ recovery. Of two claims, one whose recovery has begun goes on, or else the newer
 later joins. At first the age of the own claim stood for whether the other had begun; a model that tested the fix made both drop theirs.
 
 **Left.** Two members that cannot reach each other still make two clusters. Each sees exactly what the only survivor would
-see, and the request is the operator's statement that the others are gone.
+see, and the request is the operator's statement that the others are gone. A rule that stops one of them would stop an only survivor too. The chunk
+store is no arbiter: the same partition can divide its nodes, a recovery must work without it, and a second recovery is also what follows the loss of the
+first survivor. An expiry of the request would cover only a machine that boots much later, and would drop a request whose start is merely delayed.
 
 **Test.** `test_two_requests_for_a_new_cluster_make_one_cluster` and
 `test_status_reports_two_clusters_that_were_recovered_from_one` in

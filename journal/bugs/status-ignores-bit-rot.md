@@ -15,5 +15,8 @@ only every 64th group, which is ten minutes of a week's scrub, and stored nothin
 whole store. Reading a sample would find the damage only in a test. So `status` still succeeds beside unread damage, and
 promises only that nodes may be stopped with their disks kept.
 
+**No cheaper check exists.** A flipped bit changes nothing but its own sector, so a check that skips one sector answers the same with and without it.
+Asking for a recent complete scrub only bounds the age of the damage, and would fail `status` for a new cluster's first week.
+
 **Test.** `test_status_finds_bit_rot` in `tests/integration/faults/test_store_disks.py` is expected to fail. The tests beside it cover
 the documented procedure, and the two `FragmentDiskTest.Scrub*` tests the scrub.

@@ -129,9 +129,11 @@ Status run_mount(MountOptions options, const MountServices& services, std::optio
   };
   const auto host_cache = TRY(cache::HostCache::create(cache_options, options.data_directory, services.tls,
                                                        services.store, services.http, list_peers));
-  const auto session = metadata::create_session(services.etcd, {.name = options.host_name,
-                                                                .peer_address = host_cache->get_peer_address(),
-                                                                .parity_count = services.store.get_parity_count()});
+  const auto session = metadata::create_session(
+      services.etcd, {.name = options.host_name,
+                      .peer_address = host_cache->get_peer_address(),
+                      .parity_count = services.store.get_parity_count(),
+                      .verify_store_location = std::bind_front(&store::ChunkStore::verify_location, &services.store)});
   if (!takeover) TRY(session->start(context));
   if (!options.read_only) {
     reserve_buffer_memory(

@@ -23,6 +23,8 @@ class PreparedChunk {
   virtual Status put(format::UploadId upload_id, const CallContext& context) = 0;
   // Returns the erasure scheme of the last successful put, if the store has schemes.
   virtual format::SchemeHint get_scheme_hint() const { return {}; }
+  // Makes put() fail with kUnavailable if an outage leaves the chunk on fewer nodes or racks than the store allows.
+  virtual void require_full_redundancy() {}
 };
 
 // Immutable, durable chunks. Calls fail over and retry until their context expires. Thread-safe.
@@ -40,6 +42,11 @@ class ChunkStore {
   virtual bool has_put_backlog() const { return false; }
   // The parity count of the configured code, if the store has one.
   virtual std::optional<uint64_t> get_parity_count() const { return std::nullopt; }
+  // For a store that can be moved: returns an etcd sequence, at least `min_sequence`, at which the cluster used this
+  // copy of it, or fails with kConflict. Makes no request if it knows such a sequence.
+  virtual Result<std::optional<uint64_t>> verify_location(uint64_t /*min_sequence*/, const CallContext& /*context*/) {
+    return std::nullopt;
+  }
 
   // Returns align_to_blocks(range, chunk.length). Fails with kNotFound or kCorrupt only if every place that could
   // hold the chunk has answered.

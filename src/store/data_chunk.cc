@@ -30,6 +30,7 @@ Result<format::ChunkRef> DataChunk::put(format::UploadId upload_id, const CallCo
     stored_ = {plain_};
     prepared_ = store_.prepare_chunk(plain_);
   }
+  if (requires_full_redundancy_) prepared_->require_full_redundancy();
   TRY(prepared_->put(upload_id, context));
   saved_bytes.Increment(plain_.size() - stored_.data.size());
   return get_reference(upload_id);

@@ -17,6 +17,7 @@ class DataChunk {
   format::ChunkRef get_reference(format::UploadId upload_id) const;
   // As ChunkStore::put(). It first decodes and checks every encoded block, and stores the plain bytes if one fails.
   Result<format::ChunkRef> put(format::UploadId upload_id, const CallContext& context);
+  void require_full_redundancy() { requires_full_redundancy_ = true; }
 
  private:
   ChunkStore& store_;
@@ -24,6 +25,7 @@ class DataChunk {
   const bool has_version_3_;
   format::StoredChunk stored_;
   std::unique_ptr<PreparedChunk> prepared_;
+  bool requires_full_redundancy_ = false;
 };
 
 }  // namespace sparsefs::store

@@ -24,6 +24,7 @@ class ReclaimingStore::ReclaimingChunk final : public store::PreparedChunk {
     return store_.run_put([&] { return chunk_->put(upload_id, context); }, context);
   }
   format::SchemeHint get_scheme_hint() const override { return chunk_->get_scheme_hint(); }
+  void require_full_redundancy() override { chunk_->require_full_redundancy(); }
 
  private:
   ReclaimingStore& store_;

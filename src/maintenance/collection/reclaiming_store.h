@@ -25,6 +25,9 @@ class ReclaimingStore final : public store::ChunkStore {
   }
   bool has_put_backlog() const override { return store_.has_put_backlog(); }
   std::optional<uint64_t> get_parity_count() const override { return store_.get_parity_count(); }
+  Result<std::optional<uint64_t>> verify_location(uint64_t min_sequence, const CallContext& context) override {
+    return store_.verify_location(min_sequence, context);
+  }
   Result<store::StoreUsage> get_usage(const CallContext& context) override { return store_.get_usage(context); }
 
  private:

@@ -23,12 +23,18 @@ struct CompactionServices {
       return TRY(sources.read_chunk(chunk, {0, chunk.length}, context.with_timeout(contexts.get_timeout()))).data();
     };
   }
+  // The chunks of both writers replace committed ones, which an outage must not leave with less redundancy.
   format::TreeNodeWriter make_writer(format::UploadId upload_id) {
-    return make_store_writer(store, upload_id, contexts);
+    return [this, upload_id](const format::VerifiedBlocks& node) {
+      const std::unique_ptr<store::PreparedChunk> chunk = store.prepare_chunk(BufferList(node.data()));
+      chunk->require_full_redundancy();
+      return chunk->put(upload_id, contexts.make_context());
+    };
   }
   format::DataChunkWriter make_data_writer(format::UploadId upload_id) {
     return [this, upload_id](Buffer plain, bool should_compress) {
       store::DataChunk chunk(store, BufferList(std::move(plain)), should_compress, etcd.get_format_version());
+      chunk.require_full_redundancy();
       return chunk.put(upload_id, contexts.make_context());
     };
   }

@@ -365,9 +365,23 @@ class Committer {
     }
   }
 
+  // Chunks that this host uploads after the cluster has moved to another S3 prefix are unreadable to the others.
+  // An error follows only a failed attempt, once the caller has seen that no earlier copy has applied.
+  Result<std::optional<etcd::Compare>> make_location_condition() const {
+    if (!environment_.host.verify_store_location) return std::nullopt;
+    const auto sequence = environment_.host.verify_store_location(location_revision_, context_);
+    if (!sequence) {
+      return make_error(sequence.error().code == ErrorCode::kConflict ? ErrorCode::kFenced : ErrorCode::kUnavailable,
+                        "{}", sequence.error().message);
+    }
+    return sequence->transform(
+        [](etcd::Sequence verified) { return etcd::require_unchanged_since(keys::kS3Location, verified); });
+  }
+
   // Returns nothing if a condition is false.
   Result<std::optional<AppliedCommit>> send_attempt(const std::vector<etcd::Compare>& order_conditions,
                                                     bool evicts_waiters = false) {
+    const std::optional<etcd::Compare> location_condition = TRY(make_location_condition());
     // Checked after `order_conditions` were read, so those predate the failure of a caller that has stopped the call.
     TRY(check_context(context_, "committing"));
     const InodeId id = target_.inode_id;
@@ -386,6 +400,11 @@ class Committer {
     if (is_guarded()) record.entry.head.guard_locks = request_.guard_locks;
     etcd::Transaction transaction{make_conditions(), {etcd::Put{get_history_key(), encode_commit(record)}}};
     std::ranges::copy(order_conditions, std::back_inserter(transaction.conditions));
+    std::optional<etcd::ResultHandle> location;
+    if (location_condition) {
+      transaction.conditions.push_back(*location_condition);
+      location = transaction.add_get({keys::kS3Location}, etcd::Branch::kFailure);
+    }
     transaction.on_success.emplace_back(etcd::Put{keys::format_change(id)});
     if (waiter_) transaction.on_success.emplace_back(etcd::Delete{waiter_->get_key()});
     if (evicts_waiters) {
@@ -400,7 +419,11 @@ class Committer {
     const auto result = TRY(etcd_.execute(transaction, context_));
     // The transaction went through etcd's log, so its revision is not below that at the start of the commit.
     if (start_revision_ == 0) start_revision_ = result.revision;
-    if (!result.succeeded) return std::nullopt;
+    if (!result.succeeded) {
+      if (const etcd::KeyValue* key = location ? result.find_key(*location) : nullptr)
+        location_revision_ = key->mod_revision;
+      return std::nullopt;
+    }
     if (waiter_) waiter_->mark_deleted();
     if (request_.is_draft) return AppliedCommit{{id, result.revision}};
     for (const auto& pin : list_dropped_pins()) environment_.registry.untrack_pin(pin->get_handle().get_pin_id());
@@ -418,7 +441,8 @@ class Committer {
   const BasePinState& base_;  // Follows the changes of `pin_`.
   CommitTarget target_;
   std::optional<CommitWaiter> waiter_;
-  etcd::Sequence start_revision_ = 0;  // Not below the revision of any write that preceded this call. 0 until known.
+  etcd::Sequence start_revision_ = 0;     // Not below the revision of any write that preceded this call. 0 until known.
+  etcd::Sequence location_revision_ = 0;  // Of keys::kS3Location at the last failed attempt.
 };
 
 }  // namespace

@@ -11,6 +11,8 @@ struct HostInfo {
   Duration heartbeat_interval = std::chrono::seconds(5);
   Role role = Role::kMount;
   std::optional<uint64_t> parity_count;  // Of the code that this process writes, if the store has one.
+  // ChunkStore::verify_location() of this process, or null.
+  std::function<Result<std::optional<etcd::Sequence>>(etcd::Sequence, const CallContext&)> verify_store_location;
 };
 
 // Registers the host and sends heartbeats. Destruction removes the registration and every pin, within a few seconds

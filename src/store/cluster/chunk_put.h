@@ -17,6 +17,7 @@ class ChunkPut {
   // Sends the fragments that are still missing. Fails with kUnavailable if another round may succeed.
   Status run_round(RequestGroup& group);
   void exclude_full_nodes() { planner_.exclude_full_nodes(); }
+  bool is_fully_redundant() const { return planner_.is_fully_redundant(); }
 
  private:
   NodeRequest make_request(const PutPlanner::Action& action) const;

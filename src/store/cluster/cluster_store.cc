@@ -58,8 +58,9 @@ class ClusterStore::PreparedFragments final : public PreparedChunk {
 
   const Hash& get_id() const override { return id_; }
   Status put(format::UploadId upload_id, const CallContext& context) override {
-    return store_.put_fragments({upload_id, id_}, chunk_, context);
+    return store_.put_fragments({upload_id, id_}, chunk_, requires_full_redundancy_, context);
   }
+  void require_full_redundancy() override { requires_full_redundancy_ = true; }
   format::SchemeHint get_scheme_hint() const override {
     return {chunk_.scheme.data_fragments, chunk_.scheme.parity_fragments};
   }
@@ -68,6 +69,7 @@ class ClusterStore::PreparedFragments final : public PreparedChunk {
   ClusterStore& store_;
   EncodedChunk chunk_;
   const Hash id_;
+  bool requires_full_redundancy_ = false;
 };
 
 std::unique_ptr<PreparedChunk> ClusterStore::prepare_chunk(const BufferList& data) {
@@ -82,10 +84,11 @@ std::unique_ptr<PreparedChunk> ClusterStore::prepare_chunk(const BufferList& dat
 Status ClusterStore::put(format::UploadId upload_id, const format::VerifiedBlocks& chunk, const CallContext& context) {
   CHECK(chunk.offset() == 0);
   EncodedChunk encoded{BufferList(chunk.data()), chunk.block_hashes()};
-  return put_fragments({upload_id, chunk.chunk_id()}, encoded, context);
+  return put_fragments({upload_id, chunk.chunk_id()}, encoded, /*requires_full_redundancy=*/false, context);
 }
 
-Status ClusterStore::put_fragments(const format::ChunkKey& key, EncodedChunk& chunk, const CallContext& context) {
+Status ClusterStore::put_fragments(const format::ChunkKey& key, EncodedChunk& chunk, bool requires_full_redundancy,
+                                   const CallContext& context) {
   const ScopedTimer timer(get_store_metrics().put_seconds);
   const ChunkLayout layout{{key, static_cast<uint32_t>(chunk.data.size())}, write_scheme_};
   if (placement_.get_map()->count_active_nodes() < layout.count_fragments()) {
@@ -98,11 +101,17 @@ Status ClusterStore::put_fragments(const format::ChunkKey& key, EncodedChunk& ch
   net::Backoff backoff;
   bool excludes_full_nodes = space_survey_.was_uneven(context);
   for (int round = 0;; ++round) {
-    Status status = run_round(put_window_, size, round, context, [&](RequestGroup& group) {
+    bool is_fully_redundant = false;
+    Status status = run_round(put_window_, size, round, context, [&](RequestGroup& group) -> Status {
       if (!put) put.emplace(client_, client_.clock(), layout, chunk);
       if (excludes_full_nodes) put->exclude_full_nodes();
-      return put->run_round(group);
+      TRY(put->run_round(group));
+      is_fully_redundant = requires_full_redundancy && put->is_fully_redundant();
+      return {};
     });
+    if (status && requires_full_redundancy && !is_fully_redundant) {
+      return make_error(ErrorCode::kUnavailable, "too few store nodes or racks are usable for full redundancy");
+    }
     if (has_error_code(status, ErrorCode::kNoSpace) && !excludes_full_nodes && layout.count_data_fragments() > 1) {
       excludes_full_nodes = space_survey_.is_uneven(context);
       if (excludes_full_nodes) continue;

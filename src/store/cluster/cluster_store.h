@@ -38,7 +38,8 @@ class ClusterStore final : public StoreBackend {
  private:
   class PreparedFragments;
 
-  Status put_fragments(const format::ChunkKey& key, EncodedChunk& chunk, const CallContext& context);
+  Status put_fragments(const format::ChunkKey& key, EncodedChunk& chunk, bool requires_full_redundancy,
+                       const CallContext& context);
   // Sets layout.scheme to the scheme that the chunk was found with.
   Result<format::VerifiedBlocks> read_chunk(ChunkLayout& layout, ByteRange range, int max_round_count,
                                             const CallContext& context);

@@ -59,8 +59,9 @@ NodeCondition NodeHealth::get_condition(NodeIndex node) const {
       state.failure.length > 0s || (state.slowness.length > 0s && state.straggler_score >= kSuspectScore);
   NodeCondition condition;
   condition.is_listed = down_list_.contains(node);
-  condition.is_down = state.failure.is_active(now) || is_ping_overdue(state, kSuspectPingAllowance) ||
-                      std::ranges::contains(down_list_.down_nodes, node);
+  condition.is_listed_as_down = std::ranges::contains(down_list_.down_nodes, node);
+  condition.is_down =
+      state.failure.is_active(now) || is_ping_overdue(state, kSuspectPingAllowance) || condition.is_listed_as_down;
   condition.is_suspect = condition.is_down || condition.is_listed || state.slowness.is_active(now) ||
                          (is_half_open && state.running_request_count > 0);
   condition.is_unresponsive = is_ping_overdue(state, kUnresponsivePingAllowance);

@@ -32,6 +32,7 @@ struct PutLoad {
 struct NodeCondition {
   // The node is on the down list, as down or as slow. Only `is_down` and `is_suspect` depend on that list too.
   bool is_listed = false;
+  bool is_listed_as_down = false;
   // A request has recently failed, a ping is overdue, or the node is listed as down.
   bool is_down = false;
   // The node is down, listed, or much slower than the others. Once its penalty expires, it gets one real request at a

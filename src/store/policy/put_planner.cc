@@ -94,6 +94,22 @@ std::vector<NodeIndex> PutPlanner::list_occupied_nodes(size_t index) const {
   return nodes;
 }
 
+bool PutPlanner::keeps_rack_spread(NodeIndex node, std::span<const NodeIndex> occupied) const {
+  return map_->count_in_rack(node, occupied) < layout_.scheme.parity_fragments;
+}
+
+// Whether a node that is at worst slow could take one more fragment without making the chunk depend on its rack.
+bool PutPlanner::can_keep_rack_spread(std::span<const NodeIndex> occupied) const {
+  if (placement_.rack_limit > layout_.scheme.parity_fragments) return false;
+  const auto is_choice = [&](NodeIndex node) {
+    if (node == kNoNode || std::ranges::contains(occupied, node) || !keeps_rack_spread(node, occupied)) return false;
+    const NodeCondition condition = health_.get_condition(node);
+    return condition.is_usable() && !condition.is_listed_as_down;
+  };
+  return std::ranges::any_of(placement_.primary_nodes, is_choice) ||
+         std::ranges::any_of(placement_.fallback_nodes, is_choice);
+}
+
 NodeIndex PutPlanner::select_node(size_t index, const std::function<bool(NodeIndex)>& is_eligible) const {
   const std::vector<NodeIndex> occupied = list_occupied_nodes(index);
   const auto is_available = [&](NodeIndex node) {
@@ -115,7 +131,8 @@ NodeIndex PutPlanner::select_node(size_t index, const std::function<bool(NodeInd
   std::ranges::copy_if(placement_.fallback_nodes, std::back_inserter(nodes), is_available);
   // The primary node of a fragment that went elsewhere is free too.
   std::ranges::copy_if(placement_.primary_nodes, std::back_inserter(nodes), is_available);
-  return map_->select_fallback_node(nodes, occupied);
+  const NodeIndex node = map_->select_fallback_node(nodes, occupied);
+  return node == kNoNode || keeps_rack_spread(node, occupied) || !can_keep_rack_spread(occupied) ? node : kNoNode;
 }
 
 bool PutPlanner::should_wait() const {
@@ -177,6 +194,20 @@ size_t PutPlanner::count_required_fragments() const {
 bool PutPlanner::is_durable() const {
   const size_t stored_count = count_stored_fragments();
   return stored_count == fragments_.size() || stored_count >= count_required_fragments();
+}
+
+bool PutPlanner::is_fully_redundant() const {
+  if (count_stored_fragments() < std::min(fragments_.size(), map_->count_active_nodes())) return false;
+  const size_t stored_count = count_stored_fragments();
+  const auto survives_loss = [&](size_t lost_count) {
+    return stored_count >= lost_count + layout_.count_data_fragments();
+  };
+  std::vector<NodeIndex> nodes;
+  for (const Fragment& fragment : fragments_) {
+    if (fragment.stored_node != kNoNode) nodes.push_back(fragment.stored_node);
+  }
+  return !survives_loss(placement_.rack_limit) ||
+         std::ranges::all_of(nodes, [&](NodeIndex node) { return survives_loss(map_->count_in_rack(node, nodes)); });
 }
 
 // Whether the next round would fail too while `full_count` nodes stay full. An unreachable node offers no space.

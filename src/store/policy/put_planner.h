@@ -43,6 +43,8 @@ class PutPlanner {
   size_t count_stored_fragments() const;
   size_t count_required_fragments() const;
   bool is_degraded() const { return count_stored_fragments() < configured_layout_.count_fragments(); }
+  // For a durable chunk: whether it survives the loss of as many nodes and racks as it would with every node usable.
+  bool is_fully_redundant() const;
   const ChunkLayout& layout() const { return layout_; }
 
  private:
@@ -57,6 +59,8 @@ class PutPlanner {
   size_t count_code_nodes(size_t max_count) const;
   ErasureScheme select_scheme() const;
   std::vector<NodeIndex> list_occupied_nodes(size_t index) const;
+  bool keeps_rack_spread(NodeIndex node, std::span<const NodeIndex> occupied) const;
+  bool can_keep_rack_spread(std::span<const NodeIndex> occupied) const;
   NodeIndex select_node(size_t index, const std::function<bool(NodeIndex)>& is_eligible) const;
   bool is_stored(size_t index) const { return fragments_[index].stored_node != kNoNode; }
   bool has_stored_on(NodeIndex node) const { return std::ranges::contains(fragments_, node, &Fragment::stored_node); }

@@ -33,6 +33,11 @@ Status delete_unless_restored(S3Bucket& bucket, etcd::KeyValueStore& etcd, etcd:
   return status;
 }
 
+Status record_unknown_deletions(etcd::KeyValueStore& etcd, const CallContext& context) {
+  TRY(etcd.execute({.on_success = {etcd::Put{format_record_prefix(get_wall_time() + kRecordLifetime)}}}, context));
+  return {};
+}
+
 Status wait_for_pending_deletions(etcd::KeyValueStore& etcd, const ContextFactory& contexts) {
   const Deadline deadline = make_deadline(kRecordLifetime);
   std::vector<std::string> record_keys;
@@ -47,7 +52,8 @@ Status wait_for_pending_deletions(etcd::KeyValueStore& etcd, const ContextFactor
            TRY(etcd.get(key, contexts.make_context()))) {
       if (!std::exchange(has_logged, true)) {
         spdlog::warn(
-            "the keys are restored, but S3 has not confirmed a deletion of an earlier sweep, which may still "
+            "the keys are restored, but S3 has not confirmed a deletion of an earlier sweep, or the records of those "
+            "were lost with etcd. One may still "
             "remove data of this backup; waiting for up to {}",
             format_duration(kRecordLifetime));
       }

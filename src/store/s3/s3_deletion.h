@@ -13,6 +13,9 @@ namespace sparsefs::store {
 Status delete_unless_restored(S3Bucket& bucket, etcd::KeyValueStore& etcd, etcd::Sequence sequence,
                               std::vector<std::string>& keys, const CallContext& context);
 
+// For an etcd that replaces a lost one: stands for the records that were lost with it.
+Status record_unknown_deletions(etcd::KeyValueStore& etcd, const CallContext& context);
+
 // Call it after a metadata restore. Returns once each deletion from before has succeeded, or its signature has expired,
 // which takes at most 20 minutes.
 Status wait_for_pending_deletions(etcd::KeyValueStore& etcd, const ContextFactory& contexts);

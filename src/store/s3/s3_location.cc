@@ -4,6 +4,7 @@
 
 #include "base/context_factory.h"
 #include "etcd/etcd_gateway.h"
+#include "etcd/record_checksum.h"
 #include "metadata/collection_roots.h"
 #include "metadata/keys.h"
 #include "net/retry.h"
@@ -13,6 +14,10 @@ namespace sparsefs::store {
 namespace {
 
 constexpr int kMaxSnapshotCount = 3;
+
+std::string encode_record(const std::string& name, const std::string& object_key) {
+  return etcd::Json{{"name", name}, {"object_key", object_key}}.dump();
+}
 
 // Returns the root nodes of the last commit and of the last upload, which are the last objects that a copy receives.
 std::set<format::ChunkKey> list_newest_root_nodes(const metadata::RootSnapshot& snapshot) {
@@ -44,8 +49,15 @@ Status S3Location::check_current(const CallContext& context) {
 
 Status S3Location::check_current_at(etcd::Sequence sequence, const CallContext& context) {
   if (is_adoption_pending_) TRY(finish_adoption(context));
-  if (const MutexLock lock(mutex_); sequence <= verified_sequence_) return {};
-  return check_current(context);
+  TRY(verify_since(sequence, context));
+  return {};
+}
+
+Result<etcd::Sequence> S3Location::verify_since(etcd::Sequence sequence, const CallContext& context) {
+  if (const MutexLock lock(mutex_); sequence <= verified_sequence_) return verified_sequence_;
+  TRY(check_current(context));
+  const MutexLock lock(mutex_);
+  return verified_sequence_;
 }
 
 Status S3Location::adopt_prefix(const CallContext& context) {
@@ -65,6 +77,11 @@ Status S3Location::finish_adoption(const CallContext& context) {
     const std::string object_key = TRY(create_object(context));
     TRY(check_newest_revisions(contexts.make_context()));
     TRY(replace_record(record.mod_revision, object_key, contexts.make_context()));
+    // A commit to the previous prefix may have preceded the new record, and none can follow it.
+    if (Status status = check_newest_revisions(contexts.make_context()); !status) {
+      TRY(revert_record(record, object_key, contexts.make_context()));
+      return status;
+    }
     if (record.mod_revision != 0) spdlog::info("the cluster now uses {}, and last used {}", name_, record.name);
   }
   is_adoption_pending_ = false;
@@ -96,7 +113,7 @@ Result<S3Location::Record> S3Location::read_verified_record(const CallContext& c
                       name_, record.name);
   }
   const MutexLock lock(mutex_);
-  verified_sequence_ = result.revision;
+  verified_sequence_ = std::max(verified_sequence_, result.revision);
   verified_object_key_ = record.object_key;
   return record;
 }
@@ -112,12 +129,20 @@ Result<std::string> S3Location::create_object(const CallContext& context) {
 
 Status S3Location::replace_record(etcd::Sequence mod_revision, const std::string& object_key,
                                   const CallContext& context) {
-  const std::string value = etcd::Json{{"name", name_}, {"object_key", object_key}}.dump();
   TRY(etcd_.execute({{etcd::require_mod_revision(metadata::keys::kS3Location, mod_revision)},
-                     {etcd::Put{metadata::keys::kS3Location, value}}},
+                     {etcd::Put{metadata::keys::kS3Location, encode_record(name_, object_key)}}},
                     context));
   // The object of a concurrent writer serves as well, if this prefix has it.
   return check_current(context);
+}
+
+Status S3Location::revert_record(const Record& previous, const std::string& object_key, const CallContext& context) {
+  const std::string key = metadata::keys::kS3Location;
+  const auto conditions = etcd::require_record(key, encode_record(name_, object_key));
+  etcd::Operation operation = etcd::Put{key, encode_record(previous.name, previous.object_key)};
+  if (previous.mod_revision == 0) operation = etcd::Delete{key};
+  TRY(etcd_.execute({{conditions.begin(), conditions.end()}, {operation}}, context));
+  return {};
 }
 
 // Collection may delete a node of an older snapshot, so a missing one is looked up again in a new snapshot.

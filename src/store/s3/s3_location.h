@@ -21,6 +21,8 @@ class S3Location {
   Status check_current(const CallContext& context) EXCLUDES(mutex_);
   // The same, with no request if a check has succeeded at `sequence` or later.
   Status check_current_at(etcd::Sequence sequence, const CallContext& context) EXCLUDES(mutex_);
+  // The same without a pending adoption. Returns the sequence of the last successful check.
+  Result<etcd::Sequence> verify_since(etcd::Sequence sequence, const CallContext& context) EXCLUDES(mutex_);
   // Moves the cluster to this prefix, unless it is there. Fails with kConflict if the prefix is an outdated copy.
   // If the bucket refuses puts, check_current_at() repeats the attempt.
   Status adopt_prefix(const CallContext& context) EXCLUDES(mutex_);
@@ -39,6 +41,8 @@ class S3Location {
   // Returns the key of the new object.
   Result<std::string> create_object(const CallContext& context);
   Status replace_record(etcd::Sequence mod_revision, const std::string& object_key, const CallContext& context);
+  // Stores `previous` again if the record still has `object_key`.
+  Status revert_record(const Record& previous, const std::string& object_key, const CallContext& context);
   Status check_newest_revisions(const CallContext& context);
   Result<bool> has_object(const std::string& key, const CallContext& context);
 

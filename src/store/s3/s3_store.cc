@@ -65,8 +65,12 @@ class S3Store : public StoreBackend {
     return read_blocks(chunk, {0, chunk.length}, /*checks_every_table=*/true, context).has_value();
   }
 
-  // A bucket has no capacity.
+  Result<std::optional<uint64_t>> verify_location(uint64_t min_sequence, const CallContext& context) override {
+    return TRY(location_.verify_since(min_sequence, context));
+  }
+
   bool has_put_backlog() const override { return put_window_.has_backlog(); }
+  // A bucket has no capacity.
   Result<StoreUsage> get_usage(const CallContext&) override { return StoreUsage{kNominalCapacity, kNominalCapacity}; }
 
   Result<SweepResult> sweep(const SweepRequest& request, const CallContext& context) override {

@@ -4,6 +4,7 @@ import contextlib
 import json
 import random
 import shutil
+import signal
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -142,6 +143,33 @@ def test_whole_rack_may_fail(start_cluster):
     for name in ["store-0", "store-1", "store-2", "store-3"]:
         cluster.kill(name)
     check_files(cluster, files)
+
+
+def test_slow_racks_leave_no_chunk_in_a_single_rack(start_cluster):
+    config = {"store_node.rack": "a", "store.parity_fragments": 1, "mount.chunk_size": "256KiB"}
+    cluster = start_cluster(stores=4, mounts=1, meta=1, maintenance=0, config=config)
+    slow_name = cluster.add_node("store", {"store_node.rack": "b"})["name"]
+    cluster.restart("mount-0", is_cold=True)
+    cluster.set_faults(slow_name, latency_ms=400)
+    files = {"file": publish_file(cluster.mounts[0] / "file", 4 * MIB)}
+    files |= {f"small-{index}": publish_file(cluster.mounts[0] / f"small-{index}", MIB) for index in range(3)}
+    cluster.set_faults(slow_name)
+    counts = {name: node["fragments"] for name, node in list_store_nodes(cluster).items()}
+    assert counts[slow_name] >= 28, counts
+    for index in range(4):
+        cluster.kill(f"store-{index}")
+    check_files(cluster, files)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_saves_continue_without_a_rack(start_cluster, signal_number):
+    config = {"store_node.rack": "a", "store.parity_fragments": 1}
+    cluster = start_cluster(stores=2, mounts=1, meta=1, maintenance=0, config=config)
+    names = [cluster.add_node("store", {"store_node.rack": "b"})["name"] for _ in range(3)]
+    cluster.restart("mount-0", is_cold=True)
+    for name in names:
+        cluster.send_signal(name, signal_number)
+    check_files(cluster, {"file": publish_file(cluster.mounts[0] / "file", MIB)})
 
 
 @pytest.fixture

@@ -64,6 +64,25 @@ def test_compaction_keeps_bytes_holes_attributes_history_and_open_handles(idle_c
     assert run_fsck(idle_cluster) == []
 
 
+def test_compaction_during_an_outage_keeps_the_redundancy(idle_cluster):
+    idle_cluster.skip_test_if_store_nodes_are_absent()
+    contents = publish_fragmented_file(idle_cluster.mounts[0] / "file")
+    idle_cluster.kill("store-0")
+    idle_cluster.add_node("maintenance")
+
+    def count_events(*names):
+        return sum(get_maintenance_metric(idle_cluster, f"compaction_{name}_total") for name in names)
+
+    wait_until(lambda: count_events("replaced_heads", "failures"), "an attempt of compaction")
+    assert count_events("replaced_heads") == 0
+    idle_cluster.restart("store-0")
+    wait_until(lambda: count_events("replaced_heads"), "compaction")
+    idle_cluster.kill("maintenance-0")
+    idle_cluster.kill("store-1")
+    idle_cluster.kill("store-2")
+    assert (idle_cluster.mounts[1] / "file").read_bytes() == contents
+
+
 def test_writer_that_opened_earlier_keeps_the_compaction_and_downloads_no_data(idle_cluster):
     contents = publish_fragmented_file(idle_cluster.mounts[1] / "file")
     generator = random.Random(5)

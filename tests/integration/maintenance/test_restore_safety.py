@@ -430,8 +430,13 @@ def test_refused_deletion_keeps_the_backup(start_s3_cluster):
     assert backup_id in [backup["id"] for backup in list_backups(cluster)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the records of pending deletions are lost with etcd")
-def test_deletion_that_is_delayed_past_the_loss_of_etcd_deletes_nothing(start_s3_cluster, proxy, tmp_path):
+@pytest.mark.parametrize(
+    "suffix",
+    ["", pytest.param("-mistyped", marks=pytest.mark.xfail(strict=True, reason="the backup counts as retained"))],
+)
+def test_restore_waits_for_a_deletion_that_is_delayed_past_the_loss_of_etcd(
+    start_s3_cluster, proxy, tmp_path, prefix, suffix
+):
     cluster = start_s3_cluster(mounts=1)
     publish_file(cluster.mounts[0] / "model", MIB)
     cluster.run_with_config("metadata", "delete-backup", take_backup(cluster, tmp_path / "backup"))
@@ -444,12 +449,52 @@ def test_deletion_that_is_delayed_past_the_loss_of_etcd_deletes_nothing(start_s3
     proxy.intercept = lambda request: (403, format_error_document("AccessDenied")) if is_deletion(request) else None
     cluster.run_with_config("gc", check=False)
     lose_etcd_disks(cluster)
-    restore_metadata(cluster, tmp_path / "backup")
-    proxy.forward_request(next(filter(is_deletion, proxy.requests)))
+    arguments = ["metadata", "restore", "--config", cluster.config_path, tmp_path / "backup"]
+    arguments.append(f"--set=s3.prefix={prefix}{suffix}")
+    with subprocess.Popen([cluster.binary, *arguments], stderr=subprocess.PIPE, text=True) as restore:
+        try:
+            assert any("has not confirmed a deletion" in line for line in restore.stderr)
+            proxy.forward_request(next(filter(is_deletion, proxy.requests)))
+            assert restore.poll() is None
+            expire_deletion_records(cluster)
+            assert restore.wait(60) == 0
+        finally:
+            restore.kill()
+    assert [damage["state"] for damage in run_fsck(cluster)] == ["unreadable"]
+
+
+def test_commit_during_the_check_of_a_copy_cancels_the_move(start_s3_cluster, minio, prefix, proxy):
+    cluster = start_s3_cluster()
+    publish_file(cluster.mounts[0] / "first", MIB)
+    cluster.kill("mount-1", signal.SIGTERM)
+    copy_prefix(minio, prefix, f"{prefix}-moved")
+    has_check_begun, has_committed = threading.Event(), threading.Event()
+
+    def throttle_check(request):
+        if f"{prefix}-moved/chunks/" in request.target and not has_committed.is_set():
+            has_check_begun.set()
+            return 503, format_error_document("SlowDown")
+
+    proxy.intercept = throttle_check
+    setting = f"--set=s3.prefix={prefix}-moved"
+    start = BackgroundCall(lambda: cluster.run_cluster_command("restart", "mount-1", setting, check=False))
+    wait_until(has_check_begun.is_set, "the check of the newest revision")
+    publish_file(cluster.mounts[0] / "second", MIB)
+    has_committed.set()
+    assert "copy the prefix again" in start.result().stderr
+    publish_file(cluster.mounts[0] / "third", MIB)
     assert run_fsck(cluster) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the prefix is checked only when an upload begins")
+def test_upload_commits_after_another_host_has_recorded_the_same_prefix(start_s3_cluster, proxy):
+    cluster = start_s3_cluster()
+    with (cluster.mounts[0] / "model").open("wb", buffering=0) as file:
+        file.write(b"weights" * MIB)
+        wait_until(lambda: any("/chunks/" in request.target for request in proxy.requests), "the upload")
+        cluster.run_with_config("metadata", "claim-bucket")
+    assert (cluster.mounts[1] / "model").read_bytes() == b"weights" * MIB
+
+
 def test_upload_that_spans_a_move_commits_nothing_unreadable(start_s3_cluster, minio, prefix, proxy):
     cluster = start_s3_cluster()
     copy_prefix(minio, prefix, f"{prefix}-moved")
