@@ -185,7 +185,7 @@ class RestoreBackupCommand : public Command {
     metadata::BackupContents backup = TRY(read_contents(connection));
     const bool was_retained = backup.root_key.has_value();
     if (config.store.s3 && !TRY(connection.cluster.etcd->get(metadata::keys::kS3Binding, context)) &&
-        backup.has_backup_list && !backup.is_listed_by_store)
+        backup.is_unlisted)
       TRY(store::record_unknown_deletions(*connection.cluster.etcd, context));
     const auto summary =
         metadata::restore_contents(*connection.cluster.http, config.etcd, std::move(backup), overwrite_, context);

@@ -400,12 +400,12 @@ class Committer {
     if (is_guarded()) record.entry.head.guard_locks = request_.guard_locks;
     etcd::Transaction transaction{make_conditions(), {etcd::Put{get_history_key(), encode_commit(record)}}};
     std::ranges::copy(order_conditions, std::back_inserter(transaction.conditions));
+    transaction.on_success.emplace_back(etcd::Put{keys::format_change(id)});
     std::optional<etcd::ResultHandle> location;
     if (location_condition) {
       transaction.conditions.push_back(*location_condition);
       location = transaction.add_get({keys::kS3Location}, etcd::Branch::kFailure);
     }
-    transaction.on_success.emplace_back(etcd::Put{keys::format_change(id)});
     if (waiter_) transaction.on_success.emplace_back(etcd::Delete{waiter_->get_key()});
     if (evicts_waiters) {
       transaction.on_success.emplace_back(etcd::make_prefix_delete(keys::format_prefix(keys::kCommitWaiters, id)));
