@@ -14,12 +14,17 @@ handle has cached, so that close could succeed without its own process's stores.
 
 - `/proc` showed no mapping in its opener at [any page read](killed-mapper-of-cached-pages-is-taken-for-idle.md) since its open.
 - Writeback names the handle whose first mapping is the newest, and each pending one named a handle that was mapped before this open.
-  That excludes a mapping by a child.
+  That excludes a mapping by a child. For a handle that was opened earlier, `/proc` must have shown no other process with a writable mapping at the
+  editor's first page fault.
 
-**Open.** The fault remains for a handle with `O_SYNC` or `O_DSYNC`, whose `mmap` drops no page, and for one that was opened before the
-editor's first page fault. Nothing shows that such a handle has no stores, and ignoring its close could break the
-first promise. `commit=fsync` avoids it.
+**Cost.** That fault reads the start time of every process, if another process has an idle `O_RDWR` handle.
+
+**Open.** The fault remains for a handle with `O_SYNC` or `O_DSYNC`, whose `mmap` drops no page, and for an earlier handle if several processes had
+mappings at that fault. Nothing shows that such a handle has no stores, and ignoring its close could break the first promise. The
+[trace of stores](killed-worker-stores-to-cached-pages.md) does not show it either: it has no record of a store to a page that is already dirty.
+`commit=fsync` avoids it.
 
 **Tests.** `test_close_by_an_idle_opener_does_not_publish_the_stores_of_another_process`, an expected failure with `O_DSYNC`;
-`test_close_by_an_idle_opener_publishes_no_store_that_was_made_while_it_was_open`; and
-`test_close_commits_stores_to_pages_that_an_earlier_mapping_has_cached`.
+`test_close_by_an_idle_opener_publishes_no_store_that_was_made_while_it_was_open`;
+`test_close_by_an_earlier_idle_opener_does_not_publish_the_stores_of_another_process`;
+`test_close_by_an_earlier_opener_commits_the_stores_of_its_child`; and `test_close_commits_stores_to_pages_that_an_earlier_mapping_has_cached`.

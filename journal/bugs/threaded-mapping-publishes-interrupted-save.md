@@ -6,11 +6,22 @@
 
 **Cause.** A page fault by any thread but the opening one counted as that of an inheritor, and the file then counted as open.
 
-**Failed attempt; open.** Checking only the processes of those faults for a descriptor or a mapping was undone. A model that tested it showed
-that a rename then discards the edit beside a living worker that inherited the mapping.
+The [rule for idle inheritors](inherited-descriptor-publishes-interrupted-save.md) had the opposite fault, which release 0.3.0 does not have. If
+the opening thread made the faults, a rename or a writable open discarded the edit beside a worker that was storing to those pages.
 
-That happens since the [rule for idle inheritors](inherited-descriptor-publishes-interrupted-save.md) if the opening thread made the faults,
-and release 0.3.0 does not have it. The rename gives `EIO`, and the worker gets `SIGBUS`.
+**Fix.** The process of a page fault holds the file only while `/proc` shows its descriptor or mapping. If no known process holds it, the mount
+looks for a shared writable mapping in every process that has started since the open. `fork` copies no page table of such a mapping, so
+a resident page in `smaps` shows that the inheritor itself has used it.
 
-**Tests.** `test_rename_does_not_publish_the_unsynced_stores_of_a_second_thread` and
-`test_rename_keeps_the_stores_that_a_living_inheritor_has_mapped`, both expected to fail.
+**Failed attempt.** The first half alone extended the second fault to threads, and was undone.
+
+**Rejected.** Counting every inherited mapping. A job that ends by an exception beside an idle pool would then publish half an edit.
+
+**Cost.** One read of each process's start time, in a call that would otherwise discard the changes.
+
+**Open.** A worker that has not yet touched its mapping equals an idle one, and so does one whose pages were all dropped. The call then makes a
+draft, a rename gives `EIO`, and the worker gets `SIGBUS`. A worker that has only read the mapping counts as a user, so a rename beside it publishes.
+
+**Tests.** `test_rename_does_not_publish_the_unsynced_stores_of_a_second_thread`, `test_call_keeps_the_stores_of_an_inheritor_that_uses_its_mapping`,
+`test_unused_mapping_of_an_inheritor_does_not_publish_an_interrupted_save`, and with the same calls as the last,
+`test_rename_keeps_the_stores_that_a_living_inheritor_has_mapped`, an expected failure.

@@ -1,0 +1,18 @@
+# An idle opener with many mappings slowed every page read
+
+**Found by** a model that tested 0.4.0 before its release. Release 0.3.0 does not have it.
+
+**Symptom.** Beside an idle `O_RDWR` opener with 3,000 mappings, 10,000 page faults of another process took 24 to 31 s.
+
+**Cause.** [Each page read](killed-mapper-of-cached-pages-is-taken-for-idle.md) listed that opener's mappings.
+
+**Fix.** After a burst of 250 ms, repeated checks get an eighth of the time. One check after the first fault of each `O_RDWR` handle is always made.
+It suffices while writeback names that handle, because writeback would name the idle one if that had been mapped since. If checks were skipped and
+writeback names another handle, the opener counts as mapped. In one run the faults took 1.5 s, and 0.8 s without the opener.
+
+**Failed attempt.** Counting every opener as mapped once the budget was used up let its death fail the edit of another process.
+
+**Limit.** A second mapping of a handle is missed if every page read during both mappings was skipped.
+
+**Tests.** `test_cost_of_a_page_fault_does_not_depend_on_the_mappings_of_an_idle_opener` and
+`test_death_of_an_opener_whose_checks_were_skipped_counts_only_with_a_mapping`.
