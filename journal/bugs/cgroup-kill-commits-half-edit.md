@@ -19,14 +19,19 @@ the closing thread or the main thread lacks `PF_SIGNALED`, which shows that it c
 thread. With several, an exit call by a third thread counts as a death, and a crash after the main thread has left by
 `pthread_exit` as an exit. So the flag was rejected as a replacement for the refusal.
 
-**Open.** A model that tested the fix showed the first case: the finished edit, never closed, becomes a draft. Once that thread is
-gone, `/proc` shows the same as after a crash, so the mount keeps the synced head and reports the discard.
-`test_exit_by_another_thread_of_an_untraceable_job_commits` is an expected failure. The same model found that SQLite's journals were
-refused under `commit=fsync`, which is fixed.
+A model that tested the fix showed the first case: the finished edit, never closed, became a draft. Once that thread is gone, `/proc` shows the same as
+after a crash. So such a death now abandons changes only after the process has ended, unless the process connector or its pidfd then shows a normal exit.
+Opens, renames and the release of its locks wait for that, for 10 s at most. The same model found that SQLite's journals were refused under
+`commit=fsync`, which is fixed.
+
+**Open.** That exit takes a second longer, and its commit follows it, so another host can still read the old head directly afterwards
+(`test_exit_by_another_thread_of_an_untraceable_job_commits`, an expected failure). The events of the threads that are already gone cannot decide earlier: a
+status of 0 may be that of a `pthread_exit` before a crash. Before Linux 6.15, a mount [without the connector](ring-writer-death-commits-half-edit.md) still makes the draft.
 
 **Cost.** A sidecar, or a mount that serves other users without CAP_SYS_PTRACE, needs `commit=fsync` or
 `mount.allow_hidden_writers`. That setting brings this fault back, and those of `sidecar-*.md`. Each open reads one more
 link in `/proc`.
 
-**Tests.** `test_hidden_process_may_write_only_with_commit_fsync`, `test_writer_that_becomes_hidden_commits_only_by_fsync`
+**Tests.** `test_hidden_process_may_write_only_with_commit_fsync`, `test_writer_that_becomes_hidden_commits_only_by_fsync`,
+`test_exit_by_another_thread_of_an_untraceable_job_leaves_no_draft`, `test_rename_publishes_the_unsynced_file_of_an_untraceable_job_unless_it_crashed`
 and `test_death_of_an_untraceable_job_of_the_mount_user_commits_no_edit`.

@@ -20,8 +20,8 @@ handle has cached, so that close could succeed without its own process's stores.
 **Cost.** That fault reads the start time of every process, if another process has an idle `O_RDWR` handle.
 
 **Open.** The fault remains for a handle with `O_SYNC` or `O_DSYNC`, whose `mmap` drops no page, and for an earlier handle if several processes had
-mappings at that fault. Nothing shows that such a handle has no stores, and ignoring its close could break the first promise. The
-[trace of stores](killed-worker-stores-to-cached-pages.md) does not show it either: it has no record of a store to a page that is already dirty.
+mappings at that fault. Nothing shows that such a handle has no stores, and ignoring its close could break the first promise. A
+[trace of stores](killed-worker-stores-to-cached-pages.md) would not show it either: it has no record of a store to a page that is already dirty.
 `commit=fsync` avoids it.
 
 **Tests.** `test_close_by_an_idle_opener_does_not_publish_the_stores_of_another_process`, an expected failure with `O_DSYNC`;

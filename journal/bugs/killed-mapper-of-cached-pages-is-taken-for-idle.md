@@ -22,6 +22,7 @@ after the last page read is missed.
 
 **Test.** `test_killed_mapper_of_pages_that_another_process_has_cached_leaves_a_draft`.
 
-A model that tested this found two faults, both fixed: [slow page reads](idle-opener-slows-page-reads.md), and a killed job with `O_DSYNC` that had
-mapped the file a second time. Only the [trace of stores](killed-worker-stores-to-cached-pages.md) shows that job, with its limits
+A model that tested this found [slow page reads](idle-opener-slows-page-reads.md), which are fixed.
+
+**Open.** A killed job with `O_DSYNC` that maps the file a second time is missed, like the [idle opener](idle-opener-publishes-mapped-half-edit.md) with that flag
 (`test_killed_synchronous_handle_that_was_mapped_twice_leaves_a_draft`).

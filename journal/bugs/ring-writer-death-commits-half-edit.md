@@ -18,8 +18,11 @@ no descriptor, counts as killed.
 **Failed attempts.** A model that tested the fix found two regressions. One pidfd for each file and writer exhausted the mount's
 descriptors. And an unknown status counted as a death, so on Linux 6.12 six of six normal exits left a draft.
 
-**Open.** Before Linux 6.15 a pidfd has no status, so the death of a reaped writer still commits. The kernel's process connector reports
-it, but only to a mount in the initial namespaces and possibly after the ring's release. That was not built.
+**Before Linux 6.15** a pidfd has no status. There each watch also has a socket of the kernel's process connector, with a filter for that process. The
+kernel sends the event after the process has become a zombie, so the mount waits up to a second for it.
 
-**Tests.** `test_death_of_a_writer_whose_file_only_a_ring_holds_commits_no_checkpoint_edit`, an expected failure before Linux 6.15;
-`test_exit_of_a_writer_whose_file_only_a_ring_holds_commits`; and `test_files_of_one_writer_share_one_pidfd`.
+**Open.** The connector serves only the host's network, PID and user namespaces, and before Linux 6.6 needs CAP_NET_ADMIN. Without it, the death of a
+reaped writer still commits before Linux 6.15.
+
+**Tests.** `test_death_of_a_writer_whose_file_only_a_ring_holds_commits_no_checkpoint_edit`,
+`test_exit_of_a_writer_whose_file_only_a_ring_holds_commits` and `test_files_of_one_writer_share_one_pidfd`.

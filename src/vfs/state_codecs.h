@@ -74,6 +74,7 @@ struct StateCodec<vfs::KernelInode> {
     TRANSFER_MEMBER(handles_);
     TRANSFER_MEMBER(last_holder_id_);
     TRANSFER_MEMBER(is_locked_);
+    TRANSFER_MEMBER(has_only_shared_locks_);
     TRANSFER_MEMBER(has_set_id_bits_);
     TRANSFER_MEMBER(has_unknown_kernel_size_);
     TRANSFER_MEMBER(has_stale_kernel_cache_);
@@ -160,6 +161,7 @@ struct StateCodec<vfs::FileHandle> {
     TRANSFER_MEMBER(is_mapped_);
     // Not carried: synchronous_writer_id_, which only saves time.
     TRANSFER_MEMBER(has_taken_range_lock_);
+    TRANSFER_MEMBER(has_taken_non_sqlite_lock_);
     TRANSFER_MEMBER(is_revoked_);
     TRANSFER_MEMBER(has_lost_changes_);
     TRANSFER_MEMBER(has_requested_lock_);
@@ -232,7 +234,7 @@ struct StateCodec<vfs::HandleList> {
 };
 
 // Not carried: tasks_, deaths_, running_change_count_, is_resolution_postponed_, is_stopped_, mapping_check_budget_.
-// last_author_ and marker_ are caches.
+// last_author_, last_mapper_death_ and marker_ are caches.
 template <>
 struct StateCodec<vfs::FlushController> {
   using FlushController = vfs::FlushController;

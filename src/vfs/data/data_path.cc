@@ -124,6 +124,7 @@ Status DataPath::write_range(FileHandle& handle, WriteRequest request, const Cal
   const Status status = stage_and_apply_write(handle, request, caller);
   if (request.path == IoPath::kWriteback) {
     handle.get_node()->get_page_faults().record_writeback(range);
+    handle.get_flush_controller().detect_killed_mapper(handle);
   } else {
     torn_writes_.record_request(handle, range, caller, status);
   }

@@ -22,10 +22,14 @@ DeathPolicy choose_death_policy(metadata::CommitPolicy commit_policy, std::strin
   if (commit_policy == metadata::CommitPolicy::kFsync) return DeathPolicy::kAbandon;
   if (commit_policy == metadata::CommitPolicy::kAlways) return DeathPolicy::kCommitAtOnce;
   // SQLite locks single bytes of a database, through any one of a process's descriptors, and no byte of its journal.
-  if (is_journal_name(file_name) || std::ranges::any_of(handles, &HandleFacts::has_taken_range_lock)) {
-    return DeathPolicy::kCommitAtOnce;
-  }
+  if (is_journal_name(file_name)) return DeathPolicy::kCommitAtOnce;
   const auto may_have_edited = [](const HandleFacts& handle) { return handle.has_changes && !handle.appends; };
+  if (std::ranges::any_of(handles, &HandleFacts::has_taken_range_lock)) {
+    const bool is_sqlite =
+        file_name.ends_with("-shm") || std::ranges::none_of(handles, &HandleFacts::has_taken_non_sqlite_lock);
+    if (is_sqlite || std::ranges::none_of(handles, may_have_edited)) return DeathPolicy::kCommitAtOnce;
+    return DeathPolicy::kProtectSyncedBase;
+  }
   const bool is_log =
       std::ranges::any_of(handles, &HandleFacts::appends) && std::ranges::none_of(handles, may_have_edited);
   return is_log ? DeathPolicy::kCommit : DeathPolicy::kProtectCheckpoint;

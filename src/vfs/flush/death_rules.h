@@ -14,15 +14,19 @@ namespace sparsefs::vfs {
 enum class DeathPolicy {
   kAbandon,            // Whatever the changes are.
   kProtectCheckpoint,  // A checkpoint edit is abandoned, and anything else is treated as under kCommit.
+  kProtectSyncedBase,  // An overwrite of a synced base is abandoned, and anything else is committed at once.
   kCommit,             // At once, or by the flush of a living writer that has unsynced changes.
   kCommitAtOnce,       // The next holder of a database's lock must find the changes.
 };
+
+constexpr bool may_abandon_changes(DeathPolicy policy) { return policy < DeathPolicy::kCommit; }
 
 // One writable handle of the killed process.
 struct HandleFacts {
   bool has_changes = true;
   bool appends = false;
   bool has_taken_range_lock = false;
+  bool has_taken_non_sqlite_lock = false;  // One of those range locks.
 };
 
 // Whether the name is that of LMDB's table of readers, which each host rebuilds for itself.

@@ -15,6 +15,7 @@ struct Death {
   ProcessTime time;
   // The writer had kept the changes of a failed close from their discard, and its own flush would have committed them.
   bool follows_failed_close = false;
+  bool precedes_writeback = false;  // Further stores may arrive, so their commit is left to the RELEASE.
 };
 
 // The undecided deaths of one file's writers, and their order among the cuts of the running flushes.

@@ -1,6 +1,7 @@
 #include "vfs/flush/file_committer.h"
 
 #include "vfs/io_error.h"
+#include "vfs/process/holder_search.h"
 
 namespace sparsefs::vfs {
 namespace {
@@ -68,9 +69,7 @@ void FileCommitter::record_truncation_to_zero(KernelInode& node, const Caller& c
 }
 
 void FileCommitter::write_back_unlocked_stores(FileHandle& handle, const Caller& caller) {
-  const auto may_be_mapped = [&](const FileHandle& other) {
-    return &other != &handle && other.is_mappable() && other.has_read_pages();
-  };
+  const auto may_be_mapped = [&](const FileHandle& other) { return &other != &handle && other.is_mappable(); };
   if (handle.get_node()->get_handles().has_handle(may_be_mapped)) {
     handle.get_flush_controller().write_back_pages(caller.stop_token);
   }
@@ -79,8 +78,16 @@ void FileCommitter::write_back_unlocked_stores(FileHandle& handle, const Caller&
 bool FileCommitter::has_only_foreign_edit(FileHandle& handle, const Caller& caller) {
   if (!handle.check_usable() || !handle.get_file()->get_state().is_dirty || has_failed_changes(handle)) return false;
   const ProcessIdentity process{processes_.get_process_status(caller.thread_id).id};
-  return handle.get_flush_controller().query_writers(
-      [&](const WriterTable& writers) { return writers.has_only_foreign_edit(handle, process); });
+  FlushController& controller = handle.get_flush_controller();
+  const auto is_foreign = [&](bool has_duplicate) {
+    return controller.query_writers(
+        [&](const WriterTable& writers) { return writers.has_only_foreign_edit(handle, process, has_duplicate); });
+  };
+  if (is_foreign(/*has_duplicate=*/false)) return true;
+  return is_foreign(/*has_duplicate=*/true) &&
+         has_writable_holder(processes_, controller.query_writers(std::mem_fn(&WriterTable::list_closed_writers)),
+                             shared_.inodes.get_inode(*handle.get_node()).id, /*may_be_mapped=*/true)
+             .value_or(false);
 }
 
 metadata::CommitPolicy FileCommitter::get_commit_policy_for_open(KernelInode& node) {
@@ -228,6 +235,7 @@ Status FileCommitter::run_close(FileHandle& handle, const Caller& caller, Closer
   if (!is_tracked) return handle.check_usable();
   const ProcessStatus status = closer_status.get_process_status();
   Closer closer{{status.id, caller.lock_owner}, status.phase, caller};
+  closer.signal_number = status.signal_number;
   const bool needs_fsync = handle.get_node()->get_commit_policy() == metadata::CommitPolicy::kFsync;
   if (status.phase != ProcessPhase::kRunning || needs_fsync) closer.end_time = processes_.get_current_time();
   if (torn_writes_.take_torn_write(*handle.get_node(), caller)) {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <csignal>
+
 #include "vfs/flush/policy_rules.h"
 #include "vfs/io_error.h"
 #include "vfs/process/holder_search.h"
@@ -11,6 +13,7 @@ namespace sparsefs::vfs {
 namespace {
 
 constexpr Duration kExitPollInterval{10};
+constexpr Duration kExitStatusTimeout{10000};
 
 std::unexpected<Error> make_writeback_error() {
   return make_error(ErrorCode::kIo, "stores to a mapping of the file were lost in a failed page writeback");
@@ -186,6 +189,23 @@ Result<RunningChange> FlushController::begin_writeback(FileHandle& handle) {
   });
 }
 
+void FlushController::detect_killed_mapper(FileHandle& handle) {
+  const auto mapper_id = query_writers([&](const WriterTable& writers) { return writers.find_closed_mapper(handle); });
+  const int signal_number = mapper_id ? services_.processes.get_process_status(*mapper_id).signal_number : 0;
+  // A pool ends its finished workers by SIGTERM (journal/bugs/killed-mapper-commits-stores-after-close.md).
+  if (signal_number == 0 || signal_number == SIGTERM) return;
+  const ProcessTime time = services_.processes.get_current_time();
+  MutexLock lock(mutex_);
+  if (is_stopped_ || !writers_.has_handle(handle) || !writers_.has_pending_writeback()) return;
+  // A writeback beyond the base can precede the one that overwrites it.
+  const std::tuple death{mapper_id, state_.get_epoch(), handle.get_file()->get_state().overwrites_committed_bytes};
+  const DeathPolicy policy = get_death_policy(handle);
+  if (!may_abandon_changes(policy) || std::exchange(last_mapper_death_, death) == death) return;
+  last_kill_time_ = time;
+  record_death(policy == DeathPolicy::kAbandon ? policy : DeathPolicy::kProtectSyncedBase,
+               {.precedes_writeback = true});
+}
+
 bool FlushController::has_pending_writeback() {
   return query_writers(std::mem_fn(&WriterTable::has_pending_writeback));
 }
@@ -219,10 +239,10 @@ void FlushController::detect_mappings() {
   }
   for (const auto& [handle, opener_id] : check.openers) {
     const auto start_time = SteadyClock::now();
-    const bool may_have_mapping = services_.processes.has_writable_mapping(opener_id, get_inode_id()).value_or(true);
+    const std::optional<bool> has_mapping = services_.processes.has_writable_mapping(opener_id, get_inode_id());
     MutexLock lock(mutex_);
     mapping_check_budget_.record_inspection(start_time, SteadyClock::now());
-    writers_.record_mapping_check(check, handle, may_have_mapping);
+    writers_.record_mapping_check(check, handle, has_mapping);
   }
   if (check.first_mapped_handle == nullptr || node_->get_commit_policy() != CommitPolicy::kClose) return;
   // A child of one of those openers may have mapped its handle.
@@ -249,11 +269,12 @@ void FlushController::record_loaded_changes() {
 }
 
 void FlushController::update_mapped_state() {
-  // A stop writes them back.
+  // A stop writes them back, but a mapping can store to them afterwards.
   const bool has_cached_pages = !is_stopped_ && node_->get_page_cache().may_have_cached_pages();
-  discards_.set_mapped(std::ranges::any_of(writers_.list_handles(), [&](const FileHandle* handle) {
+  discards_.set_mapped(std::ranges::any_of(writers_.list_handles(), [&](FileHandle* handle) REQUIRES(mutex_) {
     // A store to a cached page needs no request.
-    return handle->is_mappable() && (handle->is_mapped() || has_cached_pages);
+    return handle->is_mappable() &&
+           (handle->is_mapped() || has_cached_pages || writers_.may_have_seen_mapping(*handle));
   }));
 }
 
@@ -377,9 +398,12 @@ Status FlushController::close_without_flush(FileHandle& handle, const Closer& cl
       if (exit_watches_.contains(closer.process.id)) discards_.record_closer(exit_watches_.at(closer.process.id));
     }
     if (action == CloseAction::kRecordDeath) {
-      const bool is_active_writer = writers_.has_active_writer(closer.process.id);
+      DeathDetails details{.is_active_writer = writers_.has_active_writer(closer.process.id)};
+      if (is_killed && closer.signal_number == 0 && exit_watches_.contains(closer.process.id)) {
+        details.exit_watch = exit_watches_.at(closer.process.id);
+      }
       writers_.record_failed_writer(handle, closer.process, /*is_ending=*/true);
-      record_death(get_death_policy(handle, closer.process), is_active_writer);
+      record_death(get_death_policy(handle, closer.process), details);
     } else if (action == CloseAction::kDefer) {
       writers_.record_deferred_close(handle);
     } else if (action != CloseAction::kRefuse) {
@@ -449,6 +473,12 @@ void FlushController::stop_file(bool is_connected) {
   if (is_stopped_) return;
   start_task([this, is_connected] {
     if (is_connected) io_.write_back_pages();
+    for (const auto& [handle, opener_id] : query_writers(std::mem_fn(&WriterTable::list_mappable_openers))) {
+      if (!node_->get_page_cache().may_have_cached_pages()) break;
+      const std::optional<bool> has_mapping = services_.processes.has_writable_mapping(opener_id, get_inode_id());
+      MutexLock check_lock(mutex_);
+      writers_.record_mapping_check({}, handle, has_mapping);
+    }
     if (is_connected && io_.run_at_barrier([&] { record_stop(/*may_have_torn_write=*/false); })) return;
     // An abort may have cut a write() short, unless every handle had been closed.
     record_stop(/*may_have_torn_write=*/node_->has_active_handles());
@@ -593,7 +623,7 @@ void FlushController::record_killed_thread(FileHandle& handle, ProcessIdentity p
   if (!writers_.has_handle(handle)) return;
   last_kill_time_ = time;
   const DeathPolicy policy = get_death_policy(handle, process);
-  if (policy <= DeathPolicy::kProtectCheckpoint) record_death(policy);
+  if (may_abandon_changes(policy)) record_death(policy);
 }
 
 DeathPolicy FlushController::get_death_policy(FileHandle& handle, ProcessIdentity process) {
@@ -601,17 +631,23 @@ DeathPolicy FlushController::get_death_policy(FileHandle& handle, ProcessIdentit
                              writers_.describe_handles(handle, process));
 }
 
-void FlushController::record_death(DeathPolicy policy, bool is_active_writer) {
+void FlushController::record_death(DeathPolicy policy, const DeathDetails& details) {
   const Death death{policy, state_.get_epoch(), last_kill_time_,
-                    is_active_writer && state_.get_phase() == ClosePhase::kCloseFailed};
+                    details.is_active_writer && state_.get_phase() == ClosePhase::kCloseFailed,
+                    details.precedes_writeback};
   std::vector<overlay::Edit> edits;
-  if (policy == DeathPolicy::kProtectCheckpoint) edits = inodes_.get_file(*node_)->list_edits();
+  if (may_abandon_changes(policy) && policy != DeathPolicy::kAbandon) edits = inodes_.get_file(*node_)->list_edits();
   for (overlay::Edit& edit : edits) edit.is_base_cut_by_sync |= deaths_.has_sync_cut(edit.base_change);
-  start_task([this, death, id = deaths_.add_death(death), edits = std::move(edits),
-              is_file_locked = has_lock_holder()]() mutable {
-    const auto protected_base =
-        death.policy == DeathPolicy::kAbandon ? DeathTable::kEveryBase : io_.find_protected_base(edits, is_file_locked);
+  start_task([this, death, id = deaths_.add_death(death), edits = std::move(edits), exit_watch = details.exit_watch,
+              needs_synced_base = policy == DeathPolicy::kProtectSyncedBase || has_lock_holder()]() mutable {
+    auto protected_base = death.policy == DeathPolicy::kAbandon ? DeathTable::kEveryBase
+                                                                : io_.find_protected_base(edits, needs_synced_base);
     edits.clear();  // The barrier may wait for a write that needs their staging space.
+    if (protected_base && exit_watch &&
+        exit_watch->wait_for_normal_exit(
+            shared_.environment.contexts.make_context().with_timeout(kExitStatusTimeout))) {
+      protected_base.reset();
+    }
     {
       MutexLock lock(mutex_);
       deaths_.classify_death(id, protected_base);
@@ -663,7 +699,7 @@ std::set<ProcessId> FlushController::list_dying_writers(bool includes_logs) {
   {
     MutexLock lock(mutex_);
     for (FileHandle* handle : writers_.list_handles()) {
-      if (includes_logs || get_death_policy(*handle) <= DeathPolicy::kProtectCheckpoint) {
+      if (includes_logs || may_abandon_changes(get_death_policy(*handle))) {
         process_ids.merge(writers_.list_possible_writers(*handle));
         may_be_mapped |= handle->is_mappable();
       }
@@ -703,7 +739,7 @@ void FlushController::settle_dying_writers(const Caller& caller) {
       if (!is_writer && !(may_have_stored && facts.handle_may_have_stores)) continue;
       last_kill_time_ = time;
       const DeathPolicy policy = get_death_policy(*handle, {process_id});
-      if (policy <= DeathPolicy::kProtectCheckpoint) record_death(policy);
+      if (may_abandon_changes(policy)) record_death(policy);
     }
   }
 }
@@ -751,7 +787,9 @@ bool FlushController::try_commit_after_death(const Death& death, CutMode mode) {
                                   state_.get_epoch() == death.epoch && !is_stopped_;
   if (death.policy == DeathPolicy::kAbandon || (phase != ClosePhase::kNormal && !is_earlier_failure)) return true;
   const bool may_have_writer = writers_.get_handle_count() > 0 && !is_stopped_;
-  const bool is_left_to_writer = death.policy != DeathPolicy::kCommitAtOnce && writers_.has_active_writer();
+  const bool is_due = death.policy == DeathPolicy::kCommitAtOnce || death.policy == DeathPolicy::kProtectSyncedBase;
+  const bool is_left_to_writer = death.precedes_writeback || (!is_due && writers_.has_active_writer()) ||
+                                 (death.policy == DeathPolicy::kCommit && writers_.has_unfinished_edit());
   if (may_have_writer && (is_left_to_writer || !state_.is_pending(death.epoch))) return true;
   auto cut = try_take_cut(*inodes_.get_file(*node_), kUnknownThread, may_have_writer ? mode : CutMode::kInodeIsLocked);
   if (!cut) return false;
@@ -800,6 +838,8 @@ void FlushController::resolve_failure() {
     MutexLock lock(mutex_);
     is_resolution_postponed_ = running_change_count_ > 0 && !is_stopped_;
     if (is_resolution_postponed_ || state_.is_flushing()) return;
+    // The draft of an unsynced close can be published, and that of a death cannot.
+    if (state_.get_phase() == ClosePhase::kUnsynced && deaths_.has_unclassified_death()) return;
     const bool is_requested = std::exchange(is_discard_requested_, false);
     state_changed_.notify_all();
     const ClosePhase phase = state_.get_phase();

@@ -52,7 +52,8 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
     ProcessIdentity process;
     ProcessPhase phase = ProcessPhase::kRunning;
     Caller caller;
-    ProcessTime end_time;  // Of a running one, that of its close, and only with `commit=fsync`.
+    ProcessTime end_time;   // Of a running one, that of its close, and only with `commit=fsync`.
+    int signal_number = 0;  // See ProcessStatus.
   };
 
   FlushController(Shared& shared, KernelInodePointer node);
@@ -76,6 +77,9 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   Result<RunningChange> begin_application(FileHandle& handle, const Caller& caller,
                                           ChangeKind kind = ChangeKind::kWrite) EXCLUDES(mutex_);
   Result<RunningChange> begin_writeback(FileHandle& handle) EXCLUDES(mutex_);
+  // Must lie between the application of a page writeback and its reply. An exit writes its mappings back, but sends no
+  // FLUSH for one whose descriptor was closed.
+  void detect_killed_mapper(FileHandle& handle) EXCLUDES(mutex_);
   bool has_pending_writeback() EXCLUDES(mutex_);
   // Must precede the reply to the first page fault on a handle that can be mapped for writing.
   void record_mapping() EXCLUDES(mutex_);
@@ -136,6 +140,13 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
 
   using ExitWatches = std::map<ProcessId, std::shared_ptr<const ExitWatch>>;
 
+  struct DeathDetails {
+    bool is_active_writer;
+    bool precedes_writeback;  // See Death.
+    // Set if the process may instead have called exit, which only its end will show.
+    std::shared_ptr<const ExitWatch> exit_watch;
+  };
+
   // From begin_flush() to end_flush().
   struct Flush {
     FlushGeneration epoch = 0;
@@ -166,7 +177,7 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   // Of `handle` and the other handles of `process`.
   DeathPolicy get_death_policy(FileHandle& handle, ProcessIdentity process = {}) REQUIRES(mutex_);
   // Commits or abandons the changes as they are now. That runs in the background, because it may read the base.
-  void record_death(DeathPolicy policy, bool is_active_writer = false) REQUIRES(mutex_);
+  void record_death(DeathPolicy policy, const DeathDetails& details = {}) REQUIRES(mutex_);
   bool has_lock_holder() REQUIRES(mutex_);
   // A ring drops a registered file with no FLUSH, so the death of such a writer must be looked up.
   void record_ring_deaths(const FileHandle* released_handle = nullptr) EXCLUDES(mutex_);
@@ -245,6 +256,8 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   ExitWatches exit_watches_ GUARDED_BY(mutex_);                             // Any writer may use a ring.
   std::set<ProcessId> ring_writers_ GUARDED_BY(mutex_);  // The keys of `exit_watches_` at the last handover.
   InspectionBudget mapping_check_budget_ GUARDED_BY(mutex_);
+  // Saves a classification for each further writeback of one death.
+  std::tuple<std::optional<ProcessId>, FlushGeneration, bool> last_mapper_death_ GUARDED_BY(mutex_);
   ProcessTime last_kill_time_ GUARDED_BY(mutex_);
   Deadline release_deadline_ GUARDED_BY(mutex_);  // For wait_for_last_release().
   // Of the first pending failure whose writer got no error.

@@ -1,5 +1,7 @@
 #include "vfs/flush/writer_table.h"
 
+#include <ranges>
+
 namespace sparsefs::vfs {
 namespace {
 
@@ -22,7 +24,7 @@ void WriterTable::add_handle(FileHandle& handle, ProcessIdentity opener) {
   handles_.try_emplace(
       &handle, HandleRecord{.processes = {{.process = opener, .is_opener = true}}, .open_number = ++open_count_});
   for (auto& [other_handle, record] : handles_) {
-    if (record.first_open_after_mapping == 0 && other_handle->is_mapped())
+    if (record.first_open_after_mapping == 0 && (other_handle->is_mapped() || record.has_seen_mapping))
       record.first_open_after_mapping = open_count_;
   }
 }
@@ -32,7 +34,7 @@ void WriterTable::record_change(FileHandle& handle, ProcessIdentity process, Cha
   last_change_epoch_ = record.change_epoch = state_.get_epoch();
   if (kind == ChangeKind::kWrite) record.deferred_close_epoch = record.killed_command_epoch = 0;
   if (!handle.is_appending()) positioned_write_epoch_ = record.positioned_write_epoch = record.change_epoch;
-  if (!handle.get_node()->is_locked()) unlocked_change_epoch_ = record.change_epoch;
+  if (!handle.get_node()->is_write_locked()) unlocked_change_epoch_ = record.change_epoch;
   record.killed_holder_epoch = 0;
   auto& processes = record.processes;
   auto found =
@@ -51,7 +53,7 @@ void WriterTable::record_change(FileHandle& handle, ProcessIdentity process, Cha
 
 void WriterTable::record_writeback(FileHandle& handle) {
   last_change_epoch_ = writeback_epoch_ = state_.get_epoch();
-  if (!handle.get_node()->is_locked()) unlocked_change_epoch_ = writeback_epoch_;
+  if (!handle.get_node()->is_write_locked()) unlocked_change_epoch_ = writeback_epoch_;
   const auto found = handles_.find(&handle);
   const uint64_t first_unmapped_open = found == handles_.end() ? 0 : found->second.first_open_after_mapping;
   const uint64_t mapping_number = found == handles_.end() ? 0 : found->second.mapping_number;
@@ -74,7 +76,7 @@ MappingCheck WriterTable::begin_mapping_check(bool skips_repetitions) {
   MappingCheck check;
   size_t mapped_count = 0;
   for (auto& [handle, record] : handles_) {
-    if (!handle->is_mappable() || !handle->is_mapped()) continue;
+    if (!handle->is_mappable() || (!handle->is_mapped() && !record.has_seen_mapping)) continue;
     ++mapped_count;
     if (record.mapping_number != 0) continue;
     record.mapping_number = ++mapped_handle_count_;
@@ -96,11 +98,14 @@ MappingCheck WriterTable::begin_mapping_check(bool skips_repetitions) {
   return check;
 }
 
-void WriterTable::record_mapping_check(const MappingCheck& check, FileHandle* handle, bool may_have_mapping) {
+void WriterTable::record_mapping_check(const MappingCheck& check, FileHandle* handle, std::optional<bool> has_mapping) {
   const auto found = handles_.find(handle);
   if (found == handles_.end()) return;
   HandleRecord& record = found->second;
-  record.opener_may_have_mapping |= may_have_mapping;
+  record.opener_may_have_mapping |= has_mapping.value_or(true);
+  record.has_seen_mapping |=
+      has_mapping.value_or(false) && std::ranges::count(list_mappable_openers() | std::views::values,
+                                                        find_opener(record).value_or(kUnknownProcess)) == 1;
   record.checked_mapping_number = std::max(record.checked_mapping_number, check.mapped_handle_count);
 }
 
@@ -246,7 +251,8 @@ std::vector<HandleFacts> WriterTable::describe_handles(FileHandle& handle, Proce
     if (other_handle != &handle && std::ranges::none_of(record.processes, is_process)) continue;
     facts.push_back({.has_changes = has_pending_change(*other_handle) || may_have_pending_stores(*other_handle),
                      .appends = other_handle->is_appending() && !state_.is_pending(record.positioned_write_epoch),
-                     .has_taken_range_lock = other_handle->has_taken_range_lock()});
+                     .has_taken_range_lock = other_handle->has_taken_range_lock(),
+                     .has_taken_non_sqlite_lock = other_handle->has_taken_non_sqlite_lock()});
   }
   return facts;
 }
@@ -317,6 +323,30 @@ std::set<ProcessId> WriterTable::list_possible_writers(FileHandle& handle) const
   return process_ids;
 }
 
+std::optional<ProcessId> WriterTable::find_closed_mapper(FileHandle& handle) const {
+  if (handles_.size() != 1 || !has_handle(handle) || has_unclosed_process(handle)) return std::nullopt;
+  const HandleRecord& record = handles_.at(&handle);
+  return record.processes.size() == 1 ? find_opener(record) : std::nullopt;
+}
+
+std::map<FileHandle*, ProcessId> WriterTable::list_mappable_openers() const {
+  std::map<FileHandle*, ProcessId> openers;
+  for (const auto& [handle, record] : handles_) {
+    const std::optional<ProcessId> opener_id = find_opener(record);
+    if (handle->is_mappable() && opener_id) openers[handle] = *opener_id;
+  }
+  return openers;
+}
+
+bool WriterTable::has_unfinished_edit() const {
+  return std::ranges::any_of(handles_, [&](const auto& entry) {
+    const auto& [handle, record] = entry;
+    if (record.processes.empty() || state_.is_pending(record.failure_epoch)) return false;
+    return state_.is_pending(record.deferred_close_epoch) ||
+           (may_have_pending_stores(*handle) && has_pending_change(*handle));
+  });
+}
+
 bool WriterTable::has_unclosed_process(FileHandle& handle) const {
   return !std::ranges::all_of(handles_.at(&handle).processes, &ProcessRecord::has_closed);
 }
@@ -338,7 +368,22 @@ bool WriterTable::has_pending_change(FileHandle& handle) const {
   return state_.is_pending(handles_.at(&handle).change_epoch);
 }
 
-bool WriterTable::has_only_foreign_edit(FileHandle& handle, ProcessIdentity process) const {
+std::set<ProcessId> WriterTable::list_closed_writers() const {
+  std::set<ProcessId> process_ids;
+  for (const auto& [handle, record] : handles_) {
+    for (const ProcessRecord& other : record.processes) {
+      const bool may_have_stored = may_have_pending_stores(*handle) && may_opener_have_mapping(*handle, record);
+      if (other.has_closed && (may_have_stored || !can_forget(other))) process_ids.insert(other.process.id);
+    }
+  }
+  return process_ids;
+}
+
+bool WriterTable::has_only_foreign_edit(FileHandle& handle, ProcessIdentity process, bool has_duplicate) const {
+  // A redirection has truncated the file, and its command has yet to write.
+  const auto has_deferred_close = [&](const auto& entry) {
+    return state_.is_pending(entry.second.deferred_close_epoch);
+  };
   const auto may_be_mapped = [&](const auto& entry) {
     return may_have_pending_stores(*entry.first) && has_pending_change(*entry.first) &&
            has_unclosed_process(*entry.first);
@@ -352,13 +397,15 @@ bool WriterTable::has_only_foreign_edit(FileHandle& handle, ProcessIdentity proc
                                  !has_handle(handle) && std::ranges::none_of(handles_, [&](const auto& entry) {
                                    return std::ranges::any_of(entry.second.processes, may_be_process);
                                  });
-  const bool has_editor = is_left_to_opener || has_active_writer() || std::ranges::any_of(handles_, may_be_mapped);
+  const bool has_editor = is_left_to_opener || has_duplicate || has_active_writer() ||
+                          std::ranges::any_of(handles_, has_deferred_close) ||
+                          std::ranges::any_of(handles_, may_be_mapped);
   if (!has_editor || !state_.is_pending(unlocked_change_epoch_)) return false;
   return std::ranges::none_of(handles_, [&](const auto& entry) {
     FileHandle& other = *entry.first;
     if (state_.is_pending(entry.second.failure_epoch)) return true;  // The record of a killed writer is gone.
     return (&other == &handle || std::ranges::any_of(entry.second.processes, may_be_process)) &&
-           (has_pending_change(other) || (other.is_mappable() && other.has_read_pages()));
+           (has_pending_change(other) || other.may_have_writable_mapping() || entry.second.opener_may_have_mapping);
   });
 }
 

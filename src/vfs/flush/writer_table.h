@@ -55,7 +55,7 @@ class WriterTable {
   // With `skips_repetitions`, leaves out the openers that were checked since the last handle was found to be mapped.
   MappingCheck begin_mapping_check(bool skips_repetitions);
   // In these two, the handles of `check` may have been released since.
-  void record_mapping_check(const MappingCheck& check, FileHandle* handle, bool may_have_mapping);
+  void record_mapping_check(const MappingCheck& check, FileHandle* handle, std::optional<bool> has_mapping);
   // No process but `check.first_mapper_id` had a shared writable mapping.
   void record_only_mapper(const MappingCheck& check);
   // The writable descriptors of the file that the opener of `handle` had before that open.
@@ -104,6 +104,15 @@ class WriterTable {
   FileHandle* find_held_handle(ProcessId process_id, bool includes_unseen_stores = false) const;
   // The processes of `handle` that may have made a pending change through it, or stores that are not written back.
   std::set<ProcessId> list_possible_writers(FileHandle& handle) const;
+  // The opener of `handle`, if that is the only handle and has no other known process, and the opener has closed it.
+  // Beside another one, it may only have read its mapping.
+  std::optional<ProcessId> find_closed_mapper(FileHandle& handle) const;
+  // Each O_RDWR handle, with its opener if that has not exited.
+  std::map<FileHandle*, ProcessId> list_mappable_openers() const;
+  bool may_have_seen_mapping(FileHandle& handle) const { return handles_.at(&handle).opener_may_have_mapping; }
+  // Whether a handle that no failed writer shares has pending stores or a deferred close. Its close or its RELEASE will
+  // commit them.
+  bool has_unfinished_edit() const;
   bool has_unclosed_process(FileHandle& handle) const;
   // The openers and writers that have not ended, with kUnknownProcess for any that is unidentified. Nothing if one of
   // them certainly still holds the file.
@@ -117,9 +126,11 @@ class WriterTable {
   bool has_pending_writeback() const { return state_.is_pending(writeback_epoch_); }
   // Whether a write through a handle without O_APPEND is pending.
   bool has_positioned_write() const { return state_.is_pending(positioned_write_epoch_); }
-  // Whether the pending changes began while the file had no lock, their writer still holds it, and none can be from
-  // `handle` or from `process`.
-  bool has_only_foreign_edit(FileHandle& handle, ProcessIdentity process) const;
+  // The processes that may have a pending change or store, and have closed a descriptor.
+  std::set<ProcessId> list_closed_writers() const;
+  // Whether the pending changes began while the file had no write lock, their writer still holds it, and none can be
+  // from `handle` or from `process`. `has_duplicate`: one of list_closed_writers() still has a descriptor or a mapping.
+  bool has_only_foreign_edit(FileHandle& handle, ProcessIdentity process, bool has_duplicate) const;
   // The handles that have a part in the pending changes, or in their failure.
   std::vector<FileHandle*> list_affected_handles() const;
   // Of any handle, released ones included.
@@ -160,6 +171,7 @@ class WriterTable {
     uint64_t checked_mapping_number = 0;  // The highest one at the last check of its opener.
     bool has_skipped_check = false;
     bool was_only_mapping = false;  // See record_only_mapper().
+    bool has_seen_mapping = false;  // In an opener that had no other O_RDWR handle.
   };
 
   // Writeback does not say whose mapping the stores came from.

@@ -90,6 +90,9 @@ class FileHandle : public Handle {
   // Whether an fcntl lock on part of the file was ever granted through this handle.
   bool has_taken_range_lock() const { return has_taken_range_lock_; }
   void record_range_lock() { has_taken_range_lock_ = true; }
+  // Whether one of those lay outside the bytes that SQLite locks in a database.
+  bool has_taken_non_sqlite_lock() const { return has_taken_non_sqlite_lock_; }
+  void record_non_sqlite_lock() { has_taken_non_sqlite_lock_ = true; }
 
   // Fails if the handle was shared with a writer whose changes were discarded. Every read must check it first.
   Status check_usable() const;
@@ -126,6 +129,7 @@ class FileHandle : public Handle {
   std::atomic<ThreadId> synchronous_writer_id_ = kUnknownThread;
   std::atomic<bool> has_requested_lock_ = false;
   std::atomic<bool> has_taken_range_lock_ = false;
+  std::atomic<bool> has_taken_non_sqlite_lock_ = false;
   std::atomic<bool> is_revoked_ = false;
   std::atomic<bool> has_lost_changes_ = false;
   std::shared_ptr<FlushController> flush_controller_;

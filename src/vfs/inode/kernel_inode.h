@@ -140,6 +140,8 @@ class KernelInode {
   // Whether a process of this host holds a lock of any kind on the file.
   bool is_locked() const { return is_locked_; }
   void set_locked(bool is_locked) { is_locked_ = is_locked; }
+  bool is_write_locked() const { return is_locked_ && !has_only_shared_locks_; }
+  void set_only_shared_locks(bool has_only_shared_locks) { has_only_shared_locks_ = has_only_shared_locks; }
   // That of the file when the first of its present writable handles was opened.
   metadata::CommitPolicy get_commit_policy() const { return commit_policy_; }
   void set_commit_policy(metadata::CommitPolicy policy) { commit_policy_ = policy; }
@@ -182,6 +184,7 @@ class KernelInode {
   std::atomic<size_t> page_read_count_ = 0;
   std::atomic<uint32_t> last_holder_id_ = 0;
   std::atomic<bool> is_locked_ = false;
+  std::atomic<bool> has_only_shared_locks_ = false;
   std::atomic<metadata::CommitPolicy> commit_policy_ = metadata::CommitPolicy::kClose;
   std::atomic<bool> has_positioned_writes_ = false;
   std::atomic<bool> has_set_id_bits_ = false;

@@ -38,6 +38,15 @@ bool is_building_table(const LocalLocks& locks) {
   return locks.find_conflict({.mode = LockMode::kShared, .last = 0}).has_value();
 }
 
+bool has_write_lock(const LocalLocks& locks) {
+  return std::ranges::contains(locks.list_locks(), LockMode::kExclusive, &FileLock::mode);
+}
+
+void update_lock_state(KernelInode& node, const LocalLocks& locks) {
+  node.set_only_shared_locks(!has_write_lock(locks));
+  node.set_locked(!locks.list_locks().empty());
+}
+
 bool is_sqlite_lock(const FileLock& request) {
   return request.first >= kSqliteLockOffset && request.last < kSqliteLockOffset + kSqliteLockByteCount;
 }
@@ -460,6 +469,7 @@ Status FileLocks::retry_until_granted(LockedFile& file, Attempt& attempt) {
                            std::min<Duration>(kPollIntervalPerQueuedRequest * queue_position, kMaxQueuedPollInterval);
     TRY(pause_after_conflict(file, attempt, pause));
   }
+  if (is_range_lock && !is_sqlite_lock(request)) attempt.handle.record_non_sqlite_lock();
   if (is_range_lock) attempt.handle.record_range_lock();
   return {};
 }
@@ -647,7 +657,7 @@ void FileLocks::fence_node(LockedFile& file, const KernelInodePointer& node) {
   if (file.fencing_key.empty() || (!open.lock_key.empty() && open.lock_key != file.fencing_key && has_changes(open)))
     return;
   inodes_.get_locks().set_lock_key(*node, file.fencing_key);
-  node->set_locked(!file.locks.list_locks().empty());  // A first lock counts only after write_back_unlocked_stores().
+  update_lock_state(*node, file.locks);  // A first lock counts only after write_back_unlocked_stores().
   file.fenced_nodes.insert(node);
   file.had_several_fenced_nodes |= file.fenced_nodes.size() > 1;
   std::erase_if(file.fenced_nodes, [&](const KernelInodePointer& other) {
@@ -715,7 +725,7 @@ void FileLocks::apply_change(LockedFile& file, std::initializer_list<FileLock> r
   MutexLock lock(mutex_);
   if (file.locks.list_locks().empty()) file.lock_time = SteadyClock::now();
   for (const FileLock& request : requests) file.locks.apply_request(request);  // Owners may have changed meanwhile.
-  for (const KernelInodePointer& node : file.list_all_nodes()) node->set_locked(!file.locks.list_locks().empty());
+  for (const KernelInodePointer& node : file.list_all_nodes()) update_lock_state(*node, file.locks);
   lock_released_.notify_all();
 }
 

@@ -2,11 +2,15 @@
 
 #include <poll.h>
 #include <sys/ioctl.h>
+#include <sys/utsname.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
+#include <cstring>
+#include <thread>
 
+#include "vfs/process/exit_listener.h"
 #include "vfs/process/process_files.h"
 
 namespace sparsefs::vfs {
@@ -32,10 +36,23 @@ std::optional<int> read_wait_status(const File& pidfd) {
   return info.wait_status;
 }
 
+bool supports_pidfd_status() {
+  utsname system{};
+  return uname(&system) == 0 && strverscmp(system.release, "6.15") >= 0;
+}
+
+// Null if /proc and the pidfd show the status, or if the kernel refuses the subscription.
+std::unique_ptr<ExitListener> open_listener(ProcessId process_id) {
+  if (supports_pidfd_status() && read_visibility(process_id) == Visibility::kFull) return nullptr;
+  return ExitListener::open(process_id).value_or(nullptr);
+}
+
 class PidfdWatch final : public ExitWatch {
  public:
   explicit PidfdWatch(ProcessId process_id)
-      : process_id_(process_id), pidfd_(static_cast<int>(syscall(kPidfdOpenNumber, process_id, 0))) {}
+      : process_id_(process_id),
+        pidfd_(static_cast<int>(syscall(kPidfdOpenNumber, process_id, 0))),
+        listener_(open_listener(process_id)) {}
 
   bool has_ended() const override {
     if (pidfd_.descriptor() < 0) return procfs::is_absent(process_id_);
@@ -47,6 +64,7 @@ class PidfdWatch final : public ExitWatch {
     // First, because the kernel stores the status for the pidfd before it removes the process from /proc.
     const ProcessStatus status = read_process_status(process_id_);
     if (const std::optional<int> wait_status = read_wait_status(pidfd_)) return WTERMSIG(*wait_status) != 0;
+    if (const std::optional<int> wait_status = read_reported_status()) return WTERMSIG(*wait_status) != 0;
     // Before Linux 6.15 a pidfd has no status. That is the usual case after a normal exit too, which must commit.
     if (status.id == kUnknownProcess) return pidfd_.descriptor() < 0 && procfs::is_absent(process_id_);
     return status.phase == ProcessPhase::kKilled;
@@ -54,9 +72,24 @@ class PidfdWatch final : public ExitWatch {
 
   bool has_exited_successfully() const override { return read_wait_status(pidfd_) == 0; }
 
+  bool wait_for_normal_exit(const CallContext& context) const override {
+    constexpr Duration kPollInterval{1};
+    if (!listener_ && !supports_pidfd_status()) return false;
+    for (; !context.is_expired(); std::this_thread::sleep_for(kPollInterval)) {
+      const std::optional<int> wait_status = read_wait_status(pidfd_).or_else([&] { return read_reported_status(); });
+      if (wait_status) return WTERMSIG(*wait_status) == 0;
+    }
+    return false;
+  }
+
  private:
+  std::optional<int> read_reported_status() const {
+    return listener_ && has_ended() ? listener_->read_wait_status() : std::nullopt;
+  }
+
   const ProcessId process_id_;
   const File pidfd_;
+  const std::unique_ptr<ExitListener> listener_;
 };
 
 }  // namespace

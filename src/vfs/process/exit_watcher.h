@@ -9,7 +9,7 @@
 namespace sparsefs::vfs {
 
 // /proc shows how a process has ended until it is reaped, and from Linux 6.15 on, a pidfd that was opened earlier shows
-// it afterwards. Thread-safe.
+// it afterwards. An ExitListener serves older kernels, and processes that the mount may not trace. Thread-safe.
 class ExitWatcher {
  public:
   // All files of a process share one watch. Returns null for a kernel thread.

@@ -62,7 +62,8 @@ ProcessStatus read_process_status(ThreadId thread_id) {
   if (!statistics->is_exiting) return {process_id, ProcessPhase::kRunning};  // A kernel thread.
   const bool is_killed = WTERMSIG(statistics->wait_status) != 0 ||
                          (!may_read_wait_status(thread_id) && may_be_killed(status, *statistics));
-  return {process_id, is_killed ? ProcessPhase::kKilled : ProcessPhase::kExiting, status.parent_id};
+  return {process_id, is_killed ? ProcessPhase::kKilled : ProcessPhase::kExiting, status.parent_id,
+          WTERMSIG(statistics->wait_status)};
 }
 
 // An exit frees the memory before it closes the descriptors, and the main thread can be a zombie before the others.

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/call_context.h"
 #include "vfs/data/read_buffers.h"
 #include "vfs/process/caller.h"
 #include "vfs/process/file_references.h"
@@ -40,6 +41,7 @@ struct ProcessStatus {
   ProcessId id = kUnknownProcess;
   ProcessPhase phase = ProcessPhase::kRunning;
   ProcessId parent_id = kUnknownProcess;
+  int signal_number = 0;  // Of a killed process, or 0 if the mount may not read it.
 };
 
 // How much /proc shows of a thread.
@@ -76,6 +78,9 @@ class ExitWatch {
   virtual bool may_be_killed() const = 0;
   // Whether it was reaped with the exit status 0. False before Linux 6.15. Does not read /proc.
   virtual bool has_exited_successfully() const { return false; }
+  // For an exiting process whose wait status /proc hides. Waits for its end, and returns whether that was by an exit
+  // call. False if unknown.
+  virtual bool wait_for_normal_exit(const CallContext& /*context*/) const { return false; }
 };
 
 // What a request does not say about its caller. Each method names its result for a thread that cannot be inspected.

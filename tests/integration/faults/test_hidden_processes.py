@@ -17,11 +17,11 @@ from harness.cluster import wait_until
 from support import raw_calls
 from support.file_model import (
     ATTRIBUTE_CACHE_SECONDS,
-    KERNEL_VERSION,
     MIB,
     TIMEOUT_SECONDS,
     BackgroundCall,
     Mapping,
+    get_errno,
     requires_shared_mappings,
 )
 from support.interceptors import use_intercepted_mount
@@ -132,13 +132,42 @@ def test_death_of_an_untraceable_job_of_the_mount_user_commits_no_edit(testbed, 
     assert_edit_is_draft(testbed, base)
 
 
-@mark_open_bug("an exit call by a thread that is gone looks like a crash", is_race=True)
+def exit_from_another_thread(job, thread_count=0):
+    job.run_statements(f"for _ in range({thread_count}): threading.Thread(target=signal.pause).start()")
+    job.send_statements("threading.Timer(0.1, os._exit, [0]).start(); signal.pause()")
+    assert job.process.wait(TIMEOUT_SECONDS) == 0
+
+
+@pytest.mark.parametrize("thread_count", [0, 4])
+def test_exit_by_another_thread_of_an_untraceable_job_leaves_no_draft(testbed, thread_count):
+    base = publish_checkpoint(testbed)
+    path = start_restricted_mount(testbed, WITHOUT_PTRACE) / "model"
+    job = Job(testbed, path).run_statements("os.write(os.open(path, os.O_WRONLY), b'full')")
+    exit_from_another_thread(job, thread_count)
+    sync_path(path)
+    testbed.assert_history(base, b"full" + base[4:])
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_rename_publishes_the_unsynced_file_of_an_untraceable_job_unless_it_crashed(testbed, is_killed):
+    testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")
+    path = start_restricted_mount(testbed, WITHOUT_PTRACE) / "temporary"
+    job = Job(testbed, path, ["prlimit", "--core=0"]).run_statements("file = open(path, 'wb', 0); file.write(b'full')")
+    if is_killed:
+        job.kill_process(signal.SIGABRT)
+        assert get_errno(os.rename, path, path.with_name("model")) == errno.EIO
+    else:
+        exit_from_another_thread(job)
+        path.rename(path.with_name("model"))
+        testbed.assert_head(b"full")
+
+
+@mark_open_bug("the commit can only begin when the process has ended", is_race=True)
 def test_exit_by_another_thread_of_an_untraceable_job_commits(testbed):
     base = publish_checkpoint(testbed)
     job = Job(testbed, start_restricted_mount(testbed, WITHOUT_PTRACE) / "model")
     job.run_statements("os.write(os.open(path, os.O_WRONLY), b'full')")
-    job.send_statements("threading.Timer(0.1, os._exit, [0]).start(); signal.pause()")
-    assert job.process.wait(TIMEOUT_SECONDS) == 0
+    exit_from_another_thread(job)
     testbed.assert_head(b"full" + base[4:])
 
 
@@ -302,7 +331,6 @@ def test_files_of_one_writer_share_one_pidfd(testbed):
     assert listing.stdout.count(b"pidfd") == 1
 
 
-@pytest.mark.xfail(KERNEL_VERSION < (6, 15), strict=False, reason="the status of a reaped process is unknown")
 @pytest.mark.parametrize("trigger", ["handover", "direct"])
 def test_death_of_a_writer_whose_file_only_a_ring_holds_commits_no_checkpoint_edit(testbed, trigger):
     if not call_in_process(raw_calls.has_io_uring):

@@ -288,7 +288,13 @@ def write_under_lock(connection, path, set_lock, *range_arguments):
 
 
 @pytest.mark.parametrize(
-    "lock_arguments, is_committed", [((fcntl.flock,), False), ((fcntl.lockf,), False), ((fcntl.lockf, 1, 500), True)]
+    "lock_arguments, is_committed",
+    [
+        ((fcntl.flock,), False),
+        ((fcntl.lockf,), False),
+        ((fcntl.lockf, 1, 500), False),
+        ((fcntl.lockf, 1, 1 << 30), True),
+    ],
 )
 def test_killed_holder_releases_its_lock_and_commits_only_under_a_byte_range(testbed, lock_arguments, is_committed):
     base = testbed.publish_file(size=1000)

@@ -3,12 +3,15 @@
 import errno
 import mmap
 import os
+import signal
+import sys
 import time
 
 import pytest
 
-from support.file_model import MIB, get_errno, requires_shared_mappings
-from support.jobs import Job, apply_delta, publish_synced_file
+from harness.cluster import wait_until
+from support.file_model import KERNEL_VERSION, MIB, TIMEOUT_SECONDS, get_errno, requires_shared_mappings
+from support.jobs import Job, apply_delta, assert_unpublished, publish_synced_file, sync_path
 
 pytestmark = requires_shared_mappings
 
@@ -124,3 +127,118 @@ def test_death_of_an_opener_whose_checks_were_skipped_counts_only_with_a_mapping
     opener.kill_process()
     editor.run_statements("os.close(fd)", None if mapping_order == "never" else errno.EIO)
     testbed.assert_head(apply_delta(base, b"edit") if mapping_order == "never" else base)
+
+
+def start_job_that_has_read_its_pages(testbed):
+    return Job(testbed).run_statements(f"{MAP_FILE}; mapping[:{MIB}]")
+
+
+@pytest.mark.parametrize("worker_statements", ["mapping[:4]", "mapping[:4] = b'part'; mapping.flush()"])
+def test_killed_worker_without_unsynced_stores_does_not_fail_its_parent(testbed, worker_statements):
+    base = publish_synced_file(testbed)
+    job = start_worker(start_job_that_has_read_its_pages(testbed), worker_statements)
+    job.run_statements(f"mapping[:4] = b'full'; os.kill(worker_id, signal.SIGKILL); {FINISH_WORKER}", signal.SIGKILL)
+    job.run_statements("os.close(fd)")
+    testbed.assert_head(apply_delta(base, b"full"))
+
+
+def test_stores_of_a_finished_worker_that_its_pool_terminates_are_committed(testbed):
+    base = publish_synced_file(testbed)
+    job = start_worker(start_job_that_has_read_its_pages(testbed), "mapping[:4] = b'edit'")
+    job.run_statements(f"os.kill(worker_id, signal.SIGTERM); {FINISH_WORKER}", signal.SIGTERM).exit_process()
+    testbed.assert_head(apply_delta(base, b"edit"))
+
+
+def start_mapper_without_descriptor(testbed):
+    return Job(testbed, prefix=["prlimit", "--core=0"]).run_statements(
+        f"sys.path[:0] = {sys.path!r}; from support.file_model import Mapping; "
+        f"{OPEN_FILE}; mapping = Mapping(fd, {4 * MIB}); os.close(fd)"
+    )
+
+
+@pytest.mark.xfail(KERNEL_VERSION < (6, 16), strict=False, reason="the exit does not wait for its writeback")
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGABRT])
+def test_stores_after_the_close_of_a_killed_process_keep_a_synced_head(testbed, signal_number):
+    base = publish_synced_file(testbed)
+    job = start_mapper_without_descriptor(testbed)
+    job.run_statements(f"mapping.store(0, b'x' * {3 * MIB})").kill_process(signal_number)
+    assert_unpublished(testbed, base, apply_delta(base, b"x" * 3 * MIB))
+    assert get_errno(sync_path, testbed.local / "model") == errno.EIO
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a finished worker of a pool makes the same calls")
+def test_stores_after_the_close_of_a_terminated_process_keep_a_synced_head(testbed):
+    base = publish_synced_file(testbed)
+    start_mapper_without_descriptor(testbed).run_statements("mapping.store(0, b'half')").kill_process(signal.SIGTERM)
+    wait_until(lambda: len(testbed.get_log()) > 1, "the commit or the draft")
+    testbed.assert_head(base)
+
+
+def test_killed_reader_without_a_descriptor_does_not_fail_an_edit(testbed):
+    base = publish_synced_file(testbed)
+    editor = Job(testbed).run_statements(MAP_FILE)
+    reader = start_mapper_without_descriptor(testbed).run_statements("mapping.load(0, 8)")
+    editor.run_statements("mapping[:4] = b'half'")
+    reader.kill_process()
+    time.sleep(0.5)  # For the RELEASE.
+    editor.run_statements("mapping[:4] = b'full'; os.close(fd)")
+    testbed.assert_head(apply_delta(base, b"full"))
+
+
+def test_exit_of_one_of_two_mappers_that_store_does_not_publish_the_other(testbed):
+    base = publish_synced_file(testbed)
+    first, second = start_mapper_without_descriptor(testbed), start_mapper_without_descriptor(testbed)
+    second.run_statements(f"mapping.store({MIB}, b'half')")
+    first.run_statements("mapping.store(0, b'full')").exit_process()
+    time.sleep(0.5)  # For the RELEASE.
+    second.run_statements(f"mapping.store({MIB}, b'full')").exit_process()
+    wait_until(lambda: len(testbed.get_log()) > 1, "the commit")
+    testbed.assert_history(base, apply_delta(apply_delta(base, b"full"), b"full", MIB))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither a request nor writeback shows that mapping")
+def test_killed_synchronous_handle_that_was_mapped_twice_leaves_a_draft(testbed):
+    base = publish_synced_file(testbed)
+    victim = Job(testbed).run_statements("fd = os.open(path, os.O_RDWR | os.O_DSYNC); mmap.mmap(fd, 0).close()")
+    survivor = start_job_that_has_read_its_pages(testbed)
+    victim.run_statements("mapping = mmap.mmap(fd, 0); mapping[:4] = b'half'").kill_process()
+    survivor.run_statements("os.close(fd)", errno.EIO)
+    testbed.assert_head(base)
+
+
+def test_close_by_a_later_idle_opener_does_not_publish_stores_to_pages_that_a_reader_cached(testbed):
+    base = publish_synced_file(testbed)
+    editor = Job(testbed).run_statements(f"{MAP_FILE}; open(path, 'rb').read(8); mapping[:4] = b'half'")
+    Job(testbed).run_statements(f"{OPEN_FILE}; os.close(fd)")
+    testbed.assert_head(base)
+    editor.run_statements(CLOSE_FILE)
+    testbed.assert_head(apply_delta(base, b"half"))
+
+
+@pytest.mark.parametrize("first_statements", ["pass", "os.write(fd, b'x'); os.fsync(fd)"], ids=["idle", "written"])
+def test_restart_of_the_mount_reports_later_stores_to_pages_that_a_reader_cached(testbed, first_statements):
+    testbed.use_private_mount()
+    publish_synced_file(testbed)
+    job = Job(testbed).run_statements(
+        f"{OPEN_FILE}; {first_statements}; mapping = mmap.mmap(fd, 0); os.close(fd); open(path, 'rb').read(8)"
+    )
+    testbed.cluster.restart(testbed.local.name, is_cold=True)
+    job.send_statements("mapping[:4] = b'lost'; os._exit(0)")
+    job.process.wait(TIMEOUT_SECONDS)
+    assert get_errno(sync_path, testbed.local / "model") == errno.EIO
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+@pytest.mark.parametrize("is_mapped", [False, True])
+def test_killed_appender_leaves_its_commit_to_a_mapper_or_a_redirection(testbed, is_mapped, is_killed):
+    base = publish_synced_file(testbed)
+    redirect = "fd = os.open(path, os.O_WRONLY | os.O_TRUNC); os.close(os.dup(fd))"
+    editor = Job(testbed).run_statements(f"{MAP_FILE}; mapping[:4] = b'edit'" if is_mapped else redirect)
+    Job(testbed).run_statements("os.write(os.open(path, os.O_WRONLY | os.O_APPEND), b'row')").kill_process()
+    testbed.assert_head(base)
+    if is_killed:
+        editor.kill_process()
+        testbed.assert_head(base)
+    else:
+        editor.exit_process()
+        testbed.assert_head((apply_delta(base, b"edit") if is_mapped else b"") + b"row")

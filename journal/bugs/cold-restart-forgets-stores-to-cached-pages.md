@@ -1,0 +1,15 @@
+# A stop of the mount forgot a mapping of cached pages
+
+**Found by** a model that tested 0.4.0 before its release. Release 0.3.0 has it too.
+
+**Symptom.** A job mapped a file that another descriptor then read. After a cold restart its stores were lost, and `sync` and `mv` succeeded.
+
+**Cause.** The stop kept the [mark of a mapped file](crash-forgets-stores-to-mapping.md) only for a handle with a page fault, but cached pages stay writable.
+
+**Fix.** It also keeps the mark if `/proc` shows a writable mapping in the opener, at the stop or at an earlier page read, or gives no answer.
+
+**Cost.** The next `fsync` or rename of such a file gives one `EIO`, even if no store followed.
+
+**Limit.** An inheritor's mapping without a page fault is missed if the opener has none.
+
+**Test.** `test_restart_of_the_mount_reports_later_stores_to_pages_that_a_reader_cached`.

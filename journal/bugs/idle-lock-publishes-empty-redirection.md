@@ -1,0 +1,13 @@
+# `flock FILE true` published the truncation of a redirection
+
+**Found by** a model that tested 0.4.0 before its release. Release 0.3.0 has it too.
+
+**Symptom.** `dd of=model` had truncated a synced file and not yet written. An idle lock made the empty file the head, which stayed after `dd` was killed.
+With `commit=fsync`, the same happened to the edit of a writer that had closed a duplicate.
+
+**Cause.** An unlock leaves the changes to a writer that has not closed the file, and the close of a duplicate counted as that writer's last.
+
+**Fix.** A deferred close shows that the writer holds the file. For other closes, the unlock looks for a descriptor in `/proc`, if nothing else decides.
+
+**Tests.** `test_idle_holder_does_not_publish_the_truncation_of_a_redirection` and
+`test_idle_holder_does_not_publish_an_unsynced_edit_whose_writer_closed_a_duplicate`.

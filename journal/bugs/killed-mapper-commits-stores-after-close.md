@@ -1,0 +1,23 @@
+# A killed process's stores after its `close` were committed over a checkpoint
+
+**Found by** a model that [reviewed the losses called unfixable](../unfixable-losses.md). It was a stated rule of 0.3.0.
+
+**Symptom.** A job mapped a synced file, closed the descriptor, stored half an edit and was killed. That half became the head, and the next `sync` succeeded.
+
+**Cause.** The death sends no FLUSH, and RELEASE names no process.
+
+**Fix.** An exit writes its mappings back. If the opener of the file's only writable handle has closed it, and is being killed when a page arrives, an
+overwrite of a synced base is abandoned. Any other change is still committed at the RELEASE.
+
+**Rejected.** Asking at the RELEASE how the last closer has ended. That would blame a reader, and a job that is killed just after its `munmap`.
+
+**Cost.** One read of `/proc` for each writeback of such a handle. A program that relies on its unsynced stores to survive its crash needs `commit=always`. Before Linux 6.16 `munmap` only queues the writeback, so a
+kill before that has arrived counts too.
+
+**Open.** These still commit:
+
+- `SIGTERM`, because a pool's finished worker may keep such a mapping (`test_stores_after_the_close_of_a_terminated_process_keep_a_synced_head`, an expected failure).
+- A death beside another writable handle, and that of an inheritor. Either may only have read the pages.
+- A death after all pages were written back, and before Linux 6.16 one that is reaped before its first page arrives.
+
+**Tests.** `test_stores_after_the_close_of_a_killed_process_keep_a_synced_head` and `test_killed_reader_without_a_descriptor_does_not_fail_an_edit`.

@@ -1,0 +1,18 @@
+# A killed holder of a range lock committed half an edit
+
+**Found by** a model that [reviewed the losses called unfixable](../unfixable-losses.md). It was a stated rule of 0.3.0.
+
+**Symptom.** A job locked its shard of a synced file with `lockf`, wrote half of it and was killed. That half became the head.
+
+**Cause.** Every lock on part of a file was taken for that of SQLite, whose next holder must find the writes.
+
+**Fix.** Only locks on SQLite's 512 bytes at 1 GiB, or on a `-shm` file, have that meaning. After any other range lock, the killed process's own overwrite of a
+synced base is abandoned. All other changes are still committed at once.
+
+**Rejected.** Treating such a lock like one on the whole file. A holder that had synced its record and was then killed would fail the holders of other records.
+
+**Cost.** A database that locks records and repairs a killed writer's unsynced changes itself now finds its last commit. Its surviving processes get `EIO`
+until they reopen the file. `commit=always` restores the old rule.
+
+**Tests.** `test_killed_edit_under_a_range_lock_is_committed_unless_the_base_is_synced` and
+`test_killed_holder_of_a_range_without_unsynced_writes_fails_no_other_holder`.

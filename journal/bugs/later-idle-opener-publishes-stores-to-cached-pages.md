@@ -1,0 +1,13 @@
+# An idle opener published stores to pages that a reader had cached
+
+**Found by** a model that tested 0.4.0 before its release. Release 0.3.0 has it too.
+
+**Symptom.** An `O_RDWR` open and close committed half of another process's mapped edit.
+
+**Cause.** The [rule for idle openers](idle-opener-publishes-mapped-half-edit.md) knew that the editor's handle was mapped only from a page fault, and a reader had filled its pages.
+
+**Fix.** A mapping that `/proc` shows at that reader's page read counts too, if its process has opened only one `O_RDWR` handle.
+
+**Limit.** Those checks end at a handle's first `write`, so the fault remains for an editor that wrote before it mapped the file, and has no page fault.
+
+**Test.** `test_close_by_a_later_idle_opener_does_not_publish_stores_to_pages_that_a_reader_cached`.

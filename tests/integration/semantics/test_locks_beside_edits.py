@@ -1,0 +1,95 @@
+"""A lock neither publishes the unfinished edit of another process, nor that of its killed holder."""
+
+import errno
+import subprocess
+
+import pytest
+
+from harness.cluster import wait_until
+from support.file_model import get_errno, requires_shared_mappings
+from support.jobs import Job, apply_delta, assert_unpublished, publish_synced_file, sync_path
+
+OPEN_FILE = "fd = os.open(path, os.O_RDWR)"
+LOCK_AND_UNLOCK = "fcntl.flock(fd, fcntl.LOCK_EX); fcntl.flock(fd, fcntl.LOCK_UN)"
+
+
+def lock_and_unlock(testbed):
+    """By a close, and then explicitly. The second lock waits for the release of the first."""
+    subprocess.run(["flock", testbed.local / "model", "true"], check=True)
+    Job(testbed).run_statements(f"{OPEN_FILE}; {LOCK_AND_UNLOCK}; fcntl.lockf(fd, fcntl.LOCK_EX); os.close(fd)")
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_idle_holder_does_not_publish_the_truncation_of_a_redirection(testbed, is_killed):
+    base = publish_synced_file(testbed)
+    job = Job(testbed).run_statements("fd = os.open(path, os.O_WRONLY | os.O_TRUNC); os.close(os.dup(fd))")
+    lock_and_unlock(testbed)
+    testbed.assert_head(base)
+    if is_killed:
+        job.kill_process()
+    else:
+        job.run_statements("os.write(fd, b'output'); os.close(fd)")
+    testbed.assert_head(base if is_killed else b"output")
+
+
+def test_idle_holder_does_not_publish_an_edit_that_began_beside_a_shared_lock(testbed):
+    base = publish_synced_file(testbed)
+    reader = Job(testbed).run_statements("fcntl.flock(os.open(path, os.O_RDONLY), fcntl.LOCK_SH)")
+    editor = Job(testbed).run_statements(f"{OPEN_FILE}; os.write(fd, b'half')")
+    reader.exit_process()
+    lock_and_unlock(testbed)
+    testbed.assert_head(base)
+    editor.run_statements("os.write(fd, b'rest'); os.close(fd)")
+    testbed.assert_head(apply_delta(base, b"halfrest"))
+
+
+def test_idle_holder_does_not_publish_an_unsynced_edit_whose_writer_closed_a_duplicate(testbed):
+    base = publish_synced_file(testbed)
+    testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")
+    editor = Job(testbed).run_statements(f"{OPEN_FILE}; os.write(fd, b'half'); os.close(os.dup(fd))")
+    lock_and_unlock(testbed)
+    testbed.assert_head(base)
+    editor.run_statements("os.write(fd, b'rest'); os.fsync(fd)")
+    testbed.assert_head(apply_delta(base, b"halfrest"))
+
+
+@requires_shared_mappings
+@pytest.mark.parametrize("policy", ["commit=close", "commit=fsync"])
+@pytest.mark.parametrize("statements", ["os.close(fd)", "open(path, 'rb').read(8)"], ids=["memmap", "cached"])
+def test_idle_holder_does_not_publish_the_stores_of_a_living_mapper(testbed, statements, policy):
+    base = publish_synced_file(testbed)
+    testbed.cluster.run("policy", "set", testbed.remote / "", policy)
+    editor = Job(testbed).run_statements(
+        f"{OPEN_FILE}; mapping = mmap.mmap(fd, 0); {statements}; mapping[:4] = b'half'"
+    )
+    lock_and_unlock(testbed)
+    testbed.assert_head(base)
+    editor.run_statements("mapping[:4] = b'full'; mapping.flush()")
+    testbed.assert_head(apply_delta(base, b"full"))
+
+
+def start_record_writer(testbed, offset):
+    return Job(testbed).run_statements(
+        f"{OPEN_FILE}; fcntl.lockf(fd, fcntl.LOCK_EX, 8, {offset}); os.pwrite(fd, b'half', {offset})"
+    )
+
+
+@pytest.mark.parametrize("is_synced", [False, True])
+def test_killed_edit_under_a_range_lock_is_committed_unless_the_base_is_synced(testbed, is_synced):
+    base = publish_synced_file(testbed) if is_synced else testbed.publish_file()
+    start_record_writer(testbed, 0).kill_process()
+    edited = apply_delta(base, b"half")
+    if is_synced:
+        assert_unpublished(testbed, base, edited)
+        assert get_errno(sync_path, testbed.local / "model") == errno.EIO
+    else:
+        wait_until(lambda: (testbed.remote / "model").read_bytes() == edited, "the commit")
+
+
+def test_killed_holder_of_a_range_without_unsynced_writes_fails_no_other_holder(testbed):
+    base = publish_synced_file(testbed)
+    victim = start_record_writer(testbed, 0).run_statements("os.fsync(fd)")
+    survivor = start_record_writer(testbed, 8)
+    victim.kill_process()
+    survivor.run_statements("os.pwrite(fd, b'rest', 12); os.close(fd)")
+    testbed.assert_head(apply_delta(apply_delta(base, b"half"), b"halfrest", 8))
