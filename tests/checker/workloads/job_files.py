@@ -21,13 +21,14 @@ from checker.system_calls import SharedMapping
 from checker.workloads.editor import check_count
 
 MAX_FILE_BYTES = 2**19
+MAX_LARGE_FILE_BYTES = 2**20 + 2**18  # Spans two of the 1 MiB ranges in which a mount tracks cached pages.
 RETAINED_JOB_COUNT = 20  # For each host.
 _NONZERO_TRANSLATION = bytes.maketrans(b"\0", b"\1")
 
 
 def generate_content(job_id: int) -> bytes:
     """Has no zero, so every byte differs from a hole."""
-    return random.Random(job_id).randbytes(MAX_FILE_BYTES).translate(_NONZERO_TRANSLATION)
+    return random.Random(job_id).randbytes(MAX_LARGE_FILE_BYTES).translate(_NONZERO_TRANSLATION)
 
 
 class Job(contextlib.ExitStack):

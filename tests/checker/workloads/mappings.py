@@ -56,13 +56,26 @@ def _sync_with_retry(job: job_files.Job, mapping: SharedMapping, length: int) ->
         mapping.sync()
 
 
+def _initialize_file(job: job_files.Job, descriptor: int, mapping: SharedMapping, generator: random.Random) -> None:
+    """Caches one page, and then zeroes the file in each way, so that the stores meet pages in every state."""
+    size = len(mapping.view)
+    with job.record_call("store", range=[0, 1]):
+        job.store_range(mapping, 0, 1)
+    for method in generator.sample(["fallocate", "pwrite"], 2):
+        with job.record_call("zero", method=method):
+            _extend_file(descriptor, 0, size, method)
+
+
 def _fill_file(job: job_files.Job, descriptor: int, mapping: SharedMapping, generator: random.Random) -> None:
     size = len(mapping.view)
-    is_growing = generator.random() < 0.5
+    is_large = size > job_files.MAX_FILE_BYTES
+    is_growing = not is_large and generator.random() < 0.5
     write_probability = generator.choice([0, 0, 0.2])  # With 0, only the kernel knows that the file has changes.
     if not is_growing:
         with job.record_call("extend"):
             os.ftruncate(descriptor, size)
+    if is_large:
+        _initialize_file(job, descriptor, mapping, generator)
     for start, end in itertools.pairwise([0, *sorted(generator.sample(range(1, size), 40)), size]):
         if is_growing:
             with job.record_call("extend"):
@@ -76,7 +89,9 @@ def _fill_file(job: job_files.Job, descriptor: int, mapping: SharedMapping, gene
 
 
 def run_iteration(host: Host, directory: int, generator: random.Random) -> None:
-    size = generator.randint(2**13, job_files.MAX_FILE_BYTES)
+    is_large = generator.random() < 0.25
+    size = job_files.MAX_LARGE_FILE_BYTES if is_large else generator.randint(2**13, job_files.MAX_FILE_BYTES)
+    sync_flag = generator.choice([0, os.O_DSYNC] if is_large else [0, 0, 0, os.O_DSYNC])
     method = generator.choice(["msync", "fsync", "unlock", "rename"])
     with job_files.Job(host, directory) as job:
         job.set_policy("mappings", generator.choice(POLICY_CHOICES))
@@ -88,7 +103,7 @@ def run_iteration(host: Host, directory: int, generator: random.Random) -> None:
             pid = start_child(functools.partial(_poll_attributes, path, directory))
             job.callback(wait_for_children, [pid])
             job.callback(os.kill, pid, signal.SIGKILL)
-        descriptor = job.open_file(os.O_RDWR | os.O_CREAT | generator.choice([0, 0, 0, os.O_DSYNC]), path)
+        descriptor = job.open_file(os.O_RDWR | os.O_CREAT | sync_flag, path)
         if method == "unlock":
             job.error_fields = {"fault_errors": ["ESTALE"]}  # The host may lose the lock.
             with job.record_call("lock"):
