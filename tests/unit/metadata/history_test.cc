@@ -90,7 +90,7 @@ class HistoryTest : public testing::Test {
 
   TrimCounts trim(uint64_t keep_revisions) { return unwrap(trim_history(store, {keep_revisions}, context)).total; }
 
-  const CallContext context = make_context();
+  CallContext context = make_context();
   MemoryKeyValueStore store;
   std::unique_ptr<Namespace> names = unwrap(Namespace::open(store, context));
   std::unique_ptr<Session> session = unwrap(start_session(store, {"host", "", std::chrono::hours(1)}, context));
@@ -239,6 +239,7 @@ TEST_F(HistoryTest, RandomOperationsMatchAListPerName) {
     expected[target] = std::move(expected.extract(source).mapped());
   };
   for (int round = 0; round < 40; ++round) {
+    context = make_context();  // Under a sanitizer, all rounds together can outlast one deadline.
     for (size_t count = generator() % 300; count > 0; --count) rename_randomly();
     const uint64_t keep_count = 1 + generator() % 150;
     bool is_nested = false;
