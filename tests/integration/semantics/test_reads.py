@@ -5,12 +5,14 @@ import mmap
 import os
 import random
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import pytest
 
 from harness.cluster import Cluster, wait_until
 from support.cold_files import KIB, MIB, CounterDelta, check_range, compute_digest, publish_file, run_in_threads
+from support.file_model import CHUNK_SIZE
 
 FILE_SIZE = 192 * MIB + 12345
 
@@ -44,6 +46,22 @@ def list_cache_files(cluster, mount):
     return [link for link in links if os.readlink(link).startswith(node["data_dir"]) and link.stat().st_nlink == 0]
 
 
+def measure_cold_read(cluster, read_file, limit, name="model", flags=os.O_RDONLY):
+    """Requires that `read_file(descriptor)` downloads at most `limit` bytes, and returns the counters of its new mount.
+
+    On a busy machine a get is hedged, and both replies count. Only such an attempt is repeated, if that can explain it.
+    """
+    for _ in range(10):
+        with cluster.open_cold_mount() as mount, open(os.open(mount / name, flags), "rb") as file:
+            delta = CounterDelta(cluster, mount)
+            read_file(file.fileno())
+            counters = {key: delta[key] for key in ("store_received_bytes", "store_hedges", "cache_read_ahead_bytes")}
+        if counters["store_received_bytes"] <= limit:
+            return counters
+        assert counters["store_received_bytes"] <= limit + counters["store_hedges"] * CHUNK_SIZE
+    pytest.fail(f"every attempt downloaded more than {limit} bytes; the last had {counters}")
+
+
 def test_sequential_read_is_read_ahead_and_fetches_each_byte_once(cluster, contents):
     with cluster.open_cold_mount() as mount, open(mount / "model", "rb") as file:
         counters = CounterDelta(cluster, mount)
@@ -71,10 +89,11 @@ def test_scattered_regions_download_little_more_than_is_read(cluster, contents):
     regions = [
         (index * 19 * MIB + generator.randrange(1, MIB), generator.randint(MIB, 16 * MIB)) for index in range(10)
     ]
-    with cluster.open_cold_mount() as mount, open(mount / "model", "rb") as file:
-        counters = CounterDelta(cluster, mount)
-        run_in_threads(lambda region: check_range(file.fileno(), contents, *region), regions)
-        assert counters["store_received_bytes"] <= 1.2 * sum(length for _, length in regions)
+
+    def read_regions(descriptor):
+        run_in_threads(lambda region: check_range(descriptor, contents, *region), regions)
+
+    measure_cold_read(cluster, read_regions, 1.2 * sum(length for _, length in regions))
 
 
 def test_reads_in_any_order_return_the_right_bytes(cluster, contents):
@@ -144,11 +163,8 @@ def test_damaged_cache_files_are_refetched(cluster, contents, damage):
 @pytest.mark.parametrize("flags", [os.O_RDWR, os.O_RDONLY], ids=["direct", "cached"])
 def test_large_read_fetches_all_its_range_at_once(cluster, contents, flags):
     offset, length = 50 * MIB + 123, 12 * MIB
-    with cluster.open_cold_mount() as mount, open(os.open(mount / "model", flags), "rb") as file:
-        counters = CounterDelta(cluster, mount)
-        check_range(file.fileno(), contents, offset, length, length)
-        assert counters["cache_read_ahead_bytes"] >= length / 2
-        assert counters["store_received_bytes"] <= 1.3 * length
+    read_range = partial(check_range, contents=contents, offset=offset, length=length, request_size=length)
+    assert measure_cold_read(cluster, read_range, 1.3 * length, flags=flags)["cache_read_ahead_bytes"] >= length / 2
 
 
 def test_second_read_of_a_file_that_fits_the_disk_tier_downloads_nothing(cluster, contents):
@@ -230,7 +246,5 @@ def test_file_aged_by_tiny_writes_fetches_each_block_once(cluster):
                 offset = generator.randrange(len(contents) - 512)
                 contents[offset : offset + 512] = data = generator.randbytes(512)
                 os.pwrite(file.fileno(), data, offset)
-    with cluster.open_cold_mount() as mount, open(mount / "aged", "rb") as file:
-        counters = CounterDelta(cluster, mount)
-        check_range(file.fileno(), contents, 0, len(contents))
-        assert counters["store_received_bytes"] <= 1.2 * (len(contents) + 6000 * 512)
+    read_file = partial(check_range, contents=contents, offset=0, length=len(contents))
+    measure_cold_read(cluster, read_file, 1.2 * (len(contents) + 6000 * 512), "aged")
