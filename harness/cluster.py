@@ -29,6 +29,7 @@ from harness.processes import (
 REPOSITORY = Path(__file__).resolve().parents[1]
 BINARY = Path(os.environ.get("SPARSEFS_BINARY", REPOSITORY / "build/bin/sparsefs")).absolute()
 DEFAULT_BACKEND = os.environ.get("SPARSEFS_TEST_BACKEND", "nodes")
+DEFAULT_CONFIG = {"mount.parallel_writes": True} if os.environ.get("SPARSEFS_TEST_PARALLEL_WRITES") else {}
 REMOTE_PROFILE = {"latency_ms": 20, "error_rate": 0.01}
 
 type Config = Mapping[str, object]
@@ -81,7 +82,7 @@ class Cluster:
             stores, config = 0, {**self.minio.create_config(), **(config or {})}
         counts = {"stores": stores, "mounts": mounts, "meta": meta, "maintenance": maintenance}
         self._initial_arguments = [f"--{role}={count}" for role, count in counts.items()]
-        self._initial_arguments += format_overrides(config or {})
+        self._initial_arguments += format_overrides({**DEFAULT_CONFIG, **(config or {})})
 
     def __enter__(self) -> Self:
         try:
@@ -229,6 +230,19 @@ class Cluster:
         """Signals a node and waits for its exit. SIGKILL also goes to its children, such as a meta node's etcd."""
         self.send_signal(name, signal_number, with_children=signal_number == signal.SIGKILL)
         wait_until(lambda: name not in self.get_running_pids(), f"the exit of {name}", interval=0.01)
+
+    def terminate_untracked_process(self, pid: int) -> None:
+        """Stops a node that `sparsefs cluster` may not know. Sends nothing if it has exited: `pid` may be reused."""
+
+        def is_running() -> bool:
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                return bytes(self.directory) + b"/" in Path(f"/proc/{pid}/cmdline").read_bytes()
+            return False
+
+        if is_running():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGTERM)
+            wait_until(lambda: not is_running(), f"the exit of process {pid}")
 
     def kill_all(self) -> None:
         """Also releases every thread that is blocked in one of the mounts."""

@@ -13,6 +13,8 @@ namespace sparsefs::cli {
 
 Status ServerCommand::run(const std::stop_token& stop_token) {
   const ReadinessNotifier notifier;
+  const std::stop_callback log_stop(stop_token,
+                                    [this] { spdlog::info("{} received SIGTERM or SIGINT", get_role_name(role_)); });
   const config::Config config = TRY(load_config(config_arguments_));
   TRY(prepare_start(config, notifier, stop_token));
   prometheus::Gauge& readiness =

@@ -325,5 +325,5 @@ def test_reload_names_the_new_main_process_to_systemd(testbed):
         file.close()
         testbed.assert_history(base, file.expected)
     finally:
-        os.kill(new_pid, signal.SIGTERM)
+        testbed.cluster.terminate_untracked_process(new_pid)
         wait_until(lambda: not testbed.local.mountpoint.is_mount(), "the new process to unmount")

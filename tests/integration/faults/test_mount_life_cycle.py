@@ -119,8 +119,7 @@ def test_cluster_tracks_the_mount_of_an_interrupted_restart(cluster):
             wait_until(lambda: cluster.read_node_log("mount-0").count("mount is ready") == 2, "the handover")
             wait_until(lambda: cluster.get_node("mount-0")["pid"] == pid, "the new PID, after the old process exits")
         finally:
-            os.kill(pid, signal.SIGTERM)
-            wait_until(lambda: not os.path.exists(f"/proc/{pid}/fd/0"), "the exit of the new process")
+            cluster.terminate_untracked_process(pid)
 
 
 def test_crashed_mount_starts_although_its_keeper_address_is_taken(cluster):

@@ -28,10 +28,9 @@ def service_manager(testbed, reload_command):
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
         manager.bind("")
         yield {**os.environ, "NOTIFY_SOCKET": "@" + manager.getsockname()[1:].decode()}
-        with contextlib.suppress(BlockingIOError, ProcessLookupError, ValueError):
+        with contextlib.suppress(BlockingIOError, ValueError):
             pid = int(manager.recv(100, socket.MSG_DONTWAIT).removeprefix(b"MAINPID="))
-            os.kill(pid, signal.SIGTERM)
-            wait_until(lambda: not os.path.exists(f"/proc/{pid}/fd/0"), "the exit of the new process")
+            testbed.cluster.terminate_untracked_process(pid)
 
 
 def run_on_terminal(command, environment):

@@ -126,8 +126,9 @@ def remove_filesystem_record(cluster, mount_name):
 
 def kill_members(cluster, names):
     """Stops the members at nearly the same instant."""
-    for pid in [node["pid"] for node in cluster.list_nodes("meta") if node["name"] in names]:
-        os.killpg(pid, signal.SIGKILL)
+    pids = cluster.get_running_pids()
+    for name in sorted(names):
+        os.killpg(pids[name], signal.SIGKILL)
     wait_until(lambda: not any(node["running"] for node in cluster.list_nodes("meta") if node["name"] in names))
 
 

@@ -58,7 +58,9 @@ class Host:
         return self._cluster.get_stats(self.mountpoint)
 
     def get_pid(self):
-        return self._cluster.get_node(self.name)["pid"]
+        node = self._cluster.get_node(self.name)
+        assert node["running"], f"{self.name} has exited, and its PID may be reused"
+        return node["pid"]
 
     def get_counter(self, name):
         """Returns the counter's growth during this test."""
