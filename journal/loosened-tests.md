@@ -84,6 +84,25 @@ Stores between the refusal of `msync` and that of writeback are not tested; no c
 Two changes of its own have had no second reader. `test_cluster_tracks_the_mount_of_an_interrupted_restart` now waits for the new PID, which
 `cluster status` shows only once the old process has exited. The limits of `test_handle_memory.py` now apply only to a plain build, as the others do.
 
+## A third review, of every changed file
+
+A model that had written none of the fixes read the whole diff of the 94 test and harness files that changed or were deleted between 0.3.0 and
+9f743a7. It agrees with the verdicts above, and adds these. Files that only gained tests, or moved a helper, are not listed.
+
+| Change | Verdict |
+|---|---|
+| `mount.parallel_writes` is now false | **Loosened with no diff.** Every test had run in that mode, and only four files still did, although an upgrade step recommends it. `make test-parallel-writes` runs those of concurrent writes in it again |
+| One `EIO` before the successful `fsync`, in `test_overlay.py`, `test_policies.py`, `test_unfinished_saves.py` and `file_committer_test.cc`; revoked handles; `policy_rules_test.cc` | Required by upgrade steps. Each requires the error, and still compares the bytes |
+| `exact_lock_ranges`, `allow_hidden_writers` and `parallel_writes` in single tests; `remove_filesystem_record`; `claim-bucket`; the etcd key prefix; `--immutable-mountpoint` | Required by upgrade steps, with the same assertions |
+| Deleted: `test_rename_on_another_host_moves_the_last_commit`, `test_empty_attribute_list_tells_ls_to_stop_asking` | Each asserted a fault, and another test asserts the opposite |
+| `lock.mdb` guards `data.mdb`, not `model`, in `test_second_of_two_concurrent_writers_gets_estale` | Narrower, but that is LMDB's only data file. The two other cases are unchanged |
+| An empty disk gives a new member ID; checksums of entries; repair to more parity; a sweep beside a lost backup; retention by the time of a name's loss; a published draft leaves the log | New behaviours. Each new expectation is exact |
+| `fsck` of a stored cluster first reports `/directory/mixed` | Required by the upgrade step for parity. It names that file alone, and must pass after the repair |
+| `test_upgrade.py` starts from 0.3.0 | Stricter: both mounts are loaded during each handover. No test runs 0.2.0 beside this release any more; its stored data is still opened |
+| A first read in `ServesDemandReadsWhileReadAheadIsStalled`; upload ID 3 in `PlanIsDropped...`; `ReservedThread` as stateless; the quota's message | Preconditions, with the same assertions |
+| The wait for the new PID, and the memory limits of `test_handle_memory.py` | As strict for a plain build |
+| 1c95ba1, `AddingAndDrainingANodeMoveOnlyItsShare` | As strict. Both counts are still exact, and moves between old nodes have the bound that the drain had |
+
 ## A wrong guess
 
 The first audit of `mappings` reported lost stores on both releases. It had read the target of a rename that never happened.

@@ -1,0 +1,28 @@
+# Tests that failed now and then, or could not fail
+
+A model repeated the tests on a machine with a load of 50 to 170, and audited the harness.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| `HistoryTest.RandomOperationsMatchAListPerName` timed out under ASan | Its 40 rounds shared one deadline of 120 s. Its shard took 61 s in CI | Each round has that deadline. The seed and the workload are the same |
+| `test_scattered_regions_download_little_more_than_is_read` failed once | It downloads 1.182 times what it reads, against a limit of 1.2, and both replies of a hedged get count. Pauses of the nodes gave 1.196 to 1.279 | The limit stays. An attempt is repeated only if its hedges can explain the excess. Two other short reads use the same helper |
+| `make test-asan` missed UBSan's reports from nodes | Beside GCC's shared ASan runtime, the shared UBSan runtime ignores `log_path` | Both are linked statically. With only UBSan's, ASan's report goes to stderr instead |
+| Three tests of resource limits failed under sanitizers | The runtime needs address space, and UBSan needs a pipe | They are skipped there |
+| The rule `mapped-stores` never rejected 0.3.0 | Its files had at most 512 KiB, and [that loss](bugs/synchronous-write-loses-mapped-stores.md) needs two ranges of 1 MiB | A quarter of the files are larger. It rejected 0.3.0 in a run of 40 s, and has the broken build `stale-uncached-pages` |
+| The checker twice missed the broken build `unordered-commit` | Three held commits are too few: a late commit is legal if its session flushes again | 200 s of faults. Two runs with 15 faults had 4 and 3 violations |
+
+## Two store nodes that ended with no log line
+
+They ended within a minute, in two clusters of one test run. The kernel logged no segmentation fault and no OOM kill. **The cause is
+unknown.** PIDs wrapped at 32,768 on that machine, and other scripts ran beside the tests.
+
+- `cluster down` is not the cause: it signals through a pidfd, after it has compared the start time or the working directory. The
+  product's other signals go to its own threads or unreaped children.
+- Five places in the tests could signal the recorded PID of a process that had exited: three cleanups, `kill_members` and
+  `get_pid`. Each needed an unexpected exit first, and no test of that run shows one. They now check the process.
+- A node logged nothing at SIGTERM, so that could not be told from SIGKILL. It now logs a line.
+
+## Strict expected failures
+
+An unexpected pass of one fails CI. All were read, and ran with a pause of 2.2 s before each line of the test, with one of 0.1 s, and under
+ASan. None passed. Those that need a guest were not run.
