@@ -51,6 +51,12 @@ def format_overrides(config: Config) -> list[str]:
     return [f"--set={key}={value}" for key, value in values.items()]
 
 
+def parse_metric(text: str, metric: str) -> float:
+    """`metric` includes any labels, and not the prefix. One that does not exist yet is 0."""
+    match = re.search(rf"^sparsefs_{re.escape(metric)} (\S+)$", text, re.MULTILINE)
+    return float(match[1]) if match else 0
+
+
 class Cluster:
     """Nodes are named store-N, meta-N, mount-N and maintenance-0. As a context manager it starts, then cleans up.
 
@@ -183,14 +189,14 @@ class Cluster:
         return fetch_text(f"http://{self.get_node(name)['metrics_address']}/metrics")
 
     def get_metric(self, name: str, metric: str) -> float:
-        """`metric` includes any labels, and not the prefix. One that does not exist yet is 0."""
-        match = re.search(rf"^sparsefs_{re.escape(metric)} (\S+)$", self.get_metrics_text(name), re.MULTILINE)
-        return float(match[1]) if match else 0
+        return parse_metric(self.get_metrics_text(name), metric)
 
     def count_injected_faults(self, kind: str = "", names: list[str] | None = None) -> float:
         """Sums over the named store nodes, or over all."""
-        names = names or [node["name"] for node in self.list_nodes("store")]
-        lines = [line for name in names for line in self.get_metrics_text(name).splitlines()]
+        # One subprocess, because tests poll this within a short mount.io_timeout.
+        addresses = {node["name"]: node["metrics_address"] for node in self.list_nodes("store")}
+        texts = [fetch_text(f"http://{addresses[name]}/metrics") for name in names or addresses]
+        lines = [line for text in texts for line in text.splitlines()]
         return sum(float(line.split()[-1]) for line in lines if "injected" in line and kind in line and line[0] != "#")
 
     def read_config(self) -> dict[str, Any]:

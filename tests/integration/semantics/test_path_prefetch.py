@@ -12,7 +12,8 @@ from itertools import pairwise
 
 import pytest
 
-from harness.cluster import wait_until
+from harness.cluster import parse_metric, wait_until
+from harness.processes import fetch_text
 from support.file_model import expect_errno
 
 DATASET_DIRECTORY = "a/b/c/d"
@@ -65,9 +66,11 @@ def replace_directory(directory, name):
 def test_reading_an_unchanged_file_at_depth_5_needs_at_most_two_etcd_requests(cluster, directories):
     """One for the open, and at most one for the close. The mount's periodic requests count too."""
     paths = [directories[0] / DATASET_DIRECTORY / str(index) for index in range(FILE_COUNT)]
+    # The mount prefetches only for a thread that opens files often, so a count must not wait for a subprocess.
+    metrics_url = f"http://{cluster.get_node('mount-0')['metrics_address']}/metrics"
 
     def count_requests():
-        return cluster.get_metric("mount-0", "etcd_transaction_seconds_count")
+        return parse_metric(fetch_text(metrics_url), "etcd_transaction_seconds_count")
 
     def is_read_with_one_request(path):
         initial_count = count_requests()
