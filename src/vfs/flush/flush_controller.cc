@@ -930,6 +930,7 @@ Status FlushController::detect_unsynced_close(FirstSaveAction action) {
   if (node_->get_commit_policy() != CommitPolicy::kFsync) return {};
   wait_for_last_release();
   bool may_be_mapped = false;
+  bool is_log = false;
   const auto list_holders = [&]() REQUIRES(mutex_) -> std::optional<std::set<ProcessId>> {
     const std::vector<FileHandle*> handles = writers_.list_handles();
     if (handles.empty() || has_failure()) return std::nullopt;
@@ -937,6 +938,7 @@ Status FlushController::detect_unsynced_close(FirstSaveAction action) {
     const bool is_kept = file.committed_size == 0 && (action == FirstSaveAction::kKeep || file.size == 0);
     if (!file.is_dirty || is_kept) return std::nullopt;
     may_be_mapped = std::ranges::any_of(handles, &FileHandle::is_mappable);
+    is_log = !file.overwrites_committed_bytes && std::ranges::all_of(handles, &FileHandle::is_appending);
     std::optional<std::set<ProcessId>> process_ids = writers_.list_possible_holders();
     // An inheritor that stores to a mapping becomes a writer only at its close.
     if (process_ids) process_ids->merge(node_->get_page_faults().list_processes());
@@ -952,6 +954,15 @@ Status FlushController::detect_unsynced_close(FirstSaveAction action) {
   if (!is_held.value_or(false) && may_be_mapped && node_->get_page_cache().may_have_cached_pages() &&
       has_active_mapping_inheritor(services_.processes, get_inode_id(),
                                    query_writers(std::mem_fn(&WriterTable::get_first_open_tick_count)))) {
+    return {};
+  }
+  // A launcher passes a log to its workers by a descriptor that survives exec, and may exit before them.
+  constexpr ProcessId kInitProcessId = 1;
+  const auto has_worker = [&](ProcessId id) {
+    return services_.processes.has_inheriting_descendant(id, get_inode_id());
+  };
+  if (!is_held.value_or(false) && is_log &&
+      (std::ranges::any_of(*holder_ids, has_worker) || has_worker(kInitProcessId))) {
     return {};
   }
   MutexLock lock(mutex_);

@@ -1,0 +1,20 @@
+# A second launch revoked the log of the first worker
+
+**Found by** a model that tested 0.4.0 before its release. Release 0.3.0 does not have it.
+
+**Symptom.** With `commit=fsync`, a launcher appended a header to a log, passed it to a worker as its standard output, and closed it. After the next
+launch, or a rename of the directory, the worker's writes gave `EIO`.
+
+**Cause.** The [rule for idle inheritors](inherited-descriptor-publishes-interrupted-save.md) took a worker that had not yet written for an idle one.
+
+**Fix.** The file stays open if all its writable handles append, no committed byte is overwritten, and a process has a writable descriptor that survives `exec`.
+
+**Rejected.** Keeping every appended file open. An idle forked pool would then let a rename publish an interrupted append. That still happens if the job
+opened the file without `O_CLOEXEC`, as in 0.3.0.
+
+**Cost.** A call that would otherwise discard such a file can read the descriptors of every process.
+
+**Open.** A log that was opened without `O_APPEND` is still revoked. Its calls are those of an interrupted save beside an idle child.
+
+**Tests.** `test_open_or_directory_rename_keeps_the_log_of_a_worker`, `test_idle_forked_child_does_not_publish_an_interrupted_append`, and
+`test_open_keeps_the_truncated_log_of_a_worker`, an expected failure.

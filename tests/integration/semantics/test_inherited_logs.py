@@ -1,0 +1,64 @@
+"""With `commit=fsync`, a log that a launcher has closed stays open for the worker to which it was passed."""
+
+import errno
+import os
+
+import pytest
+
+from harness.cluster import wait_until
+from support.file_model import get_errno
+from support.jobs import Job, sync_path
+
+WORKER_PROGRAM = "import os; os.read(0, 1); os.write(1, b'row'); os.fsync(1)"
+
+
+@pytest.fixture(autouse=True)
+def create_log(testbed):
+    testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")
+    (testbed.local / "run").mkdir()
+    (testbed.local / "run/log").write_bytes(b"old,")
+    sync_path(testbed.local / "run/log")
+
+
+def start_worker(testbed, mode):
+    """Returns the launcher, and a pipe whose first byte or close lets the worker write."""
+    launcher = Job(testbed, "run/log").run_statements(
+        f"with open(path, {mode!r}, 0) as file: file.write(b'header,'); "
+        f"worker = subprocess.Popen([sys.executable, '-c', {WORKER_PROGRAM!r}], stdin=subprocess.PIPE, stdout=file)\n"
+        "os.dup2(worker.stdin.fileno(), 100)"
+    )
+    descriptor = os.open(f"/proc/{launcher.process.pid}/fd/100", os.O_WRONLY)
+    testbed.child_stack.callback(os.close, descriptor)
+    return launcher, descriptor
+
+
+@pytest.mark.parametrize("is_orphan", [False, True])
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_open_or_directory_rename_keeps_the_log_of_a_worker(testbed, is_renamed, is_orphan):
+    launcher, start_descriptor = start_worker(testbed, "ab")
+    if is_orphan:
+        launcher.exit_process()
+    if is_renamed:
+        (testbed.local / "run").rename(testbed.local / "step")
+    else:
+        (testbed.local / "run/log").open("ab").close()
+    os.write(start_descriptor, b"x")
+    path = testbed.remote / ("step/log" if is_renamed else "run/log")
+    wait_until(lambda: path.read_bytes() == b"old,header,row", "the fsync of the worker")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/second-launch-revokes-worker-log.md")
+def test_open_keeps_the_truncated_log_of_a_worker(testbed):
+    launcher, start_descriptor = start_worker(testbed, "wb")
+    (testbed.local / "run/log").open("ab").close()
+    os.write(start_descriptor, b"x")
+    launcher.run_statements("result = worker.wait()", 0)
+
+
+def test_idle_forked_child_does_not_publish_an_interrupted_append(testbed):
+    Job(testbed, "run/log").run_statements(
+        "reader, writer = os.pipe(); file = open(path, 'ab', 0); "
+        "os.fork() or (os.close(writer), os.read(reader, 1), os._exit(0)); file.write(b'half'); file.close()"
+    )
+    assert get_errno(os.rename, testbed.local / "run/log", testbed.local / "model") == errno.EIO
+    testbed.assert_head(b"old,", "run/log")
