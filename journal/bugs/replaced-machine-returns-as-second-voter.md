@@ -19,13 +19,15 @@ up to 1.5 s after that decision, the cluster came back with every write and with
 **Cost.** Until the learner is promoted, a cluster of three has two voters, and needs both.
 
 **A failed attempt.** At first the ID changed whenever there was a quorum. A fifth member that was down meanwhile then had outdated
-voters, and counted as a third lost disk after a full stop. The ID therefore changes only if every other voter serves.
-Nor does it change during an upgrade of etcd: a model that tested the fix saw the last member on 3.4 fail to rejoin in 3 of 56 runs.
+voters, and counted as a third lost disk after a full stop. For a while the ID therefore changed only if every other voter served.
+Now a log that has missed just one such change among five or more voters is not counted as a lost disk. It still does not vote, and it was compared with
+the others before the first start. A member on etcd 3.4 keeps the narrower rule, since its removal could raise the cluster's version: a model that tested the
+fix saw the last such member fail to rejoin in 3 of 56 runs.
 
 **Not chosen, or left.** The finder suggested reading a token back through the own address. A machine often resolves its
-own name through `/etc/hosts`, and would pass. Not covered: a suspended machine that was replaced while another voter was
-down or during an upgrade of etcd, and an old machine that some members still resolve. The manual says to power it off first.
+own name through `/etc/hosts`, and would pass. Not covered: a replacement on etcd 3.4 while another voter is down or on 3.5, one that has to
+complete the quorum after a full stop, and an old machine that some members still resolve. The manual says to power it off first.
 
 **Test.** `test_replaced_machine_does_not_start_beside_its_replacement` and
 `test_etcd_of_a_replaced_machine_cannot_resume_as_a_voter` in `tests/integration/faults/test_etcd_membership.py`. The second
-is expected to fail with a voter down.
+is expected to fail on etcd 3.4 with a voter down.

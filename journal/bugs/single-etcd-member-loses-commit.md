@@ -20,6 +20,8 @@ does nothing more against it on an older etcd.
 **Cost.** Debian's etcd needs glibc 2.34. A build on another system needs `ETCD_PROGRAM`, or bundles 3.4.16 and then needs
 several members. etcd cannot return to 3.4. A model that tested the fix showed that a supervisor then took etcd's exits for
 bad data, and discarded it. This release refuses instead; 0.3.0 still does so, unless `meta_node.etcd_program` names a 3.5.
+The refusal at first followed a failed start, and was missed in one test run, probably because the leader had lowered the cluster's version meanwhile. It now
+precedes every start.
 
 **Test.** `test_single_member_acknowledges_no_write_before_it_is_on_disk` and the two tests before it in
 `tests/integration/faults/test_etcd_recovery.py`. The upgrades are in `test_etcd_restarts.py`.

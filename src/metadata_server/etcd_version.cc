@@ -36,12 +36,13 @@ Result<std::string> read_version_line(const std::filesystem::path& program, cons
 
 }  // namespace
 
-Status check_etcd_version(const std::filesystem::path& program, const CallContext& context) {
+Result<bool> check_etcd_version(const std::filesystem::path& program, const CallContext& context) {
   if (access(program.c_str(), X_OK) != 0) {
     return make_system_error("meta_node.etcd_program: cannot run " + program.string());
   }
   const std::string line = TRY(read_version_line(program, context));
-  if (line.starts_with("etcd Version: 3.4.") || line.starts_with("etcd Version: 3.5.")) return {};
+  if (line.starts_with("etcd Version: 3.4.")) return false;
+  if (line.starts_with("etcd Version: 3.5.")) return true;
   return make_error(ErrorCode::kUnsupported,
                     "meta_node.etcd_program must be etcd 3.4 or 3.5, but `{} --version` prints \"{}\"",
                     program.string(), line);

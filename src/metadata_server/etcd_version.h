@@ -9,8 +9,8 @@
 namespace sparsefs::metadata_server {
 
 // Runs `program --version`. Fails with kUnsupported unless it is an etcd release with which raft_log.h is tested: that
-// writes etcd's private log format before each start.
-Status check_etcd_version(const std::filesystem::path& program, const CallContext& context);
+// writes etcd's private log format before each start. Returns whether it is the newest such minor release.
+Result<bool> check_etcd_version(const std::filesystem::path& program, const CallContext& context);
 
 // Fails with kUnsupported if `program`, as the only voter, could lose an acknowledged write in a power loss.
 Status check_single_voter_support(const std::filesystem::path& program, const CallContext& context);

@@ -27,6 +27,13 @@ std::set<uint64_t> collect_voter_ids(const std::vector<etcd::EtcdMember>& member
   return ids;
 }
 
+std::set<uint64_t> collect_listed_ids(const ClusterView& view) {
+  std::set<uint64_t> ids;
+  for (const StartupState& state : view.states) ids.insert(state.voter.member_id);
+  ids.erase(0);
+  return ids;
+}
+
 // Returns why the disk has data with which this member must not vote, or an empty string. Such a disk counts as lost,
 // but never as proof that there is no cluster.
 std::string explain_unusable_data(const MemberEnvironment& environment, const DiskState& disk) {
@@ -44,11 +51,13 @@ std::string explain_unusable_data(const MemberEnvironment& environment, const Di
 // One wait of a member, from the stop of its etcd to the next start.
 class MemberStartup {
  public:
-  MemberStartup(const MemberEnvironment& environment, DiskState disk, int failed_start_count, bool has_diverged)
+  MemberStartup(const MemberEnvironment& environment, DiskState disk, int failed_start_count, bool has_diverged,
+                bool has_newest_etcd)
       : environment_(environment),
         disk_(std::move(disk)),
         failed_start_count_(failed_start_count),
-        has_diverged_(has_diverged && disk_.log.position.has_data()) {}
+        has_diverged_(has_diverged && disk_.log.position.has_data()),
+        has_newest_etcd_(has_newest_etcd) {}
 
   Result<StartupPlan> wait_for_plan() {
     server_ = TRY(PeerStateServer::start(get_listen_address(options_, options_.peer_address), environment_.tls));
@@ -156,16 +165,15 @@ class MemberStartup {
     return StartupPlan();
   }
 
-  // A voter that misses a change of ID may count as a lost disk after a full stop: see has_outdated_voters().
-  // And the removal of the last member on an older etcd would raise the cluster's version, which excludes that etcd.
+  // The removal of the last member on etcd 3.4 would raise the cluster's version, which excludes that etcd.
   bool can_change_identity(const std::vector<etcd::EtcdMember>& members) const {
-    return std::ranges::all_of(members, [&](const etcd::EtcdMember& member) {
-      if (member.is_learner || member.peer_address == options_.peer_address) return true;
-      const etcd::EtcdAdmin admin(environment_.http, member.client_address);
-      const auto status = admin.get_status(make_context());
-      return status && admin.commit_barrier(make_context()) &&
-             has_cluster_version(environment_.http, member.peer_address, status->version, make_context());
-    });
+    return has_newest_etcd_ || std::ranges::all_of(members, [&](const etcd::EtcdMember& member) {
+             if (member.is_learner || member.peer_address == options_.peer_address) return true;
+             const etcd::EtcdAdmin admin(environment_.http, member.client_address);
+             const auto status = admin.get_status(make_context());
+             return status && admin.commit_barrier(make_context()) &&
+                    has_cluster_version(environment_.http, member.peer_address, status->version, make_context());
+           });
   }
 
   // Under its ID, the member could elect a leader of earlier voters if it were cut off before it has caught up.
@@ -273,7 +281,12 @@ class MemberStartup {
       listed_voter_ = voter;
       listing_time_ = environment_.clock.now();
     }
-    // The view still has the previous position.
+    // The view still has the previous state.
+    const bool is_joining =
+        disk_.is_joining ||
+        (unusable_data_reason_.empty() && view.is_settled &&
+         has_missed_one_replacement(disk_.log.identity.member_id, disk_.log.voter_ids, collect_listed_ids(view)));
+    if (std::exchange(state_.is_joining, is_joining) != is_joining) return std::nullopt;
     if (const LogPosition log = get_usable_position(view); std::exchange(state_.log, log) != log) return std::nullopt;
     // A full stop says nothing about a voter that was unknown then.
     if (!std::ranges::includes(full_stop_members_, view.members) && std::exchange(state_.has_seen_full_stop, false))
@@ -309,10 +322,7 @@ class MemberStartup {
 
   // A log with outdated voters may start first, if it is the newest. Once another has, it counts as a lost disk.
   LogPosition get_usable_position(const ClusterView& view) const {
-    std::set<uint64_t> listed_ids;
-    for (const StartupState& state : view.states) listed_ids.insert(state.voter.member_id);
-    listed_ids.erase(0);
-    const bool is_outdated = view.is_settled && has_outdated_voters(disk_.log.voter_ids, listed_ids);
+    const bool is_outdated = view.is_settled && has_outdated_voters(disk_.log.voter_ids, collect_listed_ids(view));
     return is_outdated || !unusable_data_reason_.empty() ? LogPosition() : disk_.log.position;
   }
 
@@ -358,6 +368,7 @@ class MemberStartup {
   const DiskState disk_;
   const int failed_start_count_;
   const bool has_diverged_;
+  const bool has_newest_etcd_;
   const std::string unusable_data_reason_ = explain_unusable_data(environment_, disk_);
   StartupState state_{.phase = Phase::kWaiting,
                       .log = unusable_data_reason_.empty() ? disk_.log.position : LogPosition(),
@@ -377,8 +388,10 @@ class MemberStartup {
 
 }  // namespace
 
-Result<StartupPlan> prepare_startup(const MemberEnvironment& environment, int failed_start_count, bool has_diverged) {
-  return MemberStartup(environment, TRY(environment.directory.read_state()), failed_start_count, has_diverged)
+Result<StartupPlan> prepare_startup(const MemberEnvironment& environment, int failed_start_count, bool has_diverged,
+                                    bool has_newest_etcd) {
+  return MemberStartup(environment, TRY(environment.directory.read_state()), failed_start_count, has_diverged,
+                       has_newest_etcd)
       .wait_for_plan();
 }
 

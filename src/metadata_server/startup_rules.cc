@@ -51,6 +51,12 @@ bool has_outdated_voters(const std::set<uint64_t>& log_ids, const std::set<uint6
   return (log_ids.size() / 2 + 1) + (current_ids.size() / 2 + 1) <= log_ids.size() + current_ids.size() - shared_count;
 }
 
+bool has_missed_one_replacement(uint64_t own_id, const std::set<uint64_t>& log_ids,
+                                const std::set<uint64_t>& current_ids) {
+  return log_ids.size() >= 5 && log_ids.size() == current_ids.size() && current_ids.contains(own_id) &&
+         std::ranges::count_if(log_ids, [&](uint64_t id) { return !current_ids.contains(id); }) == 1;
+}
+
 void exclude_foreign_members(std::span<StartupState> states, size_t own_index) {
   const uint64_t own_cluster_id = states[own_index].cluster_id;
   if (is_without_data(states[own_index])) return;

@@ -19,7 +19,7 @@ struct StartupState {
   LogPosition log;                  // If waiting.
   uint64_t term = 0;                // If waiting.
   bool has_seen_full_stop = false;  // If waiting: since its etcd stopped, it has found every member waiting.
-  bool is_joining = false;          // If waiting: as in DiskState.
+  bool is_joining = false;          // If waiting: as in DiskState, or has_missed_one_replacement().
   // If waiting, and not 0 once it has seen that no member has any data: what makes the new cluster's ID unique.
   uint64_t bootstrap_token = 0;
   uint64_t cluster_id = 0;  // If running, or waiting with a log.
@@ -34,6 +34,10 @@ struct StartupState {
 // Whether a member must not run on a log with the voters `log_ids`, because these could form a quorum that shares no
 // member with a quorum of `current_ids`. Raft guarantees a shared one only across a single change.
 bool has_outdated_voters(const std::set<uint64_t>& log_ids, const std::set<uint64_t>& current_ids);
+// Whether `current_ids` only replaces another of at least five voters. That can happen while a member with an intact
+// disk is down, so its outdated log is no sign of a lost disk.
+bool has_missed_one_replacement(uint64_t own_id, const std::set<uint64_t>& log_ids,
+                                const std::set<uint64_t>& current_ids);
 
 // Without a quorum. `states` has every member of a MemberList, in an order that all of them use.
 

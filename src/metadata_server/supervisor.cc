@@ -89,16 +89,16 @@ class Supervisor {
  private:
   // Returns why etcd has stopped or has to.
   Status run_etcd() {
-    TRY(check_etcd_version(etcd_program_, environment_.make_context(kVersionTimeout)));
+    const bool has_newest_etcd = TRY(check_etcd_version(etcd_program_, environment_.make_context(kVersionTimeout)));
     TRY(directory_.check_start_allowed());
-    // Further failures would be attributed to the data, which would then be discarded.
-    if (failed_start_count_ > 0) {
-      for (const MemberAddress& member : environment_.member_list.get_members()) {
-        TRY(check_no_downgrade(etcd_program_, environment_.http, member.peer_address,
-                               environment_.make_context(kVersionTimeout)));
-      }
+    // etcd's exits would be attributed to the data, which would then be discarded. After the first one it may be too
+    // late, since a leader on 3.5 that has seen the member lowers the version that it reports.
+    for (const MemberAddress& member : environment_.member_list.get_members()) {
+      TRY(check_no_downgrade(etcd_program_, environment_.http, member.peer_address,
+                             environment_.make_context(kVersionTimeout)));
     }
-    StartupPlan plan = TRY(prepare_startup(environment_, failed_start_count_, consistency_.has_diverged()));
+    StartupPlan plan =
+        TRY(prepare_startup(environment_, failed_start_count_, consistency_.has_diverged(), has_newest_etcd));
     if (options_.members.size() == 1 || plan.mode == StartupPlan::Mode::kNewCluster) {
       TRY(check_single_voter_support(etcd_program_, environment_.make_context(kVersionTimeout)));
     }
