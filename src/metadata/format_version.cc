@@ -16,6 +16,9 @@ namespace {
 
 using etcd::kSupportedFormatVersion;
 
+// That of release 0.3.0, whose store nodes may hold the data of a lost etcd. The first mount raises it.
+constexpr uint64_t kInitialFormatVersion = 3;
+
 std::unexpected<Error> make_no_filesystem_error() {
   return make_error(ErrorCode::kNotFound, "the etcd cluster holds no filesystem: it was never mounted");
 }
@@ -159,7 +162,7 @@ Status announce_store_version(etcd::KeyValueStore& etcd, const std::string& node
   const etcd::Put announcement{std::string(keys::kStoreVersions) + node_name,
                                etcd::Json{{"format_version", kSupportedFormatVersion}}.dump()};
   const etcd::Put first_generation{etcd::kRestoreGenerationKey,
-                                   etcd::encode_restore_generation({.min_format_version = kSupportedFormatVersion})};
+                                   etcd::encode_restore_generation({.min_format_version = kInitialFormatVersion})};
   TRY(etcd.execute({.conditions = {etcd::require_absent(etcd::kRestoreGenerationKey),
                                    etcd::require_absent(keys::kFormat), etcd::require_absent(keys::kStorePlacement)},
                     .on_success = {announcement, first_generation},

@@ -109,7 +109,7 @@ TEST_F(FormatVersionTest, FilesystemThatAnUpgradeLeftWithoutAnIdGetsOneAndKeepsI
   EXPECT_EQ(read_generation().random_id, random_id);
 }
 
-TEST_F(FormatVersionTest, FirstProcessOfANewClusterSeesTheNewestVersion) {
+TEST_F(FormatVersionTest, FirstMountOfANewClusterSeesTheNewestVersion) {
   for (const bool is_store_node : {false, true}) {
     TestEtcd private_server;
     private_server.start();
@@ -117,9 +117,9 @@ TEST_F(FormatVersionTest, FirstProcessOfANewClusterSeesTheNewestVersion) {
     if (is_store_node) {
       unwrap(announce_store_version(client, "a", context));
       unwrap(client.get(keys::kStorePlacement, context));
-    } else {
-      unwrap(Namespace::open(client, context));
+      EXPECT_EQ(client.get_format_version(), 3);
     }
+    unwrap(Namespace::open(client, context));
     EXPECT_EQ(client.get_format_version(), etcd::kSupportedFormatVersion);
   }
 }
