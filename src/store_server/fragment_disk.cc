@@ -331,7 +331,15 @@ Result<uint64_t> FragmentDisk::remove(std::span<const store::FragmentId> ids, ui
   }
   if (entries.empty()) return 0;
   trim_if_idle(Duration::zero());  // The run was sized for the bytes stored before this removal.
-  TRY(clear_index_entries(entries));
+  Status status = clear_index_entries(entries);
+  if (has_error_code(status, ErrorCode::kNoSpace)) {
+    // A copy-on-write filesystem needs free blocks for the index. After a crash here, these entries fail their
+    // checksums.
+    for (const IndexedFragment& entry : entries) punch_hole(entry.location.file_index, entry.get_extent());
+    std::ignore = ::syncfs(index_file_.file().descriptor());
+    status = clear_index_entries(entries);
+  }
+  TRY(std::move(status));
   release_space(entries);
   return byte_count;
 }
