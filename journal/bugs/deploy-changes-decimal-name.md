@@ -7,6 +7,7 @@
 **Cause.** toml++ prints 17 digits. Release 0.3.0 rounded them again, and [a fix](unquoted-number-changes-string-setting.md) took the text as it was.
 
 **Fix.** A rewritten config keeps the text of each number. A name that is exactly the 17-digit form of its value is read in its shortest
-form, for the files that 0.3.0 has written. Quote a name that really has those digits.
+form, for the files that 0.3.0 has written. Quote a name that really has those digits. A first version did not count the digits, and read
+`0.0001` as `1e-04`.
 
 **Test.** `ConfigTest.RewrittenFileKeepsTheDigitsOfANumber`.

@@ -16,7 +16,7 @@ follows is final.
 keys: every reader would need a second lookup.
 
 **After the loss of etcd** the records are gone too. No collector can sign a new deletion then, so the restore of a backup that the bucket does
-not list waits for the whole 20 minutes.
+not list waits for the whole 20 minutes. It records its [prefix](moved-prefix-still-accepts-commits.md) first; a model that tested the fix found the other order.
 
 **Left.** A collector of release 0.3.0 writes no records. A restore that cannot read the bucket's list does not wait. A first version did, which delayed the
 documented restore of a retained backup without the store by 20 minutes.

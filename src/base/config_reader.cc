@@ -231,7 +231,8 @@ struct ConfigReader::State {
   std::string get_number_text(const toml::node& node) const {
     std::string text = get_source_text(node.source());
     const auto* number = node.as_floating_point();
-    return number && text == std::format("{:.17g}", number->get()) ? std::format("{}", number->get()) : text;
+    const bool is_expanded = number && text.size() >= 17 && text == std::format("{:.17g}", number->get());
+    return is_expanded ? std::format("{}", number->get()) : text;
   }
 
   // Returns `table` with each number of the file as a string of its digits between two kNumberMarkers.

@@ -192,6 +192,12 @@ class RestoreBackupCommand : public Command {
     if (has_error_code(summary, ErrorCode::kExists)) {
       return make_error(ErrorCode::kExists, "{}; --overwrite discards it", summary.error().message);
     }
+    if (summary && config.store.s3) {
+      // The backup may name the prefix from before a move. After a failure, `claim-bucket` records this one.
+      config.store.adopts_prefix = true;
+      std::ignore = store::open_chunk_store(config.store, *connection.cluster.http, *connection.cluster.etcd,
+                                            connection.contexts.make_context().with_timeout(config.connect_timeout));
+    }
     if (summary && !was_retained) TRY(store::wait_for_pending_deletions(*connection.cluster.etcd, connection.contexts));
     std::cout << std::format("Restored {} keys, as of sequence {}. Check the files with `sparsefs fsck`.\n",
                              TRY(summary).key_count, summary->sequence);
@@ -200,10 +206,6 @@ class RestoreBackupCommand : public Command {
                                fmt::join(summary->newer_backup_ids, ", "));
     }
     if (config.store.s3) {
-      // The backup may name the prefix from before a move. After a failure, `claim-bucket` records this one.
-      config.store.adopts_prefix = true;
-      std::ignore = store::open_chunk_store(config.store, *connection.cluster.http, *connection.cluster.etcd,
-                                            connection.contexts.make_context().with_timeout(config.connect_timeout));
       std::cout << "If this etcd cluster replaces a lost one, run `sparsefs metadata claim-bucket`: until then "
                    "it neither collects nor takes backups.\n";
     }

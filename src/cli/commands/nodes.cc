@@ -85,7 +85,10 @@ class DrainCommand : public NamedNodeCommand {
                        const CallContext& context) override {
     const ContextFactory contexts(context);
     TRY(store::check_drainable_codes(*connection.http, *connection.etcd, name_, context));
-    TRY(store::check_drain_space(*connection.http, *connection.etcd, name_, contexts.make_context()));
+    TRY(store::check_drain_space(
+        *connection.http, *connection.etcd, name_,
+        {static_cast<uint8_t>(config.store.data_fragments), static_cast<uint8_t>(config.store.parity_fragments)},
+        contexts.make_context()));
     TRY(store::drain_store_node(*connection.etcd, name_, config.store.data_fragments + config.store.parity_fragments,
                                 contexts.make_context()));
     std::cout << name_ << " is draining. Remove it once `sparsefs nodes list` shows no fragments on it.\n";

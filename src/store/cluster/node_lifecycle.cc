@@ -28,6 +28,18 @@ Status set_node_state(etcd::KeyValueStore& etcd, const std::string& name, Server
   return {};
 }
 
+// Whether the spread over racks can be kept only if the other nodes in the rack of `drained` take its data.
+bool must_drain_into_own_rack(PlacementMap map, StoreMember drained, ErasureScheme scheme) {
+  drained.state = ServerState::kDraining;
+  map.update_member(drained);
+  if (drained.rack.empty() || !map.can_survive_rack_loss(scheme.data_fragments, scheme.parity_fragments)) return false;
+  for (StoreMember member : std::vector(map.members().begin(), map.members().end())) {
+    member.state = ServerState::kDraining;
+    if (member.rack == drained.rack) map.update_member(member);
+  }
+  return !map.can_survive_rack_loss(scheme.data_fragments, scheme.parity_fragments);
+}
+
 Status check_drained(net::HttpClient& http, etcd::KeyValueStore& etcd, const PlacementMap& map,
                      const StoreMember& member, const CallContext& context) {
   if (member.state != ServerState::kDraining) {
@@ -66,13 +78,17 @@ Status drain_store_node(etcd::KeyValueStore& etcd, const std::string& name, size
 }
 
 Status check_drain_space(net::HttpClient& http, etcd::KeyValueStore& etcd, const std::string& name,
-                         const CallContext& context) {
+                         ErasureScheme scheme, const CallContext& context) {
   PlacementCache placement(etcd, TRY(read_placement_map(etcd, context)), std::chrono::hours(1));
   NodeClient client(http, placement);
+  const auto map = placement.get_map();
+  const StoreMember& drained = map->members()[TRY(find_node(*map, name))];
+  if (drained.state != ServerState::kActive) return {};
+  const bool needs_own_rack = must_drain_into_own_rack(*map, drained, scheme);
   uint64_t required_bytes = 0;
   uint64_t free_bytes = 0;
-  for (const auto& [member, status] : query_node_statuses(client, placement.get_map(), context)) {
-    if (member.name == name && member.state != ServerState::kActive) return {};
+  for (const auto& [member, status] : query_node_statuses(client, map, context)) {
+    if (needs_own_rack && member.rack != drained.rack) continue;
     if (member.name == name || member.state == ServerState::kDraining) {
       required_bytes += status ? status->used_bytes : 0;
     } else if (status) {
@@ -82,10 +98,11 @@ Status check_drain_space(net::HttpClient& http, etcd::KeyValueStore& etcd, const
     }
   }
   if (required_bytes <= free_bytes) return {};
-  return make_error(ErrorCode::kNoSpace,
-                    "draining {} needs {} bytes, and the other store nodes have {} free below seven eighths of their "
-                    "capacity: add a node, or delete data first",
-                    name, required_bytes, free_bytes);
+  return make_error(
+      ErrorCode::kNoSpace,
+      "draining {} needs {} bytes, and the nodes that can take them have {} free below seven eighths of their "
+      "capacity: add a node, or delete data first",
+      name, required_bytes, free_bytes);
 }
 
 Status check_drainable_codes(net::HttpClient& http, etcd::KeyValueStore& etcd, const std::string& name,

@@ -3,6 +3,7 @@
 // Membership changes by an operator. Each is idempotent; repair passes then move the data.
 
 #include "etcd/etcd_client.h"
+#include "store/cluster/fragment.h"
 
 namespace sparsefs::store {
 
@@ -12,7 +13,7 @@ Status drain_store_node(etcd::KeyValueStore& etcd, const std::string& name, size
 
 // Fails if the node is active, and its data would take the other nodes into the reserve of the hosts.
 Status check_drain_space(net::HttpClient& http, etcd::KeyValueStore& etcd, const std::string& name,
-                         const CallContext& context);
+                         ErasureScheme scheme, const CallContext& context);
 // Fails if the node is active and reports a chunk that needs every active node, so that its drain could not end.
 Status check_drainable_codes(net::HttpClient& http, etcd::KeyValueStore& etcd, const std::string& name,
                              const CallContext& context);

@@ -15,7 +15,7 @@ from support.maintenance_support import collect_garbage, flip_stored_bit, replac
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a bind mount needs root")
 def test_node_does_not_start_without_its_bind_mounted_disk(start_cluster, tmp_path):
-    cluster = start_cluster(stores=1, mounts=0, meta=1, maintenance=0)
+    cluster = start_cluster(stores=1, mounts=1, meta=1, maintenance=0)
     directory = get_data_directory(cluster, "store-0")
     cluster.kill("store-0")
     source = shutil.move(directory, tmp_path / "subdirectory")
@@ -136,6 +136,31 @@ def test_planned_change_leaves_the_reserve(start_cluster, change):
     assert all(node["available_bytes"] >= 5 * MIB for node in run_status(cluster)["store"] if node["name"] != "store-3")
 
 
+def test_drain_needs_space_in_its_own_rack(start_cluster):
+    config = {"store_node.capacity": "32MiB", "store_node.rack": "a", "store.parity_fragments": 1}
+    cluster = start_cluster(mounts=1, meta=1, maintenance=0, config=config | {"mount.chunk_size": "256KiB"})
+    names = [cluster.add_node("store", {"store_node.rack": "b"})["name"] for _ in range(2)]
+    cluster.restart("mount-0", is_cold=True)
+    publish_file(cluster.mounts[0] / "checkpoint", 30 * MIB)
+    assert "add a node" in cluster.run_with_config("nodes", "drain", names[0], check=False).stderr
+    cluster.run_with_config("nodes", "drain", "store-0")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rebuild of a removed node may use the reserve")
+def test_forced_removal_leaves_the_reserve(start_cluster):
+    config = {"store_node.capacity": "50MiB", "mount.chunk_size": "512KiB", "maintenance.repair_rate": 0}
+    cluster = start_cluster(
+        stores=4, mounts=1, meta=1, maintenance=0, backend="nodes", config=config | {"maintenance.interval": "1s"}
+    )
+    fill_nodes_evenly(cluster)
+    cluster.kill("store-3")
+    cluster.run_with_config("nodes", "remove", "store-3", "--force")
+    cluster.restart("store-0", "store-1", "store-2")  # Repair skips fragments that were just written.
+    cluster.add_node("maintenance")
+    wait_until(lambda: "repair rebuilt" in cluster.read_node_log("maintenance-0"), "the rebuild")
+    assert all(node["available_bytes"] >= 5 * MIB for node in run_status(cluster)["store"] if node["up"])
+
+
 @pytest.mark.xfail(strict=True, raises=OSError, reason="a chunk with no spare fragment may use the hosts' reserve")
 def test_rebuild_of_last_copies_leaves_space_for_a_save(start_cluster):
     config = {"store_node.capacity": "64MiB", "mount.chunk_size": "512KiB", "store.parity_fragments": 1}
@@ -162,10 +187,7 @@ def test_rebuild_uses_the_reserve_of_the_hosts(start_cluster, reason):
 
 
 @pytest.mark.skipif(os.geteuid() != 0 or not shutil.which("mkfs.btrfs"), reason="needs root and mkfs.btrfs")
-@pytest.mark.parametrize(
-    "has_old_index",
-    [False, pytest.param(True, marks=pytest.mark.xfail(raises=RuntimeError, reason="its blocks are copied on write"))],
-)
+@pytest.mark.parametrize("has_old_index", [False, True])
 def test_full_node_on_btrfs_is_swept(start_cluster, tmp_path, has_old_index):
     cluster = start_cluster(
         stores=1, mounts=1, meta=1, maintenance=0, backend="nodes", config={"mount.chunk_size": "512KiB"}

@@ -334,6 +334,20 @@ def test_full_store_keeps_drafts_while_a_killed_backup_retains_garbage(start_clu
     assert [entry["was_head"] for entry in cluster.get_log(directory / "model")] == [False, True]
 
 
+def test_restore_records_the_new_prefix_before_it_waits(start_s3_cluster, minio, prefix, tmp_path):
+    cluster = start_s3_cluster(mounts=1)
+    cluster.run_with_config("metadata", "delete-backup", take_backup(cluster, tmp_path / "backup"))
+    cluster.kill("mount-0", signal.SIGTERM)
+    copy_prefix(minio, prefix, f"{prefix}-moved")
+    lose_etcd_disks(cluster)
+    arguments = ["restore", "--config", cluster.config_path, tmp_path / "backup", f"--set=s3.prefix={prefix}-moved"]
+    with subprocess.Popen([cluster.binary, "metadata", *arguments], stderr=subprocess.PIPE, text=True) as restore:
+        is_waiting = any("has not confirmed a deletion" in line for line in restore.stderr)
+        restore.kill()
+    assert is_waiting
+    assert "is an outdated copy" in cluster.run_cluster_command("restart", "mount-0", check=False).stderr
+
+
 @pytest.mark.parametrize("is_retained", [False, True])
 def test_restore_waits_for_a_delayed_deletion_of_its_data(start_s3_cluster, proxy, tmp_path, is_retained):
     """A backup file that nothing retains may lose data to collection, but not after the restore has returned."""

@@ -56,7 +56,7 @@ TEST(ConfigTest, AcceptsByteOrderMarkCarriageReturnsAndUnquotedQuantities) {
 }
 
 TEST(ConfigTest, RewrittenFileKeepsTheDigitsOfANumber) {
-  for (const std::string name : {"2024.10", "2024.11", "0x10", "7"}) {
+  for (const std::string name : {"2024.10", "2024.11", "0.0001", "0x10", "7"}) {
     const std::string text = ConfigReader::parse("[test]\ncount = 8.0\npath = " + name, "file").value().format_toml();
     EXPECT_EQ(parse_options(text).value().path, "/etc/" + name);
     EXPECT_EQ(parse_options(text).value().count, 8u);
