@@ -9,9 +9,9 @@ The models that tested release 0.3.0 left these suspicions unconfirmed.
 | `--new-cluster` on a survivor with a new address keeps the old one | Fixed: `test_survivor_with_a_new_address_is_found_by_the_other_members` |
 | A kill during a learner's join needs an operator | Not in 16 runs, with kills of the leader or of all three members up to 1.5 s into the join |
 | An old `--new-cluster` request applies at a boot without a network | Not run. It is the open case of [survivors that cannot reach each other](bugs/status-accepts-two-recovered-clusters.md) |
-| A crash before a new cluster's first replicated entry leaves data on one member | Not run. No write has been confirmed by then |
+| A crash before a new cluster's first replicated entry leaves data on one member | Harmless in 8 runs that killed all three members while only one had a log: all served after their restart |
 | `status` does not list a metadata node that went back to 0.3.0, because its announcement stays | [Fixed](bugs/status-omits-outdated-metadata-nodes.md) |
-| `cluster down` misses a node that a second `deploy` moved to another machine | Not run |
+| `cluster down` misses a node that a second `deploy` moved to another machine | Not in two runs that took a store node and a mount off a machine: it stopped both |
 | A host that is listed several times can lose only its last store node | Not run |
 | Directories that were restored after a crash lengthen each later handover | Not run |
 | The helper aborts the connection if a dead mount takes over 10 s to exit | Not run |

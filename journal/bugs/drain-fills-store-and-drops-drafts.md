@@ -7,7 +7,7 @@ was closed under `commit=fsync` was lost with the drafts.
 
 **Cause.** Repair kept the [reserve of the hosts](rebuild-fills-store-and-drops-drafts.md) only while a node was missing.
 
-**Fix.** It also keeps it for an intact chunk that leaves a draining node or gets more parity. `nodes drain` refuses if the data
+**Fix.** It also keeps it for an intact chunk that leaves a draining node or gets more parity per byte; a first version also stopped a wider code that frees space. `nodes drain` refuses if the data
 cannot fit. If no rack is spare, it counts only the space in the node's own rack, which a first version missed.
 
 **Not chosen.** Keeping it for every move. In a store that is nearly full, that would stop the moves which restore the spread over racks, and

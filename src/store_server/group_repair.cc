@@ -42,9 +42,12 @@ bool must_keep_reserve(const store::PlacementMap& map, const store::RepairReques
   const auto is_draining = [&](const store::FragmentHolder& holder) {
     return map.members()[holder.node].state == store::ServerState::kDraining;
   };
-  if (redundancy.is_full() && (redundancy.layout.scheme.parity_fragments < request.scheme.parity_fragments ||
-                               std::ranges::any_of(holders, is_draining)))
-    return true;
+  const store::ErasureScheme stored = redundancy.layout.scheme;
+  const store::ErasureScheme target = request.scheme;
+  const bool needs_more_space =
+      stored.parity_fragments < target.parity_fragments &&
+      stored.parity_fragments * target.data_fragments < target.parity_fragments * stored.data_fragments;
+  if (redundancy.is_full() && (needs_more_space || std::ranges::any_of(holders, is_draining))) return true;
   return request.keeps_reserve && redundancy.intact_count > redundancy.layout.count_data_fragments();
 }
 

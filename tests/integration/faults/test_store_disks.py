@@ -136,6 +136,18 @@ def test_planned_change_leaves_the_reserve(start_cluster, change):
     assert all(node["available_bytes"] >= 5 * MIB for node in run_status(cluster)["store"] if node["name"] != "store-3")
 
 
+def test_rise_of_parity_that_takes_no_more_space_may_use_the_reserve(start_cluster):
+    config = {"store.parity_fragments": 1, "mount.chunk_size": "256KiB"}
+    config |= {"maintenance.interval": "1s", "maintenance.repair_rate": 0}
+    cluster = start_cluster(stores=2, mounts=1, meta=1, maintenance=0, backend="nodes", config=config)
+    publish_file(cluster.mounts[0] / "checkpoint", 57 * MIB)
+    cluster.restart("store-0", config={"store_node.capacity": "64MiB"})
+    cluster.add_node("store")
+    cluster.add_node("store")
+    cluster.add_node("maintenance", {"store.data_fragments": 2, "store.parity_fragments": 2})
+    wait_until(lambda: cluster.run_with_config("fsck", "--set=store.parity_fragments=2", check=False).returncode == 0)
+
+
 def test_drain_needs_space_in_its_own_rack(start_cluster):
     config = {"store_node.capacity": "32MiB", "store_node.rack": "a", "store.parity_fragments": 1}
     cluster = start_cluster(mounts=1, meta=1, maintenance=0, config=config | {"mount.chunk_size": "256KiB"})
