@@ -7,10 +7,10 @@ deleted the checkpoint before the last two.
 
 **Cause.** Revisions ranked by when they were replaced, also if that was before their file got the name.
 
-**Fix.** Such revisions rank last if they are unsynced and their file has a synced one. A file that was renamed to an unused name has no
-record of when, so its parts rank as before.
+**Open.** The manual said that retention keeps the revisions that had the name, and now states this rule.
 
-**Failed attempt.** The first rule applied to files that were never synced too, and the model of histories rejected it. Their revisions may
-be complete saves, as after `torch.save` and a rotation.
+**Failed attempts.** The first ranked every such revision last unless it was synced, and the model of histories rejected it. The second did so only
+for a file that has a synced revision. A model that tested it showed that `mv latest previous` then deleted complete, unsynced saves and kept
+older ones, so it was undone. Nothing that is stored tells such a save from a part.
 
-**Test.** `PartsOfATemporaryFileEvictNoRevisionThatHadTheName` in `metadata_test`.
+**Test.** `test_parts_of_a_temporary_file_evict_no_checkpoint`, an expected failure.

@@ -1,6 +1,5 @@
 #include "metadata/history/retention.h"
 
-#include <map>
 #include <ranges>
 #include <set>
 
@@ -47,25 +46,6 @@ Result<RetentionPolicy> update_retention(
   return make_policy(updated.keep_revisions, revision);
 }
 
-// Marks the parts of a temporary file: the unsynced entries that were replaced before a rename gave their file the
-// name. In a file that was never synced, nothing tells such a part from a complete save.
-std::vector<bool> mark_partial_saves(std::span<const HistoryEntry> history) {
-  std::map<InodeId, etcd::Sequence> end_by_file;  // When each file lost the name.
-  std::set<InodeId> synced_files;
-  for (const HistoryEntry& entry : history | std::views::filter(&HistoryEntry::was_head)) {
-    if (entry.head.is_synced) synced_files.insert(entry.inode_id);
-    etcd::Sequence& end = end_by_file[entry.inode_id];
-    end = std::max(end, entry.end_sequence == 0 ? std::numeric_limits<etcd::Sequence>::max() : entry.end_sequence);
-  }
-  const auto renames = end_by_file | std::views::values | std::ranges::to<std::set>();
-  return history | std::views::transform([&](const HistoryEntry& entry) {
-           const auto next_rename = renames.lower_bound(entry.end_sequence);
-           return entry.end_sequence != 0 && !entry.head.is_synced && synced_files.contains(entry.inode_id) &&
-                  *next_rename < end_by_file.at(entry.inode_id);
-         }) |
-         std::ranges::to<std::vector>();
-}
-
 }  // namespace
 
 Status validate_keep_revisions(uint64_t keep_revisions, std::string_view name) {
@@ -83,11 +63,9 @@ RetentionPolicy apply_file_policy(RetentionPolicy cluster_retention, const Polic
 std::vector<size_t> rank_entries(std::span<const HistoryEntry> history) {
   auto indexes = std::views::iota(size_t{0}, history.size()) | std::ranges::to<std::vector>();
   const size_t head_index = std::ranges::find_if(history, &HistoryEntry::was_head) - history.begin();
-  const std::vector<bool> is_partial_save = mark_partial_saves(history);
   const auto get_recency = [&](size_t index) {
     const HistoryEntry& entry = history[index];
-    return std::tuple(index == head_index, !is_partial_save[index], std::max(entry.end_sequence, entry.head.sequence),
-                      entry.head.sequence);
+    return std::tuple(index == head_index, std::max(entry.end_sequence, entry.head.sequence), entry.head.sequence);
   };
   std::ranges::stable_sort(indexes, std::greater(), get_recency);
   auto unplaced = indexes.begin() + (head_index < history.size() ? 1 : 0);

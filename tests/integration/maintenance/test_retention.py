@@ -3,6 +3,8 @@
 import json
 import os
 
+import pytest
+
 from harness.cluster import wait_until
 from support.maintenance_support import assert_committed, collect_garbage, measure_stored_bytes, replace_file, run_fsck
 
@@ -64,3 +66,18 @@ def test_name_of_a_trimmed_file_is_reported_as_data(start_cluster):
     for contents in (b"1", b"2"):
         path.write_bytes(contents)
     assert collect_garbage(cluster, "--keep", 1)["trimmed_files"][0]["path"].endswith('"\n')
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a renamed file's revisions count for its new name")
+def test_parts_of_a_temporary_file_evict_no_checkpoint(start_cluster):
+    cluster = start_cluster(meta=1, stores=1, mounts=1)
+    cluster.run_with_config("retention", "--keep", "3")
+    path, temporary_path = (cluster.mounts[0] / name for name in ("model", "temporary"))
+    path.write_bytes(b"checkpoint")
+    for part in (b"x", b"y"):
+        for _ in range(4):
+            with temporary_path.open("ab") as file:
+                file.write(part)
+        temporary_path.replace(path)
+    cluster.run_with_config("gc")
+    assert [entry["size"] for entry in cluster.get_log(path)] == [4, 4, len(b"checkpoint")]
