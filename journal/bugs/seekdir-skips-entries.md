@@ -1,4 +1,4 @@
-# `seekdir` skips entries after a removal (open)
+# `seekdir` skips entries after a removal
 
 **Found by.** A model that tested release 0.3.0 suspected it, and another reproduced it.
 
@@ -6,7 +6,7 @@
 
 **Cause.** An offset is an index, and a seek to before the current page lists the directory again and counts.
 
-**Fix.** None was built. A handle would have to keep the name of each offset that it has returned, within a bound.
+**Fix.** A handle keeps the names that it has returned, and serves a backward seek from them. All handles share 32 MiB. Beyond that, or
+after a handover, the seek counts again only if the directory is unchanged, and otherwise gives `ESTALE`.
 
-**Test.** `test_seekdir_returns_to_its_entry_after_an_earlier_one_was_removed` in
-`tests/integration/semantics/test_stale_descriptors.py`, an expected failure.
+**Test.** `test_seekdir_returns_to_its_entry_after_an_earlier_one_was_removed`.

@@ -171,7 +171,8 @@ struct StateCodec<vfs::FileHandle> {
   }
 };
 
-// Not carried: prefetch_ is read again, and the next page sets page_memory_ and is_over_limit_.
+// Not carried: prefetch_ is read again, and the next page sets page_memory_ and is_over_limit_. Without
+// listed_entries_, a seek needs an unchanged directory.
 template <>
 struct StateCodec<vfs::DirectoryHandle> {
   using DirectoryHandle = vfs::DirectoryHandle;
@@ -192,6 +193,7 @@ struct StateCodec<vfs::DirectoryHandle> {
     TRANSFER_MEMBER(last_name_);
     TRANSFER_MEMBER(fetch_time_);
     TRANSFER_MEMBER(change_count_);
+    TRANSFER_MEMBER(listing_ctime_);
   }
 };
 

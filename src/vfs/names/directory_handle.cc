@@ -19,6 +19,14 @@ uint64_t estimate_memory(const std::vector<metadata::DirectoryEntry>& page) {
   return byte_count;
 }
 
+// The kernel counts no lookup for such an entry.
+InodeDescription describe_type(InodeId inode_id, uint32_t mode) {
+  InodeDescription description;
+  description.attributes.st_ino = inode_id;
+  description.attributes.st_mode = mode;
+  return description;
+}
+
 }  // namespace
 
 DirectoryHandle::DirectoryHandle(const Environment& environment, InodeTable& inodes, HistoryView& history,
@@ -35,13 +43,25 @@ DirectoryHandle::DirectoryHandle(const Environment& environment, InodeTable& ino
 
 Status DirectoryHandle::list_entries(uint64_t first_index, DirectoryOutput& output, const Caller& caller) {
   MutexLock lock(mutex_);
-  // A reply stays within one page. The kernel may use only part of it, and asks for the rest again.
+  if (first_index == 0) {
+    listed_entries_.clear();
+    listing_ctime_ = inodes_.get_inode(*get_node()).ctime;
+  }
   uint64_t index = first_index;
+  for (; index < page_index_; ++index) {
+    const ListedEntries::Entry* entry = listed_entries_.find_entry(index);
+    if (entry == nullptr) break;
+    if (!output.has_capacity(entry->name)) return {};
+    output.append_entry(entry->name, describe_type(entry->inode_id, entry->mode), index + 1);
+  }
+  if (index > first_index) return {};
+  // A reply stays within one page. The kernel may use only part of it, and asks for the rest again.
   for (; index == first_index || index < page_index_ + page_.size(); ++index) {
     const metadata::DirectoryEntry* entry = TRY(seek_entry(index, caller));
     if (entry == nullptr || !output.has_capacity(entry->name)) break;
     const bool counts_as_lookup = output.includes_attributes() && index >= kDotEntryCount;
     output.append_entry(entry->name, describe_entry(*entry, counts_as_lookup), index + 1);
+    listed_entries_.add_entry(index, {entry->name, entry->inode.id, entry->inode.mode});
   }
   if (is_over_limit_) trim_page(first_index, index);
   return {};
@@ -49,6 +69,7 @@ Status DirectoryHandle::list_entries(uint64_t first_index, DirectoryOutput& outp
 
 Result<const metadata::DirectoryEntry*> DirectoryHandle::seek_entry(uint64_t index, const Caller& caller) {
   if (index == 0 || index < page_index_) {
+    if (index > kDotEntryCount) TRY(check_unchanged(caller));
     page_.clear();
     page_index_ = 0;
     is_at_end_ = false;
@@ -60,6 +81,14 @@ Result<const metadata::DirectoryEntry*> DirectoryHandle::seek_entry(uint64_t ind
     TRY(fetch_next_page(caller));
   }
   return &page_[index - page_index_];
+}
+
+Status DirectoryHandle::check_unchanged(const Caller& caller) {
+  if (get_node()->is_virtual()) return {};
+  const Inode current = TRY(directory_tree_.get_inode(inode_.id, contexts_.make_caller_context(caller.stop_token)));
+  if (current.ctime == listing_ctime_) return {};
+  return make_error(ErrorCode::kStale, "directory {} has changed, and its handle no longer has its earlier entries",
+                    inode_.id);
 }
 
 Status DirectoryHandle::fetch_next_page(const Caller& caller) {
@@ -143,10 +172,7 @@ InodeDescription DirectoryHandle::describe_entry(const metadata::DirectoryEntry&
         inodes_.get_names().lookup_listed_name({inode_.id, entry.name}, entry.inode, fetch_time_, change_count_);
     if (description) return *description;
   }
-  InodeDescription description;
-  description.attributes.st_ino = entry.inode.id;
-  description.attributes.st_mode = entry.inode.mode;
-  return description;
+  return describe_type(entry.inode.id, entry.inode.mode);
 }
 
 }  // namespace sparsefs::vfs

@@ -4,6 +4,7 @@
 #include "vfs/control/history_view.h"
 #include "vfs/inode/handle.h"
 #include "vfs/inode/memory_reservation.h"
+#include "vfs/names/listed_entries.h"
 
 namespace sparsefs::vfs {
 
@@ -38,6 +39,8 @@ class DirectoryHandle : public Handle {
 
   // Returns null at the end of the directory.
   Result<const metadata::DirectoryEntry*> seek_entry(uint64_t index, const Caller& caller) REQUIRES(mutex_);
+  // Fails with kStale if a new listing may give the entries other indexes.
+  Status check_unchanged(const Caller& caller) REQUIRES(mutex_);
   Status fetch_next_page(const Caller& caller) REQUIRES(mutex_);
   // Drops all but the names and types of the entries from `first_index` to before `end_index`.
   void trim_page(uint64_t first_index, uint64_t end_index) REQUIRES(mutex_);
@@ -60,6 +63,8 @@ class DirectoryHandle : public Handle {
   std::optional<Prefetch> prefetch_ GUARDED_BY(mutex_);
   SteadyClock::time_point fetch_time_ GUARDED_BY(mutex_);
   uint64_t change_count_ GUARDED_BY(mutex_) = 0;
+  ListedEntries listed_entries_ GUARDED_BY(mutex_);
+  Timestamp listing_ctime_ GUARDED_BY(mutex_) = inode_.ctime;  // Of the directory, from before the first entry.
   MemoryReservation page_memory_ GUARDED_BY(mutex_);
   bool is_over_limit_ GUARDED_BY(mutex_) = false;  // The page has no reservation, and must not outlast the request.
 };
