@@ -4,8 +4,8 @@ Models that tested release 0.3.0 suspected these faults. Another ran one case of
 
 | Suspicion | Result |
 |---|---|
-| `seekdir` skips entries | [Reproduced, open](bugs/seekdir-skips-entries.md) |
-| Two hosts both remove an open file | [Reproduced, open](bugs/two-hosts-unlink-one-open-file.md) |
+| `seekdir` skips entries | [Reproduced and fixed](bugs/seekdir-skips-entries.md) |
+| Two hosts both remove an open file | [Reproduced and fixed](bugs/two-hosts-unlink-one-open-file.md) |
 | `link` beside a reader gives `ESTALE` | [Reproduced, open](bugs/link-beside-reader-gives-estale.md) |
 | A lock holder commits after a crash of its mount | [Reproduced, open](bugs/crash-forgets-lost-lock.md) |
 | The commit to a rotated and removed log replaces the new log | Reproduced. It is the documented rule for a file that has lost its name, and the new log's bytes stay in the history |

@@ -2,7 +2,7 @@
 
 A triage of release 0.3.0, from reading alone, judged 16 losses and wrong answers to be impossible to fix, or no faults. A model
 that had written neither the code nor that triage tried to refute each. It read the source of Linux 6.12.124, and ran the cases
-marked *reproduced* once each, on two mounts of 829eef6. The rest is argument. **None of the suggested fixes was built.**
+marked *reproduced* once each, on two mounts of 829eef6. The rest is argument.
 
 Most proofs have one form: two programs send the mount the same requests and need opposite results. Such a proof fails where the
 mount could learn more, as from `/proc`.
@@ -32,16 +32,8 @@ The tests are in `tests/integration/semantics/test_ambiguous_closes.py` unless a
 
 ### A hard-linked file keeps a policy
 
-The claim was that one inode in two directories has no single right policy. But the key also stays where only one is possible.
-Link a file into a directory with `commit=fsync`, and remove that link. The file has one name, in a directory that never had a
-policy, yet `cp` over it exits with 0 and publishes nothing (reproduced). The same happens if both names are in one directory that
-returns to `commit=inherit` (reproduced; with one name, `cp` publishes). `cp -al` and `rsync --link-dest` make such links.
-
-`compute_inherited_policy` only adds keys while a file has several links, and an unlink does not know the remaining name. A fix
-stores the directories of a linked file in its inode, and computes the policy from them. A smaller one covers the first case: a
-writable open of a file with one link applies its directory's policy. Until then, assign `commit=close` by name.
-
-Test: `test_removed_hard_link_leaves_no_policy`.
+The claim was that one inode in two directories has no single right policy. But the key also stayed where only one is possible.
+See [the fix](bugs/removed-hard-link-keeps-policy.md).
 
 ### A killed writer is committed
 
@@ -81,12 +73,7 @@ Test: `test_killed_worker_keeps_a_synced_head_whose_pages_its_parent_read`.
 Directories stand: `fuse_dir_operations` has neither `lock` nor `flock`, so the kernel grants the lock itself, and the mount cannot
 even refuse it.
 
-The rule for names is the mount's own guess. Two hosts both got a one-byte `lockf` on `imdb-lock`, with no database near it
-(reproduced; `other-lock` excluded). The triage proposed to require the sibling data file. That alone is wrong for a new database, since
-`mdb_env_open` locks before it creates that file. But the doubt has a safe side: exclude across hosts unless the sibling has LMDB's
-magic number. The creator of a database would then block other hosts until it closes.
-
-Test: `test_mutex_with_the_name_of_a_reader_table_excludes_across_hosts` in `test_range_locks.py`.
+The rule for LMDB's names is the mount's own guess, and was [narrowed](bugs/mutex-with-reader-table-name.md).
 
 ### Reduced redundancy
 

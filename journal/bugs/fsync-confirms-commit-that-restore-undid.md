@@ -7,8 +7,10 @@ succeeded, and put an empty file over a checkpoint.
 
 **Cause.** An `fsync` with nothing new did not check its base. A missing history entry counted as trimmed.
 
-**Fix.** If the pin of this host's last commit cannot be renewed, `fsync` reads the head. It gives `EIO` if that key was
+**Fix.** If the pin of the file's base cannot be renewed, `fsync` reads the head. It gives `EIO` if that key was
 created after the commit, or is gone. So does a fenced host's `fsync` of a file that another host has removed.
+
+**Mistake.** The first fix checked only commits of the same open. A model that tested it closed and reopened the file.
 
 **Limit.** The loss of commits since the backup stays. A repeated `fsync` sends no request, and so succeeds until the
 mount's next heartbeat. A `close` with nothing new does not check.

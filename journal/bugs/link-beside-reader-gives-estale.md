@@ -6,7 +6,8 @@
 
 **Cause.** The name resolves to the open file, whose inode is gone.
 
-**Fix.** None was built. A link to the replacement would need its own permission check.
+**Failed attempt.** The link took the replacement if the thread had just found the open file by name. But the lookups of the second path
+replace that record. Without it, a link through `/proc/self/fd` sends the same request, and would get the wrong file.
 
 **Test.** `test_name_that_another_host_has_replaced_is_linked_beside_a_reader` in
 `tests/integration/semantics/test_stale_descriptors.py`, an expected failure.

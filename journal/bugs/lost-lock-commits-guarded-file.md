@@ -21,9 +21,8 @@ measured. While a host holds such a lock, each writable open and rename reads th
 look like an earlier holder. A worker thread's `flock` guarded nothing. And a lock guarded the files of all threads and children,
 so a background save could get `ESTALE`; it now guards those of the locking thread, and of processes started under it.
 
-**Still open.** Files that a pool of older threads or processes opens for the holder. And this order: the next holder reads the file and closes it, the late commit arrives, and that holder then writes through a new open or a
-rename. Its calls are those of a holder that read after the late commit, or that never reads. Refusing the late commit itself is
-the second row below.
+**Still open.** Files that a pool of older threads or processes opens for the holder. A next holder that has read the file before
+the late commit is covered by [a later fix](reader-loses-update-under-lock-file.md).
 
 **Rejected.** These guess from one holder alone. They were worked through, and not built.
 
@@ -33,5 +32,4 @@ the second row below.
 | Their commits need the lock's key | After one long pause, a job that holds a lock for its lifetime can never save again |
 | Their commits need their base | Misses a rewrite, a rename, and a next holder that commits last. The same rule gave [`ESTALE` to readers of LMDB](lmdb-reader-makes-other-commits-stale.md) |
 
-**Tests.** `tests/integration/semantics/test_guarded_files.py`. Its expected failure is
-`test_next_holder_that_has_read_through_another_open_keeps_a_late_commit`.
+**Tests.** `tests/integration/semantics/test_guarded_files.py`. Its expected failure is `test_lock_guards_a_file_that_a_pool_opens`.

@@ -9,8 +9,9 @@ a handle that was opened before another host set the bit. The mount is `nosuid`,
 
 **Fix.** `restore` by a user other than root first clears the bits of the stored mode.
 
-**Still open.** The write. A read from etcd does not fit into each write. The commit could clear the bits, but would have to
-tell a `chmod` that followed the writes, as in `install`, from one that preceded them. That was not attempted.
+A flush by a writer who is neither root nor the owner first reads the stored mode, and clears the bits. That costs such a flush one
+read of etcd. It also clears a bit that was set between the write and the flush.
 
-**Tests.** `test_restore_by_another_user_clears_set_id_bits`, and the expected failure
-`test_write_clears_a_set_id_bit_that_another_host_has_set`.
+**Limit.** That read is not part of the commit, and is skipped if etcd does not answer within a second.
+
+**Tests.** `test_restore_by_another_user_clears_set_id_bits` and `test_write_clears_a_set_id_bit_that_another_host_has_set`.

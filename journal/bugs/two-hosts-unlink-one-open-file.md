@@ -6,7 +6,7 @@
 
 **Cause.** An open file keeps its name on its host, so the second `unlink` removes only that.
 
-**Fix.** None was built. `ENOENT` would fail `rm` of a name that the host still shows.
+**Fix.** The second `unlink` gives `ENOENT`, as on a local disk, and the host drops the name. So a plain `rm` of such a name now fails;
+`rm -f` does not.
 
-**Test.** `test_only_one_of_two_hosts_removes_a_file_that_both_have_open` in
-`tests/integration/semantics/test_stale_descriptors.py`, an expected failure.
+**Test.** `test_only_one_of_two_hosts_removes_a_file_that_both_have_open`.

@@ -179,7 +179,7 @@ class Committer {
            (request_.kind == CommitKind::kBackground || request_.conflict != ConflictPolicy::kReplace);
   }
   bool is_guarded() const {
-    return !request_.is_draft && request_.conflict != ConflictPolicy::kAppend && !request_.guard_locks.empty() &&
+    return !request_.is_draft && !request_.guard_locks.empty() &&
            etcd_.get_format_version() >= kMinGuardLockFormatVersion;
   }
   // Equal contents are no conflict for a policy, as when two hosts truncate one lock file.
@@ -330,7 +330,7 @@ class Committer {
   }
 
   Result<CommitTarget> check_guard_locks(CommitTarget target) {
-    if (!is_guarded()) return target;
+    if (!is_guarded() || request_.conflict == ConflictPolicy::kAppend) return target;  // An append replaces nothing.
     etcd::Transaction read;
     const auto head_key = read.add_get({keys::format_head(target.inode_id)});
     const auto result = TRY(etcd_.execute(read, context_));

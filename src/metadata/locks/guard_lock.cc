@@ -17,11 +17,12 @@ bool has_later_grant(std::span<const GuardLock> locks, std::span<const GuardLock
 
 bool replaces_guarded_update(std::span<const GuardLock> locks, const Head& head, bool is_head_the_base) {
   const auto precedes_head = [&](const GuardLock& lock) {
-    return lock.grant_sequence < head.sequence &&
+    const bool is_unread = lock.read_sequence != 0 && lock.read_sequence < head.sequence;
+    return (is_unread || (!is_head_the_base && lock.grant_sequence < head.sequence)) &&
            std::ranges::contains(head.guard_locks, lock.name_hash, &GuardLock::name_hash) &&
            !std::ranges::contains(head.guard_locks, lock);
   };
-  return has_later_grant(head.guard_locks, locks) || (!is_head_the_base && std::ranges::any_of(locks, precedes_head));
+  return has_later_grant(head.guard_locks, locks) || std::ranges::any_of(locks, precedes_head);
 }
 
 }  // namespace sparsefs::metadata

@@ -16,6 +16,8 @@ struct GuardLock {
   etcd::Sequence grant_sequence = 0;
   uint64_t inode_id = 0;
   bool has_ended = false;  // This host has released the grant, or knows that it is lost. Not stored.
+  etcd::Sequence read_sequence =
+      0;  // The commit of the guarded file that the update is derived from, or 0. Not stored.
 
   bool operator==(const GuardLock& other) const {
     return grant_sequence == other.grant_sequence && inode_id == other.inode_id;
@@ -29,7 +31,7 @@ bool has_later_grant(std::span<const GuardLock> locks, std::span<const GuardLock
 struct Head;
 
 // Whether a commit under `locks` would drop another holder's update if it replaced `head`: that of a later holder, or
-// that of an earlier one which arrived after the grant, unless the commit builds on it.
+// that of an earlier one which the holder has not read, or which arrived after the grant and is not the base.
 bool replaces_guarded_update(std::span<const GuardLock> locks, const Head& head, bool is_head_the_base);
 
 }  // namespace sparsefs::metadata

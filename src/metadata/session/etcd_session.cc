@@ -135,7 +135,7 @@ class EtcdSession final : public TransferableSession {
     if (Status status = has_entry ? Status() : renew_pin(pin, context); !has_error_code(status, ErrorCode::kFenced))
       TRY(status);
     const BasePinState state = pin.get_state();
-    if (!state.is_lost || state.last_commit_id.empty()) return {};
+    if (!state.is_lost || state.history_key.empty()) return {};
     return check_commit_not_undone(etcd_, state.inode_id, state.head.sequence, context);
   }
 

@@ -61,7 +61,13 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
     request.lock_key = request.requires_no_write_lock ? "" : open.lock_key;
     if (request.requires_no_write_lock && request.conflict == metadata::ConflictPolicy::kReplace)
       request.conflict = metadata::ConflictPolicy::kRefuse;
-    request.guard_locks = file_locks_.get_guard_locks().refresh_locks(open.guard_locks);
+    GuardLockTable& guards = file_locks_.get_guard_locks();
+    request.guard_locks = guards.add_read_sequences(guards.refresh_locks(open.guard_locks), state.last_name);
+    for (metadata::GuardLock& lock : request.guard_locks) {
+      // An append keeps every byte of its base.
+      if (lock.read_sequence == 0 && request.is_append && state.inode.head.revision.size > 0)
+        lock.read_sequence = state.inode.head.get_order();
+    }
     request.fallback_permissions = state.get_authorized_permissions();
     if (open.file) request.mtime = open.file->get_state().commit_mtime;
     // The truncation of a lock file must not reach the next holder's file.

@@ -25,7 +25,10 @@ Inode NameBindings::find_bound_inode(const EntryName& name) {
 EntryName NameBindings::get_commit_name(KernelInode& node) {
   MutexLock lock(table_.mutex);
   const std::vector<EntryName> names = table_.index.get_names().list_names(node, NameUse::kWriting);
-  return names.empty() ? EntryName{} : names.front();
+  if (!names.empty()) return names.front();
+  const InodeState& state = table_.access_state(node);
+  const bool has_moved = state.last_name != state.open.bypassed_name;
+  return has_moved || state.is_unlinked || state.open.is_locked_after_removal ? EntryName{} : state.open.bypassed_name;
 }
 
 InodeDescription NameBindings::lookup_name(const EntryName& name, const Inode& inode,
@@ -139,6 +142,7 @@ Status NameBindings::record_unlink(const EntryName& name, const Result<Inode>& r
   const bool is_only_local = has_error_code(removed, ErrorCode::kNotFound) && table_.index.find_by_open_name(name);
   table_.index.record_removal(name, is_only_local ? std::nullopt : std::optional(TRY(removed)), table_.clock.now());
   record_entry_change(name);
+  TRY(removed);  // Only one of several hosts may succeed, since an unlink can claim a file.
   return {};
 }
 

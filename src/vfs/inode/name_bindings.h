@@ -56,7 +56,8 @@ class NameBindings {
   void unbind_node(KernelInode& node) EXCLUDES(table_.mutex);
   // After a creation, the removal of a directory, or any change whose outcome is unknown.
   void record_name_change(const EntryName& name) EXCLUDES(table_.mutex);
-  // `removed` is the result of the unlink in the metadata. Its kNotFound is no failure if an open node has `name`.
+  // `removed` is the result of the unlink in the metadata. Returns its error. After kNotFound, an open node loses
+  // `name` all the same.
   Status record_unlink(const EntryName& name, const Result<Inode>& removed) EXCLUDES(table_.mutex);
   void record_rename(const EntryName& source, const EntryName& target, metadata::RenameMode mode,
                      const metadata::RenameResult& result) EXCLUDES(table_.mutex);

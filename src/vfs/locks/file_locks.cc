@@ -180,7 +180,7 @@ Result<std::optional<FileLock>> FileLocks::find_conflict(FileHandle& handle, con
 }
 
 void FileLocks::add_handle(FileHandle& handle) {
-  if (!is_open_for_writing(handle.get_open_flags())) return;
+  if (!is_open_for_writing(handle.get_open_flags())) return guard_locks_.add_read_only_handle(handle);
   if (const std::optional<ProcessTime> grant_time = guard_locks_.add_writable_handle(handle)) {
     committer_.get_discards().record_lock_holder(inodes_.get_inode(*handle.get_node()).id,
                                                  handle.get_opener().thread_id, *grant_time);

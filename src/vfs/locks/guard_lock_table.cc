@@ -9,7 +9,8 @@
 namespace sparsefs::vfs {
 namespace {
 
-constexpr size_t kMaxHolderCount = 4096;  // Of one grant, which processes with different ranges can share.
+constexpr size_t kMaxHolderCount = 4096;    // Of one grant, which processes with different ranges can share.
+constexpr size_t kMaxReadNameCount = 4096;  // Of one grant.
 
 uint64_t hash_name(const EntryName& name) {
   return std::hash<Hash>()(compute_hash({as_byte_span(std::to_string(name.parent) + "/" + name.name)}));
@@ -69,6 +70,36 @@ std::optional<ProcessTime> GuardLockTable::add_writable_handle(const FileHandle&
   }
   inodes_.get_locks().set_guard_locks(*node, std::move(locks));
   return first_grant_time;
+}
+
+void GuardLockTable::add_read_only_handle(const FileHandle& handle) {
+  KernelInode& node = *handle.get_node();
+  if (node.is_virtual()) return;
+  const std::vector<metadata::GuardLock> held_locks = list_held_locks(handle.get_opener().thread_id);
+  if (held_locks.empty()) return;
+  const bool reads_next_commit = may_have_changes(node);
+  const InodeState state = inodes_.get_state(node);
+  const uint64_t name_hash = hash_name(state.last_name);
+  MutexLock lock(mutex_);
+  for (Grant& grant : grants_ | std::views::values) {
+    if (!std::ranges::contains(held_locks, grant.lock)) continue;
+    grant.read_sequences.erase(name_hash);
+    if (!reads_next_commit && grant.read_sequences.size() < kMaxReadNameCount)
+      grant.read_sequences[name_hash] = state.inode.head.get_order();
+  }
+}
+
+std::vector<metadata::GuardLock> GuardLockTable::add_read_sequences(std::vector<metadata::GuardLock> locks,
+                                                                    const EntryName& name) {
+  MutexLock lock(mutex_);
+  for (metadata::GuardLock& guard_lock : locks) {
+    const auto grant = grants_.find(guard_lock.inode_id);
+    if (grant == grants_.end() || grant->second.lock != guard_lock) continue;
+    const auto& sequences = grant->second.read_sequences;
+    if (const auto read = sequences.find(hash_name(name)); read != sequences.end())
+      guard_lock.read_sequence = read->second;
+  }
+  return locks;
 }
 
 void GuardLockTable::record_commit(KernelInode& node) {

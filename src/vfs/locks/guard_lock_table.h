@@ -26,6 +26,10 @@ class GuardLockTable {
 
   // Returns when the first of the opener's locks was granted, or nothing if it holds none.
   std::optional<ProcessTime> add_writable_handle(const FileHandle& handle) EXCLUDES(mutex_);
+  void add_read_only_handle(const FileHandle& handle) EXCLUDES(mutex_);
+  // Returns `locks`, each with the commit that its holder last opened for reading as `name`.
+  std::vector<metadata::GuardLock> add_read_sequences(std::vector<metadata::GuardLock> locks, const EntryName& name)
+      EXCLUDES(mutex_);
   void record_commit(KernelInode& node) EXCLUDES(mutex_);
   // Returns `locks` with the present value of `has_ended`.
   std::vector<metadata::GuardLock> refresh_locks(std::vector<metadata::GuardLock> locks) EXCLUDES(mutex_);
@@ -43,6 +47,7 @@ class GuardLockTable {
     std::set<ThreadId> thread_ids;
     std::set<ProcessId> process_ids;
     std::set<KernelInodePointer> guarded_nodes;
+    std::map<uint64_t, etcd::Sequence> read_sequences;  // By the hash of a name.
   };
 
   void drop_released_locks(KernelInode& node) REQUIRES(mutex_);

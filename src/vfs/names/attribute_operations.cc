@@ -145,6 +145,17 @@ Status AttributeOperations::clear_set_id_bits(KernelInode& node, const Caller& c
   return {};
 }
 
+void AttributeOperations::clear_stored_set_id_bits(const FileHandle& handle, const Caller& caller) {
+  KernelInode& node = *handle.get_node();
+  const Inode cached = inodes_.get_inode(node);
+  const uint32_t uid = handle.get_opener().uid;
+  if (uid == 0 || uid == cached.uid || !handle.get_file()->get_state().is_dirty) return;
+  const CallContext context = contexts_.make_caller_context(caller.stop_token).with_timeout(options_.cache_timeout);
+  if (!fetch_attributes(node, context) || metadata::get_cleared_set_id_bits(inodes_.get_inode(node).mode) == 0) return;
+  std::ignore = store_change(node, std::nullopt, {.clears_set_id_bits = true}, caller, context);
+  kernel_cache_.invalidate_attributes(node);
+}
+
 Status AttributeOperations::refresh_view_directory(KernelInode& node, const CallContext& context) {
   if (!inodes_.has_cached_attributes(node, options_.cache_timeout)) TRY(fetch_attributes(node, context));
   // The revisions of a replaced file outlive its inode, whose last mode this host may not have seen.

@@ -97,9 +97,13 @@ Status NameOperations::rename_entry(const EntryName& source, const EntryName& ta
   const CallContext context = contexts_.make_caller_context(caller.stop_token);
   const auto change = TRY(name_locks_.begin_change({source, target}, context));
   const metadata::RemovalCheck check_permission = PermissionChecker(processes_, caller).make_removal_check();
+  const bool has_read_target = std::ranges::any_of(held_locks, &metadata::GuardLock::read_sequence);
+  const InodeId source_id = has_read_target ? TRY(directory_tree_.lookup(source, context)).id : 0;
   const metadata::RemovalCheck check_locks_and_permission = [&](const Inode& directory, const Inode& inode) -> Status {
-    if (metadata::has_later_grant(inode.head.guard_locks, held_locks)) {
-      return make_error(ErrorCode::kStale, "a later holder of the caller's lock file has changed inode {}", inode.id);
+    const bool is_target = inode.id != source_id && source_id != 0;
+    if (is_target ? metadata::replaces_guarded_update(held_locks, inode.head, /*is_head_the_base=*/true)
+                  : metadata::has_later_grant(inode.head.guard_locks, held_locks)) {
+      return make_error(ErrorCode::kStale, "another holder of the caller's lock file has changed inode {}", inode.id);
     }
     return check_permission ? check_permission(directory, inode) : Status();
   };

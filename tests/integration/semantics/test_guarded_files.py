@@ -86,16 +86,62 @@ def test_next_holder_does_not_replace_a_commit_that_followed_the_unlock(testbed)
     testbed.assert_head(b"1", "counter")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mount does not know what a holder has read")
-def test_next_holder_that_has_read_through_another_open_keeps_a_late_commit(testbed):
+@pytest.mark.parametrize("update_counter", UPDATE_FUNCTIONS)
+def test_next_holder_that_has_read_through_another_open_keeps_a_late_commit(testbed, update_counter):
     create_files(testbed)
     file = unlock_before_close(testbed)
-    with contextlib.suppress(OSError):
+    with hold_lock(testbed.remote):
+        assert (testbed.remote / "counter").read_bytes() == b"0"
+        file.close()
+        with expect_errno(errno.ESTALE):
+            update_counter(testbed.remote, b"x")
+    testbed.assert_head(b"1", "counter")
+
+
+@pytest.mark.parametrize("update_counter", UPDATE_FUNCTIONS)
+def test_holder_beside_an_unrelated_reader_keeps_the_previous_update(testbed, update_counter):
+    create_files(testbed)
+    with (testbed.local / "counter").open("rb"):
         with hold_lock(testbed.remote):
-            value = int((testbed.remote / "counter").read_bytes())
-            file.close()
-            replace_counter(testbed.remote, b"%d" % (value + 1))
-        testbed.assert_head(b"2", "counter")
+            update_counter(testbed.remote, b"1")
+        with hold_lock(testbed.local):
+            assert (testbed.local / "counter").read_bytes() == b"0"
+            with expect_errno(errno.ESTALE):
+                update_counter(testbed.local, b"x")
+        testbed.assert_head(b"1", "counter")
+        with hold_lock(testbed.local):
+            rewrite_counter(testbed.local, b"not derived from a read")
+    testbed.assert_head(b"not derived from a read", "counter")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a read-only open counts as a read")
+def test_holder_that_reads_and_empties_one_descriptor_keeps_the_previous_update(testbed):
+    create_files(testbed)
+    with (testbed.local / "counter").open("rb"):
+        with hold_lock(testbed.remote):
+            edit_counter(testbed.remote, b"1")
+        with (
+            contextlib.suppress(OSError),
+            hold_lock(testbed.local),
+            (testbed.local / "counter").open("r+b", buffering=0) as file,
+        ):
+            value = file.read()
+            file.truncate(0)
+            os.pwrite(file.fileno(), value + b"+", 0)
+    assert (testbed.remote / "counter").read_bytes().startswith(b"1")
+
+
+def test_late_rewrite_does_not_replace_the_row_of_the_next_holder(testbed):
+    testbed.cluster.run("policy", "set", testbed.remote / "", "conflict=append")
+    create_files(testbed)
+    with hold_lock(testbed.local):
+        file = testbed.open_file(testbed.local / "counter", os.O_WRONLY | os.O_TRUNC)
+        file.write(0, b"1")
+    with hold_lock(testbed.remote), (testbed.remote / "counter").open("ab") as log:
+        log.write(b"2")
+    with expect_errno(errno.ESTALE):
+        file.close()
+    testbed.assert_head(b"02", "counter")
 
 
 def test_host_that_lost_the_lock_does_not_replace_the_next_update(testbed):
@@ -203,3 +249,16 @@ def test_holders_of_two_files_with_one_name_write_in_turn(testbed):
                 update_counter(testbed.remote, b"1")
                 update_counter(testbed.local, b"2")
     testbed.assert_head(b"2", "counter")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="another thread may be doing unrelated work")
+def test_lock_guards_a_file_that_a_pool_opens(testbed):
+    create_files(testbed)
+    with hold_lock(testbed.local):
+        file = BackgroundCall(testbed.open_file, testbed.local / "counter").result()
+        file.write(0, b"1")
+    with hold_lock(testbed.remote):
+        edit_counter(testbed.remote, b"2")
+    with contextlib.suppress(OSError):
+        file.close()
+    assert (testbed.remote / "counter").read_bytes() == b"2"

@@ -339,7 +339,6 @@ def test_restore_by_another_user_clears_set_id_bits(testbed):
     assert get_mode(testbed.cold / "program") == 0o777
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a write does not read the stored mode")
 def test_write_clears_a_set_id_bit_that_another_host_has_set(testbed):
     user = UserProcess(testbed, FIRST_UID)
     create_owned_file(testbed.remote / "program", b"old", 0o777, 0)

@@ -8,7 +8,6 @@ import os
 import pytest
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a directory offset counts entries")
 def test_seekdir_returns_to_its_entry_after_an_earlier_one_was_removed(testbed):
     for index in range(1100):
         os.mknod(testbed.local / f"{index:04}")
@@ -34,7 +33,6 @@ def test_seekdir_returns_to_its_entry_after_an_earlier_one_was_removed(testbed):
         libc.closedir(stream)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="an open file keeps its name on its host")
 def test_only_one_of_two_hosts_removes_a_file_that_both_have_open(testbed):
     (testbed.local / "job").write_bytes(b"arguments")
     with (testbed.local / "job").open(), (testbed.remote / "job").open():
@@ -67,3 +65,14 @@ def test_lock_that_a_crash_of_the_mount_lost_refuses_a_commit_through_a_new_open
             file.write(b"later")
         path.write_bytes(b"stale")
     assert remote_path.read_bytes() == b"later"
+
+
+def test_stat_of_a_replacement_leaves_a_writer_its_name_with_open_visibility(testbed):
+    testbed.cluster.run("policy", "set", testbed.remote / "", "visibility=open")
+    (testbed.remote / "model").write_bytes(b"old")
+    with (testbed.local / "model").open("r+b") as file:
+        (testbed.remote / "temporary").write_bytes(b"replacement")
+        (testbed.remote / "temporary").replace(testbed.remote / "model")
+        assert (testbed.local / "model").read_bytes() == b"replacement"
+        file.write(b"x")
+    testbed.assert_head(b"xld")
