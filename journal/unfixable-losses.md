@@ -28,8 +28,6 @@ mount could learn more, as from `/proc`.
 
 ## Refuted in whole or in part
 
-The tests are in `tests/integration/semantics/test_ambiguous_closes.py` unless a file is named, and are expected failures.
-
 ### A hard-linked file keeps a policy
 
 The claim was that one inode in two directories has no single right policy. But the key also stayed where only one is possible.
@@ -40,33 +38,12 @@ See [the fix](bugs/removed-hard-link-keeps-policy.md).
 `torch.save` over an unsynced file truncates it and writes from the start, and so does `job > log`. After a kill, the first needs the old
 bytes and the second the new ones. An append to a synced archive and one to a synced log are a second such pair. Those parts stand.
 
-That proof does not cover two exceptions on a *synced* file. In each, a killed job left half an edit as the head, and the next
-`sync` succeeded (reproduced). With the descriptor open, or a lock on the whole file, the head stayed and `sync` failed.
-
-- **Stores to a mapping whose descriptor was closed.** The death sends no FLUSH, and RELEASE names no process. But the mount
-  knows who closed last, and `watch_process_exit` can tell how that process ended: until it is reaped, and from Linux 6.15 afterwards too.
-  A fix asks at the RELEASE. It must not blame a death that follows a finished `munmap`, whose RELEASE is asynchronous.
-- **Writes under a byte-range lock.** They were said to be the calls of SQLite, but SQLite locks only 512 bytes at 1 GiB, which
-  `is_sqlite_lock` already recognizes. A fix limits the exception to those. Other programs that lock records would then lose
-  the unsynced writes of their last lock to a draft, and get one `EIO`.
-
-Both are documented rules, which passing tests assert, so they have no expected failure.
+That proof did not cover two exceptions on a *synced* file: [stores after `close`](bugs/killed-mapper-commits-stores-after-close.md), and
+[writes under a range lock](bugs/killed-range-lock-holder-commits-half-edit.md).
 
 ### A killed worker stores to pages that its parent read
 
-The worker's half is published, and every call succeeds (reproduced; without the parent's read, its `close` gives `EIO`).
-The requests do hide the worker. `fuse_page_mkwrite` sends nothing, since inodes have `S_NOCMTIME` without writeback caching.
-`fuse_send_writepage` sets `nocreds`, and `fuse_vma_close` writes the pages of all processes.
-
-That shows only that no rule on requests is exact. Two fixes remain:
-
-- Count the death of any holder while stores are pending. That is safe, but fails each parent that stores, ends a pool of
-  readers by `SIGTERM`, and closes without `msync`. Those jobs work today.
-- Observe the faults. `fork` copies no page table of a shared file mapping (`vma_needs_copy`), so the worker must fault before it
-  stores. An inherited perf event for page faults gives the process and the address. It needs privileges, a buffer that can
-  overflow, and a record for every fault of the job.
-
-Test: `test_killed_worker_keeps_a_synced_head_whose_pages_its_parent_read`.
+No rule on requests is exact, but [other fixes exist](bugs/killed-worker-stores-to-cached-pages.md).
 
 ### Locks that exclude within a host only
 
@@ -80,10 +57,7 @@ The rule for LMDB's names is the mount's own guess, and was [narrowed](bugs/mute
 Two reachable nodes cannot hold a chunk that survives the loss of two. The only alternative is to wait, which would stop a
 cluster of three at its first death. That is a stated choice, and the dead node is one of the m losses.
 
-A rack that is only slow is no loss. `PutPlanner::select_node` still hedges into a full rack if it has no other node, so the loss of
-that one rack before the repair destroys a confirmed chunk. The [simulator](fleet-simulator.md) had 5 such chunks in 148,000.
-A fix exceeds the rack's limit only once the other nodes are unusable, as the rule for nodes does. Writes would then go at the
-slow rack's speed. No test shows it on real processes.
+A rack that is only slow is no loss, and that case was [fixed](bugs/slow-rack-leaves-chunk-in-one-rack.md).
 
 ## Standing
 
@@ -103,8 +77,7 @@ death would discard the finished output of programs whose status is a result, su
 unread request without a message. So a call that was cut after n requests equals a finished call of n requests, unless `/proc` shows
 its arguments. It shows none for an io_uring worker, or under Yama.
 
-`sendfile` could be decoded: its length is the smaller of its count and the rest of its source. That gains little, since
-an exit between two calls of the same copy publishes a prefix too.
+`sendfile` can be decoded, and [now is](bugs/exit-commits-part-of-sendfile.md).
 
 ### Recovery from lost etcd disks
 
