@@ -112,7 +112,7 @@ models.
 ## Tests, benchmarks and the build
 
 - [The history checker](history-checker.md)
-- [A review of loosened tests](loosened-tests.md)
+- [A review of loosened tests](loosened-tests.md), and [unreliable ones](unreliable-tests.md)
 - Suspected faults of [the data path](data-leads.md), [names and locks](mount-leads.md), [the store](store-leads.md) and
   [deployment](deployment-leads.md), and [losses that have no fix](unfixable-losses.md)
 - [A model test of the mount's logic](model-test.md)
