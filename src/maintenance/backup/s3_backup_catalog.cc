@@ -56,8 +56,9 @@ class S3BackupCatalog final : public BackupCatalog {
 
   Result<RecoverySource> read_recovery_source(Duration /*node_timeout*/, const CallContext& context) override {
     RecoverySource source{.store = TRY(store::open_unbound_s3_store(options_, etcd_, context))};
-    source.store_keys = {
-        {metadata::keys::kS3Binding, TRY(store::read_prefix_marker(*bucket_, options_.format_location(), context))}};
+    // Not inside the braces: when TRY returns there, GCC does not destroy the elements before it.
+    const std::string marker = TRY(store::read_prefix_marker(*bucket_, options_.format_location(), context));
+    source.store_keys = {{metadata::keys::kS3Binding, marker}};
     source.backups = TRY(read_backups(context));
     // The prefix may be the copy that a move has left. Only an intact etcd has a list to fall back on.
     source.is_complete = TRY(etcd_.get(metadata::keys::kFormat, context)).has_value();
