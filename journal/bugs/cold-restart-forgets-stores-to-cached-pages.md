@@ -10,6 +10,7 @@
 
 **Cost.** The next `fsync` or rename of such a file gives one `EIO`, even if no store followed.
 
-**Limit.** An inheritor's mapping without a page fault is missed if the opener has none.
+**Open.** An inheritor's mapping without a page fault is missed if the opener has none
+(`test_restart_of_the_mount_reports_later_stores_of_an_inheritor_to_cached_pages`, an expected failure).
 
 **Test.** `test_restart_of_the_mount_reports_later_stores_to_pages_that_a_reader_cached`.

@@ -242,3 +242,23 @@ def test_killed_appender_leaves_its_commit_to_a_mapper_or_a_redirection(testbed,
     else:
         editor.exit_process()
         testbed.assert_head((apply_delta(base, b"edit") if is_mapped else b"") + b"row")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the checks for a mapping end at the first write")
+def test_close_by_an_idle_opener_does_not_publish_cached_stores_of_an_earlier_writer(testbed):
+    base = publish_synced_file(testbed)
+    editor = Job(testbed).run_statements(f"{OPEN_FILE}; os.write(fd, b'x'); os.fsync(fd); mapping = mmap.mmap(fd, 0)")
+    editor.run_statements("open(path, 'rb').read(); mapping[:4] = b'half'")
+    Job(testbed).run_statements(f"{OPEN_FILE}; os.close(fd)")
+    testbed.assert_head(apply_delta(base, b"x"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stop checks only the mappings of openers")
+def test_restart_of_the_mount_reports_later_stores_of_an_inheritor_to_cached_pages(testbed):
+    testbed.use_private_mount()
+    publish_synced_file(testbed)
+    job = start_worker(Job(testbed).run_statements(OPEN_FILE), "mapping = mmap.mmap(fd, 0)", "mapping[:4] = b'lost'")
+    job.run_statements("open(path, 'rb').read()")
+    testbed.cluster.restart(testbed.local.name, is_cold=True)
+    job.run_statements(FINISH_WORKER, 0)
+    assert get_errno(sync_path, testbed.local / "model") == errno.EIO
