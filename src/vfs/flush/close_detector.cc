@@ -27,7 +27,8 @@ bool may_have_hidden_descriptor(ProcessInspector& processes, KernelInode& node, 
     const Caller& opener = handle.get_opener();
     const OpenerFacts& facts = handle.get_opener_facts();
     opener_ids.insert(opener.thread_id);
-    return !facts.is_traceable || (!references.is_complete && opener.uid != own_uid) ||
+    return !facts.is_traceable ||
+           (references.uninspected_start_time >= facts.open_tick_count && opener.uid != own_uid) ||
            references.untraceable_start_time >= facts.open_tick_count;
   };
   return node.get_handles().has_handle(may_be_hidden) || std::ranges::any_of(opener_ids, [&](ThreadId thread_id) {

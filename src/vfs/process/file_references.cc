@@ -34,7 +34,7 @@ class ReferenceScanner {
       if (held_file_count_ == references_.size()) break;
     }
     for (auto& [inode_number, references] : references_) {
-      references.is_complete = is_complete_;
+      references.uninspected_start_time = uninspected_start_time_;
       references.untraceable_start_time = untraceable_start_time_;
     }
     return references_;
@@ -50,15 +50,16 @@ class ReferenceScanner {
   }
 
   void record_failure(TaskId id, const Error& error) {
-    is_complete_ = false;
     const auto status = procfs::read_status(id);
-    if (status && (!status->has_address_space || status->real_uid != geteuid())) return;
+    if (status && !status->has_address_space) return;
     const auto statistics = procfs::read_statistics(id);
     if (procfs::is_absent(id)) return;
     // Any other error may have hidden an opener.
     const bool is_untraceable = statistics && error.code == ErrorCode::kPermissionDenied;
-    untraceable_start_time_ =
-        std::max(untraceable_start_time_.value_or(0), is_untraceable ? statistics->start_time : UINT64_MAX);
+    const uint64_t start_time = is_untraceable ? statistics->start_time : UINT64_MAX;
+    uninspected_start_time_ = std::max(uninspected_start_time_.value_or(0), start_time);
+    if (!status || status->real_uid == geteuid())
+      untraceable_start_time_ = std::max(untraceable_start_time_.value_or(0), start_time);
   }
 
   FileReferences* find_references(const procfs::FileIdentity& file) {
@@ -95,7 +96,7 @@ class ReferenceScanner {
   const dev_t device_;
   ReferencesByInode references_;
   size_t held_file_count_ = 0;
-  bool is_complete_ = true;
+  std::optional<uint64_t> uninspected_start_time_;
   std::optional<uint64_t> untraceable_start_time_;
 };
 

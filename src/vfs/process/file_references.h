@@ -14,14 +14,14 @@ namespace sparsefs::vfs {
 
 // How the processes that /proc shows refer to one file.
 struct FileReferences {
-  bool is_complete = true;  // False if a process could not be inspected.
   bool has_descriptor = false;
   bool has_private_mapping = false;
   bool has_shared_mapping = false;
   uint32_t holder_id = 0;  // A thread that has a descriptor.
   // In ticks. Of the newest process of the mount's user that could not be inspected.
   std::optional<uint64_t> untraceable_start_time;
-  bool has_blocked_process = false;  // Its mappings could not be read in time.
+  std::optional<uint64_t> uninspected_start_time;  // The same for any user.
+  bool has_blocked_process = false;                // Its mappings could not be read in time.
 };
 
 using ReferencesByInode = std::map<ino_t, FileReferences>;

@@ -4,6 +4,7 @@ import ctypes
 import errno
 import fcntl
 import json
+import mmap
 import os
 import re
 import stat
@@ -347,3 +348,19 @@ def test_write_clears_a_set_id_bit_that_another_host_has_set(testbed):
     user.call(os.write, descriptor, b"new")
     user.call(os.close, descriptor)
     assert get_mode(testbed.cold / "program") == 0o777
+
+
+def read_beside_closed_mapping(path, remote_path):
+    libc = ctypes.CDLL(None)
+    libc.mmap.restype = ctypes.c_void_p
+    with path.open("rb") as file:
+        address = libc.mmap(None, ctypes.c_size_t(3), mmap.PROT_READ, mmap.MAP_PRIVATE, file.fileno(), ctypes.c_long(0))
+    mapped_contents = ctypes.string_at(address, 3)
+    remote_path.write_bytes(b"new")
+    return mapped_contents, path.read_bytes()
+
+
+def test_closed_mapping_of_another_user_hides_no_commit(testbed):
+    user = UserProcess(testbed, FIRST_UID)
+    create_owned_file(testbed.remote / "model", b"old", 0o666, 0)
+    assert user.call(read_beside_closed_mapping, testbed.local / "model", testbed.remote / "model") == (b"old", b"new")
