@@ -56,8 +56,8 @@ Status create_marker(S3Bucket& bucket, const char* key, const nlohmann::json& ma
 }
 
 Result<nlohmann::json> make_owner_claim(etcd::KeyValueStore& etcd, const CallContext& context) {
-  return nlohmann::json{{"version", kS3FormatVersion},
-                        {"etcd_id", TRY(put_if_absent(etcd, metadata::keys::kEtcdId, generate_random_id(), context))}};
+  const std::string etcd_id = TRY(put_if_absent(etcd, metadata::keys::kEtcdId, generate_random_id(), context));
+  return nlohmann::json{{"version", kS3FormatVersion}, {"etcd_id", etcd_id}};
 }
 
 // Every copy of the metadata comes from a restore, so only an etcd cluster that had none takes a prefix with no owner.
