@@ -198,8 +198,9 @@ Status HandoverServer::hand_over(const File& client, const std::stop_token& stop
   const auto start_time = SteadyClock::now();
   TRY(drain_mount(client, stop_token));
   const auto freeze_time = SteadyClock::now();
+  std::vector<std::string> requests = TRY(server_.gate.freeze());
   const File kernel_state =
-      TRY(write_memory_file(TRY(save_state(KernelState{server_.connection, server_.gate.freeze(), freeze_time}))));
+      TRY(write_memory_file(TRY(save_state(KernelState{server_.connection, std::move(requests), freeze_time}))));
   const std::string state = TRY(transfer_.save_state(server_.handles.list_handles()));
   const File filesystem_state = TRY(write_memory_file(state));
   TRY(send_local_message(client, kStateVersion,

@@ -112,7 +112,7 @@ void RequestGate::admit_exempt_requests(const std::function<bool(ByteSpan)>& is_
   });
 }
 
-std::vector<std::string> RequestGate::freeze() {
+Result<std::vector<std::string>> RequestGate::freeze() {
   MutexLock lock(mutex_);
   CHECK(is_draining_ && running_rank_ == Rank::kNone);
   is_frozen_ = true;
@@ -127,7 +127,7 @@ std::vector<std::string> RequestGate::freeze() {
   }
 
   pool_.set_paused(true);
-  std::vector<std::string> requests = pool_.list_queued_requests();
+  std::vector<std::string> requests = TRY(pool_.list_queued_requests());
   for (const auto& worker : workers_) {
     if (worker->phase != Phase::kHeld) continue;
     const fuse_in_header header = decode_header(worker->request);

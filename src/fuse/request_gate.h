@@ -42,7 +42,7 @@ class RequestGate {
   // the drain sees an instant without any, however many arrive. `is_exempt` is called under the gate's mutex.
   void admit_exempt_requests(const std::function<bool(ByteSpan)>& is_exempt) EXCLUDES(mutex_);
   // After try_drain() has returned true: stops reading, and returns each request that was read and is not answered.
-  std::vector<std::string> freeze() EXCLUDES(mutex_);
+  Result<std::vector<std::string>> freeze() EXCLUDES(mutex_);
   void resume() EXCLUDES(mutex_);
 
   // Makes the reads that wait for a request fail with EINTR.

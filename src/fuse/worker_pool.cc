@@ -23,8 +23,7 @@ constexpr Duration kTimerInterval{100};
 constexpr uint64_t kThreadReserveDivisor = 4;
 constexpr uint64_t kQueueReserveDivisor = 8;
 constexpr size_t kMinThreadCountAtAddressSpaceLimit = 64;
-// The threads of other pools can fill the address space although no writer is blocked.
-constexpr size_t kMinQueueBytesAtAddressSpaceLimit = 8 * kMiB;
+constexpr uint64_t kMaxSpilledBytesInHandover = 8 * kMiB;
 
 // The handler of a stop signal must not interrupt the system calls of a request.
 void block_stop_signals() {
@@ -98,11 +97,21 @@ ssize_t WorkerPool::take_request(MutableByteSpan buffer) {
   return -1;
 }
 
-std::vector<std::string> WorkerPool::list_queued_requests() {
+Result<std::vector<std::string>> WorkerPool::list_queued_requests() {
   std::vector<std::string> requests;
+  uint64_t spilled_bytes = 0;
   const MutexLock lock(mutex_);
   for (const ClassState& state : classes_) {
-    for (const QueuedRequest& request : state.queue) requests.push_back(request.bytes);
+    for (const QueuedRequest& request : state.queue) {
+      std::string& bytes = requests.emplace_back(request.bytes);
+      if (!bytes.empty()) continue;
+      spilled_bytes += request.spilled_range.length;
+      if (spilled_bytes > kMaxSpilledBytesInHandover) {
+        return make_error(ErrorCode::kUnavailable, "its queued writes exceed what RLIMIT_AS leaves free: retry later");
+      }
+      bytes.resize(request.spilled_range.length);
+      spill_file_.read_bytes(request.spilled_range, bytes.data());
+    }
   }
   return requests;
 }
@@ -227,10 +236,15 @@ size_t WorkerPool::dequeue_request(MutableByteSpan buffer) {
   // A thread that is in read() would not notice the rest of the queue.
   if (--queued_count_ > 0) add_reader();
   *worker_.header = *request.header;
-  CHECK(request.bytes.size() <= buffer.size());
+  const size_t length = request.bytes.size() + request.spilled_range.length;
+  CHECK(length <= buffer.size());
   std::ranges::copy(as_byte_span(request.bytes), buffer.begin());
+  if (request.bytes.empty()) {
+    spill_file_.read_bytes(request.spilled_range, buffer.data());
+    spill_file_.release_range(request.spilled_range);
+  }
   take_write_payload();  // That of the thread's previous request, if no handler took it.
-  return request.bytes.size();
+  return length;
 }
 
 bool WorkerPool::admit_request(ByteSpan request, ByteSpan payload) {
@@ -245,19 +259,24 @@ bool WorkerPool::admit_request(ByteSpan request, ByteSpan payload) {
     state = &get_class(RequestClass::kHelper);
     if (state->queue.empty() && try_start_request(*state)) return true;
   }
-  const bool is_queue_large = (state->queue.size() + 1) * header.len > kMinQueueBytesAtAddressSpaceLimit;
-  if (request_class == RequestClass::kWrite && is_queue_large && is_address_space_low(kQueueReserveDivisor)) {
-    refuse_write(descriptor_, header);
-  } else {
+  if (state != &get_class(RequestClass::kWrite) || !is_address_space_low(kQueueReserveDivisor)) {
     enqueue_request(*state, copy_request(request, payload));
+  } else if (const Result<ByteRange> range = spill_file_.append_bytes({request, payload})) {
+    enqueue_request(*state, {}, *range);
+  } else {
+    refuse_write(descriptor_, header);
   }
   return false;
 }
 
-void WorkerPool::enqueue_request(ClassState& state, std::string bytes) {
+void WorkerPool::enqueue_request(ClassState& state, std::string bytes, ByteRange spilled_range) {
   RequestHeaderTable::Slot header = headers_.allocate_slot();
-  *header = decode_header(as_byte_span(bytes));
-  state.queue.push_back({std::move(bytes), SteadyClock::now(), std::move(header)});
+  if (bytes.empty()) {
+    spill_file_.read_bytes({spilled_range.offset, sizeof *header}, &*header);
+  } else {
+    *header = decode_header(as_byte_span(bytes));
+  }
+  state.queue.push_back({std::move(bytes), SteadyClock::now(), std::move(header), spilled_range});
   ++queued_count_;
 }
 

@@ -10,6 +10,7 @@
 
 #include "fuse/request_class.h"
 #include "fuse/request_header_table.h"
+#include "fuse/spill_file.h"
 
 namespace sparsefs::fuse {
 
@@ -39,7 +40,7 @@ class WorkerPool {
   ssize_t take_request(MutableByteSpan buffer) EXCLUDES(mutex_);
 
   // For a handover. No thread may be in take_request().
-  std::vector<std::string> list_queued_requests() EXCLUDES(mutex_);
+  Result<std::vector<std::string>> list_queued_requests() EXCLUDES(mutex_);
   void add_inherited_requests(std::vector<std::string> requests) EXCLUDES(mutex_);
   // During a pause no request is refused, since another process may serve it.
   void set_paused(bool is_paused) EXCLUDES(mutex_);
@@ -49,6 +50,7 @@ class WorkerPool {
     std::string bytes;
     SteadyClock::time_point queue_time;
     RequestHeaderTable::Slot header;
+    ByteRange spilled_range;  // In spill_file_, if `bytes` is empty.
   };
   struct ClassState {
     size_t running_count = 0;
@@ -77,7 +79,7 @@ class WorkerPool {
   size_t dequeue_request(MutableByteSpan buffer) EXCLUDES(mutex_);
   // Returns false if it has queued the request.
   bool admit_request(ByteSpan request, ByteSpan payload) EXCLUDES(mutex_);
-  void enqueue_request(ClassState& state, std::string bytes) REQUIRES(mutex_);
+  void enqueue_request(ClassState& state, std::string bytes, ByteRange spilled_range = {}) REQUIRES(mutex_);
   // If `request` is the INTERRUPT of a queued lock wait, answers that and returns true.
   bool interrupt_queued_wait(ByteSpan request) EXCLUDES(mutex_);
   void refuse_expired_requests(RequestClass request_class) REQUIRES(mutex_);
@@ -95,6 +97,7 @@ class WorkerPool {
   ConditionVariable unparked_;
   ConditionVariable thread_exited_;
   std::array<ClassState, kRequestClassCount> classes_ GUARDED_BY(mutex_);
+  SpillFile spill_file_ GUARDED_BY(mutex_);
   size_t thread_count_ GUARDED_BY(mutex_) = 0;
   // One for each class, and one for each further running request. The thread of kIndependent is the last reader.
   size_t required_thread_count_ GUARDED_BY(mutex_) = kRequestClassCount;

@@ -1,7 +1,6 @@
 """No job makes a mount exceed the memory that its settings permit."""
 
 import ctypes
-import errno
 import mmap
 import os
 import resource
@@ -74,8 +73,8 @@ def write_to_each_file(connection, directory, file_count):
 
 
 @limits_address_space
-@pytest.mark.parametrize(("file_count", "expected_errnos"), [(100, {0}), (900, {0, errno.ENOMEM})])
-def test_blocked_writers_do_not_end_a_mount_with_an_address_space_limit(testbed, file_count, expected_errnos):
+@pytest.mark.parametrize("file_count", [100, 900])
+def test_blocked_writers_do_not_end_a_mount_with_an_address_space_limit(testbed, file_count):
     testbed.use_private_mount(SMALL_MEMORY_CONFIG)
     testbed.is_cluster_reusable = False
     file, _ = testbed.open_base_file()
@@ -88,7 +87,7 @@ def test_blocked_writers_do_not_end_a_mount_with_an_address_space_limit(testbed,
     with testbed.stall_store("puts"):
         job.connection.send("write")
         assert job.receive_message() == "started"
-    assert set(job.receive_message()) == expected_errnos
+    assert set(job.receive_message()) == {0}
     file.fsync()
     testbed.assert_head(file.expected)
 
