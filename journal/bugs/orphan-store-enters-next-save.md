@@ -18,3 +18,7 @@ miss one that it creates later.
 So does one that opens it by name while such a writer keeps the old cache generation current.
 
 **Test.** `test_store_of_an_orphan_does_not_enter_a_save_through_proc`.
+
+**Why that cost stays.** Writeback names the handle that was mapped last, but the kernel orders a handle only at its first `mmap`. An orphan that maps
+again, stores to a cached page and unmaps sends no request of its own, so its store cannot be told from the job's.
+`test_mapped_save_through_proc_succeeds_beside_a_revoked_descriptor_that_was_never_mapped` is an expected failure.

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "vfs/data/mapping_store.h"
 #include "vfs/data/missed_stores.h"
 #include "vfs/io_error.h"
 
@@ -332,12 +333,10 @@ Status DataPath::write_mapped_buffers(KernelInode& source, uint64_t source_offse
     std::erase_if(targets, [&](const FileHandlePointer& target) {
       return inodes_.get_inode(*target->get_node()).id != buffer.inode_number;
     });
-    if (targets.size() != 1) {
-      return make_error(ErrorCode::kIo, "the buffer of a read is a mapping of inode {}, which names {} open files",
-                        buffer.inode_number, targets.size());
-    }
     const ByteSpan part = bytes.subspan(buffer.source_offset - source_offset, buffer.target_range.length);
-    TRY(write_mapped_buffer(*targets.front(), buffer.target_range.offset, part, caller));
+    // Cache generations, and the nodes of `visibility=open`, share an inode number. Only the mapping tells them apart.
+    TRY(targets.size() == 1 ? write_mapped_buffer(*targets.front(), buffer.target_range.offset, part, caller)
+                            : store_to_mapping(caller.thread_id, buffer.address, part));
   }
   return {};
 }

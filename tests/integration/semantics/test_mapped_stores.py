@@ -16,6 +16,7 @@ import pytest
 
 from harness.cluster import REPOSITORY, wait_until
 from support.file_model import (
+    KERNEL_VERSION,
     KIB,
     MAPPING_OPEN_FLAGS,
     MIB,
@@ -162,7 +163,6 @@ def test_parallel_reads_into_a_mapping_need_no_more_than_the_smallest_staging_ar
 
 
 @requires_shared_mappings
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the buffer's mapping names two cache generations")
 def test_read_into_a_mapping_succeeds_beside_the_mapping_of_an_orphan(testbed):
     base = publish_synced_file(testbed)
     shard = testbed.publish_file("shard", MIB)
@@ -205,6 +205,7 @@ CACHED_OPENER_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reaso
 
 
 @pytest.mark.parametrize("flags", [os.O_RDWR, pytest.param(os.O_RDWR | os.O_DSYNC, marks=CACHED_OPENER_MARK)])
+@pytest.mark.xfail(KERNEL_VERSION < (6, 6), strict=True, raises=AssertionError, reason="the mapper needs O_DSYNC")
 def test_close_by_an_idle_opener_does_not_publish_the_stores_of_another_process(testbed, flags):
     base = publish_synced_file(testbed)
     start_mapping_job(testbed).run_statements(f"mapping.store(0, b'x' * {MIB})")

@@ -6,7 +6,15 @@ import os
 import pytest
 
 from harness.processes import wait_until
-from support.file_model import MIB, assert_same_bytes, expect_errno, repeat_in_background
+from support.file_model import (
+    MIB,
+    BackgroundCall,
+    Mapping,
+    assert_same_bytes,
+    expect_errno,
+    repeat_in_background,
+    requires_shared_mappings,
+)
 from support.jobs import Job, apply_delta, publish_synced_file
 
 
@@ -80,3 +88,48 @@ def test_update_after_a_killed_writer_without_a_lock_is_committed(testbed):
     Job(testbed).run_statements("os.pwrite(os.open(path, os.O_RDWR), b'half', 100)").kill_process()
     updater.run_statements("os.pwrite(os.open(path, os.O_RDWR), b'whole', 0)").exit_process()
     testbed.assert_head(apply_delta(base, b"whole"))
+
+
+@requires_shared_mappings
+def test_read_into_a_mapping_reaches_its_own_revision_with_open_visibility(testbed):
+    testbed.cluster.run("policy", "set", testbed.local.directory, "visibility=open")
+    shard = testbed.publish_file("shard", MIB)
+    testbed.publish_file()
+    map_file = "mapping = mmap.mmap(os.open(path, os.O_RDWR), 0); first_page = mapping[:4096]"
+    older_job = Job(testbed).run_statements(map_file)
+    newer = testbed.publish_file()
+    Job(testbed).run_statements(map_file).run_statements(
+        f"os.preadv(os.open({str(testbed.local / 'shard')!r}, os.O_RDWR), [mapping], 0); mapping.flush()"
+    )
+    testbed.assert_head(apply_delta(newer, shard))
+    older_job.run_statements("result = mapping[:4096] == first_page", True)
+
+
+@requires_shared_mappings
+def test_writeback_ends_beside_overwrites_that_fill_the_staging_area(testbed):
+    testbed.use_private_mount({"mount.staging_size": "8MiB"})
+    file, _ = testbed.open_base_file(size=32 * MIB)
+
+    def store_and_overwrite():
+        with Mapping(file.descriptor, 32 * MIB) as mapping:
+            for _ in range(3):
+                mapping.store_random(file.expected, 0, 32 * MIB)
+                for offset in range(100, 30 * MIB, 2 * MIB):
+                    file.write_random(offset, MIB)
+            mapping.msync()
+
+    BackgroundCall(store_and_overwrite).result(200)
+    testbed.assert_head(file.expected)
+
+
+@requires_shared_mappings
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="writeback does not name the mapping of a store")
+def test_mapped_save_through_proc_succeeds_beside_a_revoked_descriptor_that_was_never_mapped(testbed):
+    base = publish_synced_file(testbed)
+    reader = testbed.open_file(testbed.local / "model", os.O_RDONLY)
+    holder = Job(testbed).run_statements("fd = os.open(path, os.O_RDWR)")
+    holder.run_statements("if os.fork() == 0: os.write(fd, b'half'); os.kill(os.getpid(), signal.SIGKILL)\nos.wait()")
+    assert_same_bytes(reader.path.read_bytes(), base)
+    job = Job(testbed, f"/proc/{os.getpid()}/fd/{reader.descriptor}")
+    job.run_statements("mapping = mmap.mmap(os.open(path, os.O_RDWR), 0); mapping[:4] = b'next'; mapping.flush()")
+    testbed.assert_head(apply_delta(base, b"next"))
