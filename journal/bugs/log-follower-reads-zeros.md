@@ -48,3 +48,4 @@ one that then gets no CPU for 5 s; more than 256 reading threads; a thread that 
 A reader that waits for a CPU delays the writer as long. Each `fstat` of a file that has grown under its readers is a request.
 
 **Tests.** `test_preempted_followers_of_a_log_read_no_zeros`, and the unit tests of `TailReaderTable`.
+`test_preempted_follower_that_sends_no_request_reads_no_zeros` is an expected failure for what stays.

@@ -13,6 +13,7 @@ from harness.cluster import wait_until
 from support.file_model import (
     KIB,
     MIB,
+    BackgroundCall,
     Mapping,
     assert_same_bytes,
     check_libc_result,
@@ -111,6 +112,38 @@ def test_preempted_followers_of_a_log_read_no_zeros(testbed, flags, call_name):
     deadline = time.monotonic() + RACE_SECONDS / 2
     while time.monotonic() < deadline:
         os.write(log.descriptor, LINE)
+    assert [follower.receive_message() for follower in followers if follower.connection.poll()] == []
+
+
+def follow_log_without_requests(connection, path):
+    """As follow_log, but with sendfile() in threads that have not opened the file, one for each line."""
+    descriptor = os.open(path, os.O_RDONLY)
+    pipe_output, pipe_input = os.pipe()
+    use_shared_cpu(niceness=5)
+    connection.send("ready")
+
+    def read_new_bytes(offset):
+        while len(data := os.read(pipe_output, os.sendfile(pipe_input, descriptor, offset, 16 * KIB))) == 1:
+            pass
+        return data
+
+    while True:
+        offset = os.fstat(descriptor).st_size - 1
+        os.pread(descriptor, 1, offset)  # Caches the last page.
+        if 0 in (data := BackgroundCall(read_new_bytes, offset).result()):
+            connection.send(offset + data.index(0))
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a race: the mount does not know the reading thread")
+def test_preempted_follower_that_sends_no_request_reads_no_zeros(testbed):
+    log = testbed.open_file(testbed.local / "log", os.O_WRONLY | os.O_CREAT)
+    os.write(log.descriptor, LINE)
+    followers = [testbed.start_process(follow_log_without_requests, log.path) for _ in range(3)]
+    assert [follower.receive_message() for follower in followers] == ["ready"] * 3
+    deadline = time.monotonic() + RACE_SECONDS
+    while time.monotonic() < deadline:
+        os.write(log.descriptor, LINE)
+        time.sleep(0.01)
     assert [follower.receive_message() for follower in followers if follower.connection.poll()] == []
 
 

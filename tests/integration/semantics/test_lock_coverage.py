@@ -11,7 +11,16 @@ from pathlib import Path
 import pytest
 
 from harness.processes import wait_until
-from support.file_model import KERNEL_VERSION, MAPPING_OPEN_FLAGS, MIB, BackgroundCall, Mapping, expect_errno, libc
+from support.file_model import (
+    KERNEL_VERSION,
+    MAPPING_OPEN_FLAGS,
+    MIB,
+    BackgroundCall,
+    Mapping,
+    expect_errno,
+    libc,
+    requires_shared_mappings,
+)
 from support.jobs import Job
 from support.locks import lock_description, try_lock
 
@@ -99,6 +108,7 @@ def test_write_range_excludes_other_hosts_from_the_whole_file(testbed, operation
 
 
 @pytest.mark.parametrize("ending", ["os._exit(0)", "os.kill(os.getpid(), 9)", "os.execv('/bin/true', ['true'])"])
+@requires_shared_mappings
 def test_lock_on_a_wal_database_outlasts_the_commit_of_its_log(testbed, ending):
     with contextlib.closing(sqlite3.connect(testbed.local / "database", isolation_level=None)) as connection:
         connection.executescript("PRAGMA journal_mode=WAL; CREATE TABLE rows (number)")
