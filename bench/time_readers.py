@@ -26,11 +26,7 @@ PAGE_SIZE = 4096
 # The deltas stay below SPAN, and the scanning reader above it, because discarded chunks cannot be read.
 SPAN = 700 * GIB
 SCAN_BYTES_PER_SECOND = 256 * MIB
-VARIANTS = [
-    "mount.direct_read_min_size=0",
-    "mount.direct_read_min_size=1GiB",
-    "mount.direct_read_min_size=1GiB,mount.direct_read_all_files=true",
-]
+VARIANTS = ["mount.parallel_writes=false", "mount.parallel_writes=true"]
 
 
 @contextlib.contextmanager

@@ -1,5 +1,7 @@
 # Readers beside writers
 
+Release 0.4.0 [removed](bugs/direct-reader-fails-asynchronous-read.md) the two settings that this entry introduces.
+
 ## Problem
 
 Read-only handles [use the page cache](page-cache-coherence.md#reading-into-a-mapping). While an inode has one such

@@ -15,7 +15,7 @@ descriptor, and the delta cycle opens `O_RDWR` anyway.
 **Cost.** [Measured earlier](../../docs/performance.md#the-delta-cycle) with nodes that discard: 1.99 GiB/s for one file against 3.97. In three
 alternating runs against 0.3.0 at a load average near 100, with three copies on tmpfs, a cycle of 100 deltas wrote 496 to 596 MB/s against 491 to
 749, and 50,000 tiny writes took 4.0 to 4.6 s against 1.1 to 1.5.
-`mount.direct_read_min_size` has no effect without the key. A write that waits for staging space delays the other writes to its file.
+A write that waits for staging space delays the other writes to its file.
 
 **Test.** `test_shared_mapping_during_a_write_from_a_nonresident_buffer_does_not_deadlock`, which runs only in a guest: `make test-kernels`.
 Its case with the key is an expected failure.

@@ -1,3 +1,4 @@
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <array>
@@ -7,6 +8,21 @@
 #include "fuse/mount.h"
 
 namespace sparsefs::fuse {
+namespace {
+
+// A mount of release 0.3.0 must be able to hand over with its configuration unchanged.
+void ignore_direct_read_keys(ConfigReader& reader) {
+  uint64_t min_size = 0;
+  bool applies_to_all_files = false;
+  reader.read_byte_size("mount.direct_read_min_size", min_size, 0, format::kMaxFileSize);
+  reader.read_boolean("mount.direct_read_all_files", applies_to_all_files);
+  if (min_size == 0 && !applies_to_all_files) return;
+  spdlog::warn(
+      "mount.direct_read_min_size and mount.direct_read_all_files have no effect: remove them, and open a reader with "
+      "O_DIRECT if the writes to its file must stay parallel");
+}
+
+}  // namespace
 
 MountOptions MountOptions::parse(ConfigReader& reader) {
   using std::chrono::hours;
@@ -32,8 +48,7 @@ MountOptions MountOptions::parse(ConfigReader& reader) {
   reader.read_boolean("mount.compression", options.compression);
   reader.read_integer("mount.upload_concurrency", options.upload_concurrency, 1, 1024);
   reader.read_byte_size("mount.write_memory_size", options.write_memory_size, kMiB, 1024 * kGiB);
-  reader.read_byte_size("mount.direct_read_min_size", options.direct_read_min_size, 0, format::kMaxFileSize);
-  reader.read_boolean("mount.direct_read_all_files", options.direct_read_all_files);
+  ignore_direct_read_keys(reader);
   reader.read_boolean("mount.exact_lock_ranges", options.exact_lock_ranges);
   reader.read_boolean("mount.path_prefetch", options.path_prefetch);
   reader.read_integer("mount.prefill_thread_count", options.prefill_thread_count, 0, 16);

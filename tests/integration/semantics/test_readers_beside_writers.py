@@ -1,6 +1,5 @@
-"""With mount.direct_read_min_size, the readers of a large file that this host edits in place bypass the page cache."""
+"""The readers of a file that this host edits in place bypass the page cache only with O_DIRECT."""
 
-import errno
 import mmap
 import os
 
@@ -13,6 +12,7 @@ from support.live_mounts import call_in_process
 
 pytestmark = pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="parallel writes need Linux 6.9")
 
+# In release 0.3.0, mount.direct_read_min_size made the other readers bypass it too.
 CONFIG = {"mount.parallel_writes": True, "mount.direct_read_min_size": "2MiB", "mount.staging_size": "8MiB"}
 READ_LENGTH = 256 * KIB
 
@@ -26,10 +26,10 @@ def create_edited_file(testbed, size=2 * MIB):
     return file.expected
 
 
-def test_writes_stay_parallel_beside_a_reader(testbed):
+def test_writes_stay_parallel_beside_a_direct_reader(testbed):
     """With staging full, each write that the kernel lets through waits for its reply, and not for the inode lock."""
     expected = create_edited_file(testbed, 13 * MIB)
-    reader = testbed.open_file(testbed.local / "model", os.O_RDONLY, expected)
+    reader = testbed.open_file(testbed.local / "model", os.O_RDONLY | os.O_DIRECT, expected)
     writer = testbed.open_file(reader.path, os.O_RDWR, expected)
     with Mapping(reader.descriptor, len(expected), mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
         assert_same_bytes(mapping.load(), expected)
@@ -84,21 +84,11 @@ def read_with_ring_into_mapping(connection, directory, creates_ring_first):
 
 
 @pytest.mark.parametrize("creates_ring_first", [True, False])
-def test_asynchronous_read_into_a_mapping_uses_the_page_cache_or_fails(testbed, creates_ring_first):
+def test_asynchronous_read_into_a_mapping_succeeds(testbed, creates_ring_first):
     if not call_in_process(raw_calls.has_io_uring):
         pytest.skip("the kernel refuses io_uring")
     expected = create_edited_file(testbed)[:READ_LENGTH]
     testbed.publish_file("target", READ_LENGTH)
     child = testbed.start_process(read_with_ring_into_mapping, testbed.local.directory, creates_ring_first)
-    assert child.receive_message() == [READ_LENGTH if creates_ring_first else -errno.EIO, READ_LENGTH]
-    testbed.assert_head(expected, "target")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mount cannot see the buffer of that direct read")
-def test_asynchronous_read_succeeds_through_a_descriptor_that_precedes_its_ring(testbed):
-    if not call_in_process(raw_calls.has_io_uring):
-        pytest.skip("the kernel refuses io_uring")
-    create_edited_file(testbed)
-    testbed.publish_file("target", READ_LENGTH)
-    child = testbed.start_process(read_with_ring_into_mapping, testbed.local.directory, False)
     assert child.receive_message() == [READ_LENGTH, READ_LENGTH]
+    testbed.assert_head(expected, "target")
