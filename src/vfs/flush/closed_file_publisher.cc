@@ -140,9 +140,10 @@ Result<bool> ClosedFilePublisher::is_only_save(const Inode& inode, const Discard
   const auto own_write = std::ranges::find(writes, get_mount_name(services_), &UnsyncedWrite::host_name);
   if (own_write == writes.end()) return writes.empty() && !entry.has_unsynced_key;
   for (const UnsyncedWrite& write : writes) {
-    // The writes of a later writer that is killed, or still running, are not yet part of the file.
-    const bool is_part_of_file = write.creation_sequence < own_write->creation_sequence ||
-                                 (write.creation_sequence > own_write->creation_sequence && write.is_closed);
+    // The writes of a later writer that is killed, or still running, are not yet part of the file. A metadata restore
+    // makes the sequences equal.
+    const bool is_part_of_file =
+        &write != &*own_write && (write.creation_sequence <= own_write->creation_sequence || write.is_closed);
     if (is_part_of_file && write.base_sequence == own_write->base_sequence) return make_unsynced_error(write);
   }
   return true;

@@ -21,7 +21,7 @@ struct DiscardEntry {
   // The inode's mtime in the metadata at the discard. Another value there is from a later utime(2).
   std::optional<Timestamp> stored_mtime;
   std::set<ProcessId> informed_processes;  // Those whose flush of the discarded changes has returned an error.
-  bool has_unsynced_key = false;  // The cluster's format version had the keys of unsynced writes at the discard.
+  bool has_unsynced_key = false;           // The format version had the keys of unsynced writes at the first change.
   // If not empty, the discarded changes only overwrote these ranges, between an fsync and the close. HDF5 marks its
   // header so. Their loss needs no error once the next save has overwritten them too.
   std::vector<ByteRange> ranges_after_sync;

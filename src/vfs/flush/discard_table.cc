@@ -54,9 +54,9 @@ DiscardTable::DiscardTable(const Environment& environment)
 }
 
 DiscardTable::DraftCallback DiscardTable::record_discard(InodeId inode_id, DiscardEntry entry) {
-  entry.has_unsynced_key = metadata::has_unsynced_write_keys(directory_tree_.get_etcd());
   entry.discard_time = SteadyClock::now();
   MutexLock lock(mutex_);
+  entry.has_unsynced_key = dirty_files_.contains(inode_id) && dirty_files_.at(inode_id).has_unsynced_key;
   const bool lacks_earlier_writes = entries_.contains(inode_id);
   const uint64_t close_number = entry.close_number = ++unsynced_close_count_;
   add_entry(inode_id, std::move(entry));
@@ -122,9 +122,10 @@ Status DiscardTable::move_to_replacements(const std::optional<metadata::EntryNam
 }
 
 void DiscardTable::add_dirty_file(InodeId inode_id, InodeId directory_id, bool is_journal) {
+  const bool has_keys = metadata::has_unsynced_write_keys(directory_tree_.get_etcd());
   MutexLock lock(mutex_);
   DirtyFile& file = dirty_files_[inode_id];
-  file = {directory_id, file.node_count + 1, is_journal};
+  file = {directory_id, file.node_count + 1, is_journal, file.node_count == 0 ? has_keys : file.has_unsynced_key};
   store_record(inode_id);
 }
 

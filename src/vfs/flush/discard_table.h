@@ -66,6 +66,7 @@ class DiscardTable {
     InodeId directory_id = 0;
     size_t node_count = 0;
     bool is_journal = false;
+    bool has_unsynced_key = false;  // As in DiscardEntry.
   };
 
   void add_entry(InodeId inode_id, DiscardEntry entry) REQUIRES(mutex_);

@@ -6,6 +6,8 @@ import os
 import random
 import re
 import signal
+import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from threading import Event
@@ -232,3 +234,18 @@ def test_file_that_is_open_across_the_upgrade_commits_to_a_replacement_with_anot
         (second / "temporary").replace(second / "model")
         file.write(b"edit")
     assert (second / "model").read_bytes() == b"edit"
+
+
+def test_first_save_that_was_closed_before_the_version_change_is_published(old_cluster):
+    cluster, root = old_cluster, old_cluster.mounts[0]
+    cluster.run("policy", "set", root, "commit=fsync")
+    cluster.restart(*(node["name"] for node in cluster.list_nodes() if node["name"] != "mount-1"))
+    with (root / "tmp").open("wb", buffering=0) as file:
+        inheritor = subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[file.fileno()])
+        file.write(b"new")
+    with inheritor:
+        cluster.restart("mount-1")
+        wait_until(lambda: get_format(cluster)["version"] == 4, "format version 4")
+        time.sleep(6)  # Until the next heartbeat of the writer's host.
+    (root / "tmp").rename(root / "model")
+    assert (cluster.mounts[1] / "model").read_bytes() == b"new"

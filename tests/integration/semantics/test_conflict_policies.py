@@ -230,3 +230,12 @@ def test_truncation_during_the_upload_of_an_append_does_not_make_it_a_rewrite(st
         close_call.result()
     head_sizes = [entry["size"] for entry in cluster.get_log(remote_path) if entry["was_head"]]
     assert len(b"header\nlocal\n") not in head_sizes
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first local commit has used up the truncation")
+def test_two_local_saves_beside_a_remote_one_succeed_with_conflict_append(testbed):
+    create_directory(testbed, "logs", "append")
+    first, second = (Job(testbed, "logs/config").run_statements("file = open(path, 'wb', 0)") for _ in range(2))
+    first.run_statements("file.write(b'first'); file.close()")
+    (testbed.remote / "logs/config").write_bytes(b"remote")
+    second.run_statements("file.write(b'second'); file.close()")

@@ -376,3 +376,13 @@ def test_other_host_reports_an_unsynced_close_after_the_policy_is_removed(testbe
     testbed.cluster.run("policy", "set", testbed.remote / "", "commit=inherit")
     with expect_errno(errno.EIO):
         publish_file(testbed.remote, call_name)
+
+
+def test_rename_over_a_directory_with_entries_publishes_no_draft(testbed):
+    (testbed.local / "step/other").mkdir(parents=True)
+    (testbed.local / "run/tmp").write_bytes(b"new")
+    with expect_errno(errno.ENOTEMPTY):
+        publish_file(testbed.local, "rename of the directory")
+    testbed.assert_head(b"", "run/tmp")
+    (testbed.local / "step/other").rmdir()
+    testbed.assert_head(b"new", publish_file(testbed.local, "rename of the directory"))

@@ -24,6 +24,7 @@ from support.file_model import (
     repeat_in_background,
 )
 from support.interceptors import use_intercepted_mount
+from support.jobs import Job
 from support.live_mounts import call_in_process
 from support.users import FIRST_UID, SECOND_UID, UserProcess, create_owned_file, requires_root
 
@@ -164,3 +165,13 @@ def test_open_for_writing_succeeds_beside_replacements_and_readers(testbed):
     with repeat_in_background(lambda: replace_on_remote_host(testbed, b"next"), *[open_model] * 4):
         time.sleep(10)
     assert error_names == []
+
+
+@pytest.mark.xfail(strict=False, raises=OSError, reason="the kernel repeats a call only once")
+def test_chmod_succeeds_beside_local_replacements(testbed):
+    testbed.publish_file(size=1)
+    save = "temporary = f'{path}{os.getpid()}'; open(temporary, 'w').close(); os.replace(temporary, path)"
+    for _ in range(3):
+        Job(testbed).run_statements("pass").send_statements(f"for _ in range(300): {save}")
+    for _ in range(300):
+        (testbed.local / "model").chmod(0o644)

@@ -27,6 +27,19 @@ TEST_F(ClosedFilePublisherTest, FsyncPublishesTheDraftAndMovesItsHandle) {
   EXPECT_EQ(read_head(), "save");
 }
 
+TEST_F(ClosedFilePublisherTest, RestoredKeyOfAnotherHostPreventsThePublication) {
+  etcd::Transaction restore;
+  const auto copy_key = [&](const etcd::KeyValue& key) -> Status {
+    TRY(etcd.execute({{}, {etcd::Delete{key.key}}}, context));
+    restore.on_success = {etcd::Put{key.key, key.value}, etcd::Put{key.key + "-other", key.value}};
+    return {};
+  };
+  ASSERT_TRUE(etcd.scan("sparsefs/unsynced/", 0, copy_key, context));
+  ASSERT_TRUE(etcd.execute(restore, context));
+  EXPECT_FALSE(host.sync_file(process, unwrap(host.open_file(process, name, O_RDONLY))));
+  EXPECT_EQ(read_head(), "");
+}
+
 TEST_F(ClosedFilePublisherTest, HostThatHasLostItsLockPublishesNothing) {
   const FileHandlePointer handle = unwrap(host.open_file(process, name, O_RDONLY));
   host.get_filesystem().get_inodes().get_locks().set_lock_key(*handle->get_node(), "sparsefs-lock/deleted");
