@@ -25,7 +25,9 @@ thread has the refused revision open.
 
 ## What remains
 
-A handover between those calls forgets the refusal, and the mount does not see a copy to another filesystem.
+A handover between those calls forgets the refusal, and the mount does not see a copy to another filesystem. If the target is a symlink, the copy
+opens another name, and overwrites that file with the old bytes. A model that tested the fix found that:
+`test_move_over_a_symlink_does_not_copy_old_bytes`, an expected failure.
 
 ## Test
 

@@ -15,10 +15,10 @@ A model that tested this found that the commit then had that same mtime, and tha
 too. The commit now takes a later time, and that truncation is part of the changes.
 
 Under `commit=fsync`, a `utime` after the unsynced `close`, as by `rsync -a --inplace`, still applied to the old head. It now gives `EIO`
-until the discard is reported or the file is saved again. A first save is exempt, because its publication takes that mtime.
+once for each such close; a model that tested a lasting error found that it failed every later `touch -d`. A first save is exempt, because its publication takes that mtime.
 
 **Limit.** An mtime that arrives while the commit of all changes is in flight applies to the old head if that commit fails.
 
 **Tests.** `test_explicit_mtime_of_a_dirty_file_is_committed_with_its_bytes`,
 `test_explicit_mtime_is_discarded_with_its_bytes`, `test_touch_of_a_dirty_file_reaches_other_hosts_at_once`,
-`test_old_contents_do_not_get_the_mtime_of_a_draft`, `test_mtime_directly_after_an_unsynced_overwrite_fails_until_the_next_save`.
+`test_old_contents_do_not_get_the_mtime_of_a_draft`, `test_mtime_directly_after_an_unsynced_overwrite_fails_once`.

@@ -28,6 +28,9 @@ If only the second one syncs, they make the same calls as an interrupted job and
 writes. They differ in how the first process ends. The mount now keeps a pidfd of the last closer. A later process is no restart
 if that closer is its ancestor, or has exited with 0. A closer that had called `fsync` is not watched: it knows the policy.
 
+A model that tested this found two false errors: after a process that only read an HDF5 file in mode `r+`, and for `rsync --inplace --fsync` after
+a `cp`. So a save that overwrites all of the closer's changes is exempt.
+
 A job that answers a signal by closing its half edit and exiting with 0 now costs its restart one `EIO`.
 
 ## What remains

@@ -16,3 +16,6 @@ new handle after its first write. The open now waits for that discard.
 **Wrong guess.** That the cache generation was at fault. It changes only for a revoked `O_RDWR` handle.
 
 **Tests.** `test_concurrent_edits_get_no_error`, `test_concurrent_shell_locks_get_no_error_with_commit_fsync`, `OpenSucceedsIfADiscardFollowsEachOfItsLookups`.
+
+**Still open.** If the lock file has committed bytes, `flock` gives `ESTALE`, in about 40 of 60 runs of a model that tested the fix. By reading, their
+unsynced truncation [depends on the released lock](lock-file-gives-estale-with-commit-fsync.md). That case of the shell's test is an expected failure.

@@ -100,9 +100,11 @@ Status ClosedFilePublisher::check_explicit_mtime(KernelInode& node, Timestamp mt
   const Inode inode = inodes_.get_inode(node);
   const std::optional<DiscardEntry> entry = committer_.get_discards().find_entry(inode.id);
   if (!entry || !entry->facts.is_unsynced_close || entry->facts.was_written_since || entry->facts.has_empty_base ||
-      !entry->ranges_after_sync.empty() || entry->stored_mtime != inode.mtime || mtime == inode.mtime) {
+      !entry->ranges_after_sync.empty() || entry->stored_mtime != inode.mtime || mtime == inode.mtime ||
+      entry->is_reported_by_utime) {
     return {};
   }
+  committer_.get_discards().record_failed_utime(inode.id);
   return make_error(ErrorCode::kIo,
                     "inode {} was closed without an fsync, so the mtime would describe its old contents", inode.id);
 }
@@ -253,10 +255,18 @@ Status ClosedFilePublisher::record_result(const Inode& inode, CommitKind kind, c
 
 void ClosedFilePublisher::forget_overwritten_discard(InodeId inode_id) {
   const std::optional<DiscardEntry> entry = committer_.get_discards().find_entry(inode_id);
-  const auto file = entry && !entry->ranges_after_sync.empty() ? find_open_file(inode_id) : nullptr;
-  if (file &&
-      std::ranges::all_of(entry->ranges_after_sync, [&](ByteRange range) { return file->has_overwritten(range); })) {
+  const auto file = entry ? find_open_file(inode_id) : nullptr;
+  if (!entry || !file) return;
+  const auto are_overwritten = [&](std::span<const ByteRange> ranges) {
+    return !ranges.empty() &&
+           std::ranges::all_of(ranges, [&](ByteRange range) { return file->has_overwritten(range); });
+  };
+  const uint64_t size = file->get_state().size;
+  if (are_overwritten(entry->ranges_after_sync)) {
     committer_.get_discards().record_publication(inode_id, entry->close_number);
+  } else if (entry->closed_size && (are_overwritten(entry->closed_ranges) ||
+                                    (entry->closed_size == size && file->has_overwritten({0, size})))) {
+    committer_.get_discards().forget_closers(inode_id);
   }
 }
 

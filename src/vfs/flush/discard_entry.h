@@ -26,8 +26,12 @@ struct DiscardEntry {
   // header so. Their loss needs no error once the next save has overwritten them too.
   std::vector<ByteRange> ranges_after_sync;
   std::set<ProcessId> later_lock_holders;  // They opened the file under a lock that was granted after `death_time`.
-  SteadyClock::time_point discard_time;    // Of the last discard. Not kept over a restart, like the next member.
+  SteadyClock::time_point discard_time;    // Of the last discard. Not kept over a restart, like those below.
   bool is_reported_by_unlock = false;
+  bool is_reported_by_utime = false;
+  // Of an unsynced close whose closer is watched: the file's size, and the ranges that it changed, or none if unknown.
+  std::optional<uint64_t> closed_size;
+  std::vector<ByteRange> closed_ranges;
 };
 
 }  // namespace sparsefs::vfs

@@ -78,6 +78,10 @@ DiscardTable::DraftCallback DiscardRecorder::record_discard(ClosePhase phase, st
   // A writer that has called fsync knows that its later writes are unsynced.
   const bool relies_on_later_sync =
       is_unsynced_close && !has_flushed_ && changes_.informed_processes.empty() && file.committed_size > 0;
+  if (relies_on_later_sync) {
+    entry.closed_size = file.size;
+    entry.closed_ranges = state.open.file->list_overwritten_ranges(kMaxRangeCount);
+  }
   if (std::exchange(has_flushed_, false) && is_unsynced_close) {
     entry.ranges_after_sync = state.open.file->list_overwritten_ranges(kMaxRangeCount);
   }

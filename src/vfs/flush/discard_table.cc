@@ -25,6 +25,8 @@ DiscardEntry merge_entries(const DiscardEntry& earlier, DiscardEntry later) {
   later.death_time = std::max(later.death_time, earlier.death_time);
   later.survivors = earlier.survivors;
   later.ranges_after_sync.clear();
+  const bool is_repetition = earlier.closed_size == later.closed_size && earlier.closed_ranges == later.closed_ranges;
+  if (!is_repetition && (earlier.closed_size || earlier.facts.applies_to_later_processes)) later.closed_size.reset();
   later.facts = merge_discard_facts(earlier.facts, later.facts);
   return later;
 }
@@ -89,6 +91,20 @@ void DiscardTable::watch_closer(InodeId inode_id, std::shared_ptr<const ExitWatc
     classify_closer(std::ranges::min_element(closers_, {}, get_close_number)->first);
   }
   closers_[inode_id] = std::move(closer);
+}
+
+void DiscardTable::forget_closers(InodeId inode_id) {
+  MutexLock lock(mutex_);
+  closers_.erase(inode_id);
+  if (entries_.contains(inode_id) && std::exchange(entries_.at(inode_id).facts.applies_to_later_processes, false))
+    store_record(inode_id);
+}
+
+void DiscardTable::record_failed_utime(InodeId inode_id) {
+  update_entry(inode_id, [](DiscardEntry& entry) {
+    entry.is_reported_by_utime = true;
+    return false;
+  });
 }
 
 void DiscardTable::record_name(InodeId inode_id, const metadata::EntryName& name) {

@@ -22,10 +22,13 @@ class DiscardTable {
   // Adds `entry` to that of the file. Returns the function to call once the changes are a draft, or null if that draft
   // must never be published.
   DraftCallback record_discard(InodeId inode_id, DiscardEntry entry) EXCLUDES(mutex_);
-  // These two follow record_discard(). `closer` has closed the file without an fsync. Its descendants are not
+  // Follows record_discard(). `closer` has closed the file without an fsync. Its descendants are not
   // its restart, nor is any process once it has exited with 0.
   void watch_closer(InodeId inode_id, std::shared_ptr<const ExitWatch> closer) EXCLUDES(mutex_);
-  // The save was meant for `name`, which another host may have given to another file.
+  // A later save has overwritten every change of the watched closers.
+  void forget_closers(InodeId inode_id) EXCLUDES(mutex_);
+  void record_failed_utime(InodeId inode_id) EXCLUDES(mutex_);
+  // Follows record_discard(). The save was meant for `name`, which another host may have given to another file.
   void record_name(InodeId inode_id, const metadata::EntryName& name) EXCLUDES(mutex_);
   // Checks that once for each such entry, and moves it to the replacement. Must precede this host's next use of
   // `name`. Without it, checks every entry.

@@ -43,7 +43,7 @@ void DraftSaver::save_draft(Discard discard, std::unique_ptr<overlay::DiscardedC
   CallContext context{make_deadline(options_.draft_timeout), Priority::kCommit, contexts_.get_stop_token()};
   pool_.submit([this, draft, changes = std::move(changes), discard = std::move(discard),
                 context = std::move(context)]() mutable {
-    if (discard.on_start) discard.on_start();
+    if (discard.on_start) discard.on_start(discard);
     // The draft of an unsynced close is the only copy of writes whose close has succeeded.
     const auto timeout = discard.cause == ClosePhase::kUnsynced ? overlay::DraftTimeout::kWithoutProgress
                                                                 : overlay::DraftTimeout::kFixed;

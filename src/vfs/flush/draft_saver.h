@@ -19,7 +19,7 @@ class DraftSaver {
     ClosePhase cause = ClosePhase::kAbandoned;
     std::function<void(etcd::Sequence)> on_saved;  // Receives the sequence of the draft. May be empty.
     metadata::CommitFallback fallback;             // See DiscardedChanges::save_draft().
-    std::function<void()> on_start;                // Runs in the background before the upload. May be empty.
+    std::function<void(Discard&)> on_start;        // Runs in the background before the upload. May be empty.
   };
 
   explicit DraftSaver(const Environment& environment);

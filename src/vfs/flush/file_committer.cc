@@ -249,8 +249,14 @@ Status FileCommitter::run_close(FileHandle& handle, const Caller& caller, Closer
   }
   const CloseAction action = choose_close_action(facts, [&] { return has_duplicate(handle, closer); });
   if (action != CloseAction::kCommit) {
-    const bool leaves_writes = needs_fsync && (facts.role == ProcessRole::kWriter ||
-                                               (facts.role == ProcessRole::kOpener && facts.handle_may_have_stores));
+    // The changes that a synced writer finds are another process's, whose commit may overtake the announcement.
+    const bool may_own_changes = facts.handle_has_changes || facts.handle_may_have_stores ||
+                                 controller.query_writers([&](const WriterTable& writers) {
+                                   return writers.has_active_writer(closer.process.id);
+                                 });
+    const bool leaves_writes =
+        needs_fsync && may_own_changes &&
+        (facts.role == ProcessRole::kWriter || (facts.role == ProcessRole::kOpener && facts.handle_may_have_stores));
     Status announcement = leaves_writes ? controller.announce_unsynced_close(closer) : Status();
     TRY(controller.close_without_flush(handle, closer, action));
     if (closer_status.is_death_assumed() && action == CloseAction::kRecordDeath)

@@ -19,6 +19,20 @@ std::unexpected<Error> make_writeback_error() {
   return make_error(ErrorCode::kIo, "stores to a mapping of the file were lost in a failed page writeback");
 }
 
+// Finds out whether another host had replaced the file before its discard.
+void check_replacement(FlushController::Shared& shared, bool refuses_conflicts, DraftSaver::Discard& discard) {
+  const Environment& environment = shared.environment;
+  const CallContext context = environment.contexts.make_context().with_timeout(environment.options.resolution_timeout);
+  // If this fails, the next lookup of the name repeats it.
+  std::ignore = shared.discards.move_to_replacements(discard.fallback.name, context);
+  if (refuses_conflicts) return;
+  // A file that gets the name later is unrelated, and the process of an unsynced close may already have created one.
+  if (discard.cause == ClosePhase::kUnsynced ||
+      environment.services.directory_tree.get_inode(discard.inode_id, context)) {
+    discard.fallback = {};
+  }
+}
+
 }  // namespace
 
 using metadata::CommitPolicy;
@@ -867,12 +881,9 @@ void FlushController::resolve_failure() {
     const bool is_conflict = phase == ClosePhase::kCloseFailed && discards_.has_conflict() &&
                              node_state.open.lock_key.empty() && node_state.last_name.name.ends_with("mdb");
     discard.on_saved = discards_.record_discard(phase, failure_time, current_time);
-    // If this fails, the next lookup of the name repeats it.
-    discard.on_start = [&shared = shared_, name = node_state.open.opened_name] {
-      const Environment& environment = shared.environment;
-      std::ignore = shared.discards.move_to_replacements(
-          name, environment.contexts.make_context().with_timeout(environment.options.resolution_timeout));
-    };
+    const bool refuses_conflicts = choose_conflict_policy(node_state.inode.policy, node_state.open.conflict_policy) ==
+                                   metadata::ConflictPolicy::kRefuse;
+    discard.on_start = std::bind_front(check_replacement, std::ref(shared_), refuses_conflicts);
     marker_.reset();
     // Any other writable handle may have read the changes, or have them in a dirty page, and its next flush would
     // confirm the file without them. An unused one after an unsynced close has no part, nor has any in a failed

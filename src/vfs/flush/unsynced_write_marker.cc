@@ -81,6 +81,10 @@ Status UnsyncedWriteMarker::put_key(const InodeState& state, bool is_closed, con
     const Result<Inode> current = services.directory_tree.get_inode(write.inode_id, context);
     if (has_error_code(current, ErrorCode::kNotFound)) return {};
     write.base_sequence = TRY(convert_io_result(current)).head.sequence;
+    // Another process's fsync has committed the writes meanwhile.
+    if (cause == metadata::UnsyncedCause::kPolicy &&
+        inodes_.get_inode(node_).head.sequence != state.inode.head.sequence && !state.open.file->get_state().is_dirty)
+      return {};
   }
   return convert_io_result(metadata::put_unsynced_write(services.directory_tree.get_etcd(), write, context));
 }

@@ -373,3 +373,29 @@ def test_rename_on_another_host_reports_a_discard_in_an_outage_of_etcd(testbed):
         testbed.cluster.resume(name)
     with expect_errno(errno.EIO):
         os.rename(testbed.remote / "model", testbed.remote / "moved")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the copy opens another name than the rename's")
+def test_move_over_a_symlink_does_not_copy_old_bytes(testbed):
+    publish_synced_file(testbed)
+    (testbed.local / "latest").symlink_to("best")
+    Job(testbed).run_statements(WRITE_DELTA).kill_process()
+    with expect_errno(errno.EIO):
+        shutil.move(testbed.local / "model", testbed.local / "latest")
+
+
+@requires_shared_mappings
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a failed close tells the other hosts")
+def test_rename_on_another_host_reports_a_failed_background_commit(testbed):
+    testbed.use_private_mount(SHORT_TIMEOUT_CONFIG)
+    publish_synced_file(testbed)
+    job = Job(testbed).run_statements(
+        "libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p; fd = os.open(path, os.O_RDWR);"
+        "address = libc.mmap(None, ctypes.c_size_t(8), mmap.PROT_WRITE, mmap.MAP_SHARED, fd, ctypes.c_long(0));"
+        "os.close(fd); ctypes.memset(address, 1, 8)"
+    )
+    with testbed.stall_store("puts"):
+        job.exit_process()
+        wait_until(lambda: testbed.local.get_counter("lost_closes") > 0, "the discard")
+    with expect_errno(errno.EIO):
+        os.rename(testbed.remote / "model", testbed.remote / "moved")

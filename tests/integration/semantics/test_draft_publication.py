@@ -336,13 +336,16 @@ def test_concurrent_edits_get_no_error(testbed):
     )
 
 
-def test_mtime_directly_after_an_unsynced_overwrite_fails_until_the_next_save(testbed):
+def test_mtime_directly_after_an_unsynced_overwrite_fails_once(testbed):
     path = testbed.local / "run/tmp"
     save_synced_file(testbed.local, b"old")
     for _ in range(2):
         path.write_bytes(b"new")
         with expect_errno(errno.EIO):
             os.utime(path, (1000, 1000))
+    os.utime(path, (2000, 2000))
+    path.write_bytes(b"new")
+    assert path.read_bytes() == b"old"
     with (testbed.remote / "run/tmp").open("wb", buffering=0) as file:
         file.write(b"new")
         os.fsync(file)
@@ -386,3 +389,33 @@ def test_rename_over_a_directory_with_entries_publishes_no_draft(testbed):
     testbed.assert_head(b"", "run/tmp")
     (testbed.local / "step/other").rmdir()
     testbed.assert_head(b"new", publish_file(testbed.local, "rename of the directory"))
+
+
+@pytest.mark.parametrize(("edit", "expected"), [("B", b"B0"), ("BBB", b"BBB")])
+def test_command_that_overwrites_the_unsynced_edits_of_earlier_ones_gets_no_error(testbed, edit, expected):
+    save_synced_file(testbed.local, b"00")
+    command = f"printf {edit} | dd of=tmp conv=notrunc"
+    subprocess.run(["sh", "-c", f"{command}; {command}; {command},fsync"], cwd=testbed.local / "run", check=True)
+    testbed.assert_head(expected, "run/tmp")
+
+
+def test_draft_of_a_removed_file_does_not_enter_the_history_of_the_next(testbed):
+    path = testbed.local / "run/tmp"
+    lost_count = testbed.local.get_counter("lost_drafts")
+    with testbed.stall_store("puts") as wait_for_stall:
+        path.write_bytes(b"removed")
+        wait_for_stall()
+        path.unlink()
+        path.touch()
+    wait_until(lambda: testbed.local.get_counter("lost_drafts") > lost_count, "the end of the draft")
+    assert testbed.get_log("run/tmp") == []
+
+
+def test_ranks_that_each_sync_their_edit_get_no_error(testbed):
+    save_synced_file(testbed.local, b"00000")
+    ranks = [Job(testbed, "run/tmp").run_statements("pass") for _ in range(5)]
+    for index, rank in enumerate(ranks):
+        rank.send_statements(
+            f"for _ in range(100): {OPEN_FILE}; os.pwrite(fd, b'1', {index}); os.fsync(fd); os.close(fd)"
+        )
+    assert [json.loads(rank.process.stdout.readline()) for rank in ranks] == [None] * len(ranks)

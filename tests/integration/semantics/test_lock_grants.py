@@ -203,7 +203,21 @@ def test_killed_waiter_does_not_fail_the_unlock_of_a_holder_without_changes(test
     holder.run_statements("fcntl.flock(fd, fcntl.LOCK_UN)")
 
 
-def test_concurrent_shell_locks_get_no_error_with_commit_fsync(testbed):
+@pytest.mark.parametrize(
+    "size",
+    [
+        0,
+        pytest.param(
+            5,
+            marks=pytest.mark.xfail(
+                strict=False, raises=AssertionError, reason="the truncation depends on the released lock"
+            ),
+        ),
+    ],
+)
+def test_concurrent_shell_locks_get_no_error_with_commit_fsync(testbed, size):
+    if size > 0:
+        testbed.publish_file("lock", size)
     set_policy(testbed, "commit=fsync")
     script = "for job in 1 2 3 4; do for round in $(seq 20); do (flock 9; /bin/true) 9>lock; done & done; wait"
     assert subprocess.run(["bash", "-c", script], cwd=testbed.local / "", capture_output=True, check=True).stderr == b""
