@@ -8,14 +8,15 @@ the counter open on the second host, whose holder read the old value. Every call
 **Cause.** A host keeps the revision of an open file. The [rule for lock files](lost-lock-commits-guarded-file.md)
 refused only commits that overlapped a grant.
 
-**Fix.** A grant notes the commit that its holder last opened read-only under each of up to 4,096 names. A commit or a
-rename gives `ESTALE` if another holder's head is newer than that, or than the base of an append. A save that reads
-nothing still succeeds. While a host holds an exclusive lock, each read-only open now reads its caller's ancestors in
-`/proc`; that time was not measured.
+**Fix.** An append to a base that lacks another holder's commit gives `ESTALE`. A grant also notes the commit that its holder last opened
+read-only under each of up to 4,096 names, and so protects a commit that arrives after the grant and that read. While a host holds an exclusive
+lock, each read-only open now reads its caller's ancestors in `/proc`; that time was not measured.
 
-**Still open** if the holder overwrites the file and has opened it only for writing. Such an open cannot count as a
-read, since HDF5 and the mode `w+` use it for a new save. A first version refused every edit in place, and so failed a
-holder that overwrites all bytes.
+**Still open** for the original case, an overwrite or a rename.
 
-**Test.** `test_holder_beside_an_unrelated_reader_keeps_the_previous_update`, and the expected failure
-`test_holder_that_reads_and_empties_one_descriptor_keeps_the_previous_update`.
+**Failed attempts.** To refuse every edit of an old base failed a holder that overwrites all bytes. To refuse a holder that has read the old
+revision failed `flock LOCK rsync SOURCE FILE` for as long as a server had the file open, as a model that tested it showed. Those calls equal a
+counter's, and work in 0.3.0.
+
+**Tests.** `test_next_holder_that_has_read_through_another_open_keeps_a_late_commit`, and
+`test_holder_beside_an_unrelated_reader_keeps_the_previous_update`, which is an expected failure except for an append.

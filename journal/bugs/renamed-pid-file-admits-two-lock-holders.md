@@ -11,4 +11,6 @@ from a moved one.
 
 **Fix.** The grant reads the file by its name, in the same single request, and drops a name that the file has left.
 
+**Mistake.** The first fix missed a waiter that had opened the file while it was empty. A model that reran the original script found that.
+
 **Test.** `test_name_leads_to_the_next_lock_file_after_the_renamed_one_is_removed`.

@@ -6,7 +6,7 @@
 
 **Cause.** The lookup gave the name to the replacement, and the commit had none to fall back on.
 
-**Fix.** The open file keeps that name for its commits. Like a handle on another host, it does not follow later local
-changes of the name.
+**Open.** A fix let the open file keep that name for its commits. A model that tested it showed that an old descriptor then replaced a later
+local save by rename, with no error, so it was undone. The name must also follow local changes, which needs an index of such files by name.
 
-**Test.** `test_stat_of_a_replacement_leaves_a_writer_its_name_with_open_visibility`.
+**Test.** `test_stat_of_a_replacement_leaves_a_writer_its_name_with_open_visibility`, an expected failure.

@@ -65,8 +65,7 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
     request.guard_locks = guards.add_read_sequences(guards.refresh_locks(open.guard_locks), state.last_name);
     for (metadata::GuardLock& lock : request.guard_locks) {
       // An append keeps every byte of its base.
-      if (lock.read_sequence == 0 && request.is_append && state.inode.head.revision.size > 0)
-        lock.read_sequence = state.inode.head.get_order();
+      if (request.is_append && state.inode.head.revision.size > 0) lock.read_sequence = state.inode.head.get_order();
     }
     request.fallback_permissions = state.get_authorized_permissions();
     if (open.file) request.mtime = open.file->get_state().commit_mtime;

@@ -82,8 +82,6 @@ struct InodeState {
     // With `is_lock_released`: the holder was killed, and the changes are those of a living writer. They may still be
     // committed while their base is the head and no host has a write lock.
     bool was_holder_idle = false;
-    // With `visibility=open`: the name of a writable open, after a lookup has given it to the file's replacement.
-    EntryName bypassed_name;
   };
 
   Inode inode;  // Of a virtual inode: the inode that it describes.

@@ -25,10 +25,7 @@ Inode NameBindings::find_bound_inode(const EntryName& name) {
 EntryName NameBindings::get_commit_name(KernelInode& node) {
   MutexLock lock(table_.mutex);
   const std::vector<EntryName> names = table_.index.get_names().list_names(node, NameUse::kWriting);
-  if (!names.empty()) return names.front();
-  const InodeState& state = table_.access_state(node);
-  const bool has_moved = state.last_name != state.open.bypassed_name;
-  return has_moved || state.is_unlinked || state.open.is_locked_after_removal ? EntryName{} : state.open.bypassed_name;
+  return names.empty() ? EntryName{} : names.front();
 }
 
 InodeDescription NameBindings::lookup_name(const EntryName& name, const Inode& inode,

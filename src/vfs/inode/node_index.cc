@@ -73,7 +73,6 @@ void NodeIndex::apply_open_visibility(const EntryName& name, const std::optional
   const NameTable::Binding* binding = names_.find_binding(name);
   if (binding != nullptr && binding->fetch_time <= fetch_time && can_bypass(*binding->node) &&
       (!inode || inode->id != access_state(*binding->node).inode.id)) {
-    if (inode && binding->use == NameUse::kWriting) access_state(*binding->node).open.bypassed_name = name;
     names_.unbind_name(name);
   }
   const KernelInodePointer node = inode ? find_current_node(inode->id) : nullptr;

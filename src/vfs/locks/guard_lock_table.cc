@@ -97,7 +97,7 @@ std::vector<metadata::GuardLock> GuardLockTable::add_read_sequences(std::vector<
     if (grant == grants_.end() || grant->second.lock != guard_lock) continue;
     const auto& sequences = grant->second.read_sequences;
     if (const auto read = sequences.find(hash_name(name)); read != sequences.end())
-      guard_lock.read_sequence = read->second;
+      guard_lock.read_sequence = std::max(read->second, guard_lock.grant_sequence);
   }
   return locks;
 }

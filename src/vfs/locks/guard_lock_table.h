@@ -27,7 +27,8 @@ class GuardLockTable {
   // Returns when the first of the opener's locks was granted, or nothing if it holds none.
   std::optional<ProcessTime> add_writable_handle(const FileHandle& handle) EXCLUDES(mutex_);
   void add_read_only_handle(const FileHandle& handle) EXCLUDES(mutex_);
-  // Returns `locks`, each with the commit that its holder last opened for reading as `name`.
+  // Returns `locks`, each with the commit that its holder last opened for reading as `name`. A commit from before the
+  // grant counts as read, because rsync reads a file that it replaces whole.
   std::vector<metadata::GuardLock> add_read_sequences(std::vector<metadata::GuardLock> locks, const EntryName& name)
       EXCLUDES(mutex_);
   void record_commit(KernelInode& node) EXCLUDES(mutex_);

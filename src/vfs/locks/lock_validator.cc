@@ -66,7 +66,7 @@ Status LockValidator::validate_base(const FileHandle& handle, InodeId locked_id,
 // A name that the file has left must not lead to it again if it is removed after the grant.
 Result<Inode> LockValidator::fetch_inode(const KernelInodePointer& node, const InodeState& state,
                                          const CallContext& context) {
-  const auto has_name = [&] { return inodes_.get_names().find_open_node(state.last_name) == node; };
+  const auto has_name = [&] { return inodes_.get_names().find_bound_open_node(state.last_name) == node; };
   if (!has_name()) return directory_tree_.get_inode(state.inode.id, context);
   Result<Inode> named = directory_tree_.lookup(state.last_name, context);
   if (named ? named->id == state.inode.id : named.error().code != ErrorCode::kNotFound) return named;

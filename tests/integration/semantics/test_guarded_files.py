@@ -98,36 +98,25 @@ def test_next_holder_that_has_read_through_another_open_keeps_a_late_commit(test
     testbed.assert_head(b"1", "counter")
 
 
-@pytest.mark.parametrize("update_counter", UPDATE_FUNCTIONS)
+def append_to_counter(directory, value):
+    with (directory / "counter").open("ab") as file:
+        file.write(value[-1:])
+
+
+MAY_REPLACE_WHOLE_FILE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="rsync makes the same calls")
+
+
+@pytest.mark.parametrize(
+    "update_counter",
+    [append_to_counter, *(pytest.param(function, marks=MAY_REPLACE_WHOLE_FILE) for function in UPDATE_FUNCTIONS)],
+)
 def test_holder_beside_an_unrelated_reader_keeps_the_previous_update(testbed, update_counter):
     create_files(testbed)
     with (testbed.local / "counter").open("rb"):
         with hold_lock(testbed.remote):
-            update_counter(testbed.remote, b"1")
-        with hold_lock(testbed.local):
-            assert (testbed.local / "counter").read_bytes() == b"0"
-            with expect_errno(errno.ESTALE):
-                update_counter(testbed.local, b"x")
-        testbed.assert_head(b"1", "counter")
-        with hold_lock(testbed.local):
-            rewrite_counter(testbed.local, b"not derived from a read")
-    testbed.assert_head(b"not derived from a read", "counter")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a read-only open counts as a read")
-def test_holder_that_reads_and_empties_one_descriptor_keeps_the_previous_update(testbed):
-    create_files(testbed)
-    with (testbed.local / "counter").open("rb"):
-        with hold_lock(testbed.remote):
             edit_counter(testbed.remote, b"1")
-        with (
-            contextlib.suppress(OSError),
-            hold_lock(testbed.local),
-            (testbed.local / "counter").open("r+b", buffering=0) as file,
-        ):
-            value = file.read()
-            file.truncate(0)
-            os.pwrite(file.fileno(), value + b"+", 0)
+        with hold_lock(testbed.local), contextlib.suppress(OSError):
+            update_counter(testbed.local, (testbed.local / "counter").read_bytes() + b"+")
     assert (testbed.remote / "counter").read_bytes().startswith(b"1")
 
 

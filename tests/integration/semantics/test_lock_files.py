@@ -23,9 +23,12 @@ def test_link_count_is_0_after_a_lock_on_a_file_that_the_previous_holder_removed
         assert not (testbed.local / "lock").exists()
 
 
-def test_name_leads_to_the_next_lock_file_after_the_renamed_one_is_removed(testbed):
-    (testbed.remote / "lock").write_bytes(b"1234")
+@pytest.mark.parametrize("contents", [b"", b"1234"])
+def test_name_leads_to_the_next_lock_file_after_the_renamed_one_is_removed(testbed, contents):
+    (testbed.remote / "lock").write_bytes(contents)
     with open(testbed.local / "lock", "r+b") as waiter:
+        if not contents:
+            (testbed.remote / "lock").write_bytes(b"1234")
         (testbed.remote / "lock").rename(testbed.remote / "released")
         fcntl.flock(waiter, fcntl.LOCK_EX)
         (testbed.remote / "released").unlink()

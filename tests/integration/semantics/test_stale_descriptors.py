@@ -67,6 +67,7 @@ def test_lock_that_a_crash_of_the_mount_lost_refuses_a_commit_through_a_new_open
     assert remote_path.read_bytes() == b"later"
 
 
+@pytest.mark.xfail(strict=True, raises=OSError, reason="the lookup gives the name to the replacement")
 def test_stat_of_a_replacement_leaves_a_writer_its_name_with_open_visibility(testbed):
     testbed.cluster.run("policy", "set", testbed.remote / "", "visibility=open")
     (testbed.remote / "model").write_bytes(b"old")
