@@ -7,7 +7,9 @@ With `commit=fsync`, the same happened to the edit of a writer that had closed a
 
 **Cause.** An unlock leaves the changes to a writer that has not closed the file, and the close of a duplicate counted as that writer's last.
 
-**Fix.** A deferred close shows that the writer holds the file. For other closes, the unlock looks for a descriptor in `/proc`, if nothing else decides.
+**Fix.** A deferred close shows that the writer holds the file.
+
+**Open.** The case of `commit=fsync` remains, after a [failed attempt](idle-lock-publishes-half-of-memmap-edit.md). The second test is an expected failure.
 
 **Tests.** `test_idle_holder_does_not_publish_the_truncation_of_a_redirection` and
 `test_idle_holder_does_not_publish_an_unsynced_edit_whose_writer_closed_a_duplicate`.

@@ -7,6 +7,10 @@
 **Cause.** A mapper that had closed one descriptor did not count as an editor. And a lock wrote earlier stores back only if the mapped handle had read a page, so the others seemed
 to be made under the lock.
 
-**Fix.** The unlock looks for that process's descriptor or mapping in `/proc`. A first write lock writes the cached pages back beside any other `O_RDWR` handle.
+**Fix for cached pages.** A first write lock writes them back beside any other `O_RDWR` handle. A holder in which `/proc` shows a writable mapping is never idle.
 
-**Test.** `test_idle_holder_does_not_publish_the_stores_of_a_living_mapper`.
+**Failed attempt; open for `numpy.memmap`.** Counting a closed process that still had a descriptor or a mapping as an editor was undone. A model that tested it showed
+that unlocks then omitted the changes that a forked worker or a shell had made under the lock, and an update was lost
+(`test_unlock_commits_the_stores_of_its_holder_to_an_inherited_mapping`, `test_unlock_by_a_shell_commits_its_writes_with_commit_fsync`).
+
+**Test.** `test_idle_holder_does_not_publish_the_stores_of_a_living_mapper`, whose `memmap` cases are expected failures.

@@ -11,6 +11,9 @@ synced base is abandoned. All other changes are still committed at once.
 
 **Rejected.** Treating such a lock like one on the whole file. A holder that had synced its record and was then killed would fail the holders of other records.
 
+**Open.** Stores to a mapping are still committed (`test_killed_mapped_edit_under_a_range_lock_keeps_a_synced_head`, an expected failure). Counting them was undone: a
+model that tested it showed that a killed reader then failed a living editor (`test_killed_reader_of_a_mapped_range_fails_no_other_holder`).
+
 **Cost.** A database that locks records and repairs a killed writer's unsynced changes itself now finds its last commit. Its surviving processes get `EIO`
 until they reopen the file. `commit=always` restores the old rule.
 

@@ -27,7 +27,8 @@ DeathPolicy choose_death_policy(metadata::CommitPolicy commit_policy, std::strin
   if (std::ranges::any_of(handles, &HandleFacts::has_taken_range_lock)) {
     const bool is_sqlite =
         file_name.ends_with("-shm") || std::ranges::none_of(handles, &HandleFacts::has_taken_non_sqlite_lock);
-    if (is_sqlite || std::ranges::none_of(handles, may_have_edited)) return DeathPolicy::kCommitAtOnce;
+    if (is_sqlite || std::ranges::none_of(handles, &HandleFacts::has_positioned_write))
+      return DeathPolicy::kCommitAtOnce;
     return DeathPolicy::kProtectSyncedBase;
   }
   const bool is_log =

@@ -27,6 +27,7 @@ struct HandleFacts {
   bool appends = false;
   bool has_taken_range_lock = false;
   bool has_taken_non_sqlite_lock = false;  // One of those range locks.
+  bool has_positioned_write = false;       // Unlike a store, which may be that of another handle.
 };
 
 // Whether the name is that of LMDB's table of readers, which each host rebuilds for itself.

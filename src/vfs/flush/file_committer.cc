@@ -1,7 +1,6 @@
 #include "vfs/flush/file_committer.h"
 
 #include "vfs/io_error.h"
-#include "vfs/process/holder_search.h"
 
 namespace sparsefs::vfs {
 namespace {
@@ -78,16 +77,10 @@ void FileCommitter::write_back_unlocked_stores(FileHandle& handle, const Caller&
 bool FileCommitter::has_only_foreign_edit(FileHandle& handle, const Caller& caller) {
   if (!handle.check_usable() || !handle.get_file()->get_state().is_dirty || has_failed_changes(handle)) return false;
   const ProcessIdentity process{processes_.get_process_status(caller.thread_id).id};
-  FlushController& controller = handle.get_flush_controller();
-  const auto is_foreign = [&](bool has_duplicate) {
-    return controller.query_writers(
-        [&](const WriterTable& writers) { return writers.has_only_foreign_edit(handle, process, has_duplicate); });
-  };
-  if (is_foreign(/*has_duplicate=*/false)) return true;
-  return is_foreign(/*has_duplicate=*/true) &&
-         has_writable_holder(processes_, controller.query_writers(std::mem_fn(&WriterTable::list_closed_writers)),
-                             shared_.inodes.get_inode(*handle.get_node()).id, /*may_be_mapped=*/true)
-             .value_or(false);
+  const auto is_foreign = [&](const WriterTable& writers) { return writers.has_only_foreign_edit(handle, process); };
+  // No request shows the stores to an inherited mapping of cached pages.
+  return handle.get_flush_controller().query_writers(is_foreign) &&
+         !processes_.has_writable_mapping(process.id, shared_.inodes.get_inode(*handle.get_node()).id).value_or(false);
 }
 
 metadata::CommitPolicy FileCommitter::get_commit_policy_for_open(KernelInode& node) {

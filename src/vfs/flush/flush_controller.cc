@@ -208,13 +208,20 @@ void FlushController::detect_killed_mapper(FileHandle& handle) {
   const int signal_number = mapper_id ? services_.processes.get_process_status(*mapper_id).signal_number : 0;
   // A pool ends its finished workers by SIGTERM (journal/bugs/killed-mapper-commits-stores-after-close.md).
   if (signal_number == 0 || signal_number == SIGTERM) return;
+  {
+    MutexLock lock(mutex_);
+    // A writeback beyond the base can precede the one that overwrites it.
+    const std::tuple death{mapper_id, state_.get_epoch(), handle.get_file()->get_state().overwrites_committed_bytes};
+    if (std::exchange(last_mapper_death_, death) == death) return;
+  }
+  // The stores may be those of a living inheritor.
+  const uint64_t open_tick_count = handle.get_opener_facts().open_tick_count;
+  if (!services_.processes.list_mapping_processes(get_inode_id(), open_tick_count).ids.empty()) return;
   const ProcessTime time = services_.processes.get_current_time();
   MutexLock lock(mutex_);
   if (is_stopped_ || !writers_.has_handle(handle) || !writers_.has_pending_writeback()) return;
-  // A writeback beyond the base can precede the one that overwrites it.
-  const std::tuple death{mapper_id, state_.get_epoch(), handle.get_file()->get_state().overwrites_committed_bytes};
   const DeathPolicy policy = get_death_policy(handle);
-  if (!may_abandon_changes(policy) || std::exchange(last_mapper_death_, death) == death) return;
+  if (!may_abandon_changes(policy)) return;
   last_kill_time_ = time;
   record_death(policy == DeathPolicy::kAbandon ? policy : DeathPolicy::kProtectSyncedBase,
                {.precedes_writeback = true});
@@ -421,7 +428,10 @@ Status FlushController::close_without_flush(FileHandle& handle, const Closer& cl
     } else if (action == CloseAction::kDefer) {
       writers_.record_deferred_close(handle);
     } else if (action != CloseAction::kRefuse) {
-      writers_.record_ignored_close(handle, is_killed);
+      // The death that its first close has recorded may yet prove to be an exit.
+      const bool awaits_status =
+          closer.signal_number == 0 && exit_watches_.contains(closer.process.id) && deaths_.has_unclassified_death();
+      writers_.record_ignored_close(handle, is_killed && !awaits_status);
     }
     record_close(handle, closer, state_.get_epoch(),
                  /*covers_all_handles=*/action != CloseAction::kIgnore && action != CloseAction::kDefer);

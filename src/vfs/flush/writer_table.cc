@@ -252,7 +252,8 @@ std::vector<HandleFacts> WriterTable::describe_handles(FileHandle& handle, Proce
     facts.push_back({.has_changes = has_pending_change(*other_handle) || may_have_pending_stores(*other_handle),
                      .appends = other_handle->is_appending() && !state_.is_pending(record.positioned_write_epoch),
                      .has_taken_range_lock = other_handle->has_taken_range_lock(),
-                     .has_taken_non_sqlite_lock = other_handle->has_taken_non_sqlite_lock()});
+                     .has_taken_non_sqlite_lock = other_handle->has_taken_non_sqlite_lock(),
+                     .has_positioned_write = state_.is_pending(record.positioned_write_epoch)});
   }
   return facts;
 }
@@ -368,18 +369,7 @@ bool WriterTable::has_pending_change(FileHandle& handle) const {
   return state_.is_pending(handles_.at(&handle).change_epoch);
 }
 
-std::set<ProcessId> WriterTable::list_closed_writers() const {
-  std::set<ProcessId> process_ids;
-  for (const auto& [handle, record] : handles_) {
-    for (const ProcessRecord& other : record.processes) {
-      const bool may_have_stored = may_have_pending_stores(*handle) && may_opener_have_mapping(*handle, record);
-      if (other.has_closed && (may_have_stored || !can_forget(other))) process_ids.insert(other.process.id);
-    }
-  }
-  return process_ids;
-}
-
-bool WriterTable::has_only_foreign_edit(FileHandle& handle, ProcessIdentity process, bool has_duplicate) const {
+bool WriterTable::has_only_foreign_edit(FileHandle& handle, ProcessIdentity process) const {
   // A redirection has truncated the file, and its command has yet to write.
   const auto has_deferred_close = [&](const auto& entry) {
     return state_.is_pending(entry.second.deferred_close_epoch);
@@ -388,8 +378,10 @@ bool WriterTable::has_only_foreign_edit(FileHandle& handle, ProcessIdentity proc
     return may_have_pending_stores(*entry.first) && has_pending_change(*entry.first) &&
            has_unclosed_process(*entry.first);
   };
+  // flock(1) locks the descriptor of its shell.
   const auto may_be_process = [&](const ProcessRecord& other) {
-    return compare_processes(other.process, process).value_or(true);
+    return compare_processes(other.process, process).value_or(true) ||
+           other.process.id == handle.get_opener().thread_id;
   };
   // With `commit=fsync`, the changes of workers that have closed the file are left to its other openers.
   const bool is_left_to_opener = !handles_.empty() &&
@@ -397,7 +389,7 @@ bool WriterTable::has_only_foreign_edit(FileHandle& handle, ProcessIdentity proc
                                  !has_handle(handle) && std::ranges::none_of(handles_, [&](const auto& entry) {
                                    return std::ranges::any_of(entry.second.processes, may_be_process);
                                  });
-  const bool has_editor = is_left_to_opener || has_duplicate || has_active_writer() ||
+  const bool has_editor = is_left_to_opener || has_active_writer() ||
                           std::ranges::any_of(handles_, has_deferred_close) ||
                           std::ranges::any_of(handles_, may_be_mapped);
   if (!has_editor || !state_.is_pending(unlocked_change_epoch_)) return false;

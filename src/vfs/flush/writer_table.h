@@ -126,11 +126,9 @@ class WriterTable {
   bool has_pending_writeback() const { return state_.is_pending(writeback_epoch_); }
   // Whether a write through a handle without O_APPEND is pending.
   bool has_positioned_write() const { return state_.is_pending(positioned_write_epoch_); }
-  // The processes that may have a pending change or store, and have closed a descriptor.
-  std::set<ProcessId> list_closed_writers() const;
   // Whether the pending changes began while the file had no write lock, their writer still holds it, and none can be
-  // from `handle` or from `process`. `has_duplicate`: one of list_closed_writers() still has a descriptor or a mapping.
-  bool has_only_foreign_edit(FileHandle& handle, ProcessIdentity process, bool has_duplicate) const;
+  // from `handle`, from its opener or from `process`.
+  bool has_only_foreign_edit(FileHandle& handle, ProcessIdentity process) const;
   // The handles that have a part in the pending changes, or in their failure.
   std::vector<FileHandle*> list_affected_handles() const;
   // Of any handle, released ones included.

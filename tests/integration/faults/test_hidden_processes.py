@@ -138,11 +138,15 @@ def exit_from_another_thread(job, thread_count=0):
     assert job.process.wait(TIMEOUT_SECONDS) == 0
 
 
-@pytest.mark.parametrize("thread_count", [0, 4])
-def test_exit_by_another_thread_of_an_untraceable_job_leaves_no_draft(testbed, thread_count):
+@pytest.mark.parametrize(
+    ("thread_count", "statements"),
+    [(0, "pass"), (4, "pass"), (4, "os.dup(fd)"), (4, "fcntl.flock(lock, fcntl.LOCK_EX)")],
+)
+def test_exit_by_another_thread_of_an_untraceable_job_leaves_no_draft(testbed, thread_count, statements):
     base = publish_checkpoint(testbed)
     path = start_restricted_mount(testbed, WITHOUT_PTRACE) / "model"
-    job = Job(testbed, path).run_statements("os.write(os.open(path, os.O_WRONLY), b'full')")
+    job = Job(testbed, path).run_statements("lock = open(path + '.lock', 'w'); fd = os.open(path, os.O_WRONLY)")
+    job.run_statements(f"{statements}; os.write(fd, b'full')")
     exit_from_another_thread(job, thread_count)
     sync_path(path)
     testbed.assert_history(base, b"full" + base[4:])

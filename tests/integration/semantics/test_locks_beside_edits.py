@@ -12,6 +12,8 @@ from support.jobs import Job, apply_delta, assert_unpublished, publish_synced_fi
 OPEN_FILE = "fd = os.open(path, os.O_RDWR)"
 LOCK_AND_UNLOCK = "fcntl.flock(fd, fcntl.LOCK_EX); fcntl.flock(fd, fcntl.LOCK_UN)"
 
+CLOSED_DUPLICATE_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the editor counts as closed")
+
 
 def lock_and_unlock(testbed):
     """By a close, and then explicitly. The second lock waits for the release of the first."""
@@ -43,6 +45,7 @@ def test_idle_holder_does_not_publish_an_edit_that_began_beside_a_shared_lock(te
     testbed.assert_head(apply_delta(base, b"halfrest"))
 
 
+@CLOSED_DUPLICATE_MARK
 def test_idle_holder_does_not_publish_an_unsynced_edit_whose_writer_closed_a_duplicate(testbed):
     base = publish_synced_file(testbed)
     testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")
@@ -55,7 +58,11 @@ def test_idle_holder_does_not_publish_an_unsynced_edit_whose_writer_closed_a_dup
 
 @requires_shared_mappings
 @pytest.mark.parametrize("policy", ["commit=close", "commit=fsync"])
-@pytest.mark.parametrize("statements", ["os.close(fd)", "open(path, 'rb').read(8)"], ids=["memmap", "cached"])
+@pytest.mark.parametrize(
+    "statements",
+    [pytest.param("os.close(fd)", marks=CLOSED_DUPLICATE_MARK), "open(path, 'rb').read(8)"],
+    ids=["memmap", "cached"],
+)
 def test_idle_holder_does_not_publish_the_stores_of_a_living_mapper(testbed, statements, policy):
     base = publish_synced_file(testbed)
     testbed.cluster.run("policy", "set", testbed.remote / "", policy)
@@ -93,3 +100,52 @@ def test_killed_holder_of_a_range_without_unsynced_writes_fails_no_other_holder(
     victim.kill_process()
     survivor.run_statements("os.pwrite(fd, b'rest', 12); os.close(fd)")
     testbed.assert_head(apply_delta(apply_delta(base, b"half"), b"halfrest", 8))
+
+
+@requires_shared_mappings
+@pytest.mark.parametrize("statements", ["pass", "os.close(fd)", "open(path, 'rb').read(8)"])
+def test_unlock_commits_the_stores_of_its_holder_to_an_inherited_mapping(testbed, statements):
+    base = publish_synced_file(testbed)
+    Job(testbed).run_statements(
+        f"{OPEN_FILE}; mapping = mmap.mmap(fd, 0); {statements}; mapping[:4] = b'head'; "
+        "stop, ready = os.pipe(), os.pipe()\n"
+        "if os.fork() == 0: os.close(stop[1]); lock = open(path); fcntl.flock(lock, fcntl.LOCK_EX); "
+        "mapping[4:8] = b'work'; fcntl.flock(lock, fcntl.LOCK_UN); os.close(ready[1]); "
+        "os.read(stop[0], 1); os._exit(0)\n"
+        "os.close(ready[1]); os.read(ready[0], 1)"
+    )
+    testbed.assert_head(apply_delta(base, b"headwork"))
+
+
+def test_unlock_by_a_shell_commits_its_writes_with_commit_fsync(testbed):
+    base = publish_synced_file(testbed)
+    testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")
+    script = 'set -e; exec 3>>"$0" 9<"$0"; printf head >&3; flock 9; printf row >&3; flock -u 9; true'
+    subprocess.run(["bash", "-c", script, testbed.local / "model"], check=True)
+    testbed.assert_head(base + b"headrow")
+
+
+MAP_AND_EDIT_RECORD = (
+    f"{OPEN_FILE}; fcntl.lockf(fd, fcntl.LOCK_EX, 8); mapping = mmap.mmap(fd, 0); mapping[:4] = b'edit'"
+)
+
+
+@requires_shared_mappings
+def test_killed_reader_of_a_mapped_range_fails_no_other_holder(testbed):
+    base = publish_synced_file(testbed)
+    reader = Job(testbed).run_statements(
+        f"{OPEN_FILE}; fcntl.lockf(fd, fcntl.LOCK_SH, 8, 8); mapping = mmap.mmap(fd, 0); mapping[8]"
+    )
+    editor = Job(testbed).run_statements(MAP_AND_EDIT_RECORD)
+    reader.kill_process()
+    editor.run_statements("os.close(fd)")
+    testbed.assert_head(apply_delta(base, b"edit"))
+
+
+@requires_shared_mappings
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stores may be those of another holder")
+def test_killed_mapped_edit_under_a_range_lock_keeps_a_synced_head(testbed):
+    base = publish_synced_file(testbed)
+    Job(testbed).run_statements(MAP_AND_EDIT_RECORD).kill_process()
+    wait_until(lambda: len(testbed.get_log()) > 1, "the commit or the draft")
+    testbed.assert_head(base)

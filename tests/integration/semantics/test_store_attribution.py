@@ -262,3 +262,10 @@ def test_restart_of_the_mount_reports_later_stores_of_an_inheritor_to_cached_pag
     testbed.cluster.restart(testbed.local.name, is_cold=True)
     job.run_statements(FINISH_WORKER, 0)
     assert get_errno(sync_path, testbed.local / "model") == errno.EIO
+
+
+def test_killed_parent_without_a_descriptor_does_not_abandon_the_stores_of_its_worker(testbed):
+    base = publish_synced_file(testbed)
+    job = start_mapper_without_descriptor(testbed)
+    start_worker(job, "mapping.store(0, b'one')", "mapping.store(3, b'two')").kill_process()
+    wait_until(lambda: (testbed.remote / "model").read_bytes() == apply_delta(base, b"onetwo"), "the commit")
