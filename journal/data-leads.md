@@ -11,11 +11,11 @@ Models that read release 0.3.0 suspected these faults, and did not reproduce the
 | `O_RDONLY` with `O_TRUNC` does not stop a prefill | Not reproduced in 10 scans |
 | With `visibility=open`, two kernel inodes of one file can both be mappable | [Reproduced and fixed](bugs/orphan-fails-read-into-mapping.md) |
 | Deferred uploads deadlock writeback | Not reproduced in three rounds of stores and overwrites of four times `mount.staging_size`, which was 8 MiB. The default size was not tried |
+| After a discard, the page cache keeps the row of a surviving `O_DSYNC` append at its old offset | Not reproduced after discards of 100 and 8,192 bytes. An append during the discard was not tried |
 
 These were not tried:
 
 - A commit that a fold finds applied is not recorded in `InodeTable`.
-- After a discard, the page cache keeps the row of a surviving `O_DSYNC` append at its old offset.
 - With hidden system calls, a killed `O_DSYNC` write commits a prefix.
 - Truncation cannot free a full store, and a file with a permanent error keeps its staged bytes.
 - Further effects of a [descriptor limit](bugs/descriptor-limit-commits-killed-edit.md) and of [hidden processes](bugs/cgroup-kill-commits-half-edit.md).

@@ -133,3 +133,19 @@ def test_mapped_save_through_proc_succeeds_beside_a_revoked_descriptor_that_was_
     job = Job(testbed, f"/proc/{os.getpid()}/fd/{reader.descriptor}")
     job.run_statements("mapping = mmap.mmap(os.open(path, os.O_RDWR), 0); mapping[:4] = b'next'; mapping.flush()")
     testbed.assert_head(apply_delta(base, b"next"))
+
+
+@pytest.mark.parametrize("lost_length", [100, 8192])
+def test_synchronous_append_after_a_discard_leaves_no_cached_row_at_its_old_offset(testbed, lost_length):
+    log = testbed.open_file(testbed.local / "model", os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DSYNC)
+    reader = testbed.open_file(log.path, os.O_RDONLY)
+    worker = Job(testbed).run_statements(f"os.write(os.open(path, os.O_WRONLY | os.O_APPEND), b'w' * {lost_length})")
+    (testbed.remote / "model").write_bytes(b"remote")
+    worker.kill_process()
+    wait_until(lambda: not testbed.get_log()[-1]["was_head"], "the worker's draft")
+    with expect_errno(errno.EIO):  # Its FSYNC reports the discard.
+        os.write(log.descriptor, b"a" * 8192)
+    os.write(log.descriptor, b"b" * 8192)
+    expected = b"a" * 8192 + b"b" * 8192
+    testbed.assert_head(expected)
+    assert_same_bytes(reader.read(0, MIB), expected)
