@@ -9,6 +9,7 @@ refused to start, so `metadata restore --from-store` found no backup.
 
 **Fix.** It gives it version 3. The mount that creates the filesystem raises that, as in any upgrade.
 
-**Cost.** The store nodes of a new cluster record their mount points only after its first mount.
+**Cost.** The store nodes of a new cluster record their mount points only after its first mount. That is the expected failure of
+`test_node_does_not_start_without_its_bind_mounted_disk`.
 
 **Test.** `FormatVersionTest.FirstMountOfANewClusterSeesTheNewestVersion`.

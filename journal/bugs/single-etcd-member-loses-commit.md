@@ -13,7 +13,7 @@ fix if it is the only member, or is to become the only voter by `recover --new-c
 
 **Not chosen.** conda-forge ends at 3.4.16. Debian 13's 3.5.16 lacks the fix for stale reads after a pause (3.5.28), so
 the build prefers Debian 14's. If that has no 3.5, or it does not run on the machine's glibc, the build says so and takes Debian 13's.
-`test_bundled_etcd_has_the_fix_for_stale_reads` is then an expected failure; the 75 other passing tests of the members also passed on 3.5.16.
+`test_bundled_etcd_has_the_fix_for_stale_reads` then fails; the 75 other passing tests of the members also passed on 3.5.16.
 The stale read itself was never reproduced here, and a client
 does nothing more against it on an older etcd.
 

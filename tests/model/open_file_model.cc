@@ -132,7 +132,7 @@ void OpenFileModel::end_flush(const Flush& flush, bool has_succeeded) {
     if (host_.has_faults || flush.is_refused.is_possible) possible_failed_close_step_ = step_;
     // It also continues, and can fail, beside the changes of an earlier failed close.
     has_failed_in_background_ =
-        has_failed_in_background_ | (effects_.commits_in_background & kUnknown & host_.has_faults);
+        has_failed_in_background_ | (effects_.commits_in_background & kUnknown & (host_.has_faults && is_dirty()));
   } else if (!has_succeeded) {
     record_failed_close(flush);
   }

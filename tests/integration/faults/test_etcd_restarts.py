@@ -303,8 +303,6 @@ def test_last_member_on_the_previous_etcd_keeps_its_id_with_an_empty_disk(start_
 
 def test_bundled_etcd_has_the_fix_for_stale_reads():
     version = subprocess.check_output([BUNDLED_ETCD_PROGRAM, "--version"], text=True).split()[2]
-    if version == "3.5.16":
-        pytest.xfail("the build fell back to Debian 13's etcd, because Debian 14 had no 3.5 that runs here")
     assert tuple(map(int, version.split("."))) >= (3, 5, 28)
 
 

@@ -14,8 +14,20 @@ from support.maintenance_support import collect_garbage, flip_stored_bit, replac
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a bind mount needs root")
-def test_node_does_not_start_without_its_bind_mounted_disk(start_cluster, tmp_path):
-    cluster = start_cluster(stores=1, mounts=1, meta=1, maintenance=0)
+@pytest.mark.parametrize(
+    "mount_count",
+    [
+        1,
+        pytest.param(
+            0,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="format version 3 records no mount point"
+            ),
+        ),
+    ],
+)
+def test_node_does_not_start_without_its_bind_mounted_disk(start_cluster, tmp_path, mount_count):
+    cluster = start_cluster(stores=1, mounts=mount_count, meta=1, maintenance=0)
     directory = get_data_directory(cluster, "store-0")
     cluster.kill("store-0")
     source = shutil.move(directory, tmp_path / "subdirectory")

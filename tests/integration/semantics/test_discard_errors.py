@@ -369,6 +369,7 @@ def test_rename_on_another_host_reports_a_discard_in_an_outage_of_etcd(testbed):
     for name in names:
         testbed.cluster.pause(name)
     job.exit_process()
+    wait_until(lambda: "other hosts do not know" in testbed.cluster.read_node_log(testbed.local.name), "the timeout")
     for name in names:
         testbed.cluster.resume(name)
     with expect_errno(errno.EIO):
