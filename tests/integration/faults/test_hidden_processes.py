@@ -17,6 +17,7 @@ from harness.cluster import wait_until
 from support import raw_calls
 from support.file_model import (
     ATTRIBUTE_CACHE_SECONDS,
+    KERNEL_VERSION,
     MIB,
     TIMEOUT_SECONDS,
     BackgroundCall,
@@ -35,6 +36,12 @@ from support.restricted_mounts import (
 )
 from support.sanitizers import exhausts_descriptors
 from support.users import FIRST_UID, UserProcess, requires_root
+
+needs_process_connector = pytest.mark.xfail(
+    KERNEL_VERSION < (6, 15) and "SPARSEFS_TEST_GUEST" not in os.environ,
+    strict=False,
+    reason="a container has no process connector",
+)
 
 pytestmark = requires_root
 
@@ -142,6 +149,7 @@ def exit_from_another_thread(job, thread_count=0):
     ("thread_count", "statements"),
     [(0, "pass"), (4, "pass"), (4, "os.dup(fd)"), (4, "fcntl.flock(lock, fcntl.LOCK_EX)")],
 )
+@needs_process_connector
 def test_exit_by_another_thread_of_an_untraceable_job_leaves_no_draft(testbed, thread_count, statements):
     base = publish_checkpoint(testbed)
     path = start_restricted_mount(testbed, WITHOUT_PTRACE) / "model"
@@ -153,6 +161,7 @@ def test_exit_by_another_thread_of_an_untraceable_job_leaves_no_draft(testbed, t
 
 
 @pytest.mark.parametrize("is_killed", [False, True])
+@needs_process_connector
 def test_rename_publishes_the_unsynced_file_of_an_untraceable_job_unless_it_crashed(testbed, is_killed):
     testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")
     path = start_restricted_mount(testbed, WITHOUT_PTRACE) / "temporary"
@@ -336,6 +345,7 @@ def test_files_of_one_writer_share_one_pidfd(testbed):
 
 
 @pytest.mark.parametrize("trigger", ["handover", "direct"])
+@needs_process_connector
 def test_death_of_a_writer_whose_file_only_a_ring_holds_commits_no_checkpoint_edit(testbed, trigger):
     if not call_in_process(raw_calls.has_io_uring):
         pytest.skip("needs io_uring")
