@@ -4,6 +4,7 @@
 
 #include "metadata/filesystem_binding.h"
 #include "metadata/format_version.h"
+#include "metadata/keys.h"
 #include "net/socket.h"
 #include "store/cluster/request_group.h"
 #include "store_server/data_directory.h"
@@ -137,8 +138,14 @@ void register_mount_point(etcd::KeyValueStore& etcd, const store::PlacementCache
     if (!node || map.cluster_id() != cluster_id || !map.members()[*node].mount_point.empty()) return std::nullopt;
     return map.members()[*node];
   };
+  const auto make_context = [&] {
+    return CallContext{make_deadline(kRegistrationTimeout), Priority::kMaintenance, stop_token};
+  };
   const auto update = [&](store::PlacementMap& map) -> Status {
     if (std::optional<store::StoreMember> member = find_incomplete_member(map)) {
+      // A new version would keep the other nodes from putting back the members that a recovery has dropped.
+      if (TRY(etcd.get(metadata::keys::kBackupImport, make_context())))
+        return make_error(ErrorCode::kConflict, "the placement map may be from before a recovery");
       member->mount_point = mount_point;
       map.update_member(*member);
     }
@@ -146,8 +153,8 @@ void register_mount_point(etcd::KeyValueStore& etcd, const store::PlacementCache
   };
   if (mount_point.empty() || !find_incomplete_member(*placement.get_map())) return;
   while (sleep_unless_stopped(1s, stop_token)) {
-    const CallContext context{make_deadline(kRegistrationTimeout), Priority::kMaintenance, stop_token};
-    if (etcd.get_format_version() >= kMinMountPointFormatVersion && store::update_placement_map(etcd, update, context))
+    if (etcd.get_format_version() >= kMinMountPointFormatVersion &&
+        store::update_placement_map(etcd, update, make_context()))
       return;
   }
 }

@@ -7,6 +7,7 @@ import random
 import re
 import signal
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -249,3 +250,18 @@ def test_first_save_that_was_closed_before_the_version_change_is_published(old_c
         time.sleep(6)  # Until the next heartbeat of the writer's host.
     (root / "tmp").rename(root / "model")
     assert (cluster.mounts[1] / "model").read_bytes() == b"new"
+
+
+def test_closed_mapping_from_the_previous_release_hides_no_commit(old_cluster):
+    path, remote_path = (mount / "model" for mount in old_cluster.mounts)
+    remote_path.write_bytes(b"old")
+    program = """import ctypes, mmap, sys
+with open(sys.argv[1]) as file:
+    ctypes.CDLL(None).mmap(None, ctypes.c_size_t(3), mmap.PROT_READ, mmap.MAP_PRIVATE, file.fileno(), ctypes.c_long(0))
+print(flush=True)
+sys.stdin.read()"""
+    with subprocess.Popen([sys.executable, "-c", program, path], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job:
+        assert job.stdout.readline()
+        old_cluster.restart("mount-0")
+        remote_path.write_bytes(b"new")
+        assert path.read_bytes() == b"new"
