@@ -1006,6 +1006,15 @@ void FlushController::request_discard() {
   if (writers_.get_handle_count() > 0) start_resolution();
 }
 
+Status FlushController::announce_unsynced_close(const Closer& closer) {
+  return marker_.mark_closed_file(closer.caller, closer.phase, [&] {
+    const Deadline deadline = make_deadline(options_.resolution_timeout);
+    MutexLock lock(mutex_);
+    while (state_.is_flushing() && state_changed_.wait_until(mutex_, deadline)) {
+    }
+  });
+}
+
 Status FlushController::check_abandoned_changes(const Caller& caller) {
   record_ring_deaths();
   MutexLock lock(mutex_);

@@ -120,9 +120,7 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   // Must follow each truncation to 0, under the kernel's inode lock.
   void record_truncation_to_zero(const Caller& caller) EXCLUDES(mutex_) { marker_.remove_first_save(caller); }
   // Must precede the reply to a close that leaves the changes of a file with `commit=fsync` uncommitted.
-  Status announce_unsynced_close(const Closer& closer) EXCLUDES(mutex_) {
-    return marker_.mark_closed_file(closer.caller, closer.phase);
-  }
+  Status announce_unsynced_close(const Closer& closer) EXCLUDES(mutex_);
   Status check_abandoned_changes(const Caller& caller) EXCLUDES(mutex_);
   bool has_failed_changes() EXCLUDES(mutex_);
   // Whether a writer whose changes may be abandoned was killed, and has yet to close the file. Does not wait.

@@ -26,7 +26,8 @@ Status UnsyncedWriteMarker::mark_first_save(const Caller& caller) {
   return {};
 }
 
-Status UnsyncedWriteMarker::mark_closed_file(const Caller& caller, ProcessPhase phase) {
+Status UnsyncedWriteMarker::mark_closed_file(const Caller& caller, ProcessPhase phase,
+                                             const std::function<void()>& wait_for_flushes) {
   const InodeState state = inodes_.get_state(node_);
   // Another host may have deleted the key of a first save by a truncation.
   const overlay::FileState file = state.open.file->get_state();
@@ -36,7 +37,8 @@ Status UnsyncedWriteMarker::mark_closed_file(const Caller& caller, ProcessPhase 
   return put_key(state, /*is_closed=*/phase != ProcessPhase::kKilled,
                  phase == ProcessPhase::kKilled
                      ? contexts.make_context().with_timeout(environment_.options.resolution_timeout)
-                     : contexts.make_caller_context(caller.stop_token, Priority::kCommit));
+                     : contexts.make_caller_context(caller.stop_token, Priority::kCommit),
+                 metadata::UnsyncedCause::kPolicy, wait_for_flushes);
 }
 
 // A failed writeback would lose the stores, so this gives up after a short time.
@@ -68,7 +70,7 @@ void UnsyncedWriteMarker::remove_first_save(const Caller& caller) {
 }
 
 Status UnsyncedWriteMarker::put_key(const InodeState& state, bool is_closed, const CallContext& context,
-                                    metadata::UnsyncedCause cause) {
+                                    metadata::UnsyncedCause cause, const std::function<void()>& wait_for_flushes) {
   const Services& services = environment_.services;
   metadata::UnsyncedWrite write{.inode_id = state.inode.id,
                                 .host_name = get_mount_name(services),
@@ -81,6 +83,8 @@ Status UnsyncedWriteMarker::put_key(const InodeState& state, bool is_closed, con
     const Result<Inode> current = services.directory_tree.get_inode(write.inode_id, context);
     if (has_error_code(current, ErrorCode::kNotFound)) return {};
     write.base_sequence = TRY(convert_io_result(current)).head.sequence;
+    // That head may be a commit of this host whose reply has not arrived.
+    if (wait_for_flushes && write.base_sequence != state.inode.head.sequence) wait_for_flushes();
     // Another process's fsync has committed the writes meanwhile.
     if (cause == metadata::UnsyncedCause::kPolicy &&
         inodes_.get_inode(node_).head.sequence != state.inode.head.sequence && !state.open.file->get_state().is_dirty)

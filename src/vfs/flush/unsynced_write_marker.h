@@ -19,7 +19,8 @@ class UnsyncedWriteMarker {
   // Must precede each change. If the base is empty, the first one stores the key, so that it outlives a crash.
   Status mark_first_save(const Caller& caller);
   // For a close. Until then, other hosts may publish a base that has bytes, which is a whole file.
-  Status mark_closed_file(const Caller& caller, ProcessPhase phase);
+  // `wait_for_flushes` returns once this host's flushes of the file have ended, or after a short time.
+  Status mark_closed_file(const Caller& caller, ProcessPhase phase, const std::function<void()>& wait_for_flushes);
   // For the writeback of a mapping whose descriptors may all be closed, so that no close follows.
   void mark_late_stores();
   // These two are for any policy, and give up after resolution_timeout. The first follows the discard, and needs no
@@ -33,7 +34,8 @@ class UnsyncedWriteMarker {
 
  private:
   Status put_key(const InodeState& state, bool is_closed, const CallContext& context,
-                 metadata::UnsyncedCause cause = metadata::UnsyncedCause::kPolicy);
+                 metadata::UnsyncedCause cause = metadata::UnsyncedCause::kPolicy,
+                 const std::function<void()>& wait_for_flushes = {});
   void try_put_key(metadata::UnsyncedCause cause);
 
   const Environment& environment_;

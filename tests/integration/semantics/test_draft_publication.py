@@ -411,11 +411,16 @@ def test_draft_of_a_removed_file_does_not_enter_the_history_of_the_next(testbed)
     assert testbed.get_log("run/tmp") == []
 
 
-def test_ranks_that_each_sync_their_edit_get_no_error(testbed):
+CLOSE_DUPLICATE = "import random, time; time.sleep(random.random() / 50); os.close(os.dup(fd)); time.sleep(0.002)"
+
+
+@pytest.mark.parametrize(("rank_count", "statements"), [(5, "pass"), (2, CLOSE_DUPLICATE)], ids=["plain", "duplicate"])
+def test_ranks_that_each_sync_their_edit_get_no_error(testbed, rank_count, statements):
     save_synced_file(testbed.local, b"00000")
-    ranks = [Job(testbed, "run/tmp").run_statements("pass") for _ in range(5)]
+    ranks = [Job(testbed, "run/tmp").run_statements("pass") for _ in range(rank_count)]
     for index, rank in enumerate(ranks):
         rank.send_statements(
-            f"for _ in range(100): {OPEN_FILE}; os.pwrite(fd, b'1', {index}); os.fsync(fd); os.close(fd)"
+            f"for _ in range({500 // rank_count}): {OPEN_FILE}; os.pwrite(fd, b'1', {index}); {statements}; "
+            "os.fsync(fd); os.close(fd)"
         )
     assert [json.loads(rank.process.stdout.readline()) for rank in ranks] == [None] * len(ranks)
