@@ -19,3 +19,6 @@ until they reopen the file. `commit=always` restores the old rule.
 
 **Tests.** `test_killed_edit_under_a_range_lock_is_committed_unless_the_base_is_synced` and
 `test_killed_holder_of_a_range_without_unsynced_writes_fails_no_other_holder`.
+
+**The checker** still had the old rule, and reported four such drafts in its long runs. It now kills holders of both kinds of range, and expects
+a commit only under SQLite's.
