@@ -8,8 +8,11 @@
 **Cause.** A synced writer's close found another's changes, and announced them as unsynced. If their commit came first, the key
 named the new head.
 
-**Fix.** A close announces only changes that may be its own, and none that were committed while it read the head. If the head has
-moved, it first waits up to 1 s for this host's running flushes. The first fix lacked that wait, and a model that tested it got the error in
+**Fix.** A close announces only changes that may be its own, and none that were committed while it read the head. It first
+waits up to 1 s for this host's running flushes of the file. The first fix lacked that wait, and a model that tested it got the error in
 about 1% of the saves that close a duplicate.
+
+**Suspected** by a model that read the fix, and not reproduced: a flush that outlasts the wait deletes the key of a later write, so another
+host's rename succeeds without it. And with `conflict=append` too, a moved append can still leave a false key.
 
 **Test.** `test_ranks_that_each_sync_their_edit_get_no_error`.

@@ -1007,12 +1007,15 @@ void FlushController::request_discard() {
 }
 
 Status FlushController::announce_unsynced_close(const Closer& closer) {
-  return marker_.mark_closed_file(closer.caller, closer.phase, [&] {
-    const Deadline deadline = make_deadline(options_.resolution_timeout);
+  const CallContext context{make_deadline(options_.resolution_timeout), Priority::kCommit, closer.caller.stop_token};
+  const auto wait_for_flushes = [&] {
     MutexLock lock(mutex_);
-    while (state_.is_flushing() && state_changed_.wait_until(mutex_, deadline)) {
+    while (state_.is_flushing() && closer.phase != ProcessPhase::kKilled && !context.is_expired()) {
+      state_changed_.wait_until(mutex_, make_deadline(kStopPollInterval));
     }
-  });
+  };
+  wait_for_flushes();  // Their commits delete the key, also if their cuts precede the closer's writes.
+  return marker_.mark_closed_file(closer.caller, closer.phase, wait_for_flushes);
 }
 
 Status FlushController::check_abandoned_changes(const Caller& caller) {

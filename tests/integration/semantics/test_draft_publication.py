@@ -329,6 +329,15 @@ def test_fsync_of_a_command_reports_the_edit_of_its_running_shell(testbed):
     testbed.assert_head(b"00", "run/tmp")
 
 
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a third discard forgets the size that the first had")
+def test_fsync_after_three_unsynced_closes_includes_the_first_or_fails(testbed):
+    """The closes race with the releases that make them separate discards."""
+    save_synced_file(testbed.local, b"00")
+    script = "printf row >> tmp; printf B 1<> tmp; printf B 1<> tmp; printf D | dd of=tmp conv=notrunc,fsync"
+    if subprocess.run(["sh", "-c", script], cwd=testbed.local / "run", check=False).returncode == 0:
+        testbed.assert_head(b"D0row", "run/tmp")
+
+
 def test_concurrent_edits_get_no_error(testbed):
     script = "for job in 1 2 3 4; do for round in $(seq 100); do echo row 1<> tmp; done & done; wait"
     assert (
