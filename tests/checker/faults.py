@@ -64,7 +64,10 @@ class Injection:
                 cluster.restart(*self.targets, is_cold=is_cold)
             except RuntimeError:
                 for name in cluster.get_running_pids().keys() & self.targets:
-                    cluster.kill(name)
+                    # It may exit first, by the same timeout.
+                    with contextlib.suppress(AssertionError, ProcessLookupError):
+                        cluster.kill(name)
+                    assert name not in cluster.get_running_pids(), f"{name} survived SIGKILL"
                 raise
 
         self.retry_during_etcd_outage(restart_all_or_none)
