@@ -17,6 +17,5 @@ its first such fetch.
 **Test.** `test_sequential_reader_of_a_throttled_store_gets_no_error`.
 
 **A regression of that fix**, found by a model that tested it: at a store latency of 2.6 s no fetch was fast enough, so a new mount kept to one
-prefetch, and 48 MiB took 34 s against 13 s. Until its first timeout, a mount now also raises the limit to what the store delivers in 5 s. That rate
-grows with the concurrency unless the store is throttled. After a timeout, read-ahead still needs a fetch under 2.5 s.
-The test is `BlockCacheTest.RaisesReadAheadConcurrencyOnAStoreWithHighLatency`.
+prefetch, and 48 MiB took 34 s against 13 s. That cost stays. A change raised the limit to what the store delivers in 5 s, and was undone: with it, the test of
+the throttled store got `EIO` in one of three runs.

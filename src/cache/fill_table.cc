@@ -25,8 +25,6 @@ constexpr uint64_t kInitialPrefetchLimit = 1;
 constexpr Duration kFirstPrefetchTimeout = 10s;
 // After a prefetch has timed out, only faster fetches than this let the limit return to kMinRunningPrefetchBytes.
 constexpr Duration kRecoveryLatency = kFirstPrefetchTimeout / 4;
-// Until a fetch is that fast, the running prefetches are limited to what the store has delivered in this time.
-constexpr Duration kSlowStartInterval = kFirstPrefetchTimeout / 2;
 constexpr Duration kPrefetchLifetime = 5min;
 // After this time another prefetch may evict an unread fill that is not on disk.
 constexpr Duration kUnreadRetention = 5s;
@@ -52,7 +50,6 @@ struct FillTable::Fill {
   std::optional<Result<format::VerifiedBlocks>> result;
   SteadyClock::time_point start_time;
   SteadyClock::time_point finish_time;
-  uint64_t fetched_bytes_at_start = 0;
   bool is_started_as_prefetch = false;
   bool is_speculative = false;
   bool is_write_queued = false;
@@ -321,7 +318,6 @@ void FillTable::start_fill(FillPointer fill) {
     ++running_demand_count_;
   }
   fill->start_time = SteadyClock::now();
-  fill->fetched_bytes_at_start = fetched_bytes_;
   move_fill(fill, &running_);
   fetch_pool_.submit([this, fill = std::move(fill)] { run_fill(fill); });
 }
@@ -344,7 +340,6 @@ void FillTable::run_fill(const FillPointer& fill) {
 void FillTable::suspend_prefetches() {
   MutexLock lock(mutex_);
   running_prefetch_limit_ = 0;
-  has_prefetch_timed_out_ = true;
   for (FillList* list : {&prefetch_queue_, &running_}) {
     for (auto next = list->begin(); next != list->end();) {
       const FillPointer& fill = *next++;
@@ -356,18 +351,11 @@ void FillTable::suspend_prefetches() {
 void FillTable::adjust_prefetch_limit(const Fill& fill, bool has_succeeded) {
   const SteadyClock::duration latency = fill.finish_time - fill.start_time;
   const uint64_t min_limit = std::min(kMinRunningPrefetchBytes, memory_size_ / 2);
-  if (has_succeeded) fetched_bytes_ += fill.range.length;
   if (running_prefetch_limit_ < min_limit) {
-    if (!has_succeeded) return;
-    if (latency < kRecoveryLatency) {
-      running_prefetch_limit_ =
-          has_prefetch_timed_out_ ? running_prefetch_limit_ + fill.range.length : memory_size_ / 2;
-    } else if (!has_prefetch_timed_out_) {
-      // On a store with a high latency, this rate grows with the concurrency. On a throttled one it does not.
-      const uint64_t limit = (fetched_bytes_ - fill.fetched_bytes_at_start) * kSlowStartInterval.count() /
-                             std::chrono::duration_cast<Duration>(latency).count();
-      running_prefetch_limit_ = std::clamp(limit, running_prefetch_limit_, min_limit);
-    }
+    if (!has_succeeded || latency >= kRecoveryLatency) return;
+    running_prefetch_limit_ = running_prefetch_limit_ == kInitialPrefetchLimit
+                                  ? memory_size_ / 2
+                                  : running_prefetch_limit_ + fill.range.length;
   } else if (fill.is_started_as_prefetch) {
     const uint64_t step = fill.range.length / 2;
     const uint64_t limit =

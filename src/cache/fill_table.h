@@ -122,8 +122,6 @@ class FillTable {
   uint64_t speculative_bytes_ GUARDED_BY(mutex_) = 0;  // Of running and resident prefetches with no reader so far.
   uint64_t running_prefetch_bytes_ GUARDED_BY(mutex_) = 0;
   uint64_t running_prefetch_limit_ GUARDED_BY(mutex_);
-  uint64_t fetched_bytes_ GUARDED_BY(mutex_) = 0;
-  bool has_prefetch_timed_out_ GUARDED_BY(mutex_) = false;
   size_t running_prefetch_count_ GUARDED_BY(mutex_) = 0;
   size_t running_demand_count_ GUARDED_BY(mutex_) = 0;
   size_t queued_write_count_ GUARDED_BY(mutex_) = 0;

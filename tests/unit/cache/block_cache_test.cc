@@ -143,18 +143,6 @@ TEST_F(BlockCacheTest, ServesDemandReadsWhileReadAheadIsStalled) {
   EXPECT_EQ(store_.get_bytes, 2 * kMiB);
 }
 
-TEST_F(BlockCacheTest, RaisesReadAheadConcurrencyOnAStoreWithHighLatency) {
-  store_.stalls_gets = true;
-  auto first_read = start_read(store_.add_random_chunk(format::kMaxChunkSize));
-  wait_until([&] { return store_.running_get_count == 1; });
-  std::this_thread::sleep_for(Duration(2600));
-  store_.stalls_gets = false;
-  net::get_value(first_read.get());
-  store_.stalls_read_ahead = true;
-  for (const format::ChunkRef& chunk : add_chunks(2, 64 * kKiB)) prefetch_chunk(chunk);
-  wait_until([&] { return store_.running_get_count == 2; });
-}
-
 TEST_F(BlockCacheTest, LimitsTheMemoryOfRunningFetches) {
   store_.stalls_gets = true;
   std::vector<std::future<Status>> reads;
