@@ -18,4 +18,4 @@ its first such fetch.
 
 **A regression of that fix**, found by a model that tested it: at a store latency of 2.6 s no fetch was fast enough, so a new mount kept to one
 prefetch, and 48 MiB took 34 s against 13 s. That cost stays. A change raised the limit to what the store delivers in 5 s, and was undone: with it, the test of
-the throttled store got `EIO` in one of three runs.
+the throttled store got `EIO` in 3 of 13 runs, and without it in 0 of 10.
