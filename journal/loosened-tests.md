@@ -103,6 +103,19 @@ A model that had written none of the fixes read the whole diff of the 94 test an
 | The wait for the new PID, and the memory limits of `test_handle_memory.py` | As strict for a plain build |
 | 1c95ba1, `AddingAndDrainingANodeMoveOnlyItsShare` | As strict. Both counts are still exact, and moves between old nodes have the bound that the drain had |
 
+## A fourth review, of 62e6339 to 89f79b2
+
+A model that had written none of those changes read them.
+
+| Change | Verdict | Now |
+|---|---|---|
+| 3fb6cd5: `test_holder_beside_an_unrelated_reader_keeps_the_previous_update` | Too wide. It accepted any error and any head that began with the earlier update, and lost two kinds of remote update, the rewrite without a read, and the truncation of a read descriptor | `ESTALE` with the earlier head, or success with both updates. The lost cases are back |
+| cd11b25: `needs_process_connector` | Too wide. It excused any exception outside a guest before Linux 6.15, also with a connector, and also for a crash, which needs none | Only without the connector, and not for the crash |
+| 3fb6cd5, 029b9cb: three tests became expected failures | Their fixes were undone. Each is strict, and has a row in the README | Kept |
+| 8298ef7: a failed kill in the checker's cleanup | As strict: it then requires that the process is gone | Kept |
+| f835319: deleted `RaisesReadAheadConcurrencyOnAStoreWithHighLatency` | It tested only the speed that was given up | Kept |
+| f03ccb0, f555d7a, bcb879a | Stricter, or more cases | Kept |
+
 ## A wrong guess
 
 The first audit of `mappings` reported lost stores on both releases. It had read the target of a rename that never happened.

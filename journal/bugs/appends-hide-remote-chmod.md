@@ -12,6 +12,7 @@ first host, in 3 to 8 of 8 attempts.
 Checking every open would refuse callers whose groups or capabilities the mount cannot see. An extension also no longer includes its
 wait for staging space.
 
-**What stays,** from reading: a mode that is widened and then restored while one writer stays open, and `access(2)`.
+**What stays.** `access(2)`, for which the kernel sends no request: that case of the test is an expected failure. From reading, also a mode that is
+widened and then restored while one writer stays open.
 
 **Test.** `test_appends_do_not_hide_the_chmod_of_another_host`.

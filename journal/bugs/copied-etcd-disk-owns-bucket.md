@@ -10,7 +10,7 @@
 
 **Cost.** One more step after `--new-cluster` on S3.
 
-**Left.** A copy of a single member's disk that is started with no recovery cannot be told from the original.
+**Left.** A copy of a single member's disk that is started with no recovery cannot be told from the original (`test_copied_disk_of_a_single_member_collects_no_later_commit`, an expected failure).
 
 **Test.** `test_new_cluster_from_a_copied_disk_does_not_own_the_bucket` in
 `tests/integration/maintenance/test_blocked_collection.py`.

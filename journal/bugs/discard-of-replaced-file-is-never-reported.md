@@ -13,6 +13,6 @@ lookup of that name asks.
 
 **Cost.** One read of etcd for each such discard. After an outage of etcd, a replacement that followed the discard gets the one `EIO` too.
 
-**Limit.** A crash of the mount, or a restart before etcd answers, leaves the entry on the removed inode.
+**Limit.** A crash of the mount, or a restart before etcd answers, leaves the entry on the removed inode (`test_crash_beside_a_file_that_another_host_had_replaced_is_reported`, an expected failure).
 
 **Tests.** `test_discard_of_a_file_that_another_host_had_replaced_is_reported`, `test_discard_is_not_reported_for_a_later_replacement`.

@@ -11,4 +11,7 @@ and waits for a write lock on a different range. One waiter gets `EDEADLK`.
 waiters do block each other, and the error is right. It is false with `mount.exact_lock_ranges`. A fix needs the waiting
 owner's own ranges in its key.
 
-**Test.** `test_waiters_without_a_cycle_get_their_ranges`, expected to fail.
+With that setting a true cycle also goes unreported if each host holds a write range and waits for a read range, since only a wait
+for a write lock has a key.
+
+**Tests.** `test_waiters_without_a_cycle_get_their_ranges` and `test_cycle_of_read_waiters_on_two_hosts_gives_edeadlk`, both expected to fail.

@@ -13,6 +13,6 @@ created after the commit, or is gone. So does a fenced host's `fsync` of a file 
 **Mistake.** The first fix checked only commits of the same open. A model that tested it closed and reopened the file.
 
 **Limit.** The loss of commits since the backup stays. A repeated `fsync` sends no request, and so succeeds until the
-mount's next heartbeat. A `close` with nothing new does not check.
+mount's next heartbeat (`test_repeated_fsync_fails_directly_after_a_restore_has_undone_its_commit`, an expected failure). A `close` with nothing new does not check.
 
 **Test.** `test_fsync_fails_after_a_restore_has_undone_its_commit`.

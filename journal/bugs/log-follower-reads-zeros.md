@@ -48,4 +48,6 @@ one that then gets no CPU for 5 s; more than 256 reading threads; a thread that 
 A reader that waits for a CPU delays the writer as long. Each `fstat` of a file that has grown under its readers is a request.
 
 **Tests.** `test_preempted_followers_of_a_log_read_no_zeros`, and the unit tests of `TailReaderTable`.
-`test_preempted_follower_that_sends_no_request_reads_no_zeros` is an expected failure for what stays.
+`test_follower_that_is_preempted_during_each_append_reads_no_zeros` needs `preempt=full`: `make test-write-faults`. Its case with a hidden
+reader is an expected failure. On Linux 6.12 that reader got a zero after 73 appends, and a visible one none in 157. An earlier test of the
+remainder never failed: it did not require a preemptible kernel.

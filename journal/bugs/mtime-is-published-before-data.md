@@ -17,7 +17,7 @@ too. The commit now takes a later time, and that truncation is part of the chang
 Under `commit=fsync`, a `utime` after the unsynced `close`, as by `rsync -a --inplace`, still applied to the old head. It now gives `EIO`
 once for each such close; a model that tested a lasting error found that it failed every later `touch -d`. A first save is exempt, because its publication takes that mtime.
 
-**Limit.** An mtime that arrives while the commit of all changes is in flight applies to the old head if that commit fails.
+**Limit.** An mtime that arrives while the commit of all changes is in flight applies to the old head if that commit fails (`test_mtime_that_is_set_during_a_failing_commit_is_discarded`, an expected failure).
 
 **Tests.** `test_explicit_mtime_of_a_dirty_file_is_committed_with_its_bytes`,
 `test_explicit_mtime_is_discarded_with_its_bytes`, `test_touch_of_a_dirty_file_reaches_other_hosts_at_once`,

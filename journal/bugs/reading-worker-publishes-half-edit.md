@@ -11,6 +11,7 @@ it had inherited.
 **Fix.** At a close, it counts as an opener only of the handles that it opened.
 
 **Limit.** If the parent edits through a mapping, any `O_RDWR` handle may have the stores, and its opener's close
-commits them.
+commits them if it has mapped the file too (the `mmap` case of `test_worker_that_only_reads_does_not_commit_the_stores_of_its_parent`, an expected failure).
+Writeback [does not name the process](killed-worker-stores-to-cached-pages.md) that stored.
 
 **Test.** `test_worker_that_only_reads_neither_commits_nor_fails_the_edit_of_its_parent`.

@@ -12,7 +12,9 @@ named the new head.
 waits up to 1 s for this host's running flushes of the file. The first fix lacked that wait, and a model that tested it got the error in
 about 1% of the saves that close a duplicate.
 
-**Suspected** by a model that read the fix, and not reproduced: a flush that outlasts the wait deletes the key of a later write, so another
-host's rename succeeds without it. And with `conflict=append` too, a moved append can still leave a false key.
+**Open.** A flush that outlasts the wait deletes the key of a later write, so another host's rename succeeds without it
+(`test_rename_on_another_host_reports_an_unsynced_close_during_a_slow_commit`, an expected failure). A model that reviewed the fix reproduced that.
+
+**Suspected,** and not reproduced: with `conflict=append` too, a moved append can still leave a false key.
 
 **Test.** `test_ranks_that_each_sync_their_edit_get_no_error`.

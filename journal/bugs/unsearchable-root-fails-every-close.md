@@ -11,7 +11,7 @@ It offers an unprivileged process no other way to that file.
 **Fix.** A writable mount tries this at its start, and refuses to start. After a handover it only logs an error, because
 jobs are running.
 
-**Limit.** A later `chmod` of the root has the same effect, with `EIO` and a draft.
+**Limit.** A later `chmod` of the root has the same effect, with `EIO` and a draft (`test_close_commits_after_the_root_has_become_unsearchable`, an expected failure).
 
 **Cost.** Such a mount no longer starts, also for jobs that always call `fsync`.
 

@@ -24,7 +24,7 @@ $(GUEST_RUNS:%=test-kernel/%): test-kernel/%: $(DEVELOPMENT_STAMP) build
 	  python -m pytest -p no:cacheprovider -p tests.guest.pytest_plugin --shard $(*F)/$(GUEST_SHARD_COUNT) --color no -v \
 	  -k 'not ($(GUEST_EXCLUDED_TESTS))' $(GUEST_TESTS) $(PYTEST_ARGUMENTS)
 
-# Stops a thread inside its write fault, which only a fully preemptible kernel permits.
+# Stops a thread inside its write fault or its read, which only a fully preemptible kernel permits.
 .PHONY: test-write-faults $(GUEST_KERNELS:%=test-write-faults/%)
 test-write-faults: $(GUEST_KERNELS:%=test-write-faults/%)
 
@@ -32,4 +32,4 @@ $(GUEST_KERNELS:%=test-write-faults/%): test-write-faults/%: $(DEVELOPMENT_STAMP
 	SPARSEFS_BINARY=$(abspath $(BUILD))/bin/sparsefs SPARSEFS_TEST_SERVER_COUNT=1 SPARSEFS_TEST_RACE_SECONDS=60 \
 	  python tests/guest/run_in_guest.py --kernel $* --cache-directory $(BUILD)/kernels --cpus 4 \
 	  --kernel-parameter preempt=full -- python -m pytest -p no:cacheprovider --color no -v -s -k preempted \
-	  tests/integration/semantics/test_mapped_stores.py $(PYTEST_ARGUMENTS)
+	  $(patsubst %,tests/integration/semantics/test_%.py,mapped_stores kernel_size) $(PYTEST_ARGUMENTS)

@@ -37,10 +37,15 @@ from support.restricted_mounts import (
 from support.sanitizers import exhausts_descriptors
 from support.users import FIRST_UID, UserProcess, requires_root
 
+# The connector is listed only in the host's network namespace, and serves only its PID and user namespaces.
+HAS_PROCESS_CONNECTOR = Path("/proc/net/connector").exists() and all(
+    os.stat(f"/proc/self/ns/{name}").st_ino == inode for name, inode in [("pid", 0xEFFFFFFC), ("user", 0xEFFFFFFD)]
+)
 needs_process_connector = pytest.mark.xfail(
-    KERNEL_VERSION < (6, 15) and "SPARSEFS_TEST_GUEST" not in os.environ,
+    KERNEL_VERSION < (6, 15) and not HAS_PROCESS_CONNECTOR,
     strict=False,
-    reason="a container has no process connector",
+    raises=(AssertionError, OSError),
+    reason="the mount cannot read the status of a reaped process",
 )
 
 pytestmark = requires_root
@@ -160,8 +165,7 @@ def test_exit_by_another_thread_of_an_untraceable_job_leaves_no_draft(testbed, t
     testbed.assert_history(base, b"full" + base[4:])
 
 
-@pytest.mark.parametrize("is_killed", [False, True])
-@needs_process_connector
+@pytest.mark.parametrize("is_killed", [pytest.param(False, marks=needs_process_connector), True])
 def test_rename_publishes_the_unsynced_file_of_an_untraceable_job_unless_it_crashed(testbed, is_killed):
     testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")
     path = start_restricted_mount(testbed, WITHOUT_PTRACE) / "temporary"
@@ -180,6 +184,7 @@ def test_exit_by_another_thread_of_an_untraceable_job_commits(testbed):
     base = publish_checkpoint(testbed)
     job = Job(testbed, start_restricted_mount(testbed, WITHOUT_PTRACE) / "model")
     job.run_statements("os.write(os.open(path, os.O_WRONLY), b'full')")
+    testbed.assert_head(base)  # Starts the cold mount, which would take longer than the commit.
     exit_from_another_thread(job)
     testbed.assert_head(b"full" + base[4:])
 
@@ -432,3 +437,18 @@ def assert_truncating_close_waits(job, interceptor):
 def test_program_named_ls_gets_an_empty_attribute_list(testbed):
     (testbed.local / "model").touch()
     Job(testbed).run_statements("open('/proc/self/comm', 'w').write('ls'); result = os.listxattr(path)", [])
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="the helper cannot search the root")
+def test_close_commits_after_the_root_has_become_unsearchable(testbed):
+    directory = testbed.remote.directory
+    (directory / "model").touch()
+    prefix = make_capability_prefix("dac_override", "dac_read_search")
+    (directory / directory.name).mkdir()  # start_restricted_mount() waits for this path.
+    root = start_restricted_mount(testbed, prefix, {"mount.subdirectory": directory.name}).parent
+    os.chown(root, FIRST_UID, FIRST_UID)
+    root.chmod(0o700)
+    file = testbed.open_file(root / "model", os.O_WRONLY)
+    BackgroundCall(file.write, 0, b"new").result()
+    file.close()
+    testbed.assert_head(b"new")

@@ -12,6 +12,7 @@ from harness.cluster import wait_until
 from support.backups import list_backups, lose_etcd_disks, take_backup
 from support.cold_files import MIB, publish_file
 from support.etcd_members import remove_filesystem_record
+from support.file_model import get_errno
 from support.maintenance_support import (
     assert_committed,
     collect_garbage,
@@ -341,3 +342,14 @@ def test_fsync_fails_after_a_restore_has_undone_its_commit(start_cluster, is_syn
         if is_synced:  # Such an fsync sends no request, and the mount learns of the restore by a heartbeat.
             wait_until(is_sync_refused, "EIO from fsync")
         assert [is_sync_refused(), is_sync_refused()] == [True, True]
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a race with the mount's next heartbeat")
+def test_repeated_fsync_fails_directly_after_a_restore_has_undone_its_commit(start_cluster):
+    cluster = start_cluster(meta=1, stores=1, mounts=1)
+    with (cluster.mounts[0] / "model").open("wb", buffering=0) as file:
+        take_backup(cluster)
+        file.write(b"weights")
+        os.fsync(file)
+        cluster.run_with_config("metadata", "restore", "--from-store", "--overwrite")
+        assert get_errno(os.fsync, file) == errno.EIO

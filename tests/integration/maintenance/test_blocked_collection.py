@@ -74,3 +74,20 @@ def test_new_cluster_from_a_copied_disk_does_not_own_the_bucket(start_s3_cluster
     assert "claim-bucket" in result.stderr
     cluster.run_with_config("metadata", "claim-bucket")
     assert collect_garbage(cluster)["deleted_bytes"] > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy has the ID of the bucket's owner")
+def test_copied_disk_of_a_single_member_collects_no_later_commit(start_s3_cluster, minio, prefix, tmp_path):
+    cluster = start_s3_cluster(mounts=1)
+    old_disk = copy_disk(cluster, "meta-0", tmp_path / "etcd")
+    publish_file(cluster.mounts[0] / "model", MIB)
+    objects = minio.list_objects(f"{prefix}/chunks/")
+    cluster.kill("mount-0")
+    cluster.kill("meta-0")
+    replace_disk(cluster, "meta-0", old_disk)
+    cluster.restart("meta-0")
+    cluster.restart("mount-0", is_cold=True)  # Releases the pins.
+    for index in range(20):  # The sweep's cutoff passes the upload IDs that the original has issued.
+        (cluster.mounts[0] / f"directory-{index}").mkdir()
+    cluster.run_with_config("gc", check=False)
+    assert minio.list_objects(f"{prefix}/chunks/") == objects

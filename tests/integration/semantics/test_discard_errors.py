@@ -9,7 +9,8 @@ import subprocess
 import pytest
 
 from harness.cluster import wait_until
-from support.file_model import MIB, expect_errno, requires_shared_mappings
+from support.file_model import MIB, TIMEOUT_SECONDS, BackgroundCall, expect_errno, get_errno, requires_shared_mappings
+from support.interceptors import use_intercepted_mount
 from support.jobs import WRITE_DELTA, Job, apply_delta, publish_synced_file, sync_path
 from support.live_mounts import SHORT_TIMEOUT_CONFIG
 
@@ -118,16 +119,12 @@ def test_failed_close_of_a_worker_fails_the_fsync_of_its_parent(testbed):
 
 @requires_shared_mappings
 def test_dirty_page_commits_no_part_of_a_discarded_write(testbed):
-    testbed.use_private_mount(SHORT_TIMEOUT_CONFIG)
+    interceptor = use_intercepted_mount(testbed)
     base = testbed.publish_file()
-    assert (testbed.local / "model").read_bytes() == base  # The block cache serves the page fault.
     mapper = Job(testbed).run_statements("mapping = mmap.mmap(os.open(path, os.O_RDWR), 0)")
-    with testbed.stall_store("puts") as wait_for_stall:
-        writer = Job(testbed).run_statements(f"fd = os.open(path, os.O_WRONLY); os.write(fd, b'x' * {MIB + 3000})")
-        writer.send_statements("os.close(fd)")
-        wait_for_stall()
+    writer = Job(testbed).run_statements(f"fd = os.open(path, os.O_WRONLY); os.write(fd, b'x' * {MIB + 3000})")
+    with interceptor.fail_close(writer):
         mapper.run_statements(f"mapping[{MIB + 3008}] = 1")
-        assert int(writer.process.stdout.readline()) == errno.EIO
     mapper.run_statements("mapping.flush()", expected=errno.EIO)
     testbed.assert_head(base)
 
@@ -400,3 +397,61 @@ def test_rename_on_another_host_reports_a_failed_background_commit(testbed):
         wait_until(lambda: testbed.local.get_counter("lost_closes") > 0, "the discard")
     with expect_errno(errno.EIO):
         os.rename(testbed.remote / "model", testbed.remote / "moved")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the error stays with the removed inode")
+def test_crash_beside_a_file_that_another_host_had_replaced_is_reported(testbed):
+    testbed.use_private_mount()
+    publish_synced_file(testbed)
+    job = Job(testbed).run_statements("fd = os.open(path, os.O_WRONLY)")
+    testbed.publish_file("replacement")
+    os.rename(testbed.remote / "replacement", testbed.remote / "model")
+    job.run_statements("os.write(fd, b'new')")
+    testbed.cluster.kill(testbed.local.name)
+    testbed.cluster.restart(testbed.local.name, is_cold=True)
+    job.exit_process()
+    with expect_errno(errno.EIO):
+        sync_path(testbed.local / "model")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the earlier commit deletes the key of the later close")
+def test_rename_on_another_host_reports_an_unsynced_close_during_a_slow_commit(testbed):
+    testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")
+    interceptor = use_intercepted_mount(testbed)
+    base = publish_synced_file(testbed)
+    holder = Job(testbed).run_statements("fd = os.open(path, os.O_WRONLY); fcntl.flock(fd, fcntl.LOCK_EX)")
+    writer = Job(testbed).run_statements("fd = os.open(path, os.O_WRONLY)")
+    with interceptor.hold_commits(is_applied=False) as wait_for_commit:
+        holder.send_statements("os.write(fd, b'one'); fcntl.flock(fd, fcntl.LOCK_UN)")
+        wait_for_commit()
+        writer.run_statements("os.pwrite(fd, b'two', 3); os.close(fd)")
+    assert holder.process.stdout.readline() == "null\n"
+    holder.run_statements("os.close(fd)")
+    if get_errno(os.rename, testbed.remote / "model", testbed.remote / "moved") != errno.EIO:
+        testbed.assert_head(apply_delta(base, b"onetwo"), "moved")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new mount does not know how the first command ended")
+@pytest.mark.parametrize("is_cold", [False, True])
+def test_fsync_after_a_restart_of_the_mount_includes_the_edit_of_an_earlier_command_or_fails(testbed, is_cold):
+    testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")
+    testbed.use_private_mount()
+    base = publish_synced_file(testbed)
+    assert run_shell(testbed.local, "printf A | dd of=model conv=notrunc") == 0
+    wait_for_draft(testbed)
+    testbed.cluster.restart(testbed.local.name, is_cold=is_cold)
+    if run_shell(testbed.local, "printf B | dd of=model bs=1 seek=1 conv=notrunc,fsync") == 0:
+        testbed.assert_head(apply_delta(base, b"AB"))
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a race: no unsent change can take the mtime")
+def test_mtime_that_is_set_during_a_failing_commit_is_discarded(testbed):
+    interceptor = use_intercepted_mount(testbed)
+    testbed.publish_file()
+    base_mtime = (testbed.remote / "model").stat().st_mtime_ns
+    writer = Job(testbed).run_statements("fd = os.open(path, os.O_WRONLY); os.write(fd, b'new')")
+    descriptor = testbed.open_file(testbed.local / "model", os.O_RDONLY).descriptor
+    with interceptor.fail_close(writer):
+        call = BackgroundCall(lambda: os.utime(descriptor, ns=(0, 10**18))).wait_until_blocked()
+    call.exception(TIMEOUT_SECONDS)
+    assert (testbed.cold / "model").stat().st_mtime_ns == base_mtime

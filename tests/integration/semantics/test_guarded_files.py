@@ -9,7 +9,7 @@ import subprocess
 import pytest
 
 from harness.processes import wait_until
-from support.file_model import BackgroundCall, expect_errno
+from support.file_model import BackgroundCall, expect_errno, get_errno
 from support.locks import try_lock
 
 LOCK_TIMEOUT_SECONDS = 60
@@ -103,21 +103,51 @@ def append_to_counter(directory, value):
         file.write(value[-1:])
 
 
+def truncate_and_write_counter(directory, value):
+    with (directory / "counter").open("r+b", buffering=0) as file:
+        file.read()
+        file.truncate(0)
+        os.pwrite(file.fileno(), value, 0)
+
+
+def increment_counter(directory, update_counter):
+    update_counter(directory, (directory / "counter").read_bytes() + b"+")
+
+
 MAY_REPLACE_WHOLE_FILE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="rsync makes the same calls")
 
 
+@pytest.mark.parametrize("update_remote_counter", UPDATE_FUNCTIONS)
 @pytest.mark.parametrize(
     "update_counter",
-    [append_to_counter, *(pytest.param(function, marks=MAY_REPLACE_WHOLE_FILE) for function in UPDATE_FUNCTIONS)],
+    [
+        append_to_counter,
+        *(
+            pytest.param(function, marks=MAY_REPLACE_WHOLE_FILE)
+            for function in [*UPDATE_FUNCTIONS, truncate_and_write_counter]
+        ),
+    ],
 )
-def test_holder_beside_an_unrelated_reader_keeps_the_previous_update(testbed, update_counter):
+def test_holder_beside_an_unrelated_reader_keeps_the_previous_update(testbed, update_counter, update_remote_counter):
     create_files(testbed)
     with (testbed.local / "counter").open("rb"):
         with hold_lock(testbed.remote):
-            edit_counter(testbed.remote, b"1")
-        with hold_lock(testbed.local), contextlib.suppress(OSError):
-            update_counter(testbed.local, (testbed.local / "counter").read_bytes() + b"+")
-    assert (testbed.remote / "counter").read_bytes().startswith(b"1")
+            update_remote_counter(testbed.remote, b"1")
+        with hold_lock(testbed.local):
+            error_number = get_errno(increment_counter, testbed.local, update_counter)
+    assert error_number in (0, errno.ESTALE)
+    testbed.assert_head(b"1" if error_number else b"1+", "counter")
+
+
+@pytest.mark.parametrize("update_counter", UPDATE_FUNCTIONS)
+def test_holder_beside_an_unrelated_reader_may_rewrite_a_file_that_it_has_not_read(testbed, update_counter):
+    create_files(testbed)
+    with (testbed.local / "counter").open("rb"):
+        with hold_lock(testbed.remote):
+            update_counter(testbed.remote, b"1")
+        with hold_lock(testbed.local):
+            rewrite_counter(testbed.local, b"not derived from a read")
+    testbed.assert_head(b"not derived from a read", "counter")
 
 
 def test_late_rewrite_does_not_replace_the_row_of_the_next_holder(testbed):

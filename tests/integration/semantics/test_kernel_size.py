@@ -4,6 +4,7 @@ import ctypes
 import errno
 import mmap
 import os
+import random
 import signal
 import time
 
@@ -13,7 +14,6 @@ from harness.cluster import wait_until
 from support.file_model import (
     KIB,
     MIB,
-    BackgroundCall,
     Mapping,
     assert_same_bytes,
     check_libc_result,
@@ -23,9 +23,11 @@ from support.file_model import (
     requires_shared_mappings,
 )
 from support.jobs import Job, publish_synced_file
-from support.scheduling import load_shared_cpu, use_shared_cpu
+from support.restricted_mounts import OWN_PID_NAMESPACE, start_restricted_mount
+from support.scheduling import load_shared_cpu, requires_full_preemption, use_shared_cpu
 
 RACE_SECONDS = 10
+PREEMPTED_RACE_SECONDS = 120  # An emulated guest makes a few appends per second.
 LINE = b"L" * 99 + b"\n"
 RWF_APPEND = 0x10
 ATTRIBUTE_CALLS = {
@@ -115,36 +117,44 @@ def test_preempted_followers_of_a_log_read_no_zeros(testbed, flags, call_name):
     assert [follower.receive_message() for follower in followers if follower.connection.poll()] == []
 
 
-def follow_log_without_requests(connection, path):
-    """As follow_log, but with sendfile() in threads that have not opened the file, one for each line."""
-    descriptor = os.open(path, os.O_RDONLY)
-    pipe_output, pipe_input = os.pipe()
-    use_shared_cpu(niceness=5)
-    connection.send("ready")
-
-    def read_new_bytes(offset):
-        while len(data := os.read(pipe_output, os.sendfile(pipe_input, descriptor, offset, 16 * KIB))) == 1:
-            pass
-        return data
-
+def preempt_follower(connection):
+    """Keeps the shared CPU from a random instant until the next message, or for 50 ms."""
+    use_shared_cpu()
+    os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
     while True:
-        offset = os.fstat(descriptor).st_size - 1
-        os.pread(descriptor, 1, offset)  # Caches the last page.
-        if 0 in (data := BackgroundCall(read_new_bytes, offset).result()):
-            connection.send(offset + data.index(0))
+        time.sleep(random.uniform(0.0005, 0.002))
+        connection.send("preempted")
+        deadline = time.monotonic() + 0.05
+        while not connection.poll() and time.monotonic() < deadline:
+            pass
+        connection.recv()
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a race: the mount does not know the reading thread")
-def test_preempted_follower_that_sends_no_request_reads_no_zeros(testbed):
-    log = testbed.open_file(testbed.local / "log", os.O_WRONLY | os.O_CREAT)
+@requires_full_preemption
+@pytest.mark.parametrize(
+    "prefix",
+    [
+        pytest.param([], id="visible"),
+        pytest.param(
+            OWN_PID_NAMESPACE,
+            id="hidden",
+            marks=pytest.mark.xfail(strict=False, raises=AssertionError, reason="a race: no wait for a hidden reader"),
+        ),
+    ],
+)
+def test_follower_that_is_preempted_during_each_append_reads_no_zeros(testbed, prefix):
+    path = start_restricted_mount(testbed, prefix, {"mount.allow_hidden_writers": True}) / "log"
+    log = testbed.open_file(path, os.O_WRONLY | os.O_CREAT)
     os.write(log.descriptor, LINE)
-    followers = [testbed.start_process(follow_log_without_requests, log.path) for _ in range(3)]
-    assert [follower.receive_message() for follower in followers] == ["ready"] * 3
-    deadline = time.monotonic() + RACE_SECONDS
-    while time.monotonic() < deadline:
+    follower = testbed.start_process(follow_log, path, "sendfile")
+    follower.receive_message()
+    preemptor = testbed.start_process(preempt_follower)
+    deadline = time.monotonic() + PREEMPTED_RACE_SECONDS
+    while time.monotonic() < deadline and not follower.connection.poll():
+        preemptor.receive_message()
         os.write(log.descriptor, LINE)
-        time.sleep(0.01)
-    assert [follower.receive_message() for follower in followers if follower.connection.poll()] == []
+        preemptor.connection.send("appended")
+    assert not follower.connection.poll(), f"the follower read a zero at offset {follower.receive_message()}"
 
 
 @pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_RDWR], ids=["O_RDONLY", "O_RDWR"])
@@ -164,7 +174,18 @@ def start_computing_reader(testbed):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs another user")
-def test_appends_do_not_hide_the_chmod_of_another_host(testbed):
+@pytest.mark.parametrize(
+    "statements",
+    [
+        pytest.param("os.open(path, os.O_RDONLY)", id="open"),
+        pytest.param(
+            f"result = 0 if os.access(path, os.R_OK) else {errno.EACCES}",
+            id="access",
+            marks=pytest.mark.xfail(strict=False, raises=AssertionError, reason="a race: the kernel has the old mode"),
+        ),
+    ],
+)
+def test_appends_do_not_hide_the_chmod_of_another_host(testbed, statements):
     testbed.publish_file(size=100)
     log = testbed.open_file(testbed.local / "model", os.O_WRONLY | os.O_APPEND)
     other_user = Job(testbed).run_statements("os.setgroups([]); os.setgid(65534); os.setuid(65534)")
@@ -173,7 +194,7 @@ def test_appends_do_not_hide_the_chmod_of_another_host(testbed):
     with repeat_in_background(lambda: os.write(log.descriptor, LINE)):
         (testbed.remote / "model").chmod(0o600)
         time.sleep(1.2)
-        other_user.run_statements("os.open(path, os.O_RDONLY)", expected=errno.EACCES)
+        other_user.run_statements(statements, expected=errno.EACCES)
 
 
 def count_sent_bytes(descriptor):

@@ -32,6 +32,7 @@ from support.file_model import (
 )
 from support.jobs import Job, apply_delta, publish_synced_file, sync_path
 from support.live_mounts import call_in_process
+from support.scheduling import requires_full_preemption
 
 FALLOC_FL_ZERO_RANGE = 16
 RACE_SECONDS = int(os.environ.get("SPARSEFS_TEST_RACE_SECONDS", 10))
@@ -46,12 +47,10 @@ def race_program(tmp_path_factory):
     return program
 
 
-@pytest.mark.parametrize("mode", ["free", "preempted"])
+@pytest.mark.parametrize("mode", ["free", pytest.param("preempted", marks=requires_full_preemption)])
 @pytest.mark.parametrize("call_name", ["pread", "msync", "close", "unlock"])
 def test_store_during_the_write_fault_of_another_thread_is_not_missed(testbed, race_program, call_name, mode):
     """Only a guest with preempt=full reaches the state reliably: `make test-write-faults`."""
-    if mode == "preempted" and "preempt=full" not in Path("/proc/cmdline").read_text().split():
-        pytest.skip("the kernel preempts no page fault")
     arguments = [testbed.local / "model", testbed.remote / "model", str(RACE_SECONDS), call_name, mode]
     result = call_in_process(subprocess.run, [race_program, *arguments], capture_output=True, text=True, check=True)
     check_count, failure_count = map(int, result.stdout.split())

@@ -16,7 +16,8 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import wait_until
-from support.file_model import check_libc_result, libc
+from support.file_model import BackgroundCall, check_libc_result, libc
+from support.interceptors import use_intercepted_mount
 from support.live_mounts import call_in_process
 from support.users import FIRST_UID, SECOND_UID, SHARED_GID, UserProcess, create_owned_file, requires_root
 
@@ -364,3 +365,19 @@ def test_closed_mapping_of_another_user_hides_no_commit(testbed):
     user = UserProcess(testbed, FIRST_UID)
     create_owned_file(testbed.remote / "model", b"old", 0o666, 0)
     assert user.call(read_beside_closed_mapping, testbed.local / "model", testbed.remote / "model") == (b"old", b"new")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the read of the mode is not part of the commit")
+def test_commit_clears_a_set_id_bit_that_is_set_while_it_runs(testbed):
+    interceptor = use_intercepted_mount(testbed)
+    user = UserProcess(testbed, FIRST_UID)
+    create_owned_file(testbed.remote / "program", b"old", 0o777, 0)
+    descriptor = user.call(os.open, testbed.local / "program", os.O_WRONLY)
+    user.call(os.write, descriptor, b"new")
+    with interceptor.hold_commits(is_applied=False) as wait_for_commit:
+        close = BackgroundCall(user.call, os.close, descriptor)
+        wait_for_commit()
+        (testbed.remote / "program").chmod(0o4777)
+    close.result()
+    testbed.assert_head(b"new", "program")
+    assert get_mode(testbed.cold / "program") == 0o777

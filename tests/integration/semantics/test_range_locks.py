@@ -10,7 +10,7 @@ from concurrent.futures import FIRST_COMPLETED, wait
 
 import pytest
 
-from support.file_model import TIMEOUT_SECONDS, BackgroundCall, expect_errno
+from support.file_model import TIMEOUT_SECONDS, BackgroundCall, expect_errno, get_errno
 from support.locks import find_conflict, lock_description, try_lock, use_exact_ranges
 
 RECORD_SIZE = 8
@@ -198,6 +198,20 @@ def test_hosts_append_under_a_lock_without_reopening(testbed, set_lock):
         set_lock(descriptor, fcntl.LOCK_UN)
     assert (testbed.local / "results").read_bytes() == b"header\n0\n1\n2\n3\n4\n"
     testbed.assert_head(b"header\n0\n1\n2\n3\n4\n5\n", "results")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a wait for a write lock is checked for a deadlock")
+def test_cycle_of_read_waiters_on_two_hosts_gives_edeadlk(testbed):
+    use_exact_ranges(testbed)
+    testbed.publish_file(size=30)
+    descriptors = open_on_each_host(testbed, "model")
+    for index, descriptor in enumerate(descriptors):
+        fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, index)
+    calls = [BackgroundCall(fcntl.lockf, descriptors[index], fcntl.LOCK_SH, 1, 1 - index) for index in range(2)]
+    wait(calls, timeout=10, return_when=FIRST_COMPLETED)
+    for descriptor in descriptors:
+        fcntl.lockf(descriptor, fcntl.LOCK_UN)
+    assert errno.EDEADLK in [get_errno(call.result) for call in calls]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check for a deadlock takes a host for one owner")

@@ -5,6 +5,9 @@ import signal
 
 import pytest
 
+from support.file_model import requires_shared_mappings
+from support.jobs import Job, publish_synced_file
+
 
 def edit_beside_worker(connection, path, is_worker_killed):
     descriptor = os.open(path, os.O_RDWR)
@@ -30,3 +33,25 @@ def test_worker_that_only_reads_neither_commits_nor_fails_the_edit_of_its_parent
     parent.connection.send(None)
     assert parent.wait_for_exit() == 0
     testbed.assert_history(base, b"firstsecond" + base[11:])
+
+
+@requires_shared_mappings
+@pytest.mark.parametrize(
+    "read_statement",
+    [
+        pytest.param("os.pread(fd, 10, 0)", id="pread"),
+        pytest.param(
+            "mmap.mmap(fd, 0)[0]",
+            id="mmap",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="either mapping may have the stores"),
+        ),
+    ],
+)
+def test_worker_that_only_reads_does_not_commit_the_stores_of_its_parent(testbed, read_statement):
+    base = publish_synced_file(testbed)
+    Job(testbed).run_statements(
+        "mapping = mmap.mmap(os.open(path, os.O_RDWR), 0); mapping[:4] = b'half'\n"
+        f"if os.fork() == 0: fd = os.open(path, os.O_RDWR); {read_statement}; os._exit(0)\n"
+        "assert os.wait()[1] == 0"
+    )
+    testbed.assert_head(base)

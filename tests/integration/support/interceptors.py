@@ -1,6 +1,7 @@
 """Proxies in front of a test cluster's etcd or store nodes, through which a test decides the fate of each request."""
 
 import contextlib
+import errno
 import json
 import threading
 from functools import partial
@@ -10,6 +11,7 @@ from harness.http_proxy import HttpProxy, Request, create_tls_contexts
 from support.file_model import TIMEOUT_SECONDS
 
 STORE_GET_PATH = "/v1/get"
+GRPC_PERMISSION_DENIED = 7
 
 
 def forward_request(body, forward):
@@ -81,6 +83,25 @@ class Interceptor(HttpProxy):
         with self.use_rule(hold_commit):
             yield wait_for_commit
         released_event.set()
+
+    @contextlib.contextmanager
+    def fail_close(self, job):
+        """Runs the block while the commit of `job`'s close of `fd` is held, and then makes that close give EIO."""
+        held_event, released_event = threading.Event(), threading.Event()
+
+        def refuse_commit(body, forward):
+            if not is_commit_transaction(json.loads(body or b"{}")):
+                return forward()
+            held_event.set()
+            released_event.wait(TIMEOUT_SECONDS)
+            return 403, json.dumps({"code": GRPC_PERMISSION_DENIED, "message": "injected error"}).encode()
+
+        with self.use_rule(refuse_commit):
+            job.send_statements("os.close(fd)")
+            assert held_event.wait(TIMEOUT_SECONDS), "the mount sent no commit"
+            yield
+            released_event.set()
+            assert json.loads(job.process.stdout.readline()) == errno.EIO
 
 
 def read_config(testbed):

@@ -2,6 +2,13 @@
 
 import os
 import time
+from pathlib import Path
+
+import pytest
+
+requires_full_preemption = pytest.mark.skipif(
+    "preempt=full" not in Path("/proc/cmdline").read_text().split(), reason="needs a kernel with preempt=full"
+)
 
 
 def use_shared_cpu(niceness=0):
