@@ -11,6 +11,25 @@
 namespace sparsefs::metadata {
 namespace {
 
+// Gives each transaction the deadline of make_context(). For a cluster that has had no restore.
+class DeadlineExtendingStore final : public etcd::KeyValueStore {
+ public:
+  explicit DeadlineExtendingStore(KeyValueStore& store) : store_(store) {}
+
+  Result<etcd::TransactionResult> execute(const etcd::Transaction& transaction, const CallContext& context) override {
+    return store_.execute(transaction, {make_context().deadline, context.priority, context.stop_token});
+  }
+  Status check_sequence(etcd::Sequence sequence, const CallContext& context) override {
+    return store_.check_sequence(sequence, context);
+  }
+  uint64_t get_format_version() override { return store_.get_format_version(); }
+
+ private:
+  etcd::Sequence get_sequence_offset() override { return 0; }
+
+  KeyValueStore& store_;
+};
+
 class SessionTest : public MetadataTest {
  protected:
   PinnedInode pin_head(Session& session) { return unwrap(session.pin_head(id, {}, context)); }
@@ -23,6 +42,15 @@ class SessionTest : public MetadataTest {
       return unwrap(
           fence_host(etcd, hosts.at(std::ranges::find(hosts, name, &HostRegistration::name) - hosts.begin()), context));
     });
+  }
+
+  // A session's destructor has 2 s to delete its keys, which a pause of this process can use up.
+  void restart_hosts_without_shutdown_timeout() {
+    host_a.reset();
+    host_b.reset();
+    for (const HostRegistration& host : unwrap(list_hosts(etcd, context))) unwrap(fence_host(etcd, host, context));
+    host_a = start_host(deadline_extending_etcd, "a");
+    host_b = start_host(deadline_extending_etcd, "b");
   }
 
   // Returns the sizes, which make_revision() sets to the revision number, of the roots of one kind.
@@ -56,6 +84,7 @@ class SessionTest : public MetadataTest {
 
   const EntryName name{kRootInodeId, "file"};
   const InodeId id = create(kRootInodeId, "file").id;
+  DeadlineExtendingStore deadline_extending_etcd{etcd};
   std::unique_ptr<Session> host_a = start_host(proxied_etcd, "a");
   std::unique_ptr<Session> host_b = start_host(etcd, "b");
 };
@@ -322,6 +351,7 @@ TEST_F(SessionTest, PinsThatADuplicateCreatesAgainAreReconciled) {
 }
 
 TEST_F(SessionTest, PinOutlivesTheHistoryAndTheFile) {
+  restart_hosts_without_shutdown_timeout();
   commit_revision(*host_b, id, 1);
   const PinnedInode unresolved = pin_head(*host_a);
   const etcd::Sequence second = commit_revision(*host_b, id, 2).sequence;

@@ -208,10 +208,14 @@ TEST_F(DurabilityTest, IdleRepairPassOnlyAsksForEachNodesStatus) {
   set_all_faults({});
   // A status request and, if that is late, a ping.
   EXPECT_LT(count_injected_faults("latency") - initial_count, 6 * 6);
+  const uint64_t fragment_count = count_fragments();
   damage_data_files(0, 10);
   const size_t intact_count = count_fully_redundant_chunks();
-  EXPECT_EQ(run_repair().rebuilt_fragment_count, chunks.size() - intact_count);
   EXPECT_LT(intact_count, chunks.size());
+  // The result omits the rebuilds of a worker whose shard was taken over, as after a pause.
+  EXPECT_LE(run_repair().rebuilt_fragment_count, chunks.size() - intact_count);
+  EXPECT_EQ(count_fully_redundant_chunks(), chunks.size());
+  EXPECT_EQ(count_fragments(), fragment_count);
 }
 
 TEST_F(DurabilityTest, NodeThatDiesDuringAPassIsRebuiltByThatPass) {
