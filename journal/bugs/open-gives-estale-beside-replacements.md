@@ -15,5 +15,6 @@ covered only the reader's node, and did not follow a history that passed on agai
 all about 40 s after the cluster's start. The cause was not traced; collection may have trimmed the revision. A retry
 works.
 
-**Tests.** `RepeatedOpenSucceedsIfTheReaderOfAReplacedFileClosesAfterItsLookup` in `vfs_test`, and the expected failure
-`test_open_for_writing_succeeds_beside_replacements_and_readers`.
+**Tests.** `RepeatedOpenSucceedsIfTheReaderOfAReplacedFileClosesAfterItsLookup` in `vfs_test`, and the expected failures
+`test_open_for_writing_succeeds_beside_replacements_and_readers`, which showed the fault in none of 4 runs, and
+`test_preempted_open_for_writing_succeeds_beside_replacements_and_a_reader`, which did in 2 of 4.

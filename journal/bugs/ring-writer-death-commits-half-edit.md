@@ -22,7 +22,8 @@ descriptors. And an unknown status counted as a death, so on Linux 6.12 six of s
 kernel sends the event after the process has become a zombie, so the mount waits up to a second for it.
 
 **Open.** The connector serves only the host's network, PID and user namespaces, and before Linux 6.6 needs CAP_NET_ADMIN. Without it, the death of a
-reaped writer still commits before Linux 6.15.
+reaped writer still commits before Linux 6.15. The first test is an expected failure there. Its case `reaped` showed the fault in a guest with
+Linux 6.12, under `unshare --net`.
 
 **Tests.** `test_death_of_a_writer_whose_file_only_a_ring_holds_commits_no_checkpoint_edit`,
 `test_exit_of_a_writer_whose_file_only_a_ring_holds_commits` and `test_files_of_one_writer_share_one_pidfd`.

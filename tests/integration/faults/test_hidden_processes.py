@@ -349,7 +349,7 @@ def test_files_of_one_writer_share_one_pidfd(testbed):
     assert listing.stdout.count(b"pidfd") == 1
 
 
-@pytest.mark.parametrize("trigger", ["handover", "direct"])
+@pytest.mark.parametrize("trigger", ["handover", "direct", "reaped"])
 @needs_process_connector
 def test_death_of_a_writer_whose_file_only_a_ring_holds_commits_no_checkpoint_edit(testbed, trigger):
     if not call_in_process(raw_calls.has_io_uring):
@@ -360,8 +360,13 @@ def test_death_of_a_writer_whose_file_only_a_ring_holds_commits_no_checkpoint_ed
     job.receive_message()
     if trigger == "handover":
         testbed.cluster.restart(testbed.local.name)
-    job.process.kill()
-    job.wait_for_exit()
+    if trigger == "reaped":  # Otherwise the ring's release may arrive while /proc still shows the zombie.
+        testbed.cluster.pause(testbed.local.name)
+    try:
+        job.process.kill()
+        job.wait_for_exit()
+    finally:
+        testbed.cluster.resume(testbed.local.name)
     assert_edit_is_draft(testbed, base)
 
 

@@ -4,7 +4,9 @@ import base64
 import contextlib
 import errno
 import mmap
+import multiprocessing.connection
 import os
+import random
 import re
 import subprocess
 import time
@@ -20,9 +22,12 @@ from support.file_model import (
     assert_same_bytes,
     expect_errno,
     generate_bytes,
+    get_errno,
+    repeat_in_background,
 )
 from support.interceptors import use_intercepted_mount
 from support.live_mounts import call_in_process
+from support.scheduling import use_shared_cpu
 
 VISIBILITY_SECONDS = 10
 MAX_BACKGROUND_COUNT = 2048
@@ -350,3 +355,31 @@ def test_stat_of_a_listed_name_reads_no_metadata(testbed):
     with interceptor.use_rule(record_lookup):
         assert [path.stat().st_size for _ in range(500)] == [10] * 500
     assert 1 <= len(lookup_times) <= 2 + 4 * (time.monotonic() - start_time) / ATTRIBUTE_CACHE_SECONDS
+
+
+def repeat_writable_open(connection, path):
+    """Reports each errno. Its low priority prolongs the time between a lookup and the OPEN."""
+    use_shared_cpu(niceness=19)
+    while True:
+        if error_number := get_errno(lambda: os.close(os.open(path, os.O_RDWR))):
+            connection.send(error_number)
+        time.sleep(random.uniform(0, 0.01))
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a race: the kernel repeats an open only once")
+def test_preempted_open_for_writing_succeeds_beside_replacements_and_a_reader(testbed):
+    testbed.publish_file(size=100)
+
+    def replace_file():
+        testbed.publish_file("tmp", 100)
+        (testbed.remote / "tmp").rename(testbed.remote / "model")
+
+    def hold_file():
+        with contextlib.suppress(OSError), (testbed.local / "model").open("rb"):
+            time.sleep(random.uniform(0, 0.02))
+        time.sleep(random.uniform(0, 0.02))
+
+    openers = [testbed.start_process(repeat_writable_open, testbed.local / "model") for _ in range(4)]
+    with repeat_in_background(replace_file, hold_file):
+        ready_connections = multiprocessing.connection.wait([opener.connection for opener in openers], timeout=30)
+    assert [connection.recv() for connection in ready_connections] == []
