@@ -11,7 +11,7 @@ unavailable, which is retried until the deadline. The read resolved its range ag
 **Fix.** The first attempt of a read ends after 20 s, and the next resolves the range again. Cancelling reads at each commit instead would
 download data twice in normal operation.
 
-**What stays.** A chunk that is both released and collected during the second attempt still gives `EIO`.
+**What stays.** A chunk that is both released and collected during the second attempt still gives `EIO`. That case of the test is an expected failure.
 
 **Cost.** A read in an outage fails up to 20 s later, and a fetch that needs more than 20 s starts again once.
 

@@ -27,4 +27,5 @@ after a failed deletion, and always that late after the loss of etcd; the mounts
 **Test.** `test_sweep_of_a_bucket_ends_at_a_restore` and `test_restore_waits_for_a_delayed_deletion_of_its_data` in
 `tests/integration/maintenance/test_restore_safety.py`. The second replaces an expected failure that required a request which was
 already signed and sent to have no effect.
-`test_restore_waits_for_a_deletion_that_is_delayed_past_the_loss_of_etcd` replaces another such test.
+`test_restore_waits_for_a_deletion_that_is_delayed_past_the_loss_of_etcd` is an expected failure with a mistyped prefix. Both accept the loss of
+that data; `test_deletion_that_is_delayed_past_the_loss_of_etcd_deletes_nothing`, an expected failure, does not.

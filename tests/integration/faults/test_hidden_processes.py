@@ -185,6 +185,7 @@ def test_exit_by_another_thread_of_an_untraceable_job_commits(testbed):
     job = Job(testbed, start_restricted_mount(testbed, WITHOUT_PTRACE) / "model")
     job.run_statements("os.write(os.open(path, os.O_WRONLY), b'full')")
     testbed.assert_head(base)  # Starts the cold mount, which would take longer than the commit.
+    testbed.set_faults(latency_ms=1000)
     exit_from_another_thread(job)
     testbed.assert_head(b"full" + base[4:])
 

@@ -13,7 +13,12 @@ from harness.s3_proxy import format_error_document
 from support.file_model import KIB, MIB, BackgroundCall, copy_range, generate_bytes, get_errno
 
 
-def test_read_of_a_collected_chunk_is_resolved_again_beside_a_dead_node(testbed):
+@pytest.mark.parametrize(
+    "delay_seconds",
+    [0.5, pytest.param(25, marks=pytest.mark.xfail(strict=False, raises=AssertionError, reason="no third attempt"))],
+    ids=["first attempt", "second attempt"],
+)
+def test_read_of_a_collected_chunk_is_resolved_again_beside_a_dead_node(testbed, delay_seconds):
     """The read queues behind others. Commits release its chunk, which is collected before the get is sent."""
     other_read_count = 40
     testbed.use_private_mount()
@@ -28,7 +33,7 @@ def test_read_of_a_collected_chunk_is_resolved_again_beside_a_dead_node(testbed)
         read.wait_until_blocked()
     time.sleep(0.5)
     read = BackgroundCall(file.read, 0, MIB).wait_until_blocked()
-    time.sleep(0.5)
+    time.sleep(delay_seconds)
     versions = [bytes(file.expected)]
     for _ in range(9):
         versions.append(file.write_random(0, MIB))

@@ -444,14 +444,8 @@ def test_refused_deletion_keeps_the_backup(start_s3_cluster):
     assert backup_id in [backup["id"] for backup in list_backups(cluster)]
 
 
-@pytest.mark.parametrize(
-    "suffix",
-    ["", pytest.param("-mistyped", marks=pytest.mark.xfail(strict=True, reason="the backup counts as retained"))],
-)
-def test_restore_waits_for_a_deletion_that_is_delayed_past_the_loss_of_etcd(
-    start_s3_cluster, proxy, tmp_path, prefix, suffix
-):
-    cluster = start_s3_cluster(mounts=1)
+def delay_deletion_past_the_loss_of_etcd(cluster, proxy, tmp_path):
+    """Writes a backup file that nothing retains. Returns the refused request that deletes its data."""
     publish_file(cluster.mounts[0] / "model", MIB)
     cluster.run_with_config("metadata", "delete-backup", take_backup(cluster, tmp_path / "backup"))
     (cluster.mounts[0] / "model").unlink()
@@ -463,12 +457,46 @@ def test_restore_waits_for_a_deletion_that_is_delayed_past_the_loss_of_etcd(
     proxy.intercept = lambda request: (403, format_error_document("AccessDenied")) if is_deletion(request) else None
     cluster.run_with_config("gc", check=False)
     lose_etcd_disks(cluster)
+    return next(filter(is_deletion, proxy.requests))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S3 cannot withdraw a signed deletion")
+def test_deletion_that_is_delayed_past_the_loss_of_etcd_deletes_nothing(start_s3_cluster, proxy, tmp_path):
+    cluster = start_s3_cluster(mounts=1)
+    deletion = delay_deletion_past_the_loss_of_etcd(cluster, proxy, tmp_path)
+    arguments = ["metadata", "restore", "--config", cluster.config_path, tmp_path / "backup"]
+    with subprocess.Popen([cluster.binary, *arguments], stderr=subprocess.PIPE, text=True) as restore:
+        try:
+            any("has not confirmed a deletion" in line for line in restore.stderr)  # Or until its exit.
+            proxy.forward_request(deletion)
+            expire_deletion_records(cluster)
+            restore.wait(60)
+        finally:
+            restore.kill()
+    assert (restore.returncode, run_fsck(cluster)) == (0, [])
+
+
+@pytest.mark.parametrize(
+    "suffix",
+    [
+        "",
+        pytest.param(
+            "-mistyped",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the backup counts as retained"),
+        ),
+    ],
+)
+def test_restore_waits_for_a_deletion_that_is_delayed_past_the_loss_of_etcd(
+    start_s3_cluster, proxy, tmp_path, prefix, suffix
+):
+    cluster = start_s3_cluster(mounts=1)
+    deletion = delay_deletion_past_the_loss_of_etcd(cluster, proxy, tmp_path)
     arguments = ["metadata", "restore", "--config", cluster.config_path, tmp_path / "backup"]
     arguments.append(f"--set=s3.prefix={prefix}{suffix}")
     with subprocess.Popen([cluster.binary, *arguments], stderr=subprocess.PIPE, text=True) as restore:
         try:
             assert any("has not confirmed a deletion" in line for line in restore.stderr)
-            proxy.forward_request(next(filter(is_deletion, proxy.requests)))
+            proxy.forward_request(deletion)
             assert restore.poll() is None
             expire_deletion_records(cluster)
             assert restore.wait(60) == 0
