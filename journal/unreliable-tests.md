@@ -9,6 +9,7 @@ A model repeated the tests on a machine with a load of 50 to 170, and audited th
 | The model test failed 3 of 36 runs on a busy core, with seeds 187 and 222 | The model was wrong. The commit of a close whose process is killed continues, and its failure spares a logger, as documented. Beside an earlier failed close, the model expected no such commit | It now permits that failure, only with faults and after such a close. Batches of 100 runs of those seeds failed 9 of 11 times before, and 0 of 8 after |
 | `test_reading_an_unchanged_file_at_depth_5...` failed 5 of 5 runs under ASan | Each count ran a subprocess, so the thread opened too few files for the mount to prefetch its paths | It reads the metrics directly, and passed 3 of 3 |
 | `test_dirty_page_commits_no_part_of_a_discarded_write` failed once under ASan | Its job died at a store, probably since the wait for the stall outlasted the close's 4 s | A proxy holds the close's commit until the store is made, and then refuses it, so no timeout takes part |
+| `test_cost_of_a_page_fault_does_not_depend...` compared the CPU times of two runs | Load can differ between them | It counts the mount's listings of the opener's mappings |
 | `test_restore_with_a_wrong_prefix_keeps_the_backups` failed under ASan | `metadata restore` leaked 26 bytes where `TRY` returned from within a braced initializer | The call precedes the initializer |
 | `make test-asan` missed UBSan's reports from nodes | Beside GCC's shared ASan runtime, the shared UBSan runtime ignores `log_path` | Both are linked statically. With only UBSan's, ASan's report goes to stderr instead |
 | Three tests of resource limits failed under sanitizers | The runtime needs address space, and UBSan needs a pipe | They are skipped there |

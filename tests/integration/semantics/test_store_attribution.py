@@ -10,11 +10,22 @@ import time
 import pytest
 
 from harness.cluster import wait_until
-from support.file_model import KERNEL_VERSION, MIB, TIMEOUT_SECONDS, get_errno, requires_shared_mappings
+from support.file_model import (
+    KERNEL_VERSION,
+    MIB,
+    TIMEOUT_SECONDS,
+    check_libc_result,
+    get_errno,
+    libc,
+    requires_shared_mappings,
+)
 from support.jobs import Job, apply_delta, assert_unpublished, publish_synced_file, sync_path
 
 pytestmark = requires_shared_mappings
 
+IN_CLOSE_NOWRITE = 0x10
+IN_OPEN = 0x20
+INOTIFY_EVENT_SIZE = 16
 OPEN_FILE = "fd = os.open(path, os.O_RDWR)"
 MAP_FILE = f"{OPEN_FILE}; mapping = mmap.mmap(fd, 0)"
 CLOSE_FILE = "mapping.close(); os.close(fd)"
@@ -86,36 +97,38 @@ def start_opener_with_many_mappings(testbed):
     return Job(testbed).run_statements(f"mappings = [mmap.mmap(-1, 1) for _ in range(3000)]; {OPEN_FILE}")
 
 
-def measure_page_faults(testbed, fault_count):
-    """Returns the mount's CPU time in seconds."""
+def run_page_faults(testbed, fault_count):
     reader = Job(testbed).run_statements(
         "fd = os.open(path, os.O_RDONLY); mapping = mmap.mmap(fd, 0, access=mmap.ACCESS_READ); "
         "mapping.madvise(mmap.MADV_RANDOM)"
     )
-    clock_id = ~testbed.local.get_pid() << 3 | 2  # As clock_getcpuclockid(3) computes it.
-    start_time = time.clock_gettime(clock_id)
     reader.run_statements(
         f"for _ in range({fault_count}): mapping.madvise(mmap.MADV_DONTNEED); "
         f"os.posix_fadvise(fd, 0, {MIB}, os.POSIX_FADV_DONTNEED); mapping[0]"
     )
-    return time.clock_gettime(clock_id) - start_time
 
 
 def test_cost_of_a_page_fault_does_not_depend_on_the_mappings_of_an_idle_opener(testbed):
+    """Counts the listings of those mappings. Each takes over 1 ms, and together they get an eighth of the time."""
     testbed.use_private_mount()
     testbed.publish_file()
-    base_seconds = measure_page_faults(testbed, 5000)
-    start_opener_with_many_mappings(testbed)
-    start_time = time.monotonic()
-    cpu_seconds = measure_page_faults(testbed, 5000)
-    assert cpu_seconds < 3 * base_seconds + 1 + (time.monotonic() - start_time) / 8
+    opener = start_opener_with_many_mappings(testbed)
+    with open(check_libc_result(libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)), "rb", buffering=0) as events:
+        for name in ("maps", "smaps"):
+            path = f"/proc/{opener.process.pid}/{name}".encode()
+            # Equal events in a row would be merged.
+            check_libc_result(libc.inotify_add_watch(events.fileno(), path, IN_OPEN | IN_CLOSE_NOWRITE))
+        start_time = time.monotonic()
+        run_page_faults(testbed, 5000)
+        listing_count = len(events.read(MIB) or b"") / (2 * INOTIFY_EVENT_SIZE)
+    assert 0 < listing_count < 500 + (time.monotonic() - start_time) / 8 / 0.001
 
 
 @pytest.mark.parametrize("mapping_order", ["never", "first", "last"])
 def test_death_of_an_opener_whose_checks_were_skipped_counts_only_with_a_mapping(testbed, mapping_order):
     base = publish_synced_file(testbed)
     opener = start_opener_with_many_mappings(testbed)
-    measure_page_faults(testbed, 1000)
+    run_page_faults(testbed, 1000)
     if mapping_order == "first":
         opener.run_statements("mapping = mmap.mmap(fd, 0)")
     editor = Job(testbed).run_statements(f"{MAP_FILE}; mapping[:4] = b'edit'")
