@@ -64,6 +64,14 @@ Status check_no_mount_point(const OpenDirectory& parent, const std::string& name
   return has_error_code(status, ErrorCode::kPermissionDenied) ? Status() : status;
 }
 
+// While a file is open on this host, its name does not lead to a directory that another host has put in its place.
+Status check_no_hidden_directory(const OpenDirectory& directory, const std::string& name, const struct stat& attributes,
+                                 const std::map<std::string, mode_t>& listed_types) {
+  if (S_ISDIR(attributes.st_mode) || !S_ISDIR(get_current_type(listed_types, name, attributes))) return {};
+  return make_error(ErrorCode::kConflict, "another host has replaced {} by a directory: close that file on this host",
+                    (directory.path / name).string());
+}
+
 Result<bool> is_empty_entry(const OpenDirectory& parent, const std::string& name, const struct stat& attributes) {
   if (!S_ISDIR(attributes.st_mode)) return S_ISREG(attributes.st_mode) && attributes.st_size == 0;
   return TRY(TRY(parent.open_subdirectory(name)).list_names()).empty();
@@ -182,7 +190,11 @@ class RestorePlanner {
     if (plan.is_new) plan.own_policy = TRY(read_policy(source, "own_policy"));
     plan.user_attributes = TRY(read_user_attributes(source.file, source.path));
     std::map<std::string, struct stat> old_entries;
-    if (target != nullptr) old_entries = TRY(target->list_entries());
+    std::map<std::string, mode_t> listed_types;
+    if (target != nullptr) {
+      old_entries = TRY(target->list_entries());
+      listed_types = TRY(target->list_types());
+    }
     for (const auto& [name, attributes] : TRY(source.list_entries())) {
       if (stop_token_.stop_requested()) return make_error(ErrorCode::kCancelled, "interrupted");
       const auto old_entry = old_entries.extract(name);
@@ -194,6 +206,7 @@ class RestorePlanner {
         return make_mount_point_error(target->path / name);
       }
       if (old_entry) {
+        TRY(check_no_hidden_directory(*target, name, old_entry.mapped(), listed_types));
         TRY(check_type_change(target->path / name, old_entry.mapped().st_mode, attributes.st_mode,
                               deletes_extra_entries_));
       }
@@ -219,7 +232,10 @@ class RestorePlanner {
     }
     for (const auto& [name, attributes] : old_entries) {
       if (name == staging_.path.filename()) continue;
-      if (deletes_extra_entries_) TRY(check_no_mount_point(*target, name, attributes));
+      if (deletes_extra_entries_) {
+        TRY(check_no_hidden_directory(*target, name, attributes, listed_types));
+        TRY(check_no_mount_point(*target, name, attributes));
+      }
       plan.extra_names.push_back(name);
     }
     return {};

@@ -19,6 +19,8 @@ Status append_changes(const OpenDirectory& from, const OpenDirectory& to, const 
     changes.push_back({prefix.empty() ? "." : prefix, "attributes"});
   }
   auto old_entries = TRY(from.list_entries());
+  const auto old_types = TRY(from.list_types());
+  const auto new_types = TRY(to.list_types());
   for (const auto& [name, attributes] : TRY(to.list_entries())) {
     if (stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "interrupted");
     const auto old_entry = old_entries.extract(name);
@@ -26,7 +28,10 @@ Status append_changes(const OpenDirectory& from, const OpenDirectory& to, const 
       changes.push_back({prefix / name, "added"});
       continue;
     }
-    const EntryDifference difference = TRY(compare_entries(name, from, old_entry.mapped(), to, attributes));
+    EntryDifference difference = EntryDifference::kContents;
+    if (get_current_type(old_types, name, old_entry.mapped()) == get_current_type(new_types, name, attributes)) {
+      difference = TRY(compare_entries(name, from, old_entry.mapped(), to, attributes));
+    }
     if (difference == EntryDifference::kContents) {
       changes.push_back({prefix / name, "modified"});
     } else if (S_ISDIR(attributes.st_mode)) {

@@ -4,28 +4,44 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <optional>
+#include <ranges>
+
 #include "cli/user_attributes.h"
 #include "fuse/control_client.h"
 
 namespace sparsefs::cli {
 namespace {
 
+// Returns the sequence of the file's commit, or nothing if another host has replaced the file. While such a file is
+// open on this host, `attributes` describe it, and queries describe its replacement.
+Result<std::optional<uint64_t>> read_sequence(const File& file, const std::filesystem::path& path,
+                                              const struct stat& attributes) {
+  const nlohmann::json identity =
+      TRY(fuse::query_open_file(file, path, {{"command", "snapshot"}, {"action", "identify"}}));
+  if (identity["snapshot"] == 0 && identity["inode"] != attributes.st_ino) return std::nullopt;
+  return identity["sequence"].get<uint64_t>();
+}
+
 // Compares the contents and the extended attributes. Compaction changes the extents of a commit, and a clone has the
 // same extents under another sequence.
-Result<EntryDifference> compare_files(const std::string& name, const OpenDirectory& left, const OpenDirectory& right) {
+Result<EntryDifference> compare_files(const std::string& name, const OpenDirectory& left,
+                                      const struct stat& left_attributes, const OpenDirectory& right,
+                                      const struct stat& right_attributes) {
   const File left_file = TRY(left.open_file(name, O_RDONLY));
   const File right_file = TRY(right.open_file(name, O_RDONLY));
-  for (const std::string_view action : {"identify", "hash_extents"}) {
-    const nlohmann::json query = {{"command", "snapshot"}, {"action", action}};
-    const nlohmann::json left_reply = TRY(fuse::query_open_file(left_file, left.path / name, query));
-    const nlohmann::json right_reply = TRY(fuse::query_open_file(right_file, right.path / name, query));
-    if (action == "identify" ? left_reply["sequence"] == right_reply["sequence"] : left_reply == right_reply) {
-      const auto left_attributes = TRY(read_user_attributes(left_file, left.path / name));
-      const auto right_attributes = TRY(read_user_attributes(right_file, right.path / name));
-      return left_attributes == right_attributes ? EntryDifference::kNone : EntryDifference::kAttributes;
-    }
+  const std::optional<uint64_t> left_sequence = TRY(read_sequence(left_file, left.path / name, left_attributes));
+  const std::optional<uint64_t> right_sequence = TRY(read_sequence(right_file, right.path / name, right_attributes));
+  if (!left_sequence || !right_sequence) return EntryDifference::kContents;
+  if (left_sequence != right_sequence) {
+    const nlohmann::json query = {{"command", "snapshot"}, {"action", "hash_extents"}};
+    const nlohmann::json left_hash = TRY(fuse::query_open_file(left_file, left.path / name, query));
+    const nlohmann::json right_hash = TRY(fuse::query_open_file(right_file, right.path / name, query));
+    if (left_hash != right_hash) return EntryDifference::kContents;
   }
-  return EntryDifference::kContents;
+  const auto left_user_attributes = TRY(read_user_attributes(left_file, left.path / name));
+  const auto right_user_attributes = TRY(read_user_attributes(right_file, right.path / name));
+  return left_user_attributes == right_user_attributes ? EntryDifference::kNone : EntryDifference::kAttributes;
 }
 
 }  // namespace
@@ -83,26 +99,38 @@ Result<std::string> OpenDirectory::read_symlink(const std::string& name) const {
   return target;
 }
 
-Result<std::set<std::string>> OpenDirectory::list_names() const {
+Result<std::map<std::string, mode_t>> OpenDirectory::list_types() const {
   const auto is_listed = [](const dirent* entry) -> int {
     return std::string_view(entry->d_name) != "." && std::string_view(entry->d_name) != "..";
   };
   dirent** entries = nullptr;
   const int entry_count = ::scandirat(file.descriptor(), ".", &entries, is_listed, nullptr);
   TRY(check_call(entry_count, "list", ""));
-  std::set<std::string> names;
+  std::map<std::string, mode_t> types;
   for (dirent* entry : std::span(entries, entry_count)) {
-    names.insert(entry->d_name);
+    types.emplace(entry->d_name, DTTOIF(entry->d_type));
     std::free(entry);
   }
   std::free(static_cast<void*>(entries));
-  return names;
+  return types;
+}
+
+Result<std::set<std::string>> OpenDirectory::list_names() const {
+  const std::map<std::string, mode_t> types = TRY(list_types());
+  return std::views::keys(types) | std::ranges::to<std::set>();
 }
 
 Result<std::map<std::string, struct stat>> OpenDirectory::list_entries() const {
   std::map<std::string, struct stat> entries;
   for (const std::string& name : TRY(list_names())) entries[name] = TRY(read_entry_attributes(name));
   return entries;
+}
+
+mode_t get_current_type(const std::map<std::string, mode_t>& listed_types, const std::string& name,
+                        const struct stat& attributes) {
+  const auto listed = listed_types.find(name);
+  const bool may_be_hidden = S_ISREG(attributes.st_mode) && listed != listed_types.end() && listed->second != 0;
+  return may_be_hidden ? listed->second : attributes.st_mode & S_IFMT;
 }
 
 EntryDifference compare_attributes(const struct stat& left, const struct stat& right) {
@@ -117,7 +145,7 @@ Result<EntryDifference> compare_entries(const std::string& name, const OpenDirec
   bool is_equal = type == (right_attributes.st_mode & S_IFMT) && left_attributes.st_rdev == right_attributes.st_rdev &&
                   left_attributes.st_size == right_attributes.st_size;
   if (is_equal && type == S_IFREG) {
-    const EntryDifference difference = TRY(compare_files(name, left, right));
+    const EntryDifference difference = TRY(compare_files(name, left, left_attributes, right, right_attributes));
     if (difference != EntryDifference::kNone) return difference;
   }
   if (is_equal && type == S_IFLNK) {
