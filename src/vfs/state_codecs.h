@@ -333,9 +333,14 @@ struct StateCodec<vfs::LocalLocks> {
   static void transfer(StateArchive& archive, vfs::LocalLocks& self) { TRANSFER_MEMBER(locks_); }
 };
 
+// Not carried: directory_, whose files stay.
 template <>
 struct StateCodec<vfs::GuardLockTable> {
-  static void transfer(StateArchive& archive, vfs::GuardLockTable& self) WHILE_IDLE { TRANSFER_MEMBER(grants_); }
+  static void transfer(StateArchive& archive, vfs::GuardLockTable& self) WHILE_IDLE {
+    TRANSFER_MEMBER(grants_);
+    if (archive.is_loading()) self.lost_grants_.clear();  // The constructor has read the previous process's grants.
+    TRANSFER_MEMBER(lost_grants_);
+  }
 };
 
 // Not carried: each waiting request is repeated, and adds itself to blocking_owners_ again.

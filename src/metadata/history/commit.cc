@@ -274,7 +274,9 @@ class Committer {
       return make_error(ErrorCode::kFenced, "a pin of the commit to inode {} is no longer valid", base_.inode_id);
     }
     // Unlike the others, that condition can become true again, for a delayed copy.
-    if (request_.requires_no_write_lock && base_.pending_commit && has_error_code(target, ErrorCode::kStale)) {
+    const bool requires_absent_lock =
+        request_.requires_no_write_lock || std::ranges::any_of(request_.guard_locks, is_own_file_lock);
+    if (requires_absent_lock && base_.pending_commit && has_error_code(target, ErrorCode::kStale)) {
       if (auto applied = TRY(pin_.cancel_pending_commit())) return applied;
     }
     if (target) target_ = *target;
@@ -332,8 +334,19 @@ class Committer {
   Result<CommitTarget> check_guard_locks(CommitTarget target) {
     if (!is_guarded() || request_.conflict == ConflictPolicy::kAppend) return target;  // An append replaces nothing.
     etcd::Transaction read;
+    for (const GuardLock& lock : request_.guard_locks | std::views::filter(is_own_file_lock)) {
+      const std::string prefix = format_kind_prefix(lock.inode_id, LockKind::kExclusive);
+      etcd::Compare& condition =
+          read.conditions.emplace_back(etcd::require_unchanged_since(prefix, lock.grant_sequence));
+      condition.range_end = etcd::get_prefix_end(prefix);
+      target.conditions.push_back(condition);
+    }
     const auto head_key = read.add_get({keys::format_head(target.inode_id)});
     const auto result = TRY(etcd_.execute(read, context_));
+    if (!result.succeeded) {
+      return make_error(ErrorCode::kStale, "the writer's lock on inode {} was lost, and has another holder",
+                        target.inode_id);
+    }
     const etcd::KeyValue* stored = result.find_key(head_key);
     if (stored == nullptr) return make_error(ErrorCode::kConflict, "inode {} was just removed", target.inode_id);
     const Head head = TRY(decode_commit(*stored)).entry.head;
@@ -398,6 +411,8 @@ class Committer {
     if (etcd_.get_format_version() >= kMinRestoredDraftFormatVersion)
       record.entry.restored_draft_sequence = request_.restored_draft_sequence;
     if (is_guarded()) record.entry.head.guard_locks = request_.guard_locks;
+    if (request_.own_file_lock && !request_.is_draft && etcd_.get_format_version() >= kMinGuardLockFormatVersion)
+      record.entry.head.guard_locks.push_back(*request_.own_file_lock);
     etcd::Transaction transaction{make_conditions(), {etcd::Put{get_history_key(), encode_commit(record)}}};
     std::ranges::copy(order_conditions, std::back_inserter(transaction.conditions));
     transaction.on_success.emplace_back(etcd::Put{keys::format_change(id)});

@@ -24,6 +24,13 @@ struct GuardLock {
   }
 };
 
+// `lock` as a guard of the locked file itself. It has no name, so it conflicts only with other grants on that inode.
+inline GuardLock make_own_file_lock(GuardLock lock) {
+  lock.name_hash = lock.inode_id;
+  return lock;
+}
+inline bool is_own_file_lock(const GuardLock& lock) { return lock.name_hash == lock.inode_id; }
+
 // Whether `locks` has a later grant of one of `other_locks`. Grants on two files of one name can be held together, so
 // such a grant counts only once the earlier one has ended.
 bool has_later_grant(std::span<const GuardLock> locks, std::span<const GuardLock> other_locks);

@@ -75,9 +75,11 @@ struct CommitRequest {
   // If not empty, the history key of the draft that `revision` comes from. The commit deletes it.
   std::string published_draft_key;
   etcd::Sequence restored_draft_sequence = 0;  // As in HistoryEntry.
-  // The commit fails with kStale if replaces_guarded_update() holds. A draft and an append to the head ignore them.
+  // The commit fails with kStale if replaces_guarded_update() holds, or while any host has a later write lock than one
+  // for which is_own_file_lock() holds. A draft and an append to the head ignore them.
   std::vector<GuardLock> guard_locks;
-  bool requires_no_write_lock = false;  // The commit fails with kStale while any host has one on the pinned inode.
+  bool requires_no_write_lock = false;     // The commit fails with kStale while any host has one on the pinned inode.
+  std::optional<GuardLock> own_file_lock;  // The grant of `lock_key`. It is stored with `guard_locks`, but not checked.
 };
 
 struct RevisionPinRequest {

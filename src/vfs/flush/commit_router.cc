@@ -67,11 +67,13 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
       // An append keeps every byte of its base.
       if (request.is_append && state.inode.head.revision.size > 0) lock.read_sequence = state.inode.head.get_order();
     }
+    request.own_file_lock = request.lock_key.empty() ? std::nullopt : guards.find_own_file_lock(state.inode.id);
     request.fallback_permissions = state.get_authorized_permissions();
     if (open.file) request.mtime = open.file->get_state().commit_mtime;
     // The truncation of a lock file must not reach the next holder's file.
     const bool is_empty = request.revision.size == 0;
     if (is_empty && open.has_lock_requests) request.fallback_name = {};
+    if (is_empty && state.inode.head.revision.size == 0) std::erase_if(request.guard_locks, metadata::is_own_file_lock);
     auto result = session_.commit(request, context);
     inodes_.record_commit(node, request, result);
     if (result && !request.guard_locks.empty()) file_locks_.get_guard_locks().record_commit(*node);

@@ -114,7 +114,7 @@ FileLocks::FileLocks(const Environment& environment, InodeTable& inodes, FileCom
       inodes_(inodes),
       committer_(committer),
       validator_(validator),
-      guard_locks_(inodes, processes_) {
+      guard_locks_(environment, inodes) {
   cluster_locks_.set_idle_writer_predicate([this](InodeId id) { return is_idle_writer(id); });
 }
 
@@ -451,6 +451,7 @@ Status FileLocks::retry_until_granted(LockedFile& file, Attempt& attempt) {
   attempt.request.handle = &attempt.handle;
   attempt.handle.record_lock_request();
   const FileLock& request = attempt.request;
+  if (request.mode) guard_locks_.record_request(file.inode_id, *attempt.handle.get_node(), attempt.caller.thread_id);
   const bool is_range_lock = request.mode && !request.get_range().is_whole_file();
   // The host in the way may be waiting for the owner's other ranges, as a SQLite writer waits for a reader.
   const Duration remote_timeout =

@@ -1,5 +1,7 @@
 #include "vfs/locks/guard_lock_table.h"
 
+#include <spdlog/spdlog.h>
+
 #include <bit>
 #include <ranges>
 
@@ -11,12 +13,53 @@ namespace {
 
 constexpr size_t kMaxHolderCount = 4096;    // Of one grant, which processes with different ranges can share.
 constexpr size_t kMaxReadNameCount = 4096;  // Of one grant.
+constexpr size_t kMaxLostGrantCount = 256;  // Each costs its holder a scan of its descriptors at each open.
 
 uint64_t hash_name(const EntryName& name) {
   return std::hash<Hash>()(compute_hash({as_byte_span(std::to_string(name.parent) + "/" + name.name)}));
 }
 
+std::filesystem::path make_grant_directory_path(const Services& services) {
+  return services.discard_log_path.empty() ? "" : services.discard_log_path.parent_path() / "locks";
+}
+
 }  // namespace
+
+GuardLockTable::GuardLockTable(const Environment& environment, InodeTable& inodes)
+    : inodes_(inodes),
+      processes_(environment.services.processes),
+      kernel_cache_(environment.services.kernel_cache),
+      directory_(make_grant_directory_path(environment.services)) {
+  for (GrantDirectory::Record& record : directory_.read_records()) {
+    lost_grants_.push_back({.lock = record.lock,
+                            .time = record.time,
+                            .thread_ids = std::move(record.thread_ids),
+                            .process_ids = std::move(record.process_ids),
+                            .device = record.device});
+  }
+  std::ranges::sort(lost_grants_, std::greater(), [](const Grant& grant) { return grant.lock.grant_sequence; });
+}
+
+void GuardLockTable::record_request(InodeId lock_file_id, KernelInode& node, ThreadId thread_id) {
+  if (!has_lost_grants()) return;
+  const std::vector<metadata::GuardLock> held_locks = list_held_locks(thread_id);
+  const ProcessId process_id = processes_.get_process_status(thread_id).id;
+  MutexLock lock(mutex_);
+  const InodeState state = inodes_.get_state(node);
+  const uint64_t name_hash = hash_name(state.last_name);
+  std::vector<metadata::GuardLock> node_locks = state.open.guard_locks;
+  std::vector<metadata::GuardLock> ended_locks;
+  for (const Grant& grant : lost_grants_) {
+    if (grant.lock.inode_id != lock_file_id && grant.lock.name_hash != name_hash) continue;
+    const bool is_holder = std::ranges::contains(held_locks, grant.lock);
+    if (is_holder) ended_locks.push_back(grant.lock);
+    if (is_holder || grant.process_ids.contains(process_id)) std::erase(node_locks, grant.lock);
+  }
+  // Bytes that precede the request may depend on the lost grant. A truncation by the open does not.
+  const overlay::FileState file = state.open.file ? state.open.file->get_state() : overlay::FileState();
+  if (!file.is_dirty || file.size == 0) inodes_.get_locks().set_guard_locks(node, std::move(node_locks));
+  for (const metadata::GuardLock& ended_lock : ended_locks) remove_lost_grant(ended_lock);
+}
 
 void GuardLockTable::record_grant(InodeId lock_file_id, const metadata::LockKey& key, const FileHandle& handle,
                                   ThreadId thread_id) {
@@ -34,39 +77,43 @@ void GuardLockTable::record_grant(InodeId lock_file_id, const metadata::LockKey&
   // After `exec 9>lock; flock 9`, the process that took the lock has exited, and the opener holds it.
   grant.thread_ids.insert({thread_id, opener_id == process_id ? thread_id : opener_thread_id});
   grant.process_ids.insert({process_id, opener_id});
+  directory_.write_record({grant.lock, grant.time, grant.thread_ids, grant.process_ids, kernel_cache_.get_device()});
 }
 
 void GuardLockTable::record_release(InodeId lock_file_id) {
   MutexLock lock(mutex_);
-  const auto entry = grants_.extract(lock_file_id);
-  if (!entry) return;
-  for (const KernelInodePointer& node : entry.mapped().guarded_nodes) {
-    if (!may_have_changes(*node)) drop_released_locks(*node);
-  }
+  if (const auto entry = grants_.extract(lock_file_id)) finish_grant(entry.mapped());
 }
 
 std::optional<ProcessTime> GuardLockTable::add_writable_handle(const FileHandle& handle) {
   const KernelInodePointer& node = handle.get_node();
-  const std::vector<metadata::GuardLock> held_locks = list_held_locks(handle.get_opener().thread_id);
-  if (held_locks.empty() && inodes_.get_state(*node).open.guard_locks.empty()) return std::nullopt;
+  const ThreadId thread_id = handle.get_opener().thread_id;
+  const std::vector<metadata::GuardLock> held_locks = list_held_locks(thread_id);
+  const ProcessId process_id = has_lost_grants() ? processes_.get_process_status(thread_id).id : kUnknownProcess;
+  if (held_locks.empty() && process_id == kUnknownProcess && inodes_.get_state(*node).open.guard_locks.empty())
+    return std::nullopt;
   MutexLock lock(mutex_);
   if (!may_have_changes(*node)) drop_released_locks(*node);  // Their changes were discarded.
   const InodeState state = inodes_.get_state(*node);
   std::vector<metadata::GuardLock> locks = state.open.guard_locks;
+  const auto add_lock = [&](Grant& grant, const metadata::GuardLock& guard_lock) REQUIRES(mutex_) {
+    if (std::ranges::contains(locks, guard_lock) || locks.size() == metadata::kMaxGuardLockCount) return;
+    locks.push_back(guard_lock);
+    add_guarded_node(grant, node);
+  };
+  // Unlike another file, the locked one is guarded for every thread of a holder.
+  for (Grant& grant : lost_grants_) {
+    if (grant.lock.inode_id == state.inode.id &&
+        (std::ranges::contains(held_locks, grant.lock) ||
+         (process_id != kUnknownProcess && grant.process_ids.contains(process_id)))) {
+      add_lock(grant, metadata::make_own_file_lock(grant.lock));
+    }
+  }
   std::optional<ProcessTime> first_grant_time;
-  for (auto& [lock_file_id, grant] : grants_) {
-    if (!std::ranges::contains(held_locks, grant.lock)) continue;
-    first_grant_time = std::min(grant.time, first_grant_time.value_or(grant.time));
-    if (lock_file_id == state.inode.id || std::ranges::contains(locks, grant.lock) ||
-        locks.size() == metadata::kMaxGuardLockCount) {
-      continue;
-    }
-    locks.push_back(grant.lock);
-    // At each power of two, so that a holder with many open files does no quadratic work.
-    if (std::has_single_bit(grant.guarded_nodes.size())) {
-      std::erase_if(grant.guarded_nodes, [&](const KernelInodePointer& other) { return !inodes_.get_file(*other); });
-    }
-    grant.guarded_nodes.insert(node);
+  for (Grant* grant : list_grants()) {
+    if (!std::ranges::contains(held_locks, grant->lock)) continue;
+    if (grant->registration) first_grant_time = std::min(grant->time, first_grant_time.value_or(grant->time));
+    if (grant->lock.inode_id != state.inode.id) add_lock(*grant, grant->lock);
   }
   inodes_.get_locks().set_guard_locks(*node, std::move(locks));
   return first_grant_time;
@@ -107,6 +154,12 @@ void GuardLockTable::record_commit(KernelInode& node) {
   drop_released_locks(node);
 }
 
+std::optional<metadata::GuardLock> GuardLockTable::find_own_file_lock(InodeId inode_id) {
+  MutexLock lock(mutex_);
+  const auto found = grants_.find(inode_id);
+  return found == grants_.end() ? std::nullopt : std::optional(metadata::make_own_file_lock(found->second.lock));
+}
+
 std::vector<metadata::GuardLock> GuardLockTable::refresh_locks(std::vector<metadata::GuardLock> locks) {
   MutexLock lock(mutex_);
   for (metadata::GuardLock& guard_lock : locks) {
@@ -118,18 +171,19 @@ std::vector<metadata::GuardLock> GuardLockTable::refresh_locks(std::vector<metad
 }
 
 std::vector<metadata::GuardLock> GuardLockTable::list_held_locks(ThreadId thread_id) {
-  if (MutexLock lock(mutex_); grants_.empty() || thread_id == kUnknownThread) return {};
+  if (MutexLock lock(mutex_); (grants_.empty() && lost_grants_.empty()) || thread_id == kUnknownThread) return {};
   const std::vector<ProcessId> process_ids = list_process_and_ancestors(processes_, thread_id);
+  remove_closed_grants(process_ids);
   std::vector<metadata::GuardLock> locks;
   std::vector<std::tuple<metadata::GuardLock, ProcessTime, ProcessId>> locks_of_ancestors;
   {
     MutexLock lock(mutex_);
-    for (const Grant& grant : grants_ | std::views::values) {
-      const auto holder = std::ranges::find_first_of(process_ids, grant.process_ids);
-      if (grant.thread_ids.contains(thread_id)) {
-        locks.push_back(grant.lock);
+    for (const Grant* grant : list_grants()) {
+      const auto holder = std::ranges::find_first_of(process_ids, grant->process_ids);
+      if (grant->thread_ids.contains(thread_id)) {
+        locks.push_back(grant->lock);
       } else if (holder != process_ids.end() && holder != process_ids.begin()) {
-        locks_of_ancestors.emplace_back(grant.lock, grant.time, *std::prev(holder));
+        locks_of_ancestors.emplace_back(grant->lock, grant->time, *std::prev(holder));
       }
     }
   }
@@ -139,9 +193,70 @@ std::vector<metadata::GuardLock> GuardLockTable::list_held_locks(ThreadId thread
   return refresh_locks(std::move(locks));
 }
 
+// No request reports the close of a descriptor from before a cold restart. A holder's open gets here before it has a
+// new descriptor of the file.
+void GuardLockTable::remove_closed_grants(const std::vector<ProcessId>& process_ids) {
+  std::vector<GrantDirectory::Record> records;
+  {
+    MutexLock lock(mutex_);
+    while (lost_grants_.size() > kMaxLostGrantCount) {
+      spdlog::warn("forgetting the lost lock on inode {}: {} later ones are recorded",
+                   lost_grants_.back().lock.inode_id, kMaxLostGrantCount);
+      remove_lost_grant(lost_grants_.back().lock);
+    }
+    for (const Grant& grant : lost_grants_)
+      records.push_back({.lock = grant.lock, .process_ids = grant.process_ids, .device = grant.device});
+  }
+  for (const GrantDirectory::Record& record : records) {
+    const bool is_callers_grant = std::ranges::find_first_of(process_ids, record.process_ids) != process_ids.end();
+    const auto may_hold_lock = [&](ProcessId id) {
+      if (id == kUnknownProcess || processes_.is_thread_ending(id)) return false;
+      return !is_callers_grant || processes_.has_descriptor(id, record.device, record.lock.inode_id);
+    };
+    if (std::ranges::any_of(record.process_ids, may_hold_lock)) continue;
+    MutexLock lock(mutex_);
+    remove_lost_grant(record.lock);
+  }
+}
+
+void GuardLockTable::remove_lost_grant(const metadata::GuardLock& lock) {
+  const auto found = std::ranges::find(lost_grants_, lock, &Grant::lock);
+  if (found == lost_grants_.end()) return;
+  const Grant grant = std::move(*found);
+  lost_grants_.erase(found);
+  finish_grant(grant);
+}
+
+void GuardLockTable::finish_grant(const Grant& grant) {
+  directory_.remove_record(grant.lock);
+  for (const KernelInodePointer& node : grant.guarded_nodes) {
+    if (!may_have_changes(*node)) drop_released_locks(*node);
+  }
+}
+
+void GuardLockTable::add_guarded_node(Grant& grant, const KernelInodePointer& node) {
+  // At each power of two, so that a holder with many open files does no quadratic work.
+  if (std::has_single_bit(grant.guarded_nodes.size())) {
+    std::erase_if(grant.guarded_nodes, [&](const KernelInodePointer& other) { return !inodes_.get_file(*other); });
+  }
+  grant.guarded_nodes.insert(node);
+}
+
+bool GuardLockTable::has_lost_grants() {
+  MutexLock lock(mutex_);
+  return !lost_grants_.empty();
+}
+
+std::vector<GuardLockTable::Grant*> GuardLockTable::list_grants() {
+  std::vector<Grant*> grants;
+  for (Grant& grant : grants_ | std::views::values) grants.push_back(&grant);
+  for (Grant& grant : lost_grants_) grants.push_back(&grant);
+  return grants;
+}
+
 void GuardLockTable::drop_released_locks(KernelInode& node) {
   std::vector<metadata::GuardLock> locks = inodes_.get_state(node).open.guard_locks;
-  const auto grants = grants_ | std::views::values;
+  const std::vector<Grant*> grants = list_grants();
   std::erase_if(locks,
                 [&](const metadata::GuardLock& lock) { return !std::ranges::contains(grants, lock, &Grant::lock); });
   inodes_.get_locks().set_guard_locks(node, std::move(locks));

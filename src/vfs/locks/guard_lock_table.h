@@ -6,25 +6,31 @@
 #include "base/state_codec.h"
 #include "metadata/locks/cluster_locks.h"
 #include "metadata/locks/guard_lock.h"
+#include "vfs/environment.h"
 #include "vfs/inode/handle.h"
 #include "vfs/inode/inode_table.h"
-#include "vfs/process/process_inspector.h"
+#include "vfs/locks/grant_directory.h"
 
 namespace sparsefs::vfs {
 
 // Knows under which exclusive locks on other files each file was opened for writing (docs/locks.md, Lock files). A
-// file keeps such a lock until the release, or if it has changes then, until their commit. Thread-safe.
+// file keeps such a lock until the release, or if it has changes then, until their commit.
+//
+// A grant of an earlier process of the mount is *lost*. It also guards the locked file itself, and lasts until its
+// holder has closed that file or requests the lock again. Thread-safe.
 class GuardLockTable {
  public:
-  GuardLockTable(InodeTable& inodes, ProcessInspector& processes) : inodes_(inodes), processes_(processes) {}
+  GuardLockTable(const Environment& environment, InodeTable& inodes);
 
+  // Must precede each request for a lock. A thread that makes one does not rely on a lost grant of that lock.
+  void record_request(InodeId lock_file_id, KernelInode& node, ThreadId thread_id) EXCLUDES(mutex_);
   // The thread has got, through `handle`, an exclusive lock whose `key` excludes other hosts from all of
   // `lock_file_id`.
   void record_grant(InodeId lock_file_id, const metadata::LockKey& key, const FileHandle& handle, ThreadId thread_id)
       EXCLUDES(mutex_);
   void record_release(InodeId lock_file_id) EXCLUDES(mutex_);
 
-  // Returns when the first of the opener's locks was granted, or nothing if it holds none.
+  // Returns when the first of the opener's locks was granted, or nothing if it holds none or only lost ones.
   std::optional<ProcessTime> add_writable_handle(const FileHandle& handle) EXCLUDES(mutex_);
   void add_read_only_handle(const FileHandle& handle) EXCLUDES(mutex_);
   // Returns `locks`, each with the commit that its holder last opened for reading as `name`. A commit from before the
@@ -32,6 +38,8 @@ class GuardLockTable {
   std::vector<metadata::GuardLock> add_read_sequences(std::vector<metadata::GuardLock> locks, const EntryName& name)
       EXCLUDES(mutex_);
   void record_commit(KernelInode& node) EXCLUDES(mutex_);
+  // This host's grant on `inode_id`, in the form in which it guards that file itself.
+  std::optional<metadata::GuardLock> find_own_file_lock(InodeId inode_id) EXCLUDES(mutex_);
   // Returns `locks` with the present value of `has_ended`.
   std::vector<metadata::GuardLock> refresh_locks(std::vector<metadata::GuardLock> locks) EXCLUDES(mutex_);
   // The unreleased locks that the thread has taken, or under which an ancestor has started its process. Other threads
@@ -49,15 +57,28 @@ class GuardLockTable {
     std::set<ProcessId> process_ids;
     std::set<KernelInodePointer> guarded_nodes;
     std::map<uint64_t, etcd::Sequence> read_sequences;  // By the hash of a name.
+    uint64_t device = 0;                                // Of a lost grant, which has no `registration`.
   };
 
+  // Ends the lost grants whose holders have exited, and those of `process_ids` whose file is closed.
+  void remove_closed_grants(const std::vector<ProcessId>& process_ids) EXCLUDES(mutex_);
+  void remove_lost_grant(const metadata::GuardLock& lock) REQUIRES(mutex_);
+  // `grant` is no longer in the table.
+  void finish_grant(const Grant& grant) REQUIRES(mutex_);
+  void add_guarded_node(Grant& grant, const KernelInodePointer& node) REQUIRES(mutex_);
+  bool has_lost_grants() EXCLUDES(mutex_);
+  // The lost ones come last.
+  std::vector<Grant*> list_grants() REQUIRES(mutex_);
   void drop_released_locks(KernelInode& node) REQUIRES(mutex_);
   bool may_have_changes(KernelInode& node) const;
 
   InodeTable& inodes_;
   ProcessInspector& processes_;
+  KernelCache& kernel_cache_;
   Mutex mutex_;
   std::map<InodeId, Grant> grants_ GUARDED_BY(mutex_);
+  std::vector<Grant> lost_grants_ GUARDED_BY(mutex_);
+  GrantDirectory directory_ GUARDED_BY(mutex_);
 };
 
 }  // namespace sparsefs::vfs

@@ -51,7 +51,6 @@ def test_name_that_another_host_has_replaced_is_linked_beside_a_reader(testbed):
     assert (testbed.remote / "link").read_bytes() in (b"old", b"new")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new mount does not know which processes had locks")
 def test_lock_that_a_crash_of_the_mount_lost_refuses_a_commit_through_a_new_open(start_cluster):
     cluster = start_cluster(meta=1, stores=1)
     path, remote_path = (mount / "counter" for mount in cluster.mounts)

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <filesystem>
+#include <set>
+#include <vector>
+
+#include "metadata/locks/guard_lock.h"
+#include "vfs/process/process_inspector.h"
+
+namespace sparsefs::vfs {
+
+// The local directory in which the exclusive locks of GuardLockTable outlive their process, with one file for each
+// grant. It is never synced: a crash of the machine also ends every holder. A failure is logged. Not thread-safe.
+class GrantDirectory {
+ public:
+  struct Record {
+    metadata::GuardLock lock;
+    ProcessTime time;
+    std::set<ThreadId> thread_ids;
+    std::set<ProcessId> process_ids;
+    uint64_t device = 0;  // The st_dev of the holders' descriptors.
+  };
+
+  // With an empty `path`, nothing is stored.
+  explicit GrantDirectory(std::filesystem::path path) : path_(std::move(path)) {}
+
+  // Skips a file that is incomplete. Changes nothing, because another process owns the directory during a handover.
+  std::vector<Record> read_records() const;
+  // `record` must be no shorter than the grant's previous one.
+  void write_record(const Record& record);
+  void remove_record(const metadata::GuardLock& lock);
+
+ private:
+  std::filesystem::path make_file_path(const metadata::GuardLock& lock) const;
+
+  const std::filesystem::path path_;
+  bool has_failed_ = false;  // In the last write.
+};
+
+}  // namespace sparsefs::vfs

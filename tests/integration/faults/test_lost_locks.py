@@ -1,0 +1,100 @@
+"""A process whose lock a restart of its mount has lost does not replace the next holder's update."""
+
+import errno
+import fcntl
+
+import pytest
+
+from harness.processes import wait_until
+from support.jobs import Job
+from support.locks import try_lock
+
+LOCK_TIMEOUT_SECONDS = 90
+REWRITE = "with open(path, 'wb') as file: file.write(b'stale')"
+REPLACE = "open(path + '.tmp', 'wb').close(); os.replace(path + '.tmp', path)"
+
+
+@pytest.fixture
+def testbed(testbed):
+    testbed.use_private_mount()
+    for name in ("model", "lock"):
+        (testbed.remote / name).write_bytes(b"first")
+    return testbed
+
+
+def lose_lock(testbed, lock_name="model", has_crash=True):
+    holder = Job(testbed).run_statements(f"lock_path = {str(testbed.local / lock_name)!r}")
+    holder.run_statements("lock = os.open(lock_path, os.O_RDONLY); fcntl.flock(lock, fcntl.LOCK_EX)")
+    if has_crash:
+        testbed.cluster.kill(testbed.local.name)
+    testbed.cluster.restart(testbed.local.name, is_cold=not has_crash)
+    return holder
+
+
+def wait_for_lock(file):
+    wait_until(lambda: try_lock(fcntl.flock, file), "the lock", timeout=LOCK_TIMEOUT_SECONDS)
+
+
+def update_under_lock(mount, lock_name="model"):
+    with (mount / lock_name).open("rb") as lock_file:
+        wait_for_lock(lock_file)
+        (mount / "model").write_bytes(b"later")
+        fcntl.flock(lock_file, fcntl.LOCK_UN)
+
+
+@pytest.mark.parametrize(("lock_name", "has_crash"), [("model", True), ("lock", True), ("model", False)])
+def test_former_holder_cannot_commit_until_it_locks_again(testbed, lock_name, has_crash):
+    holder = lose_lock(testbed, lock_name, has_crash)
+    testbed.cluster.restart(testbed.local.name)  # A handover.
+    update_under_lock(testbed.remote, lock_name)
+    holder.run_statements(REWRITE, errno.ESTALE)
+    holder.run_statements(f"result = subprocess.call([sys.executable, '-c', f'path = {{path!r}}\\n' + {REWRITE!r}])", 1)
+    if lock_name == "lock":
+        holder.run_statements(REPLACE, errno.ESTALE)
+    testbed.assert_head(b"later")
+    holder.run_statements("new_lock = os.open(lock_path, os.O_RDWR); fcntl.flock(new_lock, fcntl.LOCK_EX)")
+    holder.run_statements("with open(path, 'wb') as file: file.write(b'again')")
+    testbed.assert_head(b"again")
+
+
+def test_former_holder_cannot_commit_beside_the_next_holder(testbed):
+    holder = lose_lock(testbed)
+    with (testbed.remote / "model").open("rb") as lock_file:
+        wait_for_lock(lock_file)
+        holder.run_statements(REWRITE, errno.ESTALE)
+    testbed.assert_head(b"first")
+
+
+def test_lost_lock_refuses_neither_other_processes_nor_a_holder_that_has_closed_it(testbed):
+    holder = lose_lock(testbed)
+    testbed.cluster.kill(testbed.local.name)
+    testbed.cluster.restart(testbed.local.name)
+    update_under_lock(testbed.local)
+    holder.run_statements(REWRITE, errno.ESTALE)
+    (testbed.local / "model").write_bytes(b"unrelated")
+    update_under_lock(testbed.remote)
+    holder.run_statements("os.close(lock)", errno.ENOTCONN).run_statements(REWRITE)
+    testbed.assert_head(b"stale")
+
+
+@pytest.mark.parametrize("lock_name", ["model", "lock"])
+def test_former_holder_commits_while_no_other_process_has_taken_the_lock(testbed, lock_name):
+    holder = lose_lock(testbed, lock_name)
+    for index in range(2):
+        holder.run_statements(f"with open(path, 'w') as file: file.write('{index}')")
+        testbed.assert_head(b"%d" % index)
+
+
+def test_former_holder_that_has_leaked_its_descriptor_polls_for_the_lock(testbed):
+    (testbed.remote / "lock").write_bytes(b"")
+    holder = lose_lock(testbed, "lock")
+    holder.run_statements("fcntl.flock(lock, fcntl.LOCK_UN)", errno.ENOTCONN)
+    with (testbed.remote / "lock").open("wb") as lock_file:
+        wait_for_lock(lock_file)
+        (testbed.remote / "model").write_bytes(b"later")
+        holder.run_statements("open(lock_path, 'wb').close(); fd = os.open(lock_path, os.O_RDWR | os.O_TRUNC)")
+        holder.run_statements("fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)", errno.EAGAIN)
+        holder.run_statements("os.close(fd)")
+    holder.run_statements("fd = os.open(lock_path, os.O_RDWR | os.O_TRUNC); fcntl.flock(fd, fcntl.LOCK_EX)")
+    holder.run_statements("with open(path, 'wb') as file: file.write(b'again')").run_statements("os.close(fd)")
+    testbed.assert_head(b"again")
