@@ -23,6 +23,7 @@ constexpr size_t kMinRoundsBeforeEviction = 3;
 // An older release drops the author when it rewrites a record.
 constexpr uint64_t kMinAuthorFormatVersion = 3;
 constexpr uint64_t kMinRestoredDraftFormatVersion = 4;
+constexpr uint64_t kMinRewriteFormatVersion = 4;
 
 // Learns the outcome of the commits that were sent on one pin, and keeps the pin's state in step with etcd. Each
 // commit is conditional on the pin's commit key and writes its record there. An empty value is a cancellation.
@@ -149,12 +150,12 @@ class Committer {
       return make_error(ErrorCode::kConflict, "an earlier commit to inode {} has applied and replaced the base",
                         base_.inode_id);
     }
-    const bool needs_check = base_.pending_commit || !has_one_registration() || requires_base() || is_guarded();
+    const bool needs_check = base_.pending_commit || !has_one_registration() || requires_base() || must_check_head();
     // A copy that arrives after its pins were released must fail. If they are too many to compare, the waiter does
     // that.
     const bool needs_waiter =
         request_.is_draft || request_.upload_pins.size() + request_.source_pins.size() > kMaxComparedPinCount;
-    if (!needs_waiter && (request_.conflict != ConflictPolicy::kReplace || is_guarded())) return commit_on_base();
+    if (!needs_waiter && (request_.conflict != ConflictPolicy::kReplace || must_check_head())) return commit_on_base();
     if (!needs_check && !needs_waiter) {
       const etcd::Sequence observed_revision =
           std::max({environment_.observed_revision, base_.create_revision, base_.commit_key_revision});
@@ -182,6 +183,7 @@ class Committer {
     return !request_.is_draft && !request_.guard_locks.empty() &&
            etcd_.get_format_version() >= kMinGuardLockFormatVersion;
   }
+  bool must_check_head() const { return is_guarded() || (!request_.is_draft && request_.replaces_only_rewrite); }
   // Equal contents are no conflict for a policy, as when two hosts truncate one lock file.
   bool is_base(const Head& head) const {
     return head.sequence == base_.head.sequence ||
@@ -259,7 +261,8 @@ class Committer {
   // Finds out which of make_conditions() is false. Returns the commit if that is because it has applied, and fails if
   // it never can.
   Result<std::optional<AppliedCommit>> update_target() {
-    const Result<CommitTarget> target = choose_target().and_then(std::bind_front(&Committer::check_guard_locks, this));
+    const Result<CommitTarget> target =
+        choose_target().and_then(std::bind_front(&Committer::check_replaced_head, this));
     etcd::Transaction check{make_pin_conditions(base_, request_.upload_pins, request_.source_pins)};
     const auto draft = check.add_get({get_history_key()}, etcd::Branch::kBoth);
     const auto result = TRY(etcd_.execute(check, context_));
@@ -331,8 +334,9 @@ class Committer {
                       quote_name(request_.fallback_name.name));
   }
 
-  Result<CommitTarget> check_guard_locks(CommitTarget target) {
-    if (!is_guarded() || request_.conflict == ConflictPolicy::kAppend) return target;  // An append replaces nothing.
+  Result<CommitTarget> check_replaced_head(CommitTarget target) {
+    if (!must_check_head() || request_.conflict == ConflictPolicy::kAppend)
+      return target;  // An append replaces nothing.
     etcd::Transaction read;
     for (const GuardLock& lock : request_.guard_locks | std::views::filter(is_own_file_lock)) {
       const std::string prefix = format_kind_prefix(lock.inode_id, LockKind::kExclusive);
@@ -350,7 +354,11 @@ class Committer {
     const etcd::KeyValue* stored = result.find_key(head_key);
     if (stored == nullptr) return make_error(ErrorCode::kConflict, "inode {} was just removed", target.inode_id);
     const Head head = TRY(decode_commit(*stored)).entry.head;
-    if (replaces_guarded_update(request_.guard_locks, head, is_base(head))) {
+    if (request_.replaces_only_rewrite && !head.is_rewrite && !is_base(head) && head.revision != base_.head.revision) {
+      return make_error(ErrorCode::kStale, "the head of inode {} may have rows that commit {} lacks", target.inode_id,
+                        base_.head.sequence);
+    }
+    if (is_guarded() && replaces_guarded_update(request_.guard_locks, head, is_base(head))) {
       return make_error(ErrorCode::kStale, "another holder of the writer's lock file has changed inode {}",
                         target.inode_id);
     }
@@ -410,6 +418,7 @@ class Committer {
     if (etcd_.get_format_version() >= kMinAuthorFormatVersion) record.entry.author = request_.author;
     if (etcd_.get_format_version() >= kMinRestoredDraftFormatVersion)
       record.entry.restored_draft_sequence = request_.restored_draft_sequence;
+    record.entry.head.is_rewrite = request_.is_rewrite && etcd_.get_format_version() >= kMinRewriteFormatVersion;
     if (is_guarded()) record.entry.head.guard_locks = request_.guard_locks;
     if (request_.own_file_lock && !request_.is_draft && etcd_.get_format_version() >= kMinGuardLockFormatVersion)
       record.entry.head.guard_locks.push_back(*request_.own_file_lock);

@@ -80,6 +80,9 @@ struct CommitRequest {
   std::vector<GuardLock> guard_locks;
   bool requires_no_write_lock = false;     // The commit fails with kStale while any host has one on the pinned inode.
   std::optional<GuardLock> own_file_lock;  // The grant of `lock_key`. It is stored with `guard_locks`, but not checked.
+  bool is_rewrite = false;                 // As in Head.
+  // With ConflictPolicy::kReplace: the commit fails with kStale unless the head is the base, or has Head::is_rewrite.
+  bool replaces_only_rewrite = false;
 };
 
 struct RevisionPinRequest {

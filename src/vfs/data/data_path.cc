@@ -182,7 +182,10 @@ Status DataPath::truncate_file(FileHandle& handle, uint64_t size, const Caller& 
   // The kernel drops the pages itself. The guard's lock only excludes write_mapped_buffer(), which has no inode lock.
   const auto apply = [&](ByteRange) { return handle.get_file()->truncate(size); };
   TRY(convert_io_result(apply_direct_change(*handle.get_node(), {size, 0}, apply)));
-  if (size == 0) committer_.record_truncation_to_zero(*handle.get_node(), caller);
+  if (size == 0) {
+    committer_.record_truncation_to_zero(*handle.get_node(), caller);
+    inodes_.record_truncation_to_zero(*handle.get_node());
+  }
   kernel_cache_.invalidate_retired_pages(*handle.get_node(), kWholeFile);
   return {};
 }

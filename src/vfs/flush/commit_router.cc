@@ -36,15 +36,20 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
     metadata::Policy policy = state.inode.policy;
     policy.conflict = choose_conflict_policy(policy, open.conflict_policy);
     request.guarded_name = policy.conflict == metadata::ConflictPolicy::kRefuse ? open.opened_name : EntryName();
-    request.conflict = choose_conflict_action(
-        {.policy = policy,
-         .is_append = request.is_append && !node->has_positioned_writes(),
-         .is_moved_append = request.is_moved_append,
-         .is_under_range_lock =
-             !open.lock_key.empty() && node->get_handles().has_handle(&FileHandle::has_taken_range_lock),
-         .may_have_concurrent_writer = file_locks_.may_have_concurrent_writer(*node, context.stop_token),
-         .was_emptied = open.file && open.file->get_state().was_emptied,
-         .is_truncating_creation = open.is_truncating_creation});
+    const ConflictFacts facts{
+        .policy = policy,
+        .is_append = request.is_append && !node->has_positioned_writes(),
+        .is_moved_append = request.is_moved_append,
+        .is_under_range_lock =
+            !open.lock_key.empty() && node->get_handles().has_handle(&FileHandle::has_taken_range_lock),
+        .may_have_concurrent_writer = file_locks_.may_have_concurrent_writer(*node, context.stop_token),
+        .was_emptied = open.file && open.file->get_state().was_emptied,
+        .is_truncating_creation = open.is_truncating_creation,
+        .has_unflushed_truncation = open.unflushed_truncation_count > 0,
+        .has_appending_handle = node->get_handles().has_handle(&FileHandle::is_appending)};
+    request.conflict = choose_conflict_action(facts);
+    request.is_rewrite = is_rewrite(facts);
+    request.replaces_only_rewrite = is_later_concurrent_save(facts);
     // A refusal would revoke the mappings of the other readers, and no host depends on another's table.
     if (!request.is_draft && open.has_lock_requests && is_reader_table_name(state.last_name.name)) {
       request.conflict = metadata::ConflictPolicy::kReplace;

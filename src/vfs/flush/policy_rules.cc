@@ -14,8 +14,18 @@ metadata::ConflictPolicy choose_conflict_action(const ConflictFacts& facts) {
   if (facts.is_under_range_lock && has_open_visibility(facts.policy)) return kRefuse;
   // A truncation to 0 removes the other writer's bytes on a local disk too.
   if (facts.may_have_concurrent_writer && !facts.was_emptied) return kRefuse;
-  if (facts.policy.conflict == kAppend && !facts.was_emptied && !facts.is_truncating_creation) return kRefuse;
+  if (facts.policy.conflict == kAppend && !facts.was_emptied && !facts.is_truncating_creation && !is_rewrite(facts))
+    return kRefuse;
   return facts.policy.conflict == kRefuse ? kRefuse : kReplace;
+}
+
+bool is_rewrite(const ConflictFacts& facts) {
+  return facts.policy.conflict == metadata::ConflictPolicy::kAppend && facts.has_unflushed_truncation &&
+         !facts.has_appending_handle && !facts.is_append && !facts.is_moved_append;
+}
+
+bool is_later_concurrent_save(const ConflictFacts& facts) {
+  return is_rewrite(facts) && !facts.was_emptied && !facts.is_truncating_creation;
 }
 
 bool must_keep_revision(const LockedHandleFacts& facts) {

@@ -22,10 +22,17 @@ struct ConflictFacts {
   bool may_have_concurrent_writer = false;  // See FileLocks.
   bool was_emptied = false;                 // See overlay::FileState.
   bool is_truncating_creation = false;      // See InodeState::Open.
+  bool has_unflushed_truncation = false;    // The same.
+  bool has_appending_handle = false;
 };
 
 // What a commit does if its base is no longer the head.
 metadata::ConflictPolicy choose_conflict_action(const ConflictFacts& facts);
+// See metadata::Head::is_rewrite.
+bool is_rewrite(const ConflictFacts& facts);
+// Whether the commit is a rewrite whose truncation an earlier commit has published. Other hosts may have appended rows
+// since, so it may replace only another rewrite.
+bool is_later_concurrent_save(const ConflictFacts& facts);
 
 // One handle of a clean file that is behind the head when a lock is granted.
 struct LockedHandleFacts {

@@ -263,6 +263,9 @@ void InodeTable::record_commit(const KernelInodePointer& node, const metadata::C
   state.open.conflict_policy = choose_conflict_policy(state.inode.policy, state.open.conflict_policy);
   if (!result) return;
   state.open.is_truncating_creation = false;
+  size_t& truncation_count = state.open.unflushed_truncation_count;
+  if (!request.is_rewrite) truncation_count = 0;
+  if (truncation_count > 0 && request.kind != metadata::CommitKind::kBackground) --truncation_count;
   if (result->inode_id != state.inode.id) table_.index.move_to_inode(node, result->inode_id);
   // The open file does not have the contents of a moved append, so it stays behind the head.
   if (!request.is_moved_append) {
@@ -295,6 +298,7 @@ void InodeTable::record_writable_open(KernelInode& node, bool is_first) {
     state.open.opened_name = names.size() == 1 ? names.front() : state.last_name;
     state.open.conflict_policy = metadata::ConflictPolicy::kReplace;
     state.open.is_truncating_creation = false;
+    state.open.unflushed_truncation_count = 0;
   }
   state.open.conflict_policy = choose_conflict_policy(state.inode.policy, state.open.conflict_policy);
 }
@@ -302,6 +306,12 @@ void InodeTable::record_writable_open(KernelInode& node, bool is_first) {
 void InodeTable::record_truncating_creation(KernelInode& node) {
   MutexLock lock(table_.mutex);
   table_.access_state(node).open.is_truncating_creation = true;
+  ++table_.access_state(node).open.unflushed_truncation_count;
+}
+
+void InodeTable::record_truncation_to_zero(KernelInode& node) {
+  MutexLock lock(table_.mutex);
+  ++table_.access_state(node).open.unflushed_truncation_count;
 }
 
 void InodeTable::mark_base_synced(KernelInode& node, etcd::Sequence sequence) {
@@ -314,6 +324,7 @@ void InodeTable::mark_base_synced(KernelInode& node, etcd::Sequence sequence) {
 void InodeTable::set_base(KernelInode& node, const Inode& base) {
   InodeState& state = table_.access_state(node);
   state.open.is_truncating_creation = false;
+  state.open.unflushed_truncation_count = 0;
   if (base.head.get_order() != state.inode.head.get_order()) {
     node.has_stale_kernel_cache_ = true;
     state.inode.mtime = base.mtime;

@@ -85,6 +85,7 @@ class InodeTable {
   // See InodeState::Open::conflict_policy, and the members after it.
   void record_writable_open(KernelInode& node, bool is_first) EXCLUDES(table_.mutex);
   void record_truncating_creation(KernelInode& node) EXCLUDES(table_.mutex);
+  void record_truncation_to_zero(KernelInode& node) EXCLUDES(table_.mutex);
   void mark_base_synced(KernelInode& node, etcd::Sequence sequence) EXCLUDES(table_.mutex);
 
   // Counts this host's metadata changes, which make directory pages read before them unusable as lookups.

@@ -82,6 +82,9 @@ struct InodeState {
     // With `is_lock_released`: the holder was killed, and the changes are those of a living writer. They may still be
     // committed while their base is the head and no host has a write lock.
     bool was_holder_idle = false;
+    // The truncations to 0 less the flushes since. Concurrent saves each have one of both, in any order. An append, a
+    // new base and a first writable open reset it.
+    size_t unflushed_truncation_count = 0;
   };
 
   Inode inode;  // Of a virtual inode: the inode that it describes.

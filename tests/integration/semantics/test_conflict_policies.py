@@ -232,10 +232,24 @@ def test_truncation_during_the_upload_of_an_append_does_not_make_it_a_rewrite(st
     assert len(b"header\nlocal\n") not in head_sizes
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first local commit has used up the truncation")
 def test_two_local_saves_beside_a_remote_one_succeed_with_conflict_append(testbed):
     create_directory(testbed, "logs", "append")
     first, second = (Job(testbed, "logs/config").run_statements("file = open(path, 'wb', 0)") for _ in range(2))
     first.run_statements("file.write(b'first'); file.close()")
     (testbed.remote / "logs/config").write_bytes(b"remote")
     second.run_statements("file.write(b'second'); file.close()")
+    assert (testbed.remote / "logs/config").read_bytes() == b"second"
+
+
+@pytest.mark.parametrize("remote_change", ["append", "save and append", "append and edit"])
+def test_second_of_two_local_saves_does_not_drop_remote_rows(testbed, remote_change):
+    create_directory(testbed, "logs", "append")
+    first, second = (Job(testbed, "logs/log").run_statements("file = open(path, 'wb', 0)") for _ in range(2))
+    first.run_statements("file.write(b'first'); file.close()")
+    path = testbed.remote / "logs/log"
+    with path.open("wb" if "save" in remote_change else "r+b", buffering=0) as file:
+        append_row(path, b"row")
+        if "edit" in remote_change:
+            file.write(b"F")
+    second.run_statements("file.write(b'second'); file.close()", errno.ESTALE)
+    assert path.read_bytes().endswith(b"row")
