@@ -59,8 +59,8 @@ class PinUpdater {
 
   // Unless `is_pin_moved`, the stored pin does not cover the new revision until it is renewed.
   AppliedCommit advance_pin(const CommitRecord& record, bool is_pin_moved) {
-    const AppliedCommit applied{{record.inode_id, record.entry.head.sequence, record.entry.head.is_synced},
-                                state_.head};
+    const AppliedCommit applied{
+        {record.inode_id, record.entry.head.sequence, record.entry.head.is_synced, record.entry.time}, state_.head};
     state_.inode_id = record.inode_id;
     state_.head = record.entry.head;
     state_.history_key = keys::format_history_entry(record.inode_id, record.commit_id);

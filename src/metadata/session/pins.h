@@ -36,6 +36,7 @@ struct CommitResult {
   InodeId inode_id = 0;
   etcd::Sequence sequence = 0;
   bool is_synced = false;  // As stored, which may differ from the kind of the request.
+  Timestamp ctime;         // That the commit has given the file. The epoch if unknown.
 };
 
 struct BasePinState {

@@ -12,6 +12,7 @@ CommitRouter::CommitRouter(const Environment& environment, InodeTable& inodes, N
     : options_(environment.options),
       directory_tree_(environment.services.directory_tree),
       session_(environment.services.session),
+      kernel_cache_(environment.services.kernel_cache),
       inodes_(inodes),
       name_locks_(name_locks),
       file_locks_(file_locks) {}
@@ -81,6 +82,7 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
     if (is_empty && state.inode.head.revision.size == 0) std::erase_if(request.guard_locks, metadata::is_own_file_lock);
     auto result = session_.commit(request, context);
     inodes_.record_commit(node, request, result);
+    if (result) kernel_cache_.invalidate_attributes(*node);  // The ctime has changed.
     if (result && !request.guard_locks.empty()) file_locks_.get_guard_locks().record_commit(*node);
     if (!is_empty || !has_error_code(result, ErrorCode::kStale)) return result;
     // It succeeds if another host has removed the file, because it has no byte to lose.

@@ -22,6 +22,7 @@ class CommitRouter {
   const Options& options_;
   metadata::Namespace& directory_tree_;
   metadata::Session& session_;
+  KernelCache& kernel_cache_;
   InodeTable& inodes_;
   NameLocks& name_locks_;
   FileLocks& file_locks_;

@@ -274,7 +274,7 @@ void InodeTable::record_commit(const KernelInodePointer& node, const metadata::C
   state.min_base_order = result->sequence;
   ++access_base_version(result->inode_id);
   state.inode.mtime = request.mtime;
-  state.inode.ctime = std::max(state.inode.ctime, request.mtime);
+  state.inode.ctime = std::max(state.inode.ctime, result->ctime);
   ++table_.change_count;
 }
 

@@ -112,9 +112,9 @@ def test_commit_does_not_have_the_mtime_of_a_later_write(testbed):
     assert get_head_mtime(testbed) > first_mtime
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the writer's host learns the commit's ctime by a fetch")
 def test_ctime_after_fsync_is_the_stored_one(testbed):
     with (testbed.local / "model").open("wb", buffering=0) as file:
         file.write(b"new")
+        os.fstat(file.fileno())  # The kernel caches the ctime of the write.
         os.fsync(file)
         assert os.fstat(file.fileno()).st_ctime_ns == (testbed.remote / "model").stat().st_ctime_ns
