@@ -233,8 +233,7 @@ Status InodeTable::record_attribute_change(KernelInode& node, const metadata::At
   InodeState& state = table_.access_state(node);
   Inode changed = state.inode;
   if (has_error_code(inode, ErrorCode::kNotFound)) {
-    // ESTALE makes the kernel look the name up again. A removed file that is still open changes only here.
-    if (!state.open.file) return make_error(ErrorCode::kStale, "the inode was removed");
+    // A removed file changes only here.
     TRY(metadata::apply_attribute_change(changed, change));
     changed.ctime = get_wall_time();
   } else if (TRY(inode).id == state.inode.id) {

@@ -57,31 +57,37 @@ Status AttributeOperations::change_attributes(KernelInode& node, const metadata:
   if (inodes_.get_file(node))
     name_lock = TRY(name_locks_.lock_name(inodes_.get_names().get_commit_name(node), context));
   const auto lookup = lookups_.take_record(caller.thread_id, node.get_id(), inodes_.get_inode(node).id);
-  const auto path_name = lookup && lookup->is_removed ? std::optional(lookup->name) : std::nullopt;
   // The kernel derives this mode from the cached one, which may be outdated.
   if (PermissionChecker(processes_, caller).is_change_for_writer(inodes_.get_inode(node), change)) {
-    return store_change(node, path_name, {.clears_set_id_bits = true}, caller, context);
+    return store_change(node, lookup, {.clears_set_id_bits = true}, caller, context);
   }
   if (const auto file = inodes_.get_file(node); file && is_mtime_of_unsynced_changes(node, *file, change)) {
     metadata::AttributeChange other_change = change;
     other_change.mtime.reset();
-    TRY(store_change(node, path_name, other_change, caller, context));
+    TRY(store_change(node, lookup, other_change, caller, context));
     if (file->try_set_uncommitted_mtime(*change.mtime)) return {};
   }
-  return store_change(node, path_name, change, caller, context);
+  return store_change(node, lookup, change, caller, context);
 }
 
-Status AttributeOperations::store_change(KernelInode& node, const std::optional<EntryName>& path_name,
+Status AttributeOperations::store_change(KernelInode& node, const std::optional<LookupHistory::Record>& lookup,
                                          const metadata::AttributeChange& change, const Caller& caller,
                                          const CallContext& context) {
   const InodeId inode_id = inodes_.get_inode(node).id;
   const PermissionChecker checker(processes_, caller);
   Result<Inode> inode = directory_tree_.set_attributes(
       inode_id, change, context, [&](const Inode& stored) { return checker.check_attribute_change(stored, change); });
-  if (!has_error_code(inode, ErrorCode::kNotFound) || !inodes_.get_file(node)) {
+  if (!has_error_code(inode, ErrorCode::kNotFound))
     return inodes_.record_attribute_change(node, change, std::move(inode));
+  if (inodes_.get_file(node)) {
+    const auto path_name = lookup && lookup->is_removed ? std::optional(lookup->name) : std::nullopt;
+    return change_removed_file(node, path_name, change, caller, context);
   }
-  return change_removed_file(node, path_name, change, caller, context);
+  // ESTALE makes the kernel look the name up again, but only once.
+  if (!lookup || lookup->is_removed) return make_error(ErrorCode::kStale, "inode {} was removed", inode_id);
+  // The file had its name during the call, so the change precedes the removal, as on a local disk.
+  TRY(checker.check_attribute_change(inodes_.get_inode(node), change));
+  return inodes_.record_attribute_change(node, change, std::move(inode));
 }
 
 Status AttributeOperations::change_removed_file(KernelInode& node, const std::optional<EntryName>& path_name,

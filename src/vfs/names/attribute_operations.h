@@ -31,9 +31,10 @@ class AttributeOperations {
   // unreachable.
   void refresh_open_node(KernelInode& node);
   Status refresh_view_directory(KernelInode& node, const CallContext& context);
-  // `path_name` is the name by which the call has reached a removed file, if it used one.
-  Status store_change(KernelInode& node, const std::optional<EntryName>& path_name,
+  // `lookup` is that by which the call has reached the node, if any.
+  Status store_change(KernelInode& node, const std::optional<LookupHistory::Record>& lookup,
                       const metadata::AttributeChange& change, const Caller& caller, const CallContext& context);
+  // `path_name` is the name by which the call has reached the removed file, if it used one.
   Status change_removed_file(KernelInode& node, const std::optional<EntryName>& path_name,
                              const metadata::AttributeChange& change, const Caller& caller, const CallContext& context);
   Status fetch_attributes(KernelInode& node, const CallContext& context);

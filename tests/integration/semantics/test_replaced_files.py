@@ -167,7 +167,24 @@ def test_open_for_writing_succeeds_beside_replacements_and_readers(testbed):
     assert error_names == []
 
 
-@pytest.mark.xfail(strict=False, raises=OSError, reason="the kernel repeats a call only once")
+@pytest.mark.parametrize("change_attributes", [lambda path: path.chmod(0o600), os.utime], ids=["chmod", "utime"])
+def test_attribute_change_succeeds_if_the_file_is_replaced_after_each_lookup(testbed, change_attributes):
+    interceptor = use_intercepted_mount(testbed)
+    testbed.publish_file(size=1)
+    replacement_lock = threading.Lock()
+
+    def replace_before_update(body, forward):
+        if re.search(rb"(?i)request_?put", body):
+            with replacement_lock:
+                (testbed.remote / "temporary").write_bytes(b"new")
+                (testbed.remote / "temporary").replace(testbed.remote / "model")
+        return forward()
+
+    with interceptor.use_rule(replace_before_update):
+        change_attributes(testbed.local / "model")
+    assert (testbed.local / "model").read_bytes() == b"new"
+
+
 def test_chmod_succeeds_beside_local_replacements(testbed):
     testbed.publish_file(size=1)
     save = "temporary = f'{path}{os.getpid()}'; open(temporary, 'w').close(); os.replace(temporary, path)"
