@@ -6,6 +6,7 @@
 
 #include "fuse/connection_keeper.h"
 #include "fuse/dentry_cache.h"
+#include "fuse/nested_mounts.h"
 #include "fuse/raw_request.h"
 
 namespace sparsefs::fuse {
@@ -47,6 +48,31 @@ bool load_restored_file(Server& server, uint64_t node_id) {
   return false;
 }
 
+// Repeats the lookups that have led to `path`, which give each restored node on it its name.
+Status resolve_path(vfs::Filesystem& filesystem, const std::filesystem::path& path) {
+  std::vector<uint64_t> node_ids{vfs::kRootKernelInodeId};
+  Status status;
+  for (const std::filesystem::path& name : path.relative_path()) {
+    const auto entry = filesystem.get_name_resolver().lookup_entry(node_ids.back(), name.native(), {});
+    if (!entry) status = std::unexpected(entry.error());
+    if (entry) node_ids.push_back(entry->id);
+    if (!entry || !S_ISDIR(entry->attributes.st_mode)) break;
+  }
+  for (const uint64_t node_id : node_ids) filesystem.get_inodes().forget_node(node_id, 1);
+  return status;
+}
+
+// An open through a bind mount of a file has no lookup, but its commits need the name once another host replaces it.
+void restore_file_names(Server& server) {
+  for (const std::filesystem::path& path :
+       list_mount_roots(server.connection.identity.device) | std::views::take(kMaxRestoredFileCount)) {
+    const Status status = resolve_path(server.filesystem, path);
+    if (status || has_error_code(status, ErrorCode::kNotFound)) continue;
+    spdlog::warn("a save through a bind mount of a file may give ESTALE: {}", status.error().message);
+    return;
+  }
+}
+
 }  // namespace
 
 Result<std::unique_ptr<KernelSession>> resume_crashed_mount(Server& server, const std::filesystem::path& mountpoint) {
@@ -76,6 +102,7 @@ Result<std::unique_ptr<KernelSession>> resume_crashed_mount(Server& server, cons
     }
     server.connection.restored_node_ids.push_back(node_id);
   }
+  if (server.connection.restored_node_ids.size() > contents.directories.size()) restore_file_names(server);
   return session;
 }
 

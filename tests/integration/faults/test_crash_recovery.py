@@ -17,7 +17,6 @@ from support.jobs import WRITE_DELTA, Job, apply_delta
 from support.live_mounts import call_in_process
 
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount and unmount")
-loses_name = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restored node has no name")
 detaches_mount = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an open file gets a new node ID")
 
 
@@ -144,20 +143,21 @@ def test_bind_mount_of_a_file_has_the_current_head_after_a_crash(testbed, tmp_pa
 
 
 @requires_root
-@pytest.mark.parametrize("has_crash", [False, pytest.param(True, marks=loses_name)])
-def test_bind_mount_of_a_file_commits_to_its_replacement(testbed, tmp_path, has_crash):
-    for name in ("model", "temporary"):
-        (testbed.remote / name).write_text("old")
+@pytest.mark.parametrize(("has_crash", "name"), [(False, "model"), (True, "model"), (True, "run \\1/model\n")])
+def test_bind_mount_of_a_file_commits_to_its_replacement(testbed, tmp_path, has_crash, name):
+    (testbed.remote / name).parent.mkdir(exist_ok=True)
+    for created_name in (name, "temporary"):
+        (testbed.remote / created_name).write_text("old")
     (tmp_path / "model").touch()
-    container = Job(testbed, prefix=["unshare", "--mount"])
+    container = Job(testbed, name, prefix=["unshare", "--mount"])
     container.run_statements(f"subprocess.check_call(['mount', '--bind', path, '{tmp_path}/model'])")
     if has_crash:
         testbed.cluster.kill(testbed.local.name)
         testbed.cluster.restart(testbed.local.name)
     container.run_statements(f"fd = os.open('{tmp_path}/model', os.O_WRONLY); os.write(fd, b'new')")
-    (testbed.remote / "temporary").replace(testbed.remote / "model")
+    (testbed.remote / "temporary").replace(testbed.remote / name)
     container.run_statements("os.fsync(fd)")
-    testbed.assert_head(b"new")
+    assert (testbed.cold / name).read_bytes() == b"new"
 
 
 def test_handles_from_before_a_crash_give_errors(testbed):
