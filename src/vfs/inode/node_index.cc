@@ -46,7 +46,12 @@ KernelInodePointer NodeIndex::bind_name(const EntryName& name, const Inode& inod
   KernelInodePointer node = find_by_open_name(name);
   const NameTable::Binding* binding = names_.find_binding(name);
   if (binding != nullptr && binding->fetch_time > fetch_time) node = binding->node;  // A later lookup finished first.
-  if (!node) node = find_current_node(inode.id);
+  if (!node) {
+    node = find_current_node(inode.id);
+    // A restore of the metadata has brought the file back. An unlinked OpenFile commits nothing, and stays with its
+    // handles.
+    if (node && access_state(*node).open.file && access_state(*node).open.file->get_state().is_unlinked) node = nullptr;
+  }
   if (!node) make_current(node = create_node(KernelInodeKind::kInode, inode));
   update_inode(*node, inode, fetch_time);
   names_.bind_name(name, {node, fetch_time});
@@ -135,6 +140,8 @@ void NodeIndex::record_removal(const EntryName& name, const std::optional<Inode>
   const std::optional<NameTable::Binding> binding = names_.unbind_name(name);
   if (!binding) return;
   InodeState& state = access_state(*binding->node);
+  // The kernel never reads a removed directory again, so one that a restore brings back needs another node.
+  if (S_ISDIR(state.inode.mode)) return supersede_node(*binding->node);
   if (state.open.opened_name == name) state.open.opened_name = {};
   const bool is_own_inode = removed && removed->id == state.inode.id;
   if (is_own_inode ? removed->link_count > 0 : !names_.list_names(*binding->node, NameUse::kReading).empty()) return;

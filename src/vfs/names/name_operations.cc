@@ -88,8 +88,9 @@ Status NameOperations::remove_directory(const EntryName& name, const Caller& cal
   const CallContext context = contexts_.make_caller_context(caller.stop_token);
   const auto change = TRY(name_locks_.begin_change({name}, context));
   TRY(directory_tree_.remove_directory(name, context, PermissionChecker(processes_, caller).make_removal_check()));
-  inodes_.get_names().record_name_change(name);
-  return {};
+  Inode removed = inodes_.get_names().find_bound_inode(name);
+  removed.link_count = 0;
+  return inodes_.get_names().record_unlink(name, removed);
 }
 
 Status NameOperations::rename_entry(const EntryName& source, const EntryName& target, metadata::RenameMode mode,
