@@ -1,14 +1,30 @@
-# After a crash of the mount, a former lock holder overwrites the next one (open)
+# After a crash of the mount, a former lock holder overwrote the next one
 
 **Found by.** A model that tested release 0.3.0 suspected it, and another reproduced it.
 
 **Symptom.** A process locked a file, its mount crashed and restarted, and another host locked and changed the file. The first process then
-opened it again, and its commit replaced that change. Only its later unlock gave an error.
+opened it again, and its commit replaced that change. Only its later unlock gave an error. So it did for a file under a lock file, and after a
+cold restart.
 
-**Cause.** The new mount does not know which processes had locks, so that open looks like one of a process that takes none.
+**Cause.** The new mount did not know which processes had locks, so that open looked like one of a process that takes none.
 
-**Fix.** None was built. The recovery table could keep each holder's process until the RELEASE of its lost handle. To refuse that process's
-writable opens would fail a job that reopens and locks again after the crash, so the refusal must depend on another host's commit.
+**Fix.** `GrantDirectory` stores each grant of [`GuardLockTable`](lost-lock-commits-guarded-file.md), and the next process loads them as lost
+grants. Such a grant guards other files as before. It also guards the locked file: each commit under a write lock now records its grant, and
+a former holder's commit fails if the head has a later one, or a later exclusive key exists. The grant ends when its holder requests the lock
+again, or `/proc` shows that it has closed the file.
 
-**Test.** `test_lock_that_a_crash_of_the_mount_lost_refuses_a_commit_through_a_new_open` in
-`tests/integration/semantics/test_stale_descriptors.py`, an expected failure.
+**Rejected,** without being built.
+
+| Option | Harm |
+|---|---|
+| Refuse the holder's writable opens, or all its commits | Fails a job that locks again, or whose lock nobody else wants |
+| Adopt the old etcd keys | `filelock` leaks its descriptor when the unlock fails, and would wait for itself |
+| Keep the holders in the recovery table, until the RELEASE | Misses a cold restart, and the helper would have to record releases |
+
+**Cost.** Each exclusive lock creates and removes a small local file; the time was not measured. While a lost grant lasts, each open by its holder
+reads that process's descriptors. The newest 256 grants are kept.
+
+**Limits.** Those of lock files: format 4, a holder that the mount may inspect, and a head that the next holder committed. SQLite's locks and exact
+ranges are not recorded.
+
+**Tests.** `tests/integration/faults/test_lost_locks.py`, and `test_lock_that_a_crash_of_the_mount_lost_refuses_a_commit_through_a_new_open`.

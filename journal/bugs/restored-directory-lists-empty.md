@@ -1,0 +1,12 @@
+# A restored directory stayed empty on the host that had removed it
+
+**Found by.** A model that tested the operator's tools without having written them.
+
+**Symptom.** A host removed a process's working directory, and a restore of the metadata brought it back. On that host it listed as empty, with no
+error, also after that process had exited.
+
+**Cause.** `rmdir` and a rename over a directory mark the kernel's inode as dead, and the lookup after the restore returned the same node ID.
+
+**Fix.** Both calls supersede the directory's node.
+
+**Test.** `test_restored_directory_has_its_entries_beside_a_process_in_the_removed_one`.
