@@ -7,7 +7,7 @@ Models that tested release 0.3.0 suspected these faults. Another ran one case of
 | `seekdir` skips entries | [Reproduced and fixed](bugs/seekdir-skips-entries.md) |
 | Two hosts both remove an open file | [Reproduced and fixed](bugs/two-hosts-unlink-one-open-file.md) |
 | `link` beside a reader gives `ESTALE` | [Reproduced, open](bugs/link-beside-reader-gives-estale.md) |
-| A lock holder commits after a crash of its mount | [Reproduced, open](bugs/crash-forgets-lost-lock.md) |
+| A lock holder commits after a crash of its mount | [Reproduced, fixed](bugs/crash-forgets-lost-lock.md) |
 | The commit to a rotated and removed log replaces the new log | Reproduced. It is the documented rule for a file that has lost its name, and the new log's bytes stay in the history |
 | A reader gets a mixture when a killed writer's changes are discarded | Reproduced for a reader that was open during the edit, which reads a changing file in any case |
 | With `commit=fsync`, a killed second writer hides the first one's unsynced close | Not reproduced: the third writer's `fsync` gives `EIO` |
