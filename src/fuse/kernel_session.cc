@@ -40,20 +40,20 @@ void initialize_connection(void* user_data, fuse_conn_info* connection) {
                                  FUSE_CAP_AUTO_INVAL_DATA, FUSE_CAP_HANDLE_KILLPRIV}) {
     fuse_unset_feature_flag(connection, feature);
   }
-  if (fuse_set_feature_flag(connection, FUSE_CAP_DIRECT_IO_ALLOW_MMAP)) {
-    Server& server = *static_cast<Server*>(user_data);
+  Server& server = *static_cast<Server*>(user_data);
+  if (server.allows_direct_mappings && fuse_set_feature_flag(connection, FUSE_CAP_DIRECT_IO_ALLOW_MMAP)) {
     server.notifier.enable_direct_mappings();
     if (server.allows_parallel_writes && connection->proto_minor >= kIoModesMinorVersion) {
       server.notifier.enable_parallel_writes();
     }
   } else {
-    spdlog::warn("before Linux 6.6, a shared mapping of an O_RDWR descriptor fails with ENODEV unless it has O_DSYNC");
+    spdlog::warn("on this kernel, a shared mapping of an O_RDWR descriptor fails with ENODEV unless it has O_DSYNC");
   }
   if (connection->proto_minor < kAwaitedWritebackMinorVersion) {
-    static_cast<Server*>(user_data)->barrier.record_early_writeback_end();
-    static_cast<Server*>(user_data)->notifier.record_early_writeback_end();
+    server.barrier.record_early_writeback_end();
+    server.notifier.record_early_writeback_end();
   }
-  if (connection->proto_minor < kNoFlushMinorVersion) static_cast<Server*>(user_data)->barrier.record_locking_close();
+  if (connection->proto_minor < kNoFlushMinorVersion) server.barrier.record_locking_close();
   for (const uint64_t feature : {FUSE_CAP_PARALLEL_DIROPS, FUSE_CAP_CACHE_SYMLINKS, FUSE_CAP_IOCTL_DIR}) {
     fuse_set_feature_flag(connection, feature);
   }
@@ -106,6 +106,12 @@ std::string describe_features(std::string_view init_reply) {
     return decode_request_part<uint32_t>(as_byte_span(init_reply), sizeof(fuse_out_header) + offset);
   };
   return std::format("flags={:#x} max_write={} flags2={:#x}", get_field(12), get_field(20), get_field(32));
+}
+
+// `features` is a result of describe_features().
+bool has_direct_mappings(const std::string& features) {
+  constexpr uint64_t kDirectIoAllowMmapFlag = 1 << 4;  // In flags2.
+  return (strtoull(features.c_str() + (features.rfind('=') + 1), nullptr, 16) & kDirectIoAllowMmapFlag) != 0;
 }
 
 fuse_lowlevel_ops make_operations() {
@@ -213,6 +219,7 @@ Result<std::unique_ptr<KernelSession>> KernelSession::adopt(Server& server, Conn
   auto session = TRY(create(server, mountpoint));
   const int descriptor = fcntl(device.descriptor(), F_DUPFD_CLOEXEC, 0);  // libfuse closes it.
   if (descriptor < 0) return make_system_error("cannot duplicate the FUSE device");
+  server.allows_direct_mappings = has_direct_mappings(connection.negotiated_features);
   const std::string features = describe_features(session->initialize(descriptor, connection.init_request));
   if (features != connection.negotiated_features) {
     return make_error(ErrorCode::kUnsupported,

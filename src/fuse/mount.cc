@@ -8,6 +8,7 @@
 #include "cache/host_cache.h"
 #include "fuse/crash_recovery.h"
 #include "fuse/handover.h"
+#include "fuse/kernel_defects.h"
 #include "fuse/kernel_session.h"
 #include "fuse/start_checks.h"
 #include "metadata/filesystem_record.h"
@@ -53,6 +54,16 @@ overlay::OverlayOptions make_overlay_options(const MountOptions& options) {
           .staging_memory_size = options.staging_memory_size,
           .compression = options.compression,
           .slow_flush_threshold = options.slow_flush_threshold};
+}
+
+bool should_allow_direct_mappings(const MountOptions& options) {
+  const std::string release = read_upstream_kernel_release();
+  if (options.force_shared_mappings || !loses_direct_mapping_stores(release)) return true;
+  spdlog::warn(
+      "Linux {} loses the stores to a shared mapping of an O_RDWR descriptor without O_DSYNC, so a cold start disables "
+      "those mappings; update the kernel, or set mount.force_shared_mappings if it has commit 9511176bbaee",
+      release);
+  return false;
 }
 
 Result<std::unique_ptr<KernelSession>> resume_or_mount(Server& server, const std::filesystem::path& mountpoint) {
@@ -172,8 +183,9 @@ Status run_mount(MountOptions options, const MountServices& services, std::optio
   const MountIdentity identity{get_device(options.mountpoint).value_or(0), root.id, options.read_only,
                                options.allow_other, read_namespaces()};
   const auto request_headers = TRY(RequestHeaderTable::create());
-  Server server{filesystem, barrier,          notifier,          options.parallel_writes,
-                {identity}, *request_headers, options.io_timeout};
+  Server server{
+      filesystem, barrier,          notifier,          options.parallel_writes, should_allow_direct_mappings(options),
+      {identity}, *request_headers, options.io_timeout};
   // From here on, the mount can do without every further thread.
   TRY(check_threads_started());
   TRY(barrier.start());

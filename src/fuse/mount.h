@@ -18,6 +18,8 @@ struct MountOptions {
   bool allow_other = false;  // On by default for root.
   // Off, because the kernel's mmap() with MAP_SHARED can deadlock with a parallel write of the same process.
   bool parallel_writes = false;
+  // For a kernel whose release is in the range of loses_direct_mapping_stores(), but which has the fix.
+  bool force_shared_mappings = false;
   Duration io_timeout = std::chrono::minutes(5);
   Duration shutdown_timeout = std::chrono::seconds(30);
   Duration handover_timeout = std::chrono::minutes(1);

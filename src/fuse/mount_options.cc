@@ -37,6 +37,7 @@ MountOptions MountOptions::parse(ConfigReader& reader) {
   reader.read_boolean("mount.allow_other", options.allow_other);
   reader.read_boolean("mount.allow_hidden_writers", options.allow_hidden_writers);
   reader.read_boolean("mount.parallel_writes", options.parallel_writes);
+  reader.read_boolean("mount.force_shared_mappings", options.force_shared_mappings);
   reader.read_duration("mount.io_timeout", options.io_timeout, Duration{100}, hours(24 * 30));
   reader.read_duration("mount.shutdown_timeout", options.shutdown_timeout, Duration{100}, hours(24));
   reader.read_duration("mount.handover_timeout", options.handover_timeout, Duration{100}, hours(24));

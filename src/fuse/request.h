@@ -17,7 +17,8 @@ struct Server {
   Barrier& barrier;
   KernelNotifier& notifier;
   const bool allows_parallel_writes;
-  ConnectionState connection;  // Constant once requests are served.
+  bool allows_direct_mappings;  // Read at INIT. An adopted connection keeps the value of its first process.
+  ConnectionState connection;   // Constant once requests are served.
   RequestHeaderTable& request_headers;
   const Duration io_timeout;
   WorkerPool workers{request_headers, std::bind_front(&Barrier::is_helper_thread, &barrier), io_timeout};
