@@ -88,7 +88,8 @@ std::pair<ErrorCode, std::string_view> classify_error(const Aws::S3::S3Error& er
   if (name == "NoSuchBucket") return {ErrorCode::kIo, "s3.bucket"};
   if (status == 301 || name == "AuthorizationHeaderMalformed") return {ErrorCode::kIo, "s3.region"};
   if (status == 412) return {ErrorCode::kExists, ""};
-  if (status == 416) return {ErrorCode::kCorrupt, ""};
+  // With no error document, the range was applied to a gateway's page.
+  if (status == 416) return {name.empty() ? ErrorCode::kUnavailable : ErrorCode::kCorrupt, ""};
   if (status == 501) return {ErrorCode::kUnsupported, ""};
   if (status == 401 || status == 403 || is_expiry_error_name(name)) {
     return {ErrorCode::kPermissionDenied, "the AWS credentials and the clock"};
@@ -142,12 +143,17 @@ class SdkBucket : public S3Bucket {
     request.SetBody(std::make_shared<std::spanstream>(std::span(reinterpret_cast<char*>(body.data()), body.size()),
                                                       std::ios_base::in));
     if (only_if_absent) request.SetIfNoneMatch("*");
+    bool has_reply_body = false;
+    request.SetRequestSignedHandler([&](const auto&) { has_reply_body = false; });  // Again after a redirect.
+    request.SetDataReceivedEventHandler([&](const auto*, auto*, long long size) { has_reply_body |= size > 0; });
     const auto reply = TRY(send_request("PutObject", key, context, [&] { return client_.PutObject(request); }));
-    // A gateway may answer with a page of its own and status 200, also after a redirect.
+    // A gateway may answer with a page of its own and status 200, also after a redirect. A static page has an ETag.
     const std::string& checksum = reply.GetChecksumCRC32C();
-    if (!reply.GetETag().empty() && (checksum.empty() || checksum == request.GetChecksumCRC32C())) return {};
+    const bool is_confirmed = checksum.empty() ? !has_reply_body : checksum == request.GetChecksumCRC32C();
+    if (is_confirmed && !reply.GetETag().empty()) return {};
     return make_error(ErrorCode::kUnavailable,
-                      "S3 PutObject of {}: the reply has no ETag, or another checksum (check s3.endpoint)", key);
+                      "S3 PutObject of {}: the reply has a body, no ETag, or another checksum (check s3.endpoint)",
+                      key);
   }
 
   Result<Buffer> get_object(const std::string& key, ByteRange range, const CallContext& context) override {
@@ -159,7 +165,11 @@ class SdkBucket : public S3Bucket {
     const auto reply = TRY(send_request("GetObject", key, context, [&] { return client_.GetObject(request); }));
     const std::streamoff size = reply.GetBody().tellp();
     if (size < 0) return make_error(ErrorCode::kUnavailable, "S3 GetObject of {}: the reply is too long", key);
-    // A gateway's own page, or a connection that closed inside the headers, is no evidence of a damaged object.
+    // A gateway's own page, or a connection that closed inside the headers, is no evidence about the object.
+    if (reply.GetContentType().starts_with("text/html")) {
+      return make_error(ErrorCode::kUnavailable, "S3 GetObject of {}: the reply is an HTML page (check s3.endpoint)",
+                        key);
+    }
     if (std::cmp_not_equal(size, range.length) && reply.GetETag().empty() && reply.GetContentRange().empty()) {
       return make_error(ErrorCode::kUnavailable,
                         "S3 GetObject of {}: the reply has neither an ETag nor a Content-Range (check s3.endpoint)",

@@ -10,6 +10,9 @@ from support.backups import list_backups
 from support.cold_files import MIB, publish_file
 from support.maintenance_support import assert_committed, collect_garbage
 
+STATIC_PAGE = b"<html>Down for maintenance</html>"
+STATIC_PAGE_HEADERS = {"ETag": '"6b40f1a2-21"', "Content-Type": "text/html"}
+
 
 @pytest.mark.parametrize(
     "reply",
@@ -17,8 +20,9 @@ from support.maintenance_support import assert_committed, collect_garbage
         (200, b"<html>Down for maintenance</html>"),
         (200, b""),
         (200, b"", {"ETag": '"1"', "x-amz-checksum-crc32c": "AAAAAA=="}),
+        (200, STATIC_PAGE, STATIC_PAGE_HEADERS),
     ],
-    ids=["page", "empty", "other checksum"],
+    ids=["page", "empty", "other checksum", "static page"],
 )
 def test_put_needs_more_than_status_200(start_s3_cluster, proxy, reply):
     cluster = start_s3_cluster(mounts=1)
@@ -77,11 +81,21 @@ def test_full_bucket_releases_the_automatic_backup(start_s3_cluster, proxy, is_b
     assert collect_garbage(cluster)["deleted_bytes"] > 8 * MIB
 
 
-@pytest.mark.parametrize("body", [b"<html>Down for maintenance</html>", b""], ids=["page", "empty"])
-def test_page_of_a_gateway_is_not_taken_for_a_damaged_object(start_s3_cluster, proxy, body):
+@pytest.mark.parametrize(
+    "reply",
+    [
+        (200, STATIC_PAGE),
+        (200, b""),
+        (200, STATIC_PAGE, STATIC_PAGE_HEADERS),
+        (206, STATIC_PAGE, {**STATIC_PAGE_HEADERS, "Content-Range": "bytes 0-32/33"}),
+        (416, b"<html><center>416 Requested Range Not Satisfiable</center><hr></html>", {"Content-Type": "text/html"}),
+    ],
+    ids=["page", "empty", "static page", "range of a page", "range beyond a page"],
+)
+def test_page_of_a_gateway_is_not_taken_for_a_damaged_object(start_s3_cluster, proxy, reply):
     cluster = start_s3_cluster()
     contents = publish_file(cluster.mounts[0] / "model", MIB)
-    replies = [(200, body)] * 7
+    replies = [reply] * 7
     proxy.intercept = lambda request: replies.pop() if replies else None
     with open(os.open(cluster.mounts[1] / "model", os.O_RDWR), "rb") as file:  # The page cache would retry.
         assert file.read() == contents
