@@ -201,7 +201,8 @@ Status HandoverServer::hand_over(const File& client, const std::stop_token& stop
   std::vector<std::string> requests = TRY(server_.gate.freeze());
   const File kernel_state =
       TRY(write_memory_file(TRY(save_state(KernelState{server_.connection, std::move(requests), freeze_time}))));
-  const std::string state = TRY(transfer_.save_state(server_.handles.list_handles()));
+  const std::string state =
+      TRY(transfer_.save_state(server_.handles.list_handles(), {make_deadline(kRegistrationCheckTimeout)}));
   const File filesystem_state = TRY(write_memory_file(state));
   TRY(send_local_message(client, kStateVersion,
                          {session_.get_descriptor(), kernel_state.descriptor(), filesystem_state.descriptor(),

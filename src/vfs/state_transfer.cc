@@ -35,7 +35,8 @@ bool StateTransfer::has_running_tasks() {
 // A task releases locks after it has ended.
 bool StateTransfer::is_idle() { return !has_running_tasks() && filesystem_.get_file_locks().is_idle(); }
 
-Result<std::string> StateTransfer::save_state(OpenHandles handles) {
+Result<std::string> StateTransfer::save_state(OpenHandles handles, const CallContext& context) {
+  TRY(session_.check_upload_location(context));
   metadata::SessionState session = session_.suspend();
   StateArchive archive;
   archive.transfer_value(session);

@@ -26,7 +26,7 @@ class StateTransfer {
   // See Overlay::drain_staging().
   bool drain_staging() { return overlay_.drain_staging(); }
   // No request may run, nor any task, and staging must be drained. Until resume(), this process deletes no pin.
-  Result<std::string> save_state(OpenHandles handles);
+  Result<std::string> save_state(OpenHandles handles, const CallContext& context);
 
   // The filesystem must not have served a request. From this call until resume(), the process must exit without running
   // destructors, which would release the pins and locks of the process that saved `state`.

@@ -53,11 +53,12 @@ Result<ImageRootList> read_image_roots(etcd::KeyValueStore& etcd, const std::str
 }
 
 // Returns the key as it is afterwards, if it exists.
-Result<std::optional<ImageRoot>> put_root(etcd::KeyValueStore& etcd, const ImageRoot& root, const UploadPin& pin,
-                                          etcd::Sequence expected_mod_revision, const CallContext& context) {
+Result<std::optional<ImageRoot>> put_root(etcd::KeyValueStore& etcd, const ImageRoot& root,
+                                          std::vector<etcd::Compare> conditions, etcd::Sequence expected_mod_revision,
+                                          const CallContext& context) {
   const etcd::Put put = make_image_root_put(root);
-  etcd::Transaction transaction{{etcd::require_mod_revision(put.key, expected_mod_revision), pin.make_condition()},
-                                {put}};
+  conditions.push_back(etcd::require_mod_revision(put.key, expected_mod_revision));
+  etcd::Transaction transaction{std::move(conditions), {put}};
   const auto stored = transaction.add_get({put.key}, etcd::Branch::kBoth);
   const auto result = TRY(etcd.execute(transaction, context));
   if (result.find_key(stored) == nullptr) return std::nullopt;
@@ -65,7 +66,8 @@ Result<std::optional<ImageRoot>> put_root(etcd::KeyValueStore& etcd, const Image
 }
 
 std::unexpected<Error> make_fenced_error(const ImageRoot& root) {
-  return make_error(ErrorCode::kFenced, "{} was deleted, or this process was fenced, before its image was stored",
+  return make_error(ErrorCode::kFenced,
+                    "{} was deleted, this process was fenced, or the S3 location changed, before its image was stored",
                     root.name);
 }
 
@@ -116,16 +118,18 @@ Result<ImageRoot> begin_image_root(etcd::KeyValueStore& etcd, ImageRoot root, co
                                    const CallContext& context) {
   CHECK(root.sequence == 0 && !root.image);
   root.upload_id = pin.get_upload_id();
-  const std::optional<ImageRoot> stored = TRY(put_root(etcd, root, pin, 0, context));
+  const std::optional<ImageRoot> stored = TRY(put_root(etcd, root, {pin.make_condition()}, 0, context));
   if (!stored) return make_fenced_error(root);
   if (stored->upload_id != root.upload_id) return make_error(ErrorCode::kExists, "{} already exists", root.name);
   return *stored;
 }
 
 Status finish_image_root(etcd::KeyValueStore& etcd, const ImageRoot& root, const UploadPin& pin,
-                         const CallContext& context) {
+                         std::optional<etcd::Sequence> location_sequence, const CallContext& context) {
   CHECK(root.image.has_value());
-  if (TRY(put_root(etcd, root, pin, root.sequence, context)) != root) return make_fenced_error(root);
+  std::vector<etcd::Compare> conditions{pin.make_condition()};
+  if (location_sequence) conditions.push_back(etcd::require_unchanged_since(keys::kS3Location, *location_sequence));
+  if (TRY(put_root(etcd, root, std::move(conditions), root.sequence, context)) != root) return make_fenced_error(root);
   return {};
 }
 

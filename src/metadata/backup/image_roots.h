@@ -67,9 +67,10 @@ Result<ImageRootList> list_image_roots(etcd::KeyValueStore& etcd, std::string_vi
 // is in use, and with kFenced if `pin` is invalid.
 Result<ImageRoot> begin_image_root(etcd::KeyValueStore& etcd, ImageRoot root, const UploadPin& pin,
                                    const CallContext& context);
-// Stores the image of a pending root. Fails with kFenced if `pin` is invalid or the root was deleted.
+// Stores the image of a pending root. Fails with kFenced if `pin` is invalid, the root was deleted, or the record of
+// the S3 location has changed since `location_sequence`, which is a result of ChunkStore::verify_location().
 Status finish_image_root(etcd::KeyValueStore& etcd, const ImageRoot& root, const UploadPin& pin,
-                         const CallContext& context);
+                         std::optional<etcd::Sequence> location_sequence, const CallContext& context);
 // If `root` is pending, it stays once it has been finished: another process may have deleted its predecessor by then.
 // If `root` is automatic, it stays once a restore has made it manual.
 Status delete_image_root(etcd::KeyValueStore& etcd, const ImageRoot& root, const CallContext& context);

@@ -3,6 +3,14 @@
 #include "metadata/keys.h"
 
 namespace sparsefs::metadata {
+namespace {
+
+// The first put of an upload verifies its S3 prefix, and the cluster may have left that since.
+etcd::Compare require_same_location(const UploadPin& pin) {
+  return etcd::require_unchanged_since(keys::kS3Location, pin.get_upload_id());
+}
+
+}  // namespace
 
 Status replace_head_revision(etcd::KeyValueStore& etcd, InodeId id, const Head& expected,
                              const format::Revision& replacement,
@@ -17,7 +25,8 @@ Status replace_head_revision(etcd::KeyValueStore& etcd, InodeId id, const Head& 
     if (head.sequence == expected.sequence && head.revision == replacement) return {};
     if (head.sequence != expected.sequence || head.revision != expected.revision || commit.commit_id.empty()) break;
     if (std::exchange(attempted_revision, stored->mod_revision) == stored->mod_revision)
-      return make_error(ErrorCode::kFenced, "an upload pin of the compaction of inode {} is invalid", id);
+      return make_error(ErrorCode::kFenced,
+                        "an upload pin of the compaction of inode {} is invalid, or the S3 location has changed", id);
 
     head.revision = replacement;
     const std::string value = encode_commit(commit);
@@ -25,6 +34,10 @@ Status replace_head_revision(etcd::KeyValueStore& etcd, InodeId id, const Head& 
         {etcd::require_mod_revision(head_key, stored->mod_revision)},
         {etcd::Put{head_key, value}, etcd::Put{keys::format_history_entry(id, commit.commit_id), value}}};
     for (const auto& pin : upload_pins) transaction.conditions.push_back(pin->make_condition());
+    if (!upload_pins.empty()) {
+      transaction.conditions.push_back(
+          require_same_location(*std::ranges::min(upload_pins, {}, &UploadPin::get_upload_id)));
+    }
     if (TRY(etcd.execute(transaction, context)).succeeded) return {};
   }
   return make_error(ErrorCode::kConflict, "the head of inode {} is no longer commit {}", id, expected.sequence);
@@ -37,10 +50,10 @@ Status replace_history_revision(etcd::KeyValueStore& etcd, StoredHistoryEntry& s
     CommitRecord commit = TRY(decode_commit(*key));
     commit.entry.head.revision = replacement;
     const std::string value = encode_commit(commit);
-    etcd::Transaction transaction{
-        {etcd::require_mod_revision(stored.key, stored.mod_revision),
-         etcd::require_mod_revision(reference.key, reference.mod_revision), upload_pin.make_condition()},
-        {etcd::Put{stored.key, value}}};
+    etcd::Transaction transaction{{etcd::require_mod_revision(stored.key, stored.mod_revision),
+                                   etcd::require_mod_revision(reference.key, reference.mod_revision),
+                                   upload_pin.make_condition(), require_same_location(upload_pin)},
+                                  {etcd::Put{stored.key, value}}};
     const auto current = transaction.add_get({stored.key}, etcd::Branch::kBoth);
     const auto result = TRY(etcd.execute(transaction, context));
     if (const etcd::KeyValue* replaced = result.find_key(current); replaced != nullptr && replaced->value == value) {
@@ -49,7 +62,8 @@ Status replace_history_revision(etcd::KeyValueStore& etcd, StoredHistoryEntry& s
       return {};
     }
   }
-  return make_error(ErrorCode::kConflict, "commit {} or {} has changed, or the upload pin is invalid",
+  return make_error(ErrorCode::kConflict,
+                    "commit {} or {} or the S3 location has changed, or the upload pin is invalid",
                     stored.entry.head.sequence, reference.entry.head.sequence);
 }
 

@@ -41,6 +41,16 @@ class EtcdSession final : public TransferableSession {
 
   Status refresh_registration(const CallContext& context) override { return send_heartbeat(false, context); }
 
+  Status check_upload_location(const CallContext& context) override {
+    pin_writer_.take_spare_upload_pin();  // It has no chunks.
+    const auto& verify_location = registrar_.get_host().verify_store_location;
+    if (!verify_location || !pin_writer_.get_registry()->has_upload_pin()) return {};
+    const auto sequence = verify_location(UINT64_MAX, context);
+    if (sequence) return {};
+    return make_error(sequence.error().code, "cannot verify the S3 prefix that has the uploads of unsynced writes: {}",
+                      sequence.error().message);
+  }
+
   SessionState suspend() override {
     background_thread_.stop_task();
     return {registrar_.get_registration(), pin_writer_.get_registry(), base_pins_.list_base_pins(),

@@ -61,6 +61,11 @@ void PinRegistry::set_inode(const std::string& pin_id, InodeId inode_id) {
   unresolved_pins_.erase(pin_id);
 }
 
+bool PinRegistry::has_upload_pin() {
+  const MutexLock lock(mutex_);
+  return std::ranges::any_of(held_pins_, [](const auto& entry) { return entry.second == 0; });
+}
+
 void PinRegistry::release_pin(const std::string& pin_id) {
   const MutexLock lock(mutex_);
   released_pins_.insert(held_pins_.extract(pin_id));

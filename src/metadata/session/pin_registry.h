@@ -41,6 +41,7 @@ class PinRegistry {
   void release_pin(const std::string& pin_id) EXCLUDES(mutex_);
   // For a pin whose key is already deleted.
   void untrack_pin(const std::string& pin_id) EXCLUDES(mutex_);
+  bool has_upload_pin() EXCLUDES(mutex_);
   // The key is deleted before every pin that is released later, so no attempt that it guards outlives those.
   void release_waiter(std::string key) EXCLUDES(mutex_);
 

@@ -36,6 +36,7 @@ class PinWriter {
   Result<std::shared_ptr<UploadPin>> create_upload_pin(const CallContext& context) EXCLUDES(mutex_);
   // PreparedPin::activate returns the result of `activate`.
   PreparedPin prepare_pin(InodeId new_file_id, Activation activate) EXCLUDES(mutex_);
+  std::shared_ptr<UploadPin> take_spare_upload_pin() EXCLUDES(mutex_);
   void release_expired_spare() EXCLUDES(mutex_);
 
  private:
@@ -51,7 +52,6 @@ class PinWriter {
       EXCLUDES(mutex_);
   // `revision` is that of the transaction that wrote `spare`.
   void keep_spare_upload_pin(const SpareUploadPin& spare, etcd::Sequence revision) EXCLUDES(mutex_);
-  std::shared_ptr<UploadPin> take_spare_upload_pin() EXCLUDES(mutex_);
   void expire_spare_upload_pin() REQUIRES(mutex_);
 
   etcd::KeyValueStore& etcd_;

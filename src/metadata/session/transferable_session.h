@@ -21,6 +21,9 @@ class TransferableSession : public Session {
   // No other call may run beside the following.
   // Registers a new session, and resumes it.
   virtual Status start(const CallContext& context) = 0;
+  // Fails if there are uncommitted uploads, unless the cluster still uses the S3 prefix that has them. Only this
+  // process can tell.
+  virtual Status check_upload_location(const CallContext& context) = 0;
   // Until resume(), it sends no heartbeat and deletes no pin, not even at its destruction.
   virtual SessionState suspend() = 0;
   // For a new session, in place of start(). Fails if this cluster does not have the registration.

@@ -34,3 +34,8 @@ def start_s3_cluster(start_cluster, minio, prefix, proxy):
         return start_cluster(stores=0, meta=1, maintenance=0, mounts=mounts, config=defaults | (config or {}))
 
     return start
+
+
+def copy_prefix(minio, source, target):
+    for key in minio.list_objects(f"{source}/"):
+        minio.send_request("PUT", target + key.removeprefix(source), minio.send_request("GET", key))

@@ -62,7 +62,7 @@ TEST_F(Backups, PendingRootRetainsOlderChunksUntilItsProcessIsFenced) {
   collect_unpinned_garbage();
   EXPECT_EQ(store.count_stored_bytes(), 0);
   root.image = format::Revision();
-  EXPECT_ERROR(metadata::finish_image_root(etcd, root, *pin, context), kFenced);
+  EXPECT_ERROR(metadata::finish_image_root(etcd, root, *pin, std::nullopt, context), kFenced);
   EXPECT_TRUE(unwrap(metadata::list_image_roots(etcd, "", context)).roots.empty());
 }
 

@@ -65,8 +65,8 @@ TEST_F(CollectionStall, OnlyTheBackupOfASilentProcessIsCancelledAndTheCollection
     return unwrap(metadata::list_image_roots(etcd, "", context)).roots.size() < 2;
   });
   silent_root.image = live_root.image = format::Revision();
-  EXPECT_ERROR(metadata::finish_image_root(etcd, silent_root, *silent_pin, context), kFenced);
-  unwrap(metadata::finish_image_root(etcd, live_root, *live_pin, context));
+  EXPECT_ERROR(metadata::finish_image_root(etcd, silent_root, *silent_pin, std::nullopt, context), kFenced);
+  unwrap(metadata::finish_image_root(etcd, live_root, *live_pin, std::nullopt, context));
   EXPECT_TRUE(unwrap(collector.collect_if_due()));
   EXPECT_EQ(store.count_stored_bytes(), 0);
 }

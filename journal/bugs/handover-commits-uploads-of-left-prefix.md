@@ -1,0 +1,19 @@
+# After a handover to a copy of the S3 prefix, fsync confirmed chunks that the copy lacked
+
+**Found by** a model that tested 0.4.0 before its release.
+
+**Symptom.** A job's unsynced writes were uploaded after the prefix was copied. The mount was reloaded with the new prefix, and the job's `fsync`
+succeeded. The head gave `EIO` on other hosts.
+
+**Cause.** The new process inherited the uploads, and a commit verifies only the prefix of its own process.
+
+**Fix.** Only the old process can tell a copy from an alias of its prefix. If it holds an upload pin after the drain, it verifies its location, and
+refuses the handover otherwise. The new process has moved the cluster by then, so the job's `fsync` gives `EIO`, and the head stays whole.
+
+**Not chosen.** Refusing every handover whose settings differ would refuse a new endpoint for the same bucket.
+
+**Left.** Release 0.3.0 makes no such check as the old process. Nor is a move seen that the new process postpones because the copy refuses puts.
+
+**Cost.** On S3, a handover with unsynced uploads adds one etcd read to its pause, and is refused if the old process cannot reach etcd.
+
+**Test.** `test_handover_is_refused_if_its_prefix_lacks_the_uploads`.
