@@ -267,7 +267,7 @@ def test_exit_during_a_writev_of_small_buffers_commits_no_part_of_it(testbed):
 
 
 def run_daemonized_job_that_kills_its_worker(connection, path):
-    mapping = mmap.mmap(os.open(path, os.O_RDWR), 0)
+    mapping = mmap.mmap(os.open(path, MAPPING_OPEN_FLAGS), 0)
     if os.fork() == 0:
         connection.recv()
         mapping[:3] = b"new"

@@ -104,7 +104,14 @@ def retry_on_eio(function):
     raise AssertionError("1000 attempts gave EIO")
 
 
-def test_commit_after_remote_rotations_goes_to_the_opened_name(testbed):
+@pytest.mark.parametrize(
+    "stat_name",
+    [
+        "backup",
+        pytest.param("model", marks=pytest.mark.xfail(strict=True, raises=OSError, reason="the file loses its name")),
+    ],
+)
+def test_commit_after_remote_rotations_goes_to_the_opened_name(testbed, stat_name):
     """The host also learns the file's second name from a listing, but never opens it."""
     file, base = testbed.open_base_file(size=1000)
     file.write_random(0, 100)
@@ -112,8 +119,9 @@ def test_commit_after_remote_rotations_goes_to_the_opened_name(testbed):
     for _ in range(2):
         (testbed.remote / "model").rename(testbed.remote / "backup")
         replacements.append(testbed.publish_file(size=2000))
-        for entry in os.scandir(testbed.local.directory):
-            entry.stat()
+        time.sleep(ATTRIBUTE_CACHE_SECONDS)
+        assert sorted(os.listdir(testbed.local.directory)) == ["backup", "model"]
+        (testbed.local / stat_name).stat()
     file.close()
     testbed.assert_history(base, replacements[0], name="backup")
     testbed.assert_history(replacements[1], file.expected)
