@@ -56,7 +56,7 @@ overlay::OverlayOptions make_overlay_options(const MountOptions& options) {
           .slow_flush_threshold = options.slow_flush_threshold};
 }
 
-bool should_allow_direct_mappings(const MountOptions& options) {
+bool can_allow_mappings(const MountOptions& options) {
   const std::string release = read_upstream_kernel_release();
   if (options.force_shared_mappings || !loses_direct_mapping_stores(release)) return true;
   spdlog::warn(
@@ -183,9 +183,8 @@ Status run_mount(MountOptions options, const MountServices& services, std::optio
   const MountIdentity identity{get_device(options.mountpoint).value_or(0), root.id, options.read_only,
                                options.allow_other, read_namespaces()};
   const auto request_headers = TRY(RequestHeaderTable::create());
-  Server server{
-      filesystem, barrier,          notifier,          options.parallel_writes, should_allow_direct_mappings(options),
-      {identity}, *request_headers, options.io_timeout};
+  Server server{filesystem, barrier,          notifier,          options.parallel_writes, can_allow_mappings(options),
+                {identity}, *request_headers, options.io_timeout};
   // From here on, the mount can do without every further thread.
   TRY(check_threads_started());
   TRY(barrier.start());
