@@ -13,9 +13,16 @@ cannot fit. If no rack is spare, it counts only the space in the node's own rack
 **Not chosen.** Keeping it for every move. In a store that is nearly full, that would stop the moves which restore the spread over racks, and
 the conversions which free space.
 
-**Left.** The rebuild after `nodes remove --force` may still use all space, with the same effect. That command is the only way to
-get full redundancy back without a new node. `test_forced_removal_leaves_the_reserve` is an expected failure.
+**After `nodes remove --force`.** That rebuild could still use all space, with the same effect. It now keeps the reserve too, until a pass
+under the present placement map has counted the missing fragments, and they fit into half of what the nodes have left. A part of a rebuild
+is not worth the reserve, because the store tolerates another loss only after all of it. Drafts stay while the rest does not fit, since the
+rebuild would take their space, and until a pass has ended under the present map.
 
-**Cost.** A drain or a rise of m needs enough space below seven eighths.
+Always keeping the reserve was not chosen: that command is the only way to get full redundancy back without a new node. A smaller fixed
+reserve would be spent on rebuilds that cannot end.
 
-**Test.** `test_planned_change_leaves_the_reserve` in `tests/integration/faults/test_store_disks.py`.
+**Cost.** A drain or a rise of m needs enough space below seven eighths. After a removal, a rebuild that would end only on nearly full
+nodes stays unfinished, and `status` fails, until a node is added or data is deleted.
+
+**Test.** `test_planned_change_leaves_the_reserve`, `test_forced_removal_leaves_the_reserve` and
+`test_forced_removal_that_does_not_fit_keeps_the_drafts` in `tests/integration/faults/test_store_disks.py`.

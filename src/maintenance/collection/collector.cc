@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "metadata/space_request.h"
+#include "store/cluster/membership.h"
 
 namespace sparsefs::maintenance {
 namespace {
@@ -72,11 +73,23 @@ Result<bool> Collector::collect_if_due() {
   return make_error(ErrorCode::kUnavailable, "an unfinished backup retains all older garbage");
 }
 
+void Collector::record_repair_result(const store::RepairResult& result) {
+  const MutexLock lock(mutex_);
+  last_repair_ = result;
+}
+
+Result<bool> Collector::is_repair_pending() {
+  const uint64_t placement_version = TRY(store::read_placement_map(services_.etcd, contexts_.make_context())).version();
+  const MutexLock lock(mutex_);
+  return last_repair_.has_missing_nodes || last_repair_.lacks_rebuild_space ||
+         last_repair_.placement_version != placement_version;
+}
+
 Status Collector::reclaim_space() {
   metadata::RetentionPolicy retention = TRY(read_retention());
   // A draft may be the only copy of a save, so it goes only once no garbage is left.
   const CollectionReport report = TRY(run_collection(retention, 0));
-  if (report.has_kept_older_garbage || !report.sweep.skipped_nodes.empty() || has_surplus_fragments_) return {};
+  if (report.has_kept_older_garbage || !report.sweep.skipped_nodes.empty() || TRY(is_repair_pending())) return {};
   const store::StoreUsage usage = TRY(services_.store.get_usage(contexts_.make_context()));
   if (usage.available_bytes >= kMinFreeRatio * usage.capacity_bytes) return {};
   retention.keep_drafts = 0;

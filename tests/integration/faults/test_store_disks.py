@@ -1,8 +1,10 @@
 """Store disks that are missing at a start, that a rebuild fills, or that have damage which nothing has read."""
 
+import errno
 import os
 import shutil
 import subprocess
+import sys
 import time
 
 import pytest
@@ -10,22 +12,12 @@ import pytest
 from harness.processes import wait_until
 from support.cold_files import MIB, publish_file
 from support.etcd_members import get_data_directory, run_status
+from support.file_model import expect_errno
 from support.maintenance_support import collect_garbage, flip_stored_bit, replace_disks, run_fsck
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a bind mount needs root")
-@pytest.mark.parametrize(
-    "mount_count",
-    [
-        1,
-        pytest.param(
-            0,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="format version 3 records no mount point"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("mount_count", [1, 0])
 def test_node_does_not_start_without_its_bind_mounted_disk(start_cluster, tmp_path, mount_count):
     cluster = start_cluster(stores=1, mounts=mount_count, meta=1, maintenance=0)
     directory = get_data_directory(cluster, "store-0")
@@ -170,7 +162,6 @@ def test_drain_needs_space_in_its_own_rack(start_cluster):
     cluster.run_with_config("nodes", "drain", "store-0")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rebuild of a removed node may use the reserve")
 def test_forced_removal_leaves_the_reserve(start_cluster):
     config = {"store_node.capacity": "50MiB", "mount.chunk_size": "512KiB", "maintenance.repair_rate": 0}
     cluster = start_cluster(
@@ -183,6 +174,27 @@ def test_forced_removal_leaves_the_reserve(start_cluster):
     cluster.add_node("maintenance")
     wait_until(lambda: "repair rebuilt" in cluster.read_node_log("maintenance-0"), "the rebuild")
     assert all(node["available_bytes"] >= 5 * MIB for node in run_status(cluster)["store"] if node["up"])
+
+
+@pytest.mark.parametrize(("parity_count", "size"), [(2, 52 * MIB), (1, 54 * MIB)])
+def test_forced_removal_that_does_not_fit_keeps_the_drafts(start_cluster, parity_count, size):
+    config = {"store_node.capacity": "50MiB", "mount.chunk_size": "512KiB", "store.parity_fragments": parity_count}
+    config |= {"maintenance.interval": "1s", "maintenance.repair_rate": 0, "mount.io_timeout": "10s"}
+    cluster = start_cluster(stores=parity_count + 2, mounts=1, meta=1, maintenance=0, backend="nodes", config=config)
+    path = cluster.mounts[0] / "model"
+    publish_file(path, 4096)
+    writer = "import os, sys; os.write(os.open(sys.argv[1], os.O_WRONLY), b'edit'); os.kill(os.getpid(), 9)"
+    subprocess.run([sys.executable, "-c", writer, path], check=False)
+    wait_until(lambda: len(cluster.get_log(path)) == 2, "the draft")
+    publish_file(cluster.mounts[0] / "checkpoint", size)
+    cluster.kill("store-0")
+    cluster.run_with_config("nodes", "remove", "store-0", "--force")
+    cluster.restart(*(f"store-{index + 1}" for index in range(parity_count + 1)))  # Repair skips new fragments.
+    cluster.add_node("maintenance")
+    wait_until(lambda: "repair rebuilt" in cluster.read_node_log("maintenance-0"), "the rebuild")
+    with expect_errno(errno.ENOSPC):
+        publish_file(cluster.mounts[0] / "next", 16 * MIB)
+    assert [entry["was_head"] for entry in cluster.get_log(path)] == [False, True]
 
 
 @pytest.mark.xfail(strict=True, raises=OSError, reason="a chunk with no spare fragment may use the hosts' reserve")
