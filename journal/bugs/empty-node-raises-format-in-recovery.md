@@ -9,7 +9,9 @@ refused to start, so `metadata restore --from-store` found no backup.
 
 **Fix.** It gives it version 3. The mount that creates the filesystem raises that, as in any upgrade.
 
-**Cost.** The store nodes of a new cluster record their mount points only after its first mount. That is the expected failure of
-`test_node_does_not_start_without_its_bind_mounted_disk`.
+**A regression.** Nodes recorded their mount points only from version 4, so before a new cluster's first mount a node started without its
+bind-mounted disk. Release 0.3.0 ignores that field, so a node now writes it with any change of its entry, and again once the cluster has
+version 4, because an update by 0.3.0 drops it.
 
-**Test.** `FormatVersionTest.FirstMountOfANewClusterSeesTheNewestVersion`.
+**Test.** `FormatVersionTest.FirstMountOfANewClusterSeesTheNewestVersion`, and `test_node_does_not_start_without_its_bind_mounted_disk` in
+`tests/integration/faults/test_store_disks.py`.

@@ -11,4 +11,4 @@ recovered map. The other nodes then no longer took that map for an earlier one.
 
 **Test.** `test_new_cluster_from_a_lagging_member_keeps_the_added_store_nodes`, with `TMPDIR` on a filesystem of its own.
 
-**Suspected** by a model that read the fix, and not reproduced: a node that starts during the recovery can still raise that version.
+A [node that starts during the recovery](node-start-in-recovery-hides-dropped-nodes.md) had the same effect.

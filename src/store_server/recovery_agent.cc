@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/file.h"
+#include "etcd/member_discovery.h"
 #include "etcd/restore_generation.h"
 #include "metadata/filesystem_binding.h"
 #include "metadata/format_version.h"
@@ -25,12 +26,6 @@ bool have_common_member(const store::PlacementMap& first, const store::Placement
   });
 }
 
-bool is_earlier_version(const store::PlacementMap& earlier, const store::PlacementMap& later) {
-  constexpr auto kName = &store::StoreMember::name;
-  return earlier.cluster_id() == later.cluster_id() && earlier.version() < later.version() &&
-         std::ranges::mismatch(earlier.members(), later.members(), {}, kName, kName).in1 == earlier.members().end();
-}
-
 }  // namespace
 
 RecoveryAgent::RecoveryAgent(std::string node_name, const std::filesystem::path& data_directory, net::HttpClient& http,
@@ -39,7 +34,8 @@ RecoveryAgent::RecoveryAgent(std::string node_name, const std::filesystem::path&
       offer_key_(keys::kRecoveryOffers + node_name_),
       path_(data_directory / "recovery.json"),
       etcd_(etcd),
-      unbound_etcd_(http, {.endpoints = std::move(endpoints), .is_restorer = true}) {
+      unbound_etcd_(http, {.endpoints = endpoints, .is_restorer = true}),
+      member_discovery_(etcd::start_member_discovery(http, {&unbound_etcd_}, std::move(endpoints))) {
   auto record = read_file(path_).and_then(
       [&](const std::string& text) { return metadata::decode_recovery_record(text, path_.string()); });
   if (record) {
@@ -91,11 +87,13 @@ Result<std::optional<store::PlacementMap>> RecoveryAgent::offer_record_if_etcd_i
 // The order of the members defines the placement, so the nodes that a recovery has dropped cannot just register again.
 Status RecoveryAgent::restore_lost_members(const etcd::KeyValue& stored_map, const CallContext& context) {
   if (!record_) return {};
-  const store::PlacementMap own_map = TRY(store::PlacementMap::parse(record_->placement_map));
-  if (!is_earlier_version(TRY(store::PlacementMap::parse(stored_map.value)), own_map)) return {};
+  store::PlacementMap own_map = TRY(store::PlacementMap::parse(record_->placement_map));
+  const store::PlacementMap recovered_map = TRY(store::PlacementMap::parse(stored_map.value));
+  if (!own_map.is_successor_of(recovered_map)) return {};
+  own_map.raise_version(recovered_map.version() + 1);
   const etcd::Transaction update{{etcd::require_present(keys::kBackupImport),
                                   etcd::require_mod_revision(keys::kStorePlacement, stored_map.mod_revision)},
-                                 {etcd::Put{keys::kStorePlacement, record_->placement_map}}};
+                                 {etcd::Put{keys::kStorePlacement, own_map.serialize()}}};
   if (TRY(unbound_etcd_.execute(update, context)).succeeded) {
     spdlog::warn("the recovered metadata had an earlier placement map; restored version {}", own_map.version());
   }

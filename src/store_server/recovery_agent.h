@@ -38,7 +38,8 @@ class RecoveryAgent {
   const std::string offer_key_;
   const std::filesystem::path path_;
   etcd::KeyValueStore& etcd_;
-  etcd::EtcdClient unbound_etcd_;  // Also reaches an etcd cluster that `etcd_` refuses.
+  etcd::EtcdClient unbound_etcd_;        // Also reaches an etcd cluster that `etcd_` refuses.
+  const std::jthread member_discovery_;  // For `unbound_etcd_`.
   std::optional<metadata::RecoveryRecord> record_;
   etcd::Sequence placement_revision_ = 0;  // The revision of the map in `record_`, once this process has confirmed it.
   uint64_t placement_version_ = 0;         // The map version that the last successful poll found in etcd.

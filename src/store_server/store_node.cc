@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "metadata/filesystem_binding.h"
 #include "metadata/format_version.h"
 #include "metadata/keys.h"
@@ -18,6 +20,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kRegistrationTimeout = 60s;
+constexpr Duration kCompleteMapTimeout = 30s;
 // The recovery agent reports a change within a second, unless a stalled disk blocks it.
 constexpr Duration kPlacementPollInterval = 10s;
 constexpr Duration kStateRefreshInterval = 200ms;
@@ -54,10 +57,10 @@ Status validate_options(const StoreNodeOptions& options) {
   return {};
 }
 
+// With `defers_mount_point`, a mount point that is the only difference causes no new version of `map`.
 Status register_node(store::PlacementMap& map, store::StoreMember member, const StoreNodeOptions& options,
-                     const DataDirectory& directory, uint64_t format_version) {
+                     const DataDirectory& directory, bool defers_mount_point) {
   const std::string& identity = directory.identity();
-  if (format_version >= kMinMountPointFormatVersion) member.mount_point = directory.mount_point();
   // Another cluster's collector would sweep every fragment on this disk.
   const std::string expected_identity = store::format_node_identity(map.cluster_id(), member.name);
   if (!identity.empty() && identity != expected_identity) {
@@ -79,12 +82,8 @@ Status register_node(store::PlacementMap& map, store::StoreMember member, const 
           "To use the underlying filesystem instead, run `sparsefs nodes remove {1} --force` first",
           options.data_directory.string(), member.name);
     }
-    if (registered.state != store::ServerState::kActive) {
-      spdlog::warn("{0} is {1}; `sparsefs nodes activate {0}` returns it to service", member.name,
-                   store::get_member_state_name(registered.state));
-    }
     if (registered.address == member.address && registered.path_in_filesystem == member.path_in_filesystem &&
-        registered.mount_point == member.mount_point)
+        (defers_mount_point || registered.mount_point == member.mount_point))
       return {};
     member.state = registered.state;
   }
@@ -108,54 +107,83 @@ Status check_name_unused(net::HttpClient& http, etcd::KeyValueStore& etcd, const
                     map.members()[*node].address);
 }
 
-Result<store::PlacementMap> join_cluster(net::HttpClient& http, etcd::KeyValueStore& etcd,
-                                         RecoveryAgent& recovery_agent, const store::StoreMember& member,
-                                         const StoreNodeOptions& options, const DataDirectory& directory,
-                                         const CallContext& context) {
+// Until a pending import ends, a store node may replace the recovered placement map with its own, later copy.
+Result<bool> is_map_provisional(etcd::KeyValueStore& etcd, const CallContext& context) {
+  return TRY(etcd.get(metadata::keys::kBackupImport, context)).has_value();
+}
+
+// A new member of a provisional map would take the index of one that the recovery has dropped. Each node puts back its
+// copy of the map before it reports.
+Status wait_for_complete_map(etcd::KeyValueStore& etcd, const std::string& name, const CallContext& context) {
+  const CallContext wait_context = context.with_timeout(kCompleteMapTimeout);
+  while (TRY(is_map_provisional(etcd, context))) {
+    std::set<std::string> reporting_names;
+    const auto add_name = [&](const etcd::KeyValue& key) {
+      reporting_names.insert(key.key.substr(std::string_view(metadata::keys::kBackupReports).size()));
+      return Status();
+    };
+    TRY(etcd.scan(metadata::keys::kBackupReports, 0, add_name, context));
+    const store::PlacementMap map = TRY(store::read_placement_map(etcd, context));
+    const auto unreported = std::ranges::find_if(map.members(), [&](const store::StoreMember& member) {
+      return member.state != store::ServerState::kRemoved && !reporting_names.contains(member.name);
+    });
+    if (unreported == map.members().end() || map.find_member(name)) return {};
+    if (!sleep_unless_stopped(kStateRefreshInterval, context.stop_token) || wait_context.is_expired()) {
+      return make_error(ErrorCode::kUnavailable,
+                        "the new store node {} cannot join, because {} has not reported its placement map since the "
+                        "metadata was recovered: start the other store nodes and maintenance, or remove the lost nodes",
+                        name, unreported->name);
+    }
+  }
+  return {};
+}
+
+struct Registration {
+  store::PlacementMap map;
+  // False if the node's entry may be replaced by a recovery, or lose its mount point in an update by release 0.3.0.
+  bool is_final = false;
+};
+
+Result<Registration> join_cluster(net::HttpClient& http, etcd::KeyValueStore& etcd, RecoveryAgent& recovery_agent,
+                                  const store::StoreMember& member, const StoreNodeOptions& options,
+                                  const DataDirectory& directory, const CallContext& context) {
   if (auto saved_map = TRY(recovery_agent.offer_record_if_etcd_is_empty(context))) {
     store::PlacementMap checked_map = *saved_map;  // Only etcd may give the map a new version.
-    TRY(register_node(checked_map, member, options, directory, etcd.get_format_version()));
-    return *std::move(saved_map);
+    TRY(register_node(checked_map, member, options, directory, true));
+    return Registration{*std::move(saved_map)};
   }
   // A node with an empty disk would found a new cluster.
   TRY(metadata::check_filesystem_not_lost(etcd, context));
+  TRY(wait_for_complete_map(etcd, member.name, context));
   TRY(check_name_unused(http, etcd, member, context));
   TRY(metadata::announce_store_version(etcd, options.name, context));
-  return store::update_placement_map(
-      etcd,
-      [&](store::PlacementMap& current) {
-        return register_node(current, member, options, directory, etcd.get_format_version());
-      },
-      context);
+  const bool is_final =
+      etcd.get_format_version() >= kMinMountPointFormatVersion && !TRY(is_map_provisional(etcd, context));
+  const auto update = [&](store::PlacementMap& map) {
+    return register_node(map, member, options, directory, !is_final);
+  };
+  return Registration{TRY(store::update_placement_map(etcd, update, context)), is_final};
 }
 
-// For a node that started before the cluster had the format version for it.
-void register_mount_point(etcd::KeyValueStore& etcd, const store::PlacementCache& placement, const std::string& name,
-                          const std::string& mount_point, const std::stop_token& stop_token) {
-  const std::string cluster_id = placement.get_map()->cluster_id();
-  const auto find_incomplete_member = [&](const store::PlacementMap& map) -> std::optional<store::StoreMember> {
-    const std::optional<store::NodeIndex> node = map.find_member(name);
-    if (!node || map.cluster_id() != cluster_id || !map.members()[*node].mount_point.empty()) return std::nullopt;
-    return map.members()[*node];
-  };
-  const auto make_context = [&] {
-    return CallContext{make_deadline(kRegistrationTimeout), Priority::kMaintenance, stop_token};
-  };
-  const auto update = [&](store::PlacementMap& map) -> Status {
-    if (std::optional<store::StoreMember> member = find_incomplete_member(map)) {
-      // A new version would keep the other nodes from putting back the members that a recovery has dropped.
-      if (TRY(etcd.get(metadata::keys::kBackupImport, make_context())))
-        return make_error(ErrorCode::kConflict, "the placement map may be from before a recovery");
-      member->mount_point = mount_point;
-      map.update_member(*member);
-    }
+// Registers the node again once its entry can be final, unless another node has taken its name.
+void finish_registration(net::HttpClient& http, etcd::KeyValueStore& etcd, const store::StoreMember& member,
+                         const StoreNodeOptions& options, const DataDirectory& directory,
+                         const std::stop_token& stop_token) {
+  const auto update_entry = [&](const CallContext& context) -> Status {
+    const auto update = [&](store::PlacementMap& map) -> Status {
+      // A new version could keep the other nodes from putting back their later map.
+      if (TRY(is_map_provisional(etcd, context)))
+        return make_error(ErrorCode::kUnavailable, "the placement map may be from before a recovery");
+      return register_node(map, member, options, directory, false);
+    };
+    TRY(check_name_unused(http, etcd, member, context));
+    TRY(store::update_placement_map(etcd, update, context));
     return {};
   };
-  if (mount_point.empty() || !find_incomplete_member(*placement.get_map())) return;
   while (sleep_unless_stopped(1s, stop_token)) {
-    if (etcd.get_format_version() >= kMinMountPointFormatVersion &&
-        store::update_placement_map(etcd, update, make_context()))
-      return;
+    if (etcd.get_format_version() < kMinMountPointFormatVersion) continue;
+    const Status status = update_entry({make_deadline(kRegistrationTimeout), Priority::kMaintenance, stop_token});
+    if (status || has_error_code(status, ErrorCode::kConflict)) return;
   }
 }
 
@@ -208,17 +236,28 @@ Status run_store_node(const StoreNodeOptions& options, const net::TlsOptions& tl
   const auto server = TRY(net::HttpServer::start(server_options, [&](std::unique_ptr<net::PendingRequest> request) {
     if (is_serving) service->dispatch_request(std::move(request));
   }));
-  store::StoreMember member{options.name, options.advertise_address, options.rack, store::ServerState::kActive,
-                            directory.path_in_filesystem()};
+  store::StoreMember member{options.name,
+                            options.advertise_address,
+                            options.rack,
+                            store::ServerState::kActive,
+                            directory.path_in_filesystem(),
+                            directory.mount_point()};
   if (member.address.empty()) {
     member.address = options.listen_address.substr(0, options.listen_address.rfind(':') + 1);
     member.address += std::to_string(server->get_port());
   }
   const CallContext context{make_deadline(kRegistrationTimeout), Priority::kCommit, stop_token};
   RecoveryAgent recovery_agent(options.name, options.data_directory, http, etcd, options.meta_endpoints);
-  auto map = join_cluster(http, etcd, recovery_agent, member, options, directory, context);
+  const Result<Registration> registration =
+      join_cluster(http, etcd, recovery_agent, member, options, directory, context);
   if (stop_token.stop_requested()) return {};
-  placement.emplace(etcd, TRY(std::move(map)), kPlacementPollInterval);
+  const store::PlacementMap map = TRY(registration).map;
+  if (const auto node = map.find_member(options.name);
+      node && map.members()[*node].state != store::ServerState::kActive) {
+    spdlog::warn("{0} is {1}; `sparsefs nodes activate {0}` returns it to service", options.name,
+                 store::get_member_state_name(map.members()[*node].state));
+  }
+  placement.emplace(etcd, map, kPlacementPollInterval);
   service.emplace(options, *disk, http, etcd, *placement);
   if (identity.empty()) {
     TRY(directory.write_identity(store::format_node_identity(placement->get_map()->cluster_id(), options.name)));
@@ -229,7 +268,7 @@ Status run_store_node(const StoreNodeOptions& options, const net::TlsOptions& tl
     run_scrubber(*disk, options.data_directory, options.scrub_interval, token);
   });
   const std::jthread registrar([&](const std::stop_token& token) {
-    register_mount_point(etcd, *placement, options.name, directory.mount_point(), token);
+    if (!registration->is_final) finish_registration(http, etcd, member, options, directory, token);
   });
   const std::jthread recovery_thread(
       [&](const std::stop_token& token) { recovery_agent.run_until_stopped(*placement, token); });

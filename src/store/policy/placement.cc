@@ -103,6 +103,17 @@ void PlacementMap::update_member(const StoreMember& member) {
   index_members();
 }
 
+bool PlacementMap::is_successor_of(const PlacementMap& other) const {
+  constexpr auto kName = &StoreMember::name;
+  if (other.cluster_id_ != cluster_id_ ||
+      std::ranges::mismatch(other.members_, members_, {}, kName, kName).in1 != other.members_.end())
+    return false;
+  const auto [other_transition, own_transition] = std::ranges::mismatch(other.transitions_, transitions_);
+  const bool has_later_transitions =
+      other_transition == other.transitions_.end() && own_transition != transitions_.end();
+  return other.version_ < version_ || other.members_.size() < members_.size() || has_later_transitions;
+}
+
 void PlacementMap::index_members() {
   name_hashes_.clear();
   failure_domains_.clear();

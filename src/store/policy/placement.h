@@ -67,6 +67,9 @@ class PlacementMap {
 
   // Replaces the member of that name, or appends it, and increments the version. A member's rack never changes.
   void update_member(const StoreMember& member);
+  // Whether `other` is an earlier state of this map. A recovery may have gone back to it, and then raised its version.
+  bool is_successor_of(const PlacementMap& other) const;
+  void raise_version(uint64_t min_version) { version_ = std::max(version_, min_version); }
   std::optional<NodeIndex> find_member(std::string_view name) const;
   // Returns the active and the draining nodes.
   std::vector<NodeIndex> list_serving_nodes() const;

@@ -84,6 +84,29 @@ def test_running_clients_use_the_members_that_were_added(tmp_path):
         assert (deployment.get_mountpoint(21) / "file").read_bytes() == CONTENTS
 
 
+def test_running_store_node_offers_its_backups_to_the_members_that_were_added(tmp_path):
+    with Deployment(tmp_path) as deployment:
+        deployment.deploy(meta=[1])
+        deployment.start_machines()
+        (deployment.get_mountpoint(21) / "file").write_bytes(CONTENTS)
+        deployment.run_with_config("metadata", "backup")
+        deployment.deploy(meta=[1, 2, 3])
+        deployment.start_machines()
+        assert_serving(deployment, 3)
+
+        def count_updated_clients(number, name):
+            return len(re.findall("now using .*, .*, ", deployment.get_machine(number).read_node_log(name)))
+
+        wait_until(lambda: count_updated_clients(21, "mount-0") and count_updated_clients(11, "store-0") >= 2)
+        deployment.kill_members([1, 2, 3])
+        for number in (2, 3):
+            shutil.rmtree(deployment.get_member_directory(number))
+        deployment.deploy(meta=[2, 3])
+        deployment.restart_members([2, 3])
+        deployment.run_with_config("metadata", "restore", "--from-store")
+        assert (deployment.get_mountpoint(21) / "file").read_bytes() == CONTENTS
+
+
 def test_running_supervisor_rejoins_after_its_etcd_has_missed_the_growth(deployment):
     pid = deployment.get_machine(3).get_etcd_pid("meta-0")
     os.kill(pid, signal.SIGSTOP)

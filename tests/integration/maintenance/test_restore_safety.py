@@ -16,7 +16,7 @@ from harness.cluster import wait_until
 from harness.s3_proxy import format_error_document
 from support.backups import list_backups, lose_etcd_disks, run_second_etcd, take_backup
 from support.cold_files import MIB, publish_file
-from support.etcd_members import Etcd, copy_disk, decode, encode, replace_disk, request_recovery
+from support.etcd_members import Etcd, copy_disk, decode, encode, replace_disk, request_recovery, run_status
 from support.file_model import BackgroundCall, expect_errno
 from support.maintenance_support import assert_committed, collect_garbage, run_fsck
 
@@ -160,6 +160,43 @@ def test_new_cluster_from_a_lagging_member_keeps_the_added_store_nodes(cluster, 
     take_backup(cluster)
     assert_committed(cluster, "model", publish_file(cluster.mounts[0] / "model", 32 * MIB))
     assert run_fsck(cluster) == []
+
+
+@pytest.fixture
+def lagging_cluster(cluster, tmp_path):
+    """A recovered cluster whose metadata lacks store-3. Only that node knows, and no store node runs."""
+    wait_until(lambda: all("store-2" in read_recovery_record(cluster, name) for name in STORE_NODES))
+    for name in STORE_NODES:
+        cluster.kill(name)
+    old_disk = copy_disk(cluster, "meta-0", tmp_path / "etcd")
+    cluster.add_node("store")
+    wait_until(lambda: "store-3" in read_recovery_record(cluster, "store-3"), "the node's copy of the placement map")
+    for name in cluster.get_running_pids():
+        cluster.kill(name)
+    replace_disk(cluster, "meta-0", old_disk)
+    request_recovery(cluster, "meta-0", "--new-cluster")
+    cluster.restart("meta-0")
+    return cluster
+
+
+def test_node_that_moves_during_a_recovery_hides_no_dropped_node(lagging_cluster):
+    cluster = lagging_cluster
+    address = cluster.get_node("store-0")["address"].split(":")[0] + ":32000"
+    cluster.restart("store-0", config={"store_node.listen_address": address, "store_node.advertise_address": address})
+    cluster.restart("store-1", "store-2")
+    cluster.restart("store-3")
+    assert "restored version" in cluster.read_node_log("store-3")
+    cluster.add_node("maintenance")
+    wait_until(lambda: [node["up"] for node in run_status(cluster)["store"]] == [True] * 4, "the new address")
+
+
+def test_new_node_joins_a_recovered_cluster_only_after_the_others_have_reported(lagging_cluster):
+    cluster = lagging_cluster
+    result = cluster.run_cluster_command("add", "store", check=False)
+    assert result.returncode != 0 and "has not reported its placement map" in result.stderr
+    cluster.restart(*STORE_NODES, "store-3")
+    name = cluster.add_node("store")["name"]
+    assert [node["name"] for node in run_status(cluster)["store"]][3:] == ["store-3", name]
 
 
 def test_second_etcd_does_not_claim_a_bucket_without_an_owner(start_s3_cluster, minio, prefix, tmp_path):
