@@ -12,13 +12,15 @@ created one if etcd had none.
 **Fix.** A mount keeps the filesystem's identity in `filesystem.json` in its data directory, and refuses to start unless
 etcd has that filesystem or a restored one. So it does not join an empty filesystem that a new host has created either.
 
-**Not chosen, or left.** If etcd, every running store node and the mount all have empty disks, no running process has
-any trace of the old filesystem, and the mount creates one. Only an explicit command for the creation could tell that from a
-first start, and it would break every documented way to start a cluster. Running nodes with data report it, as before.
-An ID in the config does not help, since the config is the same before and after the first start. Waiting for every store node does not either: only
-the lost etcd listed them, and a new cluster must start with some of its machines.
+A mount with an empty data directory has no such record. It creates a filesystem only once `mount.expected_store_node_count` nodes have joined.
+A node with data never joins an empty etcd, so if all have joined, no disk has a filesystem. `deploy` and `cluster` set the key to the number of
+store nodes. Its default of 1 leaves a config that was written without them as before.
 
-**Cost.** To use a data directory for another filesystem, remove that file.
+**Not chosen.** An explicit command for the creation would break every documented way to start a cluster. An ID in the config does not help,
+since the config is the same before and after the first start. A majority of the nodes is not enough: with three copies, one node has files.
 
-**Test.** `test_mount_of_a_lost_filesystem_creates_no_empty_one` in `tests/integration/faults/test_etcd_recovery.py`.
-`test_new_host_creates_no_filesystem_while_a_store_node_with_data_is_down` there is expected to fail.
+**Cost.** To use a data directory for another filesystem, remove that file. The first mount of a new cluster waits for every store node,
+unless the key is lowered. A mount of 0.3.0 refuses a config that has the key.
+
+**Test.** `test_mount_of_a_lost_filesystem_creates_no_empty_one` and `test_new_host_creates_no_filesystem_while_a_store_node_with_data_is_down`
+in `tests/integration/faults/test_etcd_recovery.py`.

@@ -17,6 +17,7 @@ Result<Config> parse_config(ConfigReader& reader) {
   config.maintenance = maintenance::MaintenanceOptions::parse(reader, config.store.s3.has_value());
   config.maintenance.compaction_window_size = config.mount.chunk_size;
   reader.read_duration("meta.connect_timeout", config.connect_timeout, Duration(100), std::chrono::hours(24));
+  reader.read_integer("mount.expected_store_node_count", config.expected_store_node_count, 0, UINT32_MAX);
   net::read_address(reader, "metrics.listen_address", config.metrics_listen_address);
   TRY(reader.finish());
   return config;

@@ -245,6 +245,8 @@ Result<DeploymentPlan> plan_deployment(ConfigReader& reader, std::optional<store
   }
   std::string connect_timeout = "5m";  // The machines start in any order.
   reader.read_string("meta.connect_timeout", connect_timeout);
+  std::string store_node_count = std::to_string(options.hosts_by_role.at(Role::kStore).size());
+  reader.read_string("mount.expected_store_node_count", store_node_count);
   reader.erase_section("deploy");
 
   DeploymentPlan plan;
@@ -258,6 +260,7 @@ Result<DeploymentPlan> plan_deployment(ConfigReader& reader, std::optional<store
     for (const HostEntry& entry : entries) {
       PlannedProcess& node = plan.nodes_by_host[entry.host].emplace_back(plan_node(options, role, entry));
       node.settings.push_back("meta.connect_timeout=" + connect_timeout);
+      if (role == Role::kMount) node.settings.push_back("mount.expected_store_node_count=" + store_node_count);
     }
   }
   return plan;

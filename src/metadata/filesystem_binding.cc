@@ -13,7 +13,8 @@ constexpr Duration kMonitorInterval = std::chrono::seconds(5);
 
 struct BindingState {
   bool has_filesystem = false;
-  bool has_chunk_store = false;
+  bool has_placement_map = false;
+  bool has_bucket = false;
   uint64_t joined_node_count = 0;
   uint64_t offer_count = 0;
   std::string first_offering_node;
@@ -32,11 +33,12 @@ Result<BindingState> read_binding_state(etcd::KeyValueStore& etcd, const CallCon
   const auto offers = read.add_get(first_offer);
   const auto result = TRY(etcd.execute(read, context));
   BindingState state{.has_filesystem = result.get_count(format) > 0,
-                     .has_chunk_store = result.get_count(placement) + result.get_count(s3_binding) > 0,
+                     .has_placement_map = result.get_count(placement) > 0,
+                     .has_bucket = result.get_count(s3_binding) > 0,
                      .joined_node_count = result.get_count(joined_nodes),
                      .offer_count = result.get_count(offers)};
   // A filesystem in a bucket is bound by the bucket's marker. An offer is from a node with the wrong meta.endpoints.
-  if (state.has_filesystem && result.get_count(s3_binding) > 0) state.offer_count = 0;
+  if (state.has_filesystem && state.has_bucket) state.offer_count = 0;
   if (const etcd::KeyValue* offer = result.find_key(offers)) {
     state.first_offering_node = offer->key.substr(std::string_view(keys::kRecoveryOffers).size());
   }
@@ -67,16 +69,27 @@ Status check_filesystem_not_replaced(etcd::KeyValueStore& etcd, const CallContex
   return check_no_offers(TRY(read_binding_state(etcd, context)));
 }
 
-Status wait_until_mountable(etcd::KeyValueStore& etcd, const CallContext& context) {
+Status wait_until_mountable(etcd::KeyValueStore& etcd, uint64_t expected_node_count, const CallContext& context) {
   const ContextFactory contexts(context);
+  uint64_t joined_node_count = 0;
   for (size_t poll_count = 0; !context.is_expired(); ++poll_count) {
     const BindingState state = TRY(read_binding_state(etcd, contexts.make_context()));
     TRY(check_no_offers(state));
-    if (state.has_filesystem || state.has_chunk_store) return {};
-    if (poll_count == 0) spdlog::info("etcd holds no filesystem; waiting for the first store node");
+    if (state.has_filesystem || state.has_bucket) return {};
+    joined_node_count = state.has_placement_map ? state.joined_node_count : 0;
+    if (joined_node_count > 0 && joined_node_count >= expected_node_count) return {};
+    if (poll_count == 0) spdlog::info("etcd holds no filesystem; waiting for the store nodes");
     sleep_unless_stopped(kPollInterval, context.stop_token);
   }
-  return make_error(context.stop_token.stop_requested() ? ErrorCode::kCancelled : ErrorCode::kUnavailable,
+  const ErrorCode code = context.stop_token.stop_requested() ? ErrorCode::kCancelled : ErrorCode::kUnavailable;
+  if (joined_node_count > 0) {
+    return make_error(code,
+                      "etcd holds no filesystem, and only {} of {} store nodes have joined within "
+                      "meta.connect_timeout. Start the others, which may hold the data of a lost filesystem. If the "
+                      "cluster is new, you may lower mount.expected_store_node_count instead",
+                      joined_node_count, expected_node_count);
+  }
+  return make_error(code,
                     "etcd holds no filesystem, and no store node has reported within meta.connect_timeout whether the "
                     "cluster is new or needs a metadata restore: start the store nodes");
 }

@@ -15,8 +15,9 @@ inline constexpr std::string_view kReplacedFilesystemRemedy =
 Status check_filesystem_not_replaced(etcd::KeyValueStore& etcd, const CallContext& context);
 
 // A mount calls this before Namespace::open. An empty etcd is either new or has lost its data, and only the chunk store
-// can tell which. So this waits until etcd has a filesystem or a chunk store, and includes the checks above.
-Status wait_until_mountable(etcd::KeyValueStore& etcd, const CallContext& context);
+// can tell which. So this waits until etcd has a filesystem, a bucket, or `expected_node_count` store nodes that have
+// joined it with empty disks. It includes the checks above.
+Status wait_until_mountable(etcd::KeyValueStore& etcd, uint64_t expected_node_count, const CallContext& context);
 
 // The check for a running mount. Fails with kConflict only if the store nodes that report another filesystem are at
 // least as many as those that have joined this one, so that one old disk does not stop a working cluster.

@@ -85,7 +85,7 @@ class MountCommand : public ServerCommand {
     client_config.store.keeps_connections_open = true;
     client_config.store.adopts_prefix = !config.mount.read_only;
     const Connection connection = TRY(connect_to_cluster(client_config, stop_token));
-    TRY(metadata::wait_until_mountable(*connection.etcd,
+    TRY(metadata::wait_until_mountable(*connection.etcd, config.expected_store_node_count,
                                        {make_deadline(config.connect_timeout), Priority::kDemandRead, stop_token}));
     etcd::EtcdClient monitor_etcd(*connection.http, config.etcd);
     const std::jthread member_discovery =

@@ -147,7 +147,6 @@ def test_mount_of_a_lost_filesystem_creates_no_empty_one(start_members):
     assert os.listdir(cluster.mounts[0]) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no running process has a trace of the lost filesystem")
 def test_new_host_creates_no_filesystem_while_a_store_node_with_data_is_down(start_cluster):
     cluster = start_cluster(meta=1, stores=2, mounts=1, maintenance=0, backend="nodes")
     (cluster.mounts[0] / "file").write_bytes(b"contents")

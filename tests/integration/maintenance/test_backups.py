@@ -163,11 +163,11 @@ def test_mount_that_starts_before_the_store_nodes_creates_no_filesystem(start_cl
     result = cluster.run_with_config("mount", "--set=meta.connect_timeout=2s", tmp_path, check=False)
     assert (result.returncode, "restore" in result.stderr) == (1, True), result.stderr
 
-    # A node with an empty disk cannot tell this from a new cluster, but the next node can.
+    # A mount that expects one node, with an empty disk, cannot tell this from a new cluster, but the next node can.
     store_directory = cluster.list_nodes("store")[0]["data_dir"]
     shutil.move(store_directory, tmp_path / "store")
     remove_filesystem_record(cluster, "mount-0")
-    cluster.restart("store-0", "mount-0", is_cold=True)
+    cluster.restart("store-0", "mount-0", config={"mount.expected_store_node_count": 1}, is_cold=True)
     for name in ("store-1", "mount-0"):
         with pytest.raises(RuntimeError, match="another filesystem"):
             cluster.restart(name, is_cold=True)
@@ -198,7 +198,7 @@ def test_emptied_store_node_no_longer_blocks_the_mounts_of_a_new_filesystem(star
     lose_etcd_disks(cluster)
     shutil.rmtree(directories[0])
     remove_filesystem_record(cluster, "mount-0")
-    cluster.restart("store-0", "mount-0")
+    cluster.restart("store-0", "mount-0", config={"mount.expected_store_node_count": 1})
     with pytest.raises(RuntimeError, match="empty data directory"):
         cluster.restart("store-1")
     wait_until(lambda: get_lookup_error(cluster.mounts[0] / "absent") == errno.EIO, "the suspension of the mount")
