@@ -14,16 +14,22 @@ entry that names no inode gives `EIO` in a lookup or listing.
 
 **Cost.** 20 bytes an entry. A pin needs two conditions for a name, so it checks 60 hard links of a file instead of 120.
 
-**Left.** A checksum cannot show that a key is missing. If a member restarts on a database with a corrupt key, it answers
-without that entry until the comparison that follows each start has ended. A single member has no comparison.
+**A corrupt key.** etcd builds its index from the stored keys when it starts, so a member then answered without that entry until its comparison
+had ended, and a single member for ever. The checksum covers the key, so the supervisor now checks every current record in etcd's file before each
+start. Beside a quorum, a member with a mismatch copies the leader's data first. A single member does not start, since the original key is unknown;
+`recover --trust-disk` overrides that. It costs one more read of the database at each start, and one corrupt value also stops a single member.
+
+**Left.** The check finds nothing in a record without a checksum, such as an entry from before format 4 or a deletion, nor a record that has gone
+with its page. After a full stop, a member with a mismatch may be needed for the first quorum, and answers until its comparison. Counting it as a
+lost disk would let two flipped bits lose commits.
 
 **Fixes that were considered, and not built.** Each covers only a part:
 
 | Fix | Why not |
 |---|---|
 | Start on a private port until the comparison has ended | It loads the database twice at each start. After a full stop, the second start ends the quorum that the comparison needs. A single member gains nothing |
-| Check every record's checksum, which covers its key, before the start | It needs a parser of etcd's database file, and misses a key that is gone. The original key is unknown, so a single member could only refuse the whole filesystem |
 | Ask a second member before each `ENOENT` | It doubles the reads of every creation and failed search |
 
-**Test.** `test_corrupt_directory_entry_hides_no_file` in `tests/integration/faults/test_etcd_divergence.py`.
-`test_corrupt_key_hides_no_file_after_a_restart` there is expected to fail.
+**Test.** `test_corrupt_directory_entry_hides_no_file`, `test_single_member_with_a_corrupt_key_starts_only_on_request` and
+`test_member_with_a_corrupt_key_copies_the_others_before_it_serves` in `tests/integration/faults/test_etcd_divergence.py`.
+`test_corrupt_key_without_a_checksum_hides_no_file_after_a_restart` there is expected to fail.

@@ -16,6 +16,15 @@ std::string format_suffix(std::string_view key, std::string_view value) {
                      compute_crc32c(as_byte_span(value), compute_crc32c(as_byte_span(key))));
 }
 
+bool has_suffix(std::string_view stored_value) {
+  return stored_value.size() >= kSuffixLength &&
+         stored_value.substr(stored_value.size() - kSuffixLength).starts_with(kFieldPrefix);
+}
+
+std::string remove_suffix(std::string_view stored_value) {
+  return std::string(stored_value.substr(0, stored_value.size() - kSuffixLength)) + '}';
+}
+
 }  // namespace
 
 bool needs_record_checksum(std::string_view key, std::string_view value) {
@@ -29,14 +38,15 @@ std::string add_record_checksum(std::string_view key, std::string value) {
   return value;
 }
 
+bool has_wrong_record_checksum(std::string_view key, std::string_view stored_value) {
+  return has_suffix(stored_value) && !stored_value.ends_with(format_suffix(key, remove_suffix(stored_value)));
+}
+
 Result<std::string> verify_record_checksum(std::string_view key, std::string stored_value) {
   // A record whose first or last characters are corrupt is not valid JSON.
-  if (stored_value.size() < kSuffixLength || !needs_record_checksum(key, stored_value)) return stored_value;
-  const size_t suffix_offset = stored_value.size() - kSuffixLength;
-  const std::string_view suffix = std::string_view(stored_value).substr(suffix_offset);
-  if (!suffix.starts_with(kFieldPrefix)) return stored_value;
-  std::string value = stored_value.substr(0, suffix_offset) + '}';
-  if (suffix == format_suffix(key, value)) return value;
+  if (!needs_record_checksum(key, stored_value) || !has_suffix(stored_value)) return stored_value;
+  std::string value = remove_suffix(stored_value);
+  if (stored_value.ends_with(format_suffix(key, value))) return value;
   return make_error(ErrorCode::kCorrupt, "the record {} does not match its checksum", fmt::format("{:?}", key));
 }
 

@@ -18,6 +18,8 @@ uint64_t get_checksum_format_version(std::string_view key);
 std::string add_record_checksum(std::string_view key, std::string value);
 // Returns `stored_value` without its checksum, or unchanged if it has none. Fails with kCorrupt on a mismatch.
 Result<std::string> verify_record_checksum(std::string_view key, std::string stored_value);
+// Whether `stored_value` ends with a checksum that does not match. `key` may be corrupt in its prefix too.
+bool has_wrong_record_checksum(std::string_view key, std::string_view stored_value);
 
 // Conditions that `key` has the fields of the JSON object `value`, with or without a checksum after them.
 std::array<Compare, 2> require_record(const std::string& key, std::string_view value);

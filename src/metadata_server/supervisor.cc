@@ -11,6 +11,7 @@
 #include "metadata/backup/backup.h"
 #include "metadata/keys.h"
 #include "metadata_server/consistency_monitor.h"
+#include "metadata_server/database_scan.h"
 #include "metadata_server/defragmentation_schedule.h"
 #include "metadata_server/etcd_arguments.h"
 #include "metadata_server/etcd_process.h"
@@ -97,8 +98,8 @@ class Supervisor {
       TRY(check_no_downgrade(etcd_program_, environment_.http, member.peer_address,
                              environment_.make_context(kVersionTimeout)));
     }
-    StartupPlan plan =
-        TRY(prepare_startup(environment_, failed_start_count_, consistency_.has_diverged(), has_newest_etcd));
+    const bool has_diverged = consistency_.has_diverged() || TRY(has_corrupt_database());
+    StartupPlan plan = TRY(prepare_startup(environment_, failed_start_count_, has_diverged, has_newest_etcd));
     if (options_.members.size() == 1 || plan.mode == StartupPlan::Mode::kNewCluster) {
       TRY(check_single_voter_support(etcd_program_, environment_.make_context(kVersionTimeout)));
     }
@@ -127,6 +128,21 @@ class Supervisor {
       if (on_ready_) std::exchange(on_ready_, nullptr)();
       TRY(defragment_database(TRY(serve_until_defragmentation())));
     }
+  }
+
+  // Fails instead of returning true if no other member has a copy, unless an operator has requested a recovery.
+  Result<bool> has_corrupt_database() const {
+    const std::optional<std::string> key = find_corrupt_record(directory_.get_etcd_path());
+    if (!key) return false;
+    const std::string problem =
+        fmt::format("the record {:?} in {} does not match its checksum", *key, directory_.get_etcd_path().string());
+    if (environment_.member_list.get_members().size() == 1 && !directory_.find_recovery_request()) {
+      return make_error(ErrorCode::kCorrupt,
+                        "{}, so a file could seem to be missing; see \"When members diverge\" in docs/etcd.md",
+                        problem);
+    }
+    spdlog::error("{}", problem);
+    return true;
   }
 
   Result<etcd::EtcdMemberStatus> serve_until_defragmentation() {

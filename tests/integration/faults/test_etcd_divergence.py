@@ -19,9 +19,12 @@ from support.etcd_members import (
     request_recovery,
     wait_for_log,
 )
+from support.file_model import BackgroundCall
 
 KEY = encode(b"sparsefs/test-value")
 VALUE = b"original value"
+ENTRY_KEY = b"sparsefs/entry/0000000000000001/file"
+CORRUPT_KEY = ENTRY_KEY[:-1] + b"d"
 
 
 def replace_database_bytes(cluster, name, original, replacement):
@@ -184,17 +187,65 @@ def test_corrupt_directory_entry_hides_no_file(start_members, has_checksum):
     assert failure.value.errno == errno.EIO
 
 
-@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="no checksum shows that a key is missing")
-def test_corrupt_key_hides_no_file_after_a_restart(start_members):
+@pytest.mark.parametrize("replacement", [CORRUPT_KEY, b"r" + ENTRY_KEY[1:]], ids=["name", "prefix"])
+def test_single_member_with_a_corrupt_key_starts_only_on_request(start_members, replacement):
+    cluster, etcd = start_members(meta=1, mounts=1)
+    for name in ("file", "other"):
+        (cluster.mounts[0] / name).write_bytes(b"contents")
+    etcd.call_until_success("meta-0", "kv/put", key=KEY, value=encode(bytes(100_000)))  # It needs overflow pages.
+    cluster.down()
+    replace_database_bytes(cluster, "meta-0", ENTRY_KEY, replacement)
+    with pytest.raises(RuntimeError, match="does not match its checksum"):
+        cluster.up()
+    request_recovery(cluster, "meta-0", "--trust-disk")
+    cluster.up()
+    assert (cluster.mounts[0] / "other").read_bytes() == b"contents"
+
+
+def test_single_member_starts_with_a_corrupt_record_that_was_replaced(start_members):
     cluster, _ = start_members(meta=1, mounts=1)
     path = cluster.mounts[0] / "file"
     path.write_bytes(b"contents")
+    inode = path.stat().st_ino
+    path.unlink()
+    path.write_bytes(b"new contents")
     cluster.down()
-    key = b"sparsefs/entry/0000000000000001/file"
-    replace_database_bytes(cluster, "meta-0", key, key[:-1] + b"d")
+    replace_database_bytes(cluster, "meta-0", *(b'"inode":%d,"is_directory"' % number for number in (inode, inode ^ 1)))
     cluster.up()
+    assert path.read_bytes() == b"new contents"
+
+
+def test_member_with_a_corrupt_key_copies_the_others_before_it_serves(start_members):
+    cluster, etcd = start_members(mounts=1)
+    (cluster.mounts[0] / "file").write_bytes(b"contents")
+    etcd.call_until_success("meta-0", "kv/range", key=encode(ENTRY_KEY))
+    cluster.kill("meta-0", signal.SIGTERM)  # A clean stop writes every record to the database.
+    replace_database_bytes(cluster, "meta-0", ENTRY_KEY, CORRUPT_KEY)
+    restart = BackgroundCall(cluster.restart, "meta-0")
     try:
-        assert path.read_bytes() == b"contents"
+        while not restart.done():
+            reply = etcd.call("meta-0", "kv/range", key=encode(ENTRY_KEY))
+            assert reply is None or reply.get("kvs")
+    finally:
+        restart.result()
+    assert "differs from that of a majority" not in cluster.read_node_log("meta-0")
+    assert any("diverged" in problem for problem in list_metadata_problems(cluster))
+
+
+@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="no checksum shows that a key is missing")
+def test_corrupt_key_without_a_checksum_hides_no_file_after_a_restart(start_members):
+    cluster, etcd = start_members(meta=1, mounts=1)
+    path = cluster.mounts[0] / "other"
+    path.write_bytes(b"contents")
+    value = b'{"inode":%d,"is_directory":false}' % path.stat().st_ino  # As before format version 4.
+    etcd.call_until_success("meta-0", "kv/put", key=encode(ENTRY_KEY), value=encode(value))
+    cluster.down()
+    replace_database_bytes(cluster, "meta-0", ENTRY_KEY, CORRUPT_KEY)
+    if cluster.run_cluster_command("up", check=False).returncode != 0:
+        assert "does not match" in cluster.read_node_log("meta-0")
+        return
+    try:
+        assert path.with_name("file").read_bytes() == b"contents"
     except OSError as error:
         if error.errno != errno.EIO:
             raise
