@@ -8,9 +8,18 @@
 
 **Fix.** An `fsync` fails once its uploads have been denied for 5 s. It keeps the writes, so a later one can commit them.
 
-**Kept.** A close still waits for `mount.io_timeout`. Its failure discards the writes, and their draft would need the same bucket. A denial that will
-end, as during a change of the bucket's policy or of the credentials, gets the same replies as one that will not. So any earlier error loses a
-save that succeeds today.
+**Kept, because every faster close loses a save.** A close still waits for `mount.io_timeout`. Suppose that it gave up after a shorter time T.
+A denial that ends between T and the timeout, as during a change of the bucket's policy, has given the same replies up to T as one that never
+ends. So that close fails too, where today it succeeds. The two cases of the test below are such a pair, with T at 8 s.
+
+| Way around it | Why it fails |
+|---|---|
+| Succeed at T, and upload later | The close confirms a commit that may never happen |
+| Fail at T, and keep the writes for a later commit | The job still fails, and a save that it was told has failed is published |
+| Fail at T, and keep a draft | The draft needs the same bucket |
+| Fail at once after an earlier denial | That denial may end in the next second too |
+
+`mount.io_timeout` is the operator's choice of T.
 
 **Test.** `test_access_denied_fails_fsync_long_before_the_timeout`. `test_close_outlasts_only_a_brief_denial` has both cases of a close, and the
 lasting one is an expected failure.

@@ -16,6 +16,9 @@ whole store. Reading a sample would find the damage only in a test. So `status` 
 promises only that nodes may be stopped with their disks kept.
 
 **No cheaper check exists.** A flipped bit changes nothing but its own sector, so a check that skips one sector answers the same with and without it.
+A `status` without this fault must therefore read every fragment in each call, which is `fsck`. For a node with 8 TB at 200 MB/s that takes 11 hours,
+after each step of a rolling restart, and a bit can still flip behind the read. What can be fixed is the use of the answer: no procedure in the
+manual erases a working store disk on the word of `status`. A drain reads back each fragment before it deletes the old copy.
 Asking for a recent complete scrub only bounds the age of the damage, and would fail `status` for a new cluster's first week.
 
 **Test.** `test_status_finds_bit_rot` in `tests/integration/faults/test_store_disks.py` is expected to fail. The tests beside it cover
