@@ -25,6 +25,7 @@ struct StateCodec<vfs::PageCacheGuard> {
     TRANSFER_MEMBER(stale_);
     TRANSFER_MEMBER(older_stale_);
     TRANSFER_MEMBER(deferred_);
+    // Not carried: padding_, which only a running write sets.
   }
 };
 

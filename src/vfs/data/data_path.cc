@@ -19,6 +19,13 @@ uint64_t round_up_to_page(uint64_t offset) {
   return (offset + page_size - 1) / page_size * page_size;
 }
 
+// The part of `range` that lies between the end of a file of `size` bytes and the end of its last page.
+ByteRange find_padding(ByteRange range, uint64_t size) {
+  const uint64_t begin = std::max(range.offset, size);
+  const uint64_t end = std::min(range.end(), round_up_to_page(size));
+  return begin < end ? ByteRange{begin, end - begin} : ByteRange{};
+}
+
 bool reads_page_cache(const FileHandle& handle) {
   return handle.get_mode() == HandleMode::kPageCache && (handle.get_open_flags() & O_ACCMODE) != O_WRONLY;
 }
@@ -441,6 +448,7 @@ Status DataPath::apply_direct_write(FileHandle& handle, ByteRange range, overlay
   const std::optional<ThreadId> writer = last_byte ? std::optional(caller.thread_id) : std::nullopt;
   std::optional<RunningChange> change;  // A discard must follow the change of the kernel's size.
   std::optional<uint64_t> size_before_extension;
+  ByteRange padding{};
   Result<bool> may_be_cached = false;
   {
     // The invalidation waits for writeback, which may need the staging space that these two keep from being freed.
@@ -452,20 +460,23 @@ Status DataPath::apply_direct_write(FileHandle& handle, ByteRange range, overlay
     if (writer) change.emplace(TRY(handle.get_flush_controller().begin_application(handle, caller)));
     if (const uint64_t size = file->get_state().size; writer && range.end() > size) {
       size_before_extension = size;
+      padding = find_padding(range, size);
       node.begin_extension(size);
     }
-    may_be_cached = node.get_page_cache().apply_direct_write(range, [&](ByteRange) -> Status {
+    const auto apply = [&](ByteRange) -> Status {
       // A mapping cannot extend its file.
       const uint64_t end = writer ? range.end() : std::min(range.end(), file->get_state().size);
       if (end <= range.offset) return {};
       return convert_io_result(apply_part(*file, write, {range.offset, end - range.offset}, writer, work));
-    });
+    };
+    may_be_cached = node.get_page_cache().apply_direct_write(range, apply, padding);
   }
   if (!size_before_extension) change.reset();
   if (may_be_cached) invalidate_changed_pages(node, range, *may_be_cached);
   if (may_be_cached && size_before_extension && last_byte) {
     wait_for_tail_readers(node, range, *size_before_extension, caller);
     kernel_cache_.raise_size(node, range.end(), *last_byte);
+    if (padding.length > 0) invalidate_changed_pages(node, padding, node.get_page_cache().release_padding(padding));
   }
   if (size_before_extension) node.end_extension();
   TRY(may_be_cached);
@@ -473,9 +484,7 @@ Status DataPath::apply_direct_write(FileHandle& handle, ByteRange range, overlay
 }
 
 void DataPath::wait_for_tail_readers(KernelInode& node, ByteRange range, uint64_t previous_size, const Caller& caller) {
-  const bool overwrites_padding =
-      std::max(range.offset, previous_size) < std::min(range.end(), round_up_to_page(previous_size));
-  if (!overwrites_padding) return;
+  if (find_padding(range, previous_size).length == 0) return;
   const CallContext context{make_deadline(environment_.options.tail_reader_timeout), Priority::kCommit,
                             caller.stop_token};
   node.get_tail_readers().wait_for_threads(

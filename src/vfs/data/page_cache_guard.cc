@@ -24,10 +24,17 @@ void PageCacheGuard::record_dropped_writeback(ByteRange range) {
   add_bounded(deferred_, range);
 }
 
-Result<bool> PageCacheGuard::apply_direct_write(ByteRange range, const Apply& apply) {
+Result<bool> PageCacheGuard::apply_direct_write(ByteRange range, const Apply& apply, ByteRange padding) {
   MutexLock lock(mutex_);
   TRY(apply(range));
+  if (padding.length > 0) padding_.assign(padding, {});
   return mark_stale(range);
+}
+
+bool PageCacheGuard::release_padding(ByteRange padding) {
+  MutexLock lock(mutex_);
+  padding_.erase(padding);
+  return mark_stale(padding);
 }
 
 Status PageCacheGuard::apply_cached_write(ByteRange range, const Apply& apply) {
@@ -44,7 +51,9 @@ Status PageCacheGuard::apply_cached_write(ByteRange range, const Apply& apply) {
 Status PageCacheGuard::apply_writeback(ByteRange range, const Apply& apply) {
   MutexLock lock(mutex_);
   for (const ByteRange candidate : stale_.find_gaps(range)) {
-    for (const ByteRange current : older_stale_.find_gaps(candidate)) TRY(apply(current));
+    for (const ByteRange current : older_stale_.find_gaps(candidate)) {
+      for (const ByteRange part : padding_.find_gaps(current)) TRY(apply(part));
+    }
   }
   return {};
 }

@@ -26,7 +26,12 @@ class PageCacheGuard {
   // invalidation, which would wait for that writeback.
   void record_dropped_writeback(ByteRange range) EXCLUDES(mutex_);
   // Returns true if the kernel may have cached part of `range`. The caller must then invalidate it before replying.
-  Result<bool> apply_direct_write(ByteRange range, const Apply& apply) EXCLUDES(mutex_);
+  // `padding` is the part of `range` that lies in the last page, beyond the kernel's size. A writeback zeroes those
+  // bytes in the page, even if it was read after the write. So after a success no writeback changes them until
+  // release_padding().
+  Result<bool> apply_direct_write(ByteRange range, const Apply& apply, ByteRange padding = {}) EXCLUDES(mutex_);
+  // Call once the kernel's size covers `padding`. Returns as apply_direct_write() does.
+  bool release_padding(ByteRange padding) EXCLUDES(mutex_);
   // A write() through the page cache. The kernel has changed its pages, but may have dropped them and read them again
   // before this request arrived. It holds a page lock until the reply, so the invalidation is deferred.
   Status apply_cached_write(ByteRange range, const Apply& apply) EXCLUDES(mutex_);
@@ -67,6 +72,7 @@ class PageCacheGuard {
   RangeSet stale_ GUARDED_BY(mutex_);
   RangeSet older_stale_ GUARDED_BY(mutex_);
   RangeSet deferred_ GUARDED_BY(mutex_);
+  RangeSet padding_ GUARDED_BY(mutex_);  // Of the running writes.
 };
 
 }  // namespace sparsefs::vfs

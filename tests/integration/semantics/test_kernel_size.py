@@ -30,6 +30,7 @@ RACE_SECONDS = 10
 PREEMPTED_RACE_SECONDS = 120  # An emulated guest makes a few appends per second.
 LINE = b"L" * 99 + b"\n"
 RWF_APPEND = 0x10
+AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_SIZE = 0x1000, 0x4000, 0x200
 ATTRIBUTE_CALLS = {
     "stat": lambda file: file.path.stat(),
     "fstat": lambda file: file.get_size(),
@@ -282,3 +283,20 @@ def test_write_past_the_maximum_size_fails_no_flush(testbed):
         assert raised.value.errno == errno.EFBIG
     file.fsync()
     testbed.assert_head(expected)
+
+
+@requires_shared_mappings
+def test_appends_beside_stores_to_the_last_page_keep_their_bytes(testbed):
+    """A writeback zeroes the page beyond the kernel's size, which does not yet cover the running append."""
+    header = b"H" * 64
+    file = testbed.open_file(testbed.local / "model", os.O_WRONLY | os.O_CREAT)
+    os.write(file.descriptor, header)
+    start_computing_reader(testbed)
+    mapper = Job(testbed).run_statements("fd = os.open(path, os.O_RDWR); mapping = mmap.mmap(fd, 0)")
+    mapper.send_statements("while True: mapping[0] = ord('H')")
+    Job(testbed).send_statements("while True: os.close(os.open(path, os.O_RDONLY))")
+    row_count = (mmap.PAGESIZE - len(header)) // 4
+    for _ in range(row_count):
+        os.write(file.descriptor, b"row\n")
+    file.fsync()
+    testbed.assert_head(header + b"row\n" * row_count)

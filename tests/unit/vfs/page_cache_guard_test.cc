@@ -33,6 +33,19 @@ TEST(PageCacheGuardTest, WritebackSkipsDirectWriteUntilPageIsReadAgain) {
   EXPECT_EQ(write_back_page(guard), std::vector{kPage});
 }
 
+TEST(PageCacheGuardTest, WritebackSkipsPaddingUntilPageIsReadAfterItsRelease) {
+  constexpr ByteRange kPadding{5000, 8};
+  const std::vector<ByteRange> other_ranges{{4096, 904}, {5008, 3184}};
+  PageCacheGuard guard;
+  EXPECT_FALSE(guard.apply_direct_write(kPadding, accept_range, kPadding).value());
+  guard.record_page_read(kPage);
+  EXPECT_EQ(write_back_page(guard), other_ranges);
+  EXPECT_TRUE(guard.release_padding(kPadding));
+  EXPECT_EQ(write_back_page(guard), other_ranges);
+  guard.record_page_read(kPage);
+  EXPECT_EQ(write_back_page(guard), std::vector{kPage});
+}
+
 TEST(PageCacheGuardTest, CachedWriteSurvivesAPageThatWasReadJustBeforeIt) {
   PageCacheGuard guard;
   guard.record_page_read(kPage);
