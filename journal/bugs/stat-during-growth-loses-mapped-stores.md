@@ -24,8 +24,7 @@ caller was preempted just before that, the file grew meanwhile, and its dirty pa
 | An invalidation before each reply until the next FSYNC | No loss, but 1,468 of 8,562 loads from the last page that `fstat` reported raised `SIGBUS` |
 | The notification alone | Only rarer, since a reply can precede it |
 
-**What stays,** from the kernel's source and not reproduced: a `stat` that brings another host's size of a closed file, and is then
-preempted across a local open, extension and store. Making the kernel ignore that reply would also keep its old owner and mode.
+Another host's size of a closed file had [the same effect](stat-after-remote-shrink-loses-mapped-stores.md).
 
 **Cost.** Two notifications for each extending request: the median of a 100-byte append rose from 15 to between 19 and 24 µs. Appends of
 1 MiB differ by less than the noise.

@@ -58,6 +58,12 @@ Status handle_setattr(Server& server, fuse_req_t request, fuse_ino_t node_id, st
                       fuse_file_info* info) {
   vfs::Filesystem& filesystem = server.filesystem;
   const vfs::KernelInodePointer node = filesystem.get_inodes().get_node(node_id);
+  const auto reply_with_node = [&] {
+    if (node_id == node->get_current_id()) node->mark_kernel_permissions_current();
+    return reply_attributes(request, filesystem.get_inodes().describe_node(*node));
+  };
+  // WriteBarrier::replace_size() needs only the reply. The kernel may have asked to clear the set-ID bits.
+  if (server.barrier.is_helper_thread(fuse_req_ctx(request)->pid)) return reply_with_node();
   const bool has_size = (fields & FUSE_SET_ATTR_SIZE) != 0;
   if (has_size) {
     vfs::FileHandle* handle = info != nullptr ? &get_handle(info) : nullptr;
@@ -76,7 +82,7 @@ Status handle_setattr(Server& server, fuse_req_t request, fuse_ino_t node_id, st
     if (has_error_code(status, ErrorCode::kPermissionDenied)) return reply_errno(request, EPERM);
     TRY(status);
   }
-  return reply_attributes(request, filesystem.get_inodes().describe_node(*node));
+  return reply_with_node();
 }
 
 Status handle_readlink(Server& server, fuse_req_t request, fuse_ino_t node_id) {

@@ -194,6 +194,11 @@ Status Barrier::refresh_size_after_write(vfs::KernelInodeId node_id, const CallC
   return run_request(node_id, {BarrierOperation::kRefreshSizeAfterWrite}, [] {}, context);
 }
 
+Status Barrier::replace_size(vfs::KernelInodeId node_id, const CallContext& context) {
+  const ScopedTimer timer(get_barrier_histogram());
+  return run_request(node_id, {BarrierOperation::kReplaceSize}, [] {}, context);
+}
+
 Status Barrier::write_back_faulting_pages(vfs::KernelInodeId node_id, std::span<const ByteRange> ranges,
                                           bool holds_inode_lock, const CallContext& context) {
   static auto& wait_time =

@@ -48,6 +48,7 @@ class Barrier final : public vfs::WriteBarrier {
   void start_lookup(vfs::KernelInodeId node_id) override EXCLUDES(mutex_);
   Status refresh_size(vfs::KernelInodeId node_id, const CallContext& context) override EXCLUDES(mutex_);
   Status refresh_size_after_write(vfs::KernelInodeId node_id, const CallContext& context) override EXCLUDES(mutex_);
+  Status replace_size(vfs::KernelInodeId node_id, const CallContext& context) override EXCLUDES(mutex_);
   Status write_back_faulting_pages(vfs::KernelInodeId node_id, std::span<const ByteRange> ranges, bool holds_inode_lock,
                                    const CallContext& context) override EXCLUDES(mutex_);
   Status resolve_directory(const std::filesystem::path& path, const CallContext& context) override EXCLUDES(mutex_);

@@ -52,6 +52,11 @@ int refresh_size(const char* path) {
   return 0;
 }
 
+// This changes nothing, but sends a SETATTR, whose reply the kernel always applies, under the inode lock.
+int replace_size(const char* path) {
+  return chown(path, static_cast<uid_t>(-1), static_cast<gid_t>(-1)) == 0 ? 0 : errno;
+}
+
 // A write fault holds the lock of its page until the page is dirty, and mapping a cached page needs that lock.
 int wait_for_write_faults(std::span<char> mapping, std::span<unsigned char> buffer) {
   const auto page_size = static_cast<size_t>(getpagesize());
@@ -150,6 +155,8 @@ void run_barrier_operation(const BarrierRequest& request, void (&send_reply)(con
       return send_reply(request, resolve_directory(request.path));
     case BarrierOperation::kRefreshSize:
       return send_reply(request, refresh_size(request.path));
+    case BarrierOperation::kReplaceSize:
+      return send_reply(request, replace_size(request.path));
     case BarrierOperation::kRefreshSizeAfterWrite:
       set_attribute(request.path, "");  // The mount refuses it, once the kernel has the inode lock.
       return send_reply(request, refresh_size(request.path));

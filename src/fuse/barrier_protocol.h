@@ -34,6 +34,7 @@ enum class BarrierOperation : uint8_t {
   kRefreshSizeAfterWrite,
   kWriteBackFaultingPages,
   kResolveDirectory,
+  kReplaceSize,
 };
 
 struct BarrierCommand {

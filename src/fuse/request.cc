@@ -36,10 +36,11 @@ vfs::Caller get_caller(fuse_req_t request, const fuse_file_info* info) {
 
 fuse_entry_param encode_entry(fuse_req_t request, const vfs::InodeDescription& description) {
   struct stat attributes = description.attributes;
-  if (const std::optional<uint64_t> previous_size = description.size_before_extension) {
+  if (const auto previous_size = description.size_before_extension; previous_size || description.is_withheld) {
     Server& server = *static_cast<Server*>(fuse_req_userdata(request));
     const vfs::KernelInodePointer node = server.filesystem.get_inodes().get_node(description.id);
-    if (std::cmp_greater(attributes.st_size, *previous_size) && !wait_for_extension(*node, *previous_size)) {
+    if (previous_size && std::cmp_greater(attributes.st_size, *previous_size) &&
+        !wait_for_extension(*node, *previous_size)) {
       attributes.st_size = static_cast<off_t>(*previous_size);
     }
     server.notifier.invalidate_attributes(*node);  // The kernel ignores attributes whose request predates this.

@@ -76,6 +76,13 @@ class WriteBarrier {
   // fails if the mount's user may not read the file.
   virtual Status write_back_pages(KernelInodeId id, const CallContext& context) = 0;
 
+  // Gives the kernel the size of the open inode `id` under its inode lock, so after the reply to any earlier SETATTR,
+  // and truncates the pages beyond it. No other reply can make the kernel ignore it. The caller is restricted as above.
+  // It fails on a read-only mount, and for another user's set-ID file.
+  virtual Status replace_size(KernelInodeId id, const CallContext& context) {
+    return run_between_writes(id, [] {}, context);
+  }
+
   // The calls below drop no page. The first lookup of an inode by any call of this class waits for the kernel's lock
   // of the root directory. This starts that lookup, and never blocks.
   virtual void start_lookup(KernelInodeId id) = 0;

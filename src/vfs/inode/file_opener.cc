@@ -66,6 +66,7 @@ Result<OpenedNode> FileOpener::open_node(const KernelInodePointer& node, CacheGe
   const Status status = refresh_kernel_cache(*node, is_open_for_writing(open_flags), make_context(caller));
   if (status) return opened;
   inodes_.remove_reference(*node);
+  if (has_error_code(status, ErrorCode::kStale)) lookups_.add_retry(caller.thread_id, node->get_id());
   return std::unexpected(status.error());
 }
 
@@ -81,6 +82,7 @@ Result<OpenedNode> FileOpener::open_created_node(const KernelInodePointer& node,
   opened.pending_open.try_join_generation(std::nullopt, is_open_for_writing(open_flags));
   const bool is_pinned = created.pin && created.inode.id == inodes_.get_inode(*node).id;
   if (!is_pinned || !inodes_.open_node(node, created, {}, create_file_)) TRY(open_head(node, make_context(caller)));
+  node->is_size_change_pending_ = false;
   if (is_open_for_writing(open_flags)) record_writer(*node, caller, /*is_after_removal=*/false);
   inodes_.get_names().record_open(*node, name, get_name_use(open_flags), /*replacement_id=*/std::nullopt);
   return opened;
@@ -97,7 +99,11 @@ Result<bool> FileOpener::try_move_to_head(const KernelInodePointer& node, const 
   const metadata::PinnedInode head = TRY(session_.pin_head(inodes_.get_inode(*node).id, {}, context));
   auto ownership = TRY(node->refresh_mutex_.lock(context));
   const TimedMutexLock refresh_lock(node->refresh_mutex_, std::move(ownership));
-  if (!inodes_.try_replace_base(node, head, keeps_revision, create_file_)) return false;
+  const bool was_size_change_pending = node->is_size_change_pending_.exchange(true);
+  if (!inodes_.try_replace_base(node, head, keeps_revision, create_file_)) {
+    node->is_size_change_pending_ = was_size_change_pending;
+    return false;
+  }
   replace_pages_and_size(*node, /*is_for_writing=*/true, context);
   return true;
 }
@@ -251,16 +257,23 @@ Status FileOpener::refresh_kernel_cache(KernelInode& node, bool is_for_writing, 
   if (!node.has_stale_kernel_cache_) return {};
   auto ownership = TRY(node.refresh_mutex_.lock(context));
   const TimedMutexLock refresh_lock(node.refresh_mutex_, std::move(ownership));
-  if (node.has_stale_kernel_cache_) replace_pages_and_size(node, is_for_writing, context);
-  return {};
+  if (!node.has_stale_kernel_cache_) return {};
+  const bool was_size_withheld = node.should_withhold_attributes();
+  if (replace_pages_and_size(node, is_for_writing, context) || !was_size_withheld) return {};
+  // The kernel repeats the open, whose lookup now gives it the size.
+  return make_error(ErrorCode::kStale, "the barrier helper could not change the size of node {}", node.get_id());
 }
 
-// The invalidation makes the kernel ignore the replies that are in flight with the old size. It does not correct the
-// size that O_APPEND uses, but the lookup by which the barrier reaches the node does.
-void FileOpener::replace_pages_and_size(KernelInode& node, bool is_for_writing, const CallContext& context) {
+// The invalidation makes the kernel ignore the replies that are in flight with the old size, except for that of a
+// SETATTR. It does not correct the size that O_APPEND uses.
+bool FileOpener::replace_pages_and_size(KernelInode& node, bool is_for_writing, const CallContext& context) {
   kernel_cache_.invalidate_pages(node, kWholeFile);
-  if (!barrier_.run_between_writes(node.get_id(), [] {}, context) && is_for_writing) node.mark_kernel_size_unknown();
+  const bool is_replaced = barrier_.replace_size(node.get_id(), context).has_value();
+  node.is_size_change_pending_ = false;
+  if (!is_replaced && is_for_writing) node.mark_kernel_size_unknown();
+  const bool has_new_size = is_replaced || barrier_.refresh_size(node.get_id(), context);
   node.has_stale_kernel_cache_ = false;
+  return has_new_size;
 }
 
 }  // namespace sparsefs::vfs

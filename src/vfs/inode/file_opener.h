@@ -54,7 +54,8 @@ class FileOpener {
 
   void wait_for_pending_release(KernelInode& node, const CallContext& context);
   Status refresh_kernel_cache(KernelInode& node, bool is_for_writing, const CallContext& context);
-  void replace_pages_and_size(KernelInode& node, bool is_for_writing, const CallContext& context);
+  // Returns false if the kernel may still have its previous size.
+  bool replace_pages_and_size(KernelInode& node, bool is_for_writing, const CallContext& context);
 
   const Options& options_;
   const ContextFactory& contexts_;

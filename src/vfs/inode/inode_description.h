@@ -13,6 +13,7 @@ struct InodeDescription {
   SteadyClock::duration cache_timeout{};  // How long the kernel may keep the attributes. It keeps no name.
   // Set during an extending write. The kernel's size may differ, so the kernel must not apply `attributes`.
   std::optional<uint64_t> size_before_extension;
+  bool is_withheld = false;  // See KernelInode::should_withhold_attributes().
 };
 
 // The st_ino of an inode in a snapshot, which is the same on every host.

@@ -26,6 +26,9 @@ InodeDescription InodeTableState::make_description(KernelInode& node) {
   if (const std::optional<uint64_t> previous_size = node.get_size_before_extension()) {
     return {.id = node.get_current_id(), .attributes = attributes, .size_before_extension = previous_size};
   }
+  if (node.should_withhold_attributes()) {
+    return {.id = node.get_current_id(), .attributes = attributes, .is_withheld = true};
+  }
   if (node.get_tail_readers().needs_announcements()) return {node.get_current_id(), attributes};
   // The kernel applies the reply to a waiter's O_TRUNC even if an invalidation of the link count has overtaken it.
   if (state.open.has_lock_requests && attributes.st_size == 0) return {node.get_current_id(), attributes};

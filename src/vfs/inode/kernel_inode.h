@@ -159,6 +159,12 @@ class KernelInode {
   void mark_kernel_size_unknown() { has_unknown_kernel_size_ = true; }
   // Makes the next open replace the kernel's pages and size.
   void mark_kernel_cache_stale() { has_stale_kernel_cache_ = true; }
+  // A reply that changes the kernel's size makes its caller truncate the page cache with no lock, possibly after a
+  // later job has stored to a mapping. So the size of another revision reaches the kernel only through FileOpener, and
+  // the kernel must ignore other replies until then, unless it needs them to check permissions.
+  bool should_withhold_attributes() const { return is_size_change_pending_ && has_current_kernel_permissions_; }
+  // Call before describing the node in a reply that the kernel always applies.
+  void mark_kernel_permissions_current() { has_current_kernel_permissions_ = true; }
   // The previous size, from before an extending direct write is applied until the kernel has the new size. The kernel's
   // inode lock permits one such write at a time.
   std::optional<uint64_t> get_size_before_extension() const {
@@ -195,6 +201,8 @@ class KernelInode {
   std::atomic<uint64_t> size_before_extension_ = kNoExtension;
   // The kernel's pages and size may be those of another revision. FileOpener clears it under `refresh_mutex_`.
   std::atomic<bool> has_stale_kernel_cache_ = false;
+  std::atomic<bool> is_size_change_pending_ = false;
+  std::atomic<bool> has_current_kernel_permissions_ = false;  // The mode, the owner, the group and the link count.
   TimedMutex refresh_mutex_;
   InodeState state_;  // Guarded by the mutex of InodeTable.
 };

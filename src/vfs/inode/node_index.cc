@@ -38,6 +38,7 @@ KernelInodePointer NodeIndex::create_node(KernelInodeKind kind, const Inode& ino
   auto node = std::make_shared<KernelInode>(next_node_id_++, kind);
   access_state(*node).inode = inode;
   node->has_set_id_bits_ = (inode.mode & (S_ISUID | S_ISGID)) != 0;
+  node->mark_kernel_permissions_current();
   nodes_[node->get_id()] = node;
   return node;
 }
@@ -103,11 +104,15 @@ void NodeIndex::update_inode(KernelInode& node, const Inode& inode, SteadyClock:
     state.inode.mtime = previous.mtime;
   } else if (has_newer_head) {
     node.has_stale_kernel_cache_ = true;
+    if (inode.head.revision.size != previous.head.revision.size) node.is_size_change_pending_ = true;
     // An open that follows this fetch must not join one that pinned an earlier head.
     if (has_open_visibility(inode.policy))
       state.min_base_order = std::max(state.min_base_order, inode.head.get_order());
   } else {
     state.inode.head.is_synced |= previous.head.is_synced;
+  }
+  if (state.inode.get_permissions() != previous.get_permissions() || state.inode.link_count != previous.link_count) {
+    node.has_current_kernel_permissions_ = false;
   }
   state.fetch_time = std::max(state.fetch_time, fetch_time);
   node.has_set_id_bits_ = (state.inode.mode & (S_ISUID | S_ISGID)) != 0;

@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import fcntl
 import mmap
 import os
 import random
@@ -300,3 +301,102 @@ def test_appends_beside_stores_to_the_last_page_keep_their_bytes(testbed):
         os.write(file.descriptor, b"row\n")
     file.fsync()
     testbed.assert_head(header + b"row\n" * row_count)
+
+
+def repeat_attribute_call(connection, path, call_name):
+    use_shared_cpu(niceness=19)
+    while True:
+        getattr(path, call_name)()
+        time.sleep(0.002)
+
+
+def test_locked_appends_beside_preempted_utime_calls_keep_every_row(testbed):
+    (testbed.local / "model").touch()
+    logs = [testbed.open_file(host / "model", os.O_WRONLY | os.O_APPEND) for host in (testbed.local, testbed.remote)]
+    testbed.start_process(load_shared_cpu)
+    testbed.start_process(repeat_attribute_call, logs[0].path, "touch")
+    rows = []
+    deadline = time.monotonic() + RACE_SECONDS
+    while time.monotonic() < deadline:
+        descriptor = logs[len(rows) % 2].descriptor
+        rows.append(b"%31d\n" % len(rows))
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        os.write(descriptor, rows[-1])
+        os.fsync(descriptor)
+        fcntl.flock(descriptor, fcntl.LOCK_UN)
+    testbed.assert_head(b"".join(rows))
+
+
+def get_kernel_size(descriptor):
+    """The size that the kernel has cached, which statx() returns with no request."""
+    attributes = ctypes.create_string_buffer(256)
+    check_libc_result(libc.statx(descriptor, b"", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, attributes))
+    return ctypes.c_uint64.from_buffer(attributes, 40).value
+
+
+@pytest.mark.parametrize(
+    "mode",
+    [
+        pytest.param(0o644, id="same mode"),
+        pytest.param(
+            0o600,
+            id="other mode",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kernel must get the new mode"),
+        ),
+    ],
+)
+def test_stat_leaves_the_truncation_for_a_remote_revision_to_the_next_open(testbed, mode):
+    """The caller of stat() would truncate the page cache with no lock, possibly after the next job's stores."""
+    path = testbed.local / "model"
+    path.write_bytes(bytes(MIB))
+    path.chmod(0o644)
+    observer = testbed.open_file(path, os.O_PATH)
+    (testbed.remote / "model").chmod(mode)
+    (testbed.remote / "model").write_bytes(b"reset")
+    wait_until(lambda: path.stat().st_size == len(b"reset"), "the new size")
+    assert get_kernel_size(observer.descriptor) == MIB
+    assert count_sent_bytes(testbed.open_file(path, os.O_RDONLY).descriptor) == len(b"reset")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs another user")
+def test_remote_revision_does_not_hide_a_later_chmod(testbed):
+    path = testbed.local / "model"
+    path.write_bytes(bytes(MIB))
+    (testbed.remote / "model").write_bytes(b"reset")
+    wait_until(lambda: path.stat().st_size == len(b"reset"), "the new size")
+    other_user = Job(testbed).run_statements("os.setuid(12345)")
+    for mode, expected in [(0o600, errno.EACCES), (0o644, 0), (0o600, errno.EACCES)]:
+        (testbed.remote / "model").chmod(mode)
+        wait_until(lambda mode=mode: path.stat().st_mode & 0o777 == mode, "the new mode")
+        other_user.run_statements(f"result = 0 if os.access(path, os.R_OK) else {errno.EACCES}", expected=expected)
+
+
+@requires_shared_mappings
+def test_save_after_a_smaller_remote_revision_keeps_its_stores_beside_preempted_stat_calls(testbed):
+    path, size = testbed.local / "model", 32 * MIB
+    path.touch()
+    testbed.start_process(load_shared_cpu)
+    testbed.start_process(repeat_attribute_call, path, "stat")
+    deadline = time.monotonic() + 2 * RACE_SECONDS
+    while time.monotonic() < deadline:
+        (testbed.remote / "model").write_bytes(b"reset")
+        time.sleep(random.uniform(0, 1.1))  # The attributes expire after 1 s.
+        with path.open("w+b", buffering=0) as file:
+            file.truncate(size)
+            with mmap.mmap(file.fileno(), size) as mapping:
+                for offset in reversed(range(0, size, MIB)):
+                    mapping[offset : offset + MIB] = b"S" * MIB
+                time.sleep(0.3)
+                mapping.flush()
+        testbed.assert_head(b"S" * size)
+
+
+def test_open_of_a_set_id_file_after_a_remote_revision_changes_no_attribute(testbed):
+    path, remote_path = testbed.local / "model", testbed.remote / "model"
+    path.write_bytes(bytes(MIB))
+    path.chmod(0o6755)
+    remote_path.write_bytes(b"reset")
+    expected = remote_path.stat()
+    assert count_sent_bytes(testbed.open_file(path, os.O_RDONLY).descriptor) == len(b"reset")
+    actual = (testbed.cold / "model").stat()
+    assert (actual.st_mode, actual.st_ctime_ns) == (expected.st_mode, expected.st_ctime_ns)

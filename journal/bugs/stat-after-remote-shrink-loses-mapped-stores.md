@@ -1,0 +1,26 @@
+# A `stat` after another host's commit made a mapped save lose its stores
+
+**Found by** a model that tested 0.4.0 before its release. The fix of [a related fault](stat-during-growth-loses-mapped-stores.md) had predicted it from the kernel's source.
+
+**Symptom.** Another host committed a smaller revision. A monitor's `stat` was preempted while a job saved the file through a mapping. Every call
+succeeded, and 2 to 12 of 32 MiB were zeros, in 5 of 17 saves.
+
+**Cause.** The reply changed the kernel's size, so the monitor's thread truncated the page cache, with no lock. It resumed after the job's stores.
+
+**Fix.** While the size of a closed file differs from the kernel's, each reply follows an invalidation, so the kernel gives it to the caller and does not apply it.
+The next open has the helper call `chown(-1, -1)`. The kernel always applies the reply to that SETATTR, under the inode lock, and before the open returns. A lock
+call that moves to the head does the same. If the helper fails, the open is repeated with a lookup that is applied.
+
+| Rejected | Why |
+|---|---|
+| A new kernel inode for each new size | The kernel repeats an open only once, so a log that another host appends to would give `ESTALE`. It also detaches a mount on the file |
+| The helper's lookup, as before | Each ignored reply makes the kernel ignore the helper's too |
+| Dropping the pages before the reply | It only shortens the race |
+
+**Cost.** Until that open, each `stat` and permission check of the file is a request to the mount, and the open takes one more. Neither was timed.
+
+**Still open** if the mode, the owner or the link count has changed too since the kernel last got them. It checks permissions on its cached attributes, so
+it must apply that reply. By reading, the size that a discard restores under an open reader can also reach the kernel through a `stat`; that was not reproduced.
+
+**Tests.** `test_save_after_a_smaller_remote_revision_keeps_its_stores_beside_preempted_stat_calls`, `test_remote_revision_does_not_hide_a_later_chmod`, and
+`test_stat_leaves_the_truncation_for_a_remote_revision_to_the_next_open`, whose `other mode` case is an expected failure.
