@@ -211,7 +211,10 @@ void ClosedFilePublisher::move_open_file(const metadata::PinnedInode& head) {
   const Deadline deadline = make_deadline(environment_.options.resolution_timeout);
   for (InodeState state; (state = inodes_.get_state(*node)).open.file; std::this_thread::sleep_for(kOpenPollInterval)) {
     if (state.inode.head.get_order() >= head.inode.head.get_order()) break;
-    if (inodes_.try_replace_base(node, head, keeps_revision, create_file)) break;
+    if (inodes_.try_replace_base(node, head, keeps_revision, create_file)) {
+      raise_kernel_size(*node, head.inode.head.revision.size);
+      break;
+    }
     // Otherwise an open is pending.
     if (state.open.file->get_state().is_dirty || SteadyClock::now() >= deadline) {
       state.open.file->refuse_commits({ErrorCode::kStale, "an earlier save of the file was published after its open"});
@@ -219,6 +222,19 @@ void ClosedFilePublisher::move_open_file(const metadata::PinnedInode& head) {
     }
   }
   services_.kernel_cache.invalidate_attributes(*node);
+}
+
+// An invalidation leaves the kernel's size, which sendfile(), page faults and RWF_APPEND use without a request. The
+// helper's lookup would wait for the lock of the root directory, which a rename may hold.
+void ClosedFilePublisher::raise_kernel_size(KernelInode& node, uint64_t size) {
+  const auto file = inodes_.get_file(node);
+  if (!file || size == 0) return;
+  const Result<Buffer> last_byte = file->read({size - 1, 1}, environment_.contexts.get_stop_token());
+  if (last_byte && !last_byte->empty()) {
+    services_.kernel_cache.raise_size(node, size, last_byte->span().front());
+  } else {
+    services_.barrier.start_lookup(node.get_id());
+  }
 }
 
 // The error for another host's first save lasts, because the head is no version of the file. Any other is given once.

@@ -400,3 +400,18 @@ def test_open_of_a_set_id_file_after_a_remote_revision_changes_no_attribute(test
     assert count_sent_bytes(testbed.open_file(path, os.O_RDONLY).descriptor) == len(b"reset")
     actual = (testbed.cold / "model").stat()
     assert (actual.st_mode, actual.st_ctime_ns) == (expected.st_mode, expected.st_ctime_ns)
+
+
+@pytest.mark.parametrize("call_name", ["fsync", "rename"])
+def test_open_reader_gets_the_size_of_a_published_draft(testbed, call_name):
+    testbed.cluster.run("policy", "set", testbed.local / "", "commit=fsync")
+    path = testbed.local / "model"
+    path.write_bytes(LINE * 100)
+    wait_until(lambda: path.stat().st_size == 0, "the discard")
+    reader = testbed.open_file(path, os.O_RDONLY)
+    if call_name == "fsync":
+        reader.fsync()
+    else:
+        path.rename(path.with_name("renamed"))
+    assert count_sent_bytes(reader.descriptor) == len(LINE) * 100
+    assert os.pread(reader.descriptor, MIB, 0) == LINE * 100
