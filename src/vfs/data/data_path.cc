@@ -204,8 +204,9 @@ Status DataPath::allocate_range(FileHandle& handle, ByteRange range, int mode, c
   }
   handle.mark_accessed();
   const overlay::FileState state = handle.get_file()->get_state();
-  // No space is reserved, so such a call changes nothing, and must not make its process a writer.
-  if (mode == FALLOC_FL_KEEP_SIZE || (mode == 0 && range.end() <= std::min(state.size, state.committed_size))) {
+  // No space is reserved, and none lies beyond the size. So such a call must not make its process a writer.
+  if (mode == FALLOC_FL_KEEP_SIZE || ((mode & FALLOC_FL_KEEP_SIZE) != 0 && range.offset >= state.size) ||
+      (mode == 0 && range.end() <= std::min(state.size, state.committed_size))) {
     return handle.check_usable();
   }
   TRY(handle.get_flush_controller().begin_change(handle, caller));

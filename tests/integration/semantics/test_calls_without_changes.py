@@ -6,7 +6,14 @@ import signal
 
 import pytest
 
-from support.file_model import MAPPING_OPEN_FLAGS, Mapping
+from support.file_model import (
+    FALLOC_FL_KEEP_SIZE,
+    FALLOC_FL_PUNCH_HOLE,
+    MAPPING_OPEN_FLAGS,
+    Mapping,
+    check_libc_result,
+    libc,
+)
 from support.jobs import publish_synced_file
 
 
@@ -92,3 +99,12 @@ def test_idle_holder_commits_an_edit_that_began_under_its_lock(testbed, is_mappe
     testbed.start_process(run_editor, testbed.local / "model", is_mapped).receive_message()
     fcntl.flock(holder.descriptor, fcntl.LOCK_UN)
     testbed.assert_head(b"half" + base[4:])
+
+
+def test_hole_punch_in_an_empty_file_leaves_no_unsynced_write(testbed):
+    testbed.cluster.run("policy", "set", testbed.local / "", "commit=fsync")
+    file = testbed.open_file(testbed.local / "tmp", os.O_WRONLY | os.O_CREAT)
+    check_libc_result(libc.fallocate(file.descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, 4096))
+    file.fsync()
+    (testbed.remote / "tmp").rename(testbed.remote / "model")
+    assert (testbed.cold / "model").read_bytes() == b""
