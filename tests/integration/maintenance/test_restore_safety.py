@@ -19,6 +19,7 @@ from support.cold_files import MIB, publish_file
 from support.etcd_members import Etcd, copy_disk, decode, encode, replace_disk, request_recovery, run_status
 from support.file_model import BackgroundCall, expect_errno
 from support.maintenance_support import assert_committed, collect_garbage, run_fsck
+from support.s3_fixtures import copy_prefix
 
 EPOCH_KEY = encode(b"sparsefs-epoch")
 STORE_NODES = ["store-0", "store-1", "store-2"]
@@ -220,11 +221,6 @@ def test_restore_with_a_wrong_prefix_keeps_the_backups(start_s3_cluster, minio, 
     cluster.run_with_config("metadata", "claim-bucket")
     backup_ids.add(take_backup(cluster))
     assert {backup["id"] for backup in list_backups(cluster, "--from-store")} == backup_ids
-
-
-def copy_prefix(minio, source, target):
-    for key in minio.list_objects(f"{source}/"):
-        minio.send_request("PUT", target + key.removeprefix(source), minio.send_request("GET", key))
 
 
 def test_restore_from_an_outdated_copy_of_the_prefix_keeps_the_backups(start_s3_cluster, minio, prefix, tmp_path):
