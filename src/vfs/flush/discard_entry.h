@@ -29,7 +29,7 @@ struct DiscardEntry {
   SteadyClock::time_point discard_time;    // Of the last discard. Not kept over a restart, like those below.
   bool is_reported_by_unlock = false;
   bool is_reported_by_utime = false;
-  // Of an unsynced close whose closer is watched: the file's size, and the ranges that it changed, or none if unknown.
+  // Of the unsynced closes whose closers are watched: the largest size, and the changed ranges, or none if unknown.
   std::optional<uint64_t> closed_size;
   std::vector<ByteRange> closed_ranges;
 };

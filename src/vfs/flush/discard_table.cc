@@ -10,12 +10,28 @@ namespace sparsefs::vfs {
 namespace {
 
 constexpr size_t kMaxWatchedCloserCount = 256;  // Each may hold a descriptor.
+constexpr size_t kMaxClosedRangeCount = 64;     // Of DiscardEntry::closed_ranges.
 
 DiscardFacts get_caller_facts(const DiscardEntry& entry, ProcessId process_id) {
   DiscardFacts facts = entry.facts;
   facts.caller_started_after_death = !entry.survivors.contains(process_id);
   facts.caller_has_seen_failure = entry.informed_processes.contains(process_id);
   return facts;
+}
+
+// Sets the closed changes of `later` to those that a save must overwrite to replace the changes of both entries.
+void merge_closed_changes(const DiscardEntry& earlier, DiscardEntry& later) {
+  const auto has_unknown_changes = [](const DiscardEntry& entry) {
+    return entry.facts.applies_to_later_processes && !entry.closed_size;
+  };
+  if (has_unknown_changes(earlier) || has_unknown_changes(later)) return later.closed_size.reset();
+  if (!earlier.closed_size) return;
+  const bool are_ranges_known = !earlier.closed_ranges.empty() && (!later.closed_size || !later.closed_ranges.empty());
+  later.closed_size = std::max(*earlier.closed_size, later.closed_size.value_or(0));
+  for (const ByteRange range : earlier.closed_ranges) {
+    if (!std::ranges::contains(later.closed_ranges, range)) later.closed_ranges.push_back(range);
+  }
+  if (!are_ranges_known || later.closed_ranges.size() > kMaxClosedRangeCount) later.closed_ranges.clear();
 }
 
 // The result applies to each call that either entry applies to.
@@ -25,8 +41,7 @@ DiscardEntry merge_entries(const DiscardEntry& earlier, DiscardEntry later) {
   later.death_time = std::max(later.death_time, earlier.death_time);
   later.survivors = earlier.survivors;
   later.ranges_after_sync.clear();
-  const bool is_repetition = earlier.closed_size == later.closed_size && earlier.closed_ranges == later.closed_ranges;
-  if (!is_repetition && (earlier.closed_size || earlier.facts.applies_to_later_processes)) later.closed_size.reset();
+  merge_closed_changes(earlier, later);
   later.facts = merge_discard_facts(earlier.facts, later.facts);
   return later;
 }
@@ -83,21 +98,29 @@ DiscardTable::DraftCallback DiscardTable::record_discard(InodeId inode_id, Disca
 
 void DiscardTable::watch_closer(InodeId inode_id, std::shared_ptr<const ExitWatch> closer) {
   MutexLock lock(mutex_);
-  if (!entries_.contains(inode_id) || (closers_.contains(inode_id) && closers_.at(inode_id) == closer)) return;
-  classify_closer(inode_id);
-  if (closers_.size() == kMaxWatchedCloserCount) {
-    const auto get_close_number = [&](const auto& other)
-                                      REQUIRES(mutex_) { return entries_.at(other.first).close_number; };
-    classify_closer(std::ranges::min_element(closers_, {}, get_close_number)->first);
+  if (!entries_.contains(inode_id)) return;
+  std::set<std::shared_ptr<const ExitWatch>> watches{std::move(closer)};
+  // An earlier closer that still runs may be the shell of a later command.
+  std::ranges::copy_if(list_closers(inode_id), std::inserter(watches, watches.end()),
+                       [](const auto& watch) { return !watch->has_ended(); });
+  classify_closers(inode_id);
+  for (const auto& watch : watches) {
+    if (closers_.size() == kMaxWatchedCloserCount) {
+      const auto get_close_number = [&](const auto& other)
+                                        REQUIRES(mutex_) { return entries_.at(other.first).close_number; };
+      classify_closers(std::ranges::min_element(closers_, {}, get_close_number)->first);
+    }
+    closers_.emplace(inode_id, watch);
   }
-  closers_[inode_id] = std::move(closer);
 }
 
 void DiscardTable::forget_closers(InodeId inode_id) {
   MutexLock lock(mutex_);
   closers_.erase(inode_id);
-  if (entries_.contains(inode_id) && std::exchange(entries_.at(inode_id).facts.applies_to_later_processes, false))
-    store_record(inode_id);
+  const auto found = entries_.find(inode_id);
+  if (found == entries_.end()) return;
+  found->second.closed_size.reset();
+  if (std::exchange(found->second.facts.applies_to_later_processes, false)) store_record(inode_id);
 }
 
 void DiscardTable::record_failed_utime(InodeId inode_id) {
@@ -221,7 +244,7 @@ Status DiscardTable::take_error(InodeId inode_id, ThreadId thread_id) {
   record_writer(inode_id, process_id);
   const bool is_next_command = is_descendant_of_closer(inode_id, thread_id);
   MutexLock lock(mutex_);
-  classify_closer(inode_id);
+  classify_closers(inode_id);
   const auto found = entries_.find(inode_id);
   if (found == entries_.end()) return {};
   if (!is_next_command && !must_report_discard(get_caller_facts(found->second, process_id))) return {};
@@ -276,20 +299,31 @@ void DiscardTable::erase_entry(InodeId inode_id) {
   if (entries_.erase(inode_id) > 0) store_record(inode_id);
 }
 
-void DiscardTable::classify_closer(InodeId inode_id) {
-  const auto closer = closers_.extract(inode_id);
-  if (!closer || !closer.mapped()->has_exited_successfully()) return;
+std::vector<std::shared_ptr<const ExitWatch>> DiscardTable::list_closers(InodeId inode_id) {
+  std::vector<std::shared_ptr<const ExitWatch>> closers;
+  for (auto [closer, end] = closers_.equal_range(inode_id); closer != end; ++closer) closers.push_back(closer->second);
+  return closers;
+}
+
+void DiscardTable::classify_closers(InodeId inode_id) {
+  const bool has_finished_closer = std::ranges::any_of(list_closers(inode_id), &ExitWatch::has_exited_successfully);
+  closers_.erase(inode_id);
+  if (!has_finished_closer) return;
   entries_.at(inode_id).facts.applies_to_later_processes = true;
   store_record(inode_id);
 }
 
 // A running process has one watch.
 bool DiscardTable::is_descendant_of_closer(InodeId inode_id, ThreadId thread_id) {
-  std::shared_ptr<const ExitWatch> closer;
-  if (MutexLock lock(mutex_); closers_.contains(inode_id)) closer = closers_.at(inode_id);
-  if (!closer || closer->has_ended()) return false;
-  return std::ranges::any_of(list_process_and_ancestors(processes_, thread_id),
-                             [&](ProcessId process_id) { return processes_.watch_exit(process_id) == closer; });
+  std::vector<std::shared_ptr<const ExitWatch>> closers;
+  {
+    MutexLock lock(mutex_);
+    closers = list_closers(inode_id);
+  }
+  if (std::ranges::all_of(closers, &ExitWatch::has_ended)) return false;
+  return std::ranges::any_of(list_process_and_ancestors(processes_, thread_id), [&](ProcessId process_id) {
+    return std::ranges::contains(closers, processes_.watch_exit(process_id));
+  });
 }
 
 bool DiscardTable::has_entry(InodeId inode_id) {

@@ -74,8 +74,9 @@ class DiscardTable {
 
   void add_entry(InodeId inode_id, DiscardEntry entry) REQUIRES(mutex_);
   void erase_entry(InodeId inode_id) REQUIRES(mutex_);
-  // Ends the watch of watch_closer(), if any, and stores its result in the entry.
-  void classify_closer(InodeId inode_id) REQUIRES(mutex_);
+  std::vector<std::shared_ptr<const ExitWatch>> list_closers(InodeId inode_id) REQUIRES(mutex_);
+  // Ends the watches of watch_closer(), if any, and stores their result in the entry.
+  void classify_closers(InodeId inode_id) REQUIRES(mutex_);
   bool is_descendant_of_closer(InodeId inode_id, ThreadId thread_id) EXCLUDES(mutex_);
   bool has_entry(InodeId inode_id) EXCLUDES(mutex_);
   // Applies `update` to the file's entry, if any. It returns whether it has changed a stored member.
@@ -92,7 +93,7 @@ class DiscardTable {
   uint64_t unsynced_close_count_ GUARDED_BY(mutex_) = 0;  // The last `close_number`.
   std::map<InodeId, DirtyFile> dirty_files_ GUARDED_BY(mutex_);
   // Each key of these two has an entry.
-  std::map<InodeId, std::shared_ptr<const ExitWatch>> closers_ GUARDED_BY(mutex_);
+  std::multimap<InodeId, std::shared_ptr<const ExitWatch>> closers_ GUARDED_BY(mutex_);
   std::map<InodeId, metadata::EntryName> unchecked_names_ GUARDED_BY(mutex_);
   DiscardLog log_ GUARDED_BY(mutex_);
 };

@@ -329,13 +329,34 @@ def test_fsync_of_a_command_reports_the_edit_of_its_running_shell(testbed):
     testbed.assert_head(b"00", "run/tmp")
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a third discard forgets the size that the first had")
 def test_fsync_after_three_unsynced_closes_includes_the_first_or_fails(testbed):
     """The closes race with the releases that make them separate discards."""
     save_synced_file(testbed.local, b"00")
     script = "printf row >> tmp; printf B 1<> tmp; printf B 1<> tmp; printf D | dd of=tmp conv=notrunc,fsync"
     if subprocess.run(["sh", "-c", script], cwd=testbed.local / "run", check=False).returncode == 0:
         testbed.assert_head(b"D0row", "run/tmp")
+
+
+def run_edits(testbed, *commands):
+    """Runs the commands in one shell, with a discard after each, and returns the exit status of the last."""
+    save_synced_file(testbed.local, b"00")
+    script = "; cat tmp > /dev/null; ".join(commands)
+    return subprocess.run(["sh", "-c", f"{script}; exit $?"], cwd=testbed.local / "run", check=False).returncode
+
+
+@pytest.mark.parametrize(
+    "edits",
+    [["printf B 1<> tmp"] * 2, ["sh -c 'printf B 1<> tmp; exit 1'"]],
+    ids=["two edits", "failed command"],
+)
+def test_later_unsynced_closes_do_not_hide_the_row_of_a_shell(testbed, edits):
+    assert run_edits(testbed, "printf row >> tmp", *edits, "printf D | dd of=tmp conv=notrunc,fsync") != 0
+    testbed.assert_head(b"00", "run/tmp")
+
+
+def test_save_that_overwrites_several_unsynced_edits_gets_no_error(testbed):
+    assert run_edits(testbed, "printf A 1<> tmp", "printf BB 1<> tmp", "printf DD | dd of=tmp conv=notrunc,fsync") == 0
+    testbed.assert_head(b"DD", "run/tmp")
 
 
 def test_concurrent_edits_get_no_error(testbed):
