@@ -26,7 +26,9 @@ Opens, renames and the release of its locks wait for that, for 10 s at most. The
 
 **Open.** That exit takes a second longer, and its commit follows it, so another host can still read the old head directly afterwards
 (`test_exit_by_another_thread_of_an_untraceable_job_commits`, an expected failure). The events of the threads that are already gone cannot decide earlier: a
-status of 0 may be that of a `pthread_exit` before a crash. Before Linux 6.15, a mount [without the connector](ring-writer-death-commits-half-edit.md) still makes the draft.
+status of 0 may be that of a `pthread_exit` before a crash. The flags and pending signals of the closing thread are also equal after another thread's
+`exit_group` and after `cgroup.kill`. A commit before the end would bring back the half edit, which is worse than a late revision. Other hosts
+could wait for a key instead, but every open would have to read it; that was not built. Before Linux 6.15, a mount [without the connector](ring-writer-death-commits-half-edit.md) still makes the draft.
 
 **Cost.** A sidecar, or a mount that serves other users without CAP_SYS_PTRACE, needs `commit=fsync` or
 `mount.allow_hidden_writers`. That setting brings this fault back, and those of `sidecar-*.md`. Each open reads one more

@@ -24,8 +24,8 @@ The `msync` of such a mapping has one more transaction, and a rename on another 
 
 ## What remains
 
-That writeback waits a second for etcd, and then goes on without the key and logs that. To fail it would lose the
-stores.
+That writeback [waits for etcd](slow-etcd-drops-unsynced-key.md) until `mount.io_timeout`, and then goes on without the key and logs that. To fail it
+would lose the stores.
 
 ## Test
 

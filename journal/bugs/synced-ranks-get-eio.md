@@ -9,12 +9,9 @@
 named the new head.
 
 **Fix.** A close announces only changes that may be its own, and none that were committed while it read the head. It first
-waits up to 1 s for this host's running flushes of the file. The first fix lacked that wait, and a model that tested it got the error in
+waits for this host's running flushes of the file. The first fix lacked that wait, and a model that tested it got the error in
 about 1% of the saves that close a duplicate.
 
-**Open.** A flush that outlasts the wait deletes the key of a later write, so another host's rename succeeds without it
-(`test_rename_on_another_host_reports_an_unsynced_close_during_a_slow_commit`, an expected failure). A model that reviewed the fix reproduced that.
-
-**Suspected,** and not reproduced: with `conflict=append` too, a moved append can still leave a false key.
+That wait first had a [limit of 1 s](slow-etcd-drops-unsynced-key.md).
 
 **Test.** `test_ranks_that_each_sync_their_edit_get_no_error`.

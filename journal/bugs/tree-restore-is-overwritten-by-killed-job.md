@@ -16,6 +16,6 @@ so that commit loses its base. Readers and living writers have none. It needs fo
 
 **Cost.** One etcd write for each background commit, and one query for each file of a restore.
 
-**Limit.** A host that cannot reach etcd within a second of the death stores no key.
+**Limit.** A host that [cannot reach etcd](slow-etcd-drops-unsynced-key.md) stores no key.
 
 **Test.** `test_restore_outlasts_the_background_commit_of_a_killed_job`.

@@ -43,6 +43,8 @@ class DeathTable {
   std::vector<Death> decide_deaths();
 
   bool has_unclassified_death() const;
+  // Whether a running flush that began before `epoch` has taken its cut.
+  bool has_cut_before(FlushGeneration epoch) const { return !cuts_.empty() && cuts_.begin()->first < epoch; }
   bool has_sync_cut(overlay::ChangeNumber last_change) const;
   // While either is true, only an fsync may commit the cut of `flush`.
   bool follows_undecided_death(FlushGeneration flush) const;

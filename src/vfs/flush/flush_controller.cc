@@ -183,10 +183,17 @@ Result<RunningChange> FlushController::begin_application(FileHandle& handle, con
 }
 
 Result<RunningChange> FlushController::begin_writeback(FileHandle& handle) {
+  RunningChange change = TRY(record_writeback(handle));  // First, so that restore_key_of_late_stores() sees it.
   const auto is_closed = [&](const WriterTable& writers) {
     return writers.has_handle(handle) && !writers.has_unclosed_process(handle);
   };
-  if (node_->get_commit_policy() == CommitPolicy::kFsync && query_writers(is_closed)) marker_.mark_late_stores();
+  if (node_->get_commit_policy() == CommitPolicy::kFsync && query_writers(is_closed)) {
+    marker_.mark_late_stores([this] { return !list_dying_writers(/*includes_logs=*/true).empty(); });
+  }
+  return change;
+}
+
+Result<RunningChange> FlushController::record_writeback(FileHandle& handle) {
   MutexLock lock(mutex_);
   TRY(handle.check_usable());
   if (is_stopped_) return make_stopped_error();
@@ -387,7 +394,10 @@ void FlushController::settle_failed_close(FileHandle& handle, const Closer& clos
     if (state_.get_phase() == ClosePhase::kAbandoned) return;
     request_discard();
   }
-  tasks_.wait_for_resolutions({make_deadline(options_.resolution_timeout)});
+  if (tasks_.wait_for_resolutions({make_deadline(options_.resolution_timeout)})) return;
+  // The resolution stores the key by which other hosts learn of the discard.
+  const CallContext context = shared_.environment.contexts.make_caller_context(closer.caller.stop_token);
+  tasks_.wait_for_resolutions(context.with_timeout(UnsyncedWriteMarker::kKeyTimeout));
 }
 
 FileHandlePointer FlushController::reference_held_handle(ProcessId process_id, bool includes_unseen_stores) {
@@ -613,7 +623,25 @@ Status FlushController::run_flush(Flush& flush, const Caller& caller, CutMode mo
   if (status) status = check_cut(flush, caller.stop_token);
   if (status) status = flush.file->commit_cut(flush.cut.value(), flush.kind, caller.stop_token);
   if (!status) spdlog::warn("flush of {} failed: {}", io_.describe_file(), status.error().message);
+  if (status && node_->get_commit_policy() == CommitPolicy::kFsync) restore_key_of_late_stores(caller);
   return convert_io_result(status);
+}
+
+void FlushController::restore_key_of_late_stores(const Caller& caller) {
+  const InodeState state = inodes_.get_state(*node_);
+  {
+    MutexLock lock(mutex_);
+    marker_.reset();
+    // A flush that has begun since the last writeback commits those stores.
+    if (writers_.get_last_writeback_epoch() != state_.get_epoch()) return;
+    if (running_change_count_ == 0 && !state.open.file->get_state().is_dirty) return;
+    // The close of such a handle announces them.
+    const auto is_open_and_mapped = [&](FileHandle* handle) REQUIRES(mutex_) {
+      return handle->is_mapped() && writers_.has_unclosed_process(*handle);
+    };
+    if (std::ranges::any_of(writers_.list_handles(), is_open_and_mapped)) return;
+  }
+  marker_.remark_late_stores(state, caller);
 }
 
 void FlushController::start_commit(overlay::Cut cut) {
@@ -947,7 +975,7 @@ Status FlushController::settle_failed_changes(std::optional<ThreadId> opener_id,
   return {};
 }
 
-Status FlushController::detect_unsynced_close(FirstSaveAction action) {
+Status FlushController::detect_unsynced_close(FirstSaveAction action, ThreadId opener_id) {
   if (node_->get_commit_policy() != CommitPolicy::kFsync) return {};
   wait_for_last_release();
   bool may_be_mapped = false;
@@ -972,23 +1000,34 @@ Status FlushController::detect_unsynced_close(FirstSaveAction action) {
   }
   if (!holder_ids) return {};
   const Result<bool> is_held = has_writable_holder(services_.processes, *holder_ids, get_inode_id(), may_be_mapped);
-  if (!is_held.value_or(false) && may_be_mapped && node_->get_page_cache().may_have_cached_pages() &&
+  if (is_held.value_or(false) || is_open_by_holding_job(opener_id, may_be_mapped)) return {};
+  if (may_be_mapped && node_->get_page_cache().may_have_cached_pages() &&
       has_active_mapping_inheritor(services_.processes, get_inode_id(),
                                    query_writers(std::mem_fn(&WriterTable::get_first_open_tick_count)))) {
     return {};
   }
-  // A launcher passes a log to its workers by a descriptor that survives exec, and may exit before them.
-  constexpr ProcessId kInitProcessId = 1;
-  const auto has_worker = [&](ProcessId id) {
-    return services_.processes.has_inheriting_descendant(id, get_inode_id());
-  };
-  if (!is_held.value_or(false) && is_log &&
-      (std::ranges::any_of(*holder_ids, has_worker) || has_worker(kInitProcessId))) {
+  // A launcher passes a log to its workers as an output stream, or by an appending descriptor that survives exec.
+  if (has_inheriting_worker(services_.processes, *holder_ids, get_inode_id(),
+                            is_log ? DescriptorFilter::kSurvivesExec : DescriptorFilter::kOutputStream)) {
     return {};
   }
   MutexLock lock(mutex_);
   if (list_holders() == holder_ids && !TRY(is_held)) state_.record_failure(ClosePhase::kUnsynced);
   return {};
+}
+
+bool FlushController::is_open_by_holding_job(ThreadId opener_id, bool may_be_mapped) {
+  ProcessInspector& processes = services_.processes;
+  const ProcessId process_id = processes.get_process_status(opener_id).id;
+  if (process_id == kUnknownProcess) return false;
+  if (has_writable_holder(processes, {process_id}, get_inode_id(), may_be_mapped).value_or(false)) return true;
+  const auto has_used_file = [&](const WriterTable& writers) {
+    return writers.list_possible_holders().value_or(std::set<ProcessId>()).contains(process_id);
+  };
+  if (!query_writers(has_used_file)) return false;
+  if (processes.has_inheriting_descendant(process_id, get_inode_id(), DescriptorFilter::kAll)) return true;
+  const uint64_t open_tick_count = query_writers(std::mem_fn(&WriterTable::get_first_open_tick_count));
+  return may_be_mapped && !processes.list_mapping_processes(get_inode_id(), open_tick_count).ids.empty();
 }
 
 void FlushController::settle_unsynced_close() {
@@ -1007,15 +1046,15 @@ void FlushController::request_discard() {
 }
 
 Status FlushController::announce_unsynced_close(const Closer& closer) {
-  const CallContext context{make_deadline(options_.resolution_timeout), Priority::kCommit, closer.caller.stop_token};
-  const auto wait_for_flushes = [&] {
+  // Each of those flushes ends after io_timeout without progress.
+  const auto wait_for_commits = [&] {
     MutexLock lock(mutex_);
-    while (state_.is_flushing() && closer.phase != ProcessPhase::kKilled && !context.is_expired()) {
+    const FlushGeneration epoch = state_.get_epoch();
+    while (deaths_.has_cut_before(epoch) && !closer.caller.stop_token.stop_requested()) {
       state_changed_.wait_until(mutex_, make_deadline(kStopPollInterval));
     }
   };
-  wait_for_flushes();  // Their commits delete the key, also if their cuts precede the closer's writes.
-  return marker_.mark_closed_file(closer.caller, closer.phase, wait_for_flushes);
+  return marker_.mark_closed_file(closer.caller, closer.phase, wait_for_commits);
 }
 
 Status FlushController::check_abandoned_changes(const Caller& caller) {

@@ -114,7 +114,7 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   }
   Status settle_failed_changes(std::optional<ThreadId> opener_id, const CallContext& context) EXCLUDES(mutex_);
   // With `commit=fsync`, records an unsynced close if only inheritors hold the changes. Fails if that is unknown.
-  Status detect_unsynced_close(FirstSaveAction action) EXCLUDES(mutex_);
+  Status detect_unsynced_close(FirstSaveAction action, ThreadId opener_id) EXCLUDES(mutex_);
   // Waits, for resolution_timeout at most, for the discard that the last close of a file with `commit=fsync` begins.
   void settle_unsynced_close() EXCLUDES(mutex_);
   // Must follow each truncation to 0, under the kernel's inode lock.
@@ -158,6 +158,7 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   void release_writable_handle(FileHandle& handle) REQUIRES(mutex_);
   // Returns the process of `caller`.
   Result<ProcessIdentity> record_change(FileHandle& handle, const Caller& caller, ChangeKind kind) EXCLUDES(mutex_);
+  Result<RunningChange> record_writeback(FileHandle& handle) EXCLUDES(mutex_);
   void record_first_write(FileHandle& handle) REQUIRES(mutex_);
   void end_running_change() REQUIRES(mutex_);
   // Tells `discards_` if no change is left that a crash could lose.
@@ -194,6 +195,9 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   bool try_commit_after_death(const Death& death, CutMode mode) REQUIRES(mutex_);
   // With `commit=fsync`, only RELEASE shows that a close was the last, and it may arrive after the closer's next call.
   void wait_for_last_release() EXCLUDES(mutex_);
+  // Whether the thread's writable open belongs to the job that has made the unsynced changes, and that job still holds
+  // the file: its process is an inheritor, or is an opener or a writer and has one. Such an open is no restart.
+  bool is_open_by_holding_job(ThreadId opener_id, bool may_be_mapped) EXCLUDES(mutex_);
   Status wait_for_classification(const std::stop_token& stop_token) REQUIRES(mutex_);
 
   Result<Flush> begin_flush(const FileHandle* handle, CommitKind kind, const Caller& caller) EXCLUDES(mutex_);
@@ -208,6 +212,8 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   Status check_cut(const Flush& flush, const std::stop_token& stop_token) EXCLUDES(mutex_);
   // Takes the cut first, unless `flush` has one.
   Status run_flush(Flush& flush, const Caller& caller, CutMode mode) EXCLUDES(mutex_);
+  // Must lie between a commit, which deletes the keys of unsynced writes, and its end_flush(), which permits a discard.
+  void restore_key_of_late_stores(const Caller& caller) EXCLUDES(mutex_);
   // These two commit in the background. See assign_cut() for `cut`.
   void start_commit(overlay::Cut cut) REQUIRES(mutex_);
   void continue_flush(Flush flush) REQUIRES(mutex_);

@@ -8,6 +8,16 @@
 namespace sparsefs::vfs {
 
 using metadata::CommitPolicy;
+using metadata::UnsyncedCause;
+
+namespace {
+
+void log_missing_key(InodeId inode_id, const Status& status) {
+  if (status) return;
+  spdlog::warn("other hosts do not know that inode {} has uncommitted writes: {}", inode_id, status.error().message);
+}
+
+}  // namespace
 
 std::string get_mount_name(const Services& services) {
   std::error_code error;
@@ -19,7 +29,7 @@ Status UnsyncedWriteMarker::mark_first_save(const Caller& caller) {
   if (node_.get_commit_policy() != CommitPolicy::kFsync || is_first_save_checked_) return {};
   const InodeState state = inodes_.get_state(node_);
   if (state.inode.head.revision.size == 0) {
-    TRY(put_key(state, /*is_closed=*/false,
+    TRY(put_key(state, state.inode.head.sequence, /*is_closed=*/false,
                 environment_.contexts.make_caller_context(caller.stop_token, Priority::kCommit)));
   }
   is_first_save_checked_ = true;
@@ -27,36 +37,74 @@ Status UnsyncedWriteMarker::mark_first_save(const Caller& caller) {
 }
 
 Status UnsyncedWriteMarker::mark_closed_file(const Caller& caller, ProcessPhase phase,
-                                             const std::function<void()>& wait_for_flushes) {
+                                             const std::function<void()>& wait_for_commits) {
+  const bool is_killed = phase == ProcessPhase::kKilled;
+  if (!is_killed) wait_for_commits();  // They delete the key, also if their cuts precede the closer's writes.
   const InodeState state = inodes_.get_state(node_);
   // Another host may have deleted the key of a first save by a truncation.
   const overlay::FileState file = state.open.file->get_state();
   if (!file.is_dirty || (file.size == 0 && file.committed_size == 0)) return {};
   const ContextFactory& contexts = environment_.contexts;
   // An outage must not keep a killed process alive.
-  return put_key(state, /*is_closed=*/phase != ProcessPhase::kKilled,
-                 phase == ProcessPhase::kKilled
-                     ? contexts.make_context().with_timeout(environment_.options.resolution_timeout)
-                     : contexts.make_caller_context(caller.stop_token, Priority::kCommit),
-                 metadata::UnsyncedCause::kPolicy, wait_for_flushes);
-}
-
-// A failed writeback would lose the stores, so this gives up after a short time.
-void UnsyncedWriteMarker::mark_late_stores() {
-  if (!has_marked_stores_.exchange(true)) try_put_key(metadata::UnsyncedCause::kPolicy);
-}
-
-void UnsyncedWriteMarker::try_put_key(metadata::UnsyncedCause cause) {
-  // A mount has one key for a file, and that of the policy is the strictest.
-  if (cause != metadata::UnsyncedCause::kPolicy && node_.get_commit_policy() == CommitPolicy::kFsync) return;
-  const CallContext context =
-      environment_.contexts.make_context().with_timeout(environment_.options.resolution_timeout);
-  const InodeState state = inodes_.get_state(node_);
-  const bool is_closed = cause != metadata::UnsyncedCause::kBackgroundCommit;
-  if (const Status status = put_key(state, is_closed, context, cause); !status) {
-    spdlog::warn("other hosts do not know that inode {} has uncommitted writes: {}", state.inode.id,
-                 status.error().message);
+  if (is_killed) {
+    return put_key(state, state.inode.head.sequence, /*is_closed=*/false,
+                   contexts.make_context().with_timeout(environment_.options.resolution_timeout));
   }
+  const auto make_context = [&] { return contexts.make_caller_context(caller.stop_token, Priority::kCommit); };
+  const std::optional<etcd::Sequence> head_sequence = TRY(read_head_sequence(state.inode.id, make_context()));
+  if (!head_sequence) return {};
+  // That head may be another process's commit of these writes, whose reply has not arrived.
+  if (*head_sequence != state.inode.head.sequence) wait_for_commits();
+  if (!state.open.file->get_state().is_dirty) return {};
+  return put_key(state, *head_sequence, /*is_closed=*/true, make_context());
+}
+
+// A failed writeback would lose the stores, so a failure is only logged. No signal interrupts the wait for a writeback,
+// so the attempts have their own timeouts.
+void UnsyncedWriteMarker::mark_late_stores(const std::function<bool()>& has_dying_writer) {
+  if (has_marked_stores_.exchange(true)) return;
+  const CallContext context = environment_.contexts.make_context(Priority::kCommit);
+  Duration timeout = std::max(environment_.options.resolution_timeout, Duration{1});
+  while (true) {
+    const CallContext attempt = context.with_timeout(timeout);
+    const Status status = put_key_of_late_stores(attempt);
+    if (status || !attempt.is_expired() || context.is_expired() || has_dying_writer()) {
+      return log_missing_key(inodes_.get_inode(node_).id, status);
+    }
+    timeout = std::min(2 * timeout, kKeyTimeout);
+  }
+}
+
+Status UnsyncedWriteMarker::put_key_of_late_stores(const CallContext& context) {
+  while (true) {
+    const InodeState state = inodes_.get_state(node_);
+    const std::optional<etcd::Sequence> head_sequence = TRY(read_head_sequence(state.inode.id, context));
+    if (head_sequence) TRY(put_key(state, *head_sequence, /*is_closed=*/true, context));
+    // A commit in between lacks the stores, and the put may have replaced the key of remark_late_stores().
+    if (inodes_.get_inode(node_).head.sequence == state.inode.head.sequence) return {};
+  }
+}
+
+void UnsyncedWriteMarker::remark_late_stores(const InodeState& state, const Caller& caller) {
+  log_missing_key(state.inode.id,
+                  put_key(state, state.inode.head.sequence, /*is_closed=*/true,
+                          environment_.contexts.make_caller_context(caller.stop_token, Priority::kCommit)));
+}
+
+void UnsyncedWriteMarker::try_put_key(UnsyncedCause cause) {
+  // A mount has one key for a file, and that of the policy is the strictest.
+  if (node_.get_commit_policy() == CommitPolicy::kFsync) return;
+  const CallContext context = environment_.contexts.make_context(Priority::kCommit).with_timeout(kKeyTimeout);
+  const InodeState state = inodes_.get_state(node_);
+  const bool is_closed = cause == UnsyncedCause::kFailedClose;
+  etcd::Sequence base_sequence = state.inode.head.sequence;
+  if (is_closed) {
+    // A head that is read later may be that of a job which has been restarted on another host.
+    const auto head_sequence =
+        read_head_sequence(state.inode.id, context.with_timeout(environment_.options.resolution_timeout));
+    base_sequence = head_sequence.value_or(std::nullopt).value_or(base_sequence);
+  }
+  log_missing_key(state.inode.id, put_key(state, base_sequence, is_closed, context, cause));
 }
 
 // A key that is not deleted fails a later call, and loses nothing.
@@ -69,27 +117,22 @@ void UnsyncedWriteMarker::remove_first_save(const Caller& caller) {
   reset();
 }
 
-Status UnsyncedWriteMarker::put_key(const InodeState& state, bool is_closed, const CallContext& context,
-                                    metadata::UnsyncedCause cause, const std::function<void()>& wait_for_flushes) {
+Result<std::optional<etcd::Sequence>> UnsyncedWriteMarker::read_head_sequence(InodeId inode_id,
+                                                                              const CallContext& context) {
+  const Result<Inode> current = environment_.services.directory_tree.get_inode(inode_id, context);
+  if (has_error_code(current, ErrorCode::kNotFound)) return std::nullopt;
+  return TRY(convert_io_result(current)).head.sequence;
+}
+
+Status UnsyncedWriteMarker::put_key(const InodeState& state, etcd::Sequence base_sequence, bool is_closed,
+                                    const CallContext& context, UnsyncedCause cause) {
   const Services& services = environment_.services;
-  metadata::UnsyncedWrite write{.inode_id = state.inode.id,
-                                .host_name = get_mount_name(services),
-                                .directory_id = state.last_name.parent,
-                                .base_sequence = state.inode.head.sequence,
-                                .is_closed = is_closed,
-                                .cause = cause};
-  // A close follows every commit so far, also if an open handle has kept this host at an older base.
-  if (is_closed) {
-    const Result<Inode> current = services.directory_tree.get_inode(write.inode_id, context);
-    if (has_error_code(current, ErrorCode::kNotFound)) return {};
-    write.base_sequence = TRY(convert_io_result(current)).head.sequence;
-    // That head may be a commit of this host whose reply has not arrived.
-    if (wait_for_flushes && write.base_sequence != state.inode.head.sequence) wait_for_flushes();
-    // Another process's fsync has committed the writes meanwhile.
-    if (cause == metadata::UnsyncedCause::kPolicy &&
-        inodes_.get_inode(node_).head.sequence != state.inode.head.sequence && !state.open.file->get_state().is_dirty)
-      return {};
-  }
+  const metadata::UnsyncedWrite write{.inode_id = state.inode.id,
+                                      .host_name = get_mount_name(services),
+                                      .directory_id = state.last_name.parent,
+                                      .base_sequence = base_sequence,
+                                      .is_closed = is_closed,
+                                      .cause = cause};
   return convert_io_result(metadata::put_unsynced_write(services.directory_tree.get_etcd(), write, context));
 }
 

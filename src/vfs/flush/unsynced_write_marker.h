@@ -13,18 +13,24 @@ std::string get_mount_name(const Services& services);
 // file without this host's writes. The caller holds a reference to the file, and no lock. Thread-safe.
 class UnsyncedWriteMarker {
  public:
+  // Longer than an election or a stall of etcd's disk. In an outage it is added to the io_timeout of the commit.
+  static constexpr Duration kKeyTimeout{20000};
+
   UnsyncedWriteMarker(const Environment& environment, InodeTable& inodes, KernelInode& node)
       : environment_(environment), inodes_(inodes), node_(node) {}
 
   // Must precede each change. If the base is empty, the first one stores the key, so that it outlives a crash.
   Status mark_first_save(const Caller& caller);
   // For a close. Until then, other hosts may publish a base that has bytes, which is a whole file.
-  // `wait_for_flushes` returns once this host's flushes of the file have ended, or after a short time.
-  Status mark_closed_file(const Caller& caller, ProcessPhase phase, const std::function<void()>& wait_for_flushes);
-  // For the writeback of a mapping whose descriptors may all be closed, so that no close follows.
-  void mark_late_stores();
-  // These two are for any policy, and give up after resolution_timeout. The first follows the discard, and needs no
-  // reference.
+  // `wait_for_commits` returns once the flushes of the file that have taken their cuts on this host have ended.
+  Status mark_closed_file(const Caller& caller, ProcessPhase phase, const std::function<void()>& wait_for_commits);
+  // For the writeback of a mapping whose descriptors may all be closed, so that no close follows. Gives up after
+  // io_timeout, or soon after `has_dying_writer` returns true.
+  void mark_late_stores(const std::function<bool()>& has_dying_writer);
+  // For such stores that arrived during a commit, which has deleted their key. `state` must follow that commit, and
+  // precede any commit of the stores.
+  void remark_late_stores(const InodeState& state, const Caller& caller);
+  // These two are for any policy, and give up after kKeyTimeout. The first follows the discard, and needs no reference.
   void mark_failed_close() { try_put_key(metadata::UnsyncedCause::kFailedClose); }
   void mark_background_commit() { try_put_key(metadata::UnsyncedCause::kBackgroundCommit); }
   // The file is empty, whatever any host has written to an empty base.
@@ -33,9 +39,12 @@ class UnsyncedWriteMarker {
   void reset() { is_first_save_checked_ = has_marked_stores_ = false; }
 
  private:
-  Status put_key(const InodeState& state, bool is_closed, const CallContext& context,
-                 metadata::UnsyncedCause cause = metadata::UnsyncedCause::kPolicy,
-                 const std::function<void()>& wait_for_flushes = {});
+  // A close follows every commit so far, so its key names the head, also if an open handle has kept this host at an
+  // older base. Nothing if the file was removed.
+  Result<std::optional<etcd::Sequence>> read_head_sequence(InodeId inode_id, const CallContext& context);
+  Status put_key(const InodeState& state, etcd::Sequence base_sequence, bool is_closed, const CallContext& context,
+                 metadata::UnsyncedCause cause = metadata::UnsyncedCause::kPolicy);
+  Status put_key_of_late_stores(const CallContext& context);
   void try_put_key(metadata::UnsyncedCause cause);
 
   const Environment& environment_;

@@ -133,6 +133,7 @@ class WriterTable {
   std::vector<FileHandle*> list_affected_handles() const;
   // Of any handle, released ones included.
   FlushGeneration get_last_change_epoch() const { return last_change_epoch_; }
+  FlushGeneration get_last_writeback_epoch() const { return writeback_epoch_; }
   bool is_pending(FlushGeneration epoch) const { return state_.is_pending(epoch); }
 
  private:

@@ -9,7 +9,7 @@ import subprocess
 import pytest
 
 from harness.cluster import wait_until
-from support.file_model import MIB, TIMEOUT_SECONDS, BackgroundCall, expect_errno, get_errno, requires_shared_mappings
+from support.file_model import MIB, TIMEOUT_SECONDS, BackgroundCall, expect_errno, requires_shared_mappings
 from support.interceptors import use_intercepted_mount
 from support.jobs import WRITE_DELTA, Job, apply_delta, publish_synced_file, sync_path
 from support.live_mounts import SHORT_TIMEOUT_CONFIG
@@ -412,23 +412,6 @@ def test_crash_beside_a_file_that_another_host_had_replaced_is_reported(testbed)
     job.exit_process()
     with expect_errno(errno.EIO):
         sync_path(testbed.local / "model")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the earlier commit deletes the key of the later close")
-def test_rename_on_another_host_reports_an_unsynced_close_during_a_slow_commit(testbed):
-    testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")
-    interceptor = use_intercepted_mount(testbed)
-    base = publish_synced_file(testbed)
-    holder = Job(testbed).run_statements("fd = os.open(path, os.O_WRONLY); fcntl.flock(fd, fcntl.LOCK_EX)")
-    writer = Job(testbed).run_statements("fd = os.open(path, os.O_WRONLY)")
-    with interceptor.hold_commits(is_applied=False) as wait_for_commit:
-        holder.send_statements("os.write(fd, b'one'); fcntl.flock(fd, fcntl.LOCK_UN)")
-        wait_for_commit()
-        writer.run_statements("os.pwrite(fd, b'two', 3); os.close(fd)")
-    assert holder.process.stdout.readline() == "null\n"
-    holder.run_statements("os.close(fd)")
-    if get_errno(os.rename, testbed.remote / "model", testbed.remote / "moved") != errno.EIO:
-        testbed.assert_head(apply_delta(base, b"onetwo"), "moved")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new mount does not know how the first command ended")

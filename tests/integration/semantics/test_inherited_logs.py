@@ -47,12 +47,44 @@ def test_open_or_directory_rename_keeps_the_log_of_a_worker(testbed, is_renamed,
     wait_until(lambda: path.read_bytes() == b"old,header,row", "the fsync of the worker")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/second-launch-revokes-worker-log.md")
-def test_open_keeps_the_truncated_log_of_a_worker(testbed):
+@pytest.mark.parametrize("is_orphan", [False, True])
+@pytest.mark.parametrize("call_name", ["open", "rename", "rename of the directory"])
+def test_call_keeps_the_truncated_log_of_a_worker(testbed, call_name, is_orphan):
     launcher, start_descriptor = start_worker(testbed, "wb")
-    (testbed.local / "run/log").open("ab").close()
+    if is_orphan:
+        launcher.exit_process()
+    name = {"open": "run/log", "rename": "run/moved", "rename of the directory": "step/log"}[call_name]
+    if call_name == "open":
+        (testbed.local / name).open("ab").close()
+    elif call_name == "rename":
+        (testbed.local / "run/log").rename(testbed.local / name)
+    else:
+        (testbed.local / "run").rename(testbed.local / "step")
     os.write(start_descriptor, b"x")
-    launcher.run_statements("result = worker.wait()", 0)
+    wait_until(lambda: (testbed.remote / name).read_bytes() == b"header,row", "the fsync of the worker")
+
+
+def assert_forked_worker_keeps_log(testbed, open_log):
+    """Calls open_log(launcher) before the worker's first write."""
+    launcher = Job(testbed, "run/log").run_statements(
+        "reader, writer = os.pipe(); file = open(path, 'wb', 0); file.write(b'header,')\n"
+        "if (worker_id := os.fork()) == 0:\n"
+        "    try: os.close(writer); os.read(reader, 1); file.write(b'row'); os.fsync(file)\n"
+        "    finally: os._exit(0)\n"
+        "file.close()"
+    )
+    open_log(launcher)
+    launcher.run_statements("os.close(writer); os.waitpid(worker_id, 0)")
+    testbed.assert_head(b"header,row", "run/log")
+
+
+def test_second_launch_keeps_the_log_of_a_forked_worker(testbed):
+    assert_forked_worker_keeps_log(testbed, lambda launcher: launcher.run_statements("open(path, 'ab').close()"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/second-launch-revokes-worker-log.md")
+def test_unrelated_open_keeps_the_log_of_a_forked_worker(testbed):
+    assert_forked_worker_keeps_log(testbed, lambda _: (testbed.local / "run/log").open("ab").close())
 
 
 def test_idle_forked_child_does_not_publish_an_interrupted_append(testbed):

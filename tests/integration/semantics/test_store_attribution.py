@@ -60,6 +60,22 @@ def test_call_keeps_the_stores_of_an_inheritor_that_uses_its_mapping(testbed, ca
     testbed.assert_head(apply_delta(base, b"new12"), "moved" if call_name == "rename" else "model")
 
 
+def test_open_by_the_job_keeps_the_stores_beside_an_unused_mapping(testbed):
+    base = publish_synced_file(testbed)
+    job = start_worker(start_unsynced_edit(testbed), last_statements="mapping[3:4] = b'1'; mapping.flush()")
+    job.run_statements(f"{CLOSE_FILE}; {OPEN_FILE}; os.close(fd)").run_statements(FINISH_WORKER, 0)
+    testbed.assert_head(apply_delta(base, b"new1"))
+
+
+def test_open_by_an_inheritor_keeps_the_stores_of_its_parent(testbed):
+    base = publish_synced_file(testbed)
+    job = start_worker(
+        start_unsynced_edit(testbed), last_statements=f"{OPEN_FILE}; os.pwrite(fd, b'1', 3); os.fsync(fd)"
+    )
+    job.run_statements(CLOSE_FILE).run_statements(FINISH_WORKER, 0)
+    testbed.assert_head(apply_delta(base, b"new1"))
+
+
 def test_unused_mapping_of_an_inheritor_does_not_publish_an_interrupted_save(testbed):
     base = publish_synced_file(testbed)
     start_worker(start_unsynced_edit(testbed)).run_statements(CLOSE_FILE)

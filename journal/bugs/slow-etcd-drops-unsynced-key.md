@@ -1,0 +1,26 @@
+# A slow etcd or a slow commit dropped the key of unsynced writes
+
+**Found by.** Models that read the fixes of this release without having written them. Release 0.3.0 has no such keys.
+
+**Symptom.** A rename on another host succeeded without discarded writes:
+
+- if etcd stalled for over 1 s after a failed close, or at the writeback of a closed mapping. A background commit then stored no key for a tree restore either;
+- with `commit=fsync`, if the writes were closed or unmapped during another process's slow commit.
+
+With `conflict=append`, that rename could also give a false `EIO` after another process had synced the row.
+
+**Cause.** The put of the key, and a close's wait for running flushes, gave up after 1 s. Each commit deletes the keys, also if its cut precedes
+the writes. A close took an unchanged local head as proof that no commit had covered them, but a moved append leaves that head unchanged.
+
+**Fix.** A close waits for each flush that has taken its cut, and stores no key if the file is then clean. A writeback retries its put until `mount.io_timeout`, unless a
+writer is being killed. It cannot wait for a flush, which may wait for it, so a commit stores the key of later stores again before it returns. The
+puts of a failed close and of a background commit get 20 s, and that close waits for its own.
+
+**Cost.** With `commit=fsync`, an unsynced close lasts as long as a running commit of its file. In an outage of etcd, the `munmap`, `msync` or exit of a closed
+mapping waits for the key, and a failed close or a background commit ends up to 20 s later. A process that is killed during that `munmap` ends up to 20 s later.
+
+**Open.** A host that has lost etcd for longer stores no key, and no other host can learn of its writes meanwhile. A key from before the first write would
+not tell them from a save that is still open. The key of later stores is also absent for one request after the commit.
+
+**Tests.** `tests/integration/semantics/test_unsynced_keys.py`. `test_late_stores_get_their_key_after_an_outage_of_etcd` and
+`test_tree_restore_survives_a_background_commit_that_has_no_key` are expected failures.
