@@ -120,6 +120,15 @@ void record_node(Server& server, const vfs::InodeDescription& description) {
   }
 }
 
+void record_inherited_files(Server& server) {
+  vfs::InodeTable& inodes = server.filesystem.get_inodes();
+  for (const vfs::KernelInodePointer& node : inodes.list_nodes()) {
+    const vfs::InodeState state = inodes.get_state(*node);
+    if (state.lookup_count == 0 || S_ISDIR(state.inode.mode)) continue;
+    record_node(server, {.id = node->get_current_id(), .attributes = {.st_ino = state.inode.id}});
+  }
+}
+
 void record_forget(Server& server, vfs::KernelInode& node) {
   if (server.recovery_table.has_node(node.get_id()) &&
       server.filesystem.get_inodes().get_state(node).lookup_count == 0) {

@@ -47,6 +47,13 @@ KernelInodePointer InodeTable::find_open_node(InodeId id) {
   return node && table_.access_state(*node).open.file ? node : nullptr;
 }
 
+std::vector<KernelInodePointer> InodeTable::list_nodes() {
+  std::vector<KernelInodePointer> nodes;
+  MutexLock lock(table_.mutex);
+  for (const auto& [id, node] : table_.index.get_nodes()) nodes.push_back(node);
+  return nodes;
+}
+
 std::vector<KernelInodePointer> InodeTable::list_open_nodes() {
   std::vector<KernelInodePointer> open_nodes;
   MutexLock lock(table_.mutex);

@@ -30,6 +30,7 @@ class InodeTable {
   KernelInodePointer get_node(KernelInodeId id) EXCLUDES(table_.mutex);
   // Returns the current node of the file if it is open.
   KernelInodePointer find_open_node(InodeId id) EXCLUDES(table_.mutex);
+  std::vector<KernelInodePointer> list_nodes() EXCLUDES(table_.mutex);
   std::vector<KernelInodePointer> list_open_nodes() EXCLUDES(table_.mutex);
   InodeState get_state(KernelInode& node) EXCLUDES(table_.mutex);
   Inode get_inode(KernelInode& node) EXCLUDES(table_.mutex);

@@ -265,3 +265,19 @@ sys.stdin.read()"""
         old_cluster.restart("mount-0")
         remote_path.write_bytes(b"new")
         assert path.read_bytes() == b"new"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
+def test_mounts_of_files_from_the_previous_release_survive_a_crash(old_cluster, tmp_path):
+    root = old_cluster.mounts[0]
+    for path in (root / "covered", root / "model", tmp_path / "source", tmp_path / "volume"):
+        path.write_text(path.name)
+    script = """mount --bind "$1/source" "$0/covered" && mount --bind "$0/model" "$1/volume" && echo && read line &&
+        cat "$0/covered" "$1/volume" """
+    command = ["unshare", "--mount", "sh", "-c", script, root, tmp_path]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as container:
+        assert container.stdout.readline()
+        old_cluster.restart("mount-0")
+        old_cluster.kill("mount-0")
+        old_cluster.restart("mount-0")
+        assert container.communicate(b"\n")[0] == b"sourcemodel"
