@@ -358,7 +358,14 @@ class Committer {
       return make_error(ErrorCode::kStale, "the head of inode {} may have rows that commit {} lacks", target.inode_id,
                         base_.head.sequence);
     }
-    if (is_guarded() && replaces_guarded_update(request_.guard_locks, head, is_base(head))) {
+    // The holder of a removed or replaced lock file has not lost its lock, and its append to the head drops nothing.
+    const auto has_other_holder = [&](const GuardLock& lock) {
+      return std::ranges::any_of(
+          head.guard_locks, [&](const GuardLock& other) { return other.inode_id == lock.inode_id && other != lock; });
+    };
+    const bool is_exempt =
+        request_.is_append && is_base(head) && std::ranges::none_of(request_.guard_locks, has_other_holder);
+    if (is_guarded() && !is_exempt && replaces_guarded_update(request_.guard_locks, head, is_base(head))) {
       return make_error(ErrorCode::kStale, "another holder of the writer's lock file has changed inode {}",
                         target.inode_id);
     }

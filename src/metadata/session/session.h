@@ -62,7 +62,7 @@ struct CommitRequest {
   // Unless it is kReplace, the commit fails with kStale if the head of the pinned inode differs from the base. With
   // kAppend, the caller then moves the appended bytes to the end of the head.
   ConflictPolicy conflict = ConflictPolicy::kReplace;
-  // The session ignores these two.
+  // Neither of these two changes what the session stores.
   bool is_append = false;  // `revision` only adds bytes after the end of the base.
   bool is_moved_append =
       false;  // `revision` is the head plus an open file's append, and not the contents of that file.

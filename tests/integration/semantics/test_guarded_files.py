@@ -281,3 +281,18 @@ def test_lock_guards_a_file_that_a_pool_opens(testbed):
     with contextlib.suppress(OSError):
         file.close()
     assert (testbed.remote / "counter").read_bytes() == b"2"
+
+
+@pytest.mark.parametrize("host_name", ["local", "remote"])
+def test_append_to_the_head_succeeds_after_a_holder_of_the_replaced_lock_file(testbed, host_name):
+    create_files(testbed)
+    with hold_lock(testbed.local):
+        (testbed.local / "temporary").touch()
+        (testbed.local / "temporary").replace(testbed.local / "lock")
+        subprocess.run(
+            ["flock", "lock", "sh", "-c", "printf 1 >> counter"], cwd=getattr(testbed, host_name) / "", check=True
+        )
+        file = (testbed.local / "counter").open("ab", buffering=0)
+        file.write(b"2")
+    file.close()
+    testbed.assert_head(b"012", "counter")
