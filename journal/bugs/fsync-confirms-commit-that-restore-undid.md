@@ -12,7 +12,11 @@ created after the commit, or is gone. So does a fenced host's `fsync` of a file 
 
 **Mistake.** The first fix checked only commits of the same open. A model that tested it closed and reopened the file.
 
-**Limit.** The loss of commits since the backup stays. A repeated `fsync` sends no request, and so succeeds until the
-mount's next heartbeat (`test_repeated_fsync_fails_directly_after_a_restore_has_undone_its_commit`, an expected failure). A `close` with nothing new does not check.
+**Second fix.** A repeated `fsync` sent no request, and so succeeded until the mount's next heartbeat. An `fsync` that commits nothing
+now checks the pin first. That costs one read of etcd, and up to 5 s in an outage.
 
-**Test.** `test_fsync_fails_after_a_restore_has_undone_its_commit`.
+**Limit.** The loss of commits since the backup stays. If etcd does not answer that read, the `fsync` succeeds: an error would fail
+every job that syncs an unchanged file during an outage. A `close` with nothing new does not check.
+
+**Tests.** `test_fsync_fails_after_a_restore_has_undone_its_commit` and
+`test_repeated_fsync_fails_directly_after_a_restore_has_undone_its_commit`.

@@ -100,7 +100,7 @@ struct StateCodec<overlay::WritePipeline> {
 };
 
 // Needs the Overlay and the file's CommitFunction as contexts.
-// Not carried: reader_ has only the state of read-ahead.
+// Not carried: reader_ has only the state of read-ahead, and read_interruption_source_ concerns only running reads.
 template <>
 struct StateCodec<overlay::OpenFile> {
   using OpenFile = overlay::OpenFile;

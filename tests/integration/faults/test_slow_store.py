@@ -13,11 +13,7 @@ from harness.s3_proxy import format_error_document
 from support.file_model import KIB, MIB, BackgroundCall, copy_range, generate_bytes, get_errno
 
 
-@pytest.mark.parametrize(
-    "delay_seconds",
-    [0.5, pytest.param(25, marks=pytest.mark.xfail(strict=False, raises=AssertionError, reason="no third attempt"))],
-    ids=["first attempt", "second attempt"],
-)
+@pytest.mark.parametrize("delay_seconds", [0.5, 25], ids=["first attempt", "second attempt"])
 def test_read_of_a_collected_chunk_is_resolved_again_beside_a_dead_node(testbed, delay_seconds):
     """The read queues behind others. Commits release its chunk, which is collected before the get is sent."""
     other_read_count = 40

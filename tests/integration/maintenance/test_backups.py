@@ -344,7 +344,6 @@ def test_fsync_fails_after_a_restore_has_undone_its_commit(start_cluster, is_syn
         assert [is_sync_refused(), is_sync_refused()] == [True, True]
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a race with the mount's next heartbeat")
 def test_repeated_fsync_fails_directly_after_a_restore_has_undone_its_commit(start_cluster):
     cluster = start_cluster(meta=1, stores=1, mounts=1)
     with (cluster.mounts[0] / "model").open("wb", buffering=0) as file:
