@@ -367,7 +367,6 @@ def test_closed_mapping_of_another_user_hides_no_commit(testbed):
     assert user.call(read_beside_closed_mapping, testbed.local / "model", testbed.remote / "model") == (b"old", b"new")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the read of the mode is not part of the commit")
 def test_commit_clears_a_set_id_bit_that_is_set_while_it_runs(testbed):
     interceptor = use_intercepted_mount(testbed)
     user = UserProcess(testbed, FIRST_UID)
