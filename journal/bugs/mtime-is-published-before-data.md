@@ -17,8 +17,11 @@ too. The commit now takes a later time, and that truncation is part of the chang
 Under `commit=fsync`, a `utime` after the unsynced `close`, as by `rsync -a --inplace`, still applied to the old head. It now gives `EIO`
 once for each such close; a model that tested a lasting error found that it failed every later `touch -d`. A first save is exempt, because its publication takes that mtime.
 
-**Limit.** An mtime that arrives while the commit of all changes is in flight applies to the old head if that commit fails (`test_mtime_that_is_set_during_a_failing_commit_is_discarded`, an expected failure).
+An mtime that arrived while all changes were in a commit that had been sent, or after its failure, applied to the old head. Such a
+`utime` now waits for that commit, and cancels it if its outcome is unknown. If the commit has applied, the mtime is stored at once;
+otherwise it joins the changes.
 
 **Tests.** `test_explicit_mtime_of_a_dirty_file_is_committed_with_its_bytes`,
 `test_explicit_mtime_is_discarded_with_its_bytes`, `test_touch_of_a_dirty_file_reaches_other_hosts_at_once`,
-`test_old_contents_do_not_get_the_mtime_of_a_draft`, `test_mtime_directly_after_an_unsynced_overwrite_fails_once`.
+`test_old_contents_do_not_get_the_mtime_of_a_draft`, `test_mtime_directly_after_an_unsynced_overwrite_fails_once`,
+`test_mtime_that_is_set_during_a_failing_commit_is_discarded`, `test_explicit_mtime_after_a_failed_fsync_appears_with_its_bytes`.

@@ -100,7 +100,8 @@ struct StateCodec<overlay::WritePipeline> {
 };
 
 // Needs the Overlay and the file's CommitFunction as contexts.
-// Not carried: reader_ has only the state of read-ahead, and read_interruption_source_ concerns only running reads.
+// Not carried: reader_ has only the state of read-ahead, and read_interruption_source_ and discard_count_ concern only
+// running calls.
 template <>
 struct StateCodec<overlay::OpenFile> {
   using OpenFile = overlay::OpenFile;

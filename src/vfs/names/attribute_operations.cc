@@ -51,8 +51,13 @@ Result<InodeDescription> AttributeOperations::get_attributes(KernelInode& node, 
 Status AttributeOperations::change_attributes(KernelInode& node, const metadata::AttributeChange& change,
                                               const Caller& caller) {
   if (node.is_virtual()) return make_error(ErrorCode::kReadOnly, "history is read-only");
-  // A commit in flight carries the older mtime, and must not land after this one.
   const CallContext context = contexts_.make_caller_context(caller.stop_token);
+  // If a commit of all changes fails, the mtime still belongs to them. That commit needs the name's lock.
+  const std::shared_ptr<overlay::OpenFile> initial_file = inodes_.get_file(node);
+  const uint64_t discard_count = initial_file ? initial_file->get_discard_count() : 0;
+  const bool has_commit_failed = initial_file && is_mtime_of_unsynced_changes(node, *initial_file, change) &&
+                                 TRY(initial_file->resolve_sent_changes(context));
+  // A commit in flight carries the older mtime, and must not land after this one.
   TimedMutex::Ownership name_lock;
   if (inodes_.get_file(node))
     name_lock = TRY(name_locks_.lock_name(inodes_.get_names().get_commit_name(node), context));
@@ -61,11 +66,13 @@ Status AttributeOperations::change_attributes(KernelInode& node, const metadata:
   if (PermissionChecker(processes_, caller).is_change_for_writer(inodes_.get_inode(node), change)) {
     return store_change(node, lookup, {.clears_set_id_bits = true}, caller, context);
   }
-  if (const auto file = inodes_.get_file(node); file && is_mtime_of_unsynced_changes(node, *file, change)) {
+  if (const auto file = has_commit_failed ? initial_file : inodes_.get_file(node);
+      has_commit_failed || (file && is_mtime_of_unsynced_changes(node, *file, change))) {
     metadata::AttributeChange other_change = change;
     other_change.mtime.reset();
     TRY(store_change(node, lookup, other_change, caller, context));
     if (file->try_set_uncommitted_mtime(*change.mtime)) return {};
+    if (has_commit_failed && file->get_discard_count() != discard_count) return {};
   }
   return store_change(node, lookup, change, caller, context);
 }

@@ -7,6 +7,7 @@ import pytest
 
 from harness.cluster import wait_until
 from support.file_model import BackgroundCall, expect_errno
+from support.interceptors import refuse_commit, use_intercepted_mount
 from support.live_mounts import SHORT_TIMEOUT_CONFIG
 
 EXPLICIT_MTIME_NS = 1_500_000_000_123_456_789
@@ -50,6 +51,27 @@ def test_explicit_mtime_is_discarded_with_its_bytes(testbed, cause):
     testbed.assert_draft(base, file.expected)
     assert get_head_mtime(testbed) == base_mtime
     wait_until(lambda: (testbed.local / "model").stat().st_mtime_ns == base_mtime, "the local mtime", timeout=10)
+
+
+@pytest.mark.parametrize("is_applied", [False, True])
+def test_explicit_mtime_after_a_failed_fsync_appears_with_its_bytes(testbed, is_applied):
+    interceptor = use_intercepted_mount(testbed)
+    file, base = testbed.open_base_file()
+    base_mtime = get_head_mtime(testbed)
+    file.write_random(0)
+
+    def apply_and_refuse_commit(body, forward):
+        response = forward()
+        return refuse_commit(body, lambda: response)
+
+    with interceptor.use_rule(apply_and_refuse_commit if is_applied else refuse_commit), expect_errno(errno.EIO):
+        file.fsync()
+    set_explicit_mtime(file)
+    testbed.assert_head(file.expected if is_applied else base)
+    assert get_head_mtime(testbed) == (EXPLICIT_MTIME_NS if is_applied else base_mtime)
+    file.close()
+    testbed.assert_head(file.expected)
+    assert get_head_mtime(testbed) == EXPLICIT_MTIME_NS
 
 
 def open_synced_file(testbed):

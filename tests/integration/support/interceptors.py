@@ -18,6 +18,12 @@ def forward_request(body, forward):
     return forward()
 
 
+def refuse_commit(body, forward):
+    if not is_commit_transaction(json.loads(body or b"{}")):
+        return forward()
+    return 403, json.dumps({"code": GRPC_PERMISSION_DENIED, "message": "injected error"}).encode()
+
+
 class Interceptor(HttpProxy):
     """Serves until the test ends, with the test cluster's own certificate.
 
@@ -89,14 +95,14 @@ class Interceptor(HttpProxy):
         """Runs the block while the commit of `job`'s close of `fd` is held, and then makes that close give EIO."""
         held_event, released_event = threading.Event(), threading.Event()
 
-        def refuse_commit(body, forward):
+        def hold_and_refuse_commit(body, forward):
             if not is_commit_transaction(json.loads(body or b"{}")):
                 return forward()
             held_event.set()
             released_event.wait(TIMEOUT_SECONDS)
-            return 403, json.dumps({"code": GRPC_PERMISSION_DENIED, "message": "injected error"}).encode()
+            return refuse_commit(body, forward)
 
-        with self.use_rule(refuse_commit):
+        with self.use_rule(hold_and_refuse_commit):
             job.send_statements("os.close(fd)")
             assert held_event.wait(TIMEOUT_SECONDS), "the mount sent no commit"
             yield
