@@ -15,4 +15,10 @@ wait for staging space.
 **What stays.** `access(2)`, for which the kernel sends no request: that case of the test is an expected failure. From reading, also a mode that is
 widened and then restored while one writer stays open.
 
+**Options for `access`, from reading; none was built.** The mount sees only a lookup and a request for attributes, as for `stat`, so
+refusing those would fail a permitted `stat`. Without `default_permissions` the kernel would ask the mount, which would then decide every
+check without the groups and capabilities of callers that it cannot see. The kernel always applies the reply to a `SETATTR`, but the helper's
+call would wait for the inode's lock, which an append holds while it waits for staging space: a lookup would wait with it, and
+otherwise the first `access` stays wrong. The wrong answer gives no access to data, because the `open` is refused.
+
 **Test.** `test_appends_do_not_hide_the_chmod_of_another_host`.

@@ -15,4 +15,9 @@ lookup of that name asks.
 
 **Limit.** A crash of the mount, or a restart before etcd answers, leaves the entry on the removed inode (`test_crash_beside_a_file_that_another_host_had_replaced_is_reported`, an expected failure).
 
+**Options after a crash, from reading; none was built.** With the name in the discard log, the next mount could move the entry. But it cannot tell
+whether the replacement preceded the crash. After a host's failure, the job usually restarts elsewhere and saves by a rename, and the
+recovered host would then fail one `fsync` or rename of that correct file. Comparing the replacement's ctime with the time of the first write
+would avoid most of those errors, but depends on the clocks of two hosts, and misses a replacement between that write and the crash.
+
 **Tests.** `test_discard_of_a_file_that_another_host_had_replaced_is_reported`, `test_discard_is_not_reported_for_a_later_replacement`.

@@ -21,6 +21,11 @@ not list waits for the whole 20 minutes. It records its [prefix](moved-prefix-st
 **Left.** A collector of release 0.3.0 writes no records. A restore that cannot read the bucket's list does not wait. A first version did, which delayed the
 documented restore of a retained backup without the store by 20 minutes.
 
+**Why those stay.** Without the list, a retained backup and an unretained one look the same, so the restore must wait for both or for neither.
+That also holds for a wait only when the bucket answers and the prefix has no marker: it would delay the correct restore in
+`test_restore_with_a_wrong_prefix_keeps_the_backups`. The loss itself has no fix in the restore: the delayed request deletes garbage, S3 may
+apply it before the restore starts, and sparsefs cannot withdraw a signature.
+
 **Cost.** One etcd read and two writes for each 1,000 listed objects with garbage. Such a restore returns up to 20 minutes
 after a failed deletion, and always that late after the loss of etcd; the mounts work meanwhile.
 
