@@ -15,8 +15,12 @@ created after the commit, or is gone. So does a fenced host's `fsync` of a file 
 **Second fix.** A repeated `fsync` sent no request, and so succeeded until the mount's next heartbeat. An `fsync` that commits nothing
 now checks the pin first. That costs one read of etcd, and up to 5 s in an outage.
 
-**Limit.** The loss of commits since the backup stays. If etcd does not answer that read, the `fsync` succeeds: an error would fail
-every job that syncs an unchanged file during an outage. A `close` with nothing new does not check.
+A model that tested the first fix saw that it missed a truncation to 0: a revision without chunks was always pinned again. Its pin is now lost
+if the restored head is older.
 
-**Tests.** `test_fsync_fails_after_a_restore_has_undone_its_commit` and
+**Limit.** The loss of commits since the backup stays. If etcd does not answer that read, the `fsync` succeeds: an error would fail
+every job that syncs an unchanged file during an outage (`test_repeated_fsync_fails_after_a_restore_that_the_mount_could_not_observe`, an expected
+failure). From reading, so does that of an empty file which the restore has removed, or which has a later commit. A `close` with nothing new does not check.
+
+**Tests.** `test_fsync_fails_after_a_restore_has_undone_its_commit`, `test_fsync_fails_after_a_restore_has_undone_its_truncation` and
 `test_repeated_fsync_fails_directly_after_a_restore_has_undone_its_commit`.

@@ -21,6 +21,19 @@ BasePinState make_base_state(const CreatedPin& pin, InodeId id, const Head& head
           .history_key = std::move(history_key)};
 }
 
+// Only a metadata restore leaves a head that is older than a commit which the history lacks.
+Result<bool> is_commit_rolled_back(etcd::KeyValueStore& etcd, const BasePinState& state, const CallContext& context) {
+  if (state.history_key.empty()) return false;
+  etcd::Transaction read;
+  const auto head = read.add_get({keys::format_head(state.inode_id)});
+  const auto entry = read.add_get({state.history_key});
+  const auto result = TRY(etcd.execute(read, context));
+  const etcd::KeyValue* stored = result.find_key(head);
+  if (stored == nullptr || result.find_key(entry) != nullptr) return false;
+  return stored->create_revision > state.head.sequence &&
+         TRY(decode_commit(*stored)).entry.head.sequence < state.head.sequence;
+}
+
 }  // namespace
 
 // The pin is unresolved: it needs no condition on the head, so commits of other hosts cannot make it fail.
@@ -170,7 +183,8 @@ Status BasePinTable::renew_locked_pin(BasePin& pin, const CallContext& context) 
     renewed = pin_image_entry(state.history_key, state.inode_id, state.head, context);
   } else if (state.head.revision.root) {
     renewed = pin_history_entry(state.inode_id, state.history_key, context);
-  } else {  // Such as the head of a new file, which is not in the history. It has no chunk to lose.
+  } else if (!TRY(is_commit_rolled_back(etcd_, state, context))) {
+    // Such as the head of a new file, which is not in the history. It has no chunk to lose.
     PinRequest request{BasePinRecord{state.inode_id, state.head}};
     // A commit with an unknown outcome could apply twice if its history entry may have been trimmed.
     if (state.pending_commit) {

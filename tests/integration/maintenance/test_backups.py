@@ -4,6 +4,7 @@ import errno
 import os
 import random
 import shutil
+import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
@@ -13,6 +14,7 @@ from support.backups import list_backups, lose_etcd_disks, take_backup
 from support.cold_files import MIB, publish_file
 from support.etcd_members import remove_filesystem_record
 from support.file_model import get_errno
+from support.live_mounts import call_in_process
 from support.maintenance_support import (
     assert_committed,
     collect_garbage,
@@ -351,4 +353,35 @@ def test_repeated_fsync_fails_directly_after_a_restore_has_undone_its_commit(sta
         file.write(b"weights")
         os.fsync(file)
         cluster.run_with_config("metadata", "restore", "--from-store", "--overwrite")
+        assert get_errno(os.fsync, file) == errno.EIO
+
+
+def test_fsync_fails_after_a_restore_has_undone_its_truncation(start_cluster):
+    cluster = start_cluster(meta=1, stores=1, mounts=2)
+    (cluster.mounts[0] / "model").write_bytes(b"weights")
+    take_backup(cluster)
+    with (cluster.mounts[0] / "model").open("wb", buffering=0) as file:
+        os.fsync(file)
+        cluster.run_with_config("metadata", "restore", "--from-store", "--overwrite")
+        assert get_errno(os.fsync, file) == errno.EIO
+        file.write(b"new")
+        assert get_errno(file.close) == errno.EIO
+    assert (cluster.mounts[1] / "model").read_bytes() == b"weights"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mount cannot tell a restore from an outage")
+def test_repeated_fsync_fails_after_a_restore_that_the_mount_could_not_observe(start_cluster):
+    cluster = start_cluster(meta=1, stores=1, mounts=1)
+    command = [cluster.binary, "metadata"]
+    options = ["--config", cluster.config_path]
+    call_in_process(subprocess.check_call, [*command, "backup", *options])
+    with (cluster.mounts[0] / "model").open("wb", buffering=0) as file:
+        file.write(b"weights")
+        os.fsync(file)
+        cluster.pause("mount-0")
+        try:
+            call_in_process(subprocess.check_call, [*command, "restore", "--from-store", "--overwrite", *options])
+            cluster.kill("meta-0")
+        finally:
+            cluster.resume("mount-0")
         assert get_errno(os.fsync, file) == errno.EIO
