@@ -1,5 +1,6 @@
 """After a discard, the next call that confirms or publishes the file fails, also after a restart of the mount."""
 
+import concurrent.futures
 import errno
 import fcntl
 import os
@@ -9,7 +10,7 @@ import subprocess
 import pytest
 
 from harness.cluster import wait_until
-from support.file_model import MIB, TIMEOUT_SECONDS, BackgroundCall, expect_errno, requires_shared_mappings
+from support.file_model import MIB, TIMEOUT_SECONDS, BackgroundCall, expect_errno, get_errno, requires_shared_mappings
 from support.interceptors import use_intercepted_mount
 from support.jobs import WRITE_DELTA, Job, apply_delta, publish_synced_file, sync_path
 from support.live_mounts import SHORT_TIMEOUT_CONFIG
@@ -427,7 +428,6 @@ def test_fsync_after_a_restart_of_the_mount_includes_the_edit_of_an_earlier_comm
         testbed.assert_head(apply_delta(base, b"AB"))
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a race: no unsent change can take the mtime")
 def test_mtime_that_is_set_during_a_failing_commit_is_discarded(testbed):
     interceptor = use_intercepted_mount(testbed)
     testbed.publish_file()
@@ -436,5 +436,24 @@ def test_mtime_that_is_set_during_a_failing_commit_is_discarded(testbed):
     descriptor = testbed.open_file(testbed.local / "model", os.O_RDONLY).descriptor
     with interceptor.fail_close(writer):
         call = BackgroundCall(lambda: os.utime(descriptor, ns=(0, 10**18))).wait_until_blocked()
+        os.fstatvfs(descriptor)  # The mount reads its requests in order, so it has that of the call.
     call.exception(TIMEOUT_SECONDS)
     assert (testbed.cold / "model").stat().st_mtime_ns == base_mtime
+
+
+def test_rename_on_another_host_reports_an_unsynced_close_during_a_slow_commit(testbed):
+    testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")
+    interceptor = use_intercepted_mount(testbed)
+    base = publish_synced_file(testbed)
+    holder = Job(testbed).run_statements("fd = os.open(path, os.O_WRONLY); fcntl.flock(fd, fcntl.LOCK_EX)")
+    writer = Job(testbed).run_statements("fd = os.open(path, os.O_WRONLY)")
+    with interceptor.hold_commits(is_applied=False) as wait_for_commit:
+        holder.send_statements("os.write(fd, b'one'); fcntl.flock(fd, fcntl.LOCK_UN)")
+        wait_for_commit()
+        close = BackgroundCall(writer.run_statements, "os.pwrite(fd, b'two', 3); os.close(fd)")
+        concurrent.futures.wait([close], 3)  # The close may wait for the commit.
+    close.result()
+    assert holder.process.stdout.readline() == "null\n"
+    holder.run_statements("os.close(fd)")
+    if get_errno(os.rename, testbed.remote / "model", testbed.remote / "moved") != errno.EIO:
+        testbed.assert_head(apply_delta(base, b"onetwo"), "moved")
