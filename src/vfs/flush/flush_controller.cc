@@ -173,6 +173,7 @@ Result<RunningChange> FlushController::begin_application(FileHandle& handle, con
     MutexLock lock(mutex_);
     // A flush that began meanwhile may have taken its cut before the change.
     if (process && state_.get_epoch() != epoch && writers_.has_handle(handle)) {
+      if (handle.get_file()->get_state().is_dirty) discards_.record_change();
       writers_.record_change(handle, *process, kind);
       node_->set_positioned_writes(writers_.has_positioned_write());
     }
