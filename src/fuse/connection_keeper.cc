@@ -10,6 +10,7 @@
 #include "fuse/raw_request.h"
 #include "fuse/recovery_table.h"
 #include "fuse/request_header_table.h"
+#include "vfs/inode/cache_generation.h"
 
 namespace sparsefs::fuse {
 namespace {
@@ -52,28 +53,36 @@ int choose_lookup_error(const ConnectionState& connection) {
   return minor_version >= kMinInterruptibleLookupVersion ? EINTR : ENOMEM;
 }
 
+struct RefusalState {
+  int lookup_error = 0;
+  // The nodes with a writable handle for which no write was refused. An invalidation writes each dirty page back.
+  std::set<uint64_t> clean_node_ids;
+};
+
 // `device` must be the one from which the request was read.
-void refuse_request(const File& device, const fuse_in_header& header, int lookup_error) {
+void refuse_request(const File& device, const fuse_in_header& header, RefusalState& state) {
+  if (header.opcode == FUSE_WRITE) state.clean_node_ids.erase(vfs::remove_generation(header.nodeid));
   const bool is_lookup = header.opcode == FUSE_LOOKUP;
   // Without the directory's attributes, the next call fails in its permission check, with ENOTCONN.
   if (is_lookup) invalidate_inode(device.descriptor(), header.nodeid, kAttributesOnly);
-  if (expects_reply(header.opcode)) send_error_reply(device.descriptor(), header, is_lookup ? lookup_error : ENOTCONN);
+  if (expects_reply(header.opcode))
+    send_error_reply(device.descriptor(), header, is_lookup ? state.lookup_error : ENOTCONN);
 }
 
 // Returns false once the connection has ended.
-bool refuse_next_request(const File& device, std::vector<uint8_t>& buffer, int lookup_error) {
+bool refuse_next_request(const File& device, std::vector<uint8_t>& buffer, RefusalState& state) {
   const ssize_t length = read(device.descriptor(), buffer.data(), buffer.size());
   if (length < 0) return errno == EAGAIN || errno == EINTR || errno == ENOENT;
-  refuse_request(device, decode_header(buffer), lookup_error);
+  refuse_request(device, decode_header(buffer), state);
   return true;
 }
 
 // A daemon thread that invalidates pages waits for such requests, and keeps the daemon from exiting. And if its device
 // were closed, the kernel would abort them, which for a LOOKUP detaches mounts.
-void refuse_daemon_requests(const DyingDaemon& daemon, int lookup_error) {
+void refuse_daemon_requests(const DyingDaemon& daemon, RefusalState& state) {
   const auto headers = RequestHeaderTable::read_headers(daemon.request_headers);
-  if (!headers) return;
-  for (const fuse_in_header& header : *headers) refuse_request(daemon.device, header, lookup_error);
+  if (!headers) return state.clean_node_ids.clear();
+  for (const fuse_in_header& header : *headers) refuse_request(daemon.device, header, state);
 }
 
 Status send_connection(const File& listener, const KeptConnection& connection) {
@@ -98,7 +107,10 @@ bool keep_connection(const KeptConnection& connection, DyingDaemon daemon, dev_t
 
   invalidate_inode(descriptor, FUSE_ROOT_ID, kAttributesOnly);
   for (const auto& [node_id, inode_id] : contents->directories) invalidate_inode(descriptor, node_id, kAttributesOnly);
-  const int lookup_error = choose_lookup_error(contents->connection);
+  RefusalState state{choose_lookup_error(contents->connection)};
+  for (const uint64_t node_id : contents->written_node_ids)
+    state.clean_node_ids.insert(vfs::remove_generation(node_id));
+  if (contents->was_stopping) state.clean_node_ids.clear();
 
   // An invalidation waits for requests that this thread answers. The process exits when this function returns.
   const auto has_dropped_pages = std::make_shared<std::atomic<bool>>(false);
@@ -113,14 +125,21 @@ bool keep_connection(const KeptConnection& connection, DyingDaemon daemon, dev_t
   while (true) {
     const bool has_daemon_exited = has_peer_closed(daemon.socket);
     if (daemon.device.descriptor() >= 0) {
-      refuse_daemon_requests(daemon, lookup_error);
+      refuse_daemon_requests(daemon, state);
       if (has_daemon_exited) daemon.device = File();
       if (!has_daemon_exited && SteadyClock::now() - start_time > kDaemonExitTimeout) return false;
     }
     const bool is_ready = has_daemon_exited && *has_dropped_pages;
     std::array<pollfd, 2> events{{{descriptor, POLLIN}, {is_ready ? listener->descriptor() : -1, POLLIN}}};
-    poll(events.data(), events.size(), is_ready ? -1 : kPollMilliseconds);
-    if (events[0].revents != 0 && !refuse_next_request(connection.device, buffer, lookup_error)) return false;
+    const bool has_clean_nodes = !state.clean_node_ids.empty();
+    const int ready_timeout = has_clean_nodes ? 0 : -1;
+    const bool has_polled = poll(events.data(), events.size(), is_ready ? ready_timeout : kPollMilliseconds) >= 0;
+    // Before Linux 6.16, an invalidation does not wait for earlier writeback, which may still be queued.
+    if (is_ready && has_clean_nodes && has_polled && events[0].revents == 0) {
+      // After a failure, the files count as having lost stores.
+      std::ignore = RecoveryTable::add_clean_nodes(connection.recovery_table, std::exchange(state.clean_node_ids, {}));
+    }
+    if (events[0].revents != 0 && !refuse_next_request(connection.device, buffer, state)) return false;
     if (events[1].revents != 0 && send_connection(*listener, connection)) return true;
   }
 }

@@ -89,6 +89,7 @@ Result<std::unique_ptr<KernelSession>> resume_crashed_mount(Server& server, cons
 
   auto session = TRY(KernelSession::adopt(server, std::move(connection), kept.device, mountpoint));
   server.handles.inherit_handles(server.connection.process_number, {});
+  server.filesystem.get_committer().get_discards().resolve_crashed_mappings(contents.clean_node_ids);
   std::map<uint64_t, uint64_t> nodes = select_restored_files(contents, kept.device);
   nodes.insert(contents.directories.begin(), contents.directories.end());
   server.filesystem.get_inodes().restore_directories(nodes, server.connection.first_node_id);

@@ -75,6 +75,7 @@ Result<std::unique_ptr<KernelSession>> resume_or_mount(Server& server, const std
     }
     spdlog::warn("mounting anew, so bind mounts of the crashed mount stay broken: {}", session.error().message);
   }
+  server.filesystem.get_committer().get_discards().resolve_crashed_mappings(/*clean_node_ids=*/{});
   return KernelSession::mount(server, mountpoint);
 }
 
@@ -111,6 +112,7 @@ Status serve_requests(Server& server, KernelSession& session, vfs::StateTransfer
     on_ready();
     handover.serve_clients(wake_source.get_token());
   }
+  server.recovery_table.record_stop();
   TRY(server.filesystem.shut_down(!server.disconnect_source.stop_requested()));
   return started;
 }

@@ -70,6 +70,11 @@ void RecoveryTable::remove_handle(uint64_t handle_id) {
   remove_slot(handle_indexes_, handle_id);
 }
 
+void RecoveryTable::record_stop() {
+  MutexLock lock(mutex_);
+  add_slot(node_indexes_, /*key=*/0, {.inode_id = kStopMark});  // No node has the ID 0.
+}
+
 Result<RecoveryTable::Contents> RecoveryTable::read_contents(const File& file) {
   const std::string bytes = TRY(read_memory_file(file));
   Header header;
@@ -83,7 +88,11 @@ Result<RecoveryTable::Contents> RecoveryTable::read_contents(const File& file) {
     Slot slot;
     bytes.copy(reinterpret_cast<char*>(&slot), sizeof slot, offset);
     const bool has_file_flag = (slot.inode_id & kFileFlag) != 0;
-    if (const uint64_t inode_id = slot.inode_id & ~kFileFlag; inode_id != 0) {
+    if (slot.inode_id == kStopMark) {
+      contents.was_stopping = true;
+    } else if (slot.inode_id == kCleanNodeMark) {
+      contents.clean_node_ids.insert(slot.node_id);
+    } else if (const uint64_t inode_id = slot.inode_id & ~kFileFlag; inode_id != 0) {
       (has_file_flag ? contents.files : contents.directories)[slot.node_id] = inode_id;
     } else if (slot.node_id != 0) {
       contents.open_node_ids.insert(slot.node_id);
@@ -91,6 +100,16 @@ Result<RecoveryTable::Contents> RecoveryTable::read_contents(const File& file) {
     }
   }
   return contents;
+}
+
+Status RecoveryTable::add_clean_nodes(const File& file, const std::set<uint64_t>& node_ids) {
+  auto offset = lseek(file.descriptor(), 0, SEEK_END);
+  if (offset < 0) return make_system_error("cannot find the end of the recovery table");
+  for (const uint64_t node_id : node_ids) {
+    TRY(file.write_at(offset, view_bytes(Slot{node_id, kCleanNodeMark})));
+    offset += sizeof(Slot);
+  }
+  return {};
 }
 
 void RecoveryTable::add_slot(SlotIndexes& indexes, uint64_t key, Slot slot) {

@@ -144,6 +144,8 @@ void WorkerPool::run_worker() {
     for (bool is_needed = true; is_needed && !is_stopping_;) {
       mutex_.unlock();
       const bool is_connected = serve_request_(*buffer);
+      // After a crash, the helper takes each WRITE in the table for lost.
+      if (worker_.header->opcode == FUSE_WRITE) *worker_.header = {};
       mutex_.lock();
       is_stopping_ |= !is_connected;
       is_needed = finish_request();

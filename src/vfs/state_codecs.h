@@ -289,7 +289,7 @@ struct StateCodec<vfs::DiscardRecorder> {
   }
 };
 
-// Not carried: closers_. log_ is written again, because release 0.3.0 has none.
+// Not carried: closers_, crashed_mappings_. log_ is written again, because release 0.3.0 has none.
 template <>
 struct StateCodec<vfs::DiscardTable> {
   static void transfer(StateArchive& archive, vfs::DiscardTable& self) WHILE_IDLE {

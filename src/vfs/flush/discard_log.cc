@@ -62,6 +62,7 @@ std::string encode_line(InodeId inode_id, const DiscardLog::Record& record, cons
   if (record.entry) json["discard"] = encode_entry(*record.entry, boot_id);
   if (record.dirty_directory_id) json["dirty_directory"] = *record.dirty_directory_id;
   if (record.is_journal) json["is_journal"] = true;
+  if (!record.mapped_node_ids.empty()) json["mapped_nodes"] = record.mapped_node_ids;
   return '\n' + json.dump();
 }
 
@@ -69,6 +70,7 @@ std::pair<InodeId, DiscardLog::Record> decode_line(const Json& json, const std::
   DiscardLog::Record record{.is_journal = json.value("is_journal", false)};
   if (json.contains("discard")) record.entry = decode_entry(json.at("discard"), boot_id);
   if (json.contains("dirty_directory")) record.dirty_directory_id = json.at("dirty_directory").get<InodeId>();
+  if (json.contains("mapped_nodes")) json.at("mapped_nodes").get_to(record.mapped_node_ids);
   return {json.at("inode").get<InodeId>(), std::move(record)};
 }
 

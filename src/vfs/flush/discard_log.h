@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 
 #include "vfs/flush/discard_entry.h"
 
@@ -16,6 +17,8 @@ class DiscardLog {
     // Present while the file has uncommitted changes: the ID of its directory.
     std::optional<metadata::InodeId> dirty_directory_id;
     bool is_journal = false;  // Of a dirty file. See DiscardRecorder::is_database_journal().
+    // Of a dirty file that has no known change: the kernel inodes that may have stores to a mapping.
+    std::set<uint64_t> mapped_node_ids;
   };
   using Records = std::map<metadata::InodeId, Record>;
 

@@ -16,13 +16,13 @@ void DiscardRecorder::record_change() {
 }
 
 void DiscardRecorder::set_mapped(bool is_mapped) {
-  if (is_mapped && mapped_inode_id_ == 0) mapped_inode_id_ = add_dirty_file();
-  if (!is_mapped && mapped_inode_id_ != 0) table_.remove_dirty_file(std::exchange(mapped_inode_id_, 0));
+  if (is_mapped && mapped_inode_id_ == 0) mapped_inode_id_ = add_dirty_file(node_.get_id());
+  if (!is_mapped && mapped_inode_id_ != 0) table_.remove_dirty_file(std::exchange(mapped_inode_id_, 0), node_.get_id());
 }
 
-InodeId DiscardRecorder::add_dirty_file() {
+InodeId DiscardRecorder::add_dirty_file(std::optional<KernelInodeId> mapped_node_id) {
   const InodeState state = inodes_.get_state(node_);
-  table_.add_dirty_file(state.inode.id, state.last_name.parent, is_database_journal());
+  table_.add_dirty_file(state.inode.id, state.last_name.parent, is_database_journal(), mapped_node_id);
   return state.inode.id;
 }
 

@@ -53,7 +53,7 @@ class DiscardRecorder {
     bool has_conflict = false;
   };
 
-  InodeId add_dirty_file();
+  InodeId add_dirty_file(std::optional<KernelInodeId> mapped_node_id = std::nullopt);
   // Whether the file belongs to a database, which recovers from its loss by itself.
   bool is_database_journal() const;
 

@@ -64,6 +64,8 @@ DiscardTable::DiscardTable(const Environment& environment)
   for (auto& [inode_id, record] : log_.read_records()) {
     if (record.entry) entries_[inode_id] = *std::move(record.entry);
     if (!record.dirty_directory_id) continue;
+    if (!record.entry && !record.mapped_node_ids.empty())
+      crashed_mappings_[inode_id] = std::move(record.mapped_node_ids);
     add_entry(inode_id, {.death_time = processes_.get_current_time(),
                          .facts = {.was_written_since = record.is_journal, .is_reported_by_close = true},
                          .directory_id = *record.dirty_directory_id});
@@ -160,19 +162,33 @@ Status DiscardTable::move_to_replacements(const std::optional<metadata::EntryNam
   return {};
 }
 
-void DiscardTable::add_dirty_file(InodeId inode_id, InodeId directory_id, bool is_journal) {
+void DiscardTable::add_dirty_file(InodeId inode_id, InodeId directory_id, bool is_journal,
+                                  std::optional<KernelInodeId> mapped_node_id) {
   const bool has_keys = metadata::has_unsynced_write_keys(directory_tree_.get_etcd());
   MutexLock lock(mutex_);
   DirtyFile& file = dirty_files_[inode_id];
-  file = {directory_id, file.node_count + 1, is_journal, file.node_count == 0 ? has_keys : file.has_unsynced_key};
+  file.directory_id = directory_id;
+  file.is_journal = is_journal;
+  if (file.node_count++ == 0) file.has_unsynced_key = has_keys;
+  if (mapped_node_id) file.mapped_node_ids.insert(*mapped_node_id);
   store_record(inode_id);
 }
 
-void DiscardTable::remove_dirty_file(InodeId inode_id) {
+void DiscardTable::remove_dirty_file(InodeId inode_id, std::optional<KernelInodeId> mapped_node_id) {
   MutexLock lock(mutex_);
-  if (--dirty_files_.at(inode_id).node_count > 0) return;
-  dirty_files_.erase(inode_id);
+  DirtyFile& file = dirty_files_.at(inode_id);
+  if (mapped_node_id) file.mapped_node_ids.erase(*mapped_node_id);
+  if (--file.node_count == 0) dirty_files_.erase(inode_id);
   store_record(inode_id);
+}
+
+void DiscardTable::resolve_crashed_mappings(const std::set<KernelInodeId>& clean_node_ids) {
+  MutexLock lock(mutex_);
+  if (crashed_mappings_.empty()) return;
+  for (const auto& [inode_id, node_ids] : std::exchange(crashed_mappings_, {})) {
+    if (std::ranges::includes(clean_node_ids, node_ids)) entries_.erase(inode_id);
+  }
+  store_all_records();  // After the next crash, those node IDs would mean other pages.
 }
 
 std::optional<DiscardEntry> DiscardTable::find_entry(InodeId inode_id) {
@@ -343,6 +359,8 @@ DiscardLog::Record DiscardTable::make_record(InodeId inode_id) {
   if (const auto found = dirty_files_.find(inode_id); found != dirty_files_.end()) {
     record.dirty_directory_id = found->second.directory_id;
     record.is_journal = found->second.is_journal;
+    if (found->second.node_count == found->second.mapped_node_ids.size())
+      record.mapped_node_ids = found->second.mapped_node_ids;
   }
   return record;
 }

@@ -5,6 +5,7 @@
 #include "base/state_codec.h"
 #include "vfs/environment.h"
 #include "vfs/flush/discard_log.h"
+#include "vfs/inode/cache_generation.h"
 
 namespace sparsefs::vfs {
 
@@ -34,9 +35,14 @@ class DiscardTable {
   // `name`. Without it, checks every entry.
   Status move_to_replacements(const std::optional<metadata::EntryName>& name, const CallContext& context)
       EXCLUDES(mutex_);
-  // A crash between these two calls is a discard. The calls for one file may overlap.
-  void add_dirty_file(InodeId inode_id, InodeId directory_id, bool is_journal) EXCLUDES(mutex_);
-  void remove_dirty_file(InodeId inode_id) EXCLUDES(mutex_);
+  // A crash between these two calls is a discard. The calls for one file may overlap. With `mapped_node_id`, the
+  // only changes are possible stores to a mapping of that node.
+  void add_dirty_file(InodeId inode_id, InodeId directory_id, bool is_journal,
+                      std::optional<KernelInodeId> mapped_node_id) EXCLUDES(mutex_);
+  void remove_dirty_file(InodeId inode_id, std::optional<KernelInodeId> mapped_node_id = std::nullopt) EXCLUDES(mutex_);
+  // Must precede the first request, except after a handover. Removes the entries that the constructor has made only for
+  // mappings of `clean_node_ids`, which had no dirty page when the previous process crashed.
+  void resolve_crashed_mappings(const std::set<KernelInodeId>& clean_node_ids) EXCLUDES(mutex_);
 
   std::optional<DiscardEntry> find_entry(InodeId inode_id) EXCLUDES(mutex_);
   // The ID of each file that has an entry, with that of the directory that it was in.
@@ -69,7 +75,8 @@ class DiscardTable {
     InodeId directory_id = 0;
     size_t node_count = 0;
     bool is_journal = false;
-    bool has_unsynced_key = false;  // As in DiscardEntry.
+    bool has_unsynced_key = false;            // As in DiscardEntry.
+    std::set<KernelInodeId> mapped_node_ids;  // Each counts in `node_count`.
   };
 
   void add_entry(InodeId inode_id, DiscardEntry entry) REQUIRES(mutex_);
@@ -95,6 +102,8 @@ class DiscardTable {
   // Each key of these two has an entry.
   std::multimap<InodeId, std::shared_ptr<const ExitWatch>> closers_ GUARDED_BY(mutex_);
   std::map<InodeId, metadata::EntryName> unchecked_names_ GUARDED_BY(mutex_);
+  // The constructor's entries that may have lost nothing, with DiscardLog::Record::mapped_node_ids.
+  std::map<InodeId, std::set<KernelInodeId>> crashed_mappings_ GUARDED_BY(mutex_);
   DiscardLog log_ GUARDED_BY(mutex_);
 };
 

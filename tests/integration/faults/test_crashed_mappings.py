@@ -1,0 +1,64 @@
+"""After a crash of the mount, a mappable file gives EIO exactly if stores to it were lost."""
+
+import errno
+import json
+
+import pytest
+
+from support.file_model import expect_errno, requires_shared_mappings
+from support.jobs import Job, publish_synced_file, sync_path
+
+pytestmark = requires_shared_mappings
+MAP_FILE = "fd = os.open(path, os.O_RDWR); mapping = mmap.mmap(fd, 0); mapping[0]"
+
+
+@pytest.fixture(autouse=True)
+def use_private_mount(testbed):
+    testbed.use_private_mount()
+    publish_synced_file(testbed)
+
+
+def crash_mount(testbed):
+    testbed.cluster.kill(testbed.local.name)
+    testbed.cluster.restart(testbed.local.name)
+
+
+@pytest.mark.parametrize("has_handover", [False, True])
+@pytest.mark.parametrize(
+    "statements",
+    [
+        "fd = os.open(path, os.O_RDWR); open(path, 'rb').read()",
+        MAP_FILE,
+        f"{MAP_FILE}; mapping[0] = 1; mapping.flush()",
+    ],
+    ids=["idle descriptor", "read mapping", "synced store"],
+)
+def test_file_that_has_lost_no_store_gives_no_error(testbed, statements, has_handover):
+    Job(testbed).run_statements(statements)
+    if has_handover:
+        testbed.cluster.restart(testbed.local.name)
+    crash_mount(testbed)
+    sync_path(testbed.local / "model")
+
+
+@pytest.mark.parametrize(
+    "change", ["mapping[0] = 1", "os.pwrite(fd, b'x', 0)", "mapping[0] = 1; mapping.flush(); mapping[0] = 2"]
+)
+def test_lost_change_is_reported_after_a_later_crash_beside_a_clean_mapping(testbed, change):
+    Job(testbed).run_statements(f"{MAP_FILE}; {change}")
+    crash_mount(testbed)
+    Job(testbed).run_statements("fd = os.open(path, os.O_RDWR)")
+    crash_mount(testbed)
+    with expect_errno(errno.EIO):
+        sync_path(testbed.local / "model")
+
+
+def test_store_whose_writeback_the_crash_has_failed_is_reported(testbed):
+    job = Job(testbed).run_statements(f"{MAP_FILE}; mapping[0] = 1")
+    testbed.cluster.kill(testbed.local.name)
+    job.send_statements("mapping.flush()")
+    assert json.loads(job.process.stdout.readline()) in (errno.ENOTCONN, errno.EIO)
+    job.kill_process()
+    testbed.cluster.restart(testbed.local.name)
+    with expect_errno(errno.EIO):
+        sync_path(testbed.local / "model")
