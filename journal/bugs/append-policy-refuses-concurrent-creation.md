@@ -13,7 +13,7 @@ head](append-policy-refuses-truncating-save.md).
 
 **Rejected.** A truncation that counted until its handle's close would drop rows that other hosts have synced since.
 
-**Cost.** The later save reads the head first, like any commit with `conflict=append`. Before format 4, or if the first saver flushes twice, it
+**Cost.** The later save reads the head first, like any commit with `conflict=append`. Before format 4, or if the first saver commits by two closes, it
 still gets `ESTALE`.
 
 **Tests.** `test_two_local_saves_beside_a_remote_one_succeed_with_conflict_append`, `test_second_of_two_local_saves_does_not_drop_remote_rows`.

@@ -7,6 +7,7 @@ error, also after that process had exited.
 
 **Cause.** `rmdir` and a rename over a directory mark the kernel's inode as dead, and the lookup after the restore returned the same node ID.
 
-**Fix.** Both calls supersede the directory's node.
+**Fix.** Both calls supersede the directory's node, and remove it from the recovery table. A model that tested the first version found that a crash
+made the node current again.
 
 **Test.** `test_restored_directory_has_its_entries_beside_a_process_in_the_removed_one`.

@@ -130,6 +130,12 @@ void record_inherited_files(Server& server) {
   }
 }
 
+void record_removal(Server& server, const vfs::KernelInodePointer& node) {
+  vfs::InodeTable& inodes = server.filesystem.get_inodes();
+  if (node && S_ISDIR(inodes.get_inode(*node).mode) && inodes.is_superseded(*node))
+    server.recovery_table.remove_node(node->get_id());
+}
+
 void record_forget(Server& server, vfs::KernelInode& node) {
   if (server.recovery_table.has_node(node.get_id()) &&
       server.filesystem.get_inodes().get_state(node).lookup_count == 0) {

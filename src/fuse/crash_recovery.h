@@ -17,6 +17,9 @@ void record_node(Server& server, const vfs::InodeDescription& description);
 // For a handover from release 0.3.0, whose recovery table has no files.
 void record_inherited_files(Server& server);
 
+// Must follow a call that may have removed `node`, which may be null. The kernel never reads a removed directory again.
+void record_removal(Server& server, const vfs::KernelInodePointer& node);
+
 // Must follow each FORGET.
 void record_forget(Server& server, vfs::KernelInode& node);
 

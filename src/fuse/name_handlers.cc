@@ -79,7 +79,10 @@ Status handle_unlink(Server& server, fuse_req_t request, fuse_ino_t parent_id, c
 
 Status handle_rmdir(Server& server, fuse_req_t request, fuse_ino_t parent_id, const char* name) {
   vfs::NameOperations& names = server.filesystem.get_name_operations();
-  TRY(names.remove_directory(TRY(names.make_entry_name(parent_id, name)), get_caller(request)));
+  const metadata::EntryName entry_name = TRY(names.make_entry_name(parent_id, name));
+  const vfs::KernelInodePointer node = server.filesystem.get_inodes().get_names().find_bound_node(entry_name);
+  TRY(names.remove_directory(entry_name, get_caller(request)));
+  record_removal(server, node);
   return reply_success(request);
 }
 
@@ -95,7 +98,9 @@ Status handle_rename(Server& server, fuse_req_t request, fuse_ino_t source_paren
   vfs::NameOperations& names = server.filesystem.get_name_operations();
   const metadata::EntryName source = TRY(names.make_entry_name(source_parent_id, source_name));
   const metadata::EntryName target = TRY(names.make_entry_name(target_parent_id, target_name));
+  const vfs::KernelInodePointer target_node = server.filesystem.get_inodes().get_names().find_bound_node(target);
   TRY(server.filesystem.rename_entry(source, target, TRY(decode_rename_flags(flags)), get_caller(request)));
+  record_removal(server, target_node);
   return reply_success(request);
 }
 

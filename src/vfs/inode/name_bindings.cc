@@ -16,6 +16,12 @@ KernelInodePointer NameBindings::find_bound_open_node(const EntryName& name) {
   return binding != nullptr && table_.access_state(*binding->node).open.file ? binding->node : nullptr;
 }
 
+KernelInodePointer NameBindings::find_bound_node(const EntryName& name) {
+  MutexLock lock(table_.mutex);
+  const NameTable::Binding* binding = table_.index.get_names().find_binding(name);
+  return binding != nullptr ? binding->node : nullptr;
+}
+
 Inode NameBindings::find_bound_inode(const EntryName& name) {
   MutexLock lock(table_.mutex);
   const NameTable::Binding* binding = table_.index.get_names().find_binding(name);

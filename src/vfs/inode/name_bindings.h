@@ -23,6 +23,7 @@ class NameBindings {
   KernelInodePointer find_open_node(const EntryName& name) EXCLUDES(table_.mutex);
   // Returns the node that the last lookup of `name` returned if it is open, also by another name.
   KernelInodePointer find_bound_open_node(const EntryName& name) EXCLUDES(table_.mutex);
+  KernelInodePointer find_bound_node(const EntryName& name) EXCLUDES(table_.mutex);
   // The ID is 0 if `name` is not bound.
   Inode find_bound_inode(const EntryName& name) EXCLUDES(table_.mutex);
   // Where a commit goes if another host has removed the file: a name that it was opened by for writing, following

@@ -34,7 +34,7 @@ void GrantDirectory::write_record(const Record& record) {
     TRY(create_private_directory(path_));
     return overwrite_file(make_file_path(record.lock), contents);
   });
-  if (!std::exchange(has_failed_, !status) && !status) {
+  if (!has_failed_.exchange(!status) && !status) {
     spdlog::error("a restart of this mount may forget which processes held locks: {}", status.error().message);
   }
 }

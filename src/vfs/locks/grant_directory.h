@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <set>
 #include <vector>
@@ -10,7 +11,8 @@
 namespace sparsefs::vfs {
 
 // The local directory in which the exclusive locks of GuardLockTable outlive their process, with one file for each
-// grant. It is never synced: a crash of the machine also ends every holder. A failure is logged. Not thread-safe.
+// grant. It is never synced: a crash of the machine also ends every holder. A failure is logged. Thread-safe, if the
+// calls for one grant do not overlap.
 class GrantDirectory {
  public:
   struct Record {
@@ -34,7 +36,7 @@ class GrantDirectory {
   std::filesystem::path make_file_path(const metadata::GuardLock& lock) const;
 
   const std::filesystem::path path_;
-  bool has_failed_ = false;  // In the last write.
+  std::atomic<bool> has_failed_ = false;  // In the last write.
 };
 
 }  // namespace sparsefs::vfs

@@ -44,21 +44,29 @@ void GuardLockTable::record_request(InodeId lock_file_id, KernelInode& node, Thr
   if (!has_lost_grants()) return;
   const std::vector<metadata::GuardLock> held_locks = list_held_locks(thread_id);
   const ProcessId process_id = processes_.get_process_status(thread_id).id;
-  MutexLock lock(mutex_);
-  const InodeState state = inodes_.get_state(node);
-  const uint64_t name_hash = hash_name(state.last_name);
-  std::vector<metadata::GuardLock> node_locks = state.open.guard_locks;
-  std::vector<metadata::GuardLock> ended_locks;
-  for (const Grant& grant : lost_grants_) {
-    if (grant.lock.inode_id != lock_file_id && grant.lock.name_hash != name_hash) continue;
-    const bool is_holder = std::ranges::contains(held_locks, grant.lock);
-    if (is_holder) ended_locks.push_back(grant.lock);
-    if (is_holder || grant.process_ids.contains(process_id)) std::erase(node_locks, grant.lock);
+  std::vector<GrantDirectory::Record> changed_records;
+  {
+    MutexLock lock(mutex_);
+    const InodeState state = inodes_.get_state(node);
+    const uint64_t name_hash = hash_name(state.last_name);
+    std::vector<metadata::GuardLock> node_locks = state.open.guard_locks;
+    for (Grant& grant : lost_grants_) {
+      if (grant.lock.inode_id != lock_file_id && grant.lock.name_hash != name_hash) continue;
+      if (std::ranges::contains(held_locks, grant.lock) || grant.process_ids.contains(process_id))
+        std::erase(node_locks, grant.lock);
+      // Its ancestors, and the holders of other ranges, still rely on the grant.
+      if (grant.thread_ids.erase(thread_id) == 0) continue;
+      grant.process_ids.erase(process_id);
+      changed_records.push_back({grant.lock, grant.time, grant.thread_ids, grant.process_ids, grant.device});
+    }
+    // Bytes that precede the request may depend on the lost grant. A truncation by the open does not.
+    const overlay::FileState file = state.open.file ? state.open.file->get_state() : overlay::FileState();
+    if (!file.is_dirty || file.size == 0) inodes_.get_locks().set_guard_locks(node, std::move(node_locks));
   }
-  // Bytes that precede the request may depend on the lost grant. A truncation by the open does not.
-  const overlay::FileState file = state.open.file ? state.open.file->get_state() : overlay::FileState();
-  if (!file.is_dirty || file.size == 0) inodes_.get_locks().set_guard_locks(node, std::move(node_locks));
-  for (const metadata::GuardLock& ended_lock : ended_locks) remove_lost_grant(ended_lock);
+  for (const GrantDirectory::Record& record : changed_records) {
+    directory_.remove_record(record.lock);
+    record.process_ids.empty() ? remove_lost_grant(record.lock) : directory_.write_record(record);
+  }
 }
 
 void GuardLockTable::record_grant(InodeId lock_file_id, const metadata::LockKey& key, const FileHandle& handle,
@@ -71,18 +79,28 @@ void GuardLockTable::record_grant(InodeId lock_file_id, const metadata::LockKey&
   const ThreadId opener_thread_id = handle.get_opener().thread_id;
   const ProcessId opener_id =
       opener_thread_id == thread_id ? process_id : processes_.get_process_status(opener_thread_id).id;
-  MutexLock lock(mutex_);
-  Grant& grant = grants_.try_emplace(lock_file_id, guard_lock, key.get_holder(), time).first->second;
-  if (grant.thread_ids.size() >= kMaxHolderCount) return;
-  // After `exec 9>lock; flock 9`, the process that took the lock has exited, and the opener holds it.
-  grant.thread_ids.insert({thread_id, opener_id == process_id ? thread_id : opener_thread_id});
-  grant.process_ids.insert({process_id, opener_id});
-  directory_.write_record({grant.lock, grant.time, grant.thread_ids, grant.process_ids, kernel_cache_.get_device()});
+  GrantDirectory::Record record;
+  {
+    MutexLock lock(mutex_);
+    Grant& grant = grants_.try_emplace(lock_file_id, guard_lock, key.get_holder(), time).first->second;
+    if (grant.thread_ids.size() >= kMaxHolderCount) return;
+    // After `exec 9>lock; flock 9`, the process that took the lock has exited, and the opener holds it.
+    grant.thread_ids.insert({thread_id, opener_id == process_id ? thread_id : opener_thread_id});
+    grant.process_ids.insert({process_id, opener_id});
+    record = {grant.lock, grant.time, grant.thread_ids, grant.process_ids, kernel_cache_.get_device()};
+  }
+  directory_.write_record(record);
 }
 
 void GuardLockTable::record_release(InodeId lock_file_id) {
-  MutexLock lock(mutex_);
-  if (const auto entry = grants_.extract(lock_file_id)) finish_grant(entry.mapped());
+  decltype(grants_)::node_type entry;
+  {
+    MutexLock lock(mutex_);
+    entry = grants_.extract(lock_file_id);
+    if (!entry) return;
+    finish_grant(entry.mapped());
+  }
+  directory_.remove_record(entry.mapped().lock);
 }
 
 std::optional<ProcessTime> GuardLockTable::add_writable_handle(const FileHandle& handle) {
@@ -96,14 +114,22 @@ std::optional<ProcessTime> GuardLockTable::add_writable_handle(const FileHandle&
   if (!may_have_changes(*node)) drop_released_locks(*node);  // Their changes were discarded.
   const InodeState state = inodes_.get_state(*node);
   std::vector<metadata::GuardLock> locks = state.open.guard_locks;
+  // A former holder's save is complete, and only a reader has kept the file open.
+  const bool has_other_writer = node->get_handles().has_handle([&](const FileHandle& other) {
+    return &other != &handle && other.is_active() && is_open_for_writing(other.get_open_flags());
+  });
+  if (!has_other_writer && !may_have_changes(*node))
+    std::erase_if(locks, [&](const metadata::GuardLock& guard_lock) REQUIRES(mutex_) { return is_lost(guard_lock); });
   const auto add_lock = [&](Grant& grant, const metadata::GuardLock& guard_lock) REQUIRES(mutex_) {
     if (std::ranges::contains(locks, guard_lock) || locks.size() == metadata::kMaxGuardLockCount) return;
     locks.push_back(guard_lock);
     add_guarded_node(grant, node);
   };
   // Unlike another file, the locked one is guarded for every thread of a holder.
+  const auto own_grant = grants_.find(state.inode.id);
+  const bool has_locked_again = own_grant != grants_.end() && own_grant->second.process_ids.contains(process_id);
   for (Grant& grant : lost_grants_) {
-    if (grant.lock.inode_id == state.inode.id &&
+    if (grant.lock.inode_id == state.inode.id && !has_locked_again &&
         (std::ranges::contains(held_locks, grant.lock) ||
          (process_id != kUnknownProcess && grant.process_ids.contains(process_id)))) {
       add_lock(grant, metadata::make_own_file_lock(grant.lock));
@@ -190,7 +216,16 @@ std::vector<metadata::GuardLock> GuardLockTable::list_held_locks(ThreadId thread
   for (const auto& [lock, grant_time, child_id] : locks_of_ancestors) {
     if (processes_.get_start_time(child_id) > grant_time) locks.push_back(lock);
   }
-  return refresh_locks(std::move(locks));
+  locks = refresh_locks(std::move(locks));
+  MutexLock lock(mutex_);
+  // A later grant of the same lock takes the place of a lost one.
+  std::erase_if(locks, [this, all_locks = locks](const metadata::GuardLock& held_lock) REQUIRES(mutex_) {
+    return is_lost(held_lock) && std::ranges::any_of(all_locks, [&](const metadata::GuardLock& other) {
+             return !other.has_ended &&
+                    (other.inode_id == held_lock.inode_id || other.name_hash == held_lock.name_hash);
+           });
+  });
+  return locks;
 }
 
 // No request reports the close of a descriptor from before a cold restart. A holder's open gets here before it has a
@@ -199,13 +234,13 @@ void GuardLockTable::remove_closed_grants(const std::vector<ProcessId>& process_
   std::vector<GrantDirectory::Record> records;
   {
     MutexLock lock(mutex_);
-    while (lost_grants_.size() > kMaxLostGrantCount) {
-      spdlog::warn("forgetting the lost lock on inode {}: {} later ones are recorded",
-                   lost_grants_.back().lock.inode_id, kMaxLostGrantCount);
-      remove_lost_grant(lost_grants_.back().lock);
-    }
     for (const Grant& grant : lost_grants_)
       records.push_back({.lock = grant.lock, .process_ids = grant.process_ids, .device = grant.device});
+  }
+  for (; records.size() > kMaxLostGrantCount; records.pop_back()) {
+    spdlog::warn("forgetting the lost lock on inode {}: {} later ones are recorded", records.back().lock.inode_id,
+                 kMaxLostGrantCount);
+    remove_lost_grant(records.back().lock);
   }
   for (const GrantDirectory::Record& record : records) {
     const bool is_callers_grant = std::ranges::find_first_of(process_ids, record.process_ids) != process_ids.end();
@@ -213,22 +248,23 @@ void GuardLockTable::remove_closed_grants(const std::vector<ProcessId>& process_
       if (id == kUnknownProcess || processes_.is_thread_ending(id)) return false;
       return !is_callers_grant || processes_.has_descriptor(id, record.device, record.lock.inode_id);
     };
-    if (std::ranges::any_of(record.process_ids, may_hold_lock)) continue;
-    MutexLock lock(mutex_);
-    remove_lost_grant(record.lock);
+    if (std::ranges::none_of(record.process_ids, may_hold_lock)) remove_lost_grant(record.lock);
   }
 }
 
-void GuardLockTable::remove_lost_grant(const metadata::GuardLock& lock) {
-  const auto found = std::ranges::find(lost_grants_, lock, &Grant::lock);
-  if (found == lost_grants_.end()) return;
-  const Grant grant = std::move(*found);
-  lost_grants_.erase(found);
-  finish_grant(grant);
+void GuardLockTable::remove_lost_grant(const metadata::GuardLock& guard_lock) {
+  {
+    MutexLock lock(mutex_);
+    const auto found = std::ranges::find(lost_grants_, guard_lock, &Grant::lock);
+    if (found == lost_grants_.end()) return;
+    const Grant grant = std::move(*found);
+    lost_grants_.erase(found);
+    finish_grant(grant);
+  }
+  directory_.remove_record(guard_lock);
 }
 
 void GuardLockTable::finish_grant(const Grant& grant) {
-  directory_.remove_record(grant.lock);
   for (const KernelInodePointer& node : grant.guarded_nodes) {
     if (!may_have_changes(*node)) drop_released_locks(*node);
   }
@@ -240,6 +276,10 @@ void GuardLockTable::add_guarded_node(Grant& grant, const KernelInodePointer& no
     std::erase_if(grant.guarded_nodes, [&](const KernelInodePointer& other) { return !inodes_.get_file(*other); });
   }
   grant.guarded_nodes.insert(node);
+}
+
+bool GuardLockTable::is_lost(const metadata::GuardLock& guard_lock) {
+  return std::ranges::contains(lost_grants_, guard_lock, &Grant::lock);
 }
 
 bool GuardLockTable::has_lost_grants() {

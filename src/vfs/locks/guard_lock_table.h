@@ -62,10 +62,11 @@ class GuardLockTable {
 
   // Ends the lost grants whose holders have exited, and those of `process_ids` whose file is closed.
   void remove_closed_grants(const std::vector<ProcessId>& process_ids) EXCLUDES(mutex_);
-  void remove_lost_grant(const metadata::GuardLock& lock) REQUIRES(mutex_);
+  void remove_lost_grant(const metadata::GuardLock& guard_lock) EXCLUDES(mutex_);
   // `grant` is no longer in the table.
   void finish_grant(const Grant& grant) REQUIRES(mutex_);
   void add_guarded_node(Grant& grant, const KernelInodePointer& node) REQUIRES(mutex_);
+  bool is_lost(const metadata::GuardLock& guard_lock) REQUIRES(mutex_);
   bool has_lost_grants() EXCLUDES(mutex_);
   // The lost ones come last.
   std::vector<Grant*> list_grants() REQUIRES(mutex_);
@@ -78,7 +79,7 @@ class GuardLockTable {
   Mutex mutex_;
   std::map<InodeId, Grant> grants_ GUARDED_BY(mutex_);
   std::vector<Grant> lost_grants_ GUARDED_BY(mutex_);
-  GrantDirectory directory_ GUARDED_BY(mutex_);
+  GrantDirectory directory_;  // Not used under `mutex_`, which every open takes.
 };
 
 }  // namespace sparsefs::vfs

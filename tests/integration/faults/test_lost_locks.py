@@ -98,3 +98,31 @@ def test_former_holder_that_has_leaked_its_descriptor_polls_for_the_lock(testbed
     holder.run_statements("fd = os.open(lock_path, os.O_RDWR | os.O_TRUNC); fcntl.flock(fd, fcntl.LOCK_EX)")
     holder.run_statements("with open(path, 'wb') as file: file.write(b'again')").run_statements("os.close(fd)")
     testbed.assert_head(b"again")
+
+
+def test_completed_save_of_a_former_holder_does_not_refuse_the_next_holder(testbed):
+    holder = lose_lock(testbed)
+    with (testbed.local / "model").open("rb"):
+        holder.run_statements(REWRITE)
+        update_under_lock(testbed.local)
+    testbed.assert_head(b"later")
+
+
+def test_lock_request_of_a_child_leaves_the_lost_lock_of_its_parent(testbed):
+    holder = lose_lock(testbed, "lock")
+    update_under_lock(testbed.remote, "lock")
+    holder.run_statements("result = subprocess.call(['flock', lock_path, 'sh', '-c', 'printf child >\"$0\"', path])", 0)
+    holder.run_statements(REWRITE, errno.ESTALE)
+    testbed.assert_head(b"child")
+
+
+def test_former_holder_locks_again_in_another_thread(testbed):
+    holder = lose_lock(testbed)
+    holder.run_statements(
+        "def update_file():\n"
+        "    with open(path, 'rb') as lock_file:\n"
+        "        fcntl.flock(lock_file, fcntl.LOCK_EX)\n"
+        "        with open(path, 'wb') as file: file.write(b'again')\n"
+        "from concurrent.futures import ThreadPoolExecutor; ThreadPoolExecutor().submit(update_file).result()"
+    )
+    testbed.assert_head(b"again")

@@ -52,3 +52,6 @@ def test_restored_directory_has_its_entries_beside_a_process_in_the_removed_one(
         roll_back_metadata(cluster)
         assert os.listdir(directory) == ["model"]
         assert (directory / "model").read_bytes() == b"weights"
+        cluster.kill("mount-0")
+        cluster.restart("mount-0")
+        assert os.listdir(directory) == ["model"]

@@ -241,6 +241,17 @@ def test_two_local_saves_beside_a_remote_one_succeed_with_conflict_append(testbe
     assert (testbed.remote / "logs/config").read_bytes() == b"second"
 
 
+def test_two_synced_local_saves_beside_a_remote_one_succeed_with_conflict_append(testbed):
+    create_directory(testbed, "logs", "append")
+    first, second = (Job(testbed, "logs/config").run_statements("file = open(path, 'wb', 0)") for _ in range(2))
+    first.run_statements("file.write(b'first'); os.fsync(file)")
+    second.run_statements("file.write(b'sec')")
+    first.run_statements("file.close()")
+    (testbed.remote / "logs/config").write_bytes(b"remote")
+    second.run_statements("file.write(b'ond'); os.fsync(file); file.close()")
+    assert (testbed.remote / "logs/config").read_bytes() == b"second"
+
+
 @pytest.mark.parametrize("remote_change", ["append", "save and append", "append and edit"])
 def test_second_of_two_local_saves_does_not_drop_remote_rows(testbed, remote_change):
     create_directory(testbed, "logs", "append")
