@@ -21,7 +21,8 @@ again, or `/proc` shows that it has closed the file.
 | Adopt the old etcd keys | `filelock` leaks its descriptor when the unlock fails, and would wait for itself |
 | Keep the holders in the recovery table, until the RELEASE | Misses a cold restart, and the helper would have to record releases |
 
-**Cost.** Each exclusive lock creates and removes a small local file; the time was not measured. While a lost grant lasts, each open by its holder
+**Cost.** Each exclusive lock creates and removes a small local file; the time was not measured. The lock call blocks while the data directory does, because the
+record must precede the grant. While a lost grant lasts, each open by its holder
 reads that process's descriptors. The newest 256 grants are kept.
 
 **Mistakes.** A model that tested the first version found four. A child's request for the lock ended its parent's grant. A lost grant refused a holder

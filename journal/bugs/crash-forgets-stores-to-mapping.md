@@ -9,6 +9,6 @@
 
 **Fix.** It is logged while it has an `O_RDWR` handle and any cached page that a mapping could store to.
 
-**Cost.** After a crash, such a file gives the one `EIO` even if nothing was stored.
+**Cost.** After a crash that also ends [the helper](crash-fails-clean-mappable-file.md), such a file gives the one `EIO` even if nothing was stored.
 
 **Test.** `test_crash_of_the_mount_reports_stores_that_had_no_page_fault_in_user_mode`.

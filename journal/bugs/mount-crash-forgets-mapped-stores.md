@@ -19,7 +19,8 @@ The log also has a file from the first page fault on an `O_RDWR` handle until th
 
 ## Cost
 
-A file that is mapped so when the mount ends gives one `EIO` afterwards, also if every store was synced.
+A file that is mapped so when the mount ends gives one `EIO` afterwards, also if every store was synced, unless
+[the helper finds its pages clean](crash-fails-clean-mappable-file.md).
 
 ## Test
 
