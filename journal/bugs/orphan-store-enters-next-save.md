@@ -22,3 +22,7 @@ So does one that opens it by name while such a writer keeps the old cache genera
 **Why that cost stays.** Writeback names the handle that was mapped last, but the kernel orders a handle only at its first `mmap`. An orphan that maps
 again, stores to a cached page and unmaps sends no request of its own, so its store cannot be told from the job's.
 `test_mapped_save_through_proc_succeeds_beside_a_revoked_descriptor_that_was_never_mapped` is an expected failure.
+
+**Failed attempt.** Exempting a revoked handle that has read no page made that test pass. But a holder that had mapped its descriptor before the job then
+stored to the job's cached page, and the job's `msync` committed those bytes with no error.
+`test_store_of_a_revoked_descriptor_that_has_read_no_page_does_not_enter_a_save_through_proc` has that case. The wrong bytes are worse than the error, so the fix stays.

@@ -135,6 +135,21 @@ def test_mapped_save_through_proc_succeeds_beside_a_revoked_descriptor_that_was_
     testbed.assert_head(apply_delta(base, b"next"))
 
 
+@requires_shared_mappings
+def test_store_of_a_revoked_descriptor_that_has_read_no_page_does_not_enter_a_save_through_proc(testbed):
+    base = publish_synced_file(testbed)
+    reader = testbed.open_file(testbed.local / "model", os.O_RDONLY)
+    holder = Job(testbed).run_statements("fd = os.open(path, os.O_RDWR)")
+    holder.run_statements("if os.fork() == 0: os.write(fd, b'half'); os.kill(os.getpid(), signal.SIGKILL)\nos.wait()")
+    assert_same_bytes(reader.path.read_bytes(), base)
+    holder.run_statements("mapping = mmap.mmap(fd, 4096)")
+    job = Job(testbed, f"/proc/{os.getpid()}/fd/{reader.descriptor}")
+    job.run_statements("mapping = mmap.mmap(os.open(path, os.O_RDWR), 0); mapping[:4] = b'next'")
+    holder.run_statements("mapping[8:14] = b'orphan'")
+    job.run_statements("mapping.flush()", errno.EIO)
+    testbed.assert_head(base)
+
+
 @pytest.mark.parametrize("lost_length", [100, 8192])
 def test_synchronous_append_after_a_discard_leaves_no_cached_row_at_its_old_offset(testbed, lost_length):
     log = testbed.open_file(testbed.local / "model", os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DSYNC)
