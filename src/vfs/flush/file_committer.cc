@@ -36,6 +36,7 @@ Status FileCommitter::detect_unsynced_close(KernelInode& node, FirstSaveAction a
 // caller's inode lock.
 Status FileCommitter::settle_published_file(KernelInode& node, FirstSaveAction action, const Caller& caller) {
   const Environment& environment = shared_.environment;
+  if (const auto controller = find_controller(node)) controller->remove_key_of_refused_change(caller);
   TRY(check_abandoned_changes(node, caller));
   TRY(detect_unsynced_close(node, action));
   const CallContext context = environment.contexts.make_caller_context(caller.stop_token);
@@ -234,6 +235,7 @@ Status FileCommitter::run_close(FileHandle& handle, const Caller& caller, Closer
   if (torn_writes_.take_torn_write(*handle.get_node(), caller)) {
     controller.record_killed_thread(handle, closer.process, processes_.get_current_time());
   }
+  if (status.phase != ProcessPhase::kKilled) controller.remove_key_of_refused_change(caller);
   const CloseFacts facts = controller.get_close_facts(handle, closer);
   // An unknown closer matches every opener, so its death counts only if it has written, or was the last holder.
   if (closer_status.is_death_assumed() && facts.role == ProcessRole::kOpener) {

@@ -1046,6 +1046,21 @@ void FlushController::request_discard() {
   if (writers_.get_handle_count() > 0) start_resolution();
 }
 
+// A key that is not deleted fails a later call, and loses nothing.
+void FlushController::remove_key_of_refused_change(const Caller& caller) {
+  const auto has_no_changes = [&] {
+    MutexLock lock(mutex_);
+    const auto file = inodes_.get_file(*node_);
+    return file && running_change_count_ == 0 && !file->get_state().is_dirty;
+  };
+  if (!marker_.may_have_first_save_key() || !has_no_changes() || inodes_.get_inode(*node_).head.revision.size > 0 ||
+      shared_.discards.find_entry(get_inode_id())) {
+    return;
+  }
+  std::ignore = marker_.remove_unused_key(caller);
+  if (!has_no_changes()) std::ignore = marker_.mark_first_save(caller);  // A concurrent change has relied on the key.
+}
+
 Status FlushController::announce_unsynced_close(const Closer& closer) {
   // Each of those flushes ends after io_timeout without progress.
   const auto wait_for_commits = [&] {

@@ -119,6 +119,9 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   void settle_unsynced_close() EXCLUDES(mutex_);
   // Must follow each truncation to 0, under the kernel's inode lock.
   void record_truncation_to_zero(const Caller& caller) EXCLUDES(mutex_) { marker_.remove_first_save(caller); }
+  // The key of a first save precedes the first change, which may then be refused. Must precede a check of the keys, and
+  // the reply to a close.
+  void remove_key_of_refused_change(const Caller& caller) EXCLUDES(mutex_);
   // Must precede the reply to a close that leaves the changes of a file with `commit=fsync` uncommitted.
   Status announce_unsynced_close(const Closer& closer) EXCLUDES(mutex_);
   Status check_abandoned_changes(const Caller& caller) EXCLUDES(mutex_);

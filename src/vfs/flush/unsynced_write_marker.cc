@@ -117,6 +117,18 @@ void UnsyncedWriteMarker::remove_first_save(const Caller& caller) {
   reset();
 }
 
+Status UnsyncedWriteMarker::remove_unused_key(const Caller& caller) {
+  const Services& services = environment_.services;
+  const InodeId inode_id = inodes_.get_inode(node_).id;
+  const CallContext context = environment_.contexts.make_caller_context(caller.stop_token).with_timeout(kKeyTimeout);
+  const auto history = TRY(services.directory_tree.list_history(inode_id, context));
+  if (!std::ranges::all_of(history, &metadata::HistoryEntry::was_head)) return {};
+  Status status =
+      metadata::delete_unsynced_writes(services.directory_tree.get_etcd(), inode_id, get_mount_name(services), context);
+  reset();
+  return status;
+}
+
 Result<std::optional<etcd::Sequence>> UnsyncedWriteMarker::read_head_sequence(InodeId inode_id,
                                                                               const CallContext& context) {
   const Result<Inode> current = environment_.services.directory_tree.get_inode(inode_id, context);

@@ -35,6 +35,9 @@ class UnsyncedWriteMarker {
   void mark_background_commit() { try_put_key(metadata::UnsyncedCause::kBackgroundCommit); }
   // The file is empty, whatever any host has written to an empty base.
   void remove_first_save(const Caller& caller);
+  bool may_have_first_save_key() const { return is_first_save_checked_; }
+  // Deletes this mount's key of an empty file that has no changes, unless it may stand for a draft.
+  Status remove_unused_key(const Caller& caller);
   // The key may have been deleted. Does not wait.
   void reset() { is_first_save_checked_ = has_marked_stores_ = false; }
 

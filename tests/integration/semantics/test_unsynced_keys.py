@@ -191,3 +191,22 @@ def test_tree_restore_survives_a_background_commit_that_has_no_key(testbed):
     wait_until(lambda: any(entry["size"] == len(b"half") for entry in testbed.get_log()), "the background commit")
     testbed.cluster.run("snapshot", "delete", testbed.remote.directory, "good")
     testbed.assert_head(base)
+
+
+def refuse_first_change(testbed):
+    job = Job(testbed).run_statements("fd = os.open(path, os.O_WRONLY | os.O_CREAT)")
+    return job.run_statements("os.ftruncate(fd, 1 << 60)", errno.EFBIG)
+
+
+@pytest.mark.parametrize("statements", ["os.fsync(fd)", "os.close(fd)", "os.link(path, path + '.link')"])
+def test_refused_first_change_leaves_no_key(testbed, statements):
+    testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")
+    refuse_first_change(testbed).run_statements(statements)
+    assert rename_on_remote_host(testbed) == 0
+
+
+def test_refused_first_change_keeps_the_key_of_an_earlier_save(testbed):
+    testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")
+    (testbed.local / "model").write_bytes(b"unsynced")
+    refuse_first_change(testbed).run_statements("os.close(fd)")
+    assert rename_on_remote_host(testbed) == errno.EIO

@@ -1,0 +1,13 @@
+# A refused first change failed the next fsync
+
+**Found by.** A model that tested the fixes of this release without having written them. Release 0.3.0 does not have it.
+
+**Symptom.** With `commit=fsync`, an `ftruncate` of a new file gave `EFBIG`. The next `fsync`, and a rename on another host, then gave `EIO`.
+
+**Cause.** The key of a first save is stored before the change, and only a commit deleted it.
+
+**Fix.** An `fsync`, close, rename or link on that host deletes the key if the file has no change, no pending discard and no draft.
+
+**Cost.** Three requests to etcd, only after such a refusal. The key stays until that call, and for good if the process is killed first.
+
+**Tests.** `test_refused_first_change_leaves_no_key` and `test_refused_first_change_keeps_the_key_of_an_earlier_save`.
