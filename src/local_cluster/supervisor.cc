@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "base/progress_line.h"
+#include "fuse/handover.h"
 #include "fuse/kernel_session.h"
 #include "fuse/mount.h"
 
@@ -82,6 +83,32 @@ Status hand_over_mount(const std::filesystem::path& directory, const ClusterProc
   if (old_process) old_process->wait_for_exit(make_deadline(kExitTimeout));
   // Saves the successor as the node's process, which is all that release 0.3.0 reads.
   return update_cluster_state(directory, [](ClusterState&) { return Status(); });
+}
+
+// Returns the node if its process accepts a handover, and nothing if it needs a cold start. A process that has just
+// taken the mount over serves jobs before it listens, so a refused connection is no reason to stop it.
+Result<std::optional<ClusterProcess>> wait_for_handover_socket(const std::filesystem::path& directory,
+                                                               const std::string& name, const CallContext& context) {
+  // A new process removes the socket just before it creates its own. A mount of 0.2.0 has none.
+  constexpr Duration kMaxSocketAbsence = std::chrono::seconds(1);
+  Deadline absence_deadline = Deadline::max();
+  for (size_t poll_count = 0;; ++poll_count) {
+    ClusterState state = TRY(load_cluster_state(directory));
+    const ClusterProcess& node = *TRY(state.find_node(name));
+    if (!Process::open(node.process)) return std::nullopt;
+    const std::filesystem::path data_directory = get_process_details(directory, node).data_directory;
+    if (fuse::accepts_handover(data_directory)) return node;
+    const bool is_absent = has_error_code(fuse::connect_to_mount_process(data_directory), ErrorCode::kNotFound);
+    absence_deadline = is_absent ? std::min(absence_deadline, make_deadline(kMaxSocketAbsence)) : Deadline::max();
+    if (!check_mounted(directory, node) || SteadyClock::now() >= absence_deadline) return std::nullopt;
+    if (poll_count == 0) spdlog::info("waiting until {} accepts a handover", name);
+    if (!sleep_unless_stopped(Duration(20), context.stop_token))
+      return make_error(ErrorCode::kCancelled, "interrupted");
+    if (context.is_expired()) {
+      return make_error(ErrorCode::kUnavailable,
+                        "{} accepts no handover after --timeout; `sparsefs cluster restart --cold` unmounts it", name);
+    }
+  }
 }
 
 Status wait_until_ready(std::map<std::string, Daemon>& daemons, const CallContext& context) {
@@ -186,9 +213,12 @@ Status restart_nodes(const std::filesystem::path& directory, const std::vector<s
     const ClusterProcess& node = *TRY(state.find_node(name));
     const bool keeps_mount = mode == RestartMode::kKeepMounts && node.role == Role::kMount;
     if (keeps_mount && !Process::open(node.process)) continue;
-    // A mount of 0.2.0 accepts none.
-    if (keeps_mount && fuse::accepts_handover(get_process_details(directory, node).data_directory)) {
-      live_mounts[name] = node;
+    std::optional<ClusterProcess> live_mount;
+    if (keeps_mount)
+      live_mount = TRY(
+          wait_for_handover_socket(directory, name, {.deadline = make_deadline(timeout), .stop_token = stop_token}));
+    if (live_mount) {
+      live_mounts[name] = *live_mount;
     } else {
       stopped_names.push_back(name);
     }

@@ -75,3 +75,20 @@ def test_reload_with_another_data_directory_stacks_no_mount(testbed, reload_comm
         subprocess.run(["umount", testbed.local.mountpoint], check=True)
     assert (result.returncode, "needs a cold restart" in (tmp_path / "log").read_text()) == (1, True)
     assert is_live_mount(testbed.local.mountpoint)
+
+
+def test_restart_waits_for_a_live_mount_that_does_not_listen_yet(start_cluster, monkeypatch):
+    """A process that has just taken over serves jobs beside the closed socket of its predecessor."""
+    cluster = start_cluster(meta=1, stores=1, mounts=1, maintenance=0)
+    monkeypatch.chdir(cluster.get_node("mount-0")["data_dir"])  # The absolute path may be too long for a socket.
+    os.rename("handover.socket", "listening.socket")
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as closed_socket:
+        closed_socket.bind("handover.socket")
+    command = [cluster.binary, "cluster", "restart", "--dir", cluster.directory, "mount-0"]
+    with (cluster.mounts[0] / "file").open("w+b", buffering=0) as file:
+        file.write(b"unsynced")
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as restart:
+            is_waiting = any("waiting until mount-0 accepts" in line for line in restart.stderr)
+            os.rename("listening.socket", "handover.socket")
+        assert os.pread(file.fileno(), 8, 0) == b"unsynced"
+    assert (is_waiting, restart.returncode) == (True, 0)

@@ -1,0 +1,17 @@
+# A `cluster restart` during another's handover stopped the live mount
+
+**Found by.** A model that tested the fixes of this release without having written them.
+
+**Symptom.** A second `cluster restart mount-0` began just as the first one's handover committed. It started the mount cold, so jobs got
+`ENOTCONN` and their unsynced edits became drafts. Both commands succeeded.
+
+**Cause.** The command took a mount that refused a connection for one of 0.2.0. A new process serves jobs before it listens.
+
+**Fix.** While the process runs and its mountpoint is mounted, the command waits for the socket, and fails after `--timeout`. It starts cold only
+if there is no socket at all for a second.
+
+**Not chosen.** A lock between restarts: a killed command releases it while its new process is still starting.
+
+**Cost.** A mount that hangs in its start after a crash needs `--cold`.
+
+**Test.** `test_restart_waits_for_a_live_mount_that_does_not_listen_yet` in `tests/integration/faults/test_reload.py`.
