@@ -1,11 +1,18 @@
 #include "metadata/backup/recovery_record.h"
 
+#include "base/checksum.h"
 #include "etcd/etcd_gateway.h"
 
 namespace sparsefs::metadata {
 namespace {
 
 constexpr uint64_t kRecordVersion = 1;
+constexpr const char* kChecksumField = "checksum";  // Release 0.3.0 neither writes nor reads it.
+
+uint32_t compute_checksum(etcd::Json json) {
+  json.erase(kChecksumField);
+  return compute_crc32c(as_byte_span(json.dump()));
+}
 
 }  // namespace
 
@@ -15,18 +22,21 @@ std::string encode_recovery_record(const RecoveryRecord& record) {
     const etcd::Put root = make_image_root_put(backup);
     backups[root.key] = root.value;
   }
-  return etcd::Json{{"version", kRecordVersion},
-                    {"sequence", record.sequence},
-                    {"placement_map", record.placement_map},
-                    {"backups", std::move(backups)}}
-      .dump();
+  etcd::Json json{{"version", kRecordVersion},
+                  {"sequence", record.sequence},
+                  {"placement_map", record.placement_map},
+                  {"backups", std::move(backups)}};
+  json[kChecksumField] = compute_checksum(json);
+  return json.dump();
 }
 
 Result<RecoveryRecord> decode_recovery_record(std::string_view text, std::string_view description) {
   RecoveryRecord record;
   std::map<std::string, std::string> roots;
+  bool is_intact = true;
   const uint64_t version = TRY(etcd::decode_json(text, description, [&](const etcd::Json& json) {
     if (json.at("version") == kRecordVersion) {
+      is_intact = !json.contains(kChecksumField) || json.at(kChecksumField) == compute_checksum(json);
       record = {json.at("sequence"), json.at("placement_map")};
       json.at("backups").get_to(roots);
     }
@@ -36,6 +46,7 @@ Result<RecoveryRecord> decode_recovery_record(std::string_view text, std::string
     return make_error(ErrorCode::kUnsupported, "{} has version {}, and this sparsefs supports up to {}", description,
                       version, kRecordVersion);
   }
+  if (!is_intact) return make_error(ErrorCode::kCorrupt, "{} does not match its checksum", description);
   for (const auto& [key, value] : roots) record.backups.push_back(TRY(decode_image_root({key, value})));
   std::ranges::sort(record.backups, {}, &ImageRoot::sequence);
   return record;

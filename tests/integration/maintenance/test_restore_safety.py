@@ -16,7 +16,16 @@ from harness.cluster import wait_until
 from harness.s3_proxy import format_error_document
 from support.backups import list_backups, lose_etcd_disks, run_second_etcd, take_backup
 from support.cold_files import MIB, publish_file
-from support.etcd_members import Etcd, copy_disk, decode, encode, replace_disk, request_recovery, run_status
+from support.etcd_members import (
+    Etcd,
+    copy_disk,
+    decode,
+    encode,
+    get_data_directory,
+    replace_disk,
+    request_recovery,
+    run_status,
+)
 from support.file_model import BackgroundCall, expect_errno
 from support.maintenance_support import assert_committed, collect_garbage, run_fsck
 from support.s3_fixtures import copy_prefix
@@ -161,6 +170,23 @@ def test_new_cluster_from_a_lagging_member_keeps_the_added_store_nodes(cluster, 
     take_backup(cluster)
     assert_committed(cluster, "model", publish_file(cluster.mounts[0] / "model", 32 * MIB))
     assert run_fsck(cluster) == []
+
+
+def test_restore_ignores_a_corrupt_recovery_record(cluster):
+    contents = publish_file(cluster.mounts[0] / "model", MIB)
+    backup_id = take_backup(cluster)
+    wait_until(lambda: all(str(backup_id) in read_recovery_record(cluster, name) for name in STORE_NODES))
+    cluster.down()
+    record = json.loads(read_recovery_record(cluster, "store-0"))
+    record["sequence"] ^= 1 << 40  # The record with the highest sequence is used.
+    record["backups"] = {}
+    (get_data_directory(cluster, "store-0") / "recovery.json").write_text(json.dumps(record))
+    lose_etcd_disks(cluster)
+    cluster.restart("store-1", "store-2")
+    cluster.run_cluster_command("restart", "store-0", check=False)
+    restore_metadata(cluster, "--from-store")
+    cluster.up()
+    assert_committed(cluster, "model", contents)
 
 
 @pytest.fixture
