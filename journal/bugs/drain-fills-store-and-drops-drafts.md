@@ -16,7 +16,8 @@ the conversions which free space.
 **After `nodes remove --force`.** That rebuild could still use all space, with the same effect. It now keeps the reserve too, until a pass
 under the present placement map has counted the missing fragments, and they fit into half of what the nodes have left. A part of a rebuild
 is not worth the reserve, because the store tolerates another loss only after all of it. Drafts stay while the rest does not fit, since the
-rebuild would take their space, and until a pass has ended under the present map.
+rebuild would take their space, and until a pass has ended under the present map. Once it has fitted, later missing fragments no longer count:
+in a first version they kept the drafts of any full store that had ever lost a node.
 
 Always keeping the reserve was not chosen: that command is the only way to get full redundancy back without a new node. A smaller fixed
 reserve would be spent on rebuilds that cannot end.

@@ -171,9 +171,12 @@ class WorkerThreads {
 }  // namespace
 
 // The store tolerates another loss only once the whole rebuild is done, so a part of it is not worth the hosts'
-// reserve. They keep half of what is free in any case.
-bool RepairCoordinator::can_complete_rebuild(const PlacementMap& map, uint64_t free_reserve_bytes) const {
-  return scanned_placement_version_ == map.version() && missing_bytes_ <= free_reserve_bytes / 2;
+// reserve. They keep half of what is free in any case. Fragments that are missing later, such as those of refused puts,
+// are no part of that rebuild.
+bool RepairCoordinator::can_complete_rebuild(const PlacementMap& map, uint64_t free_bytes) {
+  if (scanned_placement_version_ == map.version() && missing_bytes_ <= free_bytes / 2)
+    fitting_placement_version_ = map.version();
+  return fitting_placement_version_ == map.version();
 }
 
 Result<RepairCoordinator::ClusterSnapshot> RepairCoordinator::take_snapshot(const RepairOptions& options,
@@ -195,6 +198,7 @@ Result<RepairCoordinator::ClusterSnapshot> RepairCoordinator::take_snapshot(cons
   const Duration dead_node_timeout = options.compute_dead_node_timeout(max_fragment_count_);
   bool has_all_tokens = true;
   uint64_t free_reserve_bytes = 0;
+  std::optional<uint64_t> min_available_bytes;
   for (size_t index = 0; index < nodes.size(); ++index) {
     const Result<NodeStatus>& status = reports[index].status;
     // A failed disk needs no case here: its node lists every fragment as damaged, and may still serve some.
@@ -209,6 +213,7 @@ Result<RepairCoordinator::ClusterSnapshot> RepairCoordinator::take_snapshot(cons
     snapshot.fingerprint += std::format("{} ", status->change_token);
     has_all_tokens = has_all_tokens && status->change_token != 0;
     request.has_summaries = request.has_summaries && status->has_summaries;
+    min_available_bytes = std::min(min_available_bytes.value_or(UINT64_MAX), status->available_bytes);
     if (!status->accepts_puts) request.full_nodes.push_back(nodes[index]);
     if (status->used_bytes + format::kMaxChunkSize > status->get_unreserved_capacity()) {
       request.reserved_nodes.push_back(nodes[index]);
@@ -217,7 +222,9 @@ Result<RepairCoordinator::ClusterSnapshot> RepairCoordinator::take_snapshot(cons
     if (!status->disk_error.empty()) request.keeps_reserve = true;
   }
   const bool has_removed_nodes = nodes.size() < snapshot.map->members().size();
-  snapshot.may_lack_rebuild_space = has_removed_nodes && !can_complete_rebuild(*snapshot.map, free_reserve_bytes);
+  snapshot.may_lack_rebuild_space =
+      has_removed_nodes &&
+      !can_complete_rebuild(*snapshot.map, std::max(free_reserve_bytes, min_available_bytes.value_or(0)));
   if (!request.dead_nodes.empty() || !request.absent_nodes.empty() || snapshot.may_lack_rebuild_space)
     request.keeps_reserve = true;
   request.options.bytes_per_second = options.compute_rate_limit(

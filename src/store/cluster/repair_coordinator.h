@@ -30,8 +30,8 @@ class RepairCoordinator {
     int next_spare_count = kAnySpareCount;
   };
 
-  // Whether the last pass, under `map`, has shown that the missing fragments fit into `free_reserve_bytes`.
-  bool can_complete_rebuild(const PlacementMap& map, uint64_t free_reserve_bytes) const REQUIRES(mutex_);
+  // Whether any pass under `map` has shown that the missing fragments fit into `free_bytes`.
+  bool can_complete_rebuild(const PlacementMap& map, uint64_t free_bytes) REQUIRES(mutex_);
   Result<ClusterSnapshot> take_snapshot(const RepairOptions& options, const CallContext& context) REQUIRES(mutex_);
   // Covers `groups` once, unless it is interrupted. After `move_deadline` it only rebuilds.
   Result<ScanOutcome> scan_groups(const ClusterSnapshot& snapshot, std::span<const uint16_t> groups,
@@ -49,6 +49,7 @@ class RepairCoordinator {
   RepairResult idle_result_ GUARDED_BY(mutex_);
   uint64_t scanned_placement_version_ GUARDED_BY(mutex_) = 0;  // Of the last complete scan.
   uint64_t missing_bytes_ GUARDED_BY(mutex_) = 0;              // Likewise.
+  uint64_t fitting_placement_version_ GUARDED_BY(mutex_) = 0;  // The last one for which the rebuild could complete.
 };
 
 }  // namespace sparsefs::store

@@ -1,5 +1,6 @@
 """Store disks that are missing at a start, that a rebuild fills, or that have damage which nothing has read."""
 
+import contextlib
 import errno
 import os
 import shutil
@@ -176,16 +177,49 @@ def test_forced_removal_leaves_the_reserve(start_cluster):
     assert all(node["available_bytes"] >= 5 * MIB for node in run_status(cluster)["store"] if node["up"])
 
 
+def publish_file_with_draft(cluster, path):
+    publish_file(path, 4096)
+    writer = "import os, sys; os.write(os.open(sys.argv[1], os.O_WRONLY), b'edit'); os.kill(os.getpid(), 9)"
+    subprocess.run([sys.executable, "-c", writer, path], check=False)
+    wait_until(lambda: len(cluster.get_log(path)) == 2, "the draft")
+
+
+def test_full_store_drops_drafts_after_an_earlier_removal_was_rebuilt(start_cluster):
+    config = {"store_node.capacity": "50MiB", "mount.chunk_size": "512KiB", "maintenance.repair_rate": 0}
+    config |= {"maintenance.interval": "1s", "mount.io_timeout": "10s"}
+    cluster = start_cluster(stores=4, mounts=1, meta=1, backend="nodes", config=config)
+    cluster.kill("store-3")
+    cluster.run_with_config("nodes", "remove", "store-3", "--force")
+
+    def count_repair_passes():
+        return cluster.get_metric("maintenance-0", 'maintenance_passes_total{task="repair"}')
+
+    wait_until(lambda: not run_fsck(cluster), "the rebuild")
+    pass_count = count_repair_passes()
+    wait_until(lambda: count_repair_passes() >= pass_count + 3, "the passes that confirm the rebuild")
+    path = cluster.mounts[0] / "model"
+    publish_file_with_draft(cluster, path)
+    cluster.kill("store-2")
+    publish_file(cluster.mounts[0] / "checkpoint", 40 * MIB)
+    # The copies that these nodes then lack have nothing to do with the removal.
+    cluster.restart("store-2", config={"store_node.capacity": "8MiB"})
+    cluster.restart("store-0", "store-1", config={"store_node.capacity": "42MiB"})
+
+    def has_dropped_draft():
+        with contextlib.suppress(OSError):
+            publish_file(cluster.mounts[0] / "next", 8 * MIB)
+        return len(cluster.get_log(path)) == 1
+
+    wait_until(has_dropped_draft, "the deletion of the draft")
+
+
 @pytest.mark.parametrize(("parity_count", "size"), [(2, 52 * MIB), (1, 54 * MIB)])
 def test_forced_removal_that_does_not_fit_keeps_the_drafts(start_cluster, parity_count, size):
     config = {"store_node.capacity": "50MiB", "mount.chunk_size": "512KiB", "store.parity_fragments": parity_count}
     config |= {"maintenance.interval": "1s", "maintenance.repair_rate": 0, "mount.io_timeout": "10s"}
     cluster = start_cluster(stores=parity_count + 2, mounts=1, meta=1, maintenance=0, backend="nodes", config=config)
     path = cluster.mounts[0] / "model"
-    publish_file(path, 4096)
-    writer = "import os, sys; os.write(os.open(sys.argv[1], os.O_WRONLY), b'edit'); os.kill(os.getpid(), 9)"
-    subprocess.run([sys.executable, "-c", writer, path], check=False)
-    wait_until(lambda: len(cluster.get_log(path)) == 2, "the draft")
+    publish_file_with_draft(cluster, path)
     publish_file(cluster.mounts[0] / "checkpoint", size)
     cluster.kill("store-0")
     cluster.run_with_config("nodes", "remove", "store-0", "--force")
