@@ -71,12 +71,16 @@ uint64_t estimate_transfer_size(const store::RepairPlan& plan) {
   return written_size + (has_rebuild ? plan.layout.chunk.length : written_size);
 }
 
-// A damaged fragment is not missing: its replacement takes no more space.
+// Returns by how much the chunk grows until it is complete. That frees its damaged and surplus copies.
 uint64_t count_missing_bytes(std::span<const store::FragmentHolder> holders) {
   const store::Redundancy redundancy = store::assess_redundancy(holders);
   if (!redundancy.is_readable()) return 0;
-  const store::FragmentId first_fragment{redundancy.layout, 0};
-  return (redundancy.layout.count_fragments() - redundancy.index_count) * first_fragment.get_record_size();
+  const size_t fragment_count = redundancy.layout.count_fragments();
+  const size_t stored_count = std::ranges::count_if(holders, [&](const store::FragmentHolder& holder) {
+    return holder.fragment.id.layout.scheme == redundancy.layout.scheme;
+  });
+  return (fragment_count - std::min(fragment_count, stored_count)) *
+         store::FragmentId{redundancy.layout, 0}.get_record_size();
 }
 
 // Returns the plan for one chunk if `request` asks for that work now. Otherwise counts the chunk in `reply`.
