@@ -1,0 +1,12 @@
+# A complete `O_DSYNC` append gave `EIO`
+
+**Found by** a model that tested 0.4.0 before its release, with a recorded load. Release 0.3.0 has it too.
+
+**Symptom.** A handle got `O_APPEND` from `fcntl`, and its position lay beyond the end of the file. A write of several requests gave `EIO`.
+
+**Cause.** `TornWriteDetector` exempted only the handles that were opened with `O_APPEND`. For the others it took the call's range from the position,
+so the last request seemed to leave a remainder. `RWF_APPEND` had the same effect.
+
+**Fix.** It uses the flags of each request, and ignores a call with `RWF_APPEND`. Nothing is read in addition.
+
+**Test.** `test_synchronous_append_with_an_offset_beyond_the_size_is_not_torn`.
