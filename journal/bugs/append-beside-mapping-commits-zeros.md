@@ -9,14 +9,22 @@ and some rows were zeros on every host, apart from their last byte.
 [raise of the size](stat-during-growth-loses-mapped-stores.md), the mapper read the page again, which removed the mark that keeps a write's bytes out of writeback.
 One writeback then zeroed the row in the page, and the next one sent those zeros.
 
-**Fix.** From the write until the kernel has the size, no writeback changes the write's bytes in that page. They are then marked and invalidated once more.
+**Fix.** Until the write has raised the size and invalidated that page again, the mount examines each writeback of it. If one ends before the write's bytes, or has only
+zeros there, they are marked again.
 
-**Rejected.** Keeping the first mark through a page read. It would outlive the write, and drop later stores to the row.
+| Failed attempt | Result |
+|---|---|
+| No writeback changes those bytes meanwhile | A model that tested it showed that a consumer which marks each new row through its mapping lost 1,583 of 1,600 marks, against 59 before |
+| Only a writeback that ends at the old size counts | 19 of 6,274 rows were still zeros. Presumably the kernel zeroes the page by one size and crops the request by a later one |
+| The page read raises the size before its reply | Not built: a store notification without bytes changes no size, and one with a byte waits for that read |
 
-**Cost.** One more invalidation for an append whose last MiB may be cached; its time was not measured. A store to the row's own bytes can be lost until its
-`write` has returned.
+**Cost.** One more invalidation for an append that crosses the end of a page whose MiB may be cached; its time was not measured.
+
+**Still open.** A store to a row whose `write` has not returned can be lost. The kernel zeroes one that lies beyond its size, and the mount takes a row that is cleared
+for that. A consumer that polls the mapping lost 22 and 122 of 1,600 marks in two runs, and 118 on 0.3.0; one that polls by `pread` lost none.
 
 **Not reproduced.** By reading, a cached reader can see the zeros until that invalidation, and an `O_DSYNC` append has the same race in a much shorter interval.
-The finder's load showed neither in 5,122 direct appends beside a reader and 923 synchronous ones.
+The finder's load showed neither in 6,214 direct appends beside a reader and 1,738 synchronous ones.
 
-**Tests.** `test_appends_beside_stores_to_the_last_page_keep_their_bytes`, `WritebackSkipsPaddingUntilPageIsReadAfterItsRelease`.
+**Tests.** `test_appends_beside_stores_to_the_last_page_keep_their_bytes`, `WritebackSkipsPaddingOnlyAfterTheKernelHasZeroedIt`, and
+`test_stores_to_rows_whose_append_is_running_are_kept`, which is an expected failure for a consumer that ignores the size.

@@ -7,9 +7,13 @@ write overwrote the first bytes.
 
 **Cause.** The publication only invalidated the attributes. Those calls use the kernel's size with no request.
 
-**Fix.** It raises that size by a store notification, as an append does. A lookup by the helper would wait for the lock of the root directory, which the rename may
-hold. It is only the fallback if the last byte cannot be read.
+**Fix.** The helper refreshes that size. Its first lookup of a file needs the lock of the root directory, which the rename may hold, so the open of an empty file with
+`commit=fsync` has it look the file up.
 
-**Cost.** Such a publication reads one block.
+**Failed attempt.** A store notification of the last byte, which needs no lock. A model that tested it showed that the publication then waited for the store, and that a late
+notification overwrote a byte of the next save, or made it append after 8 MiB of zeros.
 
-**Test.** `test_open_reader_gets_the_size_of_a_published_draft`.
+**Cost.** That open takes two or three more requests to the mount; they were not timed. If the kernel has evicted the helper's name, a rename in the root directory
+waits 2 s, and the size follows just after it.
+
+**Tests.** `test_open_reader_gets_the_size_of_a_published_draft`, `test_publication_under_a_reader_does_not_wait_for_the_store`.

@@ -9,7 +9,11 @@ succeeded, and 2 to 12 of 32 MiB were zeros, in 5 of 17 saves.
 
 **Fix.** While the size of a closed file differs from the kernel's, each reply follows an invalidation, so the kernel gives it to the caller and does not apply it.
 The next open has the helper call `chown(-1, -1)`. The kernel always applies the reply to that SETATTR, under the inode lock, and before the open returns. A lock
-call that moves to the head does the same. If the helper fails, the open is repeated with a lookup that is applied.
+call that moves to the head does the same. If the helper fails, the open is repeated with a lookup that is applied, and the mount withholds nothing until the helper next succeeds.
+
+**Mistake.** The first version took the size for replaced after a failure. A model that tested it showed that a concurrent append then overwrote rows, on a detached
+mount or if the first opener was killed, and that most opens on a detached mount gave `ESTALE` (`test_opens_on_a_detached_mount_follow_another_hosts_appends`,
+`test_append_beside_an_opener_that_is_killed_keeps_another_hosts_row`).
 
 | Rejected | Why |
 |---|---|
@@ -19,8 +23,10 @@ call that moves to the head does the same. If the helper fails, the open is repe
 
 **Cost.** Until that open, each `stat` and permission check of the file is a request to the mount, and the open takes one more. Neither was timed.
 
-**Still open** if the mode, the owner or the link count has changed too since the kernel last got them. It checks permissions on its cached attributes, so
-it must apply that reply. By reading, the size that a discard restores under an open reader can also reach the kernel through a `stat`; that was not reproduced.
+`statx` with `AT_STATX_DONT_SYNC` gives the old size meanwhile.
+
+**Still open** on a detached mount, and if the mode, the owner or the link count has changed since the file's last SETATTR on this host. The kernel checks permissions on its cached
+attributes, and only that reply is known to be applied. A file that was cached at a handover from 0.3.0 counts as changed. By reading, the size that a discard restores under an open reader can also reach the kernel through a `stat`; that was not reproduced.
 
 **Tests.** `test_save_after_a_smaller_remote_revision_keeps_its_stores_beside_preempted_stat_calls`, `test_remote_revision_does_not_hide_a_later_chmod`, and
 `test_stat_leaves_the_truncation_for_a_remote_revision_to_the_next_open`, whose `other mode` case is an expected failure.

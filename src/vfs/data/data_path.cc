@@ -75,6 +75,12 @@ Status DataPath::add_handle(const FileHandlePointer& handle, bool holds_director
   if (reads_page_cache(*handle)) node.get_tail_readers().add_thread(*handle, caller.thread_id);
   const bool may_follow_clone = mappable_files_.add_handle(handle);
   if (handle->is_mappable() && node.get_page_cache().may_have_cached_pages()) record_cached_pages(*handle);
+  // The publication of a draft needs the helper to reach the file, possibly while a rename locks the root directory.
+  if (!holds_directory_lock && handle->get_file()->get_state().size == 0 &&
+      inodes_.get_inode(node).policy.commit == metadata::CommitPolicy::kFsync) {
+    const Deadline deadline = make_deadline(environment_.options.root_lock_timeout);
+    std::ignore = barrier_.refresh_size(node.get_id(), {deadline, Priority::kCommit, caller.stop_token});
+  }
   if (!may_follow_clone) return {};
   // The handle must not be mapped before the kernel has dropped the clone's pages, which it does under the inode lock.
   if (holds_directory_lock) return make_error(ErrorCode::kStale, "a clone into the file may be running");
@@ -399,6 +405,7 @@ Status DataPath::stage_and_apply_write(FileHandle& handle, WriteRequest& request
                         "that held the file at the discard",
                         inodes_.get_inode(node).id);
     }
+    node.get_page_cache().detect_zeroed_padding(request.offset, request.bytes);
   } else {
     // No FSYNC follows RWF_DSYNC on a direct handle, and committing each request would publish torn writes.
     if (handle.get_mode() == HandleMode::kDirect && (request.flags & O_DSYNC) != 0) {
@@ -477,7 +484,13 @@ Status DataPath::apply_direct_write(FileHandle& handle, ByteRange range, overlay
   if (may_be_cached && size_before_extension && last_byte) {
     wait_for_tail_readers(node, range, *size_before_extension, caller);
     kernel_cache_.raise_size(node, range.end(), *last_byte);
-    if (padding.length > 0) invalidate_changed_pages(node, padding, node.get_page_cache().release_padding(padding));
+    if (padding.length > 0) {
+      // raise_size() has invalidated the write's last page.
+      if (round_up_to_page(range.end()) > round_up_to_page(padding.end())) {
+        invalidate_changed_pages(node, padding, node.get_page_cache().may_have_cached_pages(padding));
+      }
+      node.get_page_cache().release_padding(padding);
+    }
   }
   if (size_before_extension) node.end_extension();
   TRY(may_be_cached);

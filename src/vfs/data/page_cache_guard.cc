@@ -1,5 +1,9 @@
 #include "vfs/data/page_cache_guard.h"
 
+#include <unistd.h>
+
+#include <algorithm>
+
 namespace sparsefs::vfs {
 namespace {
 
@@ -31,10 +35,9 @@ Result<bool> PageCacheGuard::apply_direct_write(ByteRange range, const Apply& ap
   return mark_stale(range);
 }
 
-bool PageCacheGuard::release_padding(ByteRange padding) {
+void PageCacheGuard::release_padding(ByteRange padding) {
   MutexLock lock(mutex_);
   padding_.erase(padding);
-  return mark_stale(padding);
 }
 
 Status PageCacheGuard::apply_cached_write(ByteRange range, const Apply& apply) {
@@ -48,12 +51,27 @@ Status PageCacheGuard::apply_cached_write(ByteRange range, const Apply& apply) {
   return status;
 }
 
+// The request usually ends at the kernel's size. If that was raised after the kernel had zeroed the page, the request
+// has the zeros, and possibly the last byte from KernelCache::raise_size().
+void PageCacheGuard::detect_zeroed_padding(uint64_t offset, ByteSpan bytes) {
+  const auto page_size = static_cast<uint64_t>(getpagesize());
+  const uint64_t end = offset + bytes.size();
+  MutexLock lock(mutex_);
+  std::vector<ByteRange> zeroed_parts;
+  padding_.visit({offset, (end + page_size - 1) / page_size * page_size - offset}, [&](ByteRange part, Covered) {
+    const auto is_zero = [](uint8_t byte) { return byte == 0; };
+    if (part.end() > end ||
+        std::ranges::all_of(bytes.subspan(part.offset - offset, std::max<uint64_t>(part.length - 1, 1)), is_zero)) {
+      zeroed_parts.push_back(part);
+    }
+  });
+  for (const ByteRange part : zeroed_parts) mark_stale(part);
+}
+
 Status PageCacheGuard::apply_writeback(ByteRange range, const Apply& apply) {
   MutexLock lock(mutex_);
   for (const ByteRange candidate : stale_.find_gaps(range)) {
-    for (const ByteRange current : older_stale_.find_gaps(candidate)) {
-      for (const ByteRange part : padding_.find_gaps(current)) TRY(apply(part));
-    }
+    for (const ByteRange current : older_stale_.find_gaps(candidate)) TRY(apply(current));
   }
   return {};
 }

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/buffer.h"
 #include "base/mutex.h"
 #include "base/range_map.h"
 #include "base/result.h"
@@ -27,14 +28,16 @@ class PageCacheGuard {
   void record_dropped_writeback(ByteRange range) EXCLUDES(mutex_);
   // Returns true if the kernel may have cached part of `range`. The caller must then invalidate it before replying.
   // `padding` is the part of `range` that lies in the last page, beyond the kernel's size. A writeback zeroes those
-  // bytes in the page, even if it was read after the write. So after a success no writeback changes them until
-  // release_padding().
+  // bytes in the page, even if it was read after the write. After a success, the caller must call release_padding().
   Result<bool> apply_direct_write(ByteRange range, const Apply& apply, ByteRange padding = {}) EXCLUDES(mutex_);
-  // Call once the kernel's size covers `padding`. Returns as apply_direct_write() does.
-  bool release_padding(ByteRange padding) EXCLUDES(mutex_);
+  // Call once the kernel's size covers `padding`, and its page has been invalidated since.
+  void release_padding(ByteRange padding) EXCLUDES(mutex_);
   // A write() through the page cache. The kernel has changed its pages, but may have dropped them and read them again
   // before this request arrived. It holds a page lock until the reply, so the invalidation is deferred.
   Status apply_cached_write(ByteRange range, const Apply& apply) EXCLUDES(mutex_);
+  // Call with the bytes of each writeback before apply_writeback(). Leaves out of it, and of later ones, the padding
+  // that the kernel has zeroed.
+  void detect_zeroed_padding(uint64_t offset, ByteSpan bytes) EXCLUDES(mutex_);
   // Applies the parts of `range` that are current in the kernel's pages.
   Status apply_writeback(ByteRange range, const Apply& apply) EXCLUDES(mutex_);
 

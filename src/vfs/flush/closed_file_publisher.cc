@@ -212,7 +212,11 @@ void ClosedFilePublisher::move_open_file(const metadata::PinnedInode& head) {
   for (InodeState state; (state = inodes_.get_state(*node)).open.file; std::this_thread::sleep_for(kOpenPollInterval)) {
     if (state.inode.head.get_order() >= head.inode.head.get_order()) break;
     if (inodes_.try_replace_base(node, head, keeps_revision, create_file)) {
-      raise_kernel_size(*node, head.inode.head.revision.size);
+      // An invalidation leaves the kernel's size, which sendfile(), page faults and RWF_APPEND use without a request.
+      // After a timeout the helper goes on by itself.
+      const Duration timeout = environment_.options.root_lock_timeout;
+      std::ignore =
+          services_.barrier.refresh_size(node->get_id(), environment_.contexts.make_context().with_timeout(timeout));
       break;
     }
     // Otherwise an open is pending.
@@ -222,19 +226,6 @@ void ClosedFilePublisher::move_open_file(const metadata::PinnedInode& head) {
     }
   }
   services_.kernel_cache.invalidate_attributes(*node);
-}
-
-// An invalidation leaves the kernel's size, which sendfile(), page faults and RWF_APPEND use without a request. The
-// helper's lookup would wait for the lock of the root directory, which a rename may hold.
-void ClosedFilePublisher::raise_kernel_size(KernelInode& node, uint64_t size) {
-  const auto file = inodes_.get_file(node);
-  if (!file || size == 0) return;
-  const Result<Buffer> last_byte = file->read({size - 1, 1}, environment_.contexts.get_stop_token());
-  if (last_byte && !last_byte->empty()) {
-    services_.kernel_cache.raise_size(node, size, last_byte->span().front());
-  } else {
-    services_.barrier.start_lookup(node.get_id());
-  }
 }
 
 // The error for another host's first save lasts, because the head is no version of the file. Any other is given once.

@@ -38,7 +38,6 @@ class ClosedFilePublisher {
                        const CallContext& context);
   // Moves this host's open file from the empty base to `head`, or else refuses its commits.
   void move_open_file(const metadata::PinnedInode& head);
-  void raise_kernel_size(KernelInode& node, uint64_t size);
   Status check_unsynced_writes(std::span<const metadata::UnsyncedWrite> writes, metadata::CommitKind kind,
                                const Caller& caller);
   // Returns `status`, the result of a check of `inode`, and logs and remembers a failure.

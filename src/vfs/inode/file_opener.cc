@@ -82,7 +82,7 @@ Result<OpenedNode> FileOpener::open_created_node(const KernelInodePointer& node,
   opened.pending_open.try_join_generation(std::nullopt, is_open_for_writing(open_flags));
   const bool is_pinned = created.pin && created.inode.id == inodes_.get_inode(*node).id;
   if (!is_pinned || !inodes_.open_node(node, created, {}, create_file_)) TRY(open_head(node, make_context(caller)));
-  node->is_size_change_pending_ = false;
+  node->is_size_change_pending_ = node->was_size_withheld_ = false;
   if (is_open_for_writing(open_flags)) record_writer(*node, caller, /*is_after_removal=*/false);
   inodes_.get_names().record_open(*node, name, get_name_use(open_flags), /*replacement_id=*/std::nullopt);
   return opened;
@@ -104,7 +104,7 @@ Result<bool> FileOpener::try_move_to_head(const KernelInodePointer& node, const 
     node->is_size_change_pending_ = was_size_change_pending;
     return false;
   }
-  replace_pages_and_size(*node, /*is_for_writing=*/true, context);
+  std::ignore = replace_pages_and_size(*node, /*is_for_writing=*/true, context);  // Appends do not need the size then.
   return true;
 }
 
@@ -258,22 +258,25 @@ Status FileOpener::refresh_kernel_cache(KernelInode& node, bool is_for_writing, 
   auto ownership = TRY(node.refresh_mutex_.lock(context));
   const TimedMutexLock refresh_lock(node.refresh_mutex_, std::move(ownership));
   if (!node.has_stale_kernel_cache_) return {};
-  const bool was_size_withheld = node.should_withhold_attributes();
-  if (replace_pages_and_size(node, is_for_writing, context) || !was_size_withheld) return {};
-  // The kernel repeats the open, whose lookup now gives it the size.
-  return make_error(ErrorCode::kStale, "the barrier helper could not change the size of node {}", node.get_id());
+  return replace_pages_and_size(node, is_for_writing, context);
 }
 
 // The invalidation makes the kernel ignore the replies that are in flight with the old size, except for that of a
 // SETATTR. It does not correct the size that O_APPEND uses.
-bool FileOpener::replace_pages_and_size(KernelInode& node, bool is_for_writing, const CallContext& context) {
+Status FileOpener::replace_pages_and_size(KernelInode& node, bool is_for_writing, const CallContext& context) {
   kernel_cache_.invalidate_pages(node, kWholeFile);
   const bool is_replaced = barrier_.replace_size(node.get_id(), context).has_value();
   node.is_size_change_pending_ = false;
   if (!is_replaced && is_for_writing) node.mark_kernel_size_unknown();
   const bool has_new_size = is_replaced || barrier_.refresh_size(node.get_id(), context);
+  if (!context.stop_token.stop_requested()) inodes_.set_can_replace_sizes(has_new_size);
+  // The node stays stale for a concurrent open. The kernel repeats this one, whose lookup now gives it the size.
+  if (node.was_size_withheld_.exchange(false) && !has_new_size) {
+    node.mark_kernel_size_unknown();
+    return make_error(ErrorCode::kStale, "the barrier helper could not change the size of node {}", node.get_id());
+  }
   node.has_stale_kernel_cache_ = false;
-  return has_new_size;
+  return {};
 }
 
 }  // namespace sparsefs::vfs

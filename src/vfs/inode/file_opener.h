@@ -54,8 +54,8 @@ class FileOpener {
 
   void wait_for_pending_release(KernelInode& node, const CallContext& context);
   Status refresh_kernel_cache(KernelInode& node, bool is_for_writing, const CallContext& context);
-  // Returns false if the kernel may still have its previous size.
-  bool replace_pages_and_size(KernelInode& node, bool is_for_writing, const CallContext& context);
+  // Fails with kStale if the helper has failed and the kernel has not got the size from a lookup either.
+  Status replace_pages_and_size(KernelInode& node, bool is_for_writing, const CallContext& context);
 
   const Options& options_;
   const ContextFactory& contexts_;

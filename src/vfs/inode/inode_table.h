@@ -74,6 +74,8 @@ class InodeTable {
       EXCLUDES(table_.mutex);
   // Extends the cache timeout of the attributes.
   void extend_attributes(KernelInode& node) EXCLUDES(table_.mutex);
+  // While this is false, as on a detached mount, no attributes are withheld from the kernel.
+  void set_can_replace_sizes(bool can_replace_sizes) { table_.can_replace_sizes = can_replace_sizes; }
   // `inode` is the result of applying `change` in the metadata, to the node's inode or to the file that has replaced
   // it.
   Status record_attribute_change(KernelInode& node, const metadata::AttributeChange& change, Result<Inode> inode)

@@ -26,7 +26,8 @@ InodeDescription InodeTableState::make_description(KernelInode& node) {
   if (const std::optional<uint64_t> previous_size = node.get_size_before_extension()) {
     return {.id = node.get_current_id(), .attributes = attributes, .size_before_extension = previous_size};
   }
-  if (node.should_withhold_attributes()) {
+  if (can_replace_sizes && node.should_withhold_attributes()) {
+    node.was_size_withheld_ = true;
     return {.id = node.get_current_id(), .attributes = attributes, .is_withheld = true};
   }
   if (node.get_tail_readers().needs_announcements()) return {node.get_current_id(), attributes};

@@ -202,6 +202,7 @@ class KernelInode {
   // The kernel's pages and size may be those of another revision. FileOpener clears it under `refresh_mutex_`.
   std::atomic<bool> has_stale_kernel_cache_ = false;
   std::atomic<bool> is_size_change_pending_ = false;
+  std::atomic<bool> was_size_withheld_ = false;  // From a reply, since FileOpener last tried to replace it.
   std::atomic<bool> has_current_kernel_permissions_ = false;  // The mode, the owner, the group and the link count.
   TimedMutex refresh_mutex_;
   InodeState state_;  // Guarded by the mutex of InodeTable.

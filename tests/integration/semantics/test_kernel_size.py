@@ -7,14 +7,18 @@ import mmap
 import os
 import random
 import signal
+import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
 from harness.cluster import wait_until
+from harness.processes import list_child_pids
 from support.file_model import (
     KIB,
     MIB,
+    BackgroundCall,
     Mapping,
     assert_same_bytes,
     check_libc_result,
@@ -29,6 +33,7 @@ from support.scheduling import load_shared_cpu, requires_full_preemption, use_sh
 
 RACE_SECONDS = 10
 PREEMPTED_RACE_SECONDS = 120  # An emulated guest makes a few appends per second.
+ROW = b"row ...\n"
 LINE = b"L" * 99 + b"\n"
 RWF_APPEND = 0x10
 AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_SIZE = 0x1000, 0x4000, 0x200
@@ -415,3 +420,96 @@ def test_open_reader_gets_the_size_of_a_published_draft(testbed, call_name):
         path.rename(path.with_name("renamed"))
     assert count_sent_bytes(reader.descriptor) == len(LINE) * 100
     assert os.pread(reader.descriptor, MIB, 0) == LINE * 100
+
+
+@pytest.mark.parametrize("source", ["fcntl", "RWF_APPEND"])
+def test_synchronous_append_with_an_offset_beyond_the_size_is_not_torn(testbed, source):
+    file = testbed.open_file(testbed.local / "model", os.O_WRONLY | os.O_CREAT | os.O_DSYNC)
+    if source == "fcntl":
+        fcntl.fcntl(file.descriptor, fcntl.F_SETFL, os.O_APPEND)
+    data = generate_bytes(2 * MIB)
+    buffer = ctypes.create_string_buffer(bytes(data))
+    vector = (ctypes.c_size_t * 2)(ctypes.addressof(buffer), len(data))
+    flags = RWF_APPEND if source == "RWF_APPEND" else 0
+    assert libc.pwritev2(file.descriptor, vector, 1, ctypes.c_int64(5000), flags) == len(data)
+    testbed.assert_head(data)
+
+
+def mark_appended_rows(connection, path, row_count, is_size_checked):
+    """Replaces the first byte of each row through a mapping, as soon as it sees that row."""
+    descriptor = os.open(path, os.O_RDWR)
+    with Mapping(descriptor, mmap.PAGESIZE) as mapping:
+        page = (ctypes.c_char * mmap.PAGESIZE).from_address(mapping.address)
+        for offset in range(len(ROW), len(ROW) * (row_count + 1), len(ROW)):
+            connection.send("ready")
+            while (is_size_checked and os.fstat(descriptor).st_size <= offset) or page[offset] != ROW[:1]:
+                pass
+            page[offset] = b"R"
+        mapping.msync()
+    connection.send("synced")
+
+
+@requires_shared_mappings
+@pytest.mark.parametrize(
+    "is_size_checked",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=False, raises=AssertionError, reason="a race"))],
+)
+def test_stores_to_rows_whose_append_is_running_are_kept(testbed, is_size_checked):
+    row_count = 400
+    file = testbed.open_file(testbed.local / "model", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    os.write(file.descriptor, ROW)
+    consumer = testbed.start_process(mark_appended_rows, file.path, row_count, is_size_checked)
+    for _ in range(row_count):
+        assert consumer.receive_message() == "ready"
+        os.write(file.descriptor, ROW)
+    assert consumer.receive_message() == "synced"
+    testbed.assert_head(ROW + ROW.capitalize() * row_count)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs umount")
+def test_opens_on_a_detached_mount_follow_another_hosts_appends(testbed):
+    """The barrier helper cannot reach such a mount."""
+    testbed.use_private_mount()
+    log = testbed.open_file(testbed.remote / "model", os.O_WRONLY | os.O_CREAT | os.O_DSYNC)
+    os.write(log.descriptor, ROW)
+    path = Path(f"/proc/self/fd/{testbed.open_file(testbed.local.directory, os.O_PATH).descriptor}/model")
+    subprocess.run(["umount", "--lazy", testbed.local.mountpoint], check=True)
+    with repeat_in_background(lambda: os.write(log.descriptor, ROW)):
+        for _ in range(100):
+            assert path.read_bytes().startswith(ROW)
+            time.sleep(0.02)
+
+
+def test_append_beside_an_opener_that_is_killed_keeps_another_hosts_row(testbed):
+    testbed.use_private_mount()
+    (testbed.remote / "model").write_bytes(ROW)
+    assert (testbed.local / "model").read_bytes() == ROW
+    reader, appender = Job(testbed).run_statements("pass"), Job(testbed).run_statements("pass")
+    (testbed.remote / "model").write_bytes(ROW * 2)
+    (helper_pid,) = list_child_pids(testbed.local.get_pid())
+    os.kill(helper_pid, signal.SIGSTOP)
+    try:
+        reader.send_statements("os.open(path, os.O_RDONLY)")
+        time.sleep(0.5)  # The reader waits for the helper.
+        appender.send_statements("fd = os.open(path, os.O_WRONLY | os.O_APPEND); os.write(fd, b'last')")
+        time.sleep(0.5)  # The appender waits for the reader.
+        reader.kill_process()
+        time.sleep(0.5)
+    finally:
+        os.kill(helper_pid, signal.SIGCONT)
+    appender.process.stdout.readline()
+    appender.run_statements("os.fsync(fd)")
+    testbed.assert_head(ROW * 2 + b"last")
+
+
+def test_publication_under_a_reader_does_not_wait_for_the_store(testbed):
+    testbed.use_private_mount()
+    testbed.cluster.run("policy", "set", testbed.local / "", "commit=fsync")
+    path = testbed.local / "model"
+    path.write_bytes(generate_bytes(8 * MIB))
+    wait_until(lambda: path.stat().st_size == 0, "the discard")
+    wait_until(lambda: "draft" in testbed.cluster.run("log", path).stdout, "the draft")
+    reader = testbed.open_file(path, os.O_RDONLY)
+    testbed.publish_file("other")
+    with testbed.stall_call("gets", (testbed.local / "other").read_bytes):
+        BackgroundCall(reader.fsync).result()

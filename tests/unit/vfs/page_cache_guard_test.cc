@@ -33,17 +33,25 @@ TEST(PageCacheGuardTest, WritebackSkipsDirectWriteUntilPageIsReadAgain) {
   EXPECT_EQ(write_back_page(guard), std::vector{kPage});
 }
 
-TEST(PageCacheGuardTest, WritebackSkipsPaddingUntilPageIsReadAfterItsRelease) {
+TEST(PageCacheGuardTest, WritebackSkipsPaddingOnlyAfterTheKernelHasZeroedIt) {
   constexpr ByteRange kPadding{5000, 8};
-  const std::vector<ByteRange> other_ranges{{4096, 904}, {5008, 3184}};
-  PageCacheGuard guard;
-  EXPECT_FALSE(guard.apply_direct_write(kPadding, accept_range, kPadding).value());
-  guard.record_page_read(kPage);
-  EXPECT_EQ(write_back_page(guard), other_ranges);
-  EXPECT_TRUE(guard.release_padding(kPadding));
-  EXPECT_EQ(write_back_page(guard), other_ranges);
-  guard.record_page_read(kPage);
-  EXPECT_EQ(write_back_page(guard), std::vector{kPage});
+  const std::vector<uint8_t> cropped_page(904, 'x');
+  std::vector<uint8_t> zeroed_page = cropped_page;
+  zeroed_page.resize(912);
+  zeroed_page.back() = 'x';
+  for (const std::vector<uint8_t>& page : {cropped_page, zeroed_page}) {
+    PageCacheGuard guard;
+    EXPECT_FALSE(guard.apply_direct_write(kPadding, accept_range, kPadding).value());
+    guard.record_page_read(kPage);
+    guard.detect_zeroed_padding(kPage.offset, std::vector<uint8_t>(912, 'x'));
+    EXPECT_EQ(write_back_page(guard), std::vector{kPage});
+    guard.detect_zeroed_padding(kPage.offset, page);
+    EXPECT_EQ(write_back_page(guard), (std::vector<ByteRange>{{4096, 904}, {5008, 3184}}));
+    guard.record_page_read(kPage);
+    guard.release_padding(kPadding);
+    guard.detect_zeroed_padding(kPage.offset, page);
+    EXPECT_EQ(write_back_page(guard), std::vector{kPage});
+  }
 }
 
 TEST(PageCacheGuardTest, CachedWriteSurvivesAPageThatWasReadJustBeforeIt) {
