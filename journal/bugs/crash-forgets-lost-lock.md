@@ -25,7 +25,7 @@ again, or `/proc` shows that it has closed the file.
 record must precede the grant. While a lost grant lasts, each open by its holder
 reads that process's descriptors. The newest 256 grants are kept.
 
-**Mistakes.** A model that tested the first version found four. A child's request for the lock ended its parent's grant. A lost grant refused a holder
+**Mistakes.** A model that tested the first version found five. A rename over the locked file was not checked. A child's request for the lock ended its parent's grant. A lost grant refused a holder
 that had locked again in another thread, and the next holder of a file that a reader kept open. And a blocked data directory held up every open.
 
 **Limits.** Those of lock files: format 4, a holder that the mount may inspect, and a head that the next holder committed. SQLite's locks and exact

@@ -13,3 +13,6 @@ where it commits without the crash. In 0.3.0 that bind mount did not work at all
 outside the mount's PID namespace.
 
 **Test.** `test_bind_mount_of_a_file_commits_to_its_replacement` in `tests/integration/faults/test_crash_recovery.py`.
+
+**Still open** if another host had moved a directory above the file, because `mountinfo` then has the old path. A fix needs names in the recovery table, and
+was not built. `test_bind_mount_of_a_file_in_a_moved_directory_commits_to_its_replacement` is an expected failure.

@@ -225,6 +225,10 @@ std::vector<metadata::GuardLock> GuardLockTable::list_held_locks(ThreadId thread
                     (other.inode_id == held_lock.inode_id || other.name_hash == held_lock.name_hash);
            });
   });
+  // For a rename over the locked file itself.
+  for (const Grant& grant : lost_grants_) {
+    if (std::ranges::contains(locks, grant.lock)) locks.push_back(metadata::make_own_file_lock(grant.lock));
+  }
   return locks;
 }
 

@@ -160,6 +160,24 @@ def test_bind_mount_of_a_file_commits_to_its_replacement(testbed, tmp_path, has_
     assert (testbed.cold / name).read_bytes() == b"new"
 
 
+@requires_root
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="mountinfo has the path from before the move")
+def test_bind_mount_of_a_file_in_a_moved_directory_commits_to_its_replacement(testbed, tmp_path):
+    (testbed.remote / "run").mkdir()
+    for name in ("run/model", "temporary"):
+        (testbed.remote / name).write_text("old")
+    (tmp_path / "model").touch()
+    container = Job(testbed, "run/model", prefix=["unshare", "--mount"])
+    container.run_statements(f"subprocess.check_call(['mount', '--bind', path, '{tmp_path}/model'])")
+    (testbed.remote / "run").rename(testbed.remote / "moved")
+    testbed.cluster.kill(testbed.local.name)
+    testbed.cluster.restart(testbed.local.name)
+    container.run_statements(f"fd = os.open('{tmp_path}/model', os.O_WRONLY); os.write(fd, b'new')")
+    (testbed.remote / "temporary").replace(testbed.remote / "moved/model")
+    container.run_statements("os.fsync(fd)")
+    testbed.assert_head(b"new", "moved/model")
+
+
 def test_handles_from_before_a_crash_give_errors(testbed):
     base = testbed.publish_file()
     job = Job(testbed).run_statements(f"{WRITE_DELTA}; directory = os.open(os.path.dirname(path), os.O_RDONLY)")

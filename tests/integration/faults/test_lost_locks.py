@@ -49,8 +49,7 @@ def test_former_holder_cannot_commit_until_it_locks_again(testbed, lock_name, ha
     update_under_lock(testbed.remote, lock_name)
     holder.run_statements(REWRITE, errno.ESTALE)
     holder.run_statements(f"result = subprocess.call([sys.executable, '-c', f'path = {{path!r}}\\n' + {REWRITE!r}])", 1)
-    if lock_name == "lock":
-        holder.run_statements(REPLACE, errno.ESTALE)
+    holder.run_statements(REPLACE, errno.ESTALE)
     testbed.assert_head(b"later")
     holder.run_statements("new_lock = os.open(lock_path, os.O_RDWR); fcntl.flock(new_lock, fcntl.LOCK_EX)")
     holder.run_statements("with open(path, 'wb') as file: file.write(b'again')")
