@@ -503,6 +503,7 @@ def test_append_beside_an_opener_that_is_killed_keeps_another_hosts_row(testbed)
 
 
 def test_publication_under_a_reader_does_not_wait_for_the_store(testbed):
+    testbed.publish_file("other", 64 * KIB)
     testbed.use_private_mount()
     testbed.cluster.run("policy", "set", testbed.local / "", "commit=fsync")
     path = testbed.local / "model"
@@ -510,6 +511,5 @@ def test_publication_under_a_reader_does_not_wait_for_the_store(testbed):
     wait_until(lambda: path.stat().st_size == 0, "the discard")
     wait_until(lambda: "draft" in testbed.cluster.run("log", path).stdout, "the draft")
     reader = testbed.open_file(path, os.O_RDONLY)
-    testbed.publish_file("other")
     with testbed.stall_call("gets", (testbed.local / "other").read_bytes):
         BackgroundCall(reader.fsync).result()
