@@ -20,19 +20,18 @@ std::string encode_record(const std::string& name, const std::string& object_key
 }
 
 // Returns the root nodes of the last commit and of the last upload, which are the last objects that a copy receives.
-std::set<format::ChunkKey> list_newest_root_nodes(const metadata::RootSnapshot& snapshot) {
-  std::optional<std::pair<etcd::Sequence, format::ChunkKey>> last_commit;
-  std::optional<std::pair<etcd::Sequence, format::ChunkKey>> last_upload;
+std::vector<format::ChunkRef> list_newest_root_nodes(const metadata::RootSnapshot& snapshot) {
+  std::vector<std::pair<etcd::Sequence, format::ChunkRef>> nodes;
   const auto add_revision = [&](etcd::Sequence sequence, const format::Revision& revision) {
-    if (!revision.root) return;
-    const format::ChunkKey& key = revision.root->key;
-    last_commit = std::max(last_commit, std::optional(std::pair(sequence, key)));
-    last_upload = std::max(last_upload, std::optional(std::pair(key.upload_id, key)));
+    if (revision.root) nodes.emplace_back(sequence, *revision.root);
   };
   for (const metadata::CollectionRoot& root : snapshot.roots) add_revision(root.head.sequence, root.head.revision);
   for (const metadata::ImageRoot& root : snapshot.image_roots) add_revision(root.sequence, root.image.value());
-  if (!last_commit || !last_upload) return {};
-  return {last_commit->second, last_upload->second};
+  if (nodes.empty()) return {};
+  return {std::ranges::max(nodes, {}, [](const auto& node) { return std::pair(node.first, node.second.key); }).second,
+          std::ranges::max(nodes, {}, [](const auto& node) {
+            return std::pair(node.second.key.upload_id, node.second.key);
+          }).second};
 }
 
 }  // namespace
@@ -106,7 +105,7 @@ Result<S3Location::Record> S3Location::read_verified_record(const CallContext& c
   }
   bool is_verified = record.mod_revision == 0;
   if (const MutexLock lock(mutex_); record.object_key == verified_object_key_) is_verified = true;
-  if (!is_verified && !TRY(has_object(record.object_key, context))) {
+  if (!is_verified && !TRY(has_object(record.object_key, 0, record.name, context))) {
     return make_error(ErrorCode::kConflict,
                       "{} is an outdated copy, because the cluster has moved to {}: check s3.endpoint, s3.bucket and "
                       "s3.prefix",
@@ -153,8 +152,10 @@ Status S3Location::check_newest_revisions(const CallContext& context) {
     auto snapshot = metadata::read_root_snapshot(etcd_, contexts.make_context());
     if (has_error_code(snapshot, ErrorCode::kNotFound)) return {};  // There is no filesystem yet.
     missing_key.clear();
-    for (const format::ChunkKey& node : list_newest_root_nodes(TRY(std::move(snapshot)))) {
-      if (!TRY(has_object(format_object_key(node), contexts.make_context()))) missing_key = format_object_key(node);
+    for (const format::ChunkRef& node : list_newest_root_nodes(TRY(std::move(snapshot)))) {
+      const std::string key = format_object_key(node.key);
+      if (!TRY(has_object(key, compute_first_table_offset(node.length), kObjectMagic, contexts.make_context())))
+        missing_key = key;
     }
     if (missing_key.empty()) return {};
   }
@@ -164,10 +165,18 @@ Status S3Location::check_newest_revisions(const CallContext& context) {
                     name_, missing_key);
 }
 
-Result<bool> S3Location::has_object(const std::string& key, const CallContext& context) {
-  const auto body = net::retry_while_unavailable(context, [&] { return bucket_.get_object(key, {0, 1}, context); });
-  if (body || has_error_code(body, ErrorCode::kNotFound)) return body.has_value();
-  return std::unexpected(body.error());
+Result<bool> S3Location::has_object(const std::string& key, uint64_t offset, std::string_view expected,
+                                    const CallContext& context) {
+  const Status status = net::retry_while_unavailable(context, [&]() -> Status {
+    const Buffer body = TRY(bucket_.get_object(key, {offset, expected.size()}, context));
+    if (as_string_view(body.span()) == expected) return {};
+    return make_error(ErrorCode::kUnavailable,
+                      "the reply of {} is not the object {}: check s3.endpoint. If that object is damaged, run "
+                      "`sparsefs metadata claim-bucket`",
+                      name_, key);
+  });
+  if (status || has_error_code(status, ErrorCode::kNotFound)) return status.has_value();
+  return std::unexpected(status.error());
 }
 
 }  // namespace sparsefs::store

@@ -44,7 +44,9 @@ class S3Location {
   // Stores `previous` again if the record still has `object_key`.
   Status revert_record(const Record& previous, const std::string& object_key, const CallContext& context);
   Status check_newest_revisions(const CallContext& context);
-  Result<bool> has_object(const std::string& key, const CallContext& context);
+  // A reply without `expected` at `offset` may be a gateway's page, and is retried.
+  Result<bool> has_object(const std::string& key, uint64_t offset, std::string_view expected,
+                          const CallContext& context);
 
   S3Bucket& bucket_;
   etcd::KeyValueStore& etcd_;

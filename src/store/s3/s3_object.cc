@@ -1,6 +1,7 @@
 #include "store/s3/s3_object.h"
 
 #include <algorithm>
+#include <bit>
 #include <charconv>
 
 #include "format/byte_codec.h"
@@ -8,7 +9,8 @@
 namespace sparsefs::store {
 namespace {
 
-constexpr uint32_t kMagic = 0x4f534653;  // "SFSO"
+constexpr auto kMagic =
+    std::bit_cast<uint32_t>(std::array{kObjectMagic[0], kObjectMagic[1], kObjectMagic[2], kObjectMagic[3]});
 constexpr size_t kHashDigitCount = 2 * sizeof(Hash);
 
 class ObjectLayout {
@@ -49,6 +51,10 @@ std::optional<format::ChunkKey> parse_object_key(std::string_view object_key) {
   std::from_chars(name.data() + kHashDigitCount + 1, name.data() + name.size(), key.upload_id);
   if (format_object_key(key) != object_key) return std::nullopt;
   return key;
+}
+
+uint64_t compute_first_table_offset(uint32_t chunk_length) {
+  return ObjectLayout(chunk_length).get_table_range(0).offset;
 }
 
 Buffer encode_object(const format::VerifiedBlocks& chunk) {

@@ -16,6 +16,10 @@ std::string format_object_key(const format::ChunkKey& key);
 // Returns nullopt unless format_object_key() could have returned `object_key`.
 std::optional<format::ChunkKey> parse_object_key(std::string_view object_key);
 
+// Each table starts with these bytes.
+inline constexpr std::string_view kObjectMagic = "SFSO";
+uint64_t compute_first_table_offset(uint32_t chunk_length);
+
 // `chunk` is a whole chunk.
 Buffer encode_object(const format::VerifiedBlocks& chunk);
 // Returns the range of the object that holds the block-aligned range `blocks` and the tables of their pairs.

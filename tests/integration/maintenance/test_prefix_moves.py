@@ -8,7 +8,7 @@ from contextlib import contextmanager
 
 import pytest
 
-from harness.cluster import wait_until
+from harness.cluster import format_overrides, wait_until
 from support.cold_files import KIB, MIB, publish_file
 from support.file_model import TIMEOUT_SECONDS, BackgroundCall, expect_errno
 from support.maintenance_support import commit_deltas, get_maintenance_metric
@@ -60,8 +60,7 @@ def test_handover_is_refused_if_its_prefix_lacks_the_uploads(
         if has_uploads:
             file.write(delta)
             wait_until(lambda: cluster.get_stats(cluster.mounts[0])["dirty_bytes"] == 0, "the upload")
-        arguments = [f"--set={key}={value}" for key, value in config.items()]
-        result = cluster.run_cluster_command("restart", "mount-0", *arguments, check=False)
+        result = cluster.run_cluster_command("restart", "mount-0", *format_overrides(config), check=False)
         if is_copy and has_uploads:
             with expect_errno(errno.EIO):
                 os.fsync(file.fileno())
@@ -109,5 +108,38 @@ def test_image_in_a_former_prefix_is_not_published(
         config = create_destination(is_copy)
         cluster.restart("mount-1", config=config, is_cold=True)
     assert call.result().returncode == int(is_copy), call.result().stderr
-    cluster.run_with_config("fsck", *(f"--set={key}={value}" for key, value in config.items()))
+    cluster.run_with_config("fsck", *format_overrides(config))
     assert (cluster.mounts[1] / "model").read_bytes() == contents
+
+
+JSON_PAGE = 200, b'{"status":"maintenance"}', {"ETag": '"6b40f1a2-18"', "Content-Type": "application/json"}
+
+
+def answer_with_pages(proxy, target_part):
+    """Returns the replies that have not been sent."""
+    replies = [JSON_PAGE] * 3
+    proxy.intercept = lambda request: (
+        replies.pop() if replies and request.method == "GET" and target_part in request.target else None
+    )
+    return replies
+
+
+def test_page_of_a_gateway_does_not_verify_a_former_prefix(start_s3_cluster, proxy, prefix, create_destination):
+    cluster = start_s3_cluster({"mount.io_timeout": "20s"})
+    contents = publish_file(cluster.mounts[0] / "model", MIB)
+    cluster.restart("mount-1", config=create_destination(is_copy=True), is_cold=True)
+    replies = answer_with_pages(proxy, f"/{prefix}/locations/")
+    with expect_errno(errno.EIO), (cluster.mounts[0] / "model").open("r+b", buffering=0) as file:
+        file.write(b"edit")
+    assert not replies
+    assert (cluster.mounts[1] / "model").read_bytes() == contents
+
+
+def test_page_of_a_gateway_does_not_verify_an_outdated_copy(start_s3_cluster, proxy, prefix, create_destination):
+    cluster = start_s3_cluster()
+    config = create_destination(is_copy=True)
+    publish_file(cluster.mounts[0] / "model", MIB)
+    replies = answer_with_pages(proxy, f"/{prefix}-moved/chunks/")
+    arguments = ["mount-1", "--cold", *format_overrides(config)]
+    assert "copy the prefix again" in cluster.run_cluster_command("restart", *arguments, check=False).stderr
+    assert not replies
