@@ -16,7 +16,8 @@ entry that names no inode gives `EIO` in a lookup or listing.
 
 **A corrupt key.** etcd builds its index from the stored keys when it starts, so a member then answered without that entry until its comparison
 had ended, and a single member for ever. The checksum covers the key, so the supervisor now checks every current record in etcd's file before each
-start. Beside a quorum, a member with a mismatch copies the leader's data first. A single member does not start, since the original key is unknown;
+start. Beside a majority with equal data, a member with a mismatch copies the leader's data first. A first version did not compare the others, so it could
+copy a second corrupt member, and the two outvoted the intact one; a model that tested the fix found that. A single member does not start, since the original key is unknown;
 `recover --trust-disk` overrides that. It costs one more read of the database at each start, and one corrupt value also stops a single member.
 
 **Left.** The check finds nothing in a record without a checksum, such as an entry from before format 4 or a deletion, nor a record that has gone

@@ -117,4 +117,21 @@ Consistency check_consistency(const MemberEnvironment& environment) {
   return classify() == consistency ? consistency : Consistency::kUnknown;
 }
 
+bool has_majority_among_others(const MemberEnvironment& environment, std::vector<etcd::EtcdMember> members) {
+  constexpr int kMaxAttemptCount = 3;
+  std::erase_if(members, [](const etcd::EtcdMember& member) { return member.is_learner; });
+  const auto is_self = [&](size_t index) { return members[index].peer_address == environment.options.peer_address; };
+  const auto compare_members = [&](size_t first_index, size_t second_index) -> std::optional<bool> {
+    for (int attempt = 0; attempt < kMaxAttemptCount && !is_self(second_index); ++attempt) {
+      if (const Result<bool> is_equal = have_same_data(environment, members[first_index], members[second_index]))
+        return *is_equal;
+    }
+    return std::nullopt;
+  };
+  for (size_t index = 0; index < members.size(); ++index) {
+    if (!is_self(index) && compare_with_others(members.size(), index, compare_members).has_majority) return true;
+  }
+  return false;
+}
+
 }  // namespace sparsefs::metadata_server

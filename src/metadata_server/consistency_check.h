@@ -25,4 +25,7 @@ Consistency classify_consistency(size_t member_count, size_t own_index, const Me
 // Compares the running voters of etcd. A difference counts only if a second comparison gives the same result.
 Consistency check_consistency(const MemberEnvironment& environment);
 
+// Whether the voters of `members` other than this one include a majority of all voters that has the same data.
+bool has_majority_among_others(const MemberEnvironment& environment, std::vector<etcd::EtcdMember> members);
+
 }  // namespace sparsefs::metadata_server

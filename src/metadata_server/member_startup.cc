@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "metadata_server/consistency_check.h"
 #include "metadata_server/etcd_arguments.h"
 #include "metadata_server/etcd_version.h"
 
@@ -52,11 +53,12 @@ std::string explain_unusable_data(const MemberEnvironment& environment, const Di
 class MemberStartup {
  public:
   MemberStartup(const MemberEnvironment& environment, DiskState disk, int failed_start_count, bool has_diverged,
-                bool has_newest_etcd)
+                bool has_corrupt_record, bool has_newest_etcd)
       : environment_(environment),
         disk_(std::move(disk)),
         failed_start_count_(failed_start_count),
         has_diverged_(has_diverged && disk_.log.position.has_data()),
+        has_corrupt_record_(has_corrupt_record && disk_.log.position.has_data()),
         has_newest_etcd_(has_newest_etcd) {}
 
   Result<StartupPlan> wait_for_plan() {
@@ -128,6 +130,9 @@ class MemberStartup {
     if (!barrier || has_data_of_other_cluster(barrier->cluster_id)) return std::nullopt;
     const auto members = voter.list_members(make_context());
     if (!members) return std::nullopt;
+    // A copy of another corrupt member would give that one a majority.
+    if (std::exchange(has_corrupt_record_, false) && !has_diverged_)
+      has_diverged_ = has_majority_among_others(environment_, *members);
     const auto self = std::ranges::find(*members, options_.peer_address, &etcd::EtcdMember::peer_address);
     if (self == members->end() || self->is_learner) return TRY(add_learner(voter_address, *members, *barrier));
     // Otherwise a machine that was replaced would run under the ID of its replacement.
@@ -367,7 +372,8 @@ class MemberStartup {
   const MemberDirectory& directory_ = environment_.directory;
   const DiskState disk_;
   const int failed_start_count_;
-  const bool has_diverged_;
+  bool has_diverged_;
+  bool has_corrupt_record_;  // Until the other members have been compared.
   const bool has_newest_etcd_;
   const std::string unusable_data_reason_ = explain_unusable_data(environment_, disk_);
   StartupState state_{.phase = Phase::kWaiting,
@@ -389,9 +395,9 @@ class MemberStartup {
 }  // namespace
 
 Result<StartupPlan> prepare_startup(const MemberEnvironment& environment, int failed_start_count, bool has_diverged,
-                                    bool has_newest_etcd) {
+                                    bool has_corrupt_record, bool has_newest_etcd) {
   return MemberStartup(environment, TRY(environment.directory.read_state()), failed_start_count, has_diverged,
-                       has_newest_etcd)
+                       has_corrupt_record, has_newest_etcd)
       .wait_for_plan();
 }
 

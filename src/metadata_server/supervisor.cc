@@ -98,8 +98,8 @@ class Supervisor {
       TRY(check_no_downgrade(etcd_program_, environment_.http, member.peer_address,
                              environment_.make_context(kVersionTimeout)));
     }
-    const bool has_diverged = consistency_.has_diverged() || TRY(has_corrupt_database());
-    StartupPlan plan = TRY(prepare_startup(environment_, failed_start_count_, has_diverged, has_newest_etcd));
+    StartupPlan plan = TRY(prepare_startup(environment_, failed_start_count_, consistency_.has_diverged(),
+                                           TRY(has_corrupt_database()), has_newest_etcd));
     if (options_.members.size() == 1 || plan.mode == StartupPlan::Mode::kNewCluster) {
       TRY(check_single_voter_support(etcd_program_, environment_.make_context(kVersionTimeout)));
     }

@@ -232,6 +232,19 @@ def test_member_with_a_corrupt_key_copies_the_others_before_it_serves(start_memb
     assert any("diverged" in problem for problem in list_metadata_problems(cluster))
 
 
+def test_member_with_a_corrupt_key_keeps_its_data_while_the_others_differ(start_members):
+    cluster, etcd = start_members(mounts=1)
+    (cluster.mounts[0] / "file").write_bytes(b"contents")
+    etcd.call_until_success("meta-0", "kv/put", key=KEY, value=encode(VALUE))
+    wait_until(lambda: all(cluster.get_metric(name, "meta_consistency_checks_total") for name in MEMBERS))
+    cluster.kill("meta-0", signal.SIGTERM)
+    replace_database_bytes(cluster, "meta-0", ENTRY_KEY, CORRUPT_KEY)
+    corrupt_value(cluster, etcd, "meta-1", b"corrupt1")
+    cluster.run_cluster_command("restart", "meta-0", check=False)
+    assert not (get_data_directory(cluster, "meta-0") / "etcd.diverged").exists()
+    wait_for_log(cluster, "meta-0", "no majority")
+
+
 @pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="no checksum shows that a key is missing")
 def test_corrupt_key_without_a_checksum_hides_no_file_after_a_restart(start_members):
     cluster, etcd = start_members(meta=1, mounts=1)
