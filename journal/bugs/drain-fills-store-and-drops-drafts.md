@@ -19,6 +19,9 @@ is not worth the reserve, because the store tolerates another loss only after al
 rebuild would take their space, and until a pass has ended under the present map. Once it has fitted, later missing fragments no longer count:
 in a first version they kept the drafts of any full store that had ever lost a node.
 
+Drafts that exceed the missing bytes even without their redundancy are still dropped for a save. A model that tested the first version found that they otherwise
+blocked both for ever.
+
 Always keeping the reserve was not chosen: that command is the only way to get full redundancy back without a new node. A smaller fixed
 reserve would be spent on rebuilds that cannot end.
 

@@ -41,7 +41,7 @@ class Collector {
   // If a pending backup made it keep the older garbage, another collection is due.
   Result<CollectionReport> run_collection(const metadata::RetentionPolicy& retention, double max_automatic_backup_ratio)
       EXCLUDES(mutex_);
-  // Whether repair may yet free space, or take the space that dropping the drafts would free.
+  // Whether repair may yet free space, or might take all the space that dropping the drafts would free.
   Result<bool> is_repair_pending() EXCLUDES(mutex_);
   Status reclaim_space() EXCLUDES(mutex_);
 

@@ -14,6 +14,7 @@ from harness.processes import wait_until
 from support.cold_files import MIB, publish_file
 from support.etcd_members import get_data_directory, run_status
 from support.file_model import expect_errno
+from support.jobs import sync_path
 from support.maintenance_support import collect_garbage, flip_stored_bit, replace_disks, run_fsck
 
 
@@ -177,11 +178,12 @@ def test_forced_removal_leaves_the_reserve(start_cluster):
     assert all(node["available_bytes"] >= 5 * MIB for node in run_status(cluster)["store"] if node["up"])
 
 
-def publish_file_with_draft(cluster, path):
+def publish_file_with_draft(cluster, path, size=4):
     publish_file(path, 4096)
-    writer = "import os, sys; os.write(os.open(sys.argv[1], os.O_WRONLY), b'edit'); os.kill(os.getpid(), 9)"
+    sync_path(path)
+    writer = f"import os, sys; os.write(os.open(sys.argv[1], os.O_WRONLY), os.urandom({size})); os.kill(os.getpid(), 9)"
     subprocess.run([sys.executable, "-c", writer, path], check=False)
-    wait_until(lambda: len(cluster.get_log(path)) == 2, "the draft")
+    wait_until(lambda: [entry["was_head"] for entry in cluster.get_log(path)] == [False, True], "the draft")
 
 
 def test_full_store_drops_drafts_after_an_earlier_removal_was_rebuilt(start_cluster):
@@ -211,6 +213,21 @@ def test_full_store_drops_drafts_after_an_earlier_removal_was_rebuilt(start_clus
         return len(cluster.get_log(path)) == 1
 
     wait_until(has_dropped_draft, "the deletion of the draft")
+
+
+def test_forced_removal_drops_drafts_that_free_more_than_the_rebuild_needs(start_cluster):
+    config = {"store_node.capacity": "50MiB", "mount.chunk_size": "512KiB", "maintenance.repair_rate": 0}
+    config |= {"maintenance.interval": "1s", "mount.io_timeout": "60s"}
+    cluster = start_cluster(stores=4, mounts=1, meta=1, maintenance=0, backend="nodes", config=config)
+    for index in range(4):
+        publish_file_with_draft(cluster, cluster.mounts[0] / f"model-{index}", 13 * MIB)
+    cluster.kill("store-0")
+    cluster.run_with_config("nodes", "remove", "store-0", "--force")
+    cluster.restart("store-1", "store-2", "store-3")  # Repair skips fragments that were just written.
+    cluster.add_node("maintenance")
+    wait_until(lambda: "repair rebuilt" in cluster.read_node_log("maintenance-0"), "the rebuild")
+    publish_file(cluster.mounts[0] / "next", 16 * MIB)
+    wait_until(lambda: not run_fsck(cluster), "full redundancy")
 
 
 @pytest.mark.parametrize(("parity_count", "size"), [(2, 52 * MIB), (1, 54 * MIB)])
