@@ -52,8 +52,12 @@ Result<Daemon> start_daemon(const std::filesystem::path& directory, const Cluste
   std::vector<std::string> arguments{std::string(get_role_name(node.role)),
                                      "--config=" + (directory / node.config_file).string()};
   // The state of a deployed machine lists only its own nodes, and its config files have this key.
-  if (node.role == Role::kMount && !state.host.empty())
-    arguments.push_back(std::format("--set=mount.expected_store_node_count={}", state.count_nodes(Role::kStore)));
+  if (node.role == Role::kMount && !state.host.empty()) {
+    std::string node_count = std::to_string(state.count_nodes(Role::kStore));
+    if (auto reader = ConfigReader::load(directory / node.config_file, {}))
+      reader->read_string("mount.expected_store_node_count", node_count);
+    arguments.push_back("--set=mount.expected_store_node_count=" + node_count);
+  }
   for (const std::string& assignment : node.overrides) arguments.push_back("--set=" + assignment);
   if (takes_over) arguments.emplace_back("--take-over");
   return Daemon::start(arguments, details.log_file);
