@@ -14,7 +14,7 @@ A member with such a request also shows a claim on its peer port, for three elec
 recovery. Of two claims, one whose recovery has begun goes on, or else the newer log. The other member drops its request, and
 later joins. At first the age of the own claim stood for whether the other had begun; a model that tested the fix made both drop theirs.
 
-**Left, because no rule can prevent it.** Two members that cannot reach each other still make two clusters. Take three runs, each with the
+**Left.** Two members that cannot reach each other still make two clusters. Take three runs, each with the
 request on every member that exists:
 
 1. Only A has survived. A must start a cluster, or the command is useless.
@@ -24,6 +24,11 @@ request on every member that exists:
 A has the same disk, request and replies in runs 1 and 3, and B in runs 2 and 3. So both start a cluster in run 3. Only a third party that both
 must reach could differ, and the chunk store is the only one. Requiring a majority of it would refuse a recovery while its nodes are down. It could
 not refuse a second recovery either: that is also what follows the loss of the first survivor, which the store cannot tell from a cut.
+
+**That covers only a total cut.** If both sides reach the store, its nodes could accept puts only from the newest recovery that they have seen.
+The older cluster's saves of data would then fail; its earlier commits, and its changes of names, would still be lost. A model that reviewed
+the argument proposed this, and it has not been tried.
+
 An expiry of the request would cover only a machine that boots much later, and would drop a request whose start is merely delayed.
 
 **Test.** `test_two_requests_for_a_new_cluster_make_one_cluster` and
