@@ -176,6 +176,10 @@ def write_version_4_structures(cluster, root):
     replace_file(private, b"public")
     private.chmod(0o644)
     subprocess.run(["flock", "lock", "sh", "-c", "printf guarded > guarded"], cwd=root / "directory", check=True)
+    (root / "directory/logs").mkdir()
+    cluster.run("policy", "set", root / "directory/logs", "conflict=append")
+    for contents in (b"row", b"rewritten"):
+        (root / "directory/logs/log").write_bytes(contents)
     # The policy of this directory is commit=fsync.
     restored = root / "directory/run/restored"
     restored.write_bytes(b"restored draft")
@@ -191,6 +195,7 @@ def check_version_4_structures(cluster, root):
     revisions = {path.read_bytes(): stat.S_IMODE(path.stat().st_mode) & 0o044 for path in directory.iterdir()}
     assert revisions == {b"private": 0, b"public": 0o044}
     assert (root / "directory/guarded").read_bytes() == b"guarded"
+    assert (root / "directory/logs/log").read_bytes() == b"rewritten"
     assert (root / "directory/run/restored").read_bytes() == b"restored draft"
     with pytest.raises(OSError, match="Input/output error"):
         (root / "directory/run/unsynced").rename(root / "directory/run/published")
