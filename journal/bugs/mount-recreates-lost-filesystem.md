@@ -14,7 +14,10 @@ etcd has that filesystem or a restored one. So it does not join an empty filesys
 
 A mount with an empty data directory has no such record. It creates a filesystem only once `mount.expected_store_node_count` nodes have joined.
 A node with data never joins an empty etcd, so if all have joined, no disk has a filesystem. `deploy` and `cluster` set the key to the number of
-store nodes. Its default of 1 leaves a config that was written without them as before.
+store nodes.
+
+**Still open** with a config that lacks the key, as one of 0.3.0 or one that was written by hand. A default above 1 would stop the first start of a smaller
+cluster. The `default count` case of the second test is an expected failure.
 
 **Not chosen.** An explicit command for the creation would break every documented way to start a cluster. An ID in the config does not help,
 since the config is the same before and after the first start. A majority of the nodes is not enough: with three copies, one node has files.

@@ -15,7 +15,8 @@ With any flags, it stays open while it is the standard output or error of a proc
 opened the file without `O_CLOEXEC`, as in 0.3.0.
 
 **Cost.** A call that would otherwise discard such a file can read the descriptors of every process. A helper that outlives an
-interrupted `job > file` with that output lets a rename publish it, as in 0.3.0.
+interrupted `job > file` with that output lets a rename publish it, as in 0.3.0
+(`test_helper_that_outlives_an_interrupted_redirection_does_not_publish_it`, an expected failure).
 
 **Open.** A log without `O_APPEND` that the worker has under another descriptor is still revoked by a rename, or by an unrelated process's open. Its calls are
 those of `test_idle_inheritor_does_not_publish_an_interrupted_save`, so no rule can serve both. The rule stays, because this fault gives an

@@ -21,7 +21,8 @@ same job and no restart, so its `fsync` commits the job's writes, as if it had k
 **Rejected.** Counting every inherited mapping. A job that ends by an exception beside an idle pool would then publish half an edit. So would
 one that catches the exception, if the rule applied only after the opener's end. A fork after the last write proves no intent either: a data loader forks between two steps of an edit.
 
-**Cost.** One read of each process's start time, in a call that would otherwise discard the changes.
+**Cost.** One read of each process's start time, in a call that would otherwise discard the changes. A job that catches an exception beside an idle child, reopens
+the file and syncs it, commits its own half edit, as in 0.3.0 (`test_job_with_an_idle_child_does_not_sync_its_own_interrupted_edit`, an expected failure).
 
 **Open.** A worker that has not yet touched its mapping equals an idle one, and so does one whose pages were all dropped. A rename, or an unrelated process's open, then makes a
 draft, the rename gives `EIO`, and the worker gets `SIGBUS`. The rule stays, because the older fault was silent. A worker that has only read the mapping counts as a user, so a rename beside it publishes.

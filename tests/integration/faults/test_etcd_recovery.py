@@ -147,11 +147,23 @@ def test_mount_of_a_lost_filesystem_creates_no_empty_one(start_members):
     assert os.listdir(cluster.mounts[0]) == []
 
 
-def test_new_host_creates_no_filesystem_while_a_store_node_with_data_is_down(start_cluster):
+@pytest.mark.parametrize(
+    "config",
+    [
+        pytest.param({}, id="generated config"),
+        pytest.param(
+            {"mount.expected_store_node_count": 1},
+            id="default count",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that a node is missing"),
+        ),
+    ],
+)
+def test_new_host_creates_no_filesystem_while_a_store_node_with_data_is_down(start_cluster, config):
     cluster = start_cluster(meta=1, stores=2, mounts=1, maintenance=0, backend="nodes")
     (cluster.mounts[0] / "file").write_bytes(b"contents")
     cluster.down()
     for name in ("store-0", "meta-0", "mount-0"):
         replace_disk(cluster, name)
     cluster.restart("meta-0", "store-0")
-    assert cluster.run_cluster_command("restart", "mount-0", check=False).returncode != 0
+    settings = [f"--set={key}={value}" for key, value in config.items()]
+    assert cluster.run_cluster_command("restart", "mount-0", *settings, check=False).returncode != 0

@@ -94,3 +94,22 @@ def test_idle_forked_child_does_not_publish_an_interrupted_append(testbed):
     )
     assert get_errno(os.rename, testbed.local / "run/log", testbed.local / "model") == errno.EIO
     testbed.assert_head(b"old,", "run/log")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a helper's standard output equals a worker's log")
+def test_helper_that_outlives_an_interrupted_redirection_does_not_publish_it(testbed):
+    Job(testbed, "run/log").run_statements(
+        "file = open(path, 'wb', 0); helper = subprocess.Popen('cat', stdin=subprocess.PIPE, stdout=file); "
+        "file.write(b'half'); file.close()"
+    )
+    assert get_errno(os.rename, testbed.local / "run/log", testbed.local / "model") == errno.EIO
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job that reopens its file seems to continue its save")
+def test_job_with_an_idle_child_does_not_sync_its_own_interrupted_edit(testbed):
+    job = Job(testbed, "run/log").run_statements(
+        "reader, writer = os.pipe(); file = open(path, 'r+b', 0); "
+        "os.fork() or (os.close(writer), os.read(reader, 1), os._exit(0)); file.write(b'KK'); file.close()"
+    )
+    job.run_statements("fd = os.open(path, os.O_RDWR); os.pwrite(fd, b'N', 3)")
+    job.run_statements("os.fsync(fd)", errno.EIO)
