@@ -57,13 +57,25 @@ int replace_size(const char* path) {
   return chown(path, static_cast<uid_t>(-1), static_cast<gid_t>(-1)) == 0 ? 0 : errno;
 }
 
+// Maps the page at `address`, unless its read fails. The kernel copies the signal set before it rejects the operation.
+void touch_page(const char* address) {
+  constexpr int kInvalidOperation = -1;
+  syscall(SYS_rt_sigprocmask, kInvalidOperation, address, nullptr, sizeof(uint64_t));
+}
+
 // A write fault holds the lock of its page until the page is dirty, and mapping a cached page needs that lock.
-int wait_for_write_faults(std::span<char> mapping, std::span<unsigned char> buffer) {
+int wait_for_write_faults(std::span<char> mapping, std::span<unsigned char> buffer, bool can_populate) {
   const auto page_size = static_cast<size_t>(getpagesize());
   const std::span<unsigned char> residency = buffer.first((mapping.size() + page_size - 1) / page_size);
   if (madvise(mapping.data(), mapping.size(), MADV_RANDOM) != 0 ||  // This disables read-ahead.
       mincore(mapping.data(), mapping.size(), residency.data()) != 0) {
     return errno;
+  }
+  if (!can_populate) {
+    for (size_t index = 0; index < residency.size(); ++index) {
+      if ((residency[index] & 1) != 0) touch_page(&mapping[index * page_size]);
+    }
+    return 0;
   }
   const auto populate_pages = [&](size_t first_index, size_t count) {
     return madvise(&mapping[first_index * page_size], count * page_size, kPopulateRead) == 0;
@@ -84,7 +96,9 @@ int write_back_range(const File& file, ByteRange range, const BarrierCommand& co
   const auto offset = static_cast<off_t>(range.offset);
   void* const address = mmap(nullptr, range.length, PROT_READ, MAP_PRIVATE, file.descriptor(), offset);
   if (address == MAP_FAILED) return errno;
-  const int error_number = wait_for_write_faults({static_cast<char*>(address), range.length}, buffer);
+  // Before Linux 6.9, MADV_POPULATE_READ repeats a failed read for ever. The command distinguishes only 6.16.
+  const int error_number = wait_for_write_faults({static_cast<char*>(address), range.length}, buffer,
+                                                 /*can_populate=*/!command.has_early_writeback_end);
   // The mount records a failed writeback itself.
   sync_file_range(file.descriptor(), offset, static_cast<off_t>(range.length),
                   SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
