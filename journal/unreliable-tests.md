@@ -14,7 +14,7 @@ A model repeated the tests on a machine with a load of 50 to 170, and audited th
 | `make test-asan` missed UBSan's reports from nodes | Beside GCC's shared ASan runtime, the shared UBSan runtime ignores `log_path` | Both are linked statically. With only UBSan's, ASan's report goes to stderr instead |
 | Three tests of resource limits failed under sanitizers | The runtime needs address space, and UBSan needs a pipe | They are skipped there |
 | `test_failed_start_is_repeated_only_during_an_injected_etcd_outage` failed once | After one mount's failed start, the checker kills the other, which had just exited by the same timeout | It requires only that the mount is gone |
-| The model test twice had not ended after 100 to 130 s, beside all other unit tests | It needs CPU time: 9 s on a moderately loaded machine, and 68 to 402 s at loads of 150 to 240, where all 13 runs ended. One failed its progress timeout after a debugger had stopped it | None |
+| The model test did not end in three runs | [A fault of the product](bugs/failing-fold-blocks-write.md), at least in the third | Fixed there |
 | The rule `mapped-stores` never rejected 0.3.0 | Its files had at most 512 KiB, and [that loss](bugs/synchronous-write-loses-mapped-stores.md) needs two ranges of 1 MiB | A quarter of the files are larger. It rejected 0.3.0 in a run of 40 s, and has the broken build `stale-uncached-pages` |
 | The checker twice missed the broken build `unordered-commit` | Three held commits are too few: a late commit is legal if its session flushes again | 200 s of faults. Two runs with 15 faults had 4 and 3 violations |
 

@@ -80,6 +80,7 @@ struct StateCodec<overlay::RevisionCommitter> {
   static void transfer(StateArchive& archive, overlay::RevisionCommitter& self)
       THREAD_ANNOTATION(no_thread_safety_analysis) {
     TRANSFER_MEMBER(folded_);
+    // Not carried: max_step_count_, whose loss extends a timeout once.
   }
 };
 

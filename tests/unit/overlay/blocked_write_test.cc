@@ -89,5 +89,32 @@ TEST_F(BlockedWriteTest, FailedDiskWriteKeepsTheBufferAndCountsNoBytes) {
   EXPECT_EQ(spilled_bytes.Value(), initial_spilled_bytes + write_count * kMiB);
 }
 
+TEST(BacklogTest, WaitEndsIfEachAttemptOfAFoldStoresOnlyAPartOfTheTree) {
+  OverlayOptions options = kSmallLimits;
+  options.io_timeout = std::chrono::seconds(1);
+  std::atomic<bool> is_full = false;
+  std::atomic<size_t> request_count = 0;
+  OpenFileFixture fixture(1, options);
+  fixture.backend.store.before_request = [&]() -> Status {
+    return is_full && ++request_count % 2 == 0 ? make_error(ErrorCode::kNoSpace, "the store is full") : Status();
+  };
+  fixture.write(0, fixture.generate_bytes(kMaxModelSize));
+  ASSERT_TRUE(fixture.retry_call([&] { return fixture.flush(); }));
+  is_full = true;
+
+  // Holes need no upload, so only the fold sends requests. Stopping the wait would give kCancelled.
+  std::stop_source stop_source;
+  const std::jthread watchdog([&](const std::stop_token& stop_token) {
+    sleep_unless_stopped(std::chrono::minutes(1), stop_token);
+    stop_source.request_stop();
+  });
+  Status status;
+  for (uint64_t offset = 0; status && offset < kMaxModelSize; offset += 100) {
+    ASSERT_TRUE(fixture.file->allocate_range({offset, 10}, /*clear=*/true, /*extend=*/false));
+    status = fixture.file->wait_for_backlog(stop_source.get_token());
+  }
+  EXPECT_TRUE(has_error_code(status, ErrorCode::kNoSpace) || has_error_code(status, ErrorCode::kUnavailable));
+}
+
 }  // namespace
 }  // namespace sparsefs::overlay
