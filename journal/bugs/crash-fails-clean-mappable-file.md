@@ -11,7 +11,7 @@ store was synced.
 for which it has refused no WRITE, and the crashed process had none unanswered. The log names the nodes of a file that is only mapped, and the next process
 drops its entry if all of those are clean.
 
-**Cost.** One more line in the log at each commit of a mapped file. The error stays if there is no such evidence: after a stop, if the helper died too, or if a
-write through an old descriptor was refused meanwhile.
+**Cost.** One more line in the log at each commit of a mapped file. The error stays if there is no such evidence: after a stop, if the helper died too,
+[if a write to the log has failed](full-data-directory-hides-lost-stores.md), or if a write through an old descriptor was refused meanwhile.
 
 **Tests.** `tests/integration/faults/test_crashed_mappings.py`.

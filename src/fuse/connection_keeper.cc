@@ -110,7 +110,7 @@ bool keep_connection(const KeptConnection& connection, DyingDaemon daemon, dev_t
   RefusalState state{choose_lookup_error(contents->connection)};
   for (const uint64_t node_id : contents->written_node_ids)
     state.clean_node_ids.insert(vfs::remove_generation(node_id));
-  if (contents->was_stopping) state.clean_node_ids.clear();
+  if (contents->is_discard_log_incomplete) state.clean_node_ids.clear();
 
   // An invalidation waits for requests that this thread answers. The process exits when this function returns.
   const auto has_dropped_pages = std::make_shared<std::atomic<bool>>(false);

@@ -96,6 +96,8 @@ Status serve_requests(Server& server, KernelSession& session, vfs::StateTransfer
   const auto wake = [&] { wake_source.request_stop(); };
   const std::stop_callback on_stop(stop_token, wake);
   const std::stop_callback on_disconnect(server.disconnect_source.get_token(), wake);
+  vfs::DiscardTable& discards = server.filesystem.get_committer().get_discards();
+  discards.set_log_failure_callback([&] { server.recovery_table.mark_discard_log_incomplete(); });
   Status started = is_takeover ? Status() : session.share_connection();
   server.barrier.enable_requests();
   session.start_serving();
@@ -112,7 +114,9 @@ Status serve_requests(Server& server, KernelSession& session, vfs::StateTransfer
     on_ready();
     handover.serve_clients(wake_source.get_token());
   }
-  server.recovery_table.record_stop();
+  // The stop of the filesystem refuses writeback without a record of the loss.
+  server.recovery_table.mark_discard_log_incomplete();
+  discards.set_log_failure_callback({});  // `discards` outlives `server`.
   TRY(server.filesystem.shut_down(!server.disconnect_source.stop_requested()));
   return started;
 }

@@ -70,9 +70,9 @@ void RecoveryTable::remove_handle(uint64_t handle_id) {
   remove_slot(handle_indexes_, handle_id);
 }
 
-void RecoveryTable::record_stop() {
+void RecoveryTable::mark_discard_log_incomplete() {
   MutexLock lock(mutex_);
-  add_slot(node_indexes_, /*key=*/0, {.inode_id = kStopMark});  // No node has the ID 0.
+  add_slot(node_indexes_, /*key=*/0, {.inode_id = kIncompleteLogMark});  // No node has the ID 0.
 }
 
 Result<RecoveryTable::Contents> RecoveryTable::read_contents(const File& file) {
@@ -88,8 +88,8 @@ Result<RecoveryTable::Contents> RecoveryTable::read_contents(const File& file) {
     Slot slot;
     bytes.copy(reinterpret_cast<char*>(&slot), sizeof slot, offset);
     const bool has_file_flag = (slot.inode_id & kFileFlag) != 0;
-    if (slot.inode_id == kStopMark) {
-      contents.was_stopping = true;
+    if (slot.inode_id == kIncompleteLogMark) {
+      contents.is_discard_log_incomplete = true;
     } else if (slot.inode_id == kCleanNodeMark) {
       contents.clean_node_ids.insert(slot.node_id);
     } else if (const uint64_t inode_id = slot.inode_id & ~kFileFlag; inode_id != 0) {

@@ -25,7 +25,7 @@ class RecoveryTable {
     std::set<uint64_t> open_node_ids;
     std::set<uint64_t> written_node_ids;  // Their cached pages may hold writes that the crash has lost.
     std::set<uint64_t> clean_node_ids;    // See add_clean_nodes().
-    bool was_stopping = false;
+    bool is_discard_log_incomplete = false;
   };
 
   // Must precede every other call. After a failure here or later, the table is unreadable, and a restart mounts anew.
@@ -39,8 +39,8 @@ class RecoveryTable {
   // `node_id` includes the cache generation.
   void add_handle(uint64_t handle_id, uint64_t node_id, bool is_writable) EXCLUDES(mutex_);
   void remove_handle(uint64_t handle_id) EXCLUDES(mutex_);
-  // Must precede the stop of the filesystem, which refuses writeback without a record of the loss.
-  void record_stop() EXCLUDES(mutex_);
+  // The discard log may call a file only mapped although it has lost changes, so the helper must report no clean node.
+  void mark_discard_log_incomplete() EXCLUDES(mutex_);
 
   static Result<Contents> read_contents(const File& file);
   // For the helper, after the crash: no page of these nodes, in any cache generation, was dirty or in an unanswered
@@ -51,7 +51,7 @@ class RecoveryTable {
   // In Slot::inode_id, it marks a file or a read-only handle. No inode ID has this bit.
   static constexpr uint64_t kFileFlag = uint64_t{1} << 63;
   static constexpr uint64_t kCleanNodeMark = uint64_t{1} << 62;  // As Slot::inode_id. No inode ID is that high.
-  static constexpr uint64_t kStopMark = kCleanNodeMark + 1;
+  static constexpr uint64_t kIncompleteLogMark = kCleanNodeMark + 1;
 
   struct Slot {
     uint64_t node_id = 0;   // 0 if the slot is free.

@@ -136,8 +136,14 @@ bool DiscardLog::needs_rewrite(size_t record_count) const {
   return line_count_ > std::max(kMinRewrittenLineCount, 2 * record_count);
 }
 
+void DiscardLog::set_failure_callback(std::function<void()> on_failure) {
+  on_failure_ = std::move(on_failure);
+  if (on_failure_ && retry_time_) on_failure_();
+}
+
 void DiscardLog::record_result(const Status& status) {
   if (status || retry_time_) return;
+  if (on_failure_) on_failure_();
   retry_time_ = make_deadline(kRetryInterval);
   spdlog::error("a restart of this mount may forget which writes it has discarded: {}", status.error().message);
 }

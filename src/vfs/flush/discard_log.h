@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <set>
 
@@ -32,6 +33,8 @@ class DiscardLog {
   void replace_records(const Records& records);
   // `record_count` is at least the number of files that have a record.
   bool needs_rewrite(size_t record_count) const;
+  // `on_failure` runs whenever the file begins to lack a record, and at once if it lacks one. It may be empty.
+  void set_failure_callback(std::function<void()> on_failure);
 
  private:
   void record_result(const Status& status);
@@ -40,6 +43,7 @@ class DiscardLog {
   const std::string boot_id_;
   size_t line_count_ = 0;
   std::optional<Deadline> retry_time_;  // Present if the file lacks a record.
+  std::function<void()> on_failure_;
 };
 
 }  // namespace sparsefs::vfs

@@ -191,6 +191,11 @@ void DiscardTable::resolve_crashed_mappings(const std::set<KernelInodeId>& clean
   store_all_records();  // After the next crash, those node IDs would mean other pages.
 }
 
+void DiscardTable::set_log_failure_callback(std::function<void()> on_failure) {
+  MutexLock lock(mutex_);
+  log_.set_failure_callback(std::move(on_failure));
+}
+
 std::optional<DiscardEntry> DiscardTable::find_entry(InodeId inode_id) {
   MutexLock lock(mutex_);
   const auto found = entries_.find(inode_id);

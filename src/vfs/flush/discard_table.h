@@ -43,6 +43,8 @@ class DiscardTable {
   // Must precede the first request, except after a handover. Removes the entries that the constructor has made only for
   // mappings of `clean_node_ids`, which had no dirty page when the previous process crashed.
   void resolve_crashed_mappings(const std::set<KernelInodeId>& clean_node_ids) EXCLUDES(mutex_);
+  // See DiscardLog::set_failure_callback(). `on_failure` runs under the table's mutex.
+  void set_log_failure_callback(std::function<void()> on_failure) EXCLUDES(mutex_);
 
   std::optional<DiscardEntry> find_entry(InodeId inode_id) EXCLUDES(mutex_);
   // The ID of each file that has an entry, with that of the directory that it was in.

@@ -2,11 +2,15 @@
 
 import errno
 import json
+import mmap
+import subprocess
 
 import pytest
 
-from support.file_model import expect_errno, requires_shared_mappings
+from support.file_model import MIB, expect_errno, requires_shared_mappings
 from support.jobs import Job, publish_synced_file, sync_path
+from support.live_mounts import call_in_process
+from support.users import requires_root
 
 pytestmark = requires_shared_mappings
 MAP_FILE = "fd = os.open(path, os.O_RDWR); mapping = mmap.mmap(fd, 0); mapping[0]"
@@ -59,6 +63,28 @@ def test_store_whose_writeback_the_crash_has_failed_is_reported(testbed):
     job.send_statements("mapping.flush()")
     assert json.loads(job.process.stdout.readline()) in (errno.ENOTCONN, errno.EIO)
     job.kill_process()
+    testbed.cluster.restart(testbed.local.name)
+    with expect_errno(errno.EIO):
+        sync_path(testbed.local / "model")
+
+
+@requires_root
+@pytest.mark.parametrize("has_handover", [False, True])
+def test_lost_write_is_reported_if_the_data_directory_was_full(testbed, tmp_path, has_handover):
+    call_in_process(subprocess.run, ["mount", "-t", "tmpfs", "-o", "size=4m,huge=never", "tmpfs", tmp_path], check=True)
+    testbed.exit_stack.callback(subprocess.run, ["umount", "--lazy", tmp_path], check=True)
+    testbed.use_private_mount({"mount.data_directory": tmp_path / "data"})
+    job = Job(testbed).run_statements(MAP_FILE)
+    # Empty lines fill the log's last page, so that the next append needs a new one.
+    with (tmp_path / "data/discards.jsonl").open("ab") as log_file:
+        log_file.write(b"\n" * (-log_file.tell() % mmap.PAGESIZE))
+    with expect_errno(errno.ENOSPC):
+        (tmp_path / "filler").write_bytes(bytes(4 * MIB))
+    job.run_statements("os.pwrite(fd, b'x', 0)")
+    if has_handover:
+        testbed.cluster.restart(testbed.local.name)
+    testbed.cluster.kill(testbed.local.name)
+    (tmp_path / "filler").unlink()
     testbed.cluster.restart(testbed.local.name)
     with expect_errno(errno.EIO):
         sync_path(testbed.local / "model")
