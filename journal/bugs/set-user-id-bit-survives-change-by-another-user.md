@@ -10,13 +10,12 @@ a handle that was opened before another host set the bit. The mount is `nosuid`,
 **Fix.** `restore` by a user other than root first clears the bits of the stored mode.
 
 A flush by a writer who is neither root nor the owner first reads the stored mode, and clears the bits. That costs such a flush one
-read of etcd. It also clears a bit that was set between the write and the flush.
+read of etcd. It also clears a bit that was set between the write and the flush, unless
+[the flushing process has the owner's rights](capable-copy-loses-set-id-bit.md).
 
-That read was not part of the commit, and was skipped if etcd did not answer within a second. So each attempt of a commit whose last
-writer is neither root nor the owner now reads the mode too, is conditional on it, and clears the bits in its own transaction. That costs
-a second read. The first stays, because it also covers a writer who is not the last.
+**Limit.** That read is not part of the commit, and is skipped if etcd does not answer within a second (`test_commit_clears_a_set_id_bit_that_is_set_while_it_runs`, an expected failure).
 
-**Limit.** From reading: the commit skips that read if the mount's cached owner is the writer, as just after another host's `chown`.
+**Failed attempt.** Each attempt of such a commit read the mode, was conditional on the revision of the attributes, and cleared the bits in its
+own transaction. [Another host's attribute changes then starved the commit](attribute-changes-starve-commit.md), which is worse, so it was undone.
 
-**Tests.** `test_restore_by_another_user_clears_set_id_bits`, `test_write_clears_a_set_id_bit_that_another_host_has_set` and
-`test_commit_clears_a_set_id_bit_that_is_set_while_it_runs`.
+**Tests.** `test_restore_by_another_user_clears_set_id_bits` and `test_write_clears_a_set_id_bit_that_another_host_has_set`.

@@ -406,27 +406,10 @@ class Committer {
         [](etcd::Sequence verified) { return etcd::require_unchanged_since(keys::kS3Location, verified); });
   }
 
-  // A change by a user other than root and the owner clears the set-ID bits of the mode that the commit finds.
-  Result<etcd::Transaction> make_set_id_update() const {
-    const uint32_t uid = request_.author ? request_.author->uid : 0;
-    if (request_.is_draft || uid == 0 || uid == request_.fallback_permissions.permissions.uid) return {};
-    Result<StoredInode> stored = read_inode(etcd_, target_.inode_id, 0, context_);
-    if (has_error_code(stored, ErrorCode::kNotFound)) return {};  // The attempt requires the head.
-    Inode inode = TRY(stored).inode;
-    etcd::Transaction update{
-        {etcd::require_mod_revision(keys::format_attributes(inode.id), stored->attributes_revision)}};
-    if (const uint32_t bits = get_cleared_set_id_bits(inode.mode); bits != 0 && uid != inode.uid) {
-      inode.mode &= ~bits;
-      update.on_success.emplace_back(make_attributes_put(inode));
-    }
-    return update;
-  }
-
   // Returns nothing if a condition is false.
   Result<std::optional<AppliedCommit>> send_attempt(const std::vector<etcd::Compare>& order_conditions,
                                                     bool evicts_waiters = false) {
     const std::optional<etcd::Compare> location_condition = TRY(make_location_condition());
-    const etcd::Transaction set_id_update = TRY(make_set_id_update());
     // Checked after `order_conditions` were read, so those predate the failure of a caller that has stopped the call.
     TRY(check_context(context_, "committing"));
     const InodeId id = target_.inode_id;
@@ -448,8 +431,6 @@ class Committer {
       record.entry.head.guard_locks.push_back(*request_.own_file_lock);
     etcd::Transaction transaction{make_conditions(), {etcd::Put{get_history_key(), encode_commit(record)}}};
     std::ranges::copy(order_conditions, std::back_inserter(transaction.conditions));
-    std::ranges::copy(set_id_update.conditions, std::back_inserter(transaction.conditions));
-    std::ranges::copy(set_id_update.on_success, std::back_inserter(transaction.on_success));
     transaction.on_success.emplace_back(etcd::Put{keys::format_change(id)});
     std::optional<etcd::ResultHandle> location;
     if (location_condition) {

@@ -165,6 +165,7 @@ void AttributeOperations::clear_stored_set_id_bits(const FileHandle& handle, con
   if (uid == 0 || uid == cached.uid || !handle.get_file()->get_state().is_dirty) return;
   const CallContext context = contexts_.make_caller_context(caller.stop_token).with_timeout(options_.cache_timeout);
   if (!fetch_attributes(node, context) || metadata::get_cleared_set_id_bits(inodes_.get_inode(node).mode) == 0) return;
+  if (PermissionChecker(processes_, caller).has_owner_rights(inodes_.get_inode(node).get_permissions())) return;
   std::ignore = store_change(node, std::nullopt, {.clears_set_id_bits = true}, caller, context);
   kernel_cache_.invalidate_attributes(node);
 }

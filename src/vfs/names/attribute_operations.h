@@ -22,8 +22,8 @@ class AttributeOperations {
   Result<metadata::ExtendedAttributes> get_extended_attributes(KernelInode& node, const Caller& caller);
   // Does what Linux does when an unprivileged caller changes the contents of a file.
   Status clear_set_id_bits(KernelInode& node, const Caller& caller);
-  // Before the flush of a handle that has written: the same for bits that another host has set, unless the opener could
-  // have set them itself. Gives up if etcd does not answer within `cache_timeout`.
+  // Before the flush of a handle that has written: the same for bits that another host has set, unless the opener or
+  // `caller` could have set them itself. Gives up if etcd does not answer within `cache_timeout`.
   void clear_stored_set_id_bits(const FileHandle& handle, const Caller& caller);
 
  private:

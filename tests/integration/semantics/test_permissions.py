@@ -17,7 +17,7 @@ import pytest
 
 from harness.cluster import wait_until
 from support.file_model import BackgroundCall, check_libc_result, libc
-from support.interceptors import use_intercepted_mount
+from support.interceptors import is_commit_transaction, use_intercepted_mount
 from support.live_mounts import call_in_process
 from support.users import FIRST_UID, SECOND_UID, SHARED_GID, UserProcess, create_owned_file, requires_root
 
@@ -367,6 +367,7 @@ def test_closed_mapping_of_another_user_hides_no_commit(testbed):
     assert user.call(read_beside_closed_mapping, testbed.local / "model", testbed.remote / "model") == (b"old", b"new")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the read of the mode is not part of the commit")
 def test_commit_clears_a_set_id_bit_that_is_set_while_it_runs(testbed):
     interceptor = use_intercepted_mount(testbed)
     user = UserProcess(testbed, FIRST_UID)
@@ -380,3 +381,34 @@ def test_commit_clears_a_set_id_bit_that_is_set_while_it_runs(testbed):
     close.result()
     testbed.assert_head(b"new", "program")
     assert get_mode(testbed.cold / "program") == 0o777
+
+
+def test_attribute_changes_of_another_host_do_not_repeat_a_commit(testbed):
+    interceptor = use_intercepted_mount(testbed)
+    user = UserProcess(testbed, FIRST_UID)
+    create_owned_file(testbed.remote / "model", b"old", 0o666, 0)
+    descriptor = user.call(os.open, testbed.local / "model", os.O_WRONLY)
+    user.call(os.write, descriptor, b"new")
+    change_count = 0
+    max_change_count = 5
+
+    def change_attributes_before_commit(body, forward):
+        nonlocal change_count
+        if is_commit_transaction(json.loads(body or b"{}")) and change_count < max_change_count:
+            change_count += 1
+            os.setxattr(testbed.remote / "model", "user.step", str(change_count).encode())
+        return forward()
+
+    with interceptor.use_rule(change_attributes_before_commit):
+        user.call(os.fsync, descriptor)
+    assert 0 < change_count < max_change_count
+    testbed.assert_head(b"new")
+
+
+def test_copy_by_a_user_with_capabilities_keeps_the_set_id_bit(testbed):
+    create_owned_file(testbed.local / "program", b"new", 0o4755, SECOND_UID)
+    capabilities = "+chown,+fowner,+fsetid,+dac_override"
+    command = ["setpriv", f"--reuid={FIRST_UID}", f"--regid={FIRST_UID}", "--clear-groups"]
+    command += [f"--inh-caps={capabilities}", f"--ambient-caps={capabilities}"]
+    subprocess.run([*command, "cp", "-p", testbed.local / "program", testbed.local / "copy"], check=True)
+    assert get_mode(testbed.cold / "copy") == 0o4755
