@@ -13,7 +13,7 @@ created after the commit, or is gone. So does a fenced host's `fsync` of a file 
 **Mistake.** The first fix checked only commits of the same open. A model that tested it closed and reopened the file.
 
 **Second fix.** A repeated `fsync` sent no request, and so succeeded until the mount's next heartbeat. An `fsync` that commits nothing
-now checks the pin first. That costs one read of etcd, and up to 5 s in an outage.
+now checks the pin first. That costs one read of etcd, and [up to 5 s for each call in an outage](empty-fsyncs-block-writes-in-outage.md).
 
 A model that tested the first fix saw that it missed a truncation to 0: a revision without chunks was always pinned again. Its pin is now lost
 if the restored head is older.
