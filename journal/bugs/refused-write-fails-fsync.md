@@ -6,8 +6,10 @@
 
 **Cause.** The key of a first save is stored before the change, and only a commit deleted it.
 
-**Fix.** An `fsync`, close, rename or link on that host deletes the key if the file has no change, no pending discard and no draft.
+**Fix.** An `fsync`, close, rename or link on that host deletes the key if the file has no change, no pending discard and no draft, and the key has had only one put.
 
-**Cost.** Three requests to etcd, only after such a refusal. The key stays until that call, and for good if the process is killed first.
+**Failed attempt.** Without that last condition, as a model that tested it found, the call also deleted the key of a first save that a crash had lost, which has no draft.
 
-**Tests.** `test_refused_first_change_leaves_no_key` and `test_refused_first_change_keeps_the_key_of_an_earlier_save`.
+**Cost.** Four requests to etcd, only after such a refusal. The key stays until that call, and for good if the process is killed first or the put was repeated.
+
+**Tests.** `test_refused_first_change_leaves_no_key`, `test_refused_first_change_keeps_the_key_of_a_crashed_save` and `test_refused_first_change_keeps_the_key_of_an_earlier_save`.

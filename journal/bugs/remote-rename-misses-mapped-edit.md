@@ -24,7 +24,7 @@ The `msync` of such a mapping has one more transaction, and a rename on another 
 
 ## What remains
 
-That writeback [waits for etcd](slow-etcd-drops-unsynced-key.md) until `mount.io_timeout`, and then goes on without the key and logs that. To fail it
+That writeback [waits for etcd](slow-etcd-drops-unsynced-key.md) for 1 s, and then goes on without the key and logs that. To fail it
 would lose the stores.
 
 ## Test

@@ -12,15 +12,18 @@ With `conflict=append`, that rename could also give a false `EIO` after another 
 **Cause.** The put of the key, and a close's wait for running flushes, gave up after 1 s. Each commit deletes the keys, also if its cut precedes
 the writes. A close took an unchanged local head as proof that no commit had covered them, but a moved append leaves that head unchanged.
 
-**Fix.** A close waits for each flush that has taken its cut, and stores no key if the file is then clean. A writeback retries its put until `mount.io_timeout`, unless a
-writer is being killed. It cannot wait for a flush, which may wait for it, so a commit stores the key of later stores again before it returns. The
+**Fix.** A close waits for each flush that has taken its cut, and stores no key if the file is then clean. A writeback cannot
+wait for a flush, which may wait for it, so a commit stores the key of later stores again before it returns. The
 puts of a failed close and of a background commit get 20 s, and that close waits for its own.
 
-**Cost.** With `commit=fsync`, an unsynced close lasts as long as a running commit of its file. In an outage of etcd, the `munmap`, `msync` or exit of a closed
-mapping waits for the key, and a failed close or a background commit ends up to 20 s later. A process that is killed during that `munmap` ends up to 20 s later.
+**Failed attempt.** A writeback retried its put until `mount.io_timeout`, unless a writer was being killed. No signal interrupts the wait for a writeback, and a
+worker that stores to a cached page is no known writer. A model that tested it saw such a worker end 300 s after `SIGKILL`, and a `pwrite` block. It was undone.
 
-**Open.** A host that has lost etcd for longer stores no key, and no other host can learn of its writes meanwhile. A key from before the first write would
+**Cost.** With `commit=fsync`, an unsynced close lasts as long as a running commit of its file. In an outage of etcd, a failed close or a background commit ends up to 20 s later.
+
+**Open.** The writeback of a closed mapping still stores no key if etcd stalls for over 1 s. A retry in the background was not tried; it would let `munmap` return before the key exists.
+A host that has lost etcd for over 20 s stores no key, and no other host can learn of its writes meanwhile. A key from before the first write would
 not tell them from a save that is still open. The key of later stores is also absent for one request after the commit.
 
-**Tests.** `tests/integration/semantics/test_unsynced_keys.py`. `test_late_stores_get_their_key_after_an_outage_of_etcd` and
+**Tests.** `tests/integration/semantics/test_unsynced_keys.py`. `test_late_stores_get_their_key_after_a_stall_of_etcd`, `test_late_stores_get_their_key_after_an_outage_of_etcd` and
 `test_tree_restore_survives_a_background_commit_that_has_no_key` are expected failures.

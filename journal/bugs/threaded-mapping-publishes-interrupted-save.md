@@ -13,21 +13,20 @@ the opening thread made the faults, a rename or a writable open discarded the ed
 looks for a shared writable mapping in every process that has started since the open. `fork` copies no page table of such a mapping, so
 a resident page in `smaps` shows that the inheritor itself has used it.
 
-A writable open discards nothing if its own process holds an inherited descriptor or mapping, or has used the file and has an inheritor. That is the
-same job and no restart, so its `fsync` commits the job's writes, as if it had kept the file open.
+**Failed attempts.** The first half alone extended the second fault to threads, and was undone.
 
-**Failed attempt.** The first half alone extended the second fault to threads, and was undone.
+Another attempt let a writable open discard nothing if its process held an inherited descriptor or mapping, or had used the file and had an inheritor. A model that
+tested it let a job catch an exception beside an idle pool. After a reopen by the job or a worker, the next `fsync` or rename published half an edit. It was undone too.
 
 **Rejected.** Counting every inherited mapping. A job that ends by an exception beside an idle pool would then publish half an edit. So would
 one that catches the exception, if the rule applied only after the opener's end. A fork after the last write proves no intent either: a data loader forks between two steps of an edit.
 
-**Cost.** One read of each process's start time, in a call that would otherwise discard the changes. A job that catches an exception beside an idle child, reopens
-the file and syncs it, commits its own half edit, as in 0.3.0 (`test_job_with_an_idle_child_does_not_sync_its_own_interrupted_edit`, an expected failure).
+**Cost.** One read of each process's start time, in a call that would otherwise discard the changes.
 
-**Open.** A worker that has not yet touched its mapping equals an idle one, and so does one whose pages were all dropped. A rename, or an unrelated process's open, then makes a
+**Open.** A worker that has not yet touched its mapping equals an idle one, and so does one whose pages were all dropped. A rename or a writable open then makes a
 draft, the rename gives `EIO`, and the worker gets `SIGBUS`. The rule stays, because the older fault was silent. A worker that has only read the mapping counts as a user, so a rename beside it publishes.
 
 **Tests.** `test_rename_does_not_publish_the_unsynced_stores_of_a_second_thread`, `test_call_keeps_the_stores_of_an_inheritor_that_uses_its_mapping`,
-`test_open_by_the_job_keeps_the_stores_beside_an_unused_mapping`, `test_open_by_an_inheritor_keeps_the_stores_of_its_parent`,
-`test_unused_mapping_of_an_inheritor_does_not_publish_an_interrupted_save`, and with the same calls as the last,
-`test_rename_keeps_the_stores_that_a_living_inheritor_has_mapped`, an expected failure.
+`test_unused_mapping_of_an_inheritor_does_not_publish_an_interrupted_save` and `test_job_with_an_idle_child_does_not_sync_its_own_interrupted_edit`.
+Expected failures: `test_rename_keeps_the_stores_that_a_living_inheritor_has_mapped`, `test_open_by_the_job_keeps_the_stores_beside_an_unused_mapping` and
+`test_open_by_an_inheritor_keeps_the_stores_of_its_parent`.

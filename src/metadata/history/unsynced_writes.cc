@@ -24,7 +24,8 @@ Result<UnsyncedWrite> decode_unsynced_write(const etcd::KeyValue& key) {
                          json.value("is_reported", false),
                          json.value("is_closed", false),
                          key.create_revision,
-                         json.value("cause", UnsyncedCause::kPolicy)};
+                         json.value("cause", UnsyncedCause::kPolicy),
+                         key.mod_revision != key.create_revision};
   });
 }
 

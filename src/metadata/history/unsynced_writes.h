@@ -26,6 +26,7 @@ struct UnsyncedWrite {
   bool is_closed = false;                // By a writer that was not killed.
   etcd::Sequence creation_sequence = 0;  // Of the key. Not stored.
   UnsyncedCause cause = UnsyncedCause::kPolicy;
+  bool was_overwritten = false;  // The key has had more than one put. Not stored.
 };
 
 bool has_unsynced_write_keys(etcd::KeyValueStore& etcd);

@@ -116,6 +116,11 @@ void DiscardTable::watch_closer(InodeId inode_id, std::shared_ptr<const ExitWatc
   }
 }
 
+std::vector<std::shared_ptr<const ExitWatch>> DiscardTable::copy_closers(InodeId inode_id) {
+  MutexLock lock(mutex_);
+  return list_closers(inode_id);
+}
+
 void DiscardTable::forget_closers(InodeId inode_id) {
   MutexLock lock(mutex_);
   closers_.erase(inode_id);

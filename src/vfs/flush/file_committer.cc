@@ -27,9 +27,9 @@ Status FileCommitter::check_abandoned_changes(KernelInode& node, const Caller& c
   return controller ? controller->check_abandoned_changes(caller) : Status{};
 }
 
-Status FileCommitter::detect_unsynced_close(KernelInode& node, FirstSaveAction action, ThreadId opener_id) {
+Status FileCommitter::detect_unsynced_close(KernelInode& node, FirstSaveAction action) {
   const auto controller = find_controller(node);
-  return controller ? controller->detect_unsynced_close(action, opener_id) : Status{};
+  return controller ? controller->detect_unsynced_close(action) : Status{};
 }
 
 // The last RELEASE may be on its way. The timeout is short, because a flush that delays the discard may need the
@@ -279,8 +279,7 @@ bool FileCommitter::has_own_duplicate(FileHandle& handle, const Closer& closer) 
 bool FileCommitter::has_duplicate(FileHandle& handle, const Closer& closer) {
   if (has_own_duplicate(handle, closer)) return true;
   return handle.get_flush_controller().query_writers(std::mem_fn(&WriterTable::get_handle_count)) == 1 &&
-         processes_.has_inheriting_descendant(closer.process.id, shared_.inodes.get_inode(*handle.get_node()).id,
-                                              DescriptorFilter::kSurvivesExec);
+         processes_.has_inheriting_descendant(closer.process.id, shared_.inodes.get_inode(*handle.get_node()).id);
 }
 
 std::function<bool()> FileCommitter::watch_changes(KernelInode& node) {

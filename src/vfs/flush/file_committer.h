@@ -26,9 +26,8 @@ class FileCommitter {
   // Fails if `node` has abandoned changes that a process which certainly holds the file could still sync.
   Status check_abandoned_changes(KernelInode& node, const Caller& caller) EXCLUDES(mutex_);
   // With `commit=fsync`, the next settle_failed_changes() discards the changes if only inheritors hold them. Fails if
-  // that is unknown. `opener_id` is the caller of a writable open.
-  Status detect_unsynced_close(KernelInode& node, FirstSaveAction action, ThreadId opener_id = kUnknownThread)
-      EXCLUDES(mutex_);
+  // that is unknown.
+  Status detect_unsynced_close(KernelInode& node, FirstSaveAction action) EXCLUDES(mutex_);
   // The three above, for a call that publishes `node` and may hold the kernel's inode and directory locks.
   Status settle_published_file(KernelInode& node, FirstSaveAction action, const Caller& caller) EXCLUDES(mutex_);
   // See FlushController.

@@ -188,9 +188,7 @@ Result<RunningChange> FlushController::begin_writeback(FileHandle& handle) {
   const auto is_closed = [&](const WriterTable& writers) {
     return writers.has_handle(handle) && !writers.has_unclosed_process(handle);
   };
-  if (node_->get_commit_policy() == CommitPolicy::kFsync && query_writers(is_closed)) {
-    marker_.mark_late_stores([this] { return !list_dying_writers(/*includes_logs=*/true).empty(); });
-  }
+  if (node_->get_commit_policy() == CommitPolicy::kFsync && query_writers(is_closed)) marker_.mark_late_stores();
   return change;
 }
 
@@ -976,7 +974,7 @@ Status FlushController::settle_failed_changes(std::optional<ThreadId> opener_id,
   return {};
 }
 
-Status FlushController::detect_unsynced_close(FirstSaveAction action, ThreadId opener_id) {
+Status FlushController::detect_unsynced_close(FirstSaveAction action) {
   if (node_->get_commit_policy() != CommitPolicy::kFsync) return {};
   wait_for_last_release();
   bool may_be_mapped = false;
@@ -1001,34 +999,23 @@ Status FlushController::detect_unsynced_close(FirstSaveAction action, ThreadId o
   }
   if (!holder_ids) return {};
   const Result<bool> is_held = has_writable_holder(services_.processes, *holder_ids, get_inode_id(), may_be_mapped);
-  if (is_held.value_or(false) || is_open_by_holding_job(opener_id, may_be_mapped)) return {};
-  if (may_be_mapped && node_->get_page_cache().may_have_cached_pages() &&
+  if (!is_held.value_or(false) && may_be_mapped && node_->get_page_cache().may_have_cached_pages() &&
       has_active_mapping_inheritor(services_.processes, get_inode_id(),
                                    query_writers(std::mem_fn(&WriterTable::get_first_open_tick_count)))) {
     return {};
   }
-  // A launcher passes a log to its workers as an output stream, or by an appending descriptor that survives exec.
-  if (has_inheriting_worker(services_.processes, *holder_ids, get_inode_id(),
-                            is_log ? DescriptorFilter::kSurvivesExec : DescriptorFilter::kOutputStream)) {
+  // A launcher passes a log to its workers by a descriptor that survives exec, and may exit before them.
+  constexpr ProcessId kInitProcessId = 1;
+  const auto has_worker = [&](ProcessId id) {
+    return services_.processes.has_inheriting_descendant(id, get_inode_id());
+  };
+  if (!is_held.value_or(false) && is_log &&
+      (std::ranges::any_of(*holder_ids, has_worker) || has_worker(kInitProcessId))) {
     return {};
   }
   MutexLock lock(mutex_);
   if (list_holders() == holder_ids && !TRY(is_held)) state_.record_failure(ClosePhase::kUnsynced);
   return {};
-}
-
-bool FlushController::is_open_by_holding_job(ThreadId opener_id, bool may_be_mapped) {
-  ProcessInspector& processes = services_.processes;
-  const ProcessId process_id = processes.get_process_status(opener_id).id;
-  if (process_id == kUnknownProcess) return false;
-  if (has_writable_holder(processes, {process_id}, get_inode_id(), may_be_mapped).value_or(false)) return true;
-  const auto has_used_file = [&](const WriterTable& writers) {
-    return writers.list_possible_holders().value_or(std::set<ProcessId>()).contains(process_id);
-  };
-  if (!query_writers(has_used_file)) return false;
-  if (processes.has_inheriting_descendant(process_id, get_inode_id(), DescriptorFilter::kAll)) return true;
-  const uint64_t open_tick_count = query_writers(std::mem_fn(&WriterTable::get_first_open_tick_count));
-  return may_be_mapped && !processes.list_mapping_processes(get_inode_id(), open_tick_count).ids.empty();
 }
 
 void FlushController::settle_unsynced_close() {

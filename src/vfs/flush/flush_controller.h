@@ -114,7 +114,7 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   }
   Status settle_failed_changes(std::optional<ThreadId> opener_id, const CallContext& context) EXCLUDES(mutex_);
   // With `commit=fsync`, records an unsynced close if only inheritors hold the changes. Fails if that is unknown.
-  Status detect_unsynced_close(FirstSaveAction action, ThreadId opener_id) EXCLUDES(mutex_);
+  Status detect_unsynced_close(FirstSaveAction action) EXCLUDES(mutex_);
   // Waits, for resolution_timeout at most, for the discard that the last close of a file with `commit=fsync` begins.
   void settle_unsynced_close() EXCLUDES(mutex_);
   // Must follow each truncation to 0, under the kernel's inode lock.
@@ -198,9 +198,6 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   bool try_commit_after_death(const Death& death, CutMode mode) REQUIRES(mutex_);
   // With `commit=fsync`, only RELEASE shows that a close was the last, and it may arrive after the closer's next call.
   void wait_for_last_release() EXCLUDES(mutex_);
-  // Whether the thread's writable open belongs to the job that has made the unsynced changes, and that job still holds
-  // the file: its process is an inheritor, or is an opener or a writer and has one. Such an open is no restart.
-  bool is_open_by_holding_job(ThreadId opener_id, bool may_be_mapped) EXCLUDES(mutex_);
   Status wait_for_classification(const std::stop_token& stop_token) REQUIRES(mutex_);
 
   Result<Flush> begin_flush(const FileHandle* handle, CommitKind kind, const Caller& caller) EXCLUDES(mutex_);

@@ -60,19 +60,12 @@ Status UnsyncedWriteMarker::mark_closed_file(const Caller& caller, ProcessPhase 
 }
 
 // A failed writeback would lose the stores, so a failure is only logged. No signal interrupts the wait for a writeback,
-// so the attempts have their own timeouts.
-void UnsyncedWriteMarker::mark_late_stores(const std::function<bool()>& has_dying_writer) {
+// so its timeout also bounds the exit of a killed process.
+void UnsyncedWriteMarker::mark_late_stores() {
   if (has_marked_stores_.exchange(true)) return;
-  const CallContext context = environment_.contexts.make_context(Priority::kCommit);
-  Duration timeout = std::max(environment_.options.resolution_timeout, Duration{1});
-  while (true) {
-    const CallContext attempt = context.with_timeout(timeout);
-    const Status status = put_key_of_late_stores(attempt);
-    if (status || !attempt.is_expired() || context.is_expired() || has_dying_writer()) {
-      return log_missing_key(inodes_.get_inode(node_).id, status);
-    }
-    timeout = std::min(2 * timeout, kKeyTimeout);
-  }
+  const CallContext context =
+      environment_.contexts.make_context(Priority::kCommit).with_timeout(environment_.options.resolution_timeout);
+  log_missing_key(inodes_.get_inode(node_).id, put_key_of_late_stores(context));
 }
 
 Status UnsyncedWriteMarker::put_key_of_late_stores(const CallContext& context) {
@@ -123,8 +116,12 @@ Status UnsyncedWriteMarker::remove_unused_key(const Caller& caller) {
   const CallContext context = environment_.contexts.make_caller_context(caller.stop_token).with_timeout(kKeyTimeout);
   const auto history = TRY(services.directory_tree.list_history(inode_id, context));
   if (!std::ranges::all_of(history, &metadata::HistoryEntry::was_head)) return {};
-  Status status =
-      metadata::delete_unsynced_writes(services.directory_tree.get_etcd(), inode_id, get_mount_name(services), context);
+  // A save that a crash has lost leaves a key but no draft, and the refused change has overwritten that key.
+  const auto writes = TRY(metadata::list_unsynced_writes(services.directory_tree.get_etcd(), {inode_id}, context));
+  const std::string mount_name = get_mount_name(services);
+  const auto own_write = std::ranges::find(writes, mount_name, &metadata::UnsyncedWrite::host_name);
+  if (own_write != writes.end() && own_write->was_overwritten) return {};
+  Status status = metadata::delete_unsynced_writes(services.directory_tree.get_etcd(), inode_id, mount_name, context);
   reset();
   return status;
 }

@@ -25,8 +25,8 @@ class UnsyncedWriteMarker {
   // `wait_for_commits` returns once the flushes of the file that have taken their cuts on this host have ended.
   Status mark_closed_file(const Caller& caller, ProcessPhase phase, const std::function<void()>& wait_for_commits);
   // For the writeback of a mapping whose descriptors may all be closed, so that no close follows. Gives up after
-  // io_timeout, or soon after `has_dying_writer` returns true.
-  void mark_late_stores(const std::function<bool()>& has_dying_writer);
+  // resolution_timeout.
+  void mark_late_stores();
   // For such stores that arrived during a commit, which has deleted their key. `state` must follow that commit, and
   // precede any commit of the stores.
   void remark_late_stores(const InodeState& state, const Caller& caller);
@@ -36,7 +36,7 @@ class UnsyncedWriteMarker {
   // The file is empty, whatever any host has written to an empty base.
   void remove_first_save(const Caller& caller);
   bool may_have_first_save_key() const { return is_first_save_checked_; }
-  // Deletes this mount's key of an empty file that has no changes, unless it may stand for a draft.
+  // Deletes this mount's key of an empty file that has no changes, unless it may stand for an earlier save.
   Status remove_unused_key(const Caller& caller);
   // The key may have been deleted. Does not wait.
   void reset() { is_first_save_checked_ = has_marked_stores_ = false; }

@@ -22,11 +22,4 @@ bool has_active_mapping_inheritor(ProcessInspector& processes, metadata::InodeId
                              [&](ProcessId process_id) { return processes.has_used_mapping(process_id, inode_id); });
 }
 
-bool has_inheriting_worker(ProcessInspector& processes, const std::set<ProcessId>& launcher_ids,
-                           metadata::InodeId inode_id, DescriptorFilter filter) {
-  constexpr ProcessId kInitProcessId = 1;  // A launcher may exit before its workers.
-  const auto has_worker = [&](ProcessId id) { return processes.has_inheriting_descendant(id, inode_id, filter); };
-  return std::ranges::any_of(launcher_ids, has_worker) || has_worker(kInitProcessId);
-}
-
 }  // namespace sparsefs::vfs

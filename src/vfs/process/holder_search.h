@@ -11,8 +11,5 @@ Result<bool> has_writable_holder(ProcessInspector& processes, const std::set<Pro
 // Whether a process that has started since `open_tick_count` uses a shared writable mapping of the file. Its access to
 // a cached page sends no request.
 bool has_active_mapping_inheritor(ProcessInspector& processes, metadata::InodeId inode_id, uint64_t open_tick_count);
-// Whether a process has a descriptor that matches `filter`. The descendants of `launcher_ids` are searched first.
-bool has_inheriting_worker(ProcessInspector& processes, const std::set<ProcessId>& launcher_ids,
-                           metadata::InodeId inode_id, DescriptorFilter filter);
 
 }  // namespace sparsefs::vfs

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/wait.h>
-#include <unistd.h>
 
 #include <map>
 
@@ -80,15 +79,12 @@ bool is_process_dying(ProcessId process_id) {
 }
 
 // Does not use list_open_files(), because the caller may be in an exec.
-std::optional<size_t> count_writable_descriptors(TaskId id, procfs::FileIdentity file, DescriptorFilter filter) {
+std::optional<size_t> count_writable_descriptors(TaskId id, procfs::FileIdentity file, int excluded_flags) {
   const TaskId thread_id = find_running_thread(id);
   const auto descriptors = procfs::list_descriptors(thread_id);
   if (!descriptors) return procfs::is_absent(id) ? std::optional<size_t>(0) : std::nullopt;
-  const int excluded_flags = filter == DescriptorFilter::kSurvivesExec ? O_CLOEXEC : 0;
   size_t descriptor_count = 0;
   for (const int descriptor : *descriptors) {
-    const bool is_output_stream = descriptor == STDOUT_FILENO || descriptor == STDERR_FILENO;
-    if (filter == DescriptorFilter::kOutputStream && !is_output_stream) continue;
     const auto state = procfs::read_descriptor_state(thread_id, descriptor);
     if (has_error_code(state, ErrorCode::kNotFound)) continue;
     if (!state || !state->inode_number) return std::nullopt;

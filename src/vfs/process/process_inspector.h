@@ -52,13 +52,6 @@ enum class Visibility {
   kGone,
 };
 
-// A subset of the writable descriptors of a process.
-enum class DescriptorFilter {
-  kAll,
-  kSurvivesExec,
-  kOutputStream,  // Standard output and standard error.
-};
-
 // Orders an instant against the starts of processes. The kernel's start times have a resolution of 10 ms, in which a
 // shell can restart a job, so the last allocated process ID breaks ties.
 struct ProcessTime {
@@ -174,9 +167,9 @@ class ProcessInspector {
   virtual bool has_used_mapping(ProcessId /*process_id*/, metadata::InodeId /*inode_id*/) { return true; }
   // Whether the only handle of that file, which `opener_id` opened, has a lease of F_SETLEASE. False if unknown.
   virtual bool has_lease(ThreadId /*opener_id*/, metadata::InodeId /*inode_id*/) { return false; }
-  // Whether a descendant has a writable descriptor of the file that matches `filter`. Reads the status of every
-  // process. False if unknown.
-  virtual bool has_inheriting_descendant(ProcessId process_id, metadata::InodeId inode_id, DescriptorFilter filter) = 0;
+  // Whether a descendant has a writable descriptor of the file that survives exec. Reads the status of every process.
+  // False if unknown.
+  virtual bool has_inheriting_descendant(ProcessId process_id, metadata::InodeId inode_id) = 0;
 };
 
 }  // namespace sparsefs::vfs

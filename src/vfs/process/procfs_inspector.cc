@@ -156,7 +156,7 @@ std::optional<ProcessTime> ProcfsInspector::get_start_time(ProcessId process_id)
 
 std::optional<size_t> ProcfsInspector::count_writable_descriptors(ProcessId process_id, metadata::InodeId inode_id) {
   if (!can_inspect(process_id)) return std::nullopt;
-  return vfs::count_writable_descriptors(process_id, {kernel_cache_.get_device(), inode_id}, DescriptorFilter::kAll);
+  return vfs::count_writable_descriptors(process_id, {kernel_cache_.get_device(), inode_id}, /*excluded_flags=*/0);
 }
 
 std::optional<bool> ProcfsInspector::has_writable_mapping(ProcessId process_id, metadata::InodeId inode_id) {
@@ -196,10 +196,9 @@ bool ProcfsInspector::has_lease(ThreadId opener_id, metadata::InodeId inode_id) 
   return procfs::has_lease({kernel_cache_.get_device(), inode_id}, opener_id);
 }
 
-bool ProcfsInspector::has_inheriting_descendant(ProcessId process_id, metadata::InodeId inode_id,
-                                                DescriptorFilter filter) {
+bool ProcfsInspector::has_inheriting_descendant(ProcessId process_id, metadata::InodeId inode_id) {
   return can_inspect(process_id) && std::ranges::any_of(list_descendants(process_id), [&](ProcessId descendant) {
-           return vfs::count_writable_descriptors(descendant, {kernel_cache_.get_device(), inode_id}, filter)
+           return vfs::count_writable_descriptors(descendant, {kernel_cache_.get_device(), inode_id}, O_CLOEXEC)
                       .value_or(0) > 0;
          });
 }

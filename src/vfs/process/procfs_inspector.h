@@ -74,7 +74,7 @@ class ProcfsInspector final : public ProcessInspector {
   MappingProcesses list_mapping_processes(metadata::InodeId inode_id, uint64_t min_start_tick_count) override;
   bool has_used_mapping(ProcessId process_id, metadata::InodeId inode_id) override;
   bool has_lease(ThreadId opener_id, metadata::InodeId inode_id) override;
-  bool has_inheriting_descendant(ProcessId process_id, metadata::InodeId inode_id, DescriptorFilter filter) override;
+  bool has_inheriting_descendant(ProcessId process_id, metadata::InodeId inode_id) override;
 
  private:
   // In the procfs of another PID namespace, the same number is another process.

@@ -2,11 +2,12 @@
 
 import errno
 import os
+import select
 
 import pytest
 
 from harness.cluster import wait_until
-from support.file_model import get_errno
+from support.file_model import TIMEOUT_SECONDS, get_errno
 from support.jobs import Job, sync_path
 
 WORKER_PROGRAM = "import os; os.read(0, 1); os.write(1, b'row'); os.fsync(1)"
@@ -47,6 +48,9 @@ def test_open_or_directory_rename_keeps_the_log_of_a_worker(testbed, is_renamed,
     wait_until(lambda: path.read_bytes() == b"old,header,row", "the fsync of the worker")
 
 
+@pytest.mark.xfail(
+    strict=True, raises=(AssertionError, OSError), reason="journal/bugs/second-launch-revokes-worker-log.md"
+)
 @pytest.mark.parametrize("is_orphan", [False, True])
 @pytest.mark.parametrize("call_name", ["open", "rename", "rename of the directory"])
 def test_call_keeps_the_truncated_log_of_a_worker(testbed, call_name, is_orphan):
@@ -61,7 +65,10 @@ def test_call_keeps_the_truncated_log_of_a_worker(testbed, call_name, is_orphan)
     else:
         (testbed.local / "run").rename(testbed.local / "step")
     os.write(start_descriptor, b"x")
-    wait_until(lambda: (testbed.remote / name).read_bytes() == b"header,row", "the fsync of the worker")
+    exit_poll = select.poll()
+    exit_poll.register(start_descriptor, 0)  # POLLERR is reported once the worker has closed its standard input.
+    assert exit_poll.poll(TIMEOUT_SECONDS * 1000)
+    assert (testbed.remote / name).read_bytes() == b"header,row"
 
 
 def assert_forked_worker_keeps_log(testbed, open_log):
@@ -78,6 +85,7 @@ def assert_forked_worker_keeps_log(testbed, open_log):
     testbed.assert_head(b"header,row", "run/log")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/second-launch-revokes-worker-log.md")
 def test_second_launch_keeps_the_log_of_a_forked_worker(testbed):
     assert_forked_worker_keeps_log(testbed, lambda launcher: launcher.run_statements("open(path, 'ab').close()"))
 
@@ -96,7 +104,6 @@ def test_idle_forked_child_does_not_publish_an_interrupted_append(testbed):
     testbed.assert_head(b"old,", "run/log")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a helper's standard output equals a worker's log")
 def test_helper_that_outlives_an_interrupted_redirection_does_not_publish_it(testbed):
     Job(testbed, "run/log").run_statements(
         "file = open(path, 'wb', 0); helper = subprocess.Popen('cat', stdin=subprocess.PIPE, stdout=file); "
@@ -105,7 +112,20 @@ def test_helper_that_outlives_an_interrupted_redirection_does_not_publish_it(tes
     assert get_errno(os.rename, testbed.local / "run/log", testbed.local / "model") == errno.EIO
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job that reopens its file seems to continue its save")
+@pytest.mark.parametrize("call_name", ["link", "rename of the directory"])
+def test_helper_that_outlives_a_redirection_does_not_publish_an_empty_file(testbed, call_name):
+    Job(testbed, "run/model").run_statements(
+        "file = open(path, 'wb', 0); helper = subprocess.Popen('cat', stdin=subprocess.PIPE, stdout=file); "
+        "file.write(b'complete'); file.close()"
+    )
+    if call_name == "link":
+        (testbed.local / "step").mkdir()
+        os.link(testbed.local / "run/model", testbed.local / "step/model")
+    else:
+        (testbed.local / "run").rename(testbed.local / "step")
+    testbed.assert_head(b"complete", "step/model")
+
+
 def test_job_with_an_idle_child_does_not_sync_its_own_interrupted_edit(testbed):
     job = Job(testbed, "run/log").run_statements(
         "reader, writer = os.pipe(); file = open(path, 'r+b', 0); "

@@ -60,6 +60,9 @@ def test_call_keeps_the_stores_of_an_inheritor_that_uses_its_mapping(testbed, ca
     testbed.assert_head(apply_delta(base, b"new12"), "moved" if call_name == "rename" else "model")
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/threaded-mapping-publishes-interrupted-save.md"
+)
 def test_open_by_the_job_keeps_the_stores_beside_an_unused_mapping(testbed):
     base = publish_synced_file(testbed)
     job = start_worker(start_unsynced_edit(testbed), last_statements="mapping[3:4] = b'1'; mapping.flush()")
@@ -67,6 +70,9 @@ def test_open_by_the_job_keeps_the_stores_beside_an_unused_mapping(testbed):
     testbed.assert_head(apply_delta(base, b"new1"))
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/threaded-mapping-publishes-interrupted-save.md"
+)
 def test_open_by_an_inheritor_keeps_the_stores_of_its_parent(testbed):
     base = publish_synced_file(testbed)
     job = start_worker(

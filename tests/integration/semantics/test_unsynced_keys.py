@@ -5,6 +5,7 @@ import concurrent.futures
 import errno
 import json
 import os
+import signal
 import threading
 
 import pytest
@@ -82,6 +83,7 @@ def test_failed_close_stores_its_key_after_a_stall_of_etcd(testbed):
 
 
 @requires_shared_mappings
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/slow-etcd-drops-unsynced-key.md")
 def test_late_stores_get_their_key_after_a_stall_of_etcd(testbed):
     interceptor = use_intercepted_mount(testbed)
     publish_file_with_policy(testbed)
@@ -141,6 +143,18 @@ def test_outage_of_etcd_does_not_keep_a_killed_mapper_alive(testbed):
     job = map_closed_file(testbed).run_statements(STORE_BYTES)
     with interceptor.use_rule(drop_key_put):
         job.kill_process()
+
+
+@requires_shared_mappings
+def test_outage_of_etcd_does_not_keep_a_killed_inheritor_of_a_mapping_alive(testbed):
+    """The worker stores to a cached page, so the mount receives no request from it."""
+    interceptor = use_intercepted_mount(testbed)
+    publish_file_with_policy(testbed)
+    job = map_closed_file(testbed)
+    with interceptor.use_rule(drop_key_put):
+        job.run_statements(f"if (worker_id := os.fork()) == 0: {STORE_BYTES}; os.kill(os.getpid(), {signal.SIGKILL:d})")
+        wait_for_worker = "result = os.waitpid(worker_id, 0)[1]"
+        BackgroundCall(job.run_statements, wait_for_worker, signal.SIGKILL).result()
 
 
 def test_moved_append_leaves_no_false_key(testbed):
@@ -208,5 +222,17 @@ def test_refused_first_change_leaves_no_key(testbed, statements):
 def test_refused_first_change_keeps_the_key_of_an_earlier_save(testbed):
     testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")
     (testbed.local / "model").write_bytes(b"unsynced")
+    refuse_first_change(testbed).run_statements("os.close(fd)")
+    assert rename_on_remote_host(testbed) == errno.EIO
+
+
+def test_refused_first_change_keeps_the_key_of_a_crashed_save(testbed):
+    testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")
+    testbed.is_cluster_reusable = False
+    job = Job(testbed).run_statements("os.write(os.open(path, os.O_WRONLY | os.O_CREAT), b'unsynced')")
+    testbed.cluster.kill("mount-0")
+    job.kill_process()
+    testbed.cluster.restart("mount-0")
+    Job(testbed).run_statements("os.fsync(os.open(path, os.O_RDONLY))", errno.EIO)
     refuse_first_change(testbed).run_statements("os.close(fd)")
     assert rename_on_remote_host(testbed) == errno.EIO
