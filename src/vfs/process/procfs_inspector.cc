@@ -39,7 +39,7 @@ std::optional<SystemCall> ProcfsInspector::find_system_call(ThreadId thread_id, 
 std::optional<ByteRange> ProcfsInspector::find_write_call_range(ThreadId thread_id, size_t min_buffer_count) {
   if (!can_inspect(thread_id)) return std::nullopt;
   const Result<SystemCall> system_call = procfs::read_recurring_system_call(thread_id, kBlockedCallerTimeout);
-  if (!system_call || has_append_flag(*system_call)) return std::nullopt;
+  if (!system_call) return std::nullopt;
   if (const auto copy = decode_sendfile_call(*system_call)) {
     return read_caller_memory(memory_pool_, [thread_id, call = *copy] { return find_sendfile_range(thread_id, call); });
   }

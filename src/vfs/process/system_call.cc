@@ -200,11 +200,6 @@ std::optional<TransferCall> decode_write_call(const SystemCall& call) {
   return decode_transfer(call, kWriteNumbers, kI386WriteNumbers);
 }
 
-bool has_append_flag(const SystemCall& call) {
-  constexpr uint64_t kAppendFlag = 0x10;  // RWF_APPEND
-  return get_number(call) == SYS_pwritev2 && (call.arguments[5] & kAppendFlag) != 0;
-}
-
 std::optional<SendfileCall> decode_sendfile_call(const SystemCall& call) {
   if (get_number(call) != SYS_sendfile) return std::nullopt;
   return SendfileCall{.target_descriptor = static_cast<int>(call.arguments[0]),

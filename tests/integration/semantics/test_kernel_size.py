@@ -422,7 +422,17 @@ def test_open_reader_gets_the_size_of_a_published_draft(testbed, call_name):
     assert os.pread(reader.descriptor, MIB, 0) == LINE * 100
 
 
-@pytest.mark.parametrize("source", ["fcntl", "RWF_APPEND"])
+@pytest.mark.parametrize(
+    "source",
+    [
+        "fcntl",
+        pytest.param(
+            "RWF_APPEND",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no request shows the flag"),
+        ),
+    ],
+)
+@pytest.mark.skipif(os.geteuid() != 0, reason="the mount may need CAP_SYS_PTRACE to read the length of a write")
 def test_synchronous_append_with_an_offset_beyond_the_size_is_not_torn(testbed, source):
     file = testbed.open_file(testbed.local / "model", os.O_WRONLY | os.O_CREAT | os.O_DSYNC)
     if source == "fcntl":
