@@ -82,6 +82,7 @@ struct StateCodec<vfs::KernelInode> {
     TRANSFER_MEMBER(commit_policy_);
     TRANSFER_MEMBER(has_positioned_writes_);
     TRANSFER_MEMBER(is_size_change_pending_);
+    TRANSFER_MEMBER(was_size_withheld_);
     TRANSFER_MEMBER(has_current_kernel_permissions_);
     // Not carried: size_before_extension_, which only a running write sets, and tail_readers_, whose threads each
     // announce their next read.
