@@ -349,20 +349,20 @@ def test_fsync_fails_after_a_restore_has_undone_its_commit(start_cluster, is_syn
 def test_repeated_fsync_fails_directly_after_a_restore_has_undone_its_commit(start_cluster):
     cluster = start_cluster(meta=1, stores=1, mounts=1)
     with (cluster.mounts[0] / "model").open("wb", buffering=0) as file:
-        take_backup(cluster)
+        backup_id = take_backup(cluster)
         file.write(b"weights")
         os.fsync(file)
-        cluster.run_with_config("metadata", "restore", "--from-store", "--overwrite")
+        cluster.run_with_config("metadata", "restore", "--from-store", "--id", backup_id, "--overwrite")
         assert get_errno(os.fsync, file) == errno.EIO
 
 
 def test_fsync_fails_after_a_restore_has_undone_its_truncation(start_cluster):
     cluster = start_cluster(meta=1, stores=1, mounts=2)
     (cluster.mounts[0] / "model").write_bytes(b"weights")
-    take_backup(cluster)
+    backup_id = take_backup(cluster)
     with (cluster.mounts[0] / "model").open("wb", buffering=0) as file:
         os.fsync(file)
-        cluster.run_with_config("metadata", "restore", "--from-store", "--overwrite")
+        cluster.run_with_config("metadata", "restore", "--from-store", "--id", backup_id, "--overwrite")
         assert get_errno(os.fsync, file) == errno.EIO
         file.write(b"new")
         assert get_errno(file.close) == errno.EIO
@@ -373,8 +373,7 @@ def test_fsync_fails_after_a_restore_has_undone_its_truncation(start_cluster):
 def test_repeated_fsync_fails_after_a_restore_that_the_mount_could_not_observe(start_cluster):
     cluster = start_cluster(meta=1, stores=1, mounts=1)
     command = [cluster.binary, "metadata"]
-    options = ["--config", cluster.config_path]
-    call_in_process(subprocess.check_call, [*command, "backup", *options])
+    options = ["--config", cluster.config_path, "--id", str(take_backup(cluster))]
     with (cluster.mounts[0] / "model").open("wb", buffering=0) as file:
         file.write(b"weights")
         os.fsync(file)

@@ -14,22 +14,22 @@ def cluster(start_cluster):
     return start_cluster(meta=1, stores=1)
 
 
-def roll_back_metadata(cluster):
-    cluster.run_with_config("metadata", "restore", "--from-store", "--overwrite")
+def roll_back_metadata(cluster, backup_id):
+    cluster.run_with_config("metadata", "restore", "--from-store", "--id", backup_id, "--overwrite")
 
 
 @pytest.mark.parametrize("is_replaced", [False, True])
 def test_save_to_a_restored_file_commits_beside_a_reader_of_the_removed_one(cluster, is_replaced):
     path, remote_path = (mount / "model" for mount in cluster.mounts)
     path.write_bytes(b"first")
-    take_backup(cluster)
+    backup_id = take_backup(cluster)
     with path.open("rb"):
         if is_replaced:
             path.with_name("temporary").write_bytes(b"second")
             path.with_name("temporary").replace(path)
         else:
             path.unlink()
-        roll_back_metadata(cluster)
+        roll_back_metadata(cluster, backup_id)
         with path.open("wb", buffering=0) as file:
             file.write(b"third")
             os.fsync(file)
@@ -41,7 +41,7 @@ def test_restored_directory_has_its_entries_beside_a_process_in_the_removed_one(
     directory = cluster.mounts[0] / "run"
     directory.mkdir()
     (directory / "model").write_bytes(b"weights")
-    take_backup(cluster)
+    backup_id = take_backup(cluster)
     with subprocess.Popen(["cat"], cwd=directory, stdin=subprocess.PIPE):
         if is_replaced:
             (directory / "model").unlink()
@@ -49,7 +49,7 @@ def test_restored_directory_has_its_entries_beside_a_process_in_the_removed_one(
             directory.with_name("empty").replace(directory)
         else:
             shutil.rmtree(directory)
-        roll_back_metadata(cluster)
+        roll_back_metadata(cluster, backup_id)
         assert os.listdir(directory) == ["model"]
         assert (directory / "model").read_bytes() == b"weights"
         cluster.kill("mount-0")
