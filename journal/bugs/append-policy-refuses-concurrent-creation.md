@@ -13,7 +13,11 @@ head](append-policy-refuses-truncating-save.md).
 
 **Rejected.** A truncation that counted until its handle's close would drop rows that other hosts have synced since.
 
-**Cost.** The later save reads the head first, like any commit with `conflict=append`. Before format 4, or if the first saver commits by two closes, it
+**Undone.** An `fsync` did not count while two truncations were left. A model found that a writer that had truncated twice then replaced other hosts'
+saves at every `fsync`. So `test_two_synced_local_saves_beside_a_remote_one_succeed_with_conflict_append` is expected to fail, and
+`test_writer_that_truncated_twice_does_not_keep_replacing_remote_saves` guards against the loss.
+
+**Cost.** The later save reads the head first, like any commit with `conflict=append`. Before format 4, or if the first saver flushes twice, it
 still gets `ESTALE`.
 
 **Tests.** `test_two_local_saves_beside_a_remote_one_succeed_with_conflict_append`, `test_second_of_two_local_saves_does_not_drop_remote_rows`.

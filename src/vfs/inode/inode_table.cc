@@ -271,10 +271,7 @@ void InodeTable::record_commit(const KernelInodePointer& node, const metadata::C
   state.open.is_truncating_creation = false;
   size_t& truncation_count = state.open.unflushed_truncation_count;
   if (!request.is_rewrite) truncation_count = 0;
-  // The close that follows an fsync may commit another saver's bytes.
-  const bool ends_save = request.kind == metadata::CommitKind::kClose ||
-                         (request.kind == metadata::CommitKind::kSync && truncation_count == 1);
-  if (truncation_count > 0 && ends_save) --truncation_count;
+  if (truncation_count > 0 && request.kind != metadata::CommitKind::kBackground) --truncation_count;
   if (result->inode_id != state.inode.id) table_.index.move_to_inode(node, result->inode_id);
   // The open file does not have the contents of a moved append, so it stays behind the head.
   if (!request.is_moved_append) {
