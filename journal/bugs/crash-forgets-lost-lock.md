@@ -11,7 +11,7 @@ cold restart.
 **Fix.** `GrantDirectory` stores each grant of [`GuardLockTable`](lost-lock-commits-guarded-file.md), and the next process loads them as lost
 grants. Such a grant guards other files as before. It also guards the locked file: each commit under a write lock now records its grant, and
 a former holder's commit fails if the head has a later one, or a later exclusive key exists. The grant ends when its holder requests the lock
-again, or `/proc` shows that it has closed the file.
+again, any process of the host gets it exclusively, or `/proc` shows that the holder has closed the file.
 
 **Rejected,** without being built.
 
@@ -27,6 +27,19 @@ reads that process's descriptors. The newest 256 grants are kept.
 
 **Mistakes.** A model that tested the first version found five. A rename over the locked file was not checked. A child's request for the lock ended its parent's grant. A lost grant refused a holder
 that had locked again in another thread, and the next holder of a file that a reader kept open. And a blocked data directory held up every open.
+
+Models that tested the second version, which ended a grant only for its own thread, found that it failed correct jobs. A shell that had locked
+again through `flock 9` lost its later `echo >file`. Valid holders got `ESTALE` beside a former holder's open file, or after a lock call in another
+thread. So each new grant now ends the lost ones, also for open files with changes.
+
+**Open.** In these cases the former holder still replaces the update, as in release 0.3.0. Each has a test that is expected to fail.
+
+| Case | Cause, and the harm of a stricter rule |
+|---|---|
+| A process of its host has got the lock since | The rule above. Both narrower versions refused correct jobs |
+| A local process requests the lock, even in vain, while the former holder has the locked file open and unchanged | The request clears that file's guard, which would otherwise refuse the new holder's truncation |
+| It has closed a duplicate of its descriptor, and another local process opens the file for writing | A flushed handle counts as a completed save. The first version kept the guard, and refused later writers |
+| It renames in a thread that did not lock | A rename has only the locks of its thread. No fix was tried |
 
 **Limits.** Those of lock files: format 4, a holder that the mount may inspect, and a head that the next holder committed. SQLite's locks and exact
 ranges are not recorded.

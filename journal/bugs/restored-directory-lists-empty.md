@@ -11,3 +11,6 @@ error, also after that process had exited.
 made the node current again.
 
 **Test.** `test_restored_directory_has_its_entries_beside_a_process_in_the_removed_one`.
+
+**Open.** A model found a cost of that removal: after a crash, `stat` of a removed working directory gives `ENOTCONN`, because the kernel still asks for
+its attributes. No fix was tried. `test_removed_working_directory_has_attributes_after_a_crash` is expected to fail.

@@ -42,7 +42,6 @@ GuardLockTable::GuardLockTable(const Environment& environment, InodeTable& inode
 
 void GuardLockTable::record_request(InodeId lock_file_id, KernelInode& node, ThreadId thread_id) {
   if (!has_lost_grants()) return;
-  const std::vector<metadata::GuardLock> held_locks = list_held_locks(thread_id);
   const ProcessId process_id = processes_.get_process_status(thread_id).id;
   std::vector<GrantDirectory::Record> changed_records;
   {
@@ -52,8 +51,7 @@ void GuardLockTable::record_request(InodeId lock_file_id, KernelInode& node, Thr
     std::vector<metadata::GuardLock> node_locks = state.open.guard_locks;
     for (Grant& grant : lost_grants_) {
       if (grant.lock.inode_id != lock_file_id && grant.lock.name_hash != name_hash) continue;
-      if (std::ranges::contains(held_locks, grant.lock) || grant.process_ids.contains(process_id))
-        std::erase(node_locks, grant.lock);
+      std::erase(node_locks, grant.lock);
       // Its ancestors, and the holders of other ranges, still rely on the grant.
       if (grant.thread_ids.erase(thread_id) == 0) continue;
       grant.process_ids.erase(process_id);
@@ -74,6 +72,7 @@ void GuardLockTable::record_grant(InodeId lock_file_id, const metadata::LockKey&
   if (key.get_creation_sequence() == 0) return;
   const metadata::GuardLock guard_lock{hash_name(inodes_.get_state(*handle.get_node()).last_name),
                                        key.get_creation_sequence(), lock_file_id};
+  supersede_lost_grants(guard_lock);
   const ProcessTime time = processes_.get_current_time();
   const ProcessId process_id = processes_.get_process_status(thread_id).id;
   const ThreadId opener_thread_id = handle.get_opener().thread_id;
@@ -126,10 +125,8 @@ std::optional<ProcessTime> GuardLockTable::add_writable_handle(const FileHandle&
     add_guarded_node(grant, node);
   };
   // Unlike another file, the locked one is guarded for every thread of a holder.
-  const auto own_grant = grants_.find(state.inode.id);
-  const bool has_locked_again = own_grant != grants_.end() && own_grant->second.process_ids.contains(process_id);
   for (Grant& grant : lost_grants_) {
-    if (grant.lock.inode_id == state.inode.id && !has_locked_again &&
+    if (grant.lock.inode_id == state.inode.id &&
         (std::ranges::contains(held_locks, grant.lock) ||
          (process_id != kUnknownProcess && grant.process_ids.contains(process_id)))) {
       add_lock(grant, metadata::make_own_file_lock(grant.lock));
@@ -218,13 +215,6 @@ std::vector<metadata::GuardLock> GuardLockTable::list_held_locks(ThreadId thread
   }
   locks = refresh_locks(std::move(locks));
   MutexLock lock(mutex_);
-  // A later grant of the same lock takes the place of a lost one.
-  std::erase_if(locks, [this, all_locks = locks](const metadata::GuardLock& held_lock) REQUIRES(mutex_) {
-    return is_lost(held_lock) && std::ranges::any_of(all_locks, [&](const metadata::GuardLock& other) {
-             return !other.has_ended &&
-                    (other.inode_id == held_lock.inode_id || other.name_hash == held_lock.name_hash);
-           });
-  });
   // For a rename over the locked file itself.
   for (const Grant& grant : lost_grants_) {
     if (std::ranges::contains(locks, grant.lock)) locks.push_back(metadata::make_own_file_lock(grant.lock));
@@ -254,6 +244,25 @@ void GuardLockTable::remove_closed_grants(const std::vector<ProcessId>& process_
     };
     if (std::ranges::none_of(record.process_ids, may_hold_lock)) remove_lost_grant(record.lock);
   }
+}
+
+// A commit has the locks of all the local writers of its file, so a lost grant could refuse the new holder's.
+void GuardLockTable::supersede_lost_grants(const metadata::GuardLock& new_lock) {
+  std::vector<metadata::GuardLock> superseded_locks;
+  {
+    MutexLock lock(mutex_);
+    std::erase_if(lost_grants_, [&](const Grant& grant) {
+      if (grant.lock.inode_id != new_lock.inode_id && grant.lock.name_hash != new_lock.name_hash) return false;
+      for (const KernelInodePointer& node : grant.guarded_nodes) {
+        std::vector<metadata::GuardLock> node_locks = inodes_.get_state(*node).open.guard_locks;
+        std::erase(node_locks, grant.lock);
+        inodes_.get_locks().set_guard_locks(*node, std::move(node_locks));
+      }
+      superseded_locks.push_back(grant.lock);
+      return true;
+    });
+  }
+  for (const metadata::GuardLock& superseded_lock : superseded_locks) directory_.remove_record(superseded_lock);
 }
 
 void GuardLockTable::remove_lost_grant(const metadata::GuardLock& guard_lock) {

@@ -17,7 +17,7 @@ namespace sparsefs::vfs {
 // file keeps such a lock until the release, or if it has changes then, until their commit.
 //
 // A grant of an earlier process of the mount is *lost*. It also guards the locked file itself, and lasts until its
-// holder has closed that file or requests the lock again. Thread-safe.
+// holder has closed that file or requests the lock again, or this host gets the lock again. Thread-safe.
 class GuardLockTable {
  public:
   GuardLockTable(const Environment& environment, InodeTable& inodes);
@@ -62,6 +62,8 @@ class GuardLockTable {
 
   // Ends the lost grants whose holders have exited, and those of `process_ids` whose file is closed.
   void remove_closed_grants(const std::vector<ProcessId>& process_ids) EXCLUDES(mutex_);
+  // Ends the lost grants of the lock that `new_lock` grants, whichever process had them.
+  void supersede_lost_grants(const metadata::GuardLock& new_lock) EXCLUDES(mutex_);
   void remove_lost_grant(const metadata::GuardLock& guard_lock) EXCLUDES(mutex_);
   // `grant` is no longer in the table.
   void finish_grant(const Grant& grant) REQUIRES(mutex_);

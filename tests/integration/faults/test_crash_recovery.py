@@ -229,3 +229,11 @@ def test_crashed_mount_is_replaced_if_its_options_have_changed(testbed):
     assert_same_bytes((testbed.local / "model").read_bytes(), base, "a new open")
     with expect_errno(errno.EROFS):
         (testbed.local / "model").unlink()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the recovery table has no removed directories")
+def test_removed_working_directory_has_attributes_after_a_crash(testbed):
+    job = Job(testbed, "run").run_statements("os.mkdir(path); os.chdir(path); os.rmdir(path)")
+    testbed.cluster.kill(testbed.local.name)
+    testbed.cluster.restart(testbed.local.name)
+    job.run_statements("os.stat('.')")

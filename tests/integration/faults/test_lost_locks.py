@@ -2,6 +2,7 @@
 
 import errno
 import fcntl
+import subprocess
 
 import pytest
 
@@ -12,6 +13,11 @@ from support.locks import try_lock
 LOCK_TIMEOUT_SECONDS = 90
 REWRITE = "with open(path, 'wb') as file: file.write(b'stale')"
 REPLACE = "open(path + '.tmp', 'wb').close(); os.replace(path + '.tmp', path)"
+CREATE_POOL = "from concurrent.futures import ThreadPoolExecutor; pool = ThreadPoolExecutor(1)"
+
+
+def mark_lost_update(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 @pytest.fixture
@@ -68,7 +74,7 @@ def test_lost_lock_refuses_neither_other_processes_nor_a_holder_that_has_closed_
     holder = lose_lock(testbed)
     testbed.cluster.kill(testbed.local.name)
     testbed.cluster.restart(testbed.local.name)
-    update_under_lock(testbed.local)
+    update_under_lock(testbed.remote)
     holder.run_statements(REWRITE, errno.ESTALE)
     (testbed.local / "model").write_bytes(b"unrelated")
     update_under_lock(testbed.remote)
@@ -107,6 +113,7 @@ def test_completed_save_of_a_former_holder_does_not_refuse_the_next_holder(testb
     testbed.assert_head(b"later")
 
 
+@mark_lost_update("a new grant on the host ends the lost one")
 def test_lock_request_of_a_child_leaves_the_lost_lock_of_its_parent(testbed):
     holder = lose_lock(testbed, "lock")
     update_under_lock(testbed.remote, "lock")
@@ -125,3 +132,66 @@ def test_former_holder_locks_again_in_another_thread(testbed):
         "from concurrent.futures import ThreadPoolExecutor; ThreadPoolExecutor().submit(update_file).result()"
     )
     testbed.assert_head(b"again")
+
+
+def test_shell_that_has_locked_again_saves_after_its_unlock(testbed):
+    script = "exec 9>$0/lock; flock 9; echo; read line; exec 9>$0/lock; flock 9; echo second >$0/model; flock -u 9"
+    command = ["bash", "-c", script + "; printf last >$0/model", testbed.local / ""]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as shell:
+        shell.stdout.readline()
+        testbed.cluster.kill(testbed.local.name)
+        testbed.cluster.restart(testbed.local.name)
+    assert shell.returncode == 0
+    testbed.assert_head(b"last")
+
+
+@pytest.mark.parametrize("lock_name", ["model", "lock"])
+def test_next_holder_commits_while_the_former_holder_has_the_file_open(testbed, lock_name):
+    holder = lose_lock(testbed, lock_name)
+    holder.run_statements("fd = os.open(path, os.O_RDWR)")
+    update_under_lock(testbed.remote, lock_name)
+    update_under_lock(testbed.local, lock_name)
+
+
+@pytest.mark.parametrize(("lock_name", "save", "expected"), [("lock", REWRITE, b"stale"), ("model", REPLACE, b"")])
+def test_former_holder_saves_under_the_new_lock_of_another_thread(testbed, lock_name, save, expected):
+    holder = lose_lock(testbed, lock_name)
+    update_under_lock(testbed.remote, lock_name)
+    holder.run_statements(CREATE_POOL).run_statements("new_lock = os.open(lock_path, os.O_RDWR)")
+    holder.run_statements("pool.submit(fcntl.flock, new_lock, fcntl.LOCK_EX).result()").run_statements(save)
+    testbed.assert_head(expected)
+
+
+@mark_lost_update("a new grant on the host ends the lost one")
+def test_former_holder_cannot_commit_after_a_next_holder_on_its_host(testbed):
+    holder = lose_lock(testbed)
+    update_under_lock(testbed.local)
+    holder.run_statements(REWRITE, errno.ESTALE)
+
+
+@mark_lost_update("a flushed handle counts as a completed save")
+def test_idle_open_leaves_the_lost_lock_on_an_open_file(testbed):
+    holder = lose_lock(testbed, "lock")
+    holder.run_statements("fd = os.open(path, os.O_RDWR); os.close(os.dup(fd))")
+    update_under_lock(testbed.remote, "lock")
+    (testbed.local / "model").open("r+b").close()
+    holder.run_statements("os.write(fd, b'stale'); os.fsync(fd)", errno.ESTALE)
+
+
+@mark_lost_update("a request removes the lost lock from the locked file before its outcome is known")
+def test_failed_lock_request_leaves_the_lost_lock_on_an_open_file(testbed):
+    holder = lose_lock(testbed)
+    holder.run_statements("fd = os.open(path, os.O_RDWR)")
+    with (testbed.remote / "model").open("rb") as lock_file:
+        wait_for_lock(lock_file)
+        (testbed.remote / "model").write_bytes(b"later")
+        holder.run_statements("result = subprocess.call(['flock', '-n', path, 'true'])", 1)
+        holder.run_statements("os.write(fd, b'stale'); os.fsync(fd)", errno.ESTALE)
+
+
+@mark_lost_update("a rename has only the locks of its own thread")
+def test_former_holder_cannot_rename_in_another_thread(testbed):
+    holder = lose_lock(testbed)
+    update_under_lock(testbed.remote)
+    holder.run_statements(CREATE_POOL)
+    holder.run_statements(f"pool.submit(exec, {REPLACE!r}, globals()).result()", errno.ESTALE)
