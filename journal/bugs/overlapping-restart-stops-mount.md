@@ -8,10 +8,11 @@
 **Cause.** The command took a mount that refused a connection for one of 0.2.0. A new process serves jobs before it listens.
 
 **Fix.** While the process runs and its mountpoint is mounted, the command waits for the socket, and fails after `--timeout`. It starts cold only
-if there is no socket at all for a second.
+if there is no socket at all for a second. It restarts the other roles before it waits: a model that tested the first version found that
+`cluster restart meta-0 mount-0` waited for a mount that waited for etcd.
 
 **Not chosen.** A lock between restarts: a killed command releases it while its new process is still starting.
 
 **Cost.** A mount that hangs in its start after a crash needs `--cold`.
 
-**Test.** `test_restart_waits_for_a_live_mount_that_does_not_listen_yet` in `tests/integration/faults/test_reload.py`.
+**Test.** `test_restart_waits_for_a_live_mount_that_does_not_listen_yet` and `test_restart_starts_etcd_before_it_waits_for_a_mount` in `tests/integration/faults/test_reload.py`.

@@ -212,24 +212,32 @@ Status restart_nodes(const std::filesystem::path& directory, const std::vector<s
                      Duration timeout, const std::stop_token& stop_token) {
   ClusterState state = TRY(load_cluster_state(directory));
   std::vector<std::string> stopped_names;
-  std::map<std::string, ClusterProcess> live_mounts;
+  std::vector<std::string> running_mount_names;
   for (const std::string& name : names) {
     const ClusterProcess& node = *TRY(state.find_node(name));
-    const bool keeps_mount = mode == RestartMode::kKeepMounts && node.role == Role::kMount;
-    if (keeps_mount && !Process::open(node.process)) continue;
-    std::optional<ClusterProcess> live_mount;
-    if (keeps_mount)
-      live_mount = TRY(
-          wait_for_handover_socket(directory, name, {.deadline = make_deadline(timeout), .stop_token = stop_token}));
-    if (live_mount) {
-      live_mounts[name] = *live_mount;
-    } else {
+    if (mode != RestartMode::kKeepMounts || node.role != Role::kMount) {
       stopped_names.push_back(name);
+    } else if (Process::open(node.process)) {
+      running_mount_names.push_back(name);
     }
   }
-  TRY(stop_nodes(directory, stopped_names, StopMode::kTerminate));
+  const auto make_context = [&] { return CallContext{.deadline = make_deadline(timeout), .stop_token = stop_token}; };
   std::vector<std::string> started_names;
-  TRY(start_nodes(directory, names, {.deadline = make_deadline(timeout), .stop_token = stop_token}, started_names));
+  TRY(stop_nodes(directory, stopped_names, StopMode::kTerminate));
+  TRY(start_nodes(directory, names, make_context(), started_names));
+  // The other roles run first, because a starting mount listens only after it has reached etcd and the store.
+  std::vector<std::string> cold_mount_names;
+  std::map<std::string, ClusterProcess> live_mounts;
+  for (const std::string& name : running_mount_names) {
+    if (std::ranges::contains(started_names, name)) continue;
+    if (const auto node = TRY(wait_for_handover_socket(directory, name, make_context()))) {
+      live_mounts[name] = *node;
+    } else {
+      cold_mount_names.push_back(name);
+    }
+  }
+  TRY(stop_nodes(directory, cold_mount_names, StopMode::kTerminate));
+  TRY(start_nodes(directory, cold_mount_names, make_context(), started_names));
   for (const auto& [name, node] : live_mounts) {
     if (stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "interrupted");
     TRY(hand_over_mount(directory, node));

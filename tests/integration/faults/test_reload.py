@@ -92,3 +92,13 @@ def test_restart_waits_for_a_live_mount_that_does_not_listen_yet(start_cluster, 
             os.rename("listening.socket", "handover.socket")
         assert os.pread(file.fileno(), 8, 0) == b"unsynced"
     assert (is_waiting, restart.returncode) == (True, 0)
+
+
+def test_restart_starts_etcd_before_it_waits_for_a_mount(start_cluster):
+    cluster = start_cluster(meta=1, stores=1, mounts=1, maintenance=0, config={"meta.connect_timeout": "600s"})
+    cluster.kill("mount-0")
+    cluster.kill("meta-0")
+    assert cluster.run_cluster_command("restart", "mount-0", "--timeout=3s", check=False).returncode != 0
+    assert "mount-0" in cluster.get_running_pids()
+    cluster.restart("meta-0", "mount-0")
+    assert is_live_mount(cluster.mounts[0])
