@@ -9,6 +9,9 @@
 **Fix.** It has one. A node treats a record with a mismatch as missing, and copies it from etcd again. Release 0.3.0 ignores the field, and a
 running node rewrites an older record at its start.
 
-**Cost.** A node with such a record starts only after the restore.
+A record that lists one serving node is used despite a mismatch, with a warning, since it has no other copy. A model that tested the first version
+found that a harmless bit flip there prevented the restore.
 
-**Test.** `test_restore_ignores_a_corrupt_recovery_record` in `tests/integration/maintenance/test_restore_safety.py`.
+**Cost.** In a store of several nodes, a node with such a record starts only after the restore. With one node, the checksum only warns.
+
+**Test.** `test_restore_ignores_a_corrupt_recovery_record` and `test_restore_uses_the_only_recovery_record_despite_a_checksum_mismatch` in `tests/integration/maintenance/test_restore_safety.py`.

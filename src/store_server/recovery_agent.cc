@@ -26,6 +26,19 @@ bool have_common_member(const store::PlacementMap& first, const store::Placement
   });
 }
 
+// Accepts a checksum mismatch if the record lists one serving node, because no other node then has a copy.
+Result<metadata::RecoveryRecord> read_record(const std::filesystem::path& path) {
+  const std::string text = TRY(read_file(path));
+  auto verified_record = metadata::decode_recovery_record(text, path.string());
+  if (verified_record) return verified_record;
+  metadata::RecoveryRecord record =
+      TRY(metadata::decode_recovery_record(text, path.string(), /*verifies_checksum=*/false));
+  const store::PlacementMap map = TRY(store::PlacementMap::parse(record.placement_map));
+  if (map.list_serving_nodes().size() != 1) return verified_record;
+  spdlog::warn("{}; it is the only copy, so it is used until etcd supplies another", verified_record.error().message);
+  return record;
+}
+
 }  // namespace
 
 RecoveryAgent::RecoveryAgent(std::string node_name, const std::filesystem::path& data_directory, net::HttpClient& http,
@@ -36,8 +49,7 @@ RecoveryAgent::RecoveryAgent(std::string node_name, const std::filesystem::path&
       etcd_(etcd),
       unbound_etcd_(http, {.endpoints = endpoints, .is_restorer = true}),
       member_discovery_(etcd::start_member_discovery(http, {&unbound_etcd_}, std::move(endpoints))) {
-  auto record = read_file(path_).and_then(
-      [&](const std::string& text) { return metadata::decode_recovery_record(text, path_.string()); });
+  auto record = read_record(path_);
   if (record) {
     record_ = *std::move(record);
   } else if (record.error().code != ErrorCode::kNotFound) {

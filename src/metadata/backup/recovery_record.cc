@@ -30,7 +30,8 @@ std::string encode_recovery_record(const RecoveryRecord& record) {
   return json.dump();
 }
 
-Result<RecoveryRecord> decode_recovery_record(std::string_view text, std::string_view description) {
+Result<RecoveryRecord> decode_recovery_record(std::string_view text, std::string_view description,
+                                              bool verifies_checksum) {
   RecoveryRecord record;
   std::map<std::string, std::string> roots;
   bool is_intact = true;
@@ -46,7 +47,8 @@ Result<RecoveryRecord> decode_recovery_record(std::string_view text, std::string
     return make_error(ErrorCode::kUnsupported, "{} has version {}, and this sparsefs supports up to {}", description,
                       version, kRecordVersion);
   }
-  if (!is_intact) return make_error(ErrorCode::kCorrupt, "{} does not match its checksum", description);
+  if (verifies_checksum && !is_intact)
+    return make_error(ErrorCode::kCorrupt, "{} does not match its checksum", description);
   for (const auto& [key, value] : roots) record.backups.push_back(TRY(decode_image_root({key, value})));
   std::ranges::sort(record.backups, {}, &ImageRoot::sequence);
   return record;

@@ -18,6 +18,7 @@ struct RecoveryRecord {
 
 std::string encode_recovery_record(const RecoveryRecord& record);
 // `description` names the source of `text` in errors.
-Result<RecoveryRecord> decode_recovery_record(std::string_view text, std::string_view description);
+Result<RecoveryRecord> decode_recovery_record(std::string_view text, std::string_view description,
+                                              bool verifies_checksum = true);
 
 }  // namespace sparsefs::metadata

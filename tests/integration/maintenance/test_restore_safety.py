@@ -189,6 +189,22 @@ def test_restore_ignores_a_corrupt_recovery_record(cluster):
     assert_committed(cluster, "model", contents)
 
 
+def test_restore_uses_the_only_recovery_record_despite_a_checksum_mismatch(start_cluster):
+    cluster = start_cluster(stores=1, mounts=1, meta=1, backend="nodes")
+    contents = publish_file(cluster.mounts[0] / "model", MIB)
+    backup_id = take_backup(cluster)
+    wait_until(lambda: str(backup_id) in read_recovery_record(cluster, "store-0"))
+    cluster.down()
+    record = json.loads(read_recovery_record(cluster, "store-0"))
+    record["sequence"] ^= 1
+    (get_data_directory(cluster, "store-0") / "recovery.json").write_text(json.dumps(record))
+    lose_etcd_disks(cluster)
+    cluster.restart("store-0")
+    restore_metadata(cluster, "--from-store")
+    cluster.up()
+    assert_committed(cluster, "model", contents)
+
+
 @pytest.fixture
 def lagging_cluster(cluster, tmp_path):
     """A recovered cluster whose metadata lacks store-3. Only that node knows, and no store node runs."""
