@@ -13,20 +13,23 @@ cannot fit. If no rack is spare, it counts only the space in the node's own rack
 **Not chosen.** Keeping it for every move. In a store that is nearly full, that would stop the moves which restore the spread over racks, and
 the conversions which free space.
 
-**After `nodes remove --force`.** That rebuild could still use all space, with the same effect. It now keeps the reserve too, until a pass
-under the present placement map has counted the missing fragments, and they fit into half of what the nodes have left. A part of a rebuild
-is not worth the reserve, because the store tolerates another loss only after all of it. Drafts stay while the rest does not fit, since the
-rebuild would take their space, and until a pass has ended under the present map. Once it has fitted, later missing fragments no longer count:
-in a first version they kept the drafts of any full store that had ever lost a node.
+**Left.** The rebuild after `nodes remove --force` may still use all space, with the same effect. That command is the only way to
+get full redundancy back without a new node, so it cannot always keep the reserve.
 
-Drafts that exceed the missing bytes even without their redundancy are still dropped for a save. A model that tested the first version found that they otherwise
-blocked both for ever.
+**Failed attempt.** That rebuild kept the reserve unless the missing fragments fitted into half of the free space, and drafts stayed while they
+did not. Models that tested it found regressions from 0.3.0 in two versions, so it was undone:
 
-Always keeping the reserve was not chosen: that command is the only way to get full redundancy back without a new node. A smaller fixed
-reserve would be spent on rebuilds that cannot end.
+| Version | Regression |
+|---|---|
+| Drafts stay while fragments are missing after a removal | Removed members stay in the map, so any later missing fragment counted. Drafts that filled the store blocked both the rebuild and the saves |
+| Only until the rebuild has fitted once | A restart of maintenance forgot that, and a save gave `ENOSPC` beside a larger draft |
+| Drafts go if their written bytes exceed the missing bytes | Drafts of half the data still blocked saves. Restored drafts counted although a head shares their chunks, so other drafts were dropped and freed nothing |
 
-**Cost.** A drain or a rise of m needs enough space below seven eighths. After a removal, a rebuild that would end only on nearly full
-nodes stays unfinished, and `status` fails, until a node is added or data is deleted.
+The reserve alone left a rebuild unfinished that 0.3.0 completes, if it needed over half of the free space. A correct rule needs the bytes that
+only drafts retain on each node, and a record in etcd of the removals that have been rebuilt.
 
-**Test.** `test_planned_change_leaves_the_reserve`, `test_forced_removal_leaves_the_reserve` and
-`test_forced_removal_that_does_not_fit_keeps_the_drafts` in `tests/integration/faults/test_store_disks.py`.
+**Cost.** A drain or a rise of m needs enough space below seven eighths.
+
+**Test.** `test_planned_change_leaves_the_reserve` in `tests/integration/faults/test_store_disks.py`. `test_forced_removal_leaves_the_reserve` and
+`test_forced_removal_that_does_not_fit_keeps_the_drafts` are expected failures. `test_full_store_drops_drafts_after_an_earlier_removal_was_rebuilt` and
+`test_forced_removal_drops_drafts_that_free_more_than_the_rebuild_needs` cover the first regressions.

@@ -8,13 +8,12 @@ a save of 8 MiB gave `ENOSPC`, and its request for space deleted every draft.
 **Cause.** Repair stops only at a node that refuses puts, and keeps no reserve for the hosts.
 
 **Fix.** While a node is missing or its disk has failed, repair leaves the last eighth of each node to the hosts, as compaction does. It uses that space for one fragment of a
-chunk that one more loss would destroy, and once the node is removed for [a rebuild that fits](drain-fills-store-and-drops-drafts.md). The target checks the limit with each
+chunk that one more loss would destroy, and for every chunk once the node is removed. The target checks the limit with each
 put, since one batch of the workers can exceed a small node's reserve. Drafts stay until a repair pass has reached every node,
 because that pass deletes the rebuilt copies of a node that has returned.
 
 **Cost.** In a store that a rebuild would fill beyond seven eighths, chunks stay short of full redundancy until the node
-returns, or another is added. `status` fails meanwhile. With m nodes missing or removed, a rebuild can still fill the store. Saves then
-give `ENOSPC`, but no draft is dropped.
+returns, is removed, or another is added. `status` fails meanwhile. With m nodes missing, a rebuild can still fill the store.
 
 **Why that stays.** In the expected failure, each node that is left has 64 MiB, the second copies need 58 and the save needs 7. No rule fits both.
 Keeping the reserve would leave confirmed data with one copy, to spare an unconfirmed save its `ENOSPC`. Deleting rebuilt fragments when a save needs

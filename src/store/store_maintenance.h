@@ -64,10 +64,7 @@ struct RepairResult {
   uint64_t degraded_chunk_count = 0;  // Readable, but still short of full redundancy after the pass.
   // Too few fragments to rebuild: an abandoned put, half-swept garbage, or a loss.
   uint64_t incomplete_chunk_count = 0;
-  uint64_t missing_bytes = 0;        // Of the fragments that the readable chunks lacked when the last scan listed them.
-  bool has_missing_nodes = false;    // When they return, their rebuilt fragments are surplus until the next pass.
-  bool lacks_rebuild_space = false;  // A node was removed, and `missing_bytes` may not fit on the others.
-  uint64_t placement_version = 0;    // Under which the last scan ran. 0 for a store without a placement map.
+  bool has_missing_nodes = false;  // When they return, their rebuilt fragments are surplus until the next pass.
 };
 
 // What collection, fsck and repair do to a store. Mounts never call it. Thread-safe.

@@ -34,11 +34,6 @@ std::vector<store::NodeAvailability> classify_nodes(const store::PlacementMap& m
   return availability;
 }
 
-// A later map than that of `request` may have lost a node.
-bool is_reserve_requested(const store::PlacementMap& map, const store::RepairRequest& request) {
-  return request.keeps_reserve || map.version() > request.placement_version;
-}
-
 // A rebuild must not fail the saves of the hosts, unless one more loss would destroy data. Nor must a drain or a rise
 // of the parity count, whose chunks have lost nothing.
 bool must_keep_reserve(const store::PlacementMap& map, const store::RepairRequest& request,
@@ -53,7 +48,7 @@ bool must_keep_reserve(const store::PlacementMap& map, const store::RepairReques
       stored.parity_fragments < target.parity_fragments &&
       stored.parity_fragments * target.data_fragments < target.parity_fragments * stored.data_fragments;
   if (redundancy.is_full() && (needs_more_space || std::ranges::any_of(holders, is_draining))) return true;
-  return is_reserve_requested(map, request) && redundancy.intact_count > redundancy.layout.count_data_fragments();
+  return request.keeps_reserve && redundancy.intact_count > redundancy.layout.count_data_fragments();
 }
 
 std::vector<store::NodeAvailability> exclude_reserved_nodes(const store::RepairRequest& request,
@@ -69,18 +64,6 @@ uint64_t estimate_transfer_size(const store::RepairPlan& plan) {
   const bool has_rebuild = std::ranges::contains(plan.transfers, store::kNoNode, &store::RepairPlan::Transfer::source);
   const uint64_t written_size = plan.transfers.size() * plan.layout.get_payload_size(0);
   return written_size + (has_rebuild ? plan.layout.chunk.length : written_size);
-}
-
-// Returns by how much the chunk grows until it is complete. That frees its damaged and surplus copies.
-uint64_t count_missing_bytes(std::span<const store::FragmentHolder> holders) {
-  const store::Redundancy redundancy = store::assess_redundancy(holders);
-  if (!redundancy.is_readable()) return 0;
-  const size_t fragment_count = redundancy.layout.count_fragments();
-  const size_t stored_count = std::ranges::count_if(holders, [&](const store::FragmentHolder& holder) {
-    return holder.fragment.id.layout.scheme == redundancy.layout.scheme;
-  });
-  return (fragment_count - std::min(fragment_count, stored_count)) *
-         store::FragmentId{redundancy.layout, 0}.get_record_size();
 }
 
 // Returns the plan for one chunk if `request` asks for that work now. Otherwise counts the chunk in `reply`.
@@ -123,12 +106,11 @@ CallContext GroupRepair::Pass::make_context() const {
 
 Result<store::RepairReply> GroupRepair::repair_groups(const store::RepairRequest& request,
                                                       const std::stop_token& stop_token) {
-  Pass pass{client_.placement().get_map(), request.options, stop_token};
+  Pass pass{client_.placement().get_map(), request.options, stop_token, request.keeps_reserve};
   if (pass.map->version() < request.placement_version) {
     TRY(client_.placement().refresh(0ms, pass.make_context()));
     pass.map = client_.placement().get_map();
   }
-  pass.keeps_reserve = is_reserve_requested(*pass.map, request);
   std::vector<store::NodeAvailability> availability = classify_nodes(*pass.map, request);
   store::RepairReply reply{.next_group = request.groups.end};
   const std::vector<store::FragmentHolder> holders = list_suspect_chunks(pass, request, availability, reply);
@@ -149,7 +131,6 @@ Result<store::RepairReply> GroupRepair::repair_groups(const store::RepairRequest
       break;
     }
     ++reply.result.scanned_chunk_count;
-    reply.result.missing_bytes += count_missing_bytes(chunk_holders);
     std::optional<store::RepairPlan> plan = plan_chunk(placements, request, availability, chunk_holders, reply);
     if (!plan) continue;
     batch_size += estimate_transfer_size(*plan);

@@ -2,10 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "metadata/keys.h"
-#include "metadata/records.h"
 #include "metadata/space_request.h"
-#include "store/cluster/membership.h"
 
 namespace sparsefs::maintenance {
 namespace {
@@ -13,19 +10,6 @@ namespace {
 // Drafts are dropped if a collection on request leaves less than this share of the store free.
 constexpr double kMinFreeRatio = 1.0 / 8;
 constexpr double kMinAvoidedMarkSeconds = 1;
-
-// Before redundancy and compression.
-Result<uint64_t> sum_draft_bytes(etcd::KeyValueStore& etcd, const CallContext& context) {
-  uint64_t byte_count = 0;
-  const auto add_draft = [&](const etcd::KeyValue& key) -> Status {
-    if (metadata::keys::is_trimmed_head(key.key)) return {};
-    const metadata::HistoryEntry entry = TRY(metadata::decode_commit(key)).entry;
-    if (!entry.was_head) byte_count += entry.written_bytes.value_or(0);
-    return {};
-  };
-  TRY(etcd.scan(std::string(metadata::keys::kHistories), 0, add_draft, context));
-  return byte_count;
-}
 
 }  // namespace
 
@@ -88,31 +72,13 @@ Result<bool> Collector::collect_if_due() {
   return make_error(ErrorCode::kUnavailable, "an unfinished backup retains all older garbage");
 }
 
-void Collector::record_repair_result(const store::RepairResult& result) {
-  const MutexLock lock(mutex_);
-  last_repair_ = result;
-}
-
-Result<bool> Collector::is_repair_pending() {
-  const uint64_t placement_version = TRY(store::read_placement_map(services_.etcd, contexts_.make_context())).version();
-  store::RepairResult repair;
-  {
-    const MutexLock lock(mutex_);
-    repair = last_repair_;
-  }
-  if (repair.has_missing_nodes || repair.placement_version != placement_version) return true;
-  if (!repair.lacks_rebuild_space) return false;
-  return TRY(sum_draft_bytes(services_.etcd, contexts_.make_pass_context())) <= repair.missing_bytes;
-}
-
 Status Collector::reclaim_space() {
   metadata::RetentionPolicy retention = TRY(read_retention());
   // A draft may be the only copy of a save, so it goes only once no garbage is left.
   const CollectionReport report = TRY(run_collection(retention, 0));
-  if (report.has_kept_older_garbage || !report.sweep.skipped_nodes.empty()) return {};
+  if (report.has_kept_older_garbage || !report.sweep.skipped_nodes.empty() || has_surplus_fragments_) return {};
   const store::StoreUsage usage = TRY(services_.store.get_usage(contexts_.make_context()));
   if (usage.available_bytes >= kMinFreeRatio * usage.capacity_bytes) return {};
-  if (TRY(is_repair_pending())) return {};
   retention.keep_drafts = 0;
   const uint64_t draft_count =
       TRY(metadata::trim_history(services_.etcd, retention, contexts_.make_context())).total.draft_count;

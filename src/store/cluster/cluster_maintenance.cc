@@ -39,7 +39,6 @@ void add_repair_result(RepairResult& total, const RepairResult& part) {
   total.written_bytes += part.written_bytes;
   total.degraded_chunk_count += part.degraded_chunk_count;
   total.incomplete_chunk_count += part.incomplete_chunk_count;
-  total.missing_bytes += part.missing_bytes;
 }
 
 }  // namespace sparsefs::store

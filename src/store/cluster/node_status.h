@@ -25,7 +25,7 @@ struct NodeStatus {
   bool has_summaries = false;  // Whether it knows the operations summary and list-cells, which release 0.2.0 lacks.
   std::vector<uint64_t> sweep_sequences;  // The sweeps whose tombstones the node has.
 
-  // The last eighth of the capacity is reserved for the hosts while repair replaces a node.
+  // The last eighth of the capacity is reserved for the hosts while repair replaces a node that may return.
   uint64_t get_unreserved_capacity() const { return capacity_bytes - capacity_bytes / 8; }
 };
 

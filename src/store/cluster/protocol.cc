@@ -53,7 +53,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GroupCells, group, cell_mask)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CellListRequest, cells, sweep_cutoff)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RepairResult, scanned_chunk_count, rebuilt_fragment_count,
                                                 moved_fragment_count, written_bytes, degraded_chunk_count,
-                                                incomplete_chunk_count, missing_bytes)
+                                                incomplete_chunk_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RepairReply, next_group, result, found_no_work, next_spare_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SweepReply, next_group, deleted_fragment_count, deleted_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, placement_version, capacity_bytes, used_bytes,

@@ -128,7 +128,7 @@ struct RepairRequest {
   std::vector<uint16_t> suspect_groups;
   std::vector<uint64_t> sweep_cutoffs;    // As in SummaryRequest.
   std::vector<NodeIndex> reserved_nodes;  // Those that have no unreserved capacity left.
-  bool keeps_reserve = false;  // A node is missing, its disk has failed, or a removed one's data may not fit.
+  bool keeps_reserve = false;             // A node is dead or its disk has failed, so its capacity is expected back.
 };
 
 // Sweep and repair return after a few seconds; the caller continues at `next_group`.

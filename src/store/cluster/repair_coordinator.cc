@@ -170,15 +170,6 @@ class WorkerThreads {
 
 }  // namespace
 
-// The store tolerates another loss only once the whole rebuild is done, so a part of it is not worth the hosts'
-// reserve. They keep half of what is free in any case. Fragments that are missing later, such as those of refused puts,
-// are no part of that rebuild.
-bool RepairCoordinator::can_complete_rebuild(const PlacementMap& map, uint64_t free_bytes) {
-  if (scanned_placement_version_ == map.version() && missing_bytes_ <= free_bytes / 2)
-    fitting_placement_version_ = map.version();
-  return fitting_placement_version_ == map.version();
-}
-
 Result<RepairCoordinator::ClusterSnapshot> RepairCoordinator::take_snapshot(const RepairOptions& options,
                                                                             const CallContext& context) {
   TRY(client_.placement().refresh(0ms, context));
@@ -197,8 +188,6 @@ Result<RepairCoordinator::ClusterSnapshot> RepairCoordinator::take_snapshot(cons
   }
   const Duration dead_node_timeout = options.compute_dead_node_timeout(max_fragment_count_);
   bool has_all_tokens = true;
-  uint64_t free_reserve_bytes = 0;
-  std::optional<uint64_t> min_available_bytes;
   for (size_t index = 0; index < nodes.size(); ++index) {
     const Result<NodeStatus>& status = reports[index].status;
     // A failed disk needs no case here: its node lists every fragment as damaged, and may still serve some.
@@ -213,20 +202,12 @@ Result<RepairCoordinator::ClusterSnapshot> RepairCoordinator::take_snapshot(cons
     snapshot.fingerprint += std::format("{} ", status->change_token);
     has_all_tokens = has_all_tokens && status->change_token != 0;
     request.has_summaries = request.has_summaries && status->has_summaries;
-    min_available_bytes = std::min(min_available_bytes.value_or(UINT64_MAX), status->available_bytes);
     if (!status->accepts_puts) request.full_nodes.push_back(nodes[index]);
-    if (status->used_bytes + format::kMaxChunkSize > status->get_unreserved_capacity()) {
+    if (status->used_bytes + format::kMaxChunkSize > status->get_unreserved_capacity())
       request.reserved_nodes.push_back(nodes[index]);
-      if (status->accepts_puts) free_reserve_bytes += status->available_bytes;
-    }
     if (!status->disk_error.empty()) request.keeps_reserve = true;
   }
-  const bool has_removed_nodes = nodes.size() < snapshot.map->members().size();
-  snapshot.may_lack_rebuild_space =
-      has_removed_nodes &&
-      !can_complete_rebuild(*snapshot.map, std::max(free_reserve_bytes, min_available_bytes.value_or(0)));
-  if (!request.dead_nodes.empty() || !request.absent_nodes.empty() || snapshot.may_lack_rebuild_space)
-    request.keeps_reserve = true;
+  if (!request.dead_nodes.empty() || !request.absent_nodes.empty()) request.keeps_reserve = true;
   request.options.bytes_per_second = options.compute_rate_limit(
       estimate_rebuild_bytes(reports, scheme_, request.dead_nodes.size(), snapshot.workers.size()));
   snapshot.fingerprint += as_string_view(encode_json_message(request).span());
@@ -253,7 +234,7 @@ Result<RepairCoordinator::ScanOutcome> RepairCoordinator::scan_groups(const Clus
   }
   const WorkerThreads::Totals totals = threads.stop_workers();
   // Only the counts of work add up over the scans of a pass; the others describe the state after the last one.
-  total.scanned_chunk_count = total.degraded_chunk_count = total.incomplete_chunk_count = total.missing_bytes = 0;
+  total.scanned_chunk_count = total.degraded_chunk_count = total.incomplete_chunk_count = 0;
   add_repair_result(total, totals.result);
   if (is_interrupted && !context.is_expired()) {
     spdlog::info("repair starts again, because a store node has died or returned");
@@ -290,9 +271,6 @@ Result<RepairResult> RepairCoordinator::run_pass(const RepairOptions& options, c
     if (outcome.is_interrupted || !is_last_scan) continue;
     rebuilt_nodes_ = snapshot.request.dead_nodes;
     total.has_missing_nodes = !rebuilt_nodes_.empty() || !snapshot.request.absent_nodes.empty();
-    total.lacks_rebuild_space = snapshot.may_lack_rebuild_space && total.missing_bytes > 0;
-    scanned_placement_version_ = total.placement_version = snapshot.map->version();
-    missing_bytes_ = total.missing_bytes;
     if (!outcome.found_work && total.written_bytes == 0 && comparison.failed_nodes().empty()) {
       idle_fingerprint_ = snapshot.fingerprint;
       idle_result_ = total;

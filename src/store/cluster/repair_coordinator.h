@@ -20,7 +20,6 @@ class RepairCoordinator {
     RepairRequest request;
     std::vector<NodeIndex> workers;
     uint64_t fragment_count = 0;
-    bool may_lack_rebuild_space = false;
     // Equal in two surveys only if a pass would find the same in both. Empty if a node cannot tell.
     std::string fingerprint;
   };
@@ -30,8 +29,6 @@ class RepairCoordinator {
     int next_spare_count = kAnySpareCount;
   };
 
-  // Whether any pass under `map` has shown that the missing fragments fit into `free_bytes`.
-  bool can_complete_rebuild(const PlacementMap& map, uint64_t free_bytes) REQUIRES(mutex_);
   Result<ClusterSnapshot> take_snapshot(const RepairOptions& options, const CallContext& context) REQUIRES(mutex_);
   // Covers `groups` once, unless it is interrupted. After `move_deadline` it only rebuilds.
   Result<ScanOutcome> scan_groups(const ClusterSnapshot& snapshot, std::span<const uint16_t> groups,
@@ -47,9 +44,6 @@ class RepairCoordinator {
   uint64_t max_fragment_count_ GUARDED_BY(mutex_) = 0;  // The largest fragment count of a node since all last answered.
   std::string idle_fingerprint_ GUARDED_BY(mutex_);     // Empty unless the last scan found no work.
   RepairResult idle_result_ GUARDED_BY(mutex_);
-  uint64_t scanned_placement_version_ GUARDED_BY(mutex_) = 0;  // Of the last complete scan.
-  uint64_t missing_bytes_ GUARDED_BY(mutex_) = 0;              // Likewise.
-  uint64_t fitting_placement_version_ GUARDED_BY(mutex_) = 0;  // The last one for which the rebuild could complete.
 };
 
 }  // namespace sparsefs::store

@@ -164,6 +164,7 @@ def test_drain_needs_space_in_its_own_rack(start_cluster):
     cluster.run_with_config("nodes", "drain", "store-0")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rebuild of a removed node may use the reserve")
 def test_forced_removal_leaves_the_reserve(start_cluster):
     config = {"store_node.capacity": "50MiB", "mount.chunk_size": "512KiB", "maintenance.repair_rate": 0}
     cluster = start_cluster(
@@ -230,6 +231,7 @@ def test_forced_removal_drops_drafts_that_free_more_than_the_rebuild_needs(start
     wait_until(lambda: not run_fsck(cluster), "full redundancy")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a full store drops drafts even if no save then fits")
 @pytest.mark.parametrize(("parity_count", "size"), [(2, 52 * MIB), (1, 54 * MIB)])
 def test_forced_removal_that_does_not_fit_keeps_the_drafts(start_cluster, parity_count, size):
     config = {"store_node.capacity": "50MiB", "mount.chunk_size": "512KiB", "store.parity_fragments": parity_count}
