@@ -91,3 +91,26 @@ this one took 227 s alone. Without the traceback that cannot be proved; the gues
 | Hiding vector instructions from OpenSSL | No faster |
 | One guest of 6 CPUs and 3 workers | About 45 s a test for 4 host cores. One guest of 1 or 2 CPUs runs the commands of a test about as fast, so the tests are split among small guests |
 | Only the mount and the test in the guest | Not built. Each test starts mounts and injects faults through `sparsefs cluster`, which would need a channel to the host, and the mount's hashing and TLS would stay emulated |
+
+## The run for 0.4.0
+
+These tests failed at their first attempt, in guests of one CPU on a loaded machine.
+
+| Test | Kernel | Finding |
+|---|---|---|
+| `test_workers_merge_shards_with_readinto_and_numpy_memmap[r+b]` | 6.1 | [A fault](bugs/helper-spins-on-dropped-page.md), now fixed |
+| `test_commit_after_remote_rotations_goes_to_the_opened_name` | Both | [An open fault](bugs/stat-after-rotation-makes-commit-stale.md) on every kernel, which needs a pause of a second |
+| Two of `test_locked_counter_loses_no_update`, and `test_sqlite_keeps_every_transaction_of_two_hosts` | Both | Over 120 s. Passed with two CPUs |
+| `test_commit_of_a_failed_close_overwrites_no_later_commit` | Both | A fetch exceeded its `io_timeout` of 4 s, which gives `EIO` or a short read. Passed with two CPUs |
+| `test_store_during_the_write_fault_of_another_thread_is_not_missed[unlock-free]` | 6.1 | etcd answered nothing for 5 minutes beside its six busy threads. Passed with two CPUs |
+| `test_exit_after_a_write_of_another_thread_commits[synchronous_sendfile-exit]` | 6.1 | Over 120 s. Passed with two CPUs |
+| `test_killed_idle_worker_does_not_abandon_the_stores_of_a_daemonized_job` | 6.1 | The test lacked `O_DSYNC` |
+| `test_close_by_an_idle_opener_does_not_publish_the_stores_of_another_process` | 6.1 | An expected failure that passed, and does so in most runs. The cause of the difference is unknown |
+| `test_close_by_an_earlier_idle_opener_does_not_publish_the_stores_of_another_process` | 6.12 | The close [published the stores](bugs/idle-opener-publishes-mapped-half-edit.md) in 1 of 3 runs. A read of the opener's mappings that takes over 200 ms counts as a mapping; that this happened is unconfirmed |
+| `test_exit_during_a_write_of_another_thread_leaves_a_draft[pwrite-exit]` | 6.1 | No put was seen in 120 s, and nothing was logged. Unexplained; it passed in a rerun and in six runs of a copy with diagnostics |
+
+An earlier run had a short `pwrite` in `test_read_and_unlock_include_stores_whose_writeback_has_begun`, and its log was not kept. It did not recur in 12 repetitions
+on each kernel. The mount never answers a write with a shorter length, so a later request of that call must have failed, as one does at `io_timeout`.
+
+Four other files ran once. `test_rename_over_a_file_commits_only_whole_writes` met an etcd timeout on 6.1, and passed with two CPUs.
+`test_sigterm_saves_a_draft_of_each_of_many_files` saved none of its 1,200 drafts on 6.12. It has a `shutdown_timeout` of 100 s, and was not run again.
