@@ -10,7 +10,7 @@
 
 **Cost.** After such a failure, and until the mount process is replaced, a crash gives one `EIO` for each file with an `O_RDWR` handle and cached pages.
 
-**Limit.** From reading: a file that is first changed or mapped while the log cannot be written has no record, so a crash reports nothing for it.
-The mount logs an error when that begins.
+**Still open,** with no attempt: a file that is first changed or mapped while the log cannot be written has no record, so a crash reports nothing for it.
+The mount logs an error when that begins. By reading, a crash just after a takeover, before the new process serves requests, also loses the mark.
 
-**Test.** `test_lost_write_is_reported_if_the_data_directory_was_full`.
+**Test.** `test_lost_write_is_reported_if_the_data_directory_was_full`, whose case without a mapping is an expected failure.

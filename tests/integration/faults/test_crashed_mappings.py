@@ -69,12 +69,23 @@ def test_store_whose_writeback_the_crash_has_failed_is_reported(testbed):
 
 
 @requires_root
-@pytest.mark.parametrize("has_handover", [False, True])
-def test_lost_write_is_reported_if_the_data_directory_was_full(testbed, tmp_path, has_handover):
+@pytest.mark.parametrize(
+    ("is_mapped", "has_handover"),
+    [
+        (True, False),
+        (True, True),
+        pytest.param(
+            False,
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the log has no record"),
+        ),
+    ],
+)
+def test_lost_write_is_reported_if_the_data_directory_was_full(testbed, tmp_path, is_mapped, has_handover):
     call_in_process(subprocess.run, ["mount", "-t", "tmpfs", "-o", "size=4m,huge=never", "tmpfs", tmp_path], check=True)
     testbed.exit_stack.callback(subprocess.run, ["umount", "--lazy", tmp_path], check=True)
     testbed.use_private_mount({"mount.data_directory": tmp_path / "data"})
-    job = Job(testbed).run_statements(MAP_FILE)
+    job = Job(testbed).run_statements(MAP_FILE if is_mapped else "fd = os.open(path, os.O_WRONLY)")
     # Empty lines fill the log's last page, so that the next append needs a new one.
     with (tmp_path / "data/discards.jsonl").open("ab") as log_file:
         log_file.write(b"\n" * (-log_file.tell() % mmap.PAGESIZE))
