@@ -15,3 +15,6 @@ found that a harmless bit flip there prevented the restore.
 **Cost.** In a store of several nodes, a node with such a record starts only after the restore. With one node, the checksum only warns.
 
 **Test.** `test_restore_ignores_a_corrupt_recovery_record` and `test_restore_uses_the_only_recovery_record_despite_a_checksum_mismatch` in `tests/integration/maintenance/test_restore_safety.py`.
+
+**Still open.** A model that tested this showed that a single node also trusts a corrupt cluster ID while etcd is intact, and exits, as in 0.3.0
+(`test_single_node_starts_with_a_corrupt_cluster_id_in_its_recovery_record`, an expected failure). To use such a record only if etcd is empty is untried.

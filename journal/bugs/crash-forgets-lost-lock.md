@@ -45,3 +45,10 @@ thread. So each new grant now ends the lost ones, also for open files with chang
 ranges are not recorded.
 
 **Tests.** `tests/integration/faults/test_lost_locks.py`, and `test_lock_that_a_crash_of_the_mount_lost_refuses_a_commit_through_a_new_open`.
+
+**Two more open cases,** from a model that tested the last version. Both tests are expected failures.
+
+- An unlock of a lost lock fails before it reaches the guard, so a shell that keeps the descriptor has its later saves refused, and sees no error. Release 0.3.0
+  commits them. The guard stays, because this leaves a draft and the older fault replaced a commit. To end the guard at that unlock is untried
+  (`test_shell_saves_after_its_unlock_of_a_lost_lock`).
+- A new lock by another thread of the former holder covers its earlier writes (`test_new_lock_of_another_thread_does_not_cover_the_earlier_writes_of_a_former_holder`).

@@ -3,7 +3,7 @@
 **Found by** the model test, which did not end in one run of CI. Release 0.3.0 does not have it.
 
 **Symptom.** One scenario waited in a `write` for over five minutes, with an `io_timeout` of at most 40 ms. On a mount, a store that refuses a part of a tree's
-nodes would block writes in place of giving `ENOSPC` or `EIO`; that was not reproduced there.
+nodes blocked writes in place of giving `ENOSPC`, as a model that tested the fix showed.
 
 **Cause.** [Each loaded or stored node](slow-tree-composition-times-out.md) counted as progress. A background fold is repeated until it succeeds, and each
 attempt loaded or stored the same nodes before it failed.
@@ -13,6 +13,7 @@ time. The stacks of the third showed the cause.
 
 **Fix.** A step counts only if no earlier attempt has taken as many.
 
-**Cost.** If the repeated steps of a second attempt take longer than `mount.io_timeout`, a waiting call fails although that attempt may succeed.
+**Cost, and open.** If the repeated steps of a second attempt take longer than `mount.io_timeout`, a waiting call fails although that attempt may succeed
+(`test_close_waits_for_a_slow_fold_that_is_repeated_after_an_outage`, an expected failure). The fix stays, since the older wait had no end.
 
 **Test.** `WaitEndsIfEachAttemptOfAFoldStoresOnlyAPartOfTheTree`.

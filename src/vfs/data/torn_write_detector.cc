@@ -13,7 +13,7 @@ constexpr size_t kMinShortRequestBufferCount = 96;
 void TornWriteDetector::record_request(FileHandle& handle, ByteRange range, const Caller& caller,
                                        const Status& result) {
   // A killed writer's appends are committed anyway.
-  if (caller.thread_id == kUnknownThread || handle.is_appending()) return;
+  if (caller.thread_id == kUnknownThread || (handle.get_open_flags() & O_APPEND) != 0) return;
   PartialWriteTable& writes = handle.get_node()->get_partial_writes();
   std::optional<ByteRange> call;
   const std::optional<PartialWrite> previous = writes.take_write(caller.thread_id);

@@ -195,3 +195,28 @@ def test_former_holder_cannot_rename_in_another_thread(testbed):
     update_under_lock(testbed.remote)
     holder.run_statements(CREATE_POOL)
     holder.run_statements(f"pool.submit(exec, {REPLACE!r}, globals()).result()", errno.ESTALE)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed unlock does not end the lost lock")
+def test_shell_saves_after_its_unlock_of_a_lost_lock(testbed):
+    script = "exec 9>$0/lock; flock 9; echo; read line; flock -u 9; echo; read line; printf last >$0/model"
+    command = ["bash", "-c", script, testbed.local / ""]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as shell:
+        shell.stdout.readline()
+        testbed.cluster.kill(testbed.local.name)
+        testbed.cluster.restart(testbed.local.name)
+        shell.stdin.write(b"\n")
+        shell.stdout.readline()
+        update_under_lock(testbed.remote, "lock")
+    assert shell.returncode == 0
+    testbed.assert_head(b"last")
+
+
+@mark_lost_update("a new grant on the host ends the lost one")
+def test_new_lock_of_another_thread_does_not_cover_the_earlier_writes_of_a_former_holder(testbed):
+    holder = lose_lock(testbed, "lock")
+    holder.run_statements("fd = os.open(path, os.O_RDWR); os.write(fd, b'stale')")
+    update_under_lock(testbed.remote, "lock")
+    holder.run_statements(CREATE_POOL).run_statements("new_lock = os.open(lock_path, os.O_RDWR)")
+    holder.run_statements("pool.submit(fcntl.flock, new_lock, fcntl.LOCK_EX).result()")
+    holder.run_statements("os.fsync(fd)", errno.ESTALE)

@@ -3,6 +3,7 @@
 import errno
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -629,3 +630,18 @@ def test_upload_that_spans_a_move_commits_nothing_unreadable(start_s3_cluster, m
     has_moved.set()
     save.result()
     assert cluster.run_with_config("fsck", f"--set=s3.prefix={prefix}-moved", check=False).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a single node uses its record before it asks etcd")
+def test_single_node_starts_with_a_corrupt_cluster_id_in_its_recovery_record(start_cluster):
+    cluster = start_cluster(stores=1, mounts=1, meta=1, backend="nodes")
+    contents = publish_file(cluster.mounts[0] / "model", MIB)
+    backup_id = take_backup(cluster)
+    wait_until(lambda: str(backup_id) in read_recovery_record(cluster, "store-0"))
+    cluster.kill("store-0")
+    text = read_recovery_record(cluster, "store-0")
+    cluster_id = re.search(r'cluster_id\\":\\"(\w+)', text)[1]
+    corrupt_id = ("1" if cluster_id[0] == "0" else "0") + cluster_id[1:]
+    (get_data_directory(cluster, "store-0") / "recovery.json").write_text(text.replace(cluster_id, corrupt_id))
+    assert cluster.run_cluster_command("restart", "store-0", check=False).returncode == 0
+    assert_committed(cluster, "model", contents)

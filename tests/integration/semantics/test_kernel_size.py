@@ -422,16 +422,8 @@ def test_open_reader_gets_the_size_of_a_published_draft(testbed, call_name):
     assert os.pread(reader.descriptor, MIB, 0) == LINE * 100
 
 
-@pytest.mark.parametrize(
-    "source",
-    [
-        "fcntl",
-        pytest.param(
-            "RWF_APPEND",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no request shows the flag"),
-        ),
-    ],
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the call's range is computed from its unused offset")
+@pytest.mark.parametrize("source", ["fcntl", "RWF_APPEND"])
 @pytest.mark.skipif(os.geteuid() != 0, reason="the mount may need CAP_SYS_PTRACE to read the length of a write")
 def test_synchronous_append_with_an_offset_beyond_the_size_is_not_torn(testbed, source):
     file = testbed.open_file(testbed.local / "model", os.O_WRONLY | os.O_CREAT | os.O_DSYNC)
@@ -523,3 +515,24 @@ def test_publication_under_a_reader_does_not_wait_for_the_store(testbed):
     reader = testbed.open_file(path, os.O_RDONLY)
     with testbed.stall_call("gets", (testbed.local / "other").read_bytes):
         BackgroundCall(reader.fsync).result()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="the mount may need CAP_SYS_PTRACE to read the length of a write")
+@pytest.mark.parametrize("source", ["fcntl", "RWF_APPEND"])
+def test_exit_during_an_append_keeps_the_synced_file(testbed, source):
+    base = publish_synced_file(testbed)
+    log_length = len(testbed.get_log())
+    length, flags = 512 * MIB, RWF_APPEND if source == "RWF_APPEND" else 0
+    job = Job(testbed).run_statements(f"fd = os.open(path, os.O_WRONLY | os.O_TRUNC); data = b'n' * {length}")
+    if source == "fcntl":
+        job.run_statements("fcntl.fcntl(fd, fcntl.F_SETFL, os.O_APPEND)")
+    job.run_statements(f"vector = (ctypes.c_size_t * 2)(ctypes.cast(data, ctypes.c_void_p).value, {length})")
+    job.run_statements(f"arguments = [fd, vector, 1, ctypes.c_int64(0), {flags}]")
+    job.send_statements(
+        "threading.Thread(target=ctypes.CDLL(None).pwritev2, args=arguments).start()\n"
+        f"while os.fstat(fd).st_size < {8 * MIB}: pass\n"
+        "os._exit(0)"
+    )
+    assert job.process.wait(60) == 0
+    wait_until(lambda: len(testbed.get_log()) > log_length, "the draft or the commit of the prefix")
+    assert len((testbed.remote / "model").read_bytes()) in (len(base), length)

@@ -236,3 +236,14 @@ def test_refused_first_change_keeps_the_key_of_a_crashed_save(testbed):
     Job(testbed).run_statements("os.fsync(os.open(path, os.O_RDONLY))", errno.EIO)
     refuse_first_change(testbed).run_statements("os.close(fd)")
     assert rename_on_remote_host(testbed) == errno.EIO
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a key that was put twice is kept")
+def test_refused_first_changes_around_a_handover_leave_no_key(testbed):
+    testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")
+    testbed.use_private_mount()
+    job = Job(testbed).run_statements("fd = os.open(path, os.O_WRONLY | os.O_CREAT)")
+    job.run_statements("os.ftruncate(fd, 1 << 60)", errno.EFBIG)
+    testbed.cluster.restart(testbed.local.name)
+    job.run_statements("os.ftruncate(fd, 1 << 60)", errno.EFBIG)
+    job.run_statements("os.fsync(fd)")
