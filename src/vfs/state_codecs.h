@@ -239,8 +239,16 @@ struct StateCodec<vfs::HandleList> {
   }
 };
 
+// Not carried: has_marked_stores_, which is a cache.
+template <>
+struct StateCodec<vfs::UnsyncedWriteMarker> {
+  static void transfer(StateArchive& archive, vfs::UnsyncedWriteMarker& self) {
+    TRANSFER_MEMBER(is_first_save_checked_);
+  }
+};
+
 // Not carried: tasks_, deaths_, running_change_count_, is_resolution_postponed_, is_stopped_, mapping_check_budget_.
-// last_author_, last_mapper_death_ and marker_ are caches.
+// last_author_ and last_mapper_death_ are caches.
 template <>
 struct StateCodec<vfs::FlushController> {
   using FlushController = vfs::FlushController;
@@ -270,6 +278,7 @@ struct StateCodec<vfs::FlushController> {
     if (archive.is_loading()) self.release_deadline_ = SteadyClock::now() + release_timeout;
     archive.transfer_field("partial_writes", self.node_->get_partial_writes());
     TRANSFER_MEMBER(discards_);
+    TRANSFER_MEMBER(marker_);
     // Release 0.3.0 has neither this field, nor the name and the policy of the open.
     bool has_recorded_open = !archive.is_loading();
     archive.transfer_field("has_recorded_open", has_recorded_open);

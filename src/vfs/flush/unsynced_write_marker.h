@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/state_codec.h"
 #include "metadata/history/unsynced_writes.h"
 #include "vfs/environment.h"
 #include "vfs/inode/inode_table.h"
@@ -42,6 +43,8 @@ class UnsyncedWriteMarker {
   void reset() { is_first_save_checked_ = has_marked_stores_ = false; }
 
  private:
+  friend StateCodec<UnsyncedWriteMarker>;
+
   // A close follows every commit so far, so its key names the head, also if an open handle has kept this host at an
   // older base. Nothing if the file was removed.
   Result<std::optional<etcd::Sequence>> read_head_sequence(InodeId inode_id, const CallContext& context);

@@ -238,7 +238,6 @@ def test_refused_first_change_keeps_the_key_of_a_crashed_save(testbed):
     assert rename_on_remote_host(testbed) == errno.EIO
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a key that was put twice is kept")
 def test_refused_first_changes_around_a_handover_leave_no_key(testbed):
     testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")
     testbed.use_private_mount()
