@@ -10,6 +10,7 @@
 #include "fuse/raw_request.h"
 #include "fuse/recovery_table.h"
 #include "fuse/request_header_table.h"
+#include "fuse/unlock_request.h"
 #include "vfs/inode/cache_generation.h"
 
 namespace sparsefs::fuse {
@@ -17,6 +18,7 @@ namespace {
 
 constexpr Duration kClaimTimeout{30000};
 constexpr int kPollMilliseconds = 10;
+constexpr size_t kMaxUnlockedOwnerCount = 4096;
 
 // The address is abstract, because a socket file would keep its disk from being unmounted.
 std::string format_keeper_address(dev_t device_number) { return std::format("@sparsefs-keeper-{}", device_number); }
@@ -57,6 +59,7 @@ struct RefusalState {
   int lookup_error = 0;
   // The nodes with a writable handle for which no write was refused. An invalidation writes each dirty page back.
   std::set<uint64_t> clean_node_ids;
+  std::set<vfs::LockOwnerId> unlocked_owner_ids;
 };
 
 // `device` must be the one from which the request was read.
@@ -70,9 +73,16 @@ void refuse_request(const File& device, const fuse_in_header& header, RefusalSta
 }
 
 // Returns false once the connection has ended.
-bool refuse_next_request(const File& device, std::vector<uint8_t>& buffer, RefusalState& state) {
+bool refuse_next_request(const KeptConnection& connection, std::vector<uint8_t>& buffer, RefusalState& state) {
+  const File& device = connection.device;
   const ssize_t length = read(device.descriptor(), buffer.data(), buffer.size());
   if (length < 0) return errno == EAGAIN || errno == EINTR || errno == ENOENT;
+  const auto owner_id = decode_whole_file_unlock(buffer);
+  if (owner_id && state.unlocked_owner_ids.size() < kMaxUnlockedOwnerCount &&
+      state.unlocked_owner_ids.insert(*owner_id).second) {
+    // After a failure, the lost lock lasts until the close.
+    std::ignore = RecoveryTable::add_unlocked_owner(connection.recovery_table, *owner_id);
+  }
   refuse_request(device, decode_header(buffer), state);
   return true;
 }
@@ -139,7 +149,7 @@ bool keep_connection(const KeptConnection& connection, DyingDaemon daemon, dev_t
       // After a failure, the files count as having lost stores.
       std::ignore = RecoveryTable::add_clean_nodes(connection.recovery_table, std::exchange(state.clean_node_ids, {}));
     }
-    if (events[0].revents != 0 && !refuse_next_request(connection.device, buffer, state)) return false;
+    if (events[0].revents != 0 && !refuse_next_request(connection, buffer, state)) return false;
     if (events[1].revents != 0 && send_connection(*listener, connection)) return true;
   }
 }

@@ -8,6 +8,7 @@
 #include "fuse/dentry_cache.h"
 #include "fuse/nested_mounts.h"
 #include "fuse/raw_request.h"
+#include "fuse/unlock_request.h"
 
 namespace sparsefs::fuse {
 namespace {
@@ -90,6 +91,8 @@ Result<std::unique_ptr<KernelSession>> resume_crashed_mount(Server& server, cons
   auto session = TRY(KernelSession::adopt(server, std::move(connection), kept.device, mountpoint));
   server.handles.inherit_handles(server.connection.process_number, {});
   server.filesystem.get_committer().get_discards().resolve_crashed_mappings(contents.clean_node_ids);
+  for (const vfs::LockOwnerId owner_id : contents.unlocked_owner_ids)
+    server.filesystem.get_file_locks().get_guard_locks().record_lost_unlock(owner_id);
   std::map<uint64_t, uint64_t> nodes = select_restored_files(contents, kept.device);
   nodes.insert(contents.directories.begin(), contents.directories.end());
   server.filesystem.get_inodes().restore_directories(nodes, server.connection.first_node_id);
@@ -147,7 +150,7 @@ int check_for_lost_state(const ConnectionState& connection, ByteSpan request) {
   constexpr size_t kTargetNodeOffset = 16;  // Of fuse_copy_file_range_in::nodeid_out.
   if (connection.first_node_id == 0) return 0;
   const fuse_in_header header = decode_header(request);
-  if (!expects_reply(header.opcode)) return 0;
+  if (!expects_reply(header.opcode) || decode_whole_file_unlock(request)) return 0;
   const bool is_lost = is_node_lost(connection, header.nodeid);
   // After ESTALE, the kernel resolves the path of a call again.
   switch (header.opcode) {

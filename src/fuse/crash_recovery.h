@@ -23,7 +23,8 @@ void record_removal(Server& server, const vfs::KernelInodePointer& node);
 // Must follow each FORGET.
 void record_forget(Server& server, vfs::KernelInode& node);
 
-// Returns the errno for a request that names a node or a handle that a crash has lost, and otherwise 0.
+// Returns the errno for a request that names a node or a handle that a crash has lost, and otherwise 0. The
+// unlock of a whole file is left to its handler, which ends the lost lock.
 int check_for_lost_state(const ConnectionState& connection, ByteSpan request);
 
 }  // namespace sparsefs::fuse

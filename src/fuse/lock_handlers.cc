@@ -31,8 +31,14 @@ Status wait_for_lock(Server& server, fuse_req_t request, fuse_file_info* info, c
   return status;
 }
 
-Status set_lock(Server& server, fuse_req_t request, fuse_file_info* info, const vfs::FileLock& lock, bool waits) {
+Status set_lock(Server& server, fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info, const vfs::FileLock& lock,
+                bool waits) {
   vfs::FileLocks& locks = server.filesystem.get_file_locks();
+  // Only the unlock of a whole file gets here with a handle that a crash has lost. Its error reports the lost lock.
+  if (HandleTable::find_handle(info->fh) == nullptr) {
+    locks.get_guard_locks().record_lost_unlock(vfs::make_lock_owner_id(node_id, lock.family, lock.owner));
+    return reply_errno(request, ENOTCONN);
+  }
   const Status status = waits ? wait_for_lock(server, request, info, lock)
                               : locks.try_set_lock(get_handle(info), lock, get_caller(request));
   // After EINTR the kernel restarts the call unless a signal handler runs.
@@ -59,16 +65,16 @@ Status handle_getlk(Server& server, fuse_req_t request, fuse_ino_t, fuse_file_in
   return {};
 }
 
-Status handle_setlk(Server& server, fuse_req_t request, fuse_ino_t, fuse_file_info* info, struct flock* lock,
+Status handle_setlk(Server& server, fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info, struct flock* lock,
                     int waits) {
-  return set_lock(server, request, info, decode_record_lock(*info, *lock), waits != 0);
+  return set_lock(server, request, node_id, info, decode_record_lock(*info, *lock), waits != 0);
 }
 
-Status handle_flock(Server& server, fuse_req_t request, fuse_ino_t, fuse_file_info* info, int operation) {
+Status handle_flock(Server& server, fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info, int operation) {
   vfs::FileLock lock{.family = vfs::LockFamily::kFlock, .owner = info->lock_owner};
   if ((operation & LOCK_UN) == 0)
     lock.mode = (operation & LOCK_EX) != 0 ? vfs::LockMode::kExclusive : vfs::LockMode::kShared;
-  return set_lock(server, request, info, lock, (operation & LOCK_NB) == 0);
+  return set_lock(server, request, node_id, info, lock, (operation & LOCK_NB) == 0);
 }
 
 }  // namespace

@@ -90,6 +90,8 @@ Result<RecoveryTable::Contents> RecoveryTable::read_contents(const File& file) {
     const bool has_file_flag = (slot.inode_id & kFileFlag) != 0;
     if (slot.inode_id == kIncompleteLogMark) {
       contents.is_discard_log_incomplete = true;
+    } else if (slot.inode_id == kUnlockMark) {
+      contents.unlocked_owner_ids.insert(slot.node_id);
     } else if (slot.inode_id == kCleanNodeMark) {
       contents.clean_node_ids.insert(slot.node_id);
     } else if (const uint64_t inode_id = slot.inode_id & ~kFileFlag; inode_id != 0) {
@@ -103,13 +105,18 @@ Result<RecoveryTable::Contents> RecoveryTable::read_contents(const File& file) {
 }
 
 Status RecoveryTable::add_clean_nodes(const File& file, const std::set<uint64_t>& node_ids) {
-  auto offset = lseek(file.descriptor(), 0, SEEK_END);
-  if (offset < 0) return make_system_error("cannot find the end of the recovery table");
-  for (const uint64_t node_id : node_ids) {
-    TRY(file.write_at(offset, view_bytes(Slot{node_id, kCleanNodeMark})));
-    offset += sizeof(Slot);
-  }
+  for (const uint64_t node_id : node_ids) TRY(append_slot(file, {node_id, kCleanNodeMark}));
   return {};
+}
+
+Status RecoveryTable::add_unlocked_owner(const File& file, uint64_t owner_id) {
+  return append_slot(file, {owner_id, kUnlockMark});
+}
+
+Status RecoveryTable::append_slot(const File& file, Slot slot) {
+  const auto offset = lseek(file.descriptor(), 0, SEEK_END);
+  if (offset < 0) return make_system_error("cannot find the end of the recovery table");
+  return file.write_at(offset, view_bytes(slot));
 }
 
 void RecoveryTable::add_slot(SlotIndexes& indexes, uint64_t key, Slot slot) {

@@ -23,8 +23,9 @@ class RecoveryTable {
     std::map<uint64_t, uint64_t> directories;
     std::map<uint64_t, uint64_t> files;  // The same. Any of them may be the root of a bind mount, or covered by one.
     std::set<uint64_t> open_node_ids;
-    std::set<uint64_t> written_node_ids;  // Their cached pages may hold writes that the crash has lost.
-    std::set<uint64_t> clean_node_ids;    // See add_clean_nodes().
+    std::set<uint64_t> written_node_ids;    // Their cached pages may hold writes that the crash has lost.
+    std::set<uint64_t> clean_node_ids;      // See add_clean_nodes().
+    std::set<uint64_t> unlocked_owner_ids;  // See add_unlocked_owner().
     bool is_discard_log_incomplete = false;
   };
 
@@ -46,12 +47,15 @@ class RecoveryTable {
   // For the helper, after the crash: no page of these nodes, in any cache generation, was dirty or in an unanswered
   // write.
   static Status add_clean_nodes(const File& file, const std::set<uint64_t>& node_ids);
+  // For the helper too: it has refused the unlock of a whole file by this vfs::LockOwnerId.
+  static Status add_unlocked_owner(const File& file, uint64_t owner_id);
 
  private:
   // In Slot::inode_id, it marks a file or a read-only handle. No inode ID has this bit.
   static constexpr uint64_t kFileFlag = uint64_t{1} << 63;
   static constexpr uint64_t kCleanNodeMark = uint64_t{1} << 62;  // As Slot::inode_id. No inode ID is that high.
   static constexpr uint64_t kIncompleteLogMark = kCleanNodeMark + 1;
+  static constexpr uint64_t kUnlockMark = kCleanNodeMark + 2;  // Slot::node_id is then the ID of a lock owner.
 
   struct Slot {
     uint64_t node_id = 0;   // 0 if the slot is free.
@@ -59,6 +63,7 @@ class RecoveryTable {
   };
   using SlotIndexes = std::unordered_map<uint64_t, size_t>;
 
+  static Status append_slot(const File& file, Slot slot);
   void add_slot(SlotIndexes& indexes, uint64_t key, Slot slot) REQUIRES(mutex_);
   void remove_slot(SlotIndexes& indexes, uint64_t key) REQUIRES(mutex_);
   void write_slot(size_t index, Slot slot) REQUIRES(mutex_);

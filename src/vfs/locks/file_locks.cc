@@ -578,7 +578,8 @@ Result<bool> FileLocks::try_change(LockedFile& file, Attempt& attempt) {
   // Holders of ranges may work at the same time.
   const auto key = file.grant.keys.find({LockMode::kExclusive});
   if (request.mode == LockMode::kExclusive && key != file.grant.keys.end() && !is_sqlite_lock(request)) {
-    guard_locks_.record_grant(file.inode_id, *key->second, attempt.handle, attempt.caller.thread_id);
+    guard_locks_.record_grant(file.inode_id, *key->second, attempt.handle, attempt.caller.thread_id,
+                              make_lock_owner_id(attempt.handle.get_node()->get_id(), request.family, request.owner));
   }
   return true;
 }

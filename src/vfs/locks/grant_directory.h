@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "metadata/locks/guard_lock.h"
+#include "vfs/locks/lock_owner_id.h"
 #include "vfs/process/process_inspector.h"
 
 namespace sparsefs::vfs {
@@ -20,7 +21,8 @@ class GrantDirectory {
     ProcessTime time;
     std::set<ThreadId> thread_ids;
     std::set<ProcessId> process_ids;
-    uint64_t device = 0;  // The st_dev of the holders' descriptors.
+    uint64_t device = 0;                  // The st_dev of the holders' descriptors.
+    LockOwnerId owner_id = kNoLockOwner;  // Unless several owners have shared the grant.
   };
 
   // With an empty `path`, nothing is stored.

@@ -35,7 +35,8 @@ GuardLockTable::GuardLockTable(const Environment& environment, InodeTable& inode
                             .time = record.time,
                             .thread_ids = std::move(record.thread_ids),
                             .process_ids = std::move(record.process_ids),
-                            .device = record.device});
+                            .device = record.device,
+                            .owner_id = record.owner_id});
   }
   std::ranges::sort(lost_grants_, std::greater(), [](const Grant& grant) { return grant.lock.grant_sequence; });
 }
@@ -55,7 +56,8 @@ void GuardLockTable::record_request(InodeId lock_file_id, KernelInode& node, Thr
       // Its ancestors, and the holders of other ranges, still rely on the grant.
       if (grant.thread_ids.erase(thread_id) == 0) continue;
       grant.process_ids.erase(process_id);
-      changed_records.push_back({grant.lock, grant.time, grant.thread_ids, grant.process_ids, grant.device});
+      changed_records.push_back(
+          {grant.lock, grant.time, grant.thread_ids, grant.process_ids, grant.device, grant.owner_id});
     }
     // Bytes that precede the request may depend on the lost grant. A truncation by the open does not.
     const overlay::FileState file = state.open.file ? state.open.file->get_state() : overlay::FileState();
@@ -68,7 +70,7 @@ void GuardLockTable::record_request(InodeId lock_file_id, KernelInode& node, Thr
 }
 
 void GuardLockTable::record_grant(InodeId lock_file_id, const metadata::LockKey& key, const FileHandle& handle,
-                                  ThreadId thread_id) {
+                                  ThreadId thread_id, LockOwnerId owner_id) {
   if (key.get_creation_sequence() == 0) return;
   const metadata::GuardLock guard_lock{hash_name(inodes_.get_state(*handle.get_node()).last_name),
                                        key.get_creation_sequence(), lock_file_id};
@@ -82,11 +84,12 @@ void GuardLockTable::record_grant(InodeId lock_file_id, const metadata::LockKey&
   {
     MutexLock lock(mutex_);
     Grant& grant = grants_.try_emplace(lock_file_id, guard_lock, key.get_holder(), time).first->second;
+    grant.owner_id = grant.thread_ids.empty() || grant.owner_id == owner_id ? owner_id : kNoLockOwner;
     if (grant.thread_ids.size() >= kMaxHolderCount) return;
     // After `exec 9>lock; flock 9`, the process that took the lock has exited, and the opener holds it.
     grant.thread_ids.insert({thread_id, opener_id == process_id ? thread_id : opener_thread_id});
     grant.process_ids.insert({process_id, opener_id});
-    record = {grant.lock, grant.time, grant.thread_ids, grant.process_ids, kernel_cache_.get_device()};
+    record = {grant.lock, grant.time, grant.thread_ids, grant.process_ids, kernel_cache_.get_device(), grant.owner_id};
   }
   directory_.write_record(record);
 }
@@ -100,6 +103,17 @@ void GuardLockTable::record_release(InodeId lock_file_id) {
     finish_grant(entry.mapped());
   }
   directory_.remove_record(entry.mapped().lock);
+}
+
+void GuardLockTable::record_lost_unlock(LockOwnerId owner_id) {
+  metadata::GuardLock guard_lock;
+  {
+    MutexLock lock(mutex_);
+    const auto found = std::ranges::find(lost_grants_, owner_id, &Grant::owner_id);
+    if (found == lost_grants_.end()) return;
+    guard_lock = found->lock;
+  }
+  remove_lost_grant(guard_lock);
 }
 
 std::optional<ProcessTime> GuardLockTable::add_writable_handle(const FileHandle& handle) {

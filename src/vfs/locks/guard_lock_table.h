@@ -17,7 +17,7 @@ namespace sparsefs::vfs {
 // file keeps such a lock until the release, or if it has changes then, until their commit.
 //
 // A grant of an earlier process of the mount is *lost*. It also guards the locked file itself, and lasts until its
-// holder has closed that file or requests the lock again, or this host gets the lock again. Thread-safe.
+// holder has closed or unlocked that file or requests the lock again, or this host gets the lock again. Thread-safe.
 class GuardLockTable {
  public:
   GuardLockTable(const Environment& environment, InodeTable& inodes);
@@ -26,9 +26,11 @@ class GuardLockTable {
   void record_request(InodeId lock_file_id, KernelInode& node, ThreadId thread_id) EXCLUDES(mutex_);
   // The thread has got, through `handle`, an exclusive lock whose `key` excludes other hosts from all of
   // `lock_file_id`.
-  void record_grant(InodeId lock_file_id, const metadata::LockKey& key, const FileHandle& handle, ThreadId thread_id)
-      EXCLUDES(mutex_);
+  void record_grant(InodeId lock_file_id, const metadata::LockKey& key, const FileHandle& handle, ThreadId thread_id,
+                    LockOwnerId owner_id) EXCLUDES(mutex_);
   void record_release(InodeId lock_file_id) EXCLUDES(mutex_);
+  // `owner_id` has unlocked a whole file through a handle that a crash has lost. Ends the lost grant that only it had.
+  void record_lost_unlock(LockOwnerId owner_id) EXCLUDES(mutex_);
 
   // Returns when the first of the opener's locks was granted, or nothing if it holds none or only lost ones.
   std::optional<ProcessTime> add_writable_handle(const FileHandle& handle) EXCLUDES(mutex_);
@@ -58,6 +60,7 @@ class GuardLockTable {
     std::set<KernelInodePointer> guarded_nodes;
     std::map<uint64_t, etcd::Sequence> read_sequences;  // By the hash of a name.
     uint64_t device = 0;                                // Of a lost grant, which has no `registration`.
+    LockOwnerId owner_id = kNoLockOwner;                // As in GrantDirectory::Record.
   };
 
   // Ends the lost grants whose holders have exited, and those of `process_ids` whose file is closed.

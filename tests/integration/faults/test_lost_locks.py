@@ -197,19 +197,62 @@ def test_former_holder_cannot_rename_in_another_thread(testbed):
     holder.run_statements(f"pool.submit(exec, {REPLACE!r}, globals()).result()", errno.ESTALE)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed unlock does not end the lost lock")
-def test_shell_saves_after_its_unlock_of_a_lost_lock(testbed):
+@pytest.mark.parametrize(
+    "events",
+    [
+        "kill restart unlock",
+        "kill unlock restart",
+        "restart kill restart kill restart restart unlock",  # The restart of a running mount is a handover.
+        "kill restart unlock kill restart",
+        pytest.param(
+            "cold_restart unlock",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no process receives that unlock"),
+        ),
+    ],
+)
+def test_shell_saves_after_its_unlock_of_a_lost_lock(testbed, events):
     script = "exec 9>$0/lock; flock 9; echo; read line; flock -u 9; echo; read line; printf last >$0/model"
     command = ["bash", "-c", script, testbed.local / ""]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as shell:
         shell.stdout.readline()
-        testbed.cluster.kill(testbed.local.name)
-        testbed.cluster.restart(testbed.local.name)
-        shell.stdin.write(b"\n")
-        shell.stdout.readline()
+        for event in events.split():
+            if event == "unlock":
+                shell.stdin.write(b"\n")
+                shell.stdout.readline()
+            elif event == "kill":
+                testbed.cluster.kill(testbed.local.name)
+            else:
+                testbed.cluster.restart(testbed.local.name, is_cold=event == "cold_restart")
         update_under_lock(testbed.remote, "lock")
     assert shell.returncode == 0
     testbed.assert_head(b"last")
+
+
+@pytest.mark.parametrize("function", ["flock", "lockf"])
+def test_only_the_unlock_by_its_owner_ends_a_lost_lock(testbed, function):
+    holder = Job(testbed).run_statements(
+        f"lock, duplicate, other = (os.open(os.path.dirname(path) + name, os.O_RDWR | os.O_CREAT) "
+        f"for name in ('/lock', '/lock', '/other')); fcntl.{function}(lock, fcntl.LOCK_EX)"
+    )
+    testbed.cluster.kill(testbed.local.name)
+    testbed.cluster.restart(testbed.local.name)
+    update_under_lock(testbed.remote, "lock")
+    holder.run_statements(f"fcntl.{function}(other, fcntl.LOCK_UN)", errno.ENOTCONN)
+    holder.run_statements("fcntl.flock(duplicate, fcntl.LOCK_UN)", errno.ENOTCONN)
+    holder.run_statements("fcntl.lockf(lock, fcntl.LOCK_UN, 1)", errno.ENOTCONN)
+    holder.run_statements(REWRITE, errno.ESTALE)
+    holder.run_statements(f"fcntl.{function}(lock, fcntl.LOCK_UN)", errno.ENOTCONN).run_statements(REWRITE)
+    testbed.assert_head(b"stale")
+
+
+@pytest.mark.parametrize("lock_name", ["model", "lock"])
+def test_unlock_of_a_lost_lock_does_not_cover_the_earlier_writes(testbed, lock_name):
+    holder = lose_lock(testbed, lock_name)
+    holder.run_statements("fd = os.open(path, os.O_WRONLY); os.write(fd, b'stale')")
+    update_under_lock(testbed.remote, lock_name)
+    holder.run_statements("fcntl.flock(lock, fcntl.LOCK_UN)", errno.ENOTCONN)
+    holder.run_statements("os.close(fd)", errno.ESTALE)
+    testbed.assert_head(b"later")
 
 
 @mark_lost_update("a new grant on the host ends the lost one")
