@@ -74,6 +74,8 @@ std::pair<InodeId, DiscardLog::Record> decode_line(const Json& json, const std::
   return {json.at("inode").get<InodeId>(), std::move(record)};
 }
 
+bool is_empty(const DiscardLog::Record& record) { return !record.entry && !record.dirty_directory_id; }
+
 // Opens the file each time, because the other process of a handover may have replaced it.
 Status append_text(const std::filesystem::path& path, std::string_view text) {
   return TRY(File::open(path, O_WRONLY | O_CREAT | O_APPEND)).write_at(0, as_byte_span(text));
@@ -81,7 +83,10 @@ Status append_text(const std::filesystem::path& path, std::string_view text) {
 
 }  // namespace
 
-DiscardLog::DiscardLog(std::filesystem::path path) : path_(std::move(path)), boot_id_(procfs::read_boot_id()) {}
+DiscardLog::DiscardLog(std::filesystem::path path)
+    : path_(std::move(path)),
+      boot_id_(procfs::read_boot_id()),
+      reserve_(path_.empty() ? "" : path_.string() + ".reserve") {}
 
 DiscardLog::Records DiscardLog::read_records() {
   Records records;
@@ -89,8 +94,9 @@ DiscardLog::Records DiscardLog::read_records() {
   if (!text && text.error().code != ErrorCode::kNotFound) {
     spdlog::error("no call will report the discards of the previous mount process: {}", text.error().message);
   }
-  if (!text) return records;
-  for (const auto line : std::views::split(*text, '\n')) {
+  std::string lines = text.value_or("");
+  for (const std::string& line : reserve_.load_lines()) lines += line;
+  for (const auto line : std::views::split(lines, '\n')) {
     if (line.empty()) continue;
     ++line_count_;
     auto decoded = etcd::decode_json(std::string_view(line), path_.string(),
@@ -101,14 +107,16 @@ DiscardLog::Records DiscardLog::read_records() {
       spdlog::warn("skipping a line: {}", decoded.error().message);
     }
   }
-  std::erase_if(records, [](const auto& record) { return !record.second.entry && !record.second.dirty_directory_id; });
+  std::erase_if(records, [](const auto& record) { return is_empty(record.second); });
   return records;
 }
 
 void DiscardLog::append_record(InodeId inode_id, const Record& record) {
   if (path_.empty()) return;
   ++line_count_;
-  record_result(append_text(path_, encode_line(inode_id, record, boot_id_)));
+  const Status status = append_text(path_, encode_line(inode_id, record, boot_id_));
+  record_result(status);
+  status || is_empty(record) ? reserve_.erase_line(inode_id) : store_in_reserve(inode_id, record);
 }
 
 void DiscardLog::replace_records(const Records& records) {
@@ -122,7 +130,10 @@ void DiscardLog::replace_records(const Records& records) {
   if (status && ::rename(temporary_path.c_str(), path_.c_str()) != 0) {
     status = make_system_error("cannot replace " + path_.string());
   }
+  reserve_.load_lines();  // The other process of a handover may have changed them.
   if (status) {
+    reserve_.erase_all_lines();
+    has_reserve_failed_ = false;
     line_count_ = records.size();
     retry_time_.reset();
   } else if (retry_time_) {
@@ -141,11 +152,25 @@ void DiscardLog::set_failure_callback(std::function<void()> on_failure) {
   if (on_failure_ && retry_time_) on_failure_();
 }
 
+void DiscardLog::store_in_reserve(InodeId inode_id, const Record& record) {
+  std::string line = encode_line(inode_id, record, boot_id_);
+  if (line.size() > DiscardLogReserve::kMaxLineLength) {
+    // The next process takes a dirty file for a discard that has been reported to no process.
+    const InodeId directory_id = record.entry ? record.entry->directory_id : record.dirty_directory_id.value_or(0);
+    line = encode_line(inode_id, {.dirty_directory_id = directory_id}, boot_id_);
+  }
+  const Status status = reserve_.put_line(inode_id, line);
+  if (!status && !std::exchange(has_reserve_failed_, true)) {
+    spdlog::error("a restart of this mount may forget which writes it has discarded: {}", status.error().message);
+  }
+}
+
 void DiscardLog::record_result(const Status& status) {
   if (status || retry_time_) return;
   if (on_failure_) on_failure_();
   retry_time_ = make_deadline(kRetryInterval);
-  spdlog::error("a restart of this mount may forget which writes it has discarded: {}", status.error().message);
+  spdlog::error("cannot write the discard log, whose reserve holds {} files: {}", DiscardLogReserve::kSlotCount,
+                status.error().message);
 }
 
 }  // namespace sparsefs::vfs

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "vfs/flush/discard_entry.h"
+#include "vfs/flush/discard_log_reserve.h"
 
 namespace sparsefs::vfs {
 
@@ -28,7 +29,7 @@ class DiscardLog {
 
   // Returns the last record of each file, unless that is empty. Skips a line that is incomplete.
   Records read_records();
-  // A failure is logged, and makes needs_rewrite() true.
+  // After a failure, the record goes to the reserve. The failure is logged, and makes needs_rewrite() true.
   void append_record(metadata::InodeId inode_id, const Record& record);
   void replace_records(const Records& records);
   // `record_count` is at least the number of files that have a record.
@@ -37,10 +38,13 @@ class DiscardLog {
   void set_failure_callback(std::function<void()> on_failure);
 
  private:
+  void store_in_reserve(metadata::InodeId inode_id, const Record& record);
   void record_result(const Status& status);
 
   const std::filesystem::path path_;
   const std::string boot_id_;
+  DiscardLogReserve reserve_;        // Its lines are newer than those of the file.
+  bool has_reserve_failed_ = false;  // Since the last rewrite.
   size_t line_count_ = 0;
   std::optional<Deadline> retry_time_;  // Present if the file lacks a record.
   std::function<void()> on_failure_;

@@ -69,18 +69,8 @@ def test_store_whose_writeback_the_crash_has_failed_is_reported(testbed):
 
 
 @requires_root
-@pytest.mark.parametrize(
-    ("is_mapped", "has_handover"),
-    [
-        (True, False),
-        (True, True),
-        pytest.param(
-            False,
-            False,
-            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the log has no record"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_mapped", [False, True])
+@pytest.mark.parametrize("has_handover", [False, True])
 def test_lost_write_is_reported_if_the_data_directory_was_full(testbed, tmp_path, is_mapped, has_handover):
     call_in_process(subprocess.run, ["mount", "-t", "tmpfs", "-o", "size=4m,huge=never", "tmpfs", tmp_path], check=True)
     testbed.exit_stack.callback(subprocess.run, ["umount", "--lazy", tmp_path], check=True)

@@ -12,7 +12,9 @@ namespace {
 
 class DiscardLogTest : public testing::Test {
  protected:
-  ~DiscardLogTest() override { std::filesystem::remove_all(path); }
+  ~DiscardLogTest() override {
+    for (const char* suffix : {"", ".tmp", ".reserve"}) std::filesystem::remove_all(path.string() + suffix);
+  }
 
   DiscardLog::Records read_records() const { return DiscardLog(path).read_records(); }
 
@@ -49,6 +51,30 @@ TEST_F(DiscardLogTest, ProcessesOfAnotherBootAreForgotten) {
   EXPECT_EQ(stored.draft_sequence, entry.draft_sequence);
   EXPECT_EQ(stored.death_time, ProcessTime());
   EXPECT_TRUE(stored.informed_processes.empty());
+}
+
+TEST_F(DiscardLogTest, ReserveKeepsTheRecordsThatCannotBeAppended) {
+  log.read_records();
+  std::filesystem::create_directory(path);
+  // Files that become clean use no slot.
+  for (metadata::InodeId inode_id = 10; inode_id < 3 * DiscardLogReserve::kSlotCount; ++inode_id) {
+    log.append_record(inode_id, {.dirty_directory_id = 4});
+    log.append_record(inode_id, {});
+  }
+  DiscardEntry large_entry = entry;
+  for (ProcessId process_id = 1; process_id < 1000; ++process_id) large_entry.informed_processes.insert(process_id);
+  log.append_record(1, {entry});
+  log.append_record(2, {large_entry});
+  log.append_record(3, {entry});
+  ASSERT_EQ(read_records().size(), 3);
+  EXPECT_TRUE(read_records().at(1).entry);
+  EXPECT_EQ(read_records().at(2).dirty_directory_id, entry.directory_id);
+
+  std::filesystem::remove(path);
+  log.append_record(3, {});
+  EXPECT_EQ(read_records().size(), 2);
+  log.replace_records({});
+  EXPECT_TRUE(read_records().empty());
 }
 
 TEST_F(DiscardLogTest, RewriteBoundsTheSize) {
