@@ -63,6 +63,11 @@ std::string encode_line(InodeId inode_id, const DiscardLog::Record& record, cons
   if (record.dirty_directory_id) json["dirty_directory"] = *record.dirty_directory_id;
   if (record.is_journal) json["is_journal"] = true;
   if (!record.mapped_node_ids.empty()) json["mapped_nodes"] = record.mapped_node_ids;
+  if (record.target) {
+    json["target"] = {{"directory", record.target->name.parent},
+                      {"name", etcd::encode_base64(record.target->name.name)},
+                      {"change_time", record.target->change_time.time_since_epoch().count()}};
+  }
   return '\n' + json.dump();
 }
 
@@ -71,6 +76,11 @@ std::pair<InodeId, DiscardLog::Record> decode_line(const Json& json, const std::
   if (json.contains("discard")) record.entry = decode_entry(json.at("discard"), boot_id);
   if (json.contains("dirty_directory")) record.dirty_directory_id = json.at("dirty_directory").get<InodeId>();
   if (json.contains("mapped_nodes")) json.at("mapped_nodes").get_to(record.mapped_node_ids);
+  if (json.contains("target")) {
+    const Json& target = json.at("target");
+    record.target = {{target.at("directory").get<InodeId>(), etcd::decode_base64(target.at("name").get<std::string>())},
+                     decode_time(target.at("change_time"))};
+  }
   return {json.at("inode").get<InodeId>(), std::move(record)};
 }
 

@@ -14,6 +14,11 @@ namespace sparsefs::vfs {
 // machine also ends every job that could publish a file. Not thread-safe.
 class DiscardLog {
  public:
+  // The changes were meant for the file that had `name` at `change_time`.
+  struct Target {
+    metadata::EntryName name;
+    Timestamp change_time;
+  };
   struct Record {
     std::optional<DiscardEntry> entry;  // `survivors` and `close_number` are not stored.
     // Present while the file has uncommitted changes: the ID of its directory.
@@ -21,6 +26,7 @@ class DiscardLog {
     bool is_journal = false;  // Of a dirty file. See DiscardRecorder::is_database_journal().
     // Of a dirty file that has no known change: the kernel inodes that may have stores to a mapping.
     std::set<uint64_t> mapped_node_ids;
+    std::optional<Target> target;  // Present if another host may have replaced the file.
   };
   using Records = std::map<metadata::InodeId, Record>;
 

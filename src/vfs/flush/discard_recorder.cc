@@ -6,11 +6,19 @@ namespace {
 // A process past this limit gets one more error.
 constexpr size_t kMaxInformedProcessCount = 256;
 constexpr size_t kMaxRangeCount = 16;  // Of DiscardEntry::ranges_after_sync.
+constexpr Duration kChangeLogInterval{1000};
 
 }  // namespace
 
 void DiscardRecorder::record_change() {
-  if (changes_.inode_id == 0) changes_ = {.inode_id = add_dirty_file(), .is_journal = is_database_journal()};
+  const Timestamp now = std::chrono::system_clock::now();
+  if (changes_.inode_id == 0) {
+    changes_ = {.is_journal = is_database_journal(), .logged_time = now};
+    changes_.inode_id = add_dirty_file(/*mapped_node_id=*/std::nullopt, find_target());
+  } else if (std::chrono::abs(now - changes_.logged_time) >= kChangeLogInterval) {
+    changes_.logged_time = now;
+    table_.update_dirty_file(changes_.inode_id, find_target());
+  }
   ++changes_.change_count;
   changes_.is_unacknowledged = false;
 }
@@ -20,10 +28,18 @@ void DiscardRecorder::set_mapped(bool is_mapped) {
   if (!is_mapped && mapped_inode_id_ != 0) table_.remove_dirty_file(std::exchange(mapped_inode_id_, 0), node_.get_id());
 }
 
-InodeId DiscardRecorder::add_dirty_file(std::optional<KernelInodeId> mapped_node_id) {
+InodeId DiscardRecorder::add_dirty_file(std::optional<KernelInodeId> mapped_node_id,
+                                        std::optional<DiscardLog::Target> target) {
   const InodeState state = inodes_.get_state(node_);
-  table_.add_dirty_file(state.inode.id, state.last_name.parent, is_database_journal(), mapped_node_id);
+  table_.add_dirty_file(state.inode.id, state.last_name.parent, is_database_journal(), mapped_node_id,
+                        std::move(target));
   return state.inode.id;
+}
+
+std::optional<DiscardLog::Target> DiscardRecorder::find_target() const {
+  const InodeState::Open open = inodes_.get_state(node_).open;
+  if (changes_.is_journal || open.has_lock_requests || open.opened_name.name.empty()) return std::nullopt;
+  return DiscardLog::Target{open.opened_name, changes_.logged_time};
 }
 
 bool DiscardRecorder::is_database_journal() const {
@@ -95,10 +111,9 @@ DiscardTable::DraftCallback DiscardRecorder::record_discard(ClosePhase phase, st
   DiscardTable::DraftCallback on_saved =
       loses_no_byte ? nullptr : table_.record_discard(state.inode.id, std::move(entry));
   if (relies_on_later_sync && last_closer_) table_.watch_closer(state.inode.id, last_closer_);
-  // The replacement of a journal or a lock file has no relation to these changes, and never gets those of a death.
-  if (!loses_no_byte && !death_time && !changes_.is_journal && !state.open.has_lock_requests) {
-    table_.record_name(state.inode.id, state.open.opened_name);
-  }
+  // A replacement never gets the changes of a death.
+  if (const auto target = find_target(); target && !loses_no_byte && !death_time)
+    table_.record_target(state.inode.id, *target);
   record_clean_file();
   return on_saved;
 }

@@ -51,9 +51,13 @@ class DiscardRecorder {
     bool is_unacknowledged = false;
     bool is_journal = false;
     bool has_conflict = false;
+    Timestamp logged_time;  // Of the last change that DiscardTable has stored.
   };
 
-  InodeId add_dirty_file(std::optional<KernelInodeId> mapped_node_id = std::nullopt);
+  InodeId add_dirty_file(std::optional<KernelInodeId> mapped_node_id,
+                         std::optional<DiscardLog::Target> target = std::nullopt);
+  // Returns nothing if a file that replaces this one has no relation to the changes.
+  std::optional<DiscardLog::Target> find_target() const;
   // Whether the file belongs to a database, which recovers from its loss by itself.
   bool is_database_journal() const;
 

@@ -63,6 +63,7 @@ DiscardTable::DiscardTable(const Environment& environment)
   // Writes nothing, because the previous process still owns the file during a handover.
   for (auto& [inode_id, record] : log_.read_records()) {
     if (record.entry) entries_[inode_id] = *std::move(record.entry);
+    if (record.target) unchecked_names_[inode_id] = {*std::move(record.target), /*is_from_log=*/true};
     if (!record.dirty_directory_id) continue;
     if (!record.entry && !record.mapped_node_ids.empty())
       crashed_mappings_[inode_id] = std::move(record.mapped_node_ids);
@@ -137,23 +138,26 @@ void DiscardTable::record_failed_utime(InodeId inode_id) {
   });
 }
 
-void DiscardTable::record_name(InodeId inode_id, const metadata::EntryName& name) {
+void DiscardTable::record_target(InodeId inode_id, DiscardLog::Target target) {
   MutexLock lock(mutex_);
-  if (entries_.contains(inode_id) && !name.name.empty()) unchecked_names_[inode_id] = name;
+  if (!entries_.contains(inode_id)) return;
+  unchecked_names_[inode_id] = {std::move(target)};
+  store_record(inode_id);
 }
 
 Status DiscardTable::move_to_replacements(const std::optional<metadata::EntryName>& name, const CallContext& context) {
-  std::vector<std::pair<InodeId, metadata::EntryName>> files;
+  std::vector<std::pair<InodeId, UncheckedTarget>> files;
   {
     MutexLock lock(mutex_);
     std::ranges::copy_if(unchecked_names_, std::back_inserter(files),
-                         [&](const auto& file) { return !name || file.second == *name; });
+                         [&](const auto& file) { return !name || file.second.target.name == *name; });
   }
-  for (const auto& [inode_id, file_name] : files) {
+  for (const auto& [inode_id, unchecked] : files) {
     Result<metadata::Inode> target = directory_tree_.get_inode(inode_id, context);
-    if (has_error_code(target, ErrorCode::kNotFound)) target = directory_tree_.lookup(file_name, context);
-    const bool is_replaced =
-        !has_error_code(target, ErrorCode::kNotFound) && TRY(target).id != inode_id && S_ISREG(target->mode);
+    if (has_error_code(target, ErrorCode::kNotFound)) target = directory_tree_.lookup(unchecked.target.name, context);
+    const bool is_replaced = !has_error_code(target, ErrorCode::kNotFound) && TRY(target).id != inode_id &&
+                             S_ISREG(target->mode) &&
+                             (!unchecked.is_from_log || target->ctime <= unchecked.target.change_time);
     MutexLock lock(mutex_);
     if (unchecked_names_.erase(inode_id) == 0 || !is_replaced) continue;
     DiscardEntry entry = entries_.at(inode_id);
@@ -168,7 +172,8 @@ Status DiscardTable::move_to_replacements(const std::optional<metadata::EntryNam
 }
 
 void DiscardTable::add_dirty_file(InodeId inode_id, InodeId directory_id, bool is_journal,
-                                  std::optional<KernelInodeId> mapped_node_id) {
+                                  std::optional<KernelInodeId> mapped_node_id,
+                                  std::optional<DiscardLog::Target> target) {
   const bool has_keys = metadata::has_unsynced_write_keys(directory_tree_.get_etcd());
   MutexLock lock(mutex_);
   DirtyFile& file = dirty_files_[inode_id];
@@ -176,6 +181,15 @@ void DiscardTable::add_dirty_file(InodeId inode_id, InodeId directory_id, bool i
   file.is_journal = is_journal;
   if (file.node_count++ == 0) file.has_unsynced_key = has_keys;
   if (mapped_node_id) file.mapped_node_ids.insert(*mapped_node_id);
+  if (target) file.target = std::move(target);
+  store_record(inode_id);
+}
+
+void DiscardTable::update_dirty_file(InodeId inode_id, std::optional<DiscardLog::Target> target) {
+  MutexLock lock(mutex_);
+  DirtyFile& file = dirty_files_.at(inode_id);
+  if (!file.target && !target) return;
+  file.target = std::move(target);
   store_record(inode_id);
 }
 
@@ -183,7 +197,8 @@ void DiscardTable::remove_dirty_file(InodeId inode_id, std::optional<KernelInode
   MutexLock lock(mutex_);
   DirtyFile& file = dirty_files_.at(inode_id);
   if (mapped_node_id) file.mapped_node_ids.erase(*mapped_node_id);
-  if (--file.node_count == 0) dirty_files_.erase(inode_id);
+  if (--file.node_count == file.mapped_node_ids.size()) file.target.reset();
+  if (file.node_count == 0) dirty_files_.erase(inode_id);
   store_record(inode_id);
 }
 
@@ -191,7 +206,9 @@ void DiscardTable::resolve_crashed_mappings(const std::set<KernelInodeId>& clean
   MutexLock lock(mutex_);
   if (crashed_mappings_.empty()) return;
   for (const auto& [inode_id, node_ids] : std::exchange(crashed_mappings_, {})) {
-    if (std::ranges::includes(clean_node_ids, node_ids)) entries_.erase(inode_id);
+    if (!std::ranges::includes(clean_node_ids, node_ids)) continue;
+    entries_.erase(inode_id);
+    unchecked_names_.erase(inode_id);
   }
   store_all_records();  // After the next crash, those node IDs would mean other pages.
 }
@@ -366,7 +383,9 @@ void DiscardTable::update_entry(InodeId inode_id, const std::function<bool(Disca
 DiscardLog::Record DiscardTable::make_record(InodeId inode_id) {
   DiscardLog::Record record;
   if (entries_.contains(inode_id)) record.entry = entries_.at(inode_id);
+  if (unchecked_names_.contains(inode_id)) record.target = unchecked_names_.at(inode_id).target;
   if (const auto found = dirty_files_.find(inode_id); found != dirty_files_.end()) {
+    if (found->second.target) record.target = found->second.target;
     record.dirty_directory_id = found->second.directory_id;
     record.is_journal = found->second.is_journal;
     if (found->second.node_count == found->second.mapped_node_ids.size())

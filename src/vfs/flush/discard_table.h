@@ -30,8 +30,8 @@ class DiscardTable {
   // A later save has overwritten every change of the watched closers.
   void forget_closers(InodeId inode_id) EXCLUDES(mutex_);
   void record_failed_utime(InodeId inode_id) EXCLUDES(mutex_);
-  // Follows record_discard(). The save was meant for `name`, which another host may have given to another file.
-  void record_name(InodeId inode_id, const metadata::EntryName& name) EXCLUDES(mutex_);
+  // Follows record_discard(). Another host may have given the name of `target` to another file.
+  void record_target(InodeId inode_id, DiscardLog::Target target) EXCLUDES(mutex_);
   // Checks that once for each such entry, and moves it to the replacement. Must precede this host's next use of
   // `name`. Without it, checks every entry.
   Status move_to_replacements(const std::optional<metadata::EntryName>& name, const CallContext& context)
@@ -39,8 +39,11 @@ class DiscardTable {
   // A crash between these two calls is a discard. The calls for one file may overlap. With `mapped_node_id`, the
   // only changes are possible stores to a mapping of that node.
   void add_dirty_file(InodeId inode_id, InodeId directory_id, bool is_journal,
-                      std::optional<KernelInodeId> mapped_node_id) EXCLUDES(mutex_);
+                      std::optional<KernelInodeId> mapped_node_id, std::optional<DiscardLog::Target> target)
+      EXCLUDES(mutex_);
   void remove_dirty_file(InodeId inode_id, std::optional<KernelInodeId> mapped_node_id = std::nullopt) EXCLUDES(mutex_);
+  // Between those two calls, for a later change.
+  void update_dirty_file(InodeId inode_id, std::optional<DiscardLog::Target> target) EXCLUDES(mutex_);
   // Must precede the first request, except after a handover. Removes the entries that the constructor has made only for
   // mappings of `clean_node_ids`, which had no dirty page when the previous process crashed.
   void resolve_crashed_mappings(const std::set<KernelInodeId>& clean_node_ids) EXCLUDES(mutex_);
@@ -80,6 +83,12 @@ class DiscardTable {
     bool is_journal = false;
     bool has_unsynced_key = false;            // As in DiscardEntry.
     std::set<KernelInodeId> mapped_node_ids;  // Each counts in `node_count`.
+    std::optional<DiscardLog::Target> target;
+  };
+  struct UncheckedTarget {
+    DiscardLog::Target target;
+    // If so, a restarted job may have replaced the file while no process of this mount was running.
+    bool is_from_log = false;
   };
 
   void add_entry(InodeId inode_id, DiscardEntry entry) REQUIRES(mutex_);
@@ -104,7 +113,7 @@ class DiscardTable {
   std::map<InodeId, DirtyFile> dirty_files_ GUARDED_BY(mutex_);
   // Each key of these two has an entry.
   std::multimap<InodeId, std::shared_ptr<const ExitWatch>> closers_ GUARDED_BY(mutex_);
-  std::map<InodeId, metadata::EntryName> unchecked_names_ GUARDED_BY(mutex_);
+  std::map<InodeId, UncheckedTarget> unchecked_names_ GUARDED_BY(mutex_);
   // The constructor's entries that may have lost nothing, with DiscardLog::Record::mapped_node_ids.
   std::map<InodeId, std::set<KernelInodeId>> crashed_mappings_ GUARDED_BY(mutex_);
   DiscardLog log_ GUARDED_BY(mutex_);

@@ -6,6 +6,7 @@ import fcntl
 import os
 import shutil
 import subprocess
+import time
 
 import pytest
 
@@ -400,19 +401,52 @@ def test_rename_on_another_host_reports_a_failed_background_commit(testbed):
         os.rename(testbed.remote / "model", testbed.remote / "moved")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the error stays with the removed inode")
-def test_crash_beside_a_file_that_another_host_had_replaced_is_reported(testbed):
+def run_events_around_a_crash(testbed, events, is_cold):
     testbed.use_private_mount()
     publish_synced_file(testbed)
-    job = Job(testbed).run_statements("fd = os.open(path, os.O_WRONLY)")
     testbed.publish_file("replacement")
-    os.rename(testbed.remote / "replacement", testbed.remote / "model")
-    job.run_statements("os.write(fd, b'new')")
-    testbed.cluster.kill(testbed.local.name)
-    testbed.cluster.restart(testbed.local.name, is_cold=True)
+    job = Job(testbed).run_statements("fd = os.open(path, os.O_WRONLY)")
+    actions = {
+        "write": lambda: job.run_statements("os.write(fd, b'new')"),
+        "replace": lambda: os.rename(testbed.remote / "replacement", testbed.remote / "model"),
+        "unlink": (testbed.local / "model").unlink,
+        "sleep": lambda: time.sleep(1.1),  # The mount logs the time of a file's changes once a second.
+        "handover": lambda: testbed.cluster.restart(testbed.local.name),
+        "kill": lambda: testbed.cluster.kill(testbed.local.name),
+    }
+    for event in events.split():
+        actions[event]()
+    testbed.cluster.restart(testbed.local.name, is_cold=is_cold)
     job.exit_process()
+
+
+@pytest.mark.parametrize(
+    ("events", "is_cold"),
+    [
+        ("replace write kill", True),
+        ("replace write kill", False),
+        ("replace write handover kill handover kill", False),
+        ("write replace sleep write kill", False),
+        pytest.param(
+            "write replace write kill",
+            False,
+            marks=pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="the last write is not logged"),
+        ),
+    ],
+)
+def test_crash_beside_a_file_that_another_host_had_replaced_is_reported(testbed, events, is_cold):
+    run_events_around_a_crash(testbed, events, is_cold)
     with expect_errno(errno.EIO):
         sync_path(testbed.local / "model")
+    sync_path(testbed.local / "model")
+
+
+@pytest.mark.parametrize(
+    "events", ["write kill replace", "write replace kill", "write unlink replace sleep write kill"]
+)
+def test_crash_is_not_reported_for_an_unrelated_replacement(testbed, events):
+    run_events_around_a_crash(testbed, events, is_cold=False)
+    sync_path(testbed.local / "model")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new mount does not know how the first command ended")
