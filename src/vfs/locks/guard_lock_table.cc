@@ -228,11 +228,8 @@ std::vector<metadata::GuardLock> GuardLockTable::list_held_locks(ThreadId thread
     if (processes_.get_start_time(child_id) > grant_time) locks.push_back(lock);
   }
   locks = refresh_locks(std::move(locks));
-  MutexLock lock(mutex_);
-  // For a rename over the locked file itself.
-  for (const Grant& grant : lost_grants_) {
-    if (std::ranges::contains(locks, grant.lock)) locks.push_back(metadata::make_own_file_lock(grant.lock));
-  }
+  // For a rename over the locked file itself. This host may not know yet that a grant has timed out.
+  for (size_t index = locks.size(); index-- > 0;) locks.push_back(metadata::make_own_file_lock(locks[index]));
   return locks;
 }
 

@@ -62,6 +62,20 @@ def test_former_holder_cannot_commit_until_it_locks_again(testbed, lock_name, ha
     testbed.assert_head(b"again")
 
 
+def test_holder_whose_lock_has_timed_out_cannot_rename_over_the_next_update(testbed):
+    holder = Job(testbed).run_statements("lock = os.open(path, os.O_RDONLY); fcntl.flock(lock, fcntl.LOCK_EX)")
+    testbed.cluster.pause(testbed.local.name)
+    try:
+        update_under_lock(testbed.remote)
+    finally:
+        testbed.cluster.resume(testbed.local.name)
+    holder.run_statements(REPLACE, errno.ESTALE)
+    testbed.assert_head(b"later")
+    holder.run_statements("os.close(lock); lock = os.open(path, os.O_RDONLY); fcntl.flock(lock, fcntl.LOCK_EX)")
+    holder.run_statements(f"open(path, 'rb').read(); {REPLACE}")
+    testbed.assert_head(b"")
+
+
 def test_former_holder_cannot_commit_beside_the_next_holder(testbed):
     holder = lose_lock(testbed)
     with (testbed.remote / "model").open("rb") as lock_file:
