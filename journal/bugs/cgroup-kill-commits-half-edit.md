@@ -30,6 +30,11 @@ status of 0 may be that of a `pthread_exit` before a crash. The flags and pendin
 `exit_group` and after `cgroup.kill`. A commit before the end would bring back the half edit, which is worse than a late revision. Other hosts
 could wait for a key instead, but every open would have to read it; that was not built. Before Linux 6.15, a mount [without the connector](ring-writer-death-commits-half-edit.md) still makes the draft.
 
+**No rule at the close can work.** The mount was paused, so that two jobs stayed in their last FLUSH. In one, a second thread had called `exit_group(0)`. In the other, that thread had
+ended by itself, and the main one had then got a SIGKILL from `tgkill`. Their wait statuses were 0 and 9. Yet the process connector had sent the same single event for each, with the status 0, and
+`/proc/PID`, read without CAP_SYS_PTRACE, differed only in times and in the counts of page faults and context switches. The flags, the pending signals and the masked exit code were equal.
+The status shows only once the FLUSH is answered, and then nothing holds the parent's `wait` back. So a commit before that answer is right for one job and publishes half an edit for the other.
+
 **Cost.** A sidecar, or a mount that serves other users without CAP_SYS_PTRACE, needs `commit=fsync` or
 `mount.allow_hidden_writers`. That setting brings this fault back, and those of `sidecar-*.md`. Each open reads one more
 link in `/proc`.

@@ -11,7 +11,7 @@ cold restart.
 **Fix.** `GrantDirectory` stores each grant of [`GuardLockTable`](lost-lock-commits-guarded-file.md), and the next process loads them as lost
 grants. Such a grant guards other files as before. It also guards the locked file: each commit under a write lock now records its grant, and
 a former holder's commit fails if the head has a later one, or a later exclusive key exists. The grant ends when its holder requests the lock
-again, any process of the host gets it exclusively, or `/proc` shows that the holder has closed the file.
+again, any process of the host gets it exclusively, its owner unlocks the whole file, or `/proc` shows that the holder has closed the file.
 
 **Rejected,** without being built.
 
@@ -42,13 +42,16 @@ thread. So each new grant now ends the lost ones, also for open files with chang
 | It renames in a thread that did not lock | A rename has only the locks of its thread. No fix was tried |
 
 **Limits.** Those of lock files: format 4, a holder that the mount may inspect, and a head that the next holder committed. SQLite's locks and exact
-ranges are not recorded.
+ranges are not recorded, nor, by reading, is a lock that is granted while the disk of the data directory is full. The mount logs that.
 
 **Tests.** `tests/integration/faults/test_lost_locks.py`, and `test_lock_that_a_crash_of_the_mount_lost_refuses_a_commit_through_a_new_open`.
 
-**Two more open cases,** from a model that tested the last version. Both tests are expected failures.
+**Two more cases,** from a model that tested the last version.
 
-- An unlock of a lost lock fails before it reaches the guard, so a shell that keeps the descriptor has its later saves refused, and sees no error. Release 0.3.0
-  commits them. The guard stays, because this leaves a draft and the older fault replaced a commit. To end the guard at that unlock is untried
-  (`test_shell_saves_after_its_unlock_of_a_lost_lock`).
-- A new lock by another thread of the former holder covers its earlier writes (`test_new_lock_of_another_thread_does_not_cover_the_earlier_writes_of_a_former_holder`).
+- An unlock of a lost lock failed before it reached the guard, so a shell that kept the descriptor had its later saves refused, and saw no error. Release 0.3.0
+  commits them. Each grant now stores its kernel inode and lock owner as one ID, and an unlock of the whole file by that owner ends it. The helper keeps the
+  unlocks that precede the restart. The call still gives `ENOTCONN`, and earlier writes stay guarded. A partial unlock ends nothing, nor does one of a grant that
+  several owners shared (`test_shell_saves_after_its_unlock_of_a_lost_lock`, `test_only_the_unlock_by_its_owner_ends_a_lost_lock`).
+  **Open after a cold restart:** the kernel fails that unlock by itself and keeps no lock of its own, so nothing tells such a shell from one that still relies on the lock.
+  The guard stays, because it leaves a draft and the older fault replaced a commit.
+- Open: a new lock by another thread of the former holder covers its earlier writes (`test_new_lock_of_another_thread_does_not_cover_the_earlier_writes_of_a_former_holder`).

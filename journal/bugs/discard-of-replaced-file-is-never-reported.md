@@ -13,11 +13,13 @@ lookup of that name asks.
 
 **Cost.** One read of etcd for each such discard. After an outage of etcd, a replacement that followed the discard gets the one `EIO` too.
 
-**Limit.** A crash of the mount, or a restart before etcd answers, leaves the entry on the removed inode (`test_crash_beside_a_file_that_another_host_had_replaced_is_reported`, an expected failure).
+**After a crash or a restart,** the entry stayed on the removed inode. The discard log now has the name and the time of a change, which a file that is being written
+renews once a second. The next process moves the entry if the replacement's ctime is not later than that time. Without this condition, a job that was restarted
+on another host and saved by a rename would get one `EIO` on the recovered host. It costs a clock read for each write, and a line of the log each second for each such file.
 
-**Options after a crash, from reading; none was built.** With the name in the discard log, the next mount could move the entry. But it cannot tell
-whether the replacement preceded the crash. After a host's failure, the job usually restarts elsewhere and saves by a rename, and the
-recovered host would then fail one `fsync` or rename of that correct file. Comparing the replacement's ctime with the time of the first write
-would avoid most of those errors, but depends on the clocks of two hosts, and misses a replacement between that write and the crash.
+**Open.** Nothing is reported if the replacement follows the last logged change: within the last second of writes, or before stores to a mapping that were never written back.
+Nor is it if the replacement has been changed since. An exact time would need a write to the log for each `write`, and a later one would fail the restarted job.
+If the other host's clock is behind, a replacement within that difference after the change gives one needless `EIO`.
 
-**Tests.** `test_discard_of_a_file_that_another_host_had_replaced_is_reported`, `test_discard_is_not_reported_for_a_later_replacement`.
+**Tests.** `test_discard_of_a_file_that_another_host_had_replaced_is_reported`, `test_discard_is_not_reported_for_a_later_replacement`,
+`test_crash_is_not_reported_for_an_unrelated_replacement` and `test_crash_beside_a_file_that_another_host_had_replaced_is_reported`, whose last case is an expected failure.

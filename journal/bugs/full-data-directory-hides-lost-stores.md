@@ -10,7 +10,16 @@
 
 **Cost.** After such a failure, and until the mount process is replaced, a crash gives one `EIO` for each file with an `O_RDWR` handle and cached pages.
 
-**Still open,** with no attempt: a file that is first changed or mapped while the log cannot be written has no record, so a crash reports nothing for it.
-The mount logs an error when that begins. By reading, a crash just after a takeover, before the new process serves requests, also loses the mark.
+**A second case.** A file that was first changed or mapped while the log could not be written had no record at all. The mount now allocates
+`discards.jsonl.reserve` at its start, and a record that cannot be appended goes to one of its slots. A file that becomes clean frees its slot.
 
-**Test.** `test_lost_write_is_reported_if_the_data_directory_was_full`, whose case without a mapping is an expected failure.
+| Rejected, without being built | Harm |
+|---|---|
+| Repeat the append | The crash can come first |
+| Refuse the write | Fails jobs whose writes need only memory |
+| Allocate past the end of the log | Each save uses some of it up, and a rewrite needs new space |
+
+**Cost and limits.** 1 MiB in the data directory. It holds 1,024 files, and the mount logs an error past that. A copy-on-write filesystem may refuse the overwrite.
+By reading, a crash just after a takeover, before the new process serves requests, loses the mark.
+
+**Tests.** `test_lost_write_is_reported_if_the_data_directory_was_full` and `DiscardLogTest.ReserveKeepsTheRecordsThatCannotBeAppended`.

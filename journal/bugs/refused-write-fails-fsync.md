@@ -14,5 +14,5 @@
 
 **Tests.** `test_refused_first_change_leaves_no_key`, `test_refused_first_change_keeps_the_key_of_a_crashed_save` and `test_refused_first_change_keeps_the_key_of_an_earlier_save`.
 
-**Still open.** A model that tested this showed that a refusal before and after a handover puts the key twice, so it stays
-(`test_refused_first_changes_around_a_handover_leave_no_key`, an expected failure).
+**A second case.** A model that tested this showed that a refusal before and after a handover put the key twice, so it stayed. A handover now carries the fact that
+the key is stored (`test_refused_first_changes_around_a_handover_leave_no_key`).
