@@ -306,6 +306,7 @@ struct StateCodec<vfs::DiscardTable> {
     TRANSFER_MEMBER(entries_);
     TRANSFER_MEMBER(unsynced_close_count_);
     TRANSFER_MEMBER(dirty_files_);
+    if (archive.is_loading()) self.unchecked_names_.clear();  // They belong to the entries of the constructor.
     TRANSFER_MEMBER(unchecked_names_);
     if (archive.should_create()) self.store_all_records();
   }

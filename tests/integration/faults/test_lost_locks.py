@@ -7,8 +7,11 @@ import subprocess
 import pytest
 
 from harness.processes import wait_until
+from support.file_model import MIB, expect_errno
 from support.jobs import Job
+from support.live_mounts import call_in_process
 from support.locks import try_lock
+from support.users import requires_root
 
 LOCK_TIMEOUT_SECONDS = 90
 REWRITE = "with open(path, 'wb') as file: file.write(b'stale')"
@@ -277,3 +280,19 @@ def test_new_lock_of_another_thread_does_not_cover_the_earlier_writes_of_a_forme
     holder.run_statements(CREATE_POOL).run_statements("new_lock = os.open(lock_path, os.O_RDWR)")
     holder.run_statements("pool.submit(fcntl.flock, new_lock, fcntl.LOCK_EX).result()")
     holder.run_statements("os.fsync(fd)", errno.ESTALE)
+
+
+@requires_root
+@mark_lost_update("the grant has no record")
+def test_former_holder_cannot_commit_if_the_data_directory_was_full(testbed, tmp_path):
+    call_in_process(subprocess.run, ["mount", "-t", "tmpfs", "-o", "size=4m,huge=never", "tmpfs", tmp_path], check=True)
+    testbed.exit_stack.callback(subprocess.run, ["umount", "--lazy", tmp_path], check=True)
+    testbed.use_private_mount({"mount.data_directory": tmp_path / "data"})
+    with expect_errno(errno.ENOSPC):
+        (tmp_path / "filler").write_bytes(bytes(4 * MIB))
+    holder = Job(testbed).run_statements("lock = os.open(path, os.O_RDONLY); fcntl.flock(lock, fcntl.LOCK_EX)")
+    testbed.cluster.kill(testbed.local.name)
+    (tmp_path / "filler").unlink()
+    testbed.cluster.restart(testbed.local.name)
+    update_under_lock(testbed.remote)
+    holder.run_statements(REWRITE, errno.ESTALE)
