@@ -16,5 +16,6 @@ found that a harmless bit flip there prevented the restore.
 
 **Test.** `test_restore_ignores_a_corrupt_recovery_record` and `test_restore_uses_the_only_recovery_record_despite_a_checksum_mismatch` in `tests/integration/maintenance/test_restore_safety.py`.
 
-**Still open.** A model that tested this showed that a single node also trusts a corrupt cluster ID while etcd is intact, and exits, as in 0.3.0
-(`test_single_node_starts_with_a_corrupt_cluster_id_in_its_recovery_record`, an expected failure). To use such a record only if etcd is empty is untried.
+**A corrupt cluster ID.** A model that tested this showed that a single node also trusted a corrupt cluster ID while etcd was intact, and exited with
+the advice to discard its data. Such a record now takes the ID from the node's `identity` file. Using it only if etcd is empty would have left the
+restore impossible. `test_single_node_starts_with_a_corrupt_cluster_id_in_its_recovery_record` covers an intact and a lost etcd.

@@ -26,30 +26,34 @@ bool have_common_member(const store::PlacementMap& first, const store::Placement
   });
 }
 
-// Accepts a checksum mismatch if the record lists one serving node, because no other node then has a copy.
-Result<metadata::RecoveryRecord> read_record(const std::filesystem::path& path) {
+// Accepts a checksum mismatch if the record lists one serving node, because no other node then has a copy. The
+// cluster ID is then taken from `identity`, since a corrupt one would make the node refuse its own etcd.
+Result<metadata::RecoveryRecord> read_record(const std::filesystem::path& path, std::string_view identity) {
   const std::string text = TRY(read_file(path));
   auto verified_record = metadata::decode_recovery_record(text, path.string());
   if (verified_record) return verified_record;
   metadata::RecoveryRecord record =
       TRY(metadata::decode_recovery_record(text, path.string(), /*verifies_checksum=*/false));
-  const store::PlacementMap map = TRY(store::PlacementMap::parse(record.placement_map));
+  store::PlacementMap map = TRY(store::PlacementMap::parse(record.placement_map));
   if (map.list_serving_nodes().size() != 1) return verified_record;
+  if (!identity.empty()) map.set_cluster_id(store::parse_cluster_id(identity));
+  record.placement_map = map.serialize();
   spdlog::warn("{}; it is the only copy, so it is used until etcd supplies another", verified_record.error().message);
   return record;
 }
 
 }  // namespace
 
-RecoveryAgent::RecoveryAgent(std::string node_name, const std::filesystem::path& data_directory, net::HttpClient& http,
-                             etcd::KeyValueStore& etcd, std::vector<std::string> endpoints)
+RecoveryAgent::RecoveryAgent(std::string node_name, const std::filesystem::path& data_directory,
+                             std::string_view identity, net::HttpClient& http, etcd::KeyValueStore& etcd,
+                             std::vector<std::string> endpoints)
     : node_name_(std::move(node_name)),
       offer_key_(keys::kRecoveryOffers + node_name_),
       path_(data_directory / "recovery.json"),
       etcd_(etcd),
       unbound_etcd_(http, {.endpoints = endpoints, .is_restorer = true}),
       member_discovery_(etcd::start_member_discovery(http, {&unbound_etcd_}, std::move(endpoints))) {
-  auto record = read_record(path_);
+  auto record = read_record(path_, identity);
   if (record) {
     record_ = *std::move(record);
   } else if (record.error().code != ErrorCode::kNotFound) {

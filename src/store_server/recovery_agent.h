@@ -12,9 +12,10 @@ namespace sparsefs::store_server {
 // Not thread-safe.
 class RecoveryAgent {
  public:
-  // `etcd` is the node's own client, which never sees a partial restore. `endpoints` are its endpoints.
-  RecoveryAgent(std::string node_name, const std::filesystem::path& data_directory, net::HttpClient& http,
-                etcd::KeyValueStore& etcd, std::vector<std::string> endpoints);
+  // `identity` is that of DataDirectory. `etcd` is the node's own client, which never sees a partial restore.
+  // `endpoints` are its endpoints.
+  RecoveryAgent(std::string node_name, const std::filesystem::path& data_directory, std::string_view identity,
+                net::HttpClient& http, etcd::KeyValueStore& etcd, std::vector<std::string> endpoints);
 
   // If the node has a record and etcd has lost the cluster, makes the offer and returns the record's map. The node must
   // then serve with that map, so that a restore can read the backup; so it must during an unfinished restore. If a

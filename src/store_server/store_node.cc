@@ -247,7 +247,7 @@ Status run_store_node(const StoreNodeOptions& options, const net::TlsOptions& tl
     member.address += std::to_string(server->get_port());
   }
   const CallContext context{make_deadline(kRegistrationTimeout), Priority::kCommit, stop_token};
-  RecoveryAgent recovery_agent(options.name, options.data_directory, http, etcd, options.meta_endpoints);
+  RecoveryAgent recovery_agent(options.name, options.data_directory, identity, http, etcd, options.meta_endpoints);
   const Result<Registration> registration =
       join_cluster(http, etcd, recovery_agent, member, options, directory, context);
   if (stop_token.stop_requested()) return {};

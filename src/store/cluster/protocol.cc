@@ -113,6 +113,8 @@ std::string format_node_identity(std::string_view cluster_id, std::string_view n
   return std::format("{}/{}", cluster_id, name);
 }
 
+std::string_view parse_cluster_id(std::string_view identity) { return identity.substr(0, identity.find('/')); }
+
 uint64_t get_integer_header(const net::HttpHeaders& headers, std::string_view name) {
   uint64_t value = 0;
   if (const auto header = headers.find(name); header != headers.end()) {

@@ -51,6 +51,8 @@ inline constexpr const char* kDownListHeader = "sparsefs-down-list";
 inline constexpr int kOverloadedStatus = 429;
 
 std::string format_node_identity(std::string_view cluster_id, std::string_view name);
+// `identity` is a result of format_node_identity().
+std::string_view parse_cluster_id(std::string_view identity);
 // Returns 0 if the header is absent or malformed.
 uint64_t get_integer_header(const net::HttpHeaders& headers, std::string_view name);
 // Returns the single part of a received body.

@@ -92,6 +92,7 @@ class PlacementMap {
 
   bool has_alternates() const { return has_alternates_; }
   const std::string& cluster_id() const { return cluster_id_; }
+  void set_cluster_id(std::string_view cluster_id) { cluster_id_ = cluster_id; }
   uint64_t version() const { return version_; }
   const std::vector<StoreMember>& members() const { return members_; }
 
