@@ -10,14 +10,21 @@
 
 **Cost.** One more step after `--new-cluster` on S3.
 
-**Left.** A copy of a single member's disk that is started with no recovery cannot be told from the original (`test_copied_disk_of_a_single_member_collects_no_later_commit`, an expected failure).
+**A copy that starts with no recovery** has the ID too, and a single member has no peer to tell it so. It deleted later commits and later backups.
+So each sweep and each change of the backup list increments a counter in etcd, and then stores it in `owners/ETCD_ID`. An etcd whose counter is
+below that object's neither collects nor touches the backups, and never increments, so the refusal lasts. `claim-bucket` gives it a new ID, which
+ends the original's ownership. That costs one GET, one PUT and three etcd requests each time. A failed increment only warns, since a full bucket
+must be swept.
 
-**Options, from reading; none was built.** A chunk's key has only its upload ID, an etcd revision. Once the copy has passed that revision, the
-original's chunk looks like the upload of a mount that crashed before its commit, which must be collected. Refusing to sweep beside an
-upload ID above etcd's revision works only until then, and one upload through a restored test cluster would stop the owner's collection.
-A token that each sweep renews in etcd and in `owner.json` would detect only a copy from before the last sweep. Dropping the ID at each start
-of a single member would stop its collection and backups after every reboot. A complete fix needs an ID of the etcd process in each chunk's
-key, which is a new format of the bucket.
+**Left on S3.** A copy from after the last sweep and the last backup still collects the commits since. To see them it needs a write to the bucket
+between each commit and its reply. Without one, compare a mount that uploads and commits on the original with one that uploads and crashes
+before a reboot of the member: the bucket and the disk that starts are the same, and the second upload must be collected. That write would add a
+PUT to the latency of each commit, and fail commits that etcd has accepted. It was not built.
 
-**Test.** `test_new_cluster_from_a_copied_disk_does_not_own_the_bucket` in
-`tests/integration/maintenance/test_blocked_collection.py`.
+**Left on store nodes.** They have no counter, and the same copy collects later commits and drops later backups from `recovery.json`. A model
+found that while it made this fix. In a prototype, a node refused to start if etcd's revision was below that of its record. The nodes did refuse
+(28 against 35), but a mount still started. After 40 `mkdir` calls etcd had passed the record, the nodes started, and `gc` deleted the 3.0 MiB
+of the later commit and backup. A lasting refusal needs a counter on each node, which is a change of their protocol.
+
+**Test.** `test_new_cluster_from_a_copied_disk_does_not_own_the_bucket`, `test_owner_counter_never_refuses_the_current_disk` and the `test_copied_disk_*` tests in
+`tests/integration/maintenance/test_blocked_collection.py`. Those for the two remainders are expected failures.

@@ -16,6 +16,8 @@ inline constexpr const char* kRetention = "sparsefs/retention";
 inline constexpr const char* kStorePlacement = "sparsefs/store/placement";
 // Outside kAll, so that a backup does not copy it.
 inline constexpr const char* kEtcdId = "sparsefs-etcd-id";
+// Outside kAll, so that a restore does not lower it. Decimal; see store/s3/s3_owner_counter.h.
+inline constexpr const char* kS3OwnerCounter = "sparsefs-s3-owner-counter";
 inline constexpr const char* kS3ClusterId = "sparsefs/store/s3/cluster_id";
 inline constexpr const char* kS3Binding = "sparsefs/store/s3/binding";
 inline constexpr const char* kS3Location = "sparsefs/store/s3/location";

@@ -1,11 +1,14 @@
 #include "store/s3/s3_binding.h"
 
+#include <spdlog/spdlog.h>
+
 #include <nlohmann/json.hpp>
 
 #include "etcd/restore_generation.h"
 #include "metadata/keys.h"
 #include "net/retry.h"
 #include "store/s3/s3_object.h"
+#include "store/s3/s3_owner_counter.h"
 
 namespace sparsefs::store {
 namespace {
@@ -13,6 +16,7 @@ namespace {
 constexpr const char* kMarkerObjectKey = "cluster.json";
 constexpr const char* kOwnerObjectKey = "owner.json";
 constexpr uint64_t kMaxMarkerSize = 4 * kKiB;
+constexpr Duration kCounterIncrementTimeout = std::chrono::seconds(5);
 
 // Returns the value that `key` has afterwards.
 Result<std::string> put_if_absent(etcd::KeyValueStore& etcd, const std::string& key, const std::string& value,
@@ -55,14 +59,18 @@ Status create_marker(S3Bucket& bucket, const char* key, const nlohmann::json& ma
   return has_error_code(status, ErrorCode::kExists) ? Status() : status;
 }
 
-Result<nlohmann::json> make_owner_claim(etcd::KeyValueStore& etcd, const CallContext& context) {
-  const std::string etcd_id = TRY(put_if_absent(etcd, metadata::keys::kEtcdId, generate_random_id(), context));
+Result<std::string> get_etcd_id(etcd::KeyValueStore& etcd, const CallContext& context) {
+  return put_if_absent(etcd, metadata::keys::kEtcdId, generate_random_id(), context);
+}
+
+nlohmann::json make_owner_claim(const std::string& etcd_id) {
   return nlohmann::json{{"version", kS3FormatVersion}, {"etcd_id", etcd_id}};
 }
 
 // Every copy of the metadata comes from a restore, so only an etcd cluster that had none takes a prefix with no owner.
-Status check_owner(S3Bucket& bucket, etcd::KeyValueStore& etcd, const CallContext& context) {
-  const nlohmann::json claim = TRY(make_owner_claim(etcd, context));
+Status check_owner(S3Bucket& bucket, etcd::KeyValueStore& etcd, const std::string& etcd_id,
+                   const CallContext& context) {
+  const nlohmann::json claim = make_owner_claim(etcd_id);
   std::optional<std::string> owner = TRY(read_marker(bucket, context, kOwnerObjectKey));
   if (!owner && TRY(etcd::read_restore_generation(etcd, context)).sequence_offset == 0) {
     TRY(create_marker(bucket, kOwnerObjectKey, claim, context));
@@ -113,7 +121,7 @@ Result<std::string> bind_s3_prefix(S3Bucket& bucket, const std::string& location
   }
   std::string binding = TRY(put_if_absent(etcd, metadata::keys::kS3Binding, *marker, context));
   if (binding != *marker) return make_other_prefix_error(location, binding);
-  TRY(check_owner(bucket, etcd, context));
+  TRY(check_owner(bucket, etcd, TRY(get_etcd_id(etcd, context)), context));
   return binding;
 }
 
@@ -123,7 +131,14 @@ Status check_s3_binding(S3Bucket& bucket, etcd::KeyValueStore& etcd, const std::
     return make_error(ErrorCode::kConflict, "etcd no longer holds the S3 marker {}: the metadata was replaced", marker);
   }
   if (TRY(read_marker(bucket, context)) != marker) return make_other_prefix_error("the bucket", marker);
-  return check_owner(bucket, etcd, context);
+  const std::string etcd_id = TRY(get_etcd_id(etcd, context));
+  TRY(check_owner(bucket, etcd, etcd_id, context));
+  TRY(check_owner_counter(bucket, etcd, etcd_id, context));
+  // A failure is tolerated, because only a sweep can free a full bucket.
+  const Status status = increment_owner_counter(bucket, etcd, etcd_id, context.with_timeout(kCounterIncrementTimeout));
+  if (!status && !context.stop_token.stop_requested())
+    spdlog::warn("cannot increment the owner counter of s3.prefix: {}", status.error().message);
+  return {};
 }
 
 Result<std::string> read_prefix_marker(S3Bucket& bucket, const std::string& location, const CallContext& context) {
@@ -137,7 +152,14 @@ Status claim_s3_prefix(S3Bucket& bucket, const std::string& location, etcd::KeyV
   const std::optional<std::string> binding = TRY(read_s3_binding(etcd, context));
   if (!binding) return make_error(ErrorCode::kConflict, "etcd is bound to no bucket: restore its metadata first");
   if (TRY(read_marker(bucket, context)) != binding) return make_other_prefix_error(location, *binding);
-  const Buffer claim = Buffer::copy_from(as_byte_span(TRY(make_owner_claim(etcd, context)).dump()));
+  // An outdated copy takes a new ID, so that the original no longer owns the prefix.
+  const Status is_current = check_owner_counter(bucket, etcd, TRY(get_etcd_id(etcd, context)), context);
+  if (has_error_code(is_current, ErrorCode::kConflict)) {
+    TRY(etcd.execute({.on_success = {etcd::Delete{metadata::keys::kEtcdId}}}, context));
+  } else {
+    TRY(is_current);
+  }
+  const Buffer claim = Buffer::copy_from(as_byte_span(make_owner_claim(TRY(get_etcd_id(etcd, context))).dump()));
   return net::retry_while_unavailable(
       context, [&] { return bucket.put_object(kOwnerObjectKey, claim, /*only_if_absent=*/false, context); });
 }

@@ -118,6 +118,7 @@ def test_request_without_a_reply_ends_at_the_deadline_or_a_stop_request(start_s3
 def test_sweep_pages_through_shards_and_keeps_other_objects(start_s3_cluster, minio, prefix, proxy):
     cluster = start_s3_cluster()
     contents = publish_file(cluster.mounts[0] / "file", 9 * MIB)
+    collect_garbage(cluster)  # Creates the owner counter.
     for name in ("notes.txt", "chunks/00/notes.txt", f"chunks/00/{'0' * 62}-01", f"chunks/00/{'0' * 62}-{2**63}"):
         minio.send_request("PUT", f"{prefix}/{name}", b"x")
     put_garbage(minio, f"{prefix}/chunks/nested", ["0" * 64])

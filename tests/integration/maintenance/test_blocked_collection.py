@@ -1,8 +1,11 @@
 """Collection beside a lost tree or from a copy of etcd, and `status` beside an unfinished sweep."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
-from support.backups import take_backup
+from harness.s3_proxy import format_error_document
+from support.backups import list_backups, take_backup
 from support.cold_files import MIB, publish_file
 from support.etcd_members import copy_disk, replace_disk, request_recovery, run_status
 from support.maintenance_support import assert_committed, collect_garbage, replace_disks
@@ -76,18 +79,93 @@ def test_new_cluster_from_a_copied_disk_does_not_own_the_bucket(start_s3_cluster
     assert collect_garbage(cluster)["deleted_bytes"] > 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy has the ID of the bucket's owner")
-def test_copied_disk_of_a_single_member_collects_no_later_commit(start_s3_cluster, minio, prefix, tmp_path):
-    cluster = start_s3_cluster(mounts=1)
-    old_disk = copy_disk(cluster, "meta-0", tmp_path / "etcd")
-    publish_file(cluster.mounts[0] / "model", MIB)
-    objects = minio.list_objects(f"{prefix}/chunks/")
+def start_from_disk(cluster, disk):
     cluster.kill("mount-0")
     cluster.kill("meta-0")
-    replace_disk(cluster, "meta-0", old_disk)
+    replace_disk(cluster, "meta-0", disk)
     cluster.restart("meta-0")
     cluster.restart("mount-0", is_cold=True)  # Releases the pins.
     for index in range(20):  # The sweep's cutoff passes the upload IDs that the original has issued.
         (cluster.mounts[0] / f"directory-{index}").mkdir()
-    cluster.run_with_config("gc", check=False)
+
+
+@pytest.mark.parametrize(
+    "last_command",
+    [
+        "gc",
+        "metadata backup",
+        pytest.param(
+            None,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a commit leaves the owner counter unchanged"
+            ),
+        ),
+    ],
+)
+def test_copied_disk_of_a_single_member_collects_no_later_commit(
+    start_s3_cluster, minio, prefix, tmp_path, last_command
+):
+    cluster = start_s3_cluster(mounts=1)
+    old_disk = copy_disk(cluster, "meta-0", tmp_path / "etcd")
+    publish_file(cluster.mounts[0] / "model", MIB)
+    if last_command:
+        cluster.run_with_config(*last_command.split())
+    objects = minio.list_objects(f"{prefix}/chunks/")
+    start_from_disk(cluster, old_disk)
+    for _ in range(5):  # A refused attempt must not raise the counter.
+        cluster.run_with_config("gc", check=False)
     assert minio.list_objects(f"{prefix}/chunks/") == objects
+
+
+def test_copied_disk_keeps_a_later_backup_for_a_restore(start_s3_cluster, tmp_path):
+    cluster = start_s3_cluster(mounts=1)
+    old_disk = copy_disk(cluster, "meta-0", tmp_path / "etcd")
+    contents = publish_file(cluster.mounts[0] / "model", MIB)
+    backup_id = take_backup(cluster)
+    start_from_disk(cluster, old_disk)
+    for command in (["gc"], ["metadata", "backup"]):
+        assert "outdated copy of its disk" in cluster.run_with_config(*command, check=False).stderr
+    assert [backup["id"] for backup in list_backups(cluster, "--from-store")] == [backup_id]
+    cluster.run_with_config("metadata", "restore", "--from-store", "--overwrite")
+    cluster.run_with_config("metadata", "claim-bucket")
+    collect_garbage(cluster)
+    assert_committed(cluster, "model", contents)
+
+
+def test_copied_disk_that_claims_the_bucket_ends_the_ownership_of_the_original(start_s3_cluster, tmp_path):
+    cluster = start_s3_cluster(mounts=1)
+    old_disk = copy_disk(cluster, "meta-0", tmp_path / "old")
+    collect_garbage(cluster)
+    current_disk = copy_disk(cluster, "meta-0", tmp_path / "current")
+    start_from_disk(cluster, old_disk)
+    cluster.run_with_config("metadata", "claim-bucket")
+    start_from_disk(cluster, current_disk)
+    assert "another etcd cluster owns" in cluster.run_with_config("gc", check=False).stderr
+
+
+def test_owner_counter_never_refuses_the_current_disk(start_s3_cluster, proxy):
+    cluster = start_s3_cluster(mounts=1)
+    publish_file(cluster.mounts[0] / "model", MIB)
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(collect_garbage, [cluster] * 20))
+    backup_id = take_backup(cluster)
+    collect_garbage(cluster)
+    cluster.run_with_config("metadata", "restore", "--from-store", "--id", backup_id, "--overwrite")
+    cluster.kill("meta-0")
+    cluster.restart("meta-0")
+    collect_garbage(cluster)
+    proxy.intercept = lambda request: (403, format_error_document("AccessDenied")) if request.method == "PUT" else None
+    assert "cannot increment" in cluster.run_with_config("gc").stderr
+    proxy.intercept = lambda request: None
+    assert "cannot increment" not in cluster.run_with_config("gc").stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="store nodes keep no owner counter")
+def test_copied_disk_of_a_single_member_collects_no_later_backup_on_store_nodes(start_cluster, tmp_path):
+    cluster = start_cluster(meta=1, mounts=1, maintenance=0, backend="nodes")
+    old_disk = copy_disk(cluster, "meta-0", tmp_path / "etcd")
+    publish_file(cluster.mounts[0] / "model", MIB)
+    take_backup(cluster)
+    start_from_disk(cluster, old_disk)
+    result = cluster.run_with_config("gc", check=False)
+    assert result.returncode != 0 or "Deleted 0 stored objects" in result.stdout
