@@ -18,13 +18,13 @@ keys: every reader would need a second lookup.
 **After the loss of etcd** the records are gone too. No collector can sign a new deletion then, so the restore of a backup that the bucket does
 not list waits for the whole 20 minutes. It records its [prefix](moved-prefix-still-accepts-commits.md) first; a model that tested the fix found the other order.
 
-**Left.** A collector of release 0.3.0 writes no records. A restore that cannot read the bucket's list does not wait. A first version did, which delayed the
-documented restore of a retained backup without the store by 20 minutes.
+**A restore that cannot read the bucket's list** cannot tell a retained backup from another. A first version waited for both, which delayed the
+documented restore of a retained backup without the store by 20 minutes. A second waited for neither, so `fsck` could pass before the deletion
+arrived. Now the restore records the backup's ID and returns. `fsck`, which needs the bucket anyway, waits unless the bucket lists that backup.
 
-**Why those stay.** Without the list, a retained backup and an unretained one look the same, so the restore must wait for both or for neither.
-That also holds for a wait only when the bucket answers and the prefix has no marker: it would delay the correct restore in
-`test_restore_with_a_wrong_prefix_keeps_the_backups`. The loss itself has no fix in the restore: the delayed request deletes garbage, S3 may
-apply it before the restore starts, and sparsefs cannot withdraw a signature.
+**Left.** A collector of release 0.3.0 writes no records. And the deletion still takes the data. No fix exists for that: the request deletes what
+was garbage when it was signed, S3 may apply it before the restore starts, and the restore then has nothing to copy or protect. Only keeping
+the data of every deleted backup would prevent it.
 
 **Cost.** One etcd read and two writes for each 1,000 listed objects with garbage. Such a restore returns up to 20 minutes
 after a failed deletion, and always that late after the loss of etcd; the mounts work meanwhile.
@@ -32,5 +32,6 @@ after a failed deletion, and always that late after the loss of etcd; the mounts
 **Test.** `test_sweep_of_a_bucket_ends_at_a_restore` and `test_restore_waits_for_a_delayed_deletion_of_its_data` in
 `tests/integration/maintenance/test_restore_safety.py`. The second replaces an expected failure that required a request which was
 already signed and sent to have no effect.
-`test_restore_waits_for_a_deletion_that_is_delayed_past_the_loss_of_etcd` is an expected failure with a mistyped prefix. Both accept the loss of
+`test_restore_waits_for_a_deletion_that_is_delayed_past_the_loss_of_etcd` covers a lost etcd, and
+`test_fsck_waits_for_a_delayed_deletion_after_a_restore_without_the_bucket` a mistyped prefix too. These accept the loss of
 that data; `test_deletion_that_is_delayed_past_the_loss_of_etcd_deletes_nothing`, an expected failure, does not.

@@ -184,9 +184,10 @@ class RestoreBackupCommand : public Command {
     const CallContext context{make_deadline(kRestoreTimeout), Priority::kMaintenance, stop_token};
     metadata::BackupContents backup = TRY(read_contents(connection));
     const bool was_retained = backup.root_key.has_value();
+    const std::optional<bool> is_listed = backup.is_listed;
     if (config.store.s3 && !TRY(connection.cluster.etcd->get(metadata::keys::kS3Binding, context)) &&
-        backup.is_unlisted)
-      TRY(store::record_unknown_deletions(*connection.cluster.etcd, context));
+        !is_listed.value_or(false))
+      TRY(store::record_unknown_deletions(*connection.cluster.etcd, backup.sequence, context));
     const auto summary =
         metadata::restore_contents(*connection.cluster.http, config.etcd, std::move(backup), overwrite_, context);
     if (has_error_code(summary, ErrorCode::kExists)) {
@@ -198,7 +199,11 @@ class RestoreBackupCommand : public Command {
       std::ignore = store::open_chunk_store(config.store, *connection.cluster.http, *connection.cluster.etcd,
                                             connection.contexts.make_context().with_timeout(config.connect_timeout));
     }
-    if (summary && !was_retained) TRY(store::wait_for_pending_deletions(*connection.cluster.etcd, connection.contexts));
+    if (summary && !was_retained) {
+      // Without the bucket's list, `fsck` waits for the unknown deletions instead.
+      const auto is_selected = [&](std::optional<etcd::Sequence> id) { return !id || !is_listed.value_or(true); };
+      TRY(store::wait_for_pending_deletions(*connection.cluster.etcd, is_selected, connection.contexts));
+    }
     std::cout << std::format("Restored {} keys, as of sequence {}. Check the files with `sparsefs fsck`.\n",
                              TRY(summary).key_count, summary->sequence);
     if (!summary->newer_backup_ids.empty()) {

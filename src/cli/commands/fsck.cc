@@ -6,8 +6,10 @@
 #include "cli/output.h"
 #include "fuse/control_client.h"
 #include "maintenance/audit/fsck_scope.h"
+#include "maintenance/backup/backup_catalog.h"
 #include "metadata/filesystem_binding.h"
 #include "store/cluster/placement_query.h"
+#include "store/s3/s3_deletion.h"
 
 namespace sparsefs::cli {
 namespace {
@@ -55,12 +57,27 @@ std::string describe_report(const maintenance::FsckReport& report) {
   return format_table(rows) + summary;
 }
 
+// A deletion that a lost etcd cluster has signed can still remove data of a restored backup that nothing retained.
+Status wait_for_unknown_deletions(const config::Config& config, const Connection& connection,
+                                  const ContextFactory& contexts) {
+  const auto is_unlisted = [&](std::optional<etcd::Sequence> backup_id) -> Result<bool> {
+    if (!backup_id) return false;
+    const CallContext context = contexts.make_context();
+    const auto catalog =
+        TRY(maintenance::open_backup_catalog(config.store, *connection.http, *connection.etcd, context));
+    const std::vector<metadata::ImageRoot> backups = TRY(catalog->read_backups(context));
+    return !std::ranges::contains(backups, *backup_id, &metadata::ImageRoot::sequence);
+  };
+  return store::wait_for_pending_deletions(*connection.etcd, is_unlisted, contexts);
+}
+
 // Without a terminal, progress is a line every 10 s if `logs_progress`.
 Result<maintenance::FsckReport> run_check(const config::Config& config, const maintenance::FsckScope& scope,
                                           bool logs_progress, const std::stop_token& stop_token) {
   const Connection connection = TRY(connect_to_cluster(config, stop_token));
   const ContextFactory contexts{config.maintenance.io_timeout, Priority::kMaintenance, stop_token};
   TRY(metadata::check_filesystem_not_replaced(*connection.etcd, contexts.make_context()));
+  if (config.store.s3) TRY(wait_for_unknown_deletions(config, connection, contexts));
   ProgressLine line;
   line.update("Reading the extent trees");
   Deadline next_log_time = logs_progress && !line.is_terminal() ? make_deadline(kProgressLogInterval) : Deadline::max();

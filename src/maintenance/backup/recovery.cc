@@ -52,7 +52,7 @@ Status add_store_state(const RecoverySource& source, metadata::BackupContents& b
     backup.keys.push_back(metadata::make_image_root_put(root));
     backup.store_sequence = std::max(backup.store_sequence, root.sequence);
   }
-  backup.is_unlisted = !std::ranges::contains(source.backups, backup.sequence, &metadata::ImageRoot::sequence);
+  backup.is_listed = std::ranges::contains(source.backups, backup.sequence, &metadata::ImageRoot::sequence);
   backup.has_backup_list = source.is_complete && !is_outdated;
   return {};
 }

@@ -20,7 +20,7 @@ struct BackupContents {
   std::optional<etcd::Sequence> start_sequence;  // The target cluster's sequence before `keys` were read.
   bool has_backup_list = false;                  // `keys` includes the chunk store's whole list of backups.
   etcd::Sequence store_sequence = 0;             // The highest that the chunk store has recorded.
-  bool is_unlisted = false;                      // The chunk store's list was read, and lacks this backup.
+  std::optional<bool> is_listed;                 // Whether the chunk store's list has this backup, if it was read.
 };
 
 using BackupKeyVisitor = std::function<Status(const etcd::Put&)>;

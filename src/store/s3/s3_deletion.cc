@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/word_reader.h"
 #include "metadata/keys.h"
 
 namespace sparsefs::store {
@@ -33,17 +34,21 @@ Status delete_unless_restored(S3Bucket& bucket, etcd::KeyValueStore& etcd, etcd:
   return status;
 }
 
-Status record_unknown_deletions(etcd::KeyValueStore& etcd, const CallContext& context) {
-  TRY(etcd.execute({.on_success = {etcd::Put{format_record_prefix(get_wall_time() + kRecordLifetime)}}}, context));
+Status record_unknown_deletions(etcd::KeyValueStore& etcd, etcd::Sequence backup_id, const CallContext& context) {
+  const std::string key = format_record_prefix(get_wall_time() + kRecordLifetime);
+  TRY(etcd.execute({.on_success = {etcd::Put{key, std::to_string(backup_id)}}}, context));
   return {};
 }
 
-Status wait_for_pending_deletions(etcd::KeyValueStore& etcd, const ContextFactory& contexts) {
+Status wait_for_pending_deletions(etcd::KeyValueStore& etcd, const DeletionFilter& is_selected,
+                                  const ContextFactory& contexts) {
   const Deadline deadline = make_deadline(kRecordLifetime);
   std::vector<std::string> record_keys;
-  const auto add_record = [&](const etcd::KeyValue& record) {
-    record_keys.push_back(record.key);
-    return Status();
+  const auto add_record = [&](const etcd::KeyValue& record) -> Status {
+    const bool has_expired = record.key <= format_record_prefix(get_wall_time());
+    if (!has_expired && TRY(is_selected(parse_integer<etcd::Sequence>(record.value))))
+      record_keys.push_back(record.key);
+    return {};
   };
   TRY(etcd.scan(metadata::keys::kS3Deletions, 0, add_record, contexts.make_context()));
   bool has_logged = false;
@@ -54,7 +59,7 @@ Status wait_for_pending_deletions(etcd::KeyValueStore& etcd, const ContextFactor
         spdlog::warn(
             "the keys are restored, but S3 has not confirmed a deletion of an earlier sweep, or the records of those "
             "were lost with etcd. One may still "
-            "remove data of this backup; waiting for up to {}",
+            "remove data of the restored backup; waiting for up to {}",
             format_duration(kRecordLifetime));
       }
       if (!sleep_unless_stopped(kPollInterval, contexts.get_stop_token())) {

@@ -13,11 +13,16 @@ namespace sparsefs::store {
 Status delete_unless_restored(S3Bucket& bucket, etcd::KeyValueStore& etcd, etcd::Sequence sequence,
                               std::vector<std::string>& keys, const CallContext& context);
 
-// For an etcd that replaces a lost one: stands for the records that were lost with it.
-Status record_unknown_deletions(etcd::KeyValueStore& etcd, const CallContext& context);
+// For an etcd that replaces a lost one: stands for the records that were lost with it. `backup_id` is the
+// backup that is being restored.
+Status record_unknown_deletions(etcd::KeyValueStore& etcd, etcd::Sequence backup_id, const CallContext& context);
 
-// Call it after a metadata restore. Returns once each deletion from before has succeeded, or its signature has expired,
+// Receives the `backup_id` of record_unknown_deletions(), or nullopt for the record of a sweep.
+using DeletionFilter = std::function<Result<bool>(std::optional<etcd::Sequence> backup_id)>;
+
+// Call it after a metadata restore. Returns once each selected deletion has succeeded, or its signature has expired,
 // which takes at most 20 minutes.
-Status wait_for_pending_deletions(etcd::KeyValueStore& etcd, const ContextFactory& contexts);
+Status wait_for_pending_deletions(etcd::KeyValueStore& etcd, const DeletionFilter& is_selected,
+                                  const ContextFactory& contexts);
 
 }  // namespace sparsefs::store

@@ -552,23 +552,10 @@ def test_deletion_that_is_delayed_past_the_loss_of_etcd_deletes_nothing(start_s3
     assert (restore.returncode, run_fsck(cluster)) == (0, [])
 
 
-@pytest.mark.parametrize(
-    "suffix",
-    [
-        "",
-        pytest.param(
-            "-mistyped",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the backup counts as retained"),
-        ),
-    ],
-)
-def test_restore_waits_for_a_deletion_that_is_delayed_past_the_loss_of_etcd(
-    start_s3_cluster, proxy, tmp_path, prefix, suffix
-):
+def test_restore_waits_for_a_deletion_that_is_delayed_past_the_loss_of_etcd(start_s3_cluster, proxy, tmp_path):
     cluster = start_s3_cluster(mounts=1)
     deletion = delay_deletion_past_the_loss_of_etcd(cluster, proxy, tmp_path)
     arguments = ["metadata", "restore", "--config", cluster.config_path, tmp_path / "backup"]
-    arguments.append(f"--set=s3.prefix={prefix}{suffix}")
     with subprocess.Popen([cluster.binary, *arguments], stderr=subprocess.PIPE, text=True) as restore:
         try:
             assert any("has not confirmed a deletion" in line for line in restore.stderr)
@@ -579,6 +566,35 @@ def test_restore_waits_for_a_deletion_that_is_delayed_past_the_loss_of_etcd(
         finally:
             restore.kill()
     assert [damage["state"] for damage in run_fsck(cluster)] == ["unreadable"]
+
+
+def test_fsck_waits_for_a_delayed_deletion_after_a_restore_without_the_bucket(
+    start_s3_cluster, proxy, tmp_path, prefix
+):
+    cluster = start_s3_cluster(mounts=1)
+    deletion = delay_deletion_past_the_loss_of_etcd(cluster, proxy, tmp_path)
+    restore_metadata(cluster, tmp_path / "backup", f"--set=s3.prefix={prefix}-mistyped")
+    command = [cluster.binary, "fsck", "--json", "--config", cluster.config_path]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as fsck:
+        try:
+            assert any("has not confirmed a deletion" in line for line in fsck.stderr)
+            proxy.forward_request(deletion)
+            assert fsck.poll() is None
+            expire_deletion_records(cluster)
+            report = json.loads(fsck.communicate(timeout=60)[0])
+        finally:
+            fsck.kill()
+    assert [damage["state"] for damage in report["damaged"]] == ["unreadable"]
+
+
+def test_retained_backup_that_was_restored_without_the_bucket_delays_nothing(start_s3_cluster, tmp_path, prefix):
+    cluster = start_s3_cluster(mounts=1)
+    publish_file(cluster.mounts[0] / "model", MIB)
+    take_backup(cluster, tmp_path / "backup")
+    lose_etcd_disks(cluster)
+    restore_metadata(cluster, tmp_path / "backup", f"--set=s3.prefix={prefix}-mistyped")
+    assert "has not confirmed" not in cluster.run_with_config("fsck").stderr
+    assert "has not confirmed" not in restore_metadata(cluster, tmp_path / "backup", "--overwrite").stderr
 
 
 def test_commit_during_the_check_of_a_copy_cancels_the_move(start_s3_cluster, minio, prefix, proxy):
@@ -632,8 +648,8 @@ def test_upload_that_spans_a_move_commits_nothing_unreadable(start_s3_cluster, m
     assert cluster.run_with_config("fsck", f"--set=s3.prefix={prefix}-moved", check=False).returncode == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a single node uses its record before it asks etcd")
-def test_single_node_starts_with_a_corrupt_cluster_id_in_its_recovery_record(start_cluster):
+@pytest.mark.parametrize("is_etcd_lost", [False, True])
+def test_single_node_starts_with_a_corrupt_cluster_id_in_its_recovery_record(start_cluster, is_etcd_lost):
     cluster = start_cluster(stores=1, mounts=1, meta=1, backend="nodes")
     contents = publish_file(cluster.mounts[0] / "model", MIB)
     backup_id = take_backup(cluster)
@@ -643,5 +659,10 @@ def test_single_node_starts_with_a_corrupt_cluster_id_in_its_recovery_record(sta
     cluster_id = re.search(r'cluster_id\\":\\"(\w+)', text)[1]
     corrupt_id = ("1" if cluster_id[0] == "0" else "0") + cluster_id[1:]
     (get_data_directory(cluster, "store-0") / "recovery.json").write_text(text.replace(cluster_id, corrupt_id))
+    if is_etcd_lost:
+        lose_etcd_disks(cluster)
     assert cluster.run_cluster_command("restart", "store-0", check=False).returncode == 0
+    if is_etcd_lost:
+        restore_metadata(cluster, "--from-store")
+    wait_until(lambda: cluster_id in read_recovery_record(cluster, "store-0"), "the rewrite of the record")
     assert_committed(cluster, "model", contents)
