@@ -11,8 +11,10 @@
 if there is no socket at all for a second. It restarts the other roles before it waits: a model that tested the first version found that
 `cluster restart meta-0 mount-0` waited for a mount that waited for etcd.
 
-**Not chosen.** A lock between restarts: a killed command releases it while its new process is still starting.
+**Two successors.** Overlapping commands could still start two new processes. One missed the exiting process, tried a cold start, and failed with
+`Address already in use`; the mount was unharmed. A lock for each mount now orders the handovers. It does not replace the wait, since a killed
+command releases it while its new process is still starting.
 
 **Cost.** A mount that hangs in its start after a crash needs `--cold`.
 
-**Test.** `test_restart_waits_for_a_live_mount_that_does_not_listen_yet` and `test_restart_starts_etcd_before_it_waits_for_a_mount` in `tests/integration/faults/test_reload.py`.
+**Test.** `test_restart_waits_for_a_live_mount_that_does_not_listen_yet`, `test_overlapping_restarts_hand_the_mount_over_in_turn` and `test_restart_starts_etcd_before_it_waits_for_a_mount` in `tests/integration/faults/test_reload.py`.

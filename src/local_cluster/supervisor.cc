@@ -1,5 +1,6 @@
 #include "local_cluster/supervisor.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
@@ -112,6 +113,23 @@ Result<std::optional<ClusterProcess>> wait_for_handover_socket(const std::filesy
       return make_error(ErrorCode::kUnavailable,
                         "{} accepts no handover after --timeout; `sparsefs cluster restart --cold` unmounts it", name);
     }
+  }
+}
+
+// Of two concurrent successors, one can miss the exiting process, try a cold start, and find its ports in use.
+Result<File> lock_handover(const std::filesystem::path& directory, const std::string& name,
+                           const CallContext& context) {
+  File lock = TRY(File::open(directory / (name + ".handover.lock"), O_RDWR | O_CREAT));
+  for (size_t poll_count = 0;; ++poll_count) {
+    if (const Status status = lock.lock(Deadline()); !has_error_code(status, ErrorCode::kUnavailable)) {
+      TRY(status);
+      return lock;
+    }
+    if (poll_count == 0) spdlog::info("waiting for another restart of {}", name);
+    if (!sleep_unless_stopped(Duration(20), context.stop_token))
+      return make_error(ErrorCode::kCancelled, "interrupted");
+    if (context.is_expired())
+      return make_error(ErrorCode::kUnavailable, "another restart of {} is still running after --timeout", name);
   }
 }
 
@@ -240,7 +258,9 @@ Status restart_nodes(const std::filesystem::path& directory, const std::vector<s
   TRY(start_nodes(directory, cold_mount_names, make_context(), started_names));
   for (const auto& [name, node] : live_mounts) {
     if (stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "interrupted");
-    TRY(hand_over_mount(directory, node));
+    const File lock = TRY(lock_handover(directory, name, make_context()));
+    // Another restart may have replaced the process.
+    TRY(hand_over_mount(directory, TRY(wait_for_handover_socket(directory, name, make_context())).value_or(node)));
   }
   return {};
 }

@@ -6,6 +6,7 @@ import pty
 import signal
 import socket
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -92,6 +93,16 @@ def test_restart_waits_for_a_live_mount_that_does_not_listen_yet(start_cluster, 
             os.rename("listening.socket", "handover.socket")
         assert os.pread(file.fileno(), 8, 0) == b"unsynced"
     assert (is_waiting, restart.returncode) == (True, 0)
+
+
+def test_overlapping_restarts_hand_the_mount_over_in_turn(start_cluster):
+    cluster = start_cluster(meta=1, stores=1, mounts=1, maintenance=0)
+    with (cluster.mounts[0] / "file").open("w+b", buffering=0) as file:
+        file.write(b"unsynced")
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(cluster.restart, ["mount-0"] * 20))
+        assert os.pread(file.fileno(), 8, 0) == b"unsynced"
+    assert cluster.read_node_log("mount-0").count("took over the mount") == 20
 
 
 def test_restart_starts_etcd_before_it_waits_for_a_mount(start_cluster):
