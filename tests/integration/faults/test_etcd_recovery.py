@@ -147,6 +147,12 @@ def test_mount_of_a_lost_filesystem_creates_no_empty_one(start_members):
     assert os.listdir(cluster.mounts[0]) == []
 
 
+def test_cluster_up_passes_the_expected_store_node_count_to_the_mount(start_cluster):
+    config = {"mount.expected_store_node_count": 2, "meta.connect_timeout": "15s"}
+    with pytest.raises(RuntimeError, match="only 1 of 2 store nodes"):
+        start_cluster(meta=1, stores=1, mounts=1, maintenance=0, backend="nodes", config=config)
+
+
 @pytest.mark.parametrize(
     "config",
     [
