@@ -10,7 +10,8 @@
 
 **Kept, because every faster close loses a save.** A close still waits for `mount.io_timeout`. Suppose that it gave up after a shorter time T.
 A denial that ends between T and the timeout, as during a change of the bucket's policy, has given the same replies up to T as one that never
-ends. So that close fails too, where today it succeeds. The two cases of the test below are such a pair, with T at 8 s.
+ends. So that close fails too, where today it succeeds. The two cases of the test below are such a pair, with T at 8 s. A prototype
+gave a close the 5 s of `fsync`. The lasting case then passed, and in the brief one `cp` failed, where it succeeds today.
 
 | Way around it | Why it fails |
 |---|---|

@@ -26,8 +26,21 @@ must reach could differ, and the chunk store is the only one. Requiring a majori
 not refuse a second recovery either: that is also what follows the loss of the first survivor, which the store cannot tell from a cut.
 
 **That covers only a total cut.** If both sides reach the store, its nodes could accept puts only from the newest recovery that they have seen.
-The older cluster's saves of data would then fail; its earlier commits, and its changes of names, would still be lost. A model that reviewed
-the argument proposed this, and it has not been tried.
+A model that reviewed the argument proposed this. In a prototype, each put carried the sequence offset of its recovery, and a node refused one
+below the highest that it had seen. A was recovered, then B, each with one mount:
+
+| Call on A | Today | With the fence | In B's filesystem |
+|---|---|---|---|
+| A save before B's recovery | Succeeds | Succeeds | No |
+| A save after that, before B's first put | Succeeds | Succeeds | No |
+| A save after B's first put | Succeeds | `EIO` | No |
+| `rename` and `mkdir` after it | Succeed | Succeed | No |
+
+So both clusters still have confirmed commits that the other lacks. The fence also picks the wrong one: B is the mistake, yet its first put stops
+the cluster that has served since the outage, and that one stays fenced if the operator gives B up. It was not kept.
+
+No fence can close the first row. Those saves are confirmed before B starts, in a run that is the same so far as one in which B never does. And B
+must start if A is lost after them.
 
 An expiry of the request would cover only a machine that boots much later, and would drop a request whose start is merely delayed.
 

@@ -21,5 +21,11 @@ after each step of a rolling restart, and a bit can still flip behind the read. 
 manual erases a working store disk on the word of `status`. A drain reads back each fragment before it deletes the old copy.
 Asking for a recent complete scrub only bounds the age of the damage, and would fail `status` for a new cluster's first week.
 
+Measured on six nodes, for 128 MiB and 1 GiB of files: the nodes read 28 and 56 KiB for `status`, and 321 and 2,574 MiB for `fsck`, which is the
+check that finds the bit.
+
+The procedures for etcd emptied disks on the word of a term and an index, before anything had read the survivor. They now move those directories
+away, and delete them after `fsck`.
+
 **Test.** `test_status_finds_bit_rot` in `tests/integration/faults/test_store_disks.py` is expected to fail. The tests beside it cover
 the documented procedure, and the two `FragmentDiskTest.Scrub*` tests the scrub.

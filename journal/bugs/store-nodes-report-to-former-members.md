@@ -12,3 +12,4 @@ found no report until the store nodes were restarted.
 **Cost.** A second list of etcd's members every 5 s from each store node.
 
 **Test.** `test_running_store_node_offers_its_backups_to_the_members_that_were_added` in `tests/integration/faults/test_etcd_membership.py`.
+On a build without the fix it times out while it waits for the second client. With a pause of 30 s instead, the restore finds no report.
