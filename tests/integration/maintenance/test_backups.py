@@ -374,6 +374,7 @@ def test_repeated_fsync_fails_after_a_restore_that_the_mount_could_not_observe(s
     cluster = start_cluster(meta=1, stores=1, mounts=1)
     command = [cluster.binary, "metadata"]
     options = ["--config", cluster.config_path, "--id", str(take_backup(cluster))]
+    call_in_process(os.getpid)  # Starts the pool now: its first process would flush the file on the paused mount.
     with (cluster.mounts[0] / "model").open("wb", buffering=0) as file:
         file.write(b"weights")
         os.fsync(file)
