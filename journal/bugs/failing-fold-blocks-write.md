@@ -13,7 +13,9 @@ time. The stacks of the third showed the cause.
 
 **Fix.** A step counts only if no earlier attempt has taken as many.
 
-**Cost, and open.** If the repeated steps of a second attempt take longer than `mount.io_timeout`, a waiting call fails although that attempt may succeed
-(`test_close_waits_for_a_slow_fold_that_is_repeated_after_an_outage`, an expected failure). The fix stays, since the older wait had no end.
+**Second fix.** A waiting call then failed if the repeated steps of a second attempt took longer than `mount.io_timeout`, although that attempt would have succeeded.
+Each wait now also counts the repeated steps of the running attempt, and of the first one that begins after its start or the last real progress.
 
-**Test.** `WaitEndsIfEachAttemptOfAFoldStoresOnlyAPartOfTheTree`.
+**Cost.** A call that waits for a fold that keeps failing gets its error up to two attempts later.
+
+**Tests.** `WaitEndsIfEachAttemptOfAFoldStoresOnlyAPartOfTheTree` and `test_close_waits_for_a_slow_fold_that_is_repeated_after_an_outage`.

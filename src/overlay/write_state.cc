@@ -29,6 +29,13 @@ void WriteState::record_progress() {
   last_background_error.reset();
 }
 
+// A composition that is repeated after a failure needs time to get as far again. Each wait allows that to one whole
+// attempt after the last progress, so it ends even if every attempt fails.
+SteadyClock::time_point WriteState::get_progress_time(SteadyClock::time_point start) const {
+  const SteadyClock::time_point progress_time = std::max(start, last_progress_time);
+  return previous_composition_time <= progress_time ? std::max(progress_time, last_step_time) : progress_time;
+}
+
 void WriteState::fail_permanently(const Error& error) {
   if (permanent_error) return;
   spdlog::error("uncommitted writes of an open file cannot be committed: {}", error.message);
@@ -60,7 +67,7 @@ Status SharedWriteState::check_progress(SteadyClock::time_point start, const Cal
 Result<Deadline> SharedWriteState::find_wait_deadline(SteadyClock::time_point start, const CallContext& limit) const {
   if (state_.permanent_error) return std::unexpected(*state_.permanent_error);
   if (limit.stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "the wait for uploads was cancelled");
-  const Deadline progress_deadline = std::max(start, state_.last_progress_time) + io_timeout_;
+  const Deadline progress_deadline = state_.get_progress_time(start) + io_timeout_;
   const Deadline deadline = std::min(progress_deadline, limit.deadline);
   if (SteadyClock::now() < deadline) return deadline;
   const Error cause = state_.last_background_error.value_or(Error{ErrorCode::kUnavailable, "no reply"});

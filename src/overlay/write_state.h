@@ -38,6 +38,8 @@ struct WriteState {
     return !permanent_error && !is_fold_scheduled && (discarded_commit || layers.needs_fold(limits));
   }
   void record_progress();
+  // When a wait that began at `start` last had a reason to go on.
+  SteadyClock::time_point get_progress_time(SteadyClock::time_point start) const;
   // The changes can never be committed. Keeps the first error.
   void fail_permanently(const Error& error);
 
@@ -62,6 +64,10 @@ struct WriteState {
   // The present time that utime(2) has given to the head. A commit must not have it too, or mirrors would skip that.
   std::optional<Timestamp> touch_time;
   std::shared_ptr<metadata::BasePin> moved_append_pin;
+  // The first steps of the last two compositions that took any, and the last step, which may be a repeated one.
+  SteadyClock::time_point previous_composition_time;
+  SteadyClock::time_point composition_time;
+  SteadyClock::time_point last_step_time;
 };
 
 // A WriteState with the file's mutex. The functions passed in run under that mutex, so they must not wait, submit a
@@ -89,7 +95,7 @@ class SharedWriteState {
   // Returns once `is_ready` holds. Fails as check_progress() does.
   Status wait_until(const std::function<bool(const WriteState&)>& is_ready, const CallContext& limit) EXCLUDES(mutex_);
   // Fails after a permanent error, once `limit` expires, and once io_timeout has passed since `start` and since the
-  // last progress.
+  // last progress, which is WriteState::get_progress_time().
   Status check_progress(SteadyClock::time_point start, const CallContext& limit) EXCLUDES(mutex_);
 
   // Stops the uploads and folds in flight, and fails all later changes and flushes.

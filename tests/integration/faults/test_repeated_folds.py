@@ -4,8 +4,6 @@ import ctypes
 import os
 import time
 
-import pytest
-
 from harness.cluster import wait_until
 from support.file_model import (
     FALLOC_FL_KEEP_SIZE,
@@ -44,9 +42,6 @@ def write_ranges(descriptor, range_count):
         os.pwrite(descriptor, b"new", index * 750 % (1 << 22) * STRIDE + 100)
 
 
-@pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="repeated steps are no progress; the race is with a timeout"
-)
 def test_close_waits_for_a_slow_fold_that_is_repeated_after_an_outage(start_cluster):
     cluster = start_cluster(stores=1, meta=1, maintenance=0)
     descriptor = open_fragmented_file(cluster)
