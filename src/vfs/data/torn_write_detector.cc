@@ -28,8 +28,10 @@ void TornWriteDetector::record_request(FileHandle& handle, ByteRange range, cons
   } else if (range.length >= kMinInspectedLength || handle.get_mode() == HandleMode::kPageCache) {
     const bool is_short = range.length <= kMaxShortRequestLength && handle.get_mode() == HandleMode::kDirect;
     call = processes_.find_write_call_range(caller.thread_id, is_short ? kMinShortRequestBufferCount : 1);
+    // Only an append, by RWF_APPEND or an O_APPEND from fcntl(2), writes below the offset of its call.
+    if (call) call->offset = std::min(call->offset, range.offset);
   }
-  if (call && call->offset <= range.offset && range.end() < call->end()) {
+  if (call && range.end() < call->end()) {
     writes.add_write(caller.thread_id, {&handle, {range.end(), call->end() - range.end()}});
   }
 }

@@ -422,7 +422,6 @@ def test_open_reader_gets_the_size_of_a_published_draft(testbed, call_name):
     assert os.pread(reader.descriptor, MIB, 0) == LINE * 100
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the call's range is computed from its unused offset")
 @pytest.mark.parametrize("source", ["fcntl", "RWF_APPEND"])
 @pytest.mark.skipif(os.geteuid() != 0, reason="the mount may need CAP_SYS_PTRACE to read the length of a write")
 def test_synchronous_append_with_an_offset_beyond_the_size_is_not_torn(testbed, source):
@@ -519,7 +518,8 @@ def test_publication_under_a_reader_does_not_wait_for_the_store(testbed):
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="the mount may need CAP_SYS_PTRACE to read the length of a write")
 @pytest.mark.parametrize("source", ["fcntl", "RWF_APPEND"])
-def test_exit_during_an_append_keeps_the_synced_file(testbed, source):
+@pytest.mark.parametrize("offset", [0, 1 << 40])
+def test_exit_during_an_append_keeps_the_synced_file(testbed, source, offset):
     base = publish_synced_file(testbed)
     log_length = len(testbed.get_log())
     length, flags = 512 * MIB, RWF_APPEND if source == "RWF_APPEND" else 0
@@ -527,7 +527,7 @@ def test_exit_during_an_append_keeps_the_synced_file(testbed, source):
     if source == "fcntl":
         job.run_statements("fcntl.fcntl(fd, fcntl.F_SETFL, os.O_APPEND)")
     job.run_statements(f"vector = (ctypes.c_size_t * 2)(ctypes.cast(data, ctypes.c_void_p).value, {length})")
-    job.run_statements(f"arguments = [fd, vector, 1, ctypes.c_int64(0), {flags}]")
+    job.run_statements(f"arguments = [fd, vector, 1, ctypes.c_int64({offset}), {flags}]")
     job.send_statements(
         "threading.Thread(target=ctypes.CDLL(None).pwritev2, args=arguments).start()\n"
         f"while os.fstat(fd).st_size < {8 * MIB}: pass\n"
