@@ -25,8 +25,20 @@ mount or if the first opener was killed, and that most opens on a detached mount
 
 `statx` with `AT_STATX_DONT_SYNC` gives the old size meanwhile.
 
-**Still open** on a detached mount, and if the mode, the owner or the link count has changed since the file's last SETATTR on this host. The kernel checks permissions on its cached
-attributes, and only that reply is known to be applied. A file that was cached at a handover from 0.3.0 counts as changed. By reading, the size that a discard restores under an open reader can also reach the kernel through a `stat`; that was not reproduced.
+**Second fix.** Nothing can be withheld on a detached mount, or if the mode, the owner or the link count has changed since the file's last SETATTR on this host: the
+kernel checks permissions on its cached attributes, and only that reply is known to be applied. A file that was cached at a handover from 0.3.0 counts as changed.
+The mount now records each thread that gets such a reply. The next open, or a lock call that moves to the head, first drops the pages and replaces the size. It then
+waits until each of those threads has slept or used 200 µs of CPU time, as an append does for [readers of the last page](log-follower-reads-zeros.md).
+That takes up to two scheduler ticks for a thread that computes, and up to 5 s for one that gets no CPU.
 
-**Tests.** `test_save_after_a_smaller_remote_revision_keeps_its_stores_beside_preempted_stat_calls`, `test_remote_revision_does_not_hide_a_later_chmod`, and
-`test_stat_leaves_the_truncation_for_a_remote_revision_to_the_next_open`, whose `other mode` case is an expected failure.
+| Rejected, from reading | Why |
+|---|---|
+| The new permissions with the old size in a lookup's reply | The withheld reply to a concurrent `stat` makes the kernel ignore it |
+| The helper's SETATTR before each such reply | `rename`, `unlink` and `chmod` send those requests while they hold the locks that the helper needs |
+
+**Still open** in those cases if `/proc` hides the thread, it gets no CPU for 5 s, or over 256 threads get such a reply. By reading, the size that a discard restores
+under an open reader can also reach the kernel through a `stat`; that was not reproduced.
+
+**Tests.** `test_save_after_a_smaller_remote_revision_keeps_its_stores_beside_preempted_stat_calls`, `test_remote_revision_does_not_hide_a_later_chmod`,
+`test_save_after_a_remote_change_of_size_and_attributes_keeps_its_stores`, and `test_stat_leaves_the_truncation_for_a_remote_revision_to_the_next_open`.
+Its `other mode` case is an expected failure, since the caller of `stat` still truncates.

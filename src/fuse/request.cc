@@ -45,6 +45,10 @@ fuse_entry_param encode_entry(fuse_req_t request, const vfs::InodeDescription& d
     }
     server.notifier.invalidate_attributes(*node);  // The kernel ignores attributes whose request predates this.
   }
+  if (description.may_change_size) {
+    vfs::InodeTable& inodes = static_cast<Server*>(fuse_req_userdata(request))->filesystem.get_inodes();
+    inodes.add_truncating_thread(*inodes.get_node(description.id), fuse_req_ctx(request)->pid);
+  }
   const double timeout_seconds = std::chrono::duration<double>(description.cache_timeout).count();
   return {.ino = description.id,
           .attr = attributes,

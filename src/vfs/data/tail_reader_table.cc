@@ -1,33 +1,15 @@
 #include "vfs/data/tail_reader_table.h"
 
 #include <algorithm>
-#include <thread>
+#include <vector>
 
 namespace sparsefs::vfs {
 namespace {
 
-using CpuTime = TailReaderTable::CpuTime;
-
 // Each extending write inspects all of them. The thread whose last request is the oldest makes room for a new one.
 constexpr size_t kMaxThreadCount = 256;
-// Upper bounds on the CPU time between the reference to a page and the read of the size, and on that of a whole call.
-constexpr CpuTime kMaxIntervalTime = std::chrono::microseconds(200);
+// An upper bound on the CPU time of a read call.
 constexpr CpuTime kMaxCallTime = std::chrono::seconds(2);
-constexpr std::chrono::microseconds kPollInterval{50};
-
-// The first sample may lag by a scheduler tick, so only the time after its first change is known to follow it.
-class CpuTimeMeter {
- public:
-  CpuTime add_sample(CpuTime sample) {
-    if (!first_sample_) first_sample_ = sample;
-    if (!start_ && sample != *first_sample_) start_ = sample;
-    return sample - start_.value_or(sample);
-  }
-
- private:
-  std::optional<CpuTime> first_sample_;
-  std::optional<CpuTime> start_;
-};
 
 }  // namespace
 
@@ -52,27 +34,21 @@ void TailReaderTable::remove_handle(const FileHandle& handle) {
 
 void TailReaderTable::wait_for_threads(ThreadId writer_id, const ReadCpuTime& read_cpu_time,
                                        const CallContext& context) {
-  std::map<ThreadId, CpuTimeMeter> meters;
+  std::vector<ThreadId> reader_ids;
   uint64_t start = 0;
   {
     MutexLock lock(mutex_);
     needs_announcements_ = !handles_.empty();
     start = use_count_;
     for (const auto& [thread_id, thread] : threads_) {
-      if (thread_id != writer_id) meters.try_emplace(thread_id);
+      if (thread_id != writer_id) reader_ids.push_back(thread_id);
     }
   }
-  while (true) {
-    for (auto entry = meters.begin(); entry != meters.end();) {
-      auto& [thread_id, meter] = *entry;
-      const std::optional<CpuTime> cpu_time = read_cpu_time(thread_id);
-      const bool may_hold_page = cpu_time && may_be_in_earlier_call(thread_id, start, *cpu_time) &&
-                                 meter.add_sample(*cpu_time) < kMaxIntervalTime;
-      entry = may_hold_page ? std::next(entry) : meters.erase(entry);
-    }
-    if (meters.empty() || context.is_expired()) return;
-    std::this_thread::sleep_for(kPollInterval);
-  }
+  const auto read_time_in_call = [&](ThreadId thread_id) {
+    const std::optional<CpuTime> cpu_time = read_cpu_time(thread_id);
+    return cpu_time && may_be_in_earlier_call(thread_id, start, *cpu_time) ? cpu_time : std::nullopt;
+  };
+  wait_for_preempted_threads(reader_ids, read_time_in_call, context);
 }
 
 TailReaderTable::Thread& TailReaderTable::record_use(const FileHandle& handle, ThreadId thread_id) {

@@ -1,15 +1,13 @@
 #pragma once
 
 #include <atomic>
-#include <chrono>
-#include <functional>
 #include <map>
 #include <optional>
 #include <set>
 
 #include "base/call_context.h"
 #include "base/mutex.h"
-#include "vfs/process/caller.h"
+#include "vfs/process/preempted_threads.h"
 
 namespace sparsefs::vfs {
 
@@ -23,10 +21,6 @@ class FileHandle;
 // not sleep in that interval, so it has passed it once it sleeps, sends a GETATTR or uses some CPU time. Thread-safe.
 class TailReaderTable {
  public:
-  using CpuTime = std::chrono::nanoseconds;
-  // The CPU time that a thread has used, as of its last scheduler tick. Nothing unless it runs or waits for a CPU.
-  using ReadCpuTime = std::function<std::optional<CpuTime>(ThreadId)>;
-
   // For the opener of a readable page-cache handle, and for a thread that reads its last page.
   void add_thread(const FileHandle& handle, ThreadId thread_id) EXCLUDES(mutex_);
   // The GETATTR with which the kernel begins a read() that would end past the size, unless it has cached attributes.

@@ -64,7 +64,10 @@ Result<OpenedNode> FileOpener::open_node(const KernelInodePointer& node, CacheGe
   if (is_open_for_writing(open_flags)) node->get_handles().retire_revoked_mappings();
   OpenedNode opened = TRY(open_by_path(node, generation, open_flags, caller));
   const Status status = refresh_kernel_cache(*node, is_open_for_writing(open_flags), make_context(caller));
-  if (status) return opened;
+  if (status) {
+    wait_for_truncations(*node, caller);
+    return opened;
+  }
   inodes_.remove_reference(*node);
   if (has_error_code(status, ErrorCode::kStale)) lookups_.add_retry(caller.thread_id, node->get_id());
   return std::unexpected(status.error());
@@ -105,6 +108,7 @@ Result<bool> FileOpener::try_move_to_head(const KernelInodePointer& node, const 
     return false;
   }
   std::ignore = replace_pages_and_size(*node, /*is_for_writing=*/true, context);  // Appends do not need the size then.
+  wait_for_truncations(*node, caller);
   return true;
 }
 
@@ -259,6 +263,16 @@ Status FileOpener::refresh_kernel_cache(KernelInode& node, bool is_for_writing, 
   const TimedMutexLock refresh_lock(node.refresh_mutex_, std::move(ownership));
   if (!node.has_stale_kernel_cache_) return {};
   return replace_pages_and_size(node, is_for_writing, context);
+}
+
+// After the refresh, the kernel ignores the replies that it has not applied yet, and a running truncation finds no
+// page.
+void FileOpener::wait_for_truncations(KernelInode& node, const Caller& caller) {
+  const std::vector<ThreadId> thread_ids = inodes_.list_truncating_threads(node);
+  if (thread_ids.empty()) return;
+  wait_for_preempted_threads(thread_ids, std::bind_front(&ProcessInspector::get_cpu_time_if_runnable, &processes_),
+                             make_context(caller).with_timeout(options_.tail_reader_timeout));
+  if (!caller.stop_token.stop_requested()) inodes_.remove_truncating_threads(node, thread_ids);
 }
 
 // The invalidation makes the kernel ignore the replies that are in flight with the old size, except for that of a

@@ -54,6 +54,7 @@ class FileOpener {
 
   void wait_for_pending_release(KernelInode& node, const CallContext& context);
   Status refresh_kernel_cache(KernelInode& node, bool is_for_writing, const CallContext& context);
+  void wait_for_truncations(KernelInode& node, const Caller& caller);
   // Fails with kStale if the helper has failed and the kernel has not got the size from a lookup either.
   Status replace_pages_and_size(KernelInode& node, bool is_for_writing, const CallContext& context);
 

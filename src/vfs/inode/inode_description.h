@@ -14,6 +14,8 @@ struct InodeDescription {
   // Set during an extending write. The kernel's size may differ, so the kernel must not apply `attributes`.
   std::optional<uint64_t> size_before_extension;
   bool is_withheld = false;  // See KernelInode::should_withhold_attributes().
+  // It has the size of another revision, and cannot be withheld. See InodeTable::add_truncating_thread().
+  bool may_change_size = false;
 };
 
 // The st_ino of an inode in a snapshot, which is the same on every host.

@@ -234,6 +234,26 @@ void InodeTable::extend_attributes(KernelInode& node) {
   table_.access_state(node).extension_time = table_.clock.now();
 }
 
+void InodeTable::add_truncating_thread(KernelInode& node, ThreadId thread_id) {
+  constexpr size_t kMaxThreadCount = 256;  // The oldest makes room, since it has had the most time to finish.
+  MutexLock lock(table_.mutex);
+  std::vector<ThreadId>& thread_ids = table_.access_state(node).truncating_thread_ids;
+  std::erase(thread_ids, thread_id);
+  if (thread_ids.size() == kMaxThreadCount) thread_ids.erase(thread_ids.begin());
+  thread_ids.push_back(thread_id);
+}
+
+std::vector<ThreadId> InodeTable::list_truncating_threads(KernelInode& node) {
+  MutexLock lock(table_.mutex);
+  return table_.access_state(node).truncating_thread_ids;
+}
+
+void InodeTable::remove_truncating_threads(KernelInode& node, std::span<const ThreadId> thread_ids) {
+  MutexLock lock(table_.mutex);
+  std::erase_if(table_.access_state(node).truncating_thread_ids,
+                [&](ThreadId thread_id) { return std::ranges::contains(thread_ids, thread_id); });
+}
+
 Status InodeTable::record_attribute_change(KernelInode& node, const metadata::AttributeChange& change,
                                            Result<Inode> inode) {
   MutexLock lock(table_.mutex);

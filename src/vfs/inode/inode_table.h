@@ -76,6 +76,11 @@ class InodeTable {
   void extend_attributes(KernelInode& node) EXCLUDES(table_.mutex);
   // While this is false, as on a detached mount, no attributes are withheld from the kernel.
   void set_can_replace_sizes(bool can_replace_sizes) { table_.can_replace_sizes = can_replace_sizes; }
+  // Must precede a reply that may change the kernel's size. Its recipient then truncates the page cache with no lock,
+  // so FileOpener waits for it.
+  void add_truncating_thread(KernelInode& node, ThreadId thread_id) EXCLUDES(table_.mutex);
+  std::vector<ThreadId> list_truncating_threads(KernelInode& node) EXCLUDES(table_.mutex);
+  void remove_truncating_threads(KernelInode& node, std::span<const ThreadId> thread_ids) EXCLUDES(table_.mutex);
   // `inode` is the result of applying `change` in the metadata, to the node's inode or to the file that has replaced
   // it.
   Status record_attribute_change(KernelInode& node, const metadata::AttributeChange& change, Result<Inode> inode)

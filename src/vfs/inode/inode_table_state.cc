@@ -30,10 +30,13 @@ InodeDescription InodeTableState::make_description(KernelInode& node) {
     node.was_size_withheld_ = true;
     return {.id = node.get_current_id(), .attributes = attributes, .is_withheld = true};
   }
-  if (node.get_tail_readers().needs_announcements()) return {node.get_current_id(), attributes};
+  InodeDescription description{
+      .id = node.get_current_id(), .attributes = attributes, .may_change_size = node.is_size_change_pending_};
+  if (node.get_tail_readers().needs_announcements()) return description;
   // The kernel applies the reply to a waiter's O_TRUNC even if an invalidation of the link count has overtaken it.
-  if (state.open.has_lock_requests && attributes.st_size == 0) return {node.get_current_id(), attributes};
-  return {node.get_current_id(), attributes, std::max(get_cache_expiry(node) - clock.now(), SteadyClock::duration{})};
+  if (state.open.has_lock_requests && attributes.st_size == 0) return description;
+  description.cache_timeout = std::max(get_cache_expiry(node) - clock.now(), SteadyClock::duration{});
+  return description;
 }
 
 InodeDescription InodeTableState::count_lookup(KernelInode& node) {

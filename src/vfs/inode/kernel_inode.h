@@ -112,6 +112,8 @@ struct InodeState {
   }
 
   bool is_alias = false;  // See InodeTable::lookup_alias().
+  // The recipients of descriptions with `may_change_size`, until an open has waited for them.
+  std::vector<ThreadId> truncating_thread_ids;
 };
 
 // A file has one current kernel inode, which follows its head while it is closed. Another one is superseded: lookups

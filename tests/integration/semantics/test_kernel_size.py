@@ -376,6 +376,23 @@ def test_remote_revision_does_not_hide_a_later_chmod(testbed):
         other_user.run_statements(f"result = 0 if os.access(path, os.R_OK) else {errno.EACCES}", expected=expected)
 
 
+def save_through_mapping(path, size):
+    with path.open("w+b", buffering=0) as file:
+        file.truncate(size)
+        with mmap.mmap(file.fileno(), size) as mapping:
+            for offset in reversed(range(0, size, MIB)):
+                mapping[offset : offset + MIB] = b"S" * MIB
+            time.sleep(0.3)
+            mapping.flush()
+
+
+def wait_for_kernel_size(descriptor, size):
+    """Returns within a millisecond of the change, or after the attributes have expired twice."""
+    deadline = time.monotonic() + 2
+    while get_kernel_size(descriptor) != size and time.monotonic() < deadline:
+        time.sleep(0.001)
+
+
 @requires_shared_mappings
 def test_save_after_a_smaller_remote_revision_keeps_its_stores_beside_preempted_stat_calls(testbed):
     path, size = testbed.local / "model", 32 * MIB
@@ -386,13 +403,27 @@ def test_save_after_a_smaller_remote_revision_keeps_its_stores_beside_preempted_
     while time.monotonic() < deadline:
         (testbed.remote / "model").write_bytes(b"reset")
         time.sleep(random.uniform(0, 1.1))  # The attributes expire after 1 s.
-        with path.open("w+b", buffering=0) as file:
-            file.truncate(size)
-            with mmap.mmap(file.fileno(), size) as mapping:
-                for offset in reversed(range(0, size, MIB)):
-                    mapping[offset : offset + MIB] = b"S" * MIB
-                time.sleep(0.3)
-                mapping.flush()
+        save_through_mapping(path, size)
+        testbed.assert_head(b"S" * size)
+
+
+@requires_shared_mappings
+@pytest.mark.parametrize("change", ["chmod", "link"])
+def test_save_after_a_remote_change_of_size_and_attributes_keeps_its_stores(testbed, change):
+    """The kernel needs the new attributes, so the preempted caller of stat() also gets the new size."""
+    path, remote_path, size = testbed.local / "model", testbed.remote / "model", 32 * MIB
+    path.touch()
+    observer = testbed.open_file(path, os.O_PATH)
+    testbed.start_process(load_shared_cpu)
+    testbed.start_process(repeat_attribute_call, path, "stat")
+    for index in range(16):
+        if change == "chmod":
+            remote_path.chmod(0o600 if index % 2 == 0 else 0o644)
+        else:
+            os.link(remote_path, testbed.remote / f"link-{index}")
+        remote_path.write_bytes(b"reset")
+        wait_for_kernel_size(observer.descriptor, len(b"reset"))
+        save_through_mapping(path, size)
         testbed.assert_head(b"S" * size)
 
 

@@ -7,7 +7,6 @@
 namespace sparsefs::vfs {
 namespace {
 
-using CpuTime = TailReaderTable::CpuTime;
 using namespace std::chrono_literals;
 
 constexpr ThreadId kReaderId = 10;
