@@ -66,7 +66,6 @@ def test_lock_that_a_crash_of_the_mount_lost_refuses_a_commit_through_a_new_open
     assert remote_path.read_bytes() == b"later"
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="the lookup gives the name to the replacement")
 def test_stat_of_a_replacement_leaves_a_writer_its_name_with_open_visibility(testbed):
     testbed.cluster.run("policy", "set", testbed.remote / "", "visibility=open")
     (testbed.remote / "model").write_bytes(b"old")
@@ -76,3 +75,53 @@ def test_stat_of_a_replacement_leaves_a_writer_its_name_with_open_visibility(tes
         assert (testbed.local / "model").read_bytes() == b"replacement"
         file.write(b"x")
     testbed.assert_head(b"xld")
+
+
+def test_writer_keeps_its_name_after_a_newer_revision_and_a_replacement_with_open_visibility(testbed):
+    testbed.cluster.run("policy", "set", testbed.remote / "", "visibility=open")
+    (testbed.remote / "model").write_bytes(b"old")
+    with (testbed.local / "model").open("r+b") as file:
+        (testbed.remote / "model").write_bytes(b"newer")
+        assert (testbed.local / "model").read_bytes() == b"newer"
+        replace_file(testbed.remote, b"replacement")
+        file.write(b"x")
+    testbed.assert_head(b"xld")
+    assert (testbed.local / "model").read_bytes() == b"xld"
+
+
+@pytest.mark.parametrize("change", ["rename over", "overwrite", "truncate", "recreate", "rename away", "lock"])
+@pytest.mark.parametrize("cause", ["open visibility", "rotation"])
+def test_old_descriptor_does_not_replace_a_later_local_change_of_its_name(testbed, cause, change):
+    path, remote_path = testbed.local / "model", testbed.remote / "model"
+    if cause == "open visibility":
+        testbed.cluster.run("policy", "set", testbed.remote / "", "visibility=open")
+    remote_path.write_bytes(b"old")
+    file = path.open("r+b", buffering=0)
+    try:
+        if cause == "rotation":
+            remote_path.rename(testbed.remote / "backup")
+        replace_file(testbed.remote, b"remote")
+        assert path.read_bytes() == b"remote"
+        if change == "rename over":
+            replace_file(testbed.local, b"local")
+        elif change == "overwrite":
+            path.write_bytes(b"local")
+        elif change == "truncate":
+            os.truncate(path, 3)
+        elif change == "recreate":
+            path.unlink()
+            path.write_bytes(b"local")
+        elif change == "rename away":
+            path.rename(testbed.local / "other")
+            remote_path.write_bytes(b"next")
+        else:
+            fcntl.flock(file, fcntl.LOCK_EX)
+        expected = remote_path.read_bytes()
+        (testbed.remote / "backup").unlink(missing_ok=True)
+        file.write(b"x")
+        with pytest.raises(OSError, match=os.strerror(errno.ESTALE)):
+            os.fsync(file.fileno())
+    finally:
+        with contextlib.suppress(OSError):
+            file.close()
+    assert remote_path.read_bytes() == expected
