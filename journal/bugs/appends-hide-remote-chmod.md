@@ -12,13 +12,15 @@ first host, in 3 to 8 of 8 attempts.
 Checking every open would refuse callers whose groups or capabilities the mount cannot see. An extension also no longer includes its
 wait for staging space.
 
-**What stays.** `access(2)`, for which the kernel sends no request: that case of the test is an expected failure. From reading, also a mode that is
-widened and then restored while one writer stays open.
+**Second fix.** That left `access(2)`, for which the kernel sends only a GETATTR. A first version refused that request if `/proc` showed such a call and the present
+mode forbade it. A test of the opposite change then showed that an open still gave `EACCES` after `chmod 644`. So the GETATTR of an `access` or an open now has
+the helper send a SETATTR, whose reply the kernel always applies. If that takes over 1 s, as behind a write that waits for staging space, the refusal remains.
 
-**Options for `access`, from reading; none was built.** The mount sees only a lookup and a request for attributes, as for `stat`, so
-refusing those would fail a permitted `stat`. Without `default_permissions` the kernel would ask the mount, which would then decide every
-check without the groups and capabilities of callers that it cannot see. The kernel always applies the reply to a `SETATTR`, but the helper's
-call would wait for the inode's lock, which an append holds while it waits for staging space: a lookup would wait with it, and
-otherwise the first `access` stays wrong. The wrong answer gives no access to data, because the `open` is refused.
+**Cost.** After another host's `chmod` or `chown` of a file with a local writer, such a call by a user other than root waits up to 1 s for a running write or `fsync`.
 
-**Test.** `test_appends_do_not_hide_the_chmod_of_another_host`.
+**What stays.** A mount that cannot see the call cannot tell it from a `write` or a `chmod`, whose GETATTR holds the lock that the helper needs, or from a
+`stat`, which it must not refuse. There `access` can be wrong, and an open can be refused. From reading, so can a permitted call if the helper fails, and a mode that
+is widened and then restored while one writer stays open can go unnoticed.
+
+**Tests.** `test_appends_do_not_hide_the_chmod_of_another_host`, `test_appends_do_not_hide_a_permission_that_another_host_grants`, and
+`test_access_that_the_mount_cannot_see_follows_a_remote_chmod_beside_appends`, an expected failure.

@@ -15,12 +15,10 @@ prometheus::Histogram& get_open_histogram() {
 
 NameUse get_name_use(int open_flags) { return is_open_for_writing(open_flags) ? NameUse::kWriting : NameUse::kReading; }
 
-// The kernel ignores attributes that a write has overtaken, so beside a writer it may have checked a former mode or
-// owner.
 bool is_access_revoked(const InodeState& state, int open_flags, const PermissionChecker& checker) {
   constexpr int kExecutionFlag = 0x20;  // The kernel's __FMODE_EXEC.
+  if (!state.may_have_outdated_kernel_permissions()) return false;
   const metadata::Permissions permissions = state.inode.get_permissions();
-  if (state.open.writer_permissions.value_or(permissions) == permissions) return false;
   const uint32_t read_bit = (open_flags & kExecutionFlag) != 0 ? S_IXOTH : S_IROTH;
   return !checker.has_access(permissions, ((open_flags & O_ACCMODE) != O_WRONLY ? read_bit : 0) |
                                               (is_open_for_writing(open_flags) ? S_IWOTH : 0));

@@ -78,6 +78,11 @@ std::shared_ptr<overlay::OpenFile> InodeTable::get_file(KernelInode& node) {
   return table_.access_state(node).open.file;
 }
 
+bool InodeTable::may_have_outdated_kernel_permissions(KernelInode& node) {
+  MutexLock lock(table_.mutex);
+  return table_.access_state(node).may_have_outdated_kernel_permissions();
+}
+
 bool InodeTable::is_superseded(KernelInode& node) {
   MutexLock lock(table_.mutex);
   return !table_.index.is_current(node);

@@ -36,6 +36,7 @@ class InodeTable {
   Inode get_inode(KernelInode& node) EXCLUDES(table_.mutex);
   // Null unless the node is open.
   std::shared_ptr<overlay::OpenFile> get_file(KernelInode& node) EXCLUDES(table_.mutex);
+  bool may_have_outdated_kernel_permissions(KernelInode& node) EXCLUDES(table_.mutex);
   bool is_superseded(KernelInode& node) EXCLUDES(table_.mutex);
   bool has_cached_attributes(KernelInode& node, Duration max_age) EXCLUDES(table_.mutex);
   InodeDescription describe_node(KernelInode& node) EXCLUDES(table_.mutex);

@@ -104,6 +104,10 @@ struct InodeState {
   uint64_t move_count = 0;
   uint64_t followed_move_count = 0;
 
+  // The kernel ignores attributes that a write has overtaken, so beside a writer it may check a former mode or owner.
+  bool may_have_outdated_kernel_permissions() const {
+    return open.writer_permissions && *open.writer_permissions != inode.get_permissions();
+  }
   metadata::WriteAuthorization get_authorized_permissions() const {
     metadata::Permissions permissions = open.writer_permissions.value_or(inode.get_permissions());
     permissions.mode = (permissions.mode & kWriteBits) | (inode.mode & kReadBits);
@@ -165,6 +169,7 @@ class KernelInode {
   // later job has stored to a mapping. So the size of another revision reaches the kernel only through FileOpener, and
   // the kernel must ignore other replies until then, unless it needs them to check permissions.
   bool should_withhold_attributes() const { return is_size_change_pending_ && has_current_kernel_permissions_; }
+  bool has_current_kernel_permissions() const { return has_current_kernel_permissions_; }
   // Call before describing the node in a reply that the kernel always applies.
   void mark_kernel_permissions_current() { has_current_kernel_permissions_ = true; }
   // The previous size, from before an extending direct write is applied until the kernel has the new size. The kernel's

@@ -1,5 +1,7 @@
 #include "vfs/names/attribute_operations.h"
 
+#include <unistd.h>
+
 #include "metadata/records.h"
 #include "vfs/inode/handle.h"
 #include "vfs/names/permission_checker.h"
@@ -27,6 +29,7 @@ AttributeOperations::AttributeOperations(const Environment& environment, InodeTa
       clock_(environment.services.clock),
       directory_tree_(environment.services.directory_tree),
       kernel_cache_(environment.services.kernel_cache),
+      barrier_(environment.services.barrier),
       processes_(environment.services.processes),
       inodes_(inodes),
       name_locks_(name_locks),
@@ -37,6 +40,7 @@ Result<InodeDescription> AttributeOperations::get_attributes(KernelInode& node, 
   if (!node.is_virtual()) {
     if (node.get_id() == kRootKernelInodeId || inodes_.get_file(node)) {
       refresh_open_node(node);
+      TRY(prepare_permission_check(node, caller));
     } else {
       const CallContext context = contexts_.make_caller_context(caller.stop_token);
       TRY(fetch_attributes(node, context));
@@ -148,6 +152,22 @@ void AttributeOperations::refresh_open_node(KernelInode& node) {
   if (!fetch_attributes(node, contexts_.make_context().with_timeout(options_.cache_timeout))) {
     inodes_.extend_attributes(node);
   }
+}
+
+// The helper's SETATTR gives the kernel the permissions. It needs the inode lock, which neither of these calls holds.
+// If it fails, access(2) gets the error of this request, and FileOpener checks an open.
+Status AttributeOperations::prepare_permission_check(KernelInode& node, const Caller& caller) {
+  static_assert(R_OK == S_IROTH && W_OK == S_IWOTH && X_OK == S_IXOTH);
+  if (caller.uid == 0 || node.has_current_kernel_permissions() || !inodes_.may_have_outdated_kernel_permissions(node)) {
+    return {};
+  }
+  const std::optional<uint32_t> mode = processes_.find_access_mode(caller.thread_id);
+  if (!mode && !processes_.is_opening(caller.thread_id)) return {};
+  const CallContext context = contexts_.make_caller_context(caller.stop_token).with_timeout(options_.cache_timeout);
+  if (barrier_.replace_size(node.get_id(), context) || !mode) return {};
+  const Inode inode = inodes_.get_inode(node);
+  if (PermissionChecker(processes_, caller).has_access(inode.get_permissions(), *mode)) return {};
+  return make_error(ErrorCode::kPermissionDenied, "the present mode of inode {} refuses uid {}", inode.id, caller.uid);
 }
 
 Status AttributeOperations::clear_set_id_bits(KernelInode& node, const Caller& caller) {

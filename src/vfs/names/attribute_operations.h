@@ -30,6 +30,8 @@ class AttributeOperations {
   // Fetches the attributes of an open file or of the root if they are old. It keeps the old ones while the metadata is
   // unreachable.
   void refresh_open_node(KernelInode& node);
+  // For the GETATTR of an access(2) or an open, whose reply the kernel may ignore beside a writer.
+  Status prepare_permission_check(KernelInode& node, const Caller& caller);
   Status refresh_view_directory(KernelInode& node, const CallContext& context);
   // `lookup` is that by which the call has reached the node, if any.
   Status store_change(KernelInode& node, const std::optional<LookupHistory::Record>& lookup,
@@ -44,6 +46,7 @@ class AttributeOperations {
   Clock& clock_;
   metadata::Namespace& directory_tree_;
   KernelCache& kernel_cache_;
+  WriteBarrier& barrier_;
   ProcessInspector& processes_;
   InodeTable& inodes_;
   NameLocks& name_locks_;

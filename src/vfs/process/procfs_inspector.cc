@@ -91,9 +91,23 @@ bool ProcfsInspector::is_truncating_by_path(ThreadId thread_id) {
   return find_system_call(thread_id, kBlockedCallerTimeout).transform(is_truncation_by_path).value_or(false);
 }
 
+bool ProcfsInspector::is_linking_by_name(ThreadId thread_id) {
+  return find_system_call(thread_id, kBlockedCallerTimeout).transform(is_link_by_name).value_or(false);
+}
+
 std::optional<bool> ProcfsInspector::is_creating(ThreadId thread_id) {
   const auto open_flags = find_system_call(thread_id, kBlockedCallerTimeout).and_then(find_open_flags);
   return open_flags.transform([](int flags) { return (flags & O_CREAT) != 0; });
+}
+
+std::optional<uint32_t> ProcfsInspector::find_access_mode(ThreadId thread_id) {
+  return find_path_call(thread_id).and_then(vfs::find_access_mode);
+}
+
+bool ProcfsInspector::is_opening(ThreadId thread_id) {
+  const std::optional<SystemCall> call = find_path_call(thread_id);
+  // The first test excludes fstat(2), which has the number of the open of i386.
+  return call && find_path_address(*call) && find_open_flags(*call);
 }
 
 // Some kernels close the descriptors after they have replaced the address space, under a lock that reading the system

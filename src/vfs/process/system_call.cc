@@ -177,6 +177,13 @@ bool is_truncation_by_path(const SystemCall& call) {
   return get_number(call) == SYS_truncate || (kHasI386Abi && std::ranges::contains(kI386TruncateNumbers, call.number));
 }
 
+bool is_link_by_name(const SystemCall& call) {
+#ifdef SYS_link
+  if (get_number(call) == SYS_link) return true;
+#endif
+  return get_number(call) == SYS_linkat && static_cast<int>(call.arguments[4]) == 0;
+}
+
 std::optional<int> find_open_flags(const SystemCall& call) {
 #ifdef __x86_64__
   if (call.number == SYS_open || call.number == kI386Open) return static_cast<int>(call.arguments[1]);
@@ -184,6 +191,15 @@ std::optional<int> find_open_flags(const SystemCall& call) {
   if (get_number(call) == SYS_openat || (kHasI386Abi && call.number == kI386Openat)) {
     return static_cast<int>(call.arguments[2]);
   }
+  return std::nullopt;
+}
+
+std::optional<uint32_t> find_access_mode(const SystemCall& call) {
+  if (classify_path_call(call) != PathCall::kAttributeRead) return std::nullopt;
+#ifdef SYS_access
+  if (call.number == SYS_access) return static_cast<uint32_t>(call.arguments[1]);
+#endif
+  if (call.number == SYS_faccessat || call.number == SYS_faccessat2) return static_cast<uint32_t>(call.arguments[2]);
   return std::nullopt;
 }
 

@@ -28,7 +28,7 @@ from support.file_model import (
     requires_shared_mappings,
 )
 from support.jobs import Job, publish_synced_file
-from support.restricted_mounts import OWN_PID_NAMESPACE, start_restricted_mount
+from support.restricted_mounts import OWN_PID_NAMESPACE, make_capability_prefix, start_restricted_mount
 from support.scheduling import load_shared_cpu, requires_full_preemption, use_shared_cpu
 
 RACE_SECONDS = 10
@@ -185,11 +185,8 @@ def start_computing_reader(testbed):
     "statements",
     [
         pytest.param("os.open(path, os.O_RDONLY)", id="open"),
-        pytest.param(
-            f"result = 0 if os.access(path, os.R_OK) else {errno.EACCES}",
-            id="access",
-            marks=pytest.mark.xfail(strict=False, raises=AssertionError, reason="a race: the kernel has the old mode"),
-        ),
+        pytest.param(f"result = 0 if os.access(path, os.R_OK) else {errno.EACCES}", id="access"),
+        pytest.param(f"result = 0 if os.access(path, os.R_OK, effective_ids=True) else {errno.EACCES}", id="faccessat"),
     ],
 )
 def test_appends_do_not_hide_the_chmod_of_another_host(testbed, statements):
@@ -202,6 +199,37 @@ def test_appends_do_not_hide_the_chmod_of_another_host(testbed, statements):
         (testbed.remote / "model").chmod(0o600)
         time.sleep(1.2)
         other_user.run_statements(statements, expected=errno.EACCES)
+        other_user.run_statements("assert os.access(path, os.F_OK) and os.stat(path).st_mode & 0o777 == 0o600")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs another user")
+@pytest.mark.parametrize("statements", ["os.close(os.open(path, os.O_RDONLY))", "assert os.access(path, os.R_OK)"])
+def test_appends_do_not_hide_a_permission_that_another_host_grants(testbed, statements):
+    testbed.publish_file(size=100)
+    (testbed.remote / "model").chmod(0o600)
+    log = testbed.open_file(testbed.local / "model", os.O_WRONLY | os.O_APPEND)
+    other_user = Job(testbed).run_statements("os.setgroups([]); os.setgid(65534); os.setuid(65534)")
+    start_computing_reader(testbed)
+    with repeat_in_background(lambda: os.write(log.descriptor, LINE)):
+        (testbed.remote / "model").chmod(0o644)
+        time.sleep(1.2)
+        other_user.run_statements(statements)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a race: the kernel has the old mode")
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs another user")
+def test_access_that_the_mount_cannot_see_follows_a_remote_chmod_beside_appends(testbed):
+    testbed.publish_file(size=100)
+    prefix = make_capability_prefix("sys_ptrace")
+    path = start_restricted_mount(testbed, prefix, {"mount.allow_hidden_writers": True}) / "model"
+    log = testbed.open_file(path, os.O_WRONLY | os.O_APPEND)
+    other_user = Job(testbed, path).run_statements("os.setgroups([]); os.setgid(65534); os.setuid(65534)")
+    other_user.run_statements("os.close(os.open(path, os.O_RDONLY))")
+    Job(testbed, path).run_statements("fd = os.open(path, os.O_RDONLY)").send_statements("while True: pass")
+    with repeat_in_background(lambda: os.write(log.descriptor, LINE)):
+        (testbed.remote / "model").chmod(0o600)
+        time.sleep(1.2)
+        other_user.run_statements("result = os.access(path, os.R_OK)", expected=False)
 
 
 def count_sent_bytes(descriptor):

@@ -2,10 +2,18 @@
 
 import contextlib
 import ctypes
+import errno
 import fcntl
 import os
 
 import pytest
+
+AT_FDCWD, AT_SYMLINK_FOLLOW = -100, 0x400
+
+
+def replace_file(directory, contents):
+    (directory / "temporary").write_bytes(contents)
+    (directory / "temporary").replace(directory / "model")
 
 
 def test_seekdir_returns_to_its_entry_after_an_earlier_one_was_removed(testbed):
@@ -41,7 +49,6 @@ def test_only_one_of_two_hosts_removes_a_file_that_both_have_open(testbed):
             (testbed.remote / "job").unlink()
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="the name resolves to the open file, which is gone")
 def test_name_that_another_host_has_replaced_is_linked_beside_a_reader(testbed):
     (testbed.local / "model").write_bytes(b"old")
     with (testbed.local / "model").open():
@@ -49,6 +56,37 @@ def test_name_that_another_host_has_replaced_is_linked_beside_a_reader(testbed):
         (testbed.remote / "temporary").replace(testbed.remote / "model")
         os.link(testbed.local / "model", testbed.local / "link")
     assert (testbed.remote / "link").read_bytes() in (b"old", b"new")
+
+
+def link_with_symlink_follow(source, target):
+    libc = ctypes.CDLL(None, use_errno=True)
+    if libc.linkat(AT_FDCWD, os.fsencode(source), AT_FDCWD, os.fsencode(target), AT_SYMLINK_FOLLOW) != 0:
+        raise OSError(ctypes.get_errno(), "linkat failed")
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="the source may be a descriptor or have other permissions")
+@pytest.mark.parametrize("variant", ["AT_SYMLINK_FOLLOW", "other mode"])
+def test_replaced_name_is_linked_beside_a_reader_with_any_flags_and_mode(testbed, variant):
+    (testbed.local / "model").write_bytes(b"old")
+    with (testbed.local / "model").open():
+        replace_file(testbed.remote, b"new")
+        if variant == "other mode":
+            (testbed.remote / "model").chmod(0o400)
+        link = os.link if variant == "other mode" else link_with_symlink_follow
+        link(testbed.local / "model", testbed.local / "link")
+
+
+@pytest.mark.parametrize("source", ["descriptor", "name of a writer"])
+def test_link_of_an_open_file_does_not_take_its_replacement(testbed, source):
+    (testbed.local / "model").write_bytes(b"old")
+    with (testbed.local / "model").open("rb" if source == "descriptor" else "r+b") as file:
+        replace_file(testbed.remote, b"new")
+        with pytest.raises(OSError, match="Stale|linkat failed"):
+            if source == "descriptor":
+                link_with_symlink_follow(f"/proc/self/fd/{file.fileno()}", testbed.local / "link")
+            else:
+                os.link(testbed.local / "model", testbed.local / "link")
+    assert not (testbed.remote / "link").exists()
 
 
 def test_lock_that_a_crash_of_the_mount_lost_refuses_a_commit_through_a_new_open(start_cluster):
