@@ -81,7 +81,7 @@ Result<InodeDescription> NameOperations::link_entry(KernelInode& node, const Ent
 Result<Inode> NameOperations::link_replacement(KernelInode& node, const EntryName& name, const Caller& caller,
                                                const CallContext& context) {
   const Inode removed = inodes_.get_inode(node);
-  const auto absence = make_error(ErrorCode::kNotFound, "inode {} has no replacement to link", removed.id);
+  auto absence = make_error(ErrorCode::kNotFound, "inode {} has no replacement to link", removed.id);
   const std::optional<EntryName> source = inodes_.get_names().find_reader_name(node);
   if (!source || !processes_.is_linking_by_name(caller.thread_id)) return absence;
   const Inode replacement = TRY(directory_tree_.lookup(*source, context));

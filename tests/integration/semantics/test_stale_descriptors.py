@@ -163,3 +163,17 @@ def test_old_descriptor_does_not_replace_a_later_local_change_of_its_name(testbe
         with contextlib.suppress(OSError):
             file.close()
     assert remote_path.read_bytes() == expected
+
+
+def test_writer_keeps_its_name_after_a_rotation_and_a_handover(start_cluster):
+    cluster = start_cluster(meta=1, stores=1)
+    local, remote = cluster.mounts
+    (remote / "model").write_bytes(b"old")
+    with (local / "model").open("r+b") as file:
+        (remote / "model").rename(remote / "backup")
+        (remote / "model").write_bytes(b"remote")
+        assert (local / "model").read_bytes() == b"remote"
+        cluster.restart("mount-0")
+        (remote / "backup").unlink()
+        file.write(b"x")
+    assert (remote / "model").read_bytes() == b"xld"
