@@ -19,7 +19,6 @@ namespace {
 // A paused member gives no error, and a proposal that was dropped gives none for 8 s. The timeout of an attempt starts
 // short, and doubles after each round of timeouts so that a merely slow cluster still gets to answer. It also
 // follows the latency of the last reply, so that an overloaded cluster does not get every request three times.
-constexpr Duration kMinAttemptTimeout{1000};
 constexpr Duration kMaxAttemptTimeout{8000};
 // A database that is full of old revisions recovers within seconds.
 constexpr Duration kSpaceRecoveryTimeout = std::chrono::seconds(30);
@@ -197,7 +196,8 @@ Result<TransactionResult> EtcdClient::execute(const Transaction& transaction, co
   if (endpoints.empty()) return make_error(ErrorCode::kInvalidArgument, "meta.endpoints is not set");
 
   const Duration last_latency = state_->get_transport()->get_selector().get_last_latency();
-  Attempts attempts{.timeout = std::clamp(4 * last_latency, kMinAttemptTimeout, kMaxAttemptTimeout)};
+  Attempts attempts{.timeout =
+                        std::max(std::min(4 * last_latency, kMaxAttemptTimeout), state_->options.min_attempt_timeout)};
   const Sequence min_revision = state_->last_revision;
   auto result =
       net::retry_while_unavailable(context, [&] { return state_->try_each_member(transaction, context, attempts); });

@@ -13,6 +13,7 @@ namespace sparsefs::etcd {
 struct EtcdOptions {
   std::vector<std::string> endpoints;  // "host:port"
   bool is_restorer = false;            // Other clients wait while etcd has lost its data or a restore is incomplete.
+  Duration min_attempt_timeout{1000};  // No transaction is resent for its slowness before this time.
 
   static EtcdOptions parse(ConfigReader& reader);
 };

@@ -2,7 +2,6 @@
 
 #include <random>
 
-#include "base/metrics.h"
 #include "etcd/etcd_admin.h"
 #include "etcd/etcd_client.h"
 #include "support/etcd_fixture.h"
@@ -24,7 +23,9 @@ struct EtcdBackend {
   }
 
   TestEtcd server;
-  EtcdClient store{*server.http, {{server.options.client_address}}};
+  // These transactions are not idempotent, so a slow one must not be resent.
+  EtcdClient store{*server.http,
+                   {.endpoints = {server.options.client_address}, .min_attempt_timeout = std::chrono::hours(1)}};
 };
 
 template <typename Backend>
@@ -137,9 +138,7 @@ std::string format_outcome(const Result<TransactionResult>& result) {
   return text;
 }
 
-// Sets `is_complete` unless the client resent a slow transaction, which may then have applied twice.
-void compare_random_transactions(bool& is_complete) {
-  const auto count_retries = [] { return get_counter("etcd_retries", "").Value(); };
+TEST(MemoryKeyValueStoreTest, AnswersRandomTransactionsAsEtcdDoes) {
   EtcdBackend real;
   MemoryBackend fake;
   // The supervisor announces its version in a key, which takes a revision.
@@ -148,24 +147,14 @@ void compare_random_transactions(bool& is_complete) {
   TransactionGenerator generator(1);
   for (int step = 1; step <= 2000; ++step) {
     const Transaction transaction = generator.generate_transaction(fake.store.get_revision());
-    const double retry_count = count_retries();
-    const std::string expected = format_outcome(real.store.execute(transaction, make_context()));
-    if (count_retries() != retry_count) return;
-    ASSERT_EQ(format_outcome(fake.store.execute(transaction, make_context())), expected) << "step " << step;
+    ASSERT_EQ(format_outcome(fake.store.execute(transaction, make_context())),
+              format_outcome(real.store.execute(transaction, make_context())))
+        << "step " << step;
     if (step % 200 != 0) continue;
     real.compact_revisions(fake.store.get_revision() - 5);
     fake.compact_revisions(fake.store.get_revision() - 5);
   }
   EXPECT_GT(fake.store.get_revision(), 500);
-  is_complete = true;
-}
-
-TEST(MemoryKeyValueStoreTest, AnswersRandomTransactionsAsEtcdDoes) {
-  bool is_complete = false;
-  for (int attempt = 0; attempt < 5 && !is_complete && !HasFailure(); ++attempt) {
-    compare_random_transactions(is_complete);
-  }
-  EXPECT_TRUE(is_complete);
 }
 
 TEST(MemoryKeyValueStoreTest, InjectsEachOutcomeOfALostMessage) {
