@@ -55,13 +55,14 @@ class WorkerThreads {
   };
 
   WorkerThreads(NodeClient& client, std::shared_ptr<const PlacementMap> map, RepairRequest request,
-                std::span<const uint16_t> groups, std::span<const GroupRange> shards, Deadline move_deadline)
+                std::span<const uint16_t> groups, std::span<const GroupRange> shards, Deadline move_deadline,
+                const Clock& takeover_clock)
       : client_(client),
         map_(std::move(map)),
         request_(std::move(request)),
         groups_(groups),
         move_deadline_(move_deadline),
-        scheduler_(client.clock(), shards),
+        scheduler_(takeover_clock, shards),
         progress_(client.clock(), groups.size(), request_.max_spare_count) {}
 
   void start_worker(NodeIndex worker, const CallContext& context) EXCLUDES(mutex_) {
@@ -222,7 +223,7 @@ Result<RepairCoordinator::ScanOutcome> RepairCoordinator::scan_groups(const Clus
   std::vector<GroupRange> shards = divide_into_shards(groups, snapshot.workers.size(), snapshot.fragment_count);
   // Each pass spends its time for moves on different shards.
   std::ranges::shuffle(shards, net::get_jitter_generator());
-  WorkerThreads threads(client_, snapshot.map, snapshot.request, groups, shards, move_deadline);
+  WorkerThreads threads(client_, snapshot.map, snapshot.request, groups, shards, move_deadline, takeover_clock_);
   for (const NodeIndex worker : snapshot.workers) threads.start_worker(worker, context);
   bool is_interrupted = false;
   while (!is_interrupted && !threads.wait_for_workers(context.with_timeout(kSnapshotInterval)) &&

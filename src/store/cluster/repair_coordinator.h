@@ -8,9 +8,10 @@ namespace sparsefs::store {
 // those to the other nodes. Thread-safe; passes run one at a time.
 class RepairCoordinator {
  public:
-  // Chunks of a lesser scheme are converted to `scheme`.
-  RepairCoordinator(NodeClient& client, etcd::KeyValueStore& etcd, ErasureScheme scheme)
-      : client_(client), etcd_(etcd), scheme_(scheme) {}
+  // Chunks of a lesser scheme are converted to `scheme`. `takeover_clock` gives the age of a worker's shard.
+  RepairCoordinator(NodeClient& client, etcd::KeyValueStore& etcd, ErasureScheme scheme,
+                    const Clock& takeover_clock = get_system_clock())
+      : client_(client), etcd_(etcd), scheme_(scheme), takeover_clock_(takeover_clock) {}
 
   Result<RepairResult> run_pass(const RepairOptions& options, const CallContext& context) EXCLUDES(mutex_);
 
@@ -38,6 +39,7 @@ class RepairCoordinator {
   NodeClient& client_;
   etcd::KeyValueStore& etcd_;
   const ErasureScheme scheme_;
+  const Clock& takeover_clock_;
   Mutex mutex_;  // Held for a whole pass.
   std::map<NodeIndex, SteadyClock::time_point> absence_starts_ GUARDED_BY(mutex_);
   std::vector<NodeIndex> rebuilt_nodes_ GUARDED_BY(mutex_);  // The dead nodes of the last complete scan.

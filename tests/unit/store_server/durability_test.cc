@@ -4,9 +4,11 @@
 
 #include "store/cluster/chunk_put.h"
 #include "store/cluster/redundancy_scan.h"
+#include "store/cluster/repair_coordinator.h"
 #include "store/store_metrics.h"
 #include "store_server/cluster_fixture.h"
 #include "store_server/data_directory.h"
+#include "support/manual_clock.h"
 
 namespace sparsefs::store_server {
 namespace {
@@ -201,10 +203,16 @@ TEST_F(DurabilityTest, FragmentsOfADeletedDataFileAreMissingAfterARestart) {
 TEST_F(DurabilityTest, IdleRepairPassOnlyAsksForEachNodesStatus) {
   start_cluster(6, {4, 2});
   put_settled_chunks(12);
-  run_repair();
+  // A result omits the rebuilds of a worker whose shard was taken over, which this clock prevents.
+  const ManualClock stopped_clock;
+  store::PlacementCache placement(etcd, unwrap(store::read_placement_map(etcd, context)), 1h);
+  store::NodeClient client(*server.http, placement);
+  store::RepairCoordinator coordinator(client, etcd, {4, 2}, stopped_clock);
+  const auto run_pass = [&] { return unwrap(coordinator.run_pass({0, 0s, 0s}, context)); };
+  run_pass();
   const uint64_t initial_count = count_injected_faults("latency");
   set_all_faults({.latency_ms = 0.001});
-  EXPECT_EQ(run_repair().scanned_chunk_count, 0);
+  EXPECT_EQ(run_pass().scanned_chunk_count, 0);
   set_all_faults({});
   // A status request and, if that is late, a ping.
   EXPECT_LT(count_injected_faults("latency") - initial_count, 6 * 6);
@@ -212,8 +220,7 @@ TEST_F(DurabilityTest, IdleRepairPassOnlyAsksForEachNodesStatus) {
   damage_data_files(0, 10);
   const size_t intact_count = count_fully_redundant_chunks();
   EXPECT_LT(intact_count, chunks.size());
-  // The result omits the rebuilds of a worker whose shard was taken over, as after a pause.
-  EXPECT_LE(run_repair().rebuilt_fragment_count, chunks.size() - intact_count);
+  EXPECT_EQ(run_pass().rebuilt_fragment_count, chunks.size() - intact_count);
   EXPECT_EQ(count_fully_redundant_chunks(), chunks.size());
   EXPECT_EQ(count_fragments(), fragment_count);
 }

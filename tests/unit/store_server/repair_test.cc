@@ -111,8 +111,9 @@ TEST_F(RepairTest, AddingAndDrainingANodeMoveOnlyItsShare) {
   put_settled_chunks(36);
   const uint64_t fragment_count = count_fragments();
   EXPECT_ERROR(store::drain_store_node(etcd, "store-0", 6, context), kInvalidArgument);
-  // Only a fragment that is on neither of its candidates may move, and it goes to the newer one.
-  const auto list_move_targets = [&] {
+  // Only a fragment that is on neither of its candidates may move, and it goes to the newer one. With `former_map`,
+  // this lists only the fragments that are on their primary nodes of that map.
+  const auto list_move_targets = [&](const store::PlacementMap* former_map = nullptr) {
     store::PlacementCache placement(etcd, unwrap(store::read_placement_map(etcd, context)), 1h);
     store::NodeClient client(*server.http, placement);
     const auto map = placement.get_map();
@@ -122,14 +123,19 @@ TEST_F(RepairTest, AddingAndDrainingANodeMoveOnlyItsShare) {
     std::vector<store::NodeIndex> targets;
     for (const auto& [fragment, node] : holders) {
       const auto& [layout, index] = fragment.id;
+      if (former_map != nullptr &&
+          former_map->place_chunk(layout.chunk.key.id, layout.count_fragments()).primary_nodes[index] != node)
+        continue;
       const store::Placement chunk_nodes = map->place_chunk(layout.chunk.key.id, layout.count_fragments());
       if (!std::ranges::contains(chunk_nodes.get_candidates(index), node))
         targets.push_back(chunk_nodes.newest_nodes[index]);
     }
     return targets;
   };
+  const store::PlacementMap former_map = unwrap(store::read_placement_map(etcd, context));
   add_node();
   const std::vector<store::NodeIndex> join_targets = list_move_targets();
+  for (const store::NodeIndex target : list_move_targets(&former_map)) EXPECT_EQ(target, 6);
   const uint64_t moved_count = repair_until_settled();
   EXPECT_EQ(moved_count, join_targets.size());
   EXPECT_GT(moved_count, 0);
@@ -151,6 +157,21 @@ TEST_F(RepairTest, AddingAndDrainingANodeMoveOnlyItsShare) {
   stop_node(0);
   EXPECT_EQ(count_fragments(), fragment_count);
   EXPECT_EQ(count_fully_redundant_chunks(), chunks.size());
+}
+
+// A chunk with a fragment on every node has no alternates, so the load during its put cannot affect its placement.
+TEST_F(RepairTest, JoinMovesFragmentsOfFullWidthChunksOnlyToTheNewNode) {
+  start_cluster(6, {4, 2});
+  for (size_t index = 0; index < 36; ++index) {
+    unwrap(store->put(1, store::make_random_chunk(8 * format::kBlockSize, index), context));
+  }
+  repair_until_settled();
+  ASSERT_EQ(count_fragments(), 36 * 6);
+  add_node();
+  const uint64_t moved_count = repair_until_settled();
+  EXPECT_GT(moved_count, 0);
+  EXPECT_EQ(moved_count, get_node_status(6).fragment_count);
+  EXPECT_EQ(count_fragments(), 36 * 6);
 }
 
 TEST_F(RepairTest, ConcurrentPassesUnderMembershipChangesLoseNoSingleCopy) {
