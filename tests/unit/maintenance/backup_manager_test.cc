@@ -4,6 +4,7 @@
 #include "maintenance/memory_cluster.h"
 #include "metadata/backup/backup_import.h"
 #include "metadata/keys.h"
+#include "metadata/space_request.h"
 #include "support/manual_clock.h"
 #include "support/wait.h"
 
@@ -204,6 +205,25 @@ TEST_F(Backups, PutThatFindsTheStoreFullGetsTheSpaceOfTheAutomaticBackupAndOfDra
   for (int index = 0; index < 11; ++index) ASSERT_TRUE(put_chunk()) << index;
   EXPECT_ERROR(put_chunk(), kNoSpace);
   EXPECT_TRUE(read_from_backup(list_backups().at(0)) == first_contents);
+}
+
+TEST_F(Backups, AcceptanceTimeoutEndsOnlyASpaceRequestThatIsNotAccepted) {
+  EXPECT_FALSE(unwrap(metadata::request_space(etcd, 1ms, context)));
+  const etcd::Sequence acceptance = unwrap(metadata::accept_space_request(etcd, context)).value();
+  // The collection ends before the fourth poll, long after the timeout.
+  const auto is_poll = [](const etcd::Transaction& transaction) {
+    return std::ranges::contains(transaction.conditions, metadata::keys::kSpaceRequest, &etcd::Compare::key);
+  };
+  int poll_count = 0;
+  etcd.set_fault_hook([&](const etcd::Transaction& transaction) {
+    if (is_poll(transaction) && ++poll_count == 4) unwrap(metadata::finish_space_request(etcd, acceptance, context));
+    return MemoryKeyValueStore::Fault::kNone;
+  });
+  EXPECT_FALSE(unwrap(metadata::request_space(etcd, 1ms, context)));
+  etcd.set_fault_hook({});
+  EXPECT_GE(poll_count, 4);
+  // That poll stored a new request, which nobody accepted.
+  EXPECT_TRUE(unwrap(metadata::accept_space_request(etcd, context)));
 }
 
 TEST_F(Backups, FullStoreKeepsDraftsUntilRepairHasReachedEveryNode) {

@@ -1,11 +1,13 @@
+#include "metadata/keys.h"
 #include "support/manual_clock.h"
+#include "support/wait.h"
 #include "vfs/file_committer_fixture.h"
 
 namespace sparsefs::vfs {
 namespace {
 
-// Never advances, so no walk expires, however slowly a test runs.
-Clock& get_stopped_clock() {
+// A walk expires only if its test advances this clock.
+ManualClock& get_stopped_clock() {
   static ManualClock clock;
   return clock;
 }
@@ -62,6 +64,28 @@ TEST_F(PathPrefetcherTest, NextCallDoesNotContinueAnAbandonedWalk) {
 TEST_F(PathPrefetcherTest, NextCallDoesNotGetThePinOfAnAbandonedWalk) {
   walk_path();
   start_call();
+  EXPECT_FALSE(prefetcher.take_head(caller, inode_id));
+}
+
+TEST_F(PathPrefetcherTest, WalkKeepsItsPinForOneSecond) {
+  const auto count_pin_keys = [&] {
+    const std::string prefix(metadata::keys::kPins);
+    return unwrap(etcd.execute({.on_success = {etcd::Get{prefix, etcd::get_prefix_end(prefix)}}}, context))
+        .results.at(0)
+        .size();
+  };
+  wait_until([&] { return count_pin_keys() == 0; });
+  walk_path();
+  get_stopped_clock().advance(Duration(999));
+  std::this_thread::sleep_for(Duration(1500));  // The search for expired walks runs once a second.
+  EXPECT_TRUE(prefetcher.take_head(caller, inode_id));
+  wait_until([&] { return count_pin_keys() == 0; });
+
+  start_call();
+  walk_path();
+  EXPECT_GT(count_pin_keys(), 0);
+  get_stopped_clock().advance(Duration(1000));
+  wait_until([&] { return count_pin_keys() == 0; });
   EXPECT_FALSE(prefetcher.take_head(caller, inode_id));
 }
 
