@@ -53,8 +53,47 @@ def test_prefilled_mapping_has_every_byte_and_downloads_it_once(testbed):
     assert testbed.local.get_fetched_bytes() < 1.2 * FILE_SIZE
 
 
+def read_member_headers(visitor, offsets, pause_seconds=0):
+    for offset in offsets:
+        os.posix_fadvise(visitor.fileno(), offset // MIB * MIB, MIB, os.POSIX_FADV_DONTNEED)
+        assert os.pread(visitor.fileno(), 4, offset) == b"PK\3\4"
+        if pause_seconds:
+            time.sleep(pause_seconds)
+
+
+def wait_for_prefill(testbed):
+    wait_until(lambda: testbed.local.get_counter("page_prefill_bytes") > 48 * MIB, "the prefill")
+
+
+def visit_without_pauses(testbed, path, offsets):
+    """A handle loads the index in the background, and does not recognize visits that precede it."""
+    with path.open("rb") as visitor:
+
+        def visit_members():
+            read_member_headers(visitor, offsets)
+            return testbed.local.get_counter("page_prefill_bytes") > 0
+
+        wait_until(visit_members, "the first prefilled pages")
+        wait_for_prefill(testbed)
+
+
+def visit_once_per_handle(testbed, path, offsets):
+    """A pass that precedes its handle's index leaves no state, so a single pass must start the prefill."""
+
+    def visit_members():
+        with path.open("rb") as visitor:
+            read_member_headers(visitor, offsets, pause_seconds=0.1)
+            has_started = testbed.local.get_counter("page_prefill_bytes") > 0
+            if has_started:
+                wait_for_prefill(testbed)
+            return has_started
+
+    wait_until(visit_members, "the first prefilled pages")
+
+
+@pytest.mark.parametrize("visit_members", [visit_without_pauses, visit_once_per_handle])
 @pytest.mark.parametrize("is_changed", [False, True])
-def test_visits_to_the_members_of_a_checkpoint_start_the_prefill_of_its_mapping(testbed, is_changed):
+def test_visits_to_the_members_of_a_checkpoint_start_the_prefill_of_its_mapping(testbed, is_changed, visit_members):
     """Makes the calls of torch.load(mmap=True), which closes the handle of its visits before the first page fault."""
     generator = random.Random(1)
     with zipfile.ZipFile(testbed.remote / "model.pt", "w") as archive:
@@ -65,21 +104,7 @@ def test_visits_to_the_members_of_a_checkpoint_start_the_prefill_of_its_mapping(
     path = testbed.local / "model.pt"
     wait_until(lambda: path.exists() and path.stat().st_size == len(expected), "the checkpoint")
     with path.open("rb") as file, Mapping(file.fileno(), len(expected), mmap.MAP_SHARED, mmap.PROT_READ) as mapping:
-
-        def visit_members_once():
-            with path.open("rb") as visitor:
-                for offset in offsets[:5]:
-                    os.posix_fadvise(visitor.fileno(), offset // MIB * MIB, MIB, os.POSIX_FADV_DONTNEED)
-                    assert os.pread(visitor.fileno(), 4, offset) == b"PK\3\4"
-                    time.sleep(0.1)
-                has_started = testbed.local.get_counter("page_prefill_bytes") > 0
-                if has_started:
-                    wait_until(lambda: testbed.local.get_counter("page_prefill_bytes") > 48 * MIB, "the prefill")
-                return has_started
-
-        # Each handle loads the index in the background, and does not recognize visits that precede it. An attempt
-        # that loses this race leaves no state, so one pass must start the prefill.
-        wait_until(visit_members_once, "the first prefilled pages")
+        visit_members(testbed, path, offsets[:5])
         if is_changed:
             with path.open("r+b") as writer:
                 for offset in range(0, 80 * MIB, 4 * MIB):  # Every second page is one that the prefill leaves out.

@@ -1,18 +1,20 @@
 """Cold reads: traffic, read-ahead, and faults of the store and of the cache disk."""
 
+import ctypes
 import errno
 import mmap
 import os
 import random
+import threading
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
 from harness.cluster import Cluster, wait_until
 from support.cold_files import KIB, MIB, CounterDelta, check_range, compute_digest, publish_file, run_in_threads
-from support.file_model import CHUNK_SIZE
+from support.file_model import TIMEOUT_SECONDS, libc
 
 FILE_SIZE = 192 * MIB + 12345
 
@@ -20,6 +22,13 @@ FILE_SIZE = 192 * MIB + 12345
 @pytest.fixture(scope="module")
 def published_file():
     with Cluster(mounts=1, meta=1, maintenance=0) as cluster:
+        yield cluster, publish_file(cluster.mounts[0] / "model", FILE_SIZE)
+
+
+@pytest.fixture(scope="module")
+def unhedged_file():
+    """Both replies of a hedged get count as downloaded. With one store node, no get can be hedged under any load."""
+    with Cluster(stores=1, mounts=1, meta=1, maintenance=0) as cluster:
         yield cluster, publish_file(cluster.mounts[0] / "model", FILE_SIZE)
 
 
@@ -46,22 +55,6 @@ def list_cache_files(cluster, mount):
     return [link for link in links if os.readlink(link).startswith(node["data_dir"]) and link.stat().st_nlink == 0]
 
 
-def measure_cold_read(cluster, read_file, limit, name="model", flags=os.O_RDONLY):
-    """Requires that `read_file(descriptor)` downloads at most `limit` bytes, and returns the counters of its new mount.
-
-    On a busy machine a get is hedged, and both replies count. Only such an attempt is repeated, if that can explain it.
-    """
-    for _ in range(10):
-        with cluster.open_cold_mount() as mount, open(os.open(mount / name, flags), "rb") as file:
-            delta = CounterDelta(cluster, mount)
-            read_file(file.fileno())
-            counters = {key: delta[key] for key in ("store_received_bytes", "store_hedges", "cache_read_ahead_bytes")}
-        if counters["store_received_bytes"] <= limit:
-            return counters
-        assert counters["store_received_bytes"] <= limit + counters["store_hedges"] * CHUNK_SIZE
-    pytest.fail(f"every attempt downloaded more than {limit} bytes; the last had {counters}")
-
-
 def test_sequential_read_is_read_ahead_and_fetches_each_byte_once(cluster, contents):
     with cluster.open_cold_mount() as mount, open(mount / "model", "rb") as file:
         counters = CounterDelta(cluster, mount)
@@ -84,16 +77,41 @@ def test_random_small_read_fetches_at_most_two_blocks(cluster, contents):
         assert counters["store_received_bytes"] == received_bytes
 
 
-def test_scattered_regions_download_little_more_than_is_read(cluster, contents):
+@contextmanager
+def read_regions_concurrently(descriptor, regions):
+    """Reads each region in its own thread, in calls of 1 MiB, and yields the bytes while those threads still live.
+
+    The kernel's read-ahead is asynchronous. If its caller has ended or waits in a page fault when the mount gets the
+    request, the mount takes the file for mapped and reads further ahead. So the buffers are resident beforehand.
+    """
+    buffers = [bytearray(b"x") * length for _, length in regions]
+    barrier = threading.Barrier(len(regions), timeout=TIMEOUT_SECONDS)
+
+    def read_region(region, buffer):
+        offset, length = region
+        address = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+        barrier.wait()
+        for position in range(0, length, MIB):
+            size = min(MIB, length - position)
+            assert libc.pread(descriptor, address + position, size, offset + position) == size
+
+    with ThreadPoolExecutor(len(regions)) as executor:
+        list(executor.map(read_region, regions, buffers))
+        yield buffers
+
+
+def test_scattered_regions_download_little_more_than_is_read(unhedged_file):
+    cluster, contents = unhedged_file
     generator = random.Random(2)
     regions = [
         (index * 19 * MIB + generator.randrange(1, MIB), generator.randint(MIB, 16 * MIB)) for index in range(10)
     ]
-
-    def read_regions(descriptor):
-        run_in_threads(lambda region: check_range(descriptor, contents, *region), regions)
-
-    measure_cold_read(cluster, read_regions, 1.2 * sum(length for _, length in regions))
+    with cluster.open_cold_mount() as mount, open(mount / "model", "rb") as file:
+        counters = CounterDelta(cluster, mount)
+        with read_regions_concurrently(file.fileno(), regions) as buffers:
+            assert counters["store_received_bytes"] <= 1.2 * sum(length for _, length in regions)
+    for (offset, length), buffer in zip(regions, buffers, strict=True):
+        assert compute_digest(buffer) == compute_digest(contents[offset : offset + length])
 
 
 def test_reads_in_any_order_return_the_right_bytes(cluster, contents):
@@ -161,10 +179,14 @@ def test_damaged_cache_files_are_refetched(cluster, contents, damage):
 
 
 @pytest.mark.parametrize("flags", [os.O_RDWR, os.O_RDONLY], ids=["direct", "cached"])
-def test_large_read_fetches_all_its_range_at_once(cluster, contents, flags):
+def test_large_read_fetches_all_its_range_at_once(unhedged_file, flags):
+    cluster, contents = unhedged_file
     offset, length = 50 * MIB + 123, 12 * MIB
-    read_range = partial(check_range, contents=contents, offset=offset, length=length, request_size=length)
-    assert measure_cold_read(cluster, read_range, 1.3 * length, flags=flags)["cache_read_ahead_bytes"] >= length / 2
+    with cluster.open_cold_mount() as mount, open(os.open(mount / "model", flags), "rb") as file:
+        counters = CounterDelta(cluster, mount)
+        check_range(file.fileno(), contents, offset, length, length)
+        assert counters["cache_read_ahead_bytes"] >= length / 2
+        assert counters["store_received_bytes"] <= 1.3 * length
 
 
 def test_second_read_of_a_file_that_fits_the_disk_tier_downloads_nothing(cluster, contents):
@@ -236,7 +258,8 @@ def test_hundreds_of_cold_readers_stay_within_the_memory_limit(cluster, contents
         assert counters["store_received_bytes"] <= 2 * FILE_SIZE
 
 
-def test_file_aged_by_tiny_writes_fetches_each_block_once(cluster):
+def test_file_aged_by_tiny_writes_fetches_each_block_once(unhedged_file):
+    cluster, _ = unhedged_file
     path = cluster.mounts[0] / "aged"
     contents = bytearray(publish_file(path, 16 * MIB))
     generator = random.Random(4)
@@ -246,5 +269,7 @@ def test_file_aged_by_tiny_writes_fetches_each_block_once(cluster):
                 offset = generator.randrange(len(contents) - 512)
                 contents[offset : offset + 512] = data = generator.randbytes(512)
                 os.pwrite(file.fileno(), data, offset)
-    read_file = partial(check_range, contents=contents, offset=0, length=len(contents))
-    measure_cold_read(cluster, read_file, 1.2 * (len(contents) + 6000 * 512), "aged")
+    with cluster.open_cold_mount() as mount, open(mount / "aged", "rb") as file:
+        counters = CounterDelta(cluster, mount)
+        check_range(file.fileno(), contents, 0, len(contents))
+        assert counters["store_received_bytes"] <= 1.2 * (len(contents) + 6000 * 512)
