@@ -253,6 +253,23 @@ def test_backup_as_the_first_step_of_an_upgrade_binds_mounts_to_the_filesystem(s
         (cluster.mounts[0] / "hard").read_bytes()
 
 
+def test_mount_compresses_only_from_format_version_3(start_cluster):
+    cluster = start_cluster(**LAYOUT)
+    load_archive(cluster, "format-2.tar.xz", "etcd directory")
+    cluster.up()
+
+    def write_weights():
+        """Returns whether the mount has compressed any chunk."""
+        (cluster.mounts[0] / os.urandom(8).hex()).write_bytes(compute_compressible_bytes())
+        return cluster.get_stats(0).get("compression_saved_bytes", 0) > 0
+
+    assert not write_weights()
+    assert get_format_version(cluster) == 2
+    cluster.add_node("maintenance", {"maintenance.interval": "200ms"})
+    wait_until(lambda: get_format_version(cluster) == 4, "format version 4", timeout=120)
+    wait_until(write_weights, "a compressed chunk")
+
+
 def test_restore_of_an_old_format_keeps_newer_backups(start_cluster):
     cluster = start_cluster(**LAYOUT)
     load_archive(cluster, "format-2.tar.xz", "etcd directory")

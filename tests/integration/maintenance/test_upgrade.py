@@ -48,6 +48,10 @@ def get_format(cluster):
     return json.loads(cluster.run_with_config("status", "--json", check=False).stdout)["format"]
 
 
+def get_saved_bytes(cluster, mount):
+    return cluster.get_stats(mount).get("compression_saved_bytes", 0)
+
+
 def read_history_links(cluster):
     """Their permissions are a field of format version 4."""
     key_range = {"key": encode(b"sparsefs/history-link/"), "range_end": encode(b"sparsefs/history-link0")}
@@ -108,6 +112,9 @@ def test_rolling_upgrade_loses_nothing_and_raises_the_version_last(old_cluster):
     def finish_upgrade():
         cluster.restart("store-2")
         wait_until(lambda: get_format(cluster)["version"] == 4, "format version 4")
+        for mount in (first, second):
+            initial_bytes = get_saved_bytes(cluster, mount)
+            wait_until(lambda m=mount, b=initial_bytes: get_saved_bytes(cluster, m) > b, "a compressed chunk")
 
     revisions += run_under_load(cluster, [0, 1], finish_upgrade)
     replace_file(second / "replaced", b"third")
