@@ -11,6 +11,7 @@ from checker.report import Report
 RECOVERY_SECONDS = 30  # Calls may still fail this long after a fault ends.
 FAULT_ERRORS = {"EIO", "ENOSPC", "ENOTCONN", "ECONNABORTED", "UNFINISHED"}
 DISCARD_ERRORS = {*FAULT_ERRORS, "ESTALE"}
+DESCRIPTOR_CALL_KINDS = {"write", "read", "truncate", "stat", "fsync", "close"}  # Of the workload `sessions`.
 
 
 class FaultLog:
@@ -67,6 +68,10 @@ def is_close(call: Call) -> bool:
         or call.get("release") == "close"
         or (call["kind"] == "save" and not call.get("is_sync"))
     )
+
+
+def may_look_up_path(call: Call) -> bool:
+    return "file" not in call or call["kind"] not in DESCRIPTOR_CALL_KINDS
 
 
 def is_unexplained_eio(call: Call, faults: FaultLog) -> bool:
@@ -167,7 +172,7 @@ def check_errors(workload: str, calls: list[Call], faults: FaultLog, report: Rep
             continue  # The file was renamed or the revision trimmed.
         if call["error"] == "EROFS" and faults.has_mount_shutdown(call):
             continue  # A mount that is shutting down refuses new changes.
-        if call["error"] in ("EINTR", "ENOMEM") and faults.has_mount_crash(call):
+        if call["error"] in ("EINTR", "ENOMEM") and may_look_up_path(call) and faults.has_mount_crash(call):
             continue  # Any other error of a running lookup would make the kernel detach bind mounts.
         if call["error"] == "UNFINISHED" and faults.may_have_killed(call):
             continue

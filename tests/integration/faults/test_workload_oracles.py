@@ -3,6 +3,8 @@
 import pytest
 
 from checker.analysis import analyze_calls
+from checker.errors import FaultLog, check_errors
+from checker.report import Report
 from checker.workloads.editor import describe_mismatch
 
 
@@ -183,6 +185,14 @@ def test_call_may_be_interrupted_only_by_the_crash_of_a_mount(fault_id, role, in
     crash = create_call(fault_id, "fault", name=f"kill_nodes:{role}:1", targets=[f"{role}-{index}"])
     faults = [create_call(1, "fault", name="fence_host"), crash]
     assert find_violated_rules("locks", {4: {"error": "EINTR"}}, faults) == expected_rules
+
+
+@pytest.mark.parametrize("kind", ["write", "read", "truncate", "stat", "fsync", "close", "open", "rename"])
+def test_crash_of_a_mount_interrupts_no_call_on_a_descriptor(kind):
+    crash = create_call(1, "fault", name="kill_nodes:mount:1", targets=["mount-0"])
+    report = Report()
+    check_errors("sessions", [create_call(1, kind, file="model", error="ENOMEM")], FaultLog([crash]), report)
+    assert bool(report.violations) == (kind not in ("open", "rename"))
 
 
 RESIZED = {"protected_bases": "synced"}
