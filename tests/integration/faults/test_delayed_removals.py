@@ -51,6 +51,25 @@ def test_delayed_unlink_or_rename_never_takes_a_later_commit(testbed, operation,
         testbed.assert_head(newer)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a commit changes no condition of a directory's rename")
+def test_delayed_rename_of_a_directory_moves_no_later_commit(testbed):
+    interceptor = use_intercepted_mount(testbed, SHORT_TIMEOUT_CONFIG)
+    (testbed.remote / "run").mkdir()
+    forwards = []
+
+    def hold_update(body, forward):
+        if forwards:
+            return None  # The host cannot cancel the request.
+        return forwards.append(forward) if is_namespace_update(body) else forward()
+
+    with interceptor.use_rule(hold_update):
+        with expect_errno(errno.EIO):
+            os.rename(testbed.local / "run", testbed.local / "old")
+        testbed.publish_file("run/model", size=200)
+        forwards[0]()
+        assert os.listdir(testbed.cold.directory) == ["run"]
+
+
 @pytest.mark.parametrize("operation", OPERATIONS)
 def test_commits_do_not_starve_an_unlink_or_rename(testbed, operation):
     interceptor = use_intercepted_mount(testbed)

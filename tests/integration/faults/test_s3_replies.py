@@ -21,8 +21,12 @@ STATIC_PAGE_HEADERS = {"ETag": '"6b40f1a2-21"', "Content-Type": "text/html"}
         (200, b""),
         (200, b"", {"ETag": '"1"', "x-amz-checksum-crc32c": "AAAAAA=="}),
         (200, STATIC_PAGE, STATIC_PAGE_HEADERS),
+        pytest.param(
+            (200, b"", STATIC_PAGE_HEADERS),
+            marks=pytest.mark.xfail(strict=True, raises=OSError, reason="a server without checksums replies alike"),
+        ),
     ],
-    ids=["page", "empty", "other checksum", "static page"],
+    ids=["page", "empty", "other checksum", "static page", "empty static page"],
 )
 def test_put_needs_more_than_status_200(start_s3_cluster, proxy, reply):
     cluster = start_s3_cluster(mounts=1)

@@ -241,6 +241,21 @@ def test_killed_synchronous_handle_that_was_mapped_twice_leaves_a_draft(testbed)
     testbed.assert_head(base)
 
 
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a race: the checks of that opener are being skipped")
+def test_killed_opener_that_mapped_twice_during_skipped_checks_leaves_a_draft(testbed):
+    testbed.use_private_mount()
+    base = publish_synced_file(testbed)
+    victim = start_opener_with_many_mappings(testbed)
+    victim.run_statements("mappings += [mmap.mmap(-1, 1) for _ in range(20000)]; mmap.mmap(fd, 0).close()")
+    survivor = Job(testbed).run_statements(f"{MAP_FILE}; mapping[0]")
+    run_page_faults(testbed, 1000)
+    victim.run_statements("mapping = mmap.mmap(fd, 0)")
+    survivor.run_statements("mapping[0]")
+    victim.run_statements("mapping[:4] = b'half'").kill_process()
+    survivor.run_statements("try: os.close(fd)\nexcept OSError: pass")
+    testbed.assert_head(base)
+
+
 def test_close_by_a_later_idle_opener_does_not_publish_stores_to_pages_that_a_reader_cached(testbed):
     base = publish_synced_file(testbed)
     editor = Job(testbed).run_statements(f"{MAP_FILE}; open(path, 'rb').read(8); mapping[:4] = b'half'")
