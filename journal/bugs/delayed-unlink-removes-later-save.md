@@ -15,7 +15,9 @@ to continuously cannot starve it.
 delete every waiter. They now wait 2 s for those of an unlink or rename. Mounts of 0.3.0 do not, so before format
 version 4 an update gives up the order after six attempts.
 
-**Limit.** The delayed rename of a directory still applies. It moves later saves, and removes none.
+**Open.** The delayed rename of a directory still applies after its `EIO`. It moves later saves, and removes none
+(`test_delayed_rename_of_a_directory_moves_no_later_commit`). A commit changes no key of the directories above it, so the rename would need
+a condition for each file of its tree, and etcd bounds those of a transaction. No fix was attempted.
 
 **Cost.** An unlink or rename that races with a commit is repeated. If its host dies after writing a waiter, the file's next
 commit waits 2 s.

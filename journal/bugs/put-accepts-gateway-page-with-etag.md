@@ -11,7 +11,8 @@ applies the requested range to the page, so it can also come with status 206 or 
 **Fix.** A reply to a PUT needs the right CRC-32C, or else an empty body. A reply to a GET with type `text/html`, or with status 416 and no
 S3 error document, is retried.
 
-**Limit.** An empty static file with status 200 is not told apart from a server that returns no checksum.
+**Open.** An empty static file with status 200 is not told apart from a server that returns no checksum: `fsync` succeeds, and other hosts get
+`EIO` (the case `empty static page`). Both replies can be equal, so a fix must refuse those servers or read each object back. Neither was attempted.
 
 **Cost.** An S3 server that returns no checksum and a body for a PUT no longer works. A copy of a prefix must not label its objects `text/html`.
 

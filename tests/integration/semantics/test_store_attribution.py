@@ -248,7 +248,12 @@ def test_killed_opener_that_mapped_twice_during_skipped_checks_leaves_a_draft(te
     victim = start_opener_with_many_mappings(testbed)
     victim.run_statements("mappings += [mmap.mmap(-1, 1) for _ in range(20000)]; mmap.mmap(fd, 0).close()")
     survivor = Job(testbed).run_statements(f"{MAP_FILE}; mapping[0]")
-    run_page_faults(testbed, 1000)
+    reader = Job(testbed).run_statements(
+        "fd = os.open(path, os.O_RDONLY); os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_RANDOM)"
+    )
+    reader.run_statements(
+        f"for _ in range(1000): os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_DONTNEED); os.pread(fd, 1, {MIB})"
+    )
     victim.run_statements("mapping = mmap.mmap(fd, 0)")
     survivor.run_statements("mapping[0]")
     victim.run_statements("mapping[:4] = b'half'").kill_process()
