@@ -222,7 +222,7 @@ TEST_F(DurabilityTest, IdleRepairPassOnlyAsksForEachNodesStatus) {
   EXPECT_LT(intact_count, chunks.size());
   EXPECT_EQ(run_pass().rebuilt_fragment_count, chunks.size() - intact_count);
   EXPECT_EQ(count_fully_redundant_chunks(), chunks.size());
-  EXPECT_EQ(count_fragments(), fragment_count);
+  EXPECT_LE(count_fragments(), fragment_count);  // The pass also deletes the late copies of hedged puts.
 }
 
 TEST_F(DurabilityTest, NodeThatDiesDuringAPassIsRebuiltByThatPass) {
