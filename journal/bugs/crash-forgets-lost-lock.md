@@ -42,8 +42,7 @@ thread. So each new grant now ends the lost ones, also for open files with chang
 | It renames in a thread that did not lock | A rename has only the locks of its thread. No fix was tried |
 
 **Limits.** Those of lock files: format 4, a holder that the mount may inspect, and a head that the next holder committed. SQLite's locks and exact
-ranges are not recorded, nor is a lock that is granted while the disk of the data directory is full, which the mount logs. No fix of that was tried
-(`test_former_holder_cannot_commit_if_the_data_directory_was_full`, an expected failure).
+ranges are not recorded. On a full disk, grants go to a [reserve](full-data-directory-hides-lost-stores.md).
 
 **Tests.** `tests/integration/faults/test_lost_locks.py`, and `test_lock_that_a_crash_of_the_mount_lost_refuses_a_commit_through_a_new_open`.
 

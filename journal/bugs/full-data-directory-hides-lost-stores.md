@@ -12,6 +12,7 @@
 
 **A second case.** A file that was first changed or mapped while the log could not be written had no record at all. The mount now allocates
 `discards.jsonl.reserve` at its start, and a record that cannot be appended goes to one of its slots. A file that becomes clean frees its slot.
+The [records of locks](crash-forgets-lost-lock.md) had the same fault, and now have `locks.reserve`.
 
 | Rejected, without being built | Harm |
 |---|---|
@@ -19,7 +20,7 @@
 | Refuse the write | Fails jobs whose writes need only memory |
 | Allocate past the end of the log | Each save uses some of it up, and a rewrite needs new space |
 
-**Cost and limits.** 1 MiB in the data directory. It holds 1,024 files, and the mount logs an error past that. A copy-on-write filesystem may refuse the overwrite.
+**Cost and limits.** 2 MiB in the data directory. Each reserve holds 1,024 records of under 1 KiB, and the mount logs an error past that. A copy-on-write filesystem may refuse the overwrite.
 By reading, a crash just after a takeover, before the new process serves requests, loses the mark.
 
-**Tests.** `test_lost_write_is_reported_if_the_data_directory_was_full` and `DiscardLogTest.ReserveKeepsTheRecordsThatCannotBeAppended`.
+**Tests.** `test_lost_write_is_reported_if_the_data_directory_was_full`, `test_lost_lock_is_remembered_if_the_data_directory_was_full` and `DiscardLogTest.ReserveKeepsTheRecordsThatCannotBeAppended`.

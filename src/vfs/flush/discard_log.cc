@@ -164,7 +164,7 @@ void DiscardLog::set_failure_callback(std::function<void()> on_failure) {
 
 void DiscardLog::store_in_reserve(InodeId inode_id, const Record& record) {
   std::string line = encode_line(inode_id, record, boot_id_);
-  if (line.size() > DiscardLogReserve::kMaxLineLength) {
+  if (line.size() > ReserveFile::kMaxLineLength) {
     // The next process takes a dirty file for a discard that has been reported to no process.
     const InodeId directory_id = record.entry ? record.entry->directory_id : record.dirty_directory_id.value_or(0);
     line = encode_line(inode_id, {.dirty_directory_id = directory_id}, boot_id_);
@@ -179,7 +179,7 @@ void DiscardLog::record_result(const Status& status) {
   if (status || retry_time_) return;
   if (on_failure_) on_failure_();
   retry_time_ = make_deadline(kRetryInterval);
-  spdlog::error("cannot write the discard log, whose reserve holds {} files: {}", DiscardLogReserve::kSlotCount,
+  spdlog::error("cannot write the discard log, whose reserve holds {} files: {}", ReserveFile::kSlotCount,
                 status.error().message);
 }
 

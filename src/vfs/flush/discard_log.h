@@ -6,7 +6,7 @@
 #include <set>
 
 #include "vfs/flush/discard_entry.h"
-#include "vfs/flush/discard_log_reserve.h"
+#include "vfs/reserve_file.h"
 
 namespace sparsefs::vfs {
 
@@ -49,7 +49,7 @@ class DiscardLog {
 
   const std::filesystem::path path_;
   const std::string boot_id_;
-  DiscardLogReserve reserve_;        // Its lines are newer than those of the file.
+  ReserveFile reserve_;              // Its lines are newer than those of the file.
   bool has_reserve_failed_ = false;  // Since the last rewrite.
   size_t line_count_ = 0;
   std::optional<Deadline> retry_time_;  // Present if the file lacks a record.

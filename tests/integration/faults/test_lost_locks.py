@@ -283,16 +283,19 @@ def test_new_lock_of_another_thread_does_not_cover_the_earlier_writes_of_a_forme
 
 
 @requires_root
-@mark_lost_update("the grant has no record")
-def test_former_holder_cannot_commit_if_the_data_directory_was_full(testbed, tmp_path):
+@pytest.mark.parametrize("is_released", [False, True])
+def test_lost_lock_is_remembered_if_the_data_directory_was_full(testbed, tmp_path, is_released):
     call_in_process(subprocess.run, ["mount", "-t", "tmpfs", "-o", "size=4m,huge=never", "tmpfs", tmp_path], check=True)
     testbed.exit_stack.callback(subprocess.run, ["umount", "--lazy", tmp_path], check=True)
     testbed.use_private_mount({"mount.data_directory": tmp_path / "data"})
     with expect_errno(errno.ENOSPC):
         (tmp_path / "filler").write_bytes(bytes(4 * MIB))
     holder = Job(testbed).run_statements("lock = os.open(path, os.O_RDONLY); fcntl.flock(lock, fcntl.LOCK_EX)")
+    testbed.cluster.restart(testbed.local.name)  # A handover.
+    if is_released:
+        holder.run_statements("fcntl.flock(lock, fcntl.LOCK_UN)")
     testbed.cluster.kill(testbed.local.name)
     (tmp_path / "filler").unlink()
     testbed.cluster.restart(testbed.local.name)
     update_under_lock(testbed.remote)
-    holder.run_statements(REWRITE, errno.ESTALE)
+    holder.run_statements(REWRITE, None if is_released else errno.ESTALE)

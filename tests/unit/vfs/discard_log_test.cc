@@ -57,7 +57,7 @@ TEST_F(DiscardLogTest, ReserveKeepsTheRecordsThatCannotBeAppended) {
   log.read_records();
   std::filesystem::create_directory(path);
   // Files that become clean use no slot.
-  for (metadata::InodeId inode_id = 10; inode_id < 3 * DiscardLogReserve::kSlotCount; ++inode_id) {
+  for (metadata::InodeId inode_id = 10; inode_id < 3 * ReserveFile::kSlotCount; ++inode_id) {
     log.append_record(inode_id, {.dirty_directory_id = 4});
     log.append_record(inode_id, {});
   }
