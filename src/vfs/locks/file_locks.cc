@@ -101,6 +101,10 @@ bool waits_for_owner(const std::multimap<uint64_t, uint64_t>& blocking_owners, u
   return visited.contains(target);
 }
 
+bool may_have_changes(FileHandle& handle) {
+  return handle.get_file()->get_state().is_dirty || handle.get_node()->get_page_cache().may_have_cached_pages();
+}
+
 }  // namespace
 
 FileLocks::FileLocks(const Environment& environment, InodeTable& inodes, FileCommitter& committer,
@@ -229,9 +233,10 @@ Status FileLocks::close_descriptor(FileHandle& handle, const Caller& caller, Clo
     outcome = is_idle ? CloseOutcome::kIdle : CloseOutcome::kSucceeded;
   }
   if (has_handle_lock) {
+    const bool is_file_clean = close_status && !is_killed && other_nodes.empty() && !may_have_changes(handle);
     MutexLock lock(mutex_);
     ClosedHandle& closed_handle = file->closed_handles[&handle];
-    closed_handle = {outcome, closed_handle.had_killed_process || waits_for_all_files};
+    closed_handle = {outcome, closed_handle.had_killed_process || waits_for_all_files, is_file_clean};
   }
   if (!holds_any_lock(locks, unlock)) {
     remove_if_unused(std::move(file));
@@ -259,12 +264,15 @@ void FileLocks::release_handle(FileHandle& handle) {
     MutexLock lock(mutex_);
     if (const auto closed = file->closed_handles.extract(&handle)) closed_handle = closed.mapped();
   }
-  CloseOutcome outcome = committer_.has_failed_changes(handle) ? CloseOutcome::kFailed : closed_handle.outcome;
+  // close() returns before RELEASE. Unless a mapping has kept the handle, later changes were not made under its lock.
+  const bool is_unused = closed_handle.was_file_clean && !handle.is_active() && !handle.has_read_pages();
+  CloseOutcome outcome = is_unused ? CloseOutcome::kIdle : closed_handle.outcome;
+  if (committer_.has_failed_changes(handle)) outcome = CloseOutcome::kFailed;
   const auto is_selected = [&](const FileLock& lock) { return lock.handle == &handle; };
   const LocalLocks locks = get_locks(*file);
   // The close of a handle that wrote was a flush already, but a mapping may have outlived it.
   const bool needs_flush = !committer_.has_written(handle) || node->get_page_cache().may_have_cached_pages();
-  const std::vector<KernelInodePointer> other_nodes = list_other_fenced_nodes(*file, handle);
+  const auto other_nodes = is_unused ? std::vector<KernelInodePointer>() : list_other_fenced_nodes(*file, handle);
   if (has_exclusive_lock(locks, handle) && (outcome == CloseOutcome::kSucceeded || outcome == CloseOutcome::kIdle)) {
     const Caller caller{.stop_token = contexts_.get_stop_token()};
     const bool is_flushed = (outcome == CloseOutcome::kIdle || !needs_flush || flush_changes(handle, caller)) &&
@@ -696,9 +704,7 @@ Status FileLocks::flush_changes(FileHandle& handle, const Caller& caller) {
   if (Status status = handle.check_usable(); !status) {
     return handle.has_lost_changes() || handle.may_have_writable_mapping() ? status : Status();
   }
-  const bool may_have_changes =
-      handle.get_file()->get_state().is_dirty || handle.get_node()->get_page_cache().may_have_cached_pages();
-  return may_have_changes ? committer_.flush_file(handle, caller) : Status();
+  return may_have_changes(handle) ? committer_.flush_file(handle, caller) : Status();
 }
 
 void FileLocks::apply_change(LockedFile& file, std::initializer_list<FileLock> requests, bool has_failed_flush,

@@ -65,6 +65,7 @@ class FileLocks {
   struct ClosedHandle {
     CloseOutcome outcome = CloseOutcome::kFailed;  // Of its last close.
     bool had_killed_process = false;               // Or another one that may have left commits of other files running.
+    bool was_file_clean = false;  // After its last close, no uncommitted change could depend on its lock.
   };
 
   struct LockedFile {
