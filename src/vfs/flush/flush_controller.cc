@@ -239,7 +239,7 @@ bool FlushController::has_pending_writeback() {
 
 void FlushController::record_first_write(FileHandle& handle) {
   // A lookup may have superseded the node while it was clean, and later opens must find these writes.
-  if (has_open_visibility(inodes_.get_inode(*node_).policy)) inodes_.get_locks().try_make_current(node_);
+  if (has_open_visibility(inodes_.get_inode(*node_).policy)) inodes_.get_locks().make_written_node_current(node_);
   shared_.discards.record_write(get_inode_id(), handle.get_file()->get_state().committed_size == 0);
 }
 

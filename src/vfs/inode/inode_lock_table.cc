@@ -43,6 +43,20 @@ bool InodeLockTable::try_make_current(const KernelInodePointer& node) {
   return true;
 }
 
+void InodeLockTable::make_written_node_current(const KernelInodePointer& node) {
+  MutexLock lock(table_.mutex);
+  const Inode& inode = table_.access_state(*node).inode;
+  const KernelInodePointer current = table_.index.find_current_node(inode.id);
+  if (current && current != node) {
+    const InodeState& state = table_.access_state(*current);
+    if (state.open.file) {
+      if (state.open.file->get_state().is_dirty || state.inode.head.get_order() > inode.head.get_order()) return;
+      table_.index.supersede_open_node(*current);
+    }
+  }
+  table_.index.make_current(node);
+}
+
 void InodeLockTable::set_lock_key(KernelInode& node, std::string lock_key) {
   MutexLock lock(table_.mutex);
   InodeState::Open& open = table_.access_state(node).open;

@@ -21,6 +21,9 @@ class InodeLockTable {
   void wait_for_reopen(KernelInode& node, Deadline deadline) EXCLUDES(table_.mutex);
   // Makes later opens of the file share the open `node`. Fails if they share another open node.
   bool try_make_current(const KernelInodePointer& node) EXCLUDES(table_.mutex);
+  // The same for a node that gets its first change. It also supersedes an open node that has neither changes nor a
+  // later revision.
+  void make_written_node_current(const KernelInodePointer& node) EXCLUDES(table_.mutex);
   // See InodeState::Open::lock_key.
   void set_lock_key(KernelInode& node, std::string lock_key) EXCLUDES(table_.mutex);
   // The lock ends while the file is dirty. Its key stays until clear_released_lock_key().

@@ -83,10 +83,14 @@ void NodeIndex::apply_open_visibility(const EntryName& name, const std::optional
   }
   const KernelInodePointer node = inode ? find_current_node(inode->id) : nullptr;
   if (node && inode->head.get_order() > access_state(*node).inode.head.get_order() && can_bypass(*node)) {
-    const EntryName commit_name = names_.get_commit_name(*node);
-    supersede_node(*node);
-    names_.set_fallback_name(*node, commit_name);
+    supersede_open_node(*node);
   }
+}
+
+void NodeIndex::supersede_open_node(KernelInode& node) {
+  const EntryName commit_name = names_.get_commit_name(node);
+  supersede_node(node);
+  names_.set_fallback_name(node, commit_name);
 }
 
 void NodeIndex::update_inode(KernelInode& node, const Inode& inode, SteadyClock::time_point fetch_time) {

@@ -2,7 +2,9 @@
 
 import errno
 import fcntl
+import mmap
 import os
+import socket
 import sqlite3
 import subprocess
 from contextlib import closing, suppress
@@ -232,3 +234,38 @@ def test_unlock_reports_the_discard_of_a_closed_second_descriptor(testbed):
     worker.kill_process()
     Job(testbed).run_statements("os.open(path, os.O_RDONLY)")
     holder.run_statements("fcntl.flock(fd, fcntl.LOCK_UN)", errno.EIO)
+
+
+def test_opens_share_the_writes_of_a_holder_that_moved_beside_a_reader_with_visibility_open(testbed):
+    set_policy(testbed, "visibility=open")
+    local_path, remote_path = testbed.local / "log", testbed.remote / "log"
+    local_path.write_bytes(b"first,")
+    with local_path.open("ab", 0) as holder:
+        with remote_path.open("ab", 0) as previous_holder:
+            previous_holder.write(b"remote,")
+        with local_path.open("rb", 0) as reader:
+            fcntl.flock(holder, fcntl.LOCK_EX)
+            holder.write(b"own")
+            assert reader.read() == b"first,remote,"
+        with local_path.open("rb") as file:
+            assert file.read() == b"first,remote,own"
+            os.fsync(file)
+        assert remote_path.read_bytes() == b"first,remote,own"
+
+
+@requires_shared_mappings
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/late-lock-release-hits-next-edit.md")
+def test_release_of_a_closed_lock_spares_the_next_edit_of_a_mapped_file(testbed):
+    path = testbed.local / "model"
+    path.write_bytes(b"base")
+    sender, receiver = socket.socketpair()
+    with sender, receiver, path.open("r+b", 0) as editor, mmap.mmap(editor.fileno(), 0) as mapping:
+        with path.open("r+b", 0) as holder:
+            fcntl.flock(holder, fcntl.LOCK_EX)
+            assert mapping[:] == b"base"
+            socket.send_fds(sender, [b"x"], [holder.fileno()])  # Delays RELEASE, as a busy mount does.
+        editor.write(b"ed")
+        receiver.close()
+        with (testbed.remote / "model").open("rb") as next_holder:
+            fcntl.flock(next_holder, fcntl.LOCK_SH)
+            assert next_holder.read() == b"base"
