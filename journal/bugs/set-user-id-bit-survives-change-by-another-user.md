@@ -15,6 +15,9 @@ read of etcd. It also clears a bit that was set between the write and the flush,
 
 **Limit.** That read is not part of the commit, and is skipped if etcd does not answer within a second (`test_commit_clears_a_set_id_bit_that_is_set_while_it_runs`, an expected failure).
 
+The flush clears the bit, and not the write, so it also clears one that was set after the last write
+(`test_set_id_bit_that_follows_the_last_write_survives_the_close`, an expected failure).
+
 **Failed attempt.** Each attempt of such a commit read the mode, was conditional on the revision of the attributes, and cleared the bits in its
 own transaction. [Another host's attribute changes then starved the commit](attribute-changes-starve-commit.md), which is worse, so it was undone.
 

@@ -267,10 +267,9 @@ Invocation read_invocation(TaskId id) {
           .control_groups = read_text(make_path(id, "cgroup")).value_or("")};
 }
 
-bool can_override_owner(TaskId id, uint32_t owner_uid) {
-  constexpr uint64_t kCapabilities = uint64_t{1} << CAP_FOWNER | uint64_t{1} << CAP_CHOWN;
+bool has_file_capability(TaskId id, uint64_t capability_mask, uint32_t owner_uid) {
   const Result<TaskStatus> status = read_status(id);
-  if (!status || (status->effective_capabilities & kCapabilities) == 0) return false;
+  if (!status || (status->effective_capabilities & capability_mask) == 0) return false;
   const Result<std::string> uid_map = read_text(make_path(id, "uid_map"));
   if (!uid_map) return false;
   // The second column has the IDs of the reader's namespace, but those of the parent if the task is in that namespace.

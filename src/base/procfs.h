@@ -156,9 +156,9 @@ Result<bool> has_io_ring(TaskId id);
 // Waits for an exec, for the mmap lock and for the kernel's cgroup mutex. Yama restricts none of these files.
 Invocation read_invocation(TaskId id);
 
-// Whether the task has CAP_FOWNER or CAP_CHOWN, and its user namespace maps the ID that is `owner_uid` in this
-// process's.
-bool can_override_owner(TaskId id, uint32_t owner_uid);
+// Whether the task has a capability of `capability_mask`, and its user namespace maps the ID that is `owner_uid` in
+// this process's.
+bool has_file_capability(TaskId id, uint64_t capability_mask, uint32_t owner_uid);
 bool has_ptrace_capability();
 // Whether kernel.yama.ptrace_scope now keeps this process from reading the system calls and the memory of others. Yama
 // logs each refusal under the mmap lock of the target, so the functions below fail without asking the kernel then.

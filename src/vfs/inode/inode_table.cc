@@ -281,6 +281,9 @@ Status InodeTable::record_attribute_change(KernelInode& node, const metadata::At
   NodeIndex::update_inode(node, changed, table_.clock.now());
   if (inode) table_.index.update_view_directories(*inode, table_.clock.now());
   ++table_.change_count;
+  if (state.open.file && (change.permissions || change.uid || change.gid)) {
+    state.open.locally_set_permissions = changed.get_permissions();
+  }
   if (change.mtime) state.inode.mtime = *change.mtime;
   if (change.mtime && state.open.file) state.open.file->set_mtime(*change.mtime, change.has_explicit_time);
   return {};

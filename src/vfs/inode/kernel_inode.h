@@ -71,6 +71,8 @@ struct InodeState {
     // owner or group, the uid is kNoUserId.
     std::optional<metadata::Permissions> writer_permissions;
     std::optional<metadata::WriterCredentials> writer_credentials;
+    // After this host's last chmod or chown, whose reply the kernel has applied.
+    std::optional<metadata::Permissions> locally_set_permissions;
     bool has_writer_before_removal = true;  // Some writer may have opened the file while it had its name.
     // The next three are reset by a writable open that finds no other writable handle.
     // The last `conflict` other than kReplace that a writable open or a commit has seen.
@@ -106,7 +108,8 @@ struct InodeState {
 
   // The kernel ignores attributes that a write has overtaken, so beside a writer it may check a former mode or owner.
   bool may_have_outdated_kernel_permissions() const {
-    return open.writer_permissions && *open.writer_permissions != inode.get_permissions();
+    const metadata::Permissions permissions = inode.get_permissions();
+    return open.writer_permissions.value_or(permissions) != permissions && open.locally_set_permissions != permissions;
   }
   metadata::WriteAuthorization get_authorized_permissions() const {
     metadata::Permissions permissions = open.writer_permissions.value_or(inode.get_permissions());

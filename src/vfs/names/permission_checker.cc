@@ -1,11 +1,23 @@
 #include "vfs/names/permission_checker.h"
 
+#include <linux/capability.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 
 namespace sparsefs::vfs {
 namespace {
+
+constexpr uint64_t kOwnerCapabilities = CAP_TO_MASK(CAP_FOWNER) | CAP_TO_MASK(CAP_CHOWN);
+
+// The capabilities that override `mode` for `access_bits`, or permit a change of it.
+uint64_t get_access_capabilities(uint32_t mode, uint32_t access_bits) {
+  const bool is_executable = (mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
+  uint64_t capability_mask = kOwnerCapabilities;
+  if ((access_bits & S_IXOTH) == 0 || is_executable) capability_mask |= CAP_TO_MASK(CAP_DAC_OVERRIDE);
+  if (access_bits == S_IROTH) capability_mask |= CAP_TO_MASK(CAP_DAC_READ_SEARCH);
+  return capability_mask;
+}
 
 // The kernel sends such a change of mode on behalf of any writer of the file.
 bool only_clears_set_id_bits(const metadata::Inode& inode, uint32_t mode) {
@@ -17,7 +29,7 @@ bool only_clears_set_id_bits(const metadata::Inode& inode, uint32_t mode) {
 
 bool PermissionChecker::has_owner_rights(const metadata::Permissions& permissions) const {
   return caller_.uid == 0 || caller_.uid == permissions.uid ||
-         processes_.can_override_owner(caller_.thread_id, permissions.uid);
+         processes_.has_file_capability(caller_.thread_id, kOwnerCapabilities, permissions.uid);
 }
 
 bool PermissionChecker::has_access(const metadata::Permissions& permissions, uint32_t access_bits) const {
@@ -26,7 +38,8 @@ bool PermissionChecker::has_access(const metadata::Permissions& permissions, uin
                            std::ranges::contains(processes_.list_groups(caller_.thread_id), permissions.gid);
   const uint32_t granted_bits = permissions.mode >> (caller_.uid == permissions.uid ? 6 : is_in_group ? 3 : 0);
   return (granted_bits & access_bits) == access_bits ||
-         processes_.can_override_owner(caller_.thread_id, permissions.uid);
+         processes_.has_file_capability(caller_.thread_id, get_access_capabilities(permissions.mode, access_bits),
+                                        permissions.uid);
 }
 
 bool PermissionChecker::is_change_for_writer(const metadata::Inode& inode,

@@ -145,8 +145,10 @@ class ProcessInspector {
   virtual bool is_process_dying(ProcessId process_id) = 0;
   // The supplementary groups. Empty if unknown.
   virtual std::vector<uint32_t> list_groups(ThreadId thread_id) = 0;
-  // Whether the thread has CAP_FOWNER or CAP_CHOWN in a user namespace that maps `owner_uid`. False if unknown.
-  virtual bool can_override_owner(ThreadId /*thread_id*/, uint32_t /*owner_uid*/) { return false; }
+  // Whether the thread has one of the capabilities in a user namespace that maps `owner_uid`. False if unknown.
+  virtual bool has_file_capability(ThreadId /*thread_id*/, uint64_t /*capability_mask*/, uint32_t /*owner_uid*/) {
+    return false;
+  }
   // Never blocks. Empty if unknown.
   virtual std::string get_thread_name(ThreadId thread_id) = 0;
   // All but the user ID. Waits for the mmap lock, so only AuthorResolver may call it. A default Author if unknown.

@@ -58,8 +58,8 @@ class ProcfsInspector final : public ProcessInspector {
     return can_inspect(process_id) && vfs::is_process_dying(process_id);
   }
   std::vector<uint32_t> list_groups(ThreadId thread_id) override;
-  bool can_override_owner(ThreadId thread_id, uint32_t owner_uid) override {
-    return can_inspect(thread_id) && procfs::can_override_owner(thread_id, owner_uid);
+  bool has_file_capability(ThreadId thread_id, uint64_t capability_mask, uint32_t owner_uid) override {
+    return can_inspect(thread_id) && procfs::has_file_capability(thread_id, capability_mask, owner_uid);
   }
   std::string get_thread_name(ThreadId thread_id) override;
   metadata::Author describe_process(ThreadId thread_id) override;

@@ -19,6 +19,7 @@ from harness.cluster import wait_until
 from support.file_model import BackgroundCall, check_libc_result, libc
 from support.interceptors import is_commit_transaction, use_intercepted_mount
 from support.live_mounts import call_in_process
+from support.restricted_mounts import OWN_PID_NAMESPACE, start_restricted_mount
 from support.users import FIRST_UID, SECOND_UID, SHARED_GID, UserProcess, create_owned_file, requires_root
 
 pytestmark = requires_root
@@ -41,6 +42,12 @@ def get_mode(path):
 def replace_file(path, contents, mode, uid, gid=None):
     create_owned_file(path.with_name("replacement"), contents, mode, uid, gid)
     path.with_name("replacement").rename(path)
+
+
+def make_capable_prefix(capabilities):
+    """The prefix of a command that runs as FIRST_UID with `capabilities`, in the syntax of setpriv."""
+    command = ["setpriv", f"--reuid={FIRST_UID}", f"--regid={FIRST_UID}", "--clear-groups"]
+    return [*command, f"--inh-caps={capabilities}", f"--ambient-caps={capabilities}"]
 
 
 def read_permitted_revisions(history_directory):
@@ -405,10 +412,56 @@ def test_attribute_changes_of_another_host_do_not_repeat_a_commit(testbed):
     testbed.assert_head(b"new")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the flush clears the bit, and not the write")
+def test_set_id_bit_that_follows_the_last_write_survives_the_close(testbed):
+    user = UserProcess(testbed, FIRST_UID)
+    create_owned_file(testbed.remote / "program", b"old", 0o777, SECOND_UID)
+    descriptor = user.call(os.open, testbed.local / "program", os.O_WRONLY)
+    user.call(os.write, descriptor, b"new")
+    (testbed.local / "program").chmod(0o4777)
+    user.call(os.close, descriptor)
+    assert get_mode(testbed.cold / "program") == 0o4777
+
+
 def test_copy_by_a_user_with_capabilities_keeps_the_set_id_bit(testbed):
     create_owned_file(testbed.local / "program", b"new", 0o4755, SECOND_UID)
-    capabilities = "+chown,+fowner,+fsetid,+dac_override"
-    command = ["setpriv", f"--reuid={FIRST_UID}", f"--regid={FIRST_UID}", "--clear-groups"]
-    command += [f"--inh-caps={capabilities}", f"--ambient-caps={capabilities}"]
+    command = make_capable_prefix("+chown,+fowner,+fsetid,+dac_override")
     subprocess.run([*command, "cp", "-p", testbed.local / "program", testbed.local / "copy"], check=True)
     assert get_mode(testbed.cold / "copy") == 0o4755
+
+
+@pytest.mark.parametrize("host", ["local", "remote"])
+@pytest.mark.parametrize(
+    ("capability", "statement", "is_permitted"),
+    [
+        ("dac_read_search", 'cat "$0"', True),
+        ("dac_read_search", 'echo row >>"$0"', False),
+        ("dac_override", 'cat "$0"', True),
+        ("dac_override", 'echo row >>"$0"', True),
+        ("kill", 'cat "$0"', False),
+    ],
+)
+def test_capability_overrides_a_mode_that_changed_beside_a_writer(testbed, capability, statement, is_permitted, host):
+    path = testbed.local / "log"
+    create_owned_file(path, b"row", 0o644, SECOND_UID)
+    with path.open("ab"):
+        (getattr(testbed, host) / "log").chmod(0o600)
+        wait_until(lambda: stat.S_IMODE(path.stat().st_mode) == 0o600, "the new mode")
+        result = subprocess.run([*make_capable_prefix(f"+{capability}"), "sh", "-c", statement, path], check=False)
+    assert (result.returncode == 0) == is_permitted
+
+
+HIDDEN_GROUPS_ARE_IGNORED = pytest.mark.xfail(
+    strict=True, raises=subprocess.CalledProcessError, reason="journal/bugs/capable-reader-gets-eacces-after-chmod.md"
+)
+
+
+@pytest.mark.parametrize("host", ["local", pytest.param("remote", marks=HIDDEN_GROUPS_ARE_IGNORED)])
+def test_hidden_member_reads_a_file_whose_group_changed_beside_a_writer(testbed, host):
+    create_owned_file(testbed.remote / "log", b"row", 0o640, SECOND_UID)
+    path = start_restricted_mount(testbed, OWN_PID_NAMESPACE, {"mount.allow_hidden_writers": True}) / "log"
+    with path.open("ab"):
+        os.chown(path if host == "local" else testbed.remote / "log", -1, SHARED_GID)
+        wait_until(lambda: path.stat().st_gid == SHARED_GID, "the new group")
+        command = ["setpriv", f"--reuid={FIRST_UID}", f"--regid={FIRST_UID}", f"--groups={SHARED_GID}", "cat", path]
+        assert subprocess.check_output(command) == b"row"
