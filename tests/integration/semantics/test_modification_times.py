@@ -140,3 +140,11 @@ def test_ctime_after_fsync_is_the_stored_one(testbed):
         os.fstat(file.fileno())  # The kernel caches the ctime of the write.
         os.fsync(file)
         assert os.fstat(file.fileno()).st_ctime_ns == (testbed.remote / "model").stat().st_ctime_ns
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/git-rebase-sees-false-local-changes.md")
+def test_close_keeps_the_ctime_that_the_writer_saw(testbed):
+    with (testbed.local / "source").open("wb", buffering=0) as file:
+        file.write(b"new")
+        expected_ctime = os.fstat(file.fileno()).st_ctime_ns
+    assert (testbed.local / "source").stat().st_ctime_ns == expected_ctime
