@@ -37,6 +37,13 @@ Result<std::vector<ByteRange>> list_data_ranges(const FileImage& image, ByteRang
   return ranges;
 }
 
+Result<bool> follows_hole(const FileImage& image, uint64_t offset, const RangeReader& reader,
+                          const CallContext& context) {
+  if (offset == 0) return false;
+  ByteRange previous_byte{offset - 1, 1};
+  return TRY(list_data_ranges(image, previous_byte, reader, context)).empty();
+}
+
 }  // namespace
 
 Result<bool> changes_base_data(const Edit& edit, const RangeReader& reader, format::ExtentTrees& trees,
@@ -55,7 +62,10 @@ Result<bool> changes_base_data(const Edit& edit, const RangeReader& reader, form
       for (const ByteRange range : data_ranges) {
         const Buffer old_bytes = TRY(read_range(contents.base, range));
         const Buffer new_bytes = TRY(read_range(contents.changes, range));
-        if (!std::ranges::equal(old_bytes.span(), new_bytes.span())) return true;
+        if (std::ranges::equal(old_bytes.span(), new_bytes.span())) continue;
+        // numpy.memmap sizes a new file by a write of one zero at its end.
+        const bool is_final_zero = range.offset + 1 == contents.base.size && old_bytes.span()[0] == 0;
+        if (!is_final_zero || !TRY(follows_hole(contents.base, range.offset, reader, context))) return true;
       }
     }
   }

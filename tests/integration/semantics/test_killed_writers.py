@@ -2,13 +2,15 @@
 
 import errno
 import fcntl
+import signal
 import subprocess
 import sys
 
+import numpy
 import pytest
 
 from harness.processes import wait_until
-from support.file_model import FILE_SIZE, MIB
+from support.file_model import FILE_SIZE, MIB, requires_shared_mappings
 from support.jobs import WRITE_DELTA, Job, apply_delta, assert_unpublished, publish_synced_file, sync_path
 
 OPEN_FILE = "fd = os.open(path, os.O_RDWR)"
@@ -50,6 +52,47 @@ def test_killed_download_fills_the_holes_of_an_unsynced_file(testbed):
     sync_path(testbed.remote / "model")
     Job(testbed).run_statements(f"{OPEN_FILE}; os.pwrite(fd, b'x' * {MIB}, {2 * MIB})").kill_process()
     assert_unpublished(testbed, expected, b"x" * 3 * MIB)
+
+
+@requires_shared_mappings
+@pytest.mark.parametrize(
+    "has_partial_commit",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the zeros of a committed page count as data"
+            ),
+        ),
+    ],
+)
+def test_terminated_worker_fills_a_new_memmap(testbed, has_partial_commit):
+    """The end of a `with multiprocessing.Pool()` block sends SIGTERM to workers that have finished."""
+    numpy.lib.format.open_memmap(testbed.local / "model", "w+", "f8", (30_000,))
+    open_array = "import numpy; array = numpy.load(path, mmap_mode='r+')"
+    if has_partial_commit:
+        Job(testbed).run_statements(f"{open_array}; array[:10_000] = 1").exit_process()
+    Job(testbed).run_statements(f"{open_array}; array[:] = 1").kill_process(signal.SIGTERM)
+    assert numpy.load(testbed.local / "model").all()
+    sync_path(testbed.local / "model")
+    assert numpy.load(testbed.cold / "model").all()
+
+
+@pytest.mark.parametrize(
+    ("tail", "is_synced"),
+    [(b"\0", True), (b"\1", False), (b"\0\0", False), (b"\1\0", False)],
+    ids=["synced", "not zero", "after a zero", "after data"],
+)
+def test_killed_edit_of_the_last_byte_of_a_sparse_file_leaves_a_draft(testbed, tail, is_synced):
+    with (testbed.remote / "model").open("wb") as file:
+        file.seek(MIB - len(tail))
+        file.write(tail)
+    if is_synced:
+        sync_path(testbed.remote / "model")
+    Job(testbed).run_statements(f"{OPEN_FILE}; os.pwrite(fd, b'K', {MIB - 1})").kill_process()
+    base = tail.rjust(MIB, b"\0")
+    assert_unpublished(testbed, base, base[:-1] + b"K")
 
 
 @pytest.mark.parametrize(("name", "mode"), [("log", "ab"), ("database-wal", "r+b")])
