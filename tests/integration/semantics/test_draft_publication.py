@@ -264,6 +264,27 @@ def test_first_save_is_not_published_after_another_host_has_changed_it(testbed, 
         publish_file(testbed.local, call_name)
 
 
+def append_and_sync(path, contents):
+    with path.open("ab", buffering=0) as file:
+        file.write(contents)
+        os.fsync(file)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the second host may be running a restarted job")
+def test_fsync_on_another_host_includes_a_closed_first_part_or_fails(testbed):
+    (testbed.local / "run/tmp").write_bytes(b"header,")
+    with contextlib.suppress(OSError):
+        append_and_sync(testbed.remote / "run/tmp", b"shard")
+    assert (testbed.cold / "run/tmp").read_bytes() in (b"", b"header,shard")
+
+
+def test_job_that_resumes_a_first_save_on_another_host_gets_no_error(testbed):
+    (testbed.local / "run/tmp").write_bytes(b"header,")
+    path = testbed.remote / "run/tmp"
+    append_and_sync(path, b"header,shard"[path.stat().st_size :])
+    testbed.assert_head(b"header,shard", "run/tmp")
+
+
 def test_unsynced_close_on_an_older_base_fails_the_rename_of_another_host(testbed):
     save_synced_file(testbed.remote, b"first")
     with (testbed.local / "run/tmp").open("rb"):
