@@ -12,8 +12,13 @@ refuses the handover otherwise. The new process has moved the cluster by then, s
 
 **Not chosen.** Refusing every handover whose settings differ would refuse a new endpoint for the same bucket.
 
-**Left.** Release 0.3.0 makes no such check as the old process. Nor is a move seen that the new process postpones because the copy refuses puts.
+**A postponed move.** If the copy refuses puts, the new process starts without moving the cluster, so the old one's check passed. A model
+reproduced the same loss that way. Such a process now refuses a state with an upload pin, and the old one goes on and commits to its own prefix.
+A first attempt looked for that pin before the handles were loaded, and so found none.
+
+**Left.** Release 0.3.0 makes no such check as the old process. That was not reproduced.
 
 **Cost.** On S3, a handover with unsynced uploads adds one etcd read to its pause, and is refused if the old process cannot reach etcd.
+So is one to other settings for the same bucket while that is full.
 
-**Test.** `test_handover_is_refused_if_its_prefix_lacks_the_uploads`.
+**Tests.** `test_handover_is_refused_if_its_prefix_lacks_the_uploads`, `test_handover_with_uploads_is_refused_if_the_copy_refuses_puts`.

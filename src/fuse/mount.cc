@@ -121,6 +121,14 @@ Status serve_requests(Server& server, KernelSession& session, vfs::StateTransfer
   return started;
 }
 
+metadata::HostInfo make_host_info(const MountOptions& options, cache::HostCache& host_cache, store::ChunkStore& store) {
+  return {.name = options.host_name,
+          .peer_address = host_cache.get_peer_address(),
+          .parity_count = store.get_parity_count(),
+          .verify_store_location = std::bind_front(&store::ChunkStore::verify_location, &store),
+          .has_pending_store_move = store.has_pending_move()};
+}
+
 }  // namespace
 
 Status run_mount(MountOptions options, const MountServices& services, std::optional<Takeover> takeover,
@@ -146,11 +154,7 @@ Status run_mount(MountOptions options, const MountServices& services, std::optio
   };
   const auto host_cache = TRY(cache::HostCache::create(cache_options, options.data_directory, services.tls,
                                                        services.store, services.http, list_peers));
-  const auto session = metadata::create_session(
-      services.etcd, {.name = options.host_name,
-                      .peer_address = host_cache->get_peer_address(),
-                      .parity_count = services.store.get_parity_count(),
-                      .verify_store_location = std::bind_front(&store::ChunkStore::verify_location, &services.store)});
+  const auto session = metadata::create_session(services.etcd, make_host_info(options, *host_cache, services.store));
   if (!takeover) TRY(session->start(context));
   if (!options.read_only) {
     reserve_buffer_memory(

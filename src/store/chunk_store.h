@@ -47,6 +47,8 @@ class ChunkStore {
   virtual Result<std::optional<uint64_t>> verify_location(uint64_t /*min_sequence*/, const CallContext& /*context*/) {
     return std::nullopt;
   }
+  // True while this process has postponed a move of the cluster to its copy of the store, because that refused a put.
+  virtual bool has_pending_move() const { return false; }
 
   // Returns align_to_blocks(range, chunk.length). Fails with kNotFound or kCorrupt only if every place that could
   // hold the chunk has answered.

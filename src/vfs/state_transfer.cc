@@ -55,6 +55,7 @@ Result<OpenHandles> StateTransfer::load_state(std::string_view state, const Call
   archive.set_context(handles);
   archive.transfer_value(filesystem_);
   TRY(archive.finish());
+  TRY(session_.check_adopted_uploads());
   record_missing_writers(filesystem_.get_inodes(), handles);
   return handles;
 }

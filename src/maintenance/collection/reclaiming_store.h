@@ -28,6 +28,7 @@ class ReclaimingStore final : public store::ChunkStore {
   Result<std::optional<uint64_t>> verify_location(uint64_t min_sequence, const CallContext& context) override {
     return store_.verify_location(min_sequence, context);
   }
+  bool has_pending_move() const override { return store_.has_pending_move(); }
   Result<store::StoreUsage> get_usage(const CallContext& context) override { return store_.get_usage(context); }
 
  private:

@@ -68,6 +68,12 @@ class EtcdSession final : public TransferableSession {
     return {};
   }
 
+  Status check_adopted_uploads() override {
+    if (!registrar_.get_host().has_pending_store_move || !pin_writer_.get_registry()->has_upload_pin()) return {};
+    return make_error(ErrorCode::kConflict,
+                      "s3.prefix refuses puts, so it may be a copy that lacks the uploads of unsynced writes");
+  }
+
   void resume() override {
     background_thread_.start_task([this](const std::stop_token& stop_token) { run_background_work(stop_token); });
   }

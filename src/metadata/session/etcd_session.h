@@ -13,6 +13,7 @@ struct HostInfo {
   std::optional<uint64_t> parity_count;  // Of the code that this process writes, if the store has one.
   // ChunkStore::verify_location() of this process, or null.
   std::function<Result<std::optional<etcd::Sequence>>(etcd::Sequence, const CallContext&)> verify_store_location;
+  bool has_pending_store_move = false;  // ChunkStore::has_pending_move() before a handover to this process.
 };
 
 // Registers the host and sends heartbeats. Destruction removes the registration and every pin, within a few seconds

@@ -28,6 +28,9 @@ class TransferableSession : public Session {
   virtual SessionState suspend() = 0;
   // For a new session, in place of start(). Fails if this cluster does not have the registration.
   virtual Status adopt_state(const SessionState& state, const CallContext& context) = 0;
+  // After every pin has been loaded. Fails if there are uncommitted uploads and this process has postponed a move to
+  // its S3 prefix, which the old one's check_upload_location() cannot have seen.
+  virtual Status check_adopted_uploads() = 0;
   // Does nothing unless the session is suspended.
   virtual void resume() = 0;
 };

@@ -26,6 +26,7 @@ class S3Location {
   // Moves the cluster to this prefix, unless it is there. Fails with kConflict if the prefix is an outdated copy.
   // If the bucket refuses puts, check_current_at() repeats the attempt.
   Status adopt_prefix(const CallContext& context) EXCLUDES(mutex_);
+  bool is_adoption_pending() const { return is_adoption_pending_; }
   // Moves the cluster to this prefix, even if that is outdated.
   Status force_prefix(const CallContext& context);
 

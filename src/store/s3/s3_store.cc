@@ -69,6 +69,7 @@ class S3Store : public StoreBackend {
     return TRY(location_.verify_since(min_sequence, context));
   }
 
+  bool has_pending_move() const override { return location_.is_adoption_pending(); }
   bool has_put_backlog() const override { return put_window_.has_backlog(); }
   // A bucket has no capacity.
   Result<StoreUsage> get_usage(const CallContext&) override { return StoreUsage{kNominalCapacity, kNominalCapacity}; }

@@ -9,6 +9,7 @@ from contextlib import contextmanager
 import pytest
 
 from harness.cluster import format_overrides, wait_until
+from harness.s3_proxy import format_error_document
 from support.cold_files import KIB, MIB, publish_file
 from support.file_model import TIMEOUT_SECONDS, BackgroundCall, expect_errno
 from support.maintenance_support import commit_deltas, get_maintenance_metric
@@ -73,6 +74,23 @@ def test_handover_is_refused_if_its_prefix_lacks_the_uploads(
             os.fsync(file.fileno())
     cluster.restart("mount-1", config=config, is_cold=True)
     assert (cluster.mounts[1] / "model").read_bytes() == (base if is_copy and has_uploads else delta)
+
+
+def test_handover_with_uploads_is_refused_if_the_copy_refuses_puts(start_s3_cluster, proxy, prefix, create_destination):
+    cluster = start_s3_cluster({"mount.io_timeout": "20s"})
+    publish_file(cluster.mounts[0] / "model", 16 * MIB)
+    delta = os.urandom(16 * MIB)
+    config = create_destination(is_copy=True)
+    refusal = (403, format_error_document("AccessDenied"))
+    with (cluster.mounts[0] / "model").open("r+b", buffering=0) as file:
+        file.write(delta)
+        wait_until(lambda: cluster.get_stats(cluster.mounts[0])["dirty_bytes"] == 0, "the upload")
+        proxy.intercept = lambda request: refusal if request.method == "PUT" and "-moved/" in request.target else None
+        result = cluster.run_cluster_command("restart", "mount-0", *format_overrides(config), check=False)
+        proxy.intercept = lambda request: None
+        os.fsync(file.fileno())
+    assert (cluster.mounts[1] / "model").read_bytes() == delta
+    assert "the uploads of unsynced writes" in result.stderr
 
 
 @pytest.mark.parametrize("is_copy", [True, False])
