@@ -16,7 +16,6 @@ import pytest
 
 from harness.cluster import REPOSITORY, wait_until
 from support.file_model import (
-    KERNEL_VERSION,
     KIB,
     MAPPING_OPEN_FLAGS,
     MIB,
@@ -204,7 +203,6 @@ CACHED_OPENER_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reaso
 
 
 @pytest.mark.parametrize("flags", [os.O_RDWR, pytest.param(os.O_RDWR | os.O_DSYNC, marks=CACHED_OPENER_MARK)])
-@pytest.mark.xfail(KERNEL_VERSION < (6, 6), strict=False, raises=AssertionError, reason="the mapper needs O_DSYNC")
 def test_close_by_an_idle_opener_does_not_publish_the_stores_of_another_process(testbed, flags):
     base = publish_synced_file(testbed)
     start_mapping_job(testbed).run_statements(f"mapping.store(0, b'x' * {MIB})")
