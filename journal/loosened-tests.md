@@ -127,17 +127,18 @@ A model that had written none of them went through the tests that still accepted
 | Three tests of `test_reads.py` made up to ten attempts | Too wide, and still [unreliable](unreliable-tests.md) | One attempt with the original limits, on one store node. The sequential read still bounds hedges on three |
 | `test_visits_to_the_members...` paused after each visit | It no longer tested fast visits | The original case is back, beside the one with pauses that requires a single pass |
 | `AddingAndDrainingANode...` permitted 1.5 times the moves | The equality was false, but any fragment could move between old nodes | Each fragment that leaves its primary node must go to the new one. `JoinMovesFragmentsOfFullWidthChunks...` has no alternates, and requires the equality |
-| `IdleRepairPass...` accepted any lower count | Too wide: 0 passed | The exact count. A stopped clock prevents takeovers |
+| `IdleRepairPass...` accepted any lower count | Too wide: 0 passed | The exact count. A stopped clock prevents takeovers. The count of fragments may fall, since the pass deletes late copies of hedged puts |
 | `RandomOperationsMatchAListPerName` had a deadline for each round | Needed only under a sanitizer | One deadline in a plain build, where it takes 31 s at a load of 150 on 32 cores |
 | `AnswersRandomTransactionsAsEtcdDoes` made up to five attempts | It could hide a needless resend | One attempt, with an attempt timeout that no transaction reaches. It passed 5 runs with 26 pauses of 3.3 s |
 | `PutThatFindsTheStoreFull...` and `PathPrefetcherTest` disabled a timeout | The same assertions, with no race. But nothing tested either timeout | Kept. `AcceptanceTimeoutEndsOnly...` and `WalkKeepsItsPinForOneSecond` test them |
-| `check.sh` gives `unordered-commit` 200 s, not 20 | It tests the checker, and requires the same violation. More faults excuse nothing in the product | Kept. `DelayedRequestOfAnIsolatedHostNeverReplacesALaterCommit` and `test_delayed_commits.py` test that order without chance |
+| `check.sh` gives `unordered-commit` 200 s, not 20 | It tests the checker, and requires the same violation. More faults excuse nothing in the product | Kept. `DelayedRequestOfAnIsolatedHostNeverReplacesALaterCommit` and `test_delayed_commits.py` test that order without chance; the latter failed with that patch in 3 of 3 runs |
 | The checker excused `EINTR` and `ENOMEM` for any call at a crash | Wider than the manual | Not for a call of `sessions` on a descriptor. The records of other workloads mix those with lookups |
 | The checker's other excuses, and the model's | They follow the revocation of handles, the error after a failed flush, and `meta.connect_timeout` | Kept. A read that spans a stopping mount's discard still need not equal one revision |
 | `test_upgrade.py` asserted no compression | 0.3.0 compresses, so only the first assertion had to go | Both mounts must compress after the upgrade. `test_mount_compresses_only_from_format_version_3` has both assertions, on the stored cluster of format 2 |
 | The first `fsck` of a stored cluster reports one file | An upgrade step: its chunks have less parity than the cluster | Kept |
 | `test_killed_idle_worker...` has `O_DSYNC` before Linux 6.6 | The same from 6.6 on. Before that its `mmap` gives `ENODEV` without the flag, as documented | Kept |
 | `test-etcd-3.4` omits single members and recoveries | An upgrade step refuses that etcd for both. `make test` runs them all on the bundled one | Kept. Of the 23 omitted cases, only the test of that refusal passes on 3.4.16 |
+| `test_close_by_an_idle_opener_does_not...` could pass or fail before Linux 6.6 | Needless: in 5 of 5 runs on 6.1, its plain case passed and the one with `O_DSYNC` failed, as on later kernels | The mark is gone |
 | `test_200000_tiny_writes...` compares CPU times | Its comparison is that of 0.3.0 | Kept. No counter covers the whole mount's work |
 
 ## A wrong guess
