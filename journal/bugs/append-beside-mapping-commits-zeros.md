@@ -23,8 +23,9 @@ zeros there, they are marked again.
 **Still open.** A store to a row whose `write` has not returned can be lost. The kernel zeroes one that lies beyond its size, and the mount takes a row that is cleared
 for that. A consumer that polls the mapping lost 22 and 122 of 1,600 marks in two runs, and 118 on 0.3.0; one that polls by `pread` lost none.
 
-**Not reproduced.** By reading, a cached reader can see the zeros until that invalidation, and an `O_DSYNC` append has the same race in a much shorter interval.
-The finder's load showed neither in 6,214 direct appends beside a reader and 1,738 synchronous ones.
+A [cached reader can see the zeros](follower-reads-zeros-beside-mapping.md) until that invalidation.
+
+**Not reproduced.** By reading, an `O_DSYNC` append has the same race in a much shorter interval. The finder's load did not show it in 1,738 appends.
 
 **Tests.** `test_appends_beside_stores_to_the_last_page_keep_their_bytes`, `WritebackSkipsPaddingOnlyAfterTheKernelHasZeroedIt`, and
 `test_stores_to_rows_whose_append_is_running_are_kept`, which is an expected failure for a consumer that ignores the size.

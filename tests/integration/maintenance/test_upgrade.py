@@ -288,3 +288,14 @@ def test_mounts_of_files_from_the_previous_release_survive_a_crash(old_cluster, 
         old_cluster.kill("mount-0")
         old_cluster.restart("mount-0")
         assert container.communicate(b"\n")[0] == b"sourcemodel"
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="journal/bugs/upgrade-forgets-truncating-creation.md")
+def test_creation_that_spans_the_upgrade_replaces_another_save_with_conflict_append(old_cluster):
+    local_path, remote_path = (mount / "config" for mount in old_cluster.mounts)
+    old_cluster.run("policy", "set", local_path.parent, "conflict=append")
+    with local_path.open("wb", buffering=0) as file:
+        file.write(b"local")
+        remote_path.write_bytes(b"remote")
+        old_cluster.restart("mount-0")
+    assert remote_path.read_bytes() == b"local"

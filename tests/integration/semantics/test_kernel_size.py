@@ -336,6 +336,25 @@ def test_appends_beside_stores_to_the_last_page_keep_their_bytes(testbed):
     testbed.assert_head(header + b"row\n" * row_count)
 
 
+@requires_shared_mappings
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a race: the size is raised before the page is dropped")
+def test_follower_reads_no_zeros_beside_stores_to_the_last_page(testbed):
+    file = testbed.open_file(testbed.local / "model", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    os.write(file.descriptor, b"x" * 8)
+    mapper = Job(testbed).run_statements(
+        "import ctypes; libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p; zero = ctypes.c_long(0)\n"
+        "fd = os.open(path, os.O_RDWR); address = libc.mmap(None, ctypes.c_long(1 << 30), 3, 1, fd, zero)"
+    )
+    mapper.send_statements(
+        "while True: ctypes.memset(address + os.fstat(fd).st_size - 8, ord('x'), 1); "
+        "libc.sync_file_range(fd, zero, zero, 2)"
+    )
+    deadline = time.monotonic() + RACE_SECONDS
+    with file.path.open("rb", 0) as follower, repeat_in_background(lambda: os.write(file.descriptor, b"x" * 8)):
+        while time.monotonic() < deadline:
+            assert b"\0" not in follower.read(8)
+
+
 def repeat_attribute_call(connection, path, call_name):
     use_shared_cpu(niceness=19)
     while True:
