@@ -99,7 +99,6 @@ struct StateCodec<vfs::NameTable> {
   static void transfer(StateArchive& archive, vfs::NameTable& self) {
     TRANSFER_MEMBER(bindings_);
     TRANSFER_MEMBER(names_by_node_);
-    TRANSFER_MEMBER(fallback_names_);
   }
 };
 

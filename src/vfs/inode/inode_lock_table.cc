@@ -51,7 +51,7 @@ void InodeLockTable::make_written_node_current(const KernelInodePointer& node) {
     const InodeState& state = table_.access_state(*current);
     if (state.open.file) {
       if (state.open.file->get_state().is_dirty || state.inode.head.get_order() > inode.head.get_order()) return;
-      table_.index.supersede_open_node(*current);
+      table_.index.supersede_node(*current);
     }
   }
   table_.index.make_current(node);

@@ -206,7 +206,6 @@ void InodeTable::remove_reference(KernelInode& node) {
   }
   if (state.open.file->get_state().is_dirty) node.has_stale_kernel_cache_ = true;
   std::exchange(state.open, {}).file->abandon();
-  table_.index.get_names().remove_fallback_name(node);
   // These names may lead to another file by now, and the attributes describe the base and not the head.
   for (const EntryName& name : table_.index.get_names().list_names(node, NameUse::kReading))
     *table_.index.get_names().find_binding(name) = {table_.index.find_node(node.get_id())};

@@ -30,16 +30,8 @@ Inode NameBindings::find_bound_inode(const EntryName& name) {
 
 EntryName NameBindings::get_commit_name(KernelInode& node) {
   MutexLock lock(table_.mutex);
-  // A lock on a file that has left its name does not guard the file that has it now.
-  if (table_.access_state(node).open.has_lock_requests) table_.index.get_names().remove_fallback_name(node);
-  return table_.index.get_names().get_commit_name(node);
-}
-
-std::optional<EntryName> NameBindings::find_reader_name(KernelInode& node) {
-  MutexLock lock(table_.mutex);
-  if (table_.access_state(node).open.writer_credentials) return std::nullopt;
-  const std::vector<EntryName> names = table_.index.get_names().list_names(node, NameUse::kReading);
-  return names.size() == 1 ? std::optional(names.front()) : std::nullopt;
+  const std::vector<EntryName> names = table_.index.get_names().list_names(node, NameUse::kWriting);
+  return names.empty() ? EntryName{} : names.front();
 }
 
 InodeDescription NameBindings::lookup_name(const EntryName& name, const Inode& inode,
@@ -65,7 +57,7 @@ Result<InodeDescription> NameBindings::lookup_fetched_name(const EntryName& name
   if (binding != nullptr && binding->fetch_time <= entry.fetch_time &&
       (!table_.index.find_by_open_name(name) || table_.access_state(*binding->node).inode.id == entry.moved_inode_id)) {
     if (!entry.inode || entry.inode->id != table_.access_state(*binding->node).inode.id)
-      table_.index.get_names().unbind_outdated_name(name);
+      table_.index.get_names().unbind_name(name);
   }
   const KernelInodePointer node =
       entry.inode ? table_.index.bind_name(name, *entry.inode, entry.fetch_time) : table_.index.find_by_open_name(name);
@@ -111,7 +103,6 @@ void NameBindings::record_open(KernelInode& node, const std::optional<EntryName>
   MutexLock lock(table_.mutex);
   InodeState::Open& open = table_.access_state(node).open;
   if (replacement_id) open.replacement_id = replacement_id;
-  if (use == NameUse::kWriting) remove_fallback_names(node, name);
   if (open.is_locked_after_removal) return;
   // A local rename may have followed the lookup.
   std::vector<EntryName> names = table_.index.get_names().list_names(node);
@@ -203,16 +194,7 @@ void NameBindings::record_followed_moves(KernelInode& node, uint64_t move_count)
   state.followed_move_count = std::max(state.followed_move_count, move_count);
 }
 
-// Without a lookup, the open may have used any name of the node.
-void NameBindings::remove_fallback_names(KernelInode& writer, const std::optional<EntryName>& opened_name) {
-  NameTable& names = table_.index.get_names();
-  names.remove_fallback_name(writer);
-  names.remove_fallback_names(opened_name.value_or(table_.access_state(writer).last_name));
-  for (const EntryName& name : names.list_names(writer)) names.remove_fallback_names(name);
-}
-
 void NameBindings::record_entry_change(const EntryName& name) {
-  table_.index.get_names().remove_fallback_names(name);
   ++table_.change_count;
   if (const KernelInodePointer parent = table_.index.find_current_node(name.parent))
     table_.access_state(*parent).change_time = table_.clock.now();

@@ -29,8 +29,6 @@ class NameBindings {
   // Where a commit goes if another host has removed the file: a name that it was opened by for writing, following
   // local renames. Empty if there is none.
   EntryName get_commit_name(KernelInode& node) EXCLUDES(table_.mutex);
-  // The name that leads to `node` because it is open, if there is exactly one and no writer has opened it.
-  std::optional<EntryName> find_reader_name(KernelInode& node) EXCLUDES(table_.mutex);
   // The caller holds the name's mutex.
   InodeDescription lookup_name(const EntryName& name, const Inode& inode, SteadyClock::time_point fetch_time)
       EXCLUDES(table_.mutex);
@@ -70,8 +68,6 @@ class NameBindings {
   void record_followed_moves(KernelInode& node, uint64_t move_count) EXCLUDES(table_.mutex);
 
  private:
-  // For an open for writing, whose save an older descriptor of another file must not replace.
-  void remove_fallback_names(KernelInode& writer, const std::optional<EntryName>& opened_name) REQUIRES(table_.mutex);
   void record_entry_change(const EntryName& name) REQUIRES(table_.mutex);
 
   InodeTableState& table_;

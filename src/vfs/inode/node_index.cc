@@ -79,18 +79,12 @@ void NodeIndex::apply_open_visibility(const EntryName& name, const std::optional
   const NameTable::Binding* binding = names_.find_binding(name);
   if (binding != nullptr && binding->fetch_time <= fetch_time && can_bypass(*binding->node) &&
       (!inode || inode->id != access_state(*binding->node).inode.id)) {
-    names_.unbind_outdated_name(name);
+    names_.unbind_name(name);
   }
   const KernelInodePointer node = inode ? find_current_node(inode->id) : nullptr;
   if (node && inode->head.get_order() > access_state(*node).inode.head.get_order() && can_bypass(*node)) {
-    supersede_open_node(*node);
+    supersede_node(*node);
   }
-}
-
-void NodeIndex::supersede_open_node(KernelInode& node) {
-  const EntryName commit_name = names_.get_commit_name(node);
-  supersede_node(node);
-  names_.set_fallback_name(node, commit_name);
 }
 
 void NodeIndex::update_inode(KernelInode& node, const Inode& inode, SteadyClock::time_point fetch_time) {

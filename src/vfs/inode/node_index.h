@@ -45,8 +45,6 @@ class NodeIndex {
   void make_current(const KernelInodePointer& node);
   void move_to_inode(const KernelInodePointer& node, InodeId inode_id);
   void supersede_node(KernelInode& node);
-  // The same, but its commits keep their fallback name.
-  void supersede_open_node(KernelInode& node);
   void remove_if_unused(KernelInode& node);
 
  private:

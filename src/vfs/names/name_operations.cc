@@ -68,25 +68,11 @@ Result<InodeDescription> NameOperations::link_entry(KernelInode& node, const Ent
   const CallContext context = contexts_.make_caller_context(caller.stop_token);
   const auto change = TRY(name_locks_.begin_change({name}, context));
   const InodeState state = inodes_.get_state(node);
-  auto inode = directory_tree_.link(state.inode.id, name, context, state.last_name);
-  if (has_error_code(inode, ErrorCode::kNotFound)) inode = link_replacement(node, name, caller, context);
+  const auto inode = directory_tree_.link(state.inode.id, name, context, state.last_name);
   // ESTALE makes the kernel look both paths up again.
   if (has_error_code(inode, ErrorCode::kNotFound)) return make_error(ErrorCode::kStale, "the inode was removed");
   if (inode) inodes_.get_names().record_name_change(name);
   return inodes_.get_names().lookup_name(name, TRY(inode), clock_.now());
-}
-
-// The source name leads to a reader's removed file in every lookup. As in a rename, it stands for the file that has it
-// in the metadata. The kernel has checked the old file's permissions, so the replacement must have the same.
-Result<Inode> NameOperations::link_replacement(KernelInode& node, const EntryName& name, const Caller& caller,
-                                               const CallContext& context) {
-  const Inode removed = inodes_.get_inode(node);
-  auto absence = make_error(ErrorCode::kNotFound, "inode {} has no replacement to link", removed.id);
-  const std::optional<EntryName> source = inodes_.get_names().find_reader_name(node);
-  if (!source || !processes_.is_linking_by_name(caller.thread_id)) return absence;
-  const Inode replacement = TRY(directory_tree_.lookup(*source, context));
-  if (!S_ISREG(replacement.mode) || replacement.get_permissions() != removed.get_permissions()) return absence;
-  return directory_tree_.link(replacement.id, name, context, *source);
 }
 
 Status NameOperations::unlink_entry(const EntryName& name, const Caller& caller) {

@@ -33,9 +33,6 @@ class NameOperations {
   // Returns nothing if another host removed the file before it was opened. The caller holds the name's mutex.
   Result<std::optional<OpenedFile>> try_create_or_open(const EntryName& name, uint32_t mode, int open_flags,
                                                        const Caller& caller, const CallContext& context);
-  // Fails with kNotFound if the link must not go to a file that has replaced that of `node`.
-  Result<Inode> link_replacement(KernelInode& node, const EntryName& name, const Caller& caller,
-                                 const CallContext& context);
   bool may_open_existing(const Inode& inode, int open_flags, const Caller& caller);
 
   const ContextFactory& contexts_;

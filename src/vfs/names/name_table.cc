@@ -29,27 +29,6 @@ std::optional<NameTable::Binding> NameTable::unbind_name(const EntryName& name) 
 void NameTable::unbind_node(const KernelInode& node) {
   for (const EntryName& name : list_names(node)) bindings_.erase(name);
   names_by_node_.erase(node.get_id());
-  remove_fallback_name(node);
-}
-
-EntryName NameTable::get_commit_name(const KernelInode& node) const {
-  const std::vector<EntryName> names = list_names(node, NameUse::kWriting);
-  if (!names.empty()) return names.front();
-  const auto found = fallback_names_.find(node.get_id());
-  return found == fallback_names_.end() ? EntryName{} : found->second;
-}
-
-void NameTable::set_fallback_name(const KernelInode& node, const EntryName& name) {
-  if (!name.name.empty()) fallback_names_[node.get_id()] = name;
-}
-
-void NameTable::remove_fallback_names(const EntryName& name) {
-  std::erase_if(fallback_names_, [&](const auto& entry) { return entry.second == name; });
-}
-
-void NameTable::unbind_outdated_name(const EntryName& name) {
-  const std::optional<Binding> binding = unbind_name(name);
-  if (binding && binding->use == NameUse::kWriting) set_fallback_name(*binding->node, name);
 }
 
 std::vector<EntryName> NameTable::list_names(const KernelInode& node, NameUse min_use) const {

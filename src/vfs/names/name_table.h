@@ -28,18 +28,7 @@ class NameTable {
   // Keeps the use of a binding to the same node.
   void bind_name(const EntryName& name, Binding binding);
   std::optional<Binding> unbind_name(const EntryName& name);
-  // Also removes its fallback name.
   void unbind_node(const KernelInode& node);
-
-  // Where a commit of `node` goes if another host has removed the file. Empty if there is no such name.
-  EntryName get_commit_name(const KernelInode& node) const;
-  // A fallback name is the commit name of an open node after another host's change has ended its binding. It does not
-  // resolve to the node. A local change or save under that name must remove it, or the commit would replace the result.
-  void set_fallback_name(const KernelInode& node, const EntryName& name);
-  void remove_fallback_name(const KernelInode& node) { fallback_names_.erase(node.get_id()); }
-  void remove_fallback_names(const EntryName& name);
-  // For a name that another host has given to another file, or removed. The commit name of its node stays.
-  void unbind_outdated_name(const EntryName& name);
 
   // The names of `node` whose use is at least `min_use`, in the order in which they were bound.
   std::vector<EntryName> list_names(const KernelInode& node, NameUse min_use = NameUse::kNone) const;
@@ -49,7 +38,6 @@ class NameTable {
 
   std::map<EntryName, Binding> bindings_;
   std::multimap<KernelInodeId, EntryName> names_by_node_;
-  std::map<KernelInodeId, EntryName> fallback_names_;
 };
 
 }  // namespace sparsefs::vfs

@@ -122,8 +122,6 @@ class ProcessInspector {
   virtual bool has_descriptor(ThreadId thread_id, dev_t device, ino_t inode_number) = 0;
   // Tells truncate(2) from the truncation in an open with O_TRUNC. False if unknown.
   virtual bool is_truncating_by_path(ThreadId thread_id) = 0;
-  // Tells a link of a name from one that may be of a descriptor. False if unknown.
-  virtual bool is_linking_by_name(ThreadId /*thread_id*/) { return false; }
   // Whether the thread's open has O_CREAT. Nothing if unknown.
   virtual std::optional<bool> is_creating(ThreadId thread_id) = 0;
   // For a GETATTR. The mode that the thread has passed to access(2). Nothing for any other call, and if unknown.

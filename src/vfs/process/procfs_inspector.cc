@@ -91,10 +91,6 @@ bool ProcfsInspector::is_truncating_by_path(ThreadId thread_id) {
   return find_system_call(thread_id, kBlockedCallerTimeout).transform(is_truncation_by_path).value_or(false);
 }
 
-bool ProcfsInspector::is_linking_by_name(ThreadId thread_id) {
-  return find_system_call(thread_id, kBlockedCallerTimeout).transform(is_link_by_name).value_or(false);
-}
-
 std::optional<bool> ProcfsInspector::is_creating(ThreadId thread_id) {
   const auto open_flags = find_system_call(thread_id, kBlockedCallerTimeout).and_then(find_open_flags);
   return open_flags.transform([](int flags) { return (flags & O_CREAT) != 0; });

@@ -47,7 +47,6 @@ class ProcfsInspector final : public ProcessInspector {
     return can_inspect(thread_id) && has_file_descriptor(thread_id, device, inode_number);
   }
   bool is_truncating_by_path(ThreadId thread_id) override;
-  bool is_linking_by_name(ThreadId thread_id) override;
   std::optional<bool> is_creating(ThreadId thread_id) override;
   std::optional<uint32_t> find_access_mode(ThreadId thread_id) override;
   bool is_opening(ThreadId thread_id) override;

@@ -177,13 +177,6 @@ bool is_truncation_by_path(const SystemCall& call) {
   return get_number(call) == SYS_truncate || (kHasI386Abi && std::ranges::contains(kI386TruncateNumbers, call.number));
 }
 
-bool is_link_by_name(const SystemCall& call) {
-#ifdef SYS_link
-  if (get_number(call) == SYS_link) return true;
-#endif
-  return get_number(call) == SYS_linkat && static_cast<int>(call.arguments[4]) == 0;
-}
-
 std::optional<int> find_open_flags(const SystemCall& call) {
 #ifdef __x86_64__
   if (call.number == SYS_open || call.number == kI386Open) return static_cast<int>(call.arguments[1]);

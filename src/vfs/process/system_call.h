@@ -48,8 +48,6 @@ bool can_prefetch_next_request(const SystemCall& call, uint32_t mode);
 std::optional<PathArgument> read_path_argument(procfs::TaskId thread_id, const SystemCall& call);
 // For SETATTR.
 bool is_truncation_by_path(const SystemCall& call);
-// For LINK. Whether the last component of the source path names the file itself, and so is not one of /proc/PID/fd.
-bool is_link_by_name(const SystemCall& call);
 // For OPEN. Nothing if the flags are not in a register.
 std::optional<int> find_open_flags(const SystemCall& call);
 // For GETATTR. The mode of access(2) or a variant. Nothing for other calls.

@@ -104,7 +104,13 @@ def retry_on_eio(function):
     raise AssertionError("1000 attempts gave EIO")
 
 
-@pytest.mark.parametrize("stat_name", ["backup", "model"])
+@pytest.mark.parametrize(
+    "stat_name",
+    [
+        "backup",
+        pytest.param("model", marks=pytest.mark.xfail(strict=True, raises=OSError, reason="the file loses its name")),
+    ],
+)
 def test_commit_after_remote_rotations_goes_to_the_opened_name(testbed, stat_name):
     """The host also learns the file's second name from a listing, but never opens it."""
     file, base = testbed.open_base_file(size=1000)
