@@ -27,7 +27,7 @@ from support.file_model import (
     repeat_in_background,
     requires_shared_mappings,
 )
-from support.jobs import Job, publish_synced_file
+from support.jobs import Job, publish_synced_file, sync_path
 from support.restricted_mounts import OWN_PID_NAMESPACE, make_capability_prefix, start_restricted_mount
 from support.scheduling import load_shared_cpu, requires_full_preemption, use_shared_cpu
 
@@ -594,23 +594,46 @@ def test_publication_under_a_reader_does_not_wait_for_the_store(testbed):
         BackgroundCall(reader.fsync).result()
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="the mount may need CAP_SYS_PTRACE to read the length of a write")
-@pytest.mark.parametrize("source", ["fcntl", "RWF_APPEND"])
-@pytest.mark.parametrize("offset", [0, 1 << 40])
-def test_exit_during_an_append_keeps_the_synced_file(testbed, source, offset):
-    base = publish_synced_file(testbed)
-    log_length = len(testbed.get_log())
-    length, flags = 512 * MIB, RWF_APPEND if source == "RWF_APPEND" else 0
-    job = Job(testbed).run_statements(f"fd = os.open(path, os.O_WRONLY | os.O_TRUNC); data = b'n' * {length}")
+def exit_during_append(job, source, offset, length, exit_size):
+    """A thread of `job` appends its `data` to its `fd`, and the job exits once the file has `exit_size` bytes."""
+    flags = RWF_APPEND if source == "RWF_APPEND" else 0
     if source == "fcntl":
         job.run_statements("fcntl.fcntl(fd, fcntl.F_SETFL, os.O_APPEND)")
     job.run_statements(f"vector = (ctypes.c_size_t * 2)(ctypes.cast(data, ctypes.c_void_p).value, {length})")
     job.run_statements(f"arguments = [fd, vector, 1, ctypes.c_int64({offset}), {flags}]")
     job.send_statements(
         "threading.Thread(target=ctypes.CDLL(None).pwritev2, args=arguments).start()\n"
-        f"while os.fstat(fd).st_size < {8 * MIB}: pass\n"
+        f"while os.fstat(fd).st_size < {exit_size}: pass\n"
         "os._exit(0)"
     )
     assert job.process.wait(60) == 0
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="the mount may need CAP_SYS_PTRACE to read the length of a write")
+@pytest.mark.parametrize("source", ["fcntl", "RWF_APPEND"])
+@pytest.mark.parametrize("offset", [0, 1 << 40])
+def test_exit_during_an_append_keeps_the_synced_file(testbed, source, offset):
+    base = publish_synced_file(testbed)
+    log_length = len(testbed.get_log())
+    length = 512 * MIB
+    job = Job(testbed).run_statements(f"fd = os.open(path, os.O_WRONLY | os.O_TRUNC); data = b'n' * {length}")
+    exit_during_append(job, source, offset, length, 8 * MIB)
     wait_until(lambda: len(testbed.get_log()) > log_length, "the draft or the commit of the prefix")
     assert len((testbed.remote / "model").read_bytes()) in (len(base), length)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="the mount may need CAP_SYS_PTRACE to read the length of a write")
+@pytest.mark.parametrize("source", ["fcntl", "RWF_APPEND"])
+def test_exit_during_an_append_far_beyond_its_offset_keeps_the_synced_file(testbed, source):
+    size, length = 1024 * MIB, 512 * MIB
+    path = testbed.remote / "model"
+    path.write_bytes(b"base")
+    os.truncate(path, size)
+    sync_path(path)
+    log_length = len(testbed.get_log())
+    job = Job(testbed).run_statements(f"fd = os.open(path, os.O_WRONLY); data = b'n' * {length}")
+    job.run_statements("os.pwrite(fd, b'edit', 0)")
+    exit_during_append(job, source, 0, length, size + 8 * MIB)
+    wait_until(lambda: len(testbed.get_log()) > log_length, "the draft or the commit of the prefix")
+    with path.open("rb") as file:
+        assert (file.read(4), file.seek(0, os.SEEK_END)) in [(b"base", size), (b"edit", size + length)]
