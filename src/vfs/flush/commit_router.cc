@@ -74,6 +74,7 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
       if (request.is_append && state.inode.head.revision.size > 0) lock.read_sequence = state.inode.head.get_order();
     }
     request.own_file_lock = request.lock_key.empty() ? std::nullopt : guards.find_own_file_lock(state.inode.id);
+    if (request.own_file_lock) request.guard_locks = guards.remove_replaced_file_locks(request.guard_locks, *node);
     request.fallback_permissions = state.get_authorized_permissions();
     if (open.file) request.mtime = open.file->get_state().commit_mtime;
     // The truncation of a lock file must not reach the next holder's file.
@@ -83,7 +84,7 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
     auto result = session_.commit(request, context);
     inodes_.record_commit(node, request, result);
     if (result) kernel_cache_.invalidate_attributes(*node);  // The ctime has changed.
-    if (result && !request.guard_locks.empty()) file_locks_.get_guard_locks().record_commit(*node);
+    if (result && !open.guard_locks.empty()) guards.record_commit(*node);
     if (!is_empty || !has_error_code(result, ErrorCode::kStale)) return result;
     // It succeeds if another host has removed the file, because it has no byte to lose.
     const Inode base = inodes_.get_inode(*node);

@@ -207,6 +207,18 @@ std::vector<metadata::GuardLock> GuardLockTable::refresh_locks(std::vector<metad
   return locks;
 }
 
+std::vector<metadata::GuardLock> GuardLockTable::remove_replaced_file_locks(std::vector<metadata::GuardLock> locks,
+                                                                            KernelInode& node) {
+  MutexLock lock(mutex_);
+  const InodeState state = inodes_.get_state(node);
+  const auto own_grant = grants_.find(state.inode.id);
+  if (own_grant == grants_.end()) return locks;
+  for (const metadata::GuardLock& guard_lock : state.open.guard_locks) {
+    if (guard_lock.has_ended && guard_lock.name_hash == own_grant->second.lock.name_hash) std::erase(locks, guard_lock);
+  }
+  return locks;
+}
+
 std::vector<metadata::GuardLock> GuardLockTable::list_held_locks(ThreadId thread_id) {
   if (MutexLock lock(mutex_); (grants_.empty() && lost_grants_.empty()) || thread_id == kUnknownThread) return {};
   const std::vector<ProcessId> process_ids = list_process_and_ancestors(processes_, thread_id);
@@ -290,7 +302,13 @@ void GuardLockTable::remove_lost_grant(const metadata::GuardLock& guard_lock) {
 
 void GuardLockTable::finish_grant(const Grant& grant) {
   for (const KernelInodePointer& node : grant.guarded_nodes) {
-    if (!may_have_changes(*node)) drop_released_locks(*node);
+    if (!may_have_changes(*node)) {
+      drop_released_locks(*node);
+    } else if (grant.registration && !grant.registration->is_revoked) {
+      std::vector<metadata::GuardLock> locks = inodes_.get_state(*node).open.guard_locks;
+      for (metadata::GuardLock& guard_lock : locks) guard_lock.has_ended |= guard_lock == grant.lock;
+      inodes_.get_locks().set_guard_locks(*node, std::move(locks));
+    }
   }
 }
 

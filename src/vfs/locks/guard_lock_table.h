@@ -44,6 +44,10 @@ class GuardLockTable {
   std::optional<metadata::GuardLock> find_own_file_lock(InodeId inode_id) EXCLUDES(mutex_);
   // Returns `locks` with the present value of `has_ended`.
   std::vector<metadata::GuardLock> refresh_locks(std::vector<metadata::GuardLock> locks) EXCLUDES(mutex_);
+  // For a commit under this host's grant on `node` itself. Returns `locks` without the grants on earlier files of that
+  // name which were valid until their release: a waiter opens the new file before it closes the replaced one.
+  std::vector<metadata::GuardLock> remove_replaced_file_locks(std::vector<metadata::GuardLock> locks, KernelInode& node)
+      EXCLUDES(mutex_);
   // The unreleased locks that the thread has taken, or under which an ancestor has started its process. Other threads
   // and older children of a holder may be doing unrelated work.
   std::vector<metadata::GuardLock> list_held_locks(ThreadId thread_id) EXCLUDES(mutex_);
@@ -68,7 +72,7 @@ class GuardLockTable {
   // Ends the lost grants of the lock that `new_lock` grants, whichever process had them.
   void supersede_lost_grants(const metadata::GuardLock& new_lock) EXCLUDES(mutex_);
   void remove_lost_grant(const metadata::GuardLock& guard_lock) EXCLUDES(mutex_);
-  // `grant` is no longer in the table.
+  // `grant` is no longer in the table. If it was valid until now, the nodes that keep its lock get `has_ended`.
   void finish_grant(const Grant& grant) REQUIRES(mutex_);
   void add_guarded_node(Grant& grant, const KernelInodePointer& node) REQUIRES(mutex_);
   bool is_lost(const metadata::GuardLock& guard_lock) REQUIRES(mutex_);
