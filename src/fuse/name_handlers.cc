@@ -73,7 +73,7 @@ Status handle_link(Server& server, fuse_req_t request, fuse_ino_t node_id, fuse_
 
 Status handle_unlink(Server& server, fuse_req_t request, fuse_ino_t parent_id, const char* name) {
   vfs::NameOperations& names = server.filesystem.get_name_operations();
-  TRY(names.unlink_entry(TRY(names.make_entry_name(parent_id, name)), get_caller(request)));
+  TRY(server.filesystem.unlink_entry(TRY(names.make_entry_name(parent_id, name)), get_caller(request)));
   return reply_success(request);
 }
 

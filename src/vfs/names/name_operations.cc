@@ -13,6 +13,22 @@ bool has_unknown_outcome(const Result<T>& result) {
   return has_error_code(result, ErrorCode::kUnavailable) || has_error_code(result, ErrorCode::kCancelled);
 }
 
+// Adds the caller's locks to `check_permission`. `read_source_id` is the source of a rename whose caller has read the
+// target under those locks, and otherwise 0.
+metadata::RemovalCheck add_lock_check(metadata::RemovalCheck check_permission,
+                                      std::span<const metadata::GuardLock> held_locks, InodeId read_source_id = 0) {
+  if (held_locks.empty()) return check_permission;
+  return [check_permission = std::move(check_permission), held_locks, read_source_id](const Inode& directory,
+                                                                                      const Inode& inode) -> Status {
+    const bool is_target = inode.id != read_source_id && read_source_id != 0;
+    if (is_target ? metadata::replaces_guarded_update(held_locks, inode.head, /*is_head_the_base=*/true)
+                  : metadata::has_later_grant(inode.head.guard_locks, held_locks)) {
+      return make_error(ErrorCode::kStale, "another holder of the caller's lock file has changed inode {}", inode.id);
+    }
+    return check_permission ? check_permission(directory, inode) : Status();
+  };
+}
+
 }  // namespace
 
 NameOperations::NameOperations(const Environment& environment, InodeTable& inodes, NameLocks& name_locks,
@@ -75,11 +91,12 @@ Result<InodeDescription> NameOperations::link_entry(KernelInode& node, const Ent
   return inodes_.get_names().lookup_name(name, TRY(inode), clock_.now());
 }
 
-Status NameOperations::unlink_entry(const EntryName& name, const Caller& caller) {
+Status NameOperations::unlink_entry(const EntryName& name, const Caller& caller,
+                                    std::span<const metadata::GuardLock> held_locks) {
   const CallContext context = contexts_.make_caller_context(caller.stop_token);
   const auto change = TRY(name_locks_.begin_change({name}, context));
-  const auto removed =
-      directory_tree_.unlink(name, context, PermissionChecker(processes_, caller).make_removal_check());
+  const auto removed = directory_tree_.unlink(
+      name, context, add_lock_check(PermissionChecker(processes_, caller).make_removal_check(), held_locks));
   if (has_unknown_outcome(removed)) inodes_.get_names().record_name_change(name);
   return inodes_.get_names().record_unlink(name, removed);
 }
@@ -100,16 +117,8 @@ Status NameOperations::rename_entry(const EntryName& source, const EntryName& ta
   const metadata::RemovalCheck check_permission = PermissionChecker(processes_, caller).make_removal_check();
   const bool has_read_target = std::ranges::any_of(held_locks, &metadata::GuardLock::read_sequence);
   const InodeId source_id = has_read_target ? TRY(directory_tree_.lookup(source, context)).id : 0;
-  const metadata::RemovalCheck check_locks_and_permission = [&](const Inode& directory, const Inode& inode) -> Status {
-    const bool is_target = inode.id != source_id && source_id != 0;
-    if (is_target ? metadata::replaces_guarded_update(held_locks, inode.head, /*is_head_the_base=*/true)
-                  : metadata::has_later_grant(inode.head.guard_locks, held_locks)) {
-      return make_error(ErrorCode::kStale, "another holder of the caller's lock file has changed inode {}", inode.id);
-    }
-    return check_permission ? check_permission(directory, inode) : Status();
-  };
-  const auto result = directory_tree_.rename(source, target, mode, context,
-                                             held_locks.empty() ? check_permission : check_locks_and_permission);
+  const auto result =
+      directory_tree_.rename(source, target, mode, context, add_lock_check(check_permission, held_locks, source_id));
   // If it did apply, the commit of a file that is open as `target` must not replace the file that was moved there.
   if (has_unknown_outcome(result)) {
     inodes_.get_names().record_name_change(source);

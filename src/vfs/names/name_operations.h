@@ -23,7 +23,8 @@ class NameOperations {
   // open(2) with O_CREAT, up to the handle.
   Result<OpenedFile> create_or_open_file(const EntryName& name, uint32_t mode, int open_flags, const Caller& caller);
   Result<InodeDescription> link_entry(KernelInode& node, const EntryName& name, const Caller& caller);
-  Status unlink_entry(const EntryName& name, const Caller& caller);
+  // Fails with kStale if a later holder of one of `held_locks` has written the file.
+  Status unlink_entry(const EntryName& name, const Caller& caller, std::span<const metadata::GuardLock> held_locks);
   Status remove_directory(const EntryName& name, const Caller& caller);
   // Fails with kStale if a later holder of one of `held_locks` has written either file.
   Status rename_entry(const EntryName& source, const EntryName& target, metadata::RenameMode mode, const Caller& caller,

@@ -14,6 +14,7 @@ from support.locks import try_lock
 from support.users import requires_root
 
 LOCK_TIMEOUT_SECONDS = 90
+LOCK = "fcntl.flock(lock, fcntl.LOCK_EX)"
 REWRITE = "with open(path, 'wb') as file: file.write(b'stale')"
 REPLACE = "open(path + '.tmp', 'wb').close(); os.replace(path + '.tmp', path)"
 CREATE_POOL = "from concurrent.futures import ThreadPoolExecutor; pool = ThreadPoolExecutor(1)"
@@ -77,6 +78,76 @@ def test_holder_whose_lock_has_timed_out_cannot_rename_over_the_next_update(test
     holder.run_statements("os.close(lock); lock = os.open(path, os.O_RDONLY); fcntl.flock(lock, fcntl.LOCK_EX)")
     holder.run_statements(f"open(path, 'rb').read(); {REPLACE}")
     testbed.assert_head(b"")
+
+
+def test_holder_whose_lock_has_timed_out_cannot_remove_or_move_the_next_update(testbed):
+    holder = Job(testbed).run_statements(f"lock = os.open(path, os.O_RDONLY); {LOCK}")
+    testbed.cluster.pause(testbed.local.name)
+    try:
+        update_under_lock(testbed.remote)
+    finally:
+        testbed.cluster.resume(testbed.local.name)
+    holder.run_statements("os.unlink(path)", errno.ESTALE)
+    holder.run_statements("os.rename(path, path + '~')", errno.ESTALE)
+    testbed.assert_head(b"later")
+    holder.run_statements("open(path + '.tmp', 'w').write('unrelated'); os.unlink(path + '.tmp')")
+    holder.run_statements(f"os.close(lock); lock = os.open(path, os.O_RDONLY); {LOCK}")
+    holder.run_statements("os.rename(path, path + '~'); os.unlink(path + '~')")
+
+
+def replace_under_lock(mount):
+    with (mount / "model").open("rb") as lock_file:
+        wait_for_lock(lock_file)
+        (mount / "replacement").write_bytes(b"later")
+        (mount / "replacement").replace(mount / "model")
+        fcntl.flock(lock_file, fcntl.LOCK_UN)
+
+
+def lock_replaced_file(testbed):
+    """Returns a job that has locked a replaced `model`, whose name another holder has replaced again since."""
+    waiter = Job(testbed).run_statements("lock = os.open(path, os.O_RDWR)")
+    replace_under_lock(testbed.remote)
+    waiter.run_statements(f"{LOCK}; result = os.fstat(lock).st_nlink", 0)
+    replace_under_lock(testbed.remote)
+    return waiter
+
+
+@pytest.mark.parametrize("holder_kind", ["earlier", "later", "waiter"])
+def test_holder_commits_after_a_waiter_has_released_the_replaced_file(testbed, holder_kind):
+    waiter = lock_replaced_file(testbed)
+    holder = waiter if holder_kind == "waiter" else Job(testbed)
+    steps = [
+        (waiter, "retry_fd = os.open(path, os.O_RDWR)"),
+        (holder, "fd = os.open(path, os.O_RDWR); fcntl.flock(fd, fcntl.LOCK_EX); os.write(fd, b'valid')"),
+    ]
+    for job, statements in reversed(steps) if holder_kind == "earlier" else steps:
+        job.run_statements(statements)
+    waiter.run_statements("fcntl.flock(lock, fcntl.LOCK_UN)")
+    holder.run_statements("os.fsync(fd)")
+    testbed.assert_head(b"valid")
+
+
+def test_holder_of_a_replaced_file_cannot_commit_over_the_next_update_after_its_unlock(testbed):
+    waiter = lock_replaced_file(testbed)
+    waiter.run_statements("fd = os.open(path, os.O_RDWR); os.write(fd, b'stale'); fcntl.flock(lock, fcntl.LOCK_UN)")
+    waiter.run_statements("os.fsync(fd)", errno.ESTALE)
+    testbed.assert_head(b"later")
+
+
+def test_next_holder_does_not_commit_the_writes_of_a_holder_whose_lock_has_timed_out(testbed):
+    waiter = lock_replaced_file(testbed)
+    other_holder = Job(testbed, "lock").run_statements(f"lock = os.open(path, os.O_RDONLY); {LOCK}")
+    testbed.cluster.pause(testbed.local.name)
+    try:
+        with (testbed.remote / "lock").open("rb") as lock_file:
+            wait_for_lock(lock_file)  # The paused host has lost all of its locks.
+    finally:
+        testbed.cluster.resume(testbed.local.name)
+    other_holder.exit_process()
+    holder = Job(testbed).run_statements(f"lock = os.open(path, os.O_RDWR); {LOCK}")
+    waiter.run_statements("fd = os.open(path, os.O_RDWR); os.write(fd, b'stale'); fcntl.flock(lock, fcntl.LOCK_UN)")
+    holder.run_statements("os.fsync(lock)", errno.ESTALE)
+    testbed.assert_head(b"later")
 
 
 def test_former_holder_cannot_commit_beside_the_next_holder(testbed):
