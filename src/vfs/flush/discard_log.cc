@@ -179,8 +179,7 @@ void DiscardLog::record_result(const Status& status) {
   if (status || retry_time_) return;
   if (on_failure_) on_failure_();
   retry_time_ = make_deadline(kRetryInterval);
-  spdlog::error("cannot write the discard log, whose reserve holds {} files: {}", ReserveFile::kSlotCount,
-                status.error().message);
+  spdlog::error("cannot write the discard log: {}", status.error().message);
 }
 
 }  // namespace sparsefs::vfs
