@@ -36,7 +36,7 @@ def create_tls_contexts(tls_files: Mapping[str, Path]) -> tuple[ssl.SSLContext, 
 def send_request(
     address: str, request: Request, tls: ssl.SSLContext | None, timeout_seconds: float
 ) -> tuple[int, bytes, dict[str, str]]:
-    """Returns the status, the body and, of the headers, the ETag."""
+    """Returns the status, the body and, of the headers, the ETag and the checksum of an upload."""
     connection = (
         http.client.HTTPSConnection(address, timeout=timeout_seconds, context=tls)
         if tls
@@ -45,8 +45,8 @@ def send_request(
     with contextlib.closing(connection):
         connection.request(request.method, request.target, request.body, request.headers)
         response = connection.getresponse()
-        etag = response.getheader("ETag")
-        return response.status, response.read(), {"ETag": etag} if etag else {}
+        names = ["ETag", "x-amz-checksum-crc32c"] if request.method == "PUT" else ["ETag"]
+        return response.status, response.read(), {name: value for name in names if (value := response.getheader(name))}
 
 
 class RequestHandler(BaseHTTPRequestHandler):

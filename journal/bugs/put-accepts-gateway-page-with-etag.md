@@ -11,9 +11,9 @@ applies the requested range to the page, so it can also come with status 206 or 
 **Fix.** A reply to a PUT needs the right CRC-32C, or else an empty body. A reply to a GET with type `text/html`, or with status 416 and no
 S3 error document, is retried.
 
-**Open.** An empty static file with status 200 is not told apart from a server that returns no checksum: `fsync` succeeds, and other hosts get
-`EIO` (the case `empty static page`). Both replies can be equal, so a fix must refuse those servers or read each object back. Neither was attempted.
+**Second fix.** An empty static file with status 200 still confirmed a PUT, since a server that returns no checksum replies alike. After such a reply, a GET
+of the object's last byte must now succeed and match. That proves no overwrite of an object whose old version has the same byte there; a chunk's key names its contents.
 
-**Cost.** An S3 server that returns no checksum and a body for a PUT no longer works. A copy of a prefix must not label its objects `text/html`.
+**Cost.** One more request for each PUT on a server that returns no checksum, which was not timed. An S3 server that returns no checksum and a body for a PUT no longer works. A copy of a prefix must not label its objects `text/html`.
 
-**Tests.** `test_put_needs_more_than_status_200` and `test_page_of_a_gateway_is_not_taken_for_a_damaged_object`.
+**Tests.** `test_put_needs_more_than_status_200`, `test_put_is_read_back_only_if_its_reply_has_no_checksum` and `test_page_of_a_gateway_is_not_taken_for_a_damaged_object`.

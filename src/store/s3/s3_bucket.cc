@@ -150,7 +150,8 @@ class SdkBucket : public S3Bucket {
     // A gateway may answer with a page of its own and status 200, also after a redirect. A static page has an ETag.
     const std::string& checksum = reply.GetChecksumCRC32C();
     const bool is_confirmed = checksum.empty() ? !has_reply_body : checksum == request.GetChecksumCRC32C();
-    if (is_confirmed && !reply.GetETag().empty()) return {};
+    if (is_confirmed && !reply.GetETag().empty())
+      return checksum.empty() ? check_stored_tail(key, body, context) : Status();
     return make_error(ErrorCode::kUnavailable,
                       "S3 PutObject of {}: the reply has a body, no ETag, or another checksum (check s3.endpoint)",
                       key);
@@ -227,6 +228,16 @@ class SdkBucket : public S3Bucket {
 
  private:
   enum class AccessState { kUntested, kAccepted, kRejected };
+
+  // The reply of a server that returns no checksum equals that of a gateway with an empty page.
+  Status check_stored_tail(const std::string& key, const Buffer& body, const CallContext& context) {
+    if (body.size() == 0) return {};
+    const Result<Buffer> tail = get_object(key, {body.size() - 1, 1}, context);
+    if (tail && std::ranges::equal(tail->span(), body.span().last(1))) return {};
+    return make_error(ErrorCode::kUnavailable,
+                      "S3 PutObject of {}: the reply has no checksum, and a read does not confirm the object: {}", key,
+                      tail ? "its last byte differs" : tail.error().message);
+  }
 
   template <typename Send>
   auto send_request(std::string_view operation, const std::string& key, const CallContext& context, const Send& send)

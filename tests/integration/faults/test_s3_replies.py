@@ -21,10 +21,7 @@ STATIC_PAGE_HEADERS = {"ETag": '"6b40f1a2-21"', "Content-Type": "text/html"}
         (200, b""),
         (200, b"", {"ETag": '"1"', "x-amz-checksum-crc32c": "AAAAAA=="}),
         (200, STATIC_PAGE, STATIC_PAGE_HEADERS),
-        pytest.param(
-            (200, b"", STATIC_PAGE_HEADERS),
-            marks=pytest.mark.xfail(strict=True, raises=OSError, reason="a server without checksums replies alike"),
-        ),
+        (200, b"", STATIC_PAGE_HEADERS),
     ],
     ids=["page", "empty", "other checksum", "static page", "empty static page"],
 )
@@ -34,6 +31,23 @@ def test_put_needs_more_than_status_200(start_s3_cluster, proxy, reply):
     proxy.intercept = lambda request: replies.pop() if replies and request.method == "PUT" else None
     assert_committed(cluster, "model", publish_file(cluster.mounts[0] / "model", 8 * MIB))
     assert not replies
+
+
+@pytest.mark.parametrize("returns_checksum", [False, True])
+def test_put_is_read_back_only_if_its_reply_has_no_checksum(start_s3_cluster, proxy, returns_checksum):
+    cluster = start_s3_cluster(mounts=1)
+    put_targets, read_targets = set(), set()
+
+    def record_request(request):
+        (put_targets if request.method == "PUT" else read_targets).add(request.target)
+        if request.method == "PUT" and not returns_checksum:
+            return *proxy.forward_request(request), STATIC_PAGE_HEADERS
+
+    proxy.intercept = record_request
+    contents = publish_file(cluster.mounts[0] / "model", 8 * MIB)
+    assert put_targets
+    assert put_targets & read_targets == (set() if returns_checksum else put_targets)
+    assert_committed(cluster, "model", contents)
 
 
 def test_truncated_listing_is_retried(start_s3_cluster, proxy):
