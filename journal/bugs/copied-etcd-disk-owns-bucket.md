@@ -14,7 +14,7 @@
 So each sweep and each change of the backup list increments a counter in etcd, and then stores it in `owners/ETCD_ID`. An etcd whose counter is
 below that object's neither collects nor touches the backups, and never increments, so the refusal lasts. `claim-bucket` gives it a new ID, which
 ends the original's ownership. That costs one GET, one PUT and three etcd requests each time. A failed increment only warns, since a full bucket
-must be swept.
+must be swept; a [new backup requires it](stale-counter-accepts-old-disk.md).
 
 **Left on S3.** A copy from after the last sweep and the last backup still collects the commits since. To see them it needs a write to the bucket
 between each commit and its reply. Without one, compare a mount that uploads and commits on the original with one that uploads and crashes

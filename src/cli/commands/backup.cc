@@ -185,15 +185,24 @@ class RestoreBackupCommand : public Command {
     metadata::BackupContents backup = TRY(read_contents(connection));
     const bool was_retained = backup.root_key.has_value();
     const std::optional<bool> is_listed = backup.is_listed;
-    if (config.store.s3 && !TRY(connection.cluster.etcd->get(metadata::keys::kS3Binding, context)) &&
-        !is_listed.value_or(false))
-      TRY(store::record_unknown_deletions(*connection.cluster.etcd, backup.sequence, context));
+    const etcd::Sequence recorded_id = is_listed.value_or(false) ? store::kListedBackupId : backup.sequence;
+    std::vector<etcd::KeyValue> deletion_records;
+    if (config.store.s3) {
+      if (!TRY(connection.cluster.etcd->get(metadata::keys::kS3Binding, context)))
+        TRY(store::record_unknown_deletions(*connection.cluster.etcd, recorded_id, context));
+      deletion_records = TRY(store::list_unknown_deletions(*connection.cluster.etcd, context));
+      // A backup that this etcd took after the previous restore shares its data with the backup of that restore.
+      std::erase_if(deletion_records, [&](const etcd::KeyValue& record) {
+        return was_retained && backup.sequence > record.mod_revision;
+      });
+    }
     const auto summary =
         metadata::restore_contents(*connection.cluster.http, config.etcd, std::move(backup), overwrite_, context);
     if (has_error_code(summary, ErrorCode::kExists)) {
       return make_error(ErrorCode::kExists, "{}; --overwrite discards it", summary.error().message);
     }
     if (summary && config.store.s3) {
+      TRY(store::update_unknown_deletions(*connection.cluster.etcd, deletion_records, recorded_id, context));
       // The backup may name the prefix from before a move. After a failure, `claim-bucket` records this one.
       config.store.adopts_prefix = true;
       std::ignore = store::open_chunk_store(config.store, *connection.cluster.http, *connection.cluster.etcd,

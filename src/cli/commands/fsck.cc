@@ -61,7 +61,7 @@ std::string describe_report(const maintenance::FsckReport& report) {
 Status wait_for_unknown_deletions(const config::Config& config, const Connection& connection,
                                   const ContextFactory& contexts) {
   const auto is_unlisted = [&](std::optional<etcd::Sequence> backup_id) -> Result<bool> {
-    if (!backup_id) return false;
+    if (!backup_id || *backup_id == store::kListedBackupId) return false;
     const CallContext context = contexts.make_context();
     const auto catalog =
         TRY(maintenance::open_backup_catalog(config.store, *connection.http, *connection.etcd, context));

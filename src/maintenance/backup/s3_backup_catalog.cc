@@ -7,6 +7,7 @@
 #include "metadata/keys.h"
 #include "net/retry.h"
 #include "store/s3/s3_binding.h"
+#include "store/s3/s3_deletion.h"
 #include "store/s3/s3_store.h"
 
 namespace sparsefs::maintenance {
@@ -35,10 +36,13 @@ class S3BackupCatalog final : public BackupCatalog {
     std::set<etcd::Sequence> unlisted = TRY(list_sequences(context));
     for (const metadata::ImageRoot& backup : backups.roots) {
       const bool is_stored = unlisted.erase(backup.sequence) != 0;
+      // An earlier copy of etcd would delete this backup. A full bucket refuses the put of the backup as well.
+      if (backup.image && !is_stored) TRY(store::increment_s3_owner_counter(*bucket_, etcd_, context));
       if (backup.image && (!is_stored || TRY(was_converted(backup, context)))) TRY(put_backup(backup, context));
     }
     for (const etcd::Sequence sequence : unlisted) {
-      if (sequence > backups.sequence) break;  // Begun after `backups` was read.
+      if (sequence > backups.sequence) break;                                // Begun after `backups` was read.
+      std::ignore = store::mark_backup_as_listed(etcd_, sequence, context);  // A failure only makes `fsck` wait.
       std::vector<std::string> keys{format_backup_key(sequence)};
       TRY(net::retry_while_unavailable(context, [&] { return bucket_->delete_objects(keys, context); }));
     }

@@ -141,6 +141,10 @@ Status check_s3_binding(S3Bucket& bucket, etcd::KeyValueStore& etcd, const std::
   return {};
 }
 
+Status increment_s3_owner_counter(S3Bucket& bucket, etcd::KeyValueStore& etcd, const CallContext& context) {
+  return increment_owner_counter(bucket, etcd, TRY(get_etcd_id(etcd, context)), context);
+}
+
 Result<std::string> read_prefix_marker(S3Bucket& bucket, const std::string& location, const CallContext& context) {
   if (auto marker = TRY(read_marker(bucket, context))) return *std::move(marker);
   return make_error(ErrorCode::kNotFound, "{} has no object {}: check s3.endpoint, s3.bucket and s3.prefix", location,

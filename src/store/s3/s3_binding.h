@@ -21,6 +21,9 @@ Result<std::string> bind_s3_prefix(S3Bucket& bucket, const std::string& location
 Status check_s3_binding(S3Bucket& bucket, etcd::KeyValueStore& etcd, const std::string& marker,
                         const CallContext& context);
 
+// Reports the failure of an increment, which check_s3_binding() tolerates. Call it only after that check has succeeded.
+Status increment_s3_owner_counter(S3Bucket& bucket, etcd::KeyValueStore& etcd, const CallContext& context);
+
 // Returns the marker in the prefix. Fails with kNotFound if it has none.
 Result<std::string> read_prefix_marker(S3Bucket& bucket, const std::string& location, const CallContext& context);
 

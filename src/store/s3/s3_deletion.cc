@@ -18,6 +18,8 @@ std::string format_record_prefix(Timestamp expiry_time) {
   return std::format("{}{:016x}/", metadata::keys::kS3Deletions, expiry_time.time_since_epoch().count());
 }
 
+bool has_expired(const etcd::KeyValue& record) { return record.key <= format_record_prefix(get_wall_time()); }
+
 }  // namespace
 
 Status delete_unless_restored(S3Bucket& bucket, etcd::KeyValueStore& etcd, etcd::Sequence sequence,
@@ -40,13 +42,35 @@ Status record_unknown_deletions(etcd::KeyValueStore& etcd, etcd::Sequence backup
   return {};
 }
 
+Result<std::vector<etcd::KeyValue>> list_unknown_deletions(etcd::KeyValueStore& etcd, const CallContext& context) {
+  std::vector<etcd::KeyValue> records;
+  const auto add_record = [&](const etcd::KeyValue& record) {
+    if (!record.value.empty() && !has_expired(record)) records.push_back(record);
+    return Status();
+  };
+  TRY(etcd.scan(metadata::keys::kS3Deletions, 0, add_record, context));
+  return records;
+}
+
+Status update_unknown_deletions(etcd::KeyValueStore& etcd, const std::vector<etcd::KeyValue>& records,
+                                etcd::Sequence backup_id, const CallContext& context) {
+  for (const etcd::KeyValue& record : records)
+    TRY(etcd.execute({.on_success = {etcd::Put{record.key, std::to_string(backup_id)}}}, context));
+  return {};
+}
+
+Status mark_backup_as_listed(etcd::KeyValueStore& etcd, etcd::Sequence backup_id, const CallContext& context) {
+  std::vector<etcd::KeyValue> records = TRY(list_unknown_deletions(etcd, context));
+  std::erase_if(records, [&](const etcd::KeyValue& record) { return record.value != std::to_string(backup_id); });
+  return update_unknown_deletions(etcd, records, kListedBackupId, context);
+}
+
 Status wait_for_pending_deletions(etcd::KeyValueStore& etcd, const DeletionFilter& is_selected,
                                   const ContextFactory& contexts) {
   const Deadline deadline = make_deadline(kRecordLifetime);
   std::vector<std::string> record_keys;
   const auto add_record = [&](const etcd::KeyValue& record) -> Status {
-    const bool has_expired = record.key <= format_record_prefix(get_wall_time());
-    if (!has_expired && TRY(is_selected(parse_integer<etcd::Sequence>(record.value))))
+    if (!has_expired(record) && TRY(is_selected(parse_integer<etcd::Sequence>(record.value))))
       record_keys.push_back(record.key);
     return {};
   };

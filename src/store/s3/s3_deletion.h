@@ -13,9 +13,22 @@ namespace sparsefs::store {
 Status delete_unless_restored(S3Bucket& bucket, etcd::KeyValueStore& etcd, etcd::Sequence sequence,
                               std::vector<std::string>& keys, const CallContext& context);
 
+// Replaces the ID of a backup that the bucket has listed since the loss of etcd, so that no lost deletion affects it.
+inline constexpr etcd::Sequence kListedBackupId = 0;
+
 // For an etcd that replaces a lost one: stands for the records that were lost with it. `backup_id` is the
-// backup that is being restored.
+// backup that is being restored, or kListedBackupId.
 Status record_unknown_deletions(etcd::KeyValueStore& etcd, etcd::Sequence backup_id, const CallContext& context);
+
+// Returns the unexpired records of record_unknown_deletions().
+Result<std::vector<etcd::KeyValue>> list_unknown_deletions(etcd::KeyValueStore& etcd, const CallContext& context);
+
+// Stores `backup_id` in each of `records`, and keeps their expiry times.
+Status update_unknown_deletions(etcd::KeyValueStore& etcd, const std::vector<etcd::KeyValue>& records,
+                                etcd::Sequence backup_id, const CallContext& context);
+
+// Replaces `backup_id` by kListedBackupId in each record that has it.
+Status mark_backup_as_listed(etcd::KeyValueStore& etcd, etcd::Sequence backup_id, const CallContext& context);
 
 // Receives the `backup_id` of record_unknown_deletions(), or nullopt for the record of a sweep.
 using DeletionFilter = std::function<Result<bool>(std::optional<etcd::Sequence> backup_id)>;

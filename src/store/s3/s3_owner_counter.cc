@@ -31,7 +31,10 @@ Status check_owner_counter(S3Bucket& bucket, etcd::KeyValueStore& etcd, const st
   auto body =
       net::retry_while_unavailable(context, [&] { return bucket.get_object(key, {0, kMaxObjectSize}, context); });
   if (has_error_code(body, ErrorCode::kNotFound)) return {};
-  const auto bucket_counter = parse_integer<uint64_t>(as_string_view(TRY(std::move(body)).span()));
+  // An empty object gives kCorrupt, because it has no byte of the range.
+  std::optional<uint64_t> bucket_counter;
+  if (!has_error_code(body, ErrorCode::kCorrupt))
+    bucket_counter = parse_integer<uint64_t>(as_string_view(TRY(std::move(body)).span()));
   if (!bucket_counter) {
     return make_error(ErrorCode::kConflict,
                       "nothing was deleted, because the object {} is corrupt. If no other etcd cluster uses s3.prefix, "

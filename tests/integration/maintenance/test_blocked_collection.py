@@ -160,6 +160,52 @@ def test_owner_counter_never_refuses_the_current_disk(start_s3_cluster, proxy):
     assert "cannot increment" not in cluster.run_with_config("gc").stderr
 
 
+def is_counter_put(request):
+    return request.method == "PUT" and "/owners/" in request.target
+
+
+def test_backup_fails_unless_the_bucket_stores_the_owner_counter(start_s3_cluster, proxy):
+    cluster = start_s3_cluster(mounts=1)
+    publish_file(cluster.mounts[0] / "model", MIB)
+    proxy.intercept = lambda request: (403, format_error_document("AccessDenied")) if is_counter_put(request) else None
+    assert cluster.run_with_config("metadata", "backup", check=False).returncode == 1
+    assert list_backups(cluster, "--from-store") == []
+    proxy.intercept = lambda request: None
+    backup_id = take_backup(cluster)
+    proxy.intercept = lambda request: (
+        (507, format_error_document("XMinioStorageFull")) if request.method == "PUT" else None
+    )
+    cluster.run_with_config("metadata", "delete-backup", backup_id)
+    collect_garbage(cluster)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the put of the owner counter is unconditional")
+def test_copied_disk_collects_no_later_backup_after_a_delayed_counter_put(
+    start_s3_cluster, minio, prefix, proxy, tmp_path
+):
+    cluster = start_s3_cluster(mounts=1)
+    collect_garbage(cluster)
+    old_put = next(filter(is_counter_put, proxy.requests))
+    old_disk = copy_disk(cluster, "meta-0", tmp_path / "etcd")
+    publish_file(cluster.mounts[0] / "model", MIB)
+    take_backup(cluster)
+    proxy.forward_request(old_put)
+    objects = minio.list_objects(f"{prefix}/chunks/")
+    start_from_disk(cluster, old_disk)
+    cluster.run_with_config("gc", check=False)
+    assert minio.list_objects(f"{prefix}/chunks/") == objects
+
+
+def test_claim_repairs_an_empty_owner_counter(start_s3_cluster, minio, prefix, proxy):
+    cluster = start_s3_cluster(mounts=1)
+    collect_garbage(cluster)
+    etcd_id = next(filter(is_counter_put, proxy.requests)).target.split("/owners/")[1].split("?")[0]
+    minio.send_request("PUT", f"{prefix}/owners/{etcd_id}", b"")
+    assert "claim-bucket" in cluster.run_with_config("gc", check=False).stderr
+    cluster.run_with_config("metadata", "claim-bucket")
+    collect_garbage(cluster)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="store nodes keep no owner counter")
 def test_copied_disk_of_a_single_member_collects_no_later_backup_on_store_nodes(start_cluster, tmp_path):
     cluster = start_cluster(meta=1, mounts=1, maintenance=0, backend="nodes")

@@ -597,6 +597,57 @@ def test_retained_backup_that_was_restored_without_the_bucket_delays_nothing(sta
     assert "has not confirmed" not in restore_metadata(cluster, tmp_path / "backup", "--overwrite").stderr
 
 
+def has_deletion_wait(cluster, *arguments):
+    """Runs a command, and kills it if it starts to wait for a deletion. Otherwise it must succeed."""
+    command = [cluster.binary, *arguments, "--config", cluster.config_path]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            is_waiting = any("has not confirmed a deletion" in line for line in process.stderr)
+            assert is_waiting or process.wait(60) == 0
+            return is_waiting
+        finally:
+            process.kill()
+
+
+def test_fsck_does_not_wait_after_the_replacement_of_a_retained_backup(start_s3_cluster, tmp_path, prefix):
+    cluster = start_s3_cluster(mounts=1)
+    publish_file(cluster.mounts[0] / "model", MIB)
+    backup_id = take_backup(cluster, tmp_path / "backup")
+    lose_etcd_disks(cluster)
+    restore_metadata(cluster, tmp_path / "backup", f"--set=s3.prefix={prefix}-mistyped")
+    cluster.run_with_config("metadata", "claim-bucket")
+    take_backup(cluster, tmp_path / "backup")
+    assert backup_id not in [backup["id"] for backup in list_backups(cluster, "--from-store")]
+    assert not has_deletion_wait(cluster, "fsck")
+
+
+@pytest.mark.parametrize("is_taken_after_the_loss", [False, True])
+def test_fsck_waits_only_for_the_data_of_the_last_restore(start_s3_cluster, tmp_path, is_taken_after_the_loss):
+    cluster = start_s3_cluster(mounts=1)
+    publish_file(cluster.mounts[0] / "model", MIB)
+    cluster.run_with_config("metadata", "delete-backup", take_backup(cluster, tmp_path / "backup"))
+    take_backup(cluster)
+    lose_etcd_disks(cluster)
+    assert has_deletion_wait(cluster, "metadata", "restore", tmp_path / "backup")
+    assert cluster.run_with_config("metadata", "restore", "--from-store", check=False).returncode == 1
+    assert has_deletion_wait(cluster, "fsck")
+    if is_taken_after_the_loss:
+        cluster.run_with_config("metadata", "claim-bucket")
+        take_backup(cluster)
+    restore_metadata(cluster, "--from-store", "--overwrite")
+    assert has_deletion_wait(cluster, "fsck") == is_taken_after_the_loss
+
+
+def test_second_restore_waits_for_a_deletion_of_the_lost_etcd(start_s3_cluster, proxy, tmp_path):
+    cluster = start_s3_cluster(mounts=1)
+    take_backup(cluster)
+    delay_deletion_past_the_loss_of_etcd(cluster, proxy, tmp_path)
+    assert not has_deletion_wait(cluster, "metadata", "restore", "--from-store")
+    assert not has_deletion_wait(cluster, "fsck")
+    assert has_deletion_wait(cluster, "metadata", "restore", tmp_path / "backup", "--overwrite")
+    assert has_deletion_wait(cluster, "fsck")
+
+
 def test_commit_during_the_check_of_a_copy_cancels_the_move(start_s3_cluster, minio, prefix, proxy):
     cluster = start_s3_cluster()
     publish_file(cluster.mounts[0] / "first", MIB)
