@@ -260,7 +260,11 @@ Status restart_nodes(const std::filesystem::path& directory, const std::vector<s
     if (stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "interrupted");
     const File lock = TRY(lock_handover(directory, name, make_context()));
     // Another restart may have replaced the process.
-    TRY(hand_over_mount(directory, TRY(wait_for_handover_socket(directory, name, make_context())).value_or(node)));
+    const std::optional<ClusterProcess> current_node = TRY(wait_for_handover_socket(directory, name, make_context()));
+    // A successor would mount anew, and so undo a `cluster down`.
+    if (!current_node && !check_mounted(directory, node))
+      return make_error(ErrorCode::kConflict, "{} was stopped while this restart waited; it stays stopped", name);
+    TRY(hand_over_mount(directory, current_node.value_or(node)));
   }
   return {};
 }

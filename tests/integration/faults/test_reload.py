@@ -1,6 +1,7 @@
 """`mount --reload` leaves one process on the mountpoint, whatever its caller's terminal and descriptors are."""
 
 import contextlib
+import fcntl
 import os
 import pty
 import signal
@@ -103,6 +104,22 @@ def test_overlapping_restarts_hand_the_mount_over_in_turn(start_cluster):
             list(pool.map(cluster.restart, ["mount-0"] * 20))
         assert os.pread(file.fileno(), 8, 0) == b"unsynced"
     assert cluster.read_node_log("mount-0").count("took over the mount") == 20
+
+
+def test_queued_restart_starts_no_mount_after_down(start_cluster):
+    cluster = start_cluster(meta=1, stores=1, mounts=1, maintenance=0, config={"meta.connect_timeout": "8s"})
+    command = [cluster.binary, "cluster", "restart", "--dir", cluster.directory, "mount-0"]
+    with (cluster.directory / "mount-0.handover.lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as restart:
+            try:
+                assert any("waiting for another restart" in line for line in restart.stderr)
+                cluster.down()
+                log = cluster.read_node_log("mount-0")
+            finally:
+                lock.close()
+            assert "was stopped while this restart waited" in restart.stderr.read()
+    assert (restart.returncode, cluster.read_node_log("mount-0")) == (1, log)
 
 
 def test_restart_starts_etcd_before_it_waits_for_a_mount(start_cluster):
