@@ -33,7 +33,7 @@ def remove_log(directory):
 
 @pytest.mark.parametrize("damage", [flip_bit_in_log_header, remove_log])
 def test_single_member_with_an_unreadable_log_keeps_its_database(start_members, damage):
-    cluster, _ = start_members(meta=1)
+    cluster, _ = start_members(meta=1, mounts=1)  # On S3, only a mount creates the keys of a filesystem.
     cluster.down()
     directory = get_data_directory(cluster, "meta-0")
     database = (directory / "etcd/member/snap/db").read_bytes()
@@ -46,7 +46,7 @@ def test_single_member_with_an_unreadable_log_keeps_its_database(start_members, 
 
 @pytest.mark.parametrize("stopped_names", [MEMBERS[:1], MEMBERS])
 def test_member_with_an_unreadable_log_sets_its_data_aside_and_copies_the_others(start_members, stopped_names):
-    cluster, etcd = start_members()
+    cluster, etcd = start_members(mounts=1)  # On S3, only a mount creates the keys of a filesystem.
     etcd.write_keys("meta-0")
     kill_members(cluster, stopped_names)
     directory = get_data_directory(cluster, "meta-0")

@@ -300,7 +300,7 @@ def test_automatic_backup_is_replaced_early_once_it_alone_retains_much_data(star
 
 def test_writer_gets_the_space_of_garbage_and_of_the_automatic_backup(start_cluster):
     config = {"store.parity_fragments": 0, "store_node.capacity": "64MiB", "maintenance.collection_interval": "1h"}
-    cluster = start_cluster(meta=1, stores=1, maintenance=0, config=config)
+    cluster = start_cluster(meta=1, stores=1, maintenance=0, config=config, backend="nodes")
     publish_file(cluster.mounts[0] / "removed", 40 * MIB)
     cluster.add_node("maintenance")
     wait_until(lambda: list_backups(cluster) and count_collections(cluster, "passes"), "a backup and a collection")
