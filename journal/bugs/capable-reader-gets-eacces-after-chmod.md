@@ -10,6 +10,9 @@ sidecar mount likewise refused a member of a supplementary group after `chgrp`.
 **Fix.** The check follows the kernel's rules for those two capabilities. After this host's own `chmod` or `chown` there is no check, because the kernel
 always applies that reply.
 
+**Mistake.** The first version remembered that mode for good. A model that tested it showed that a refused user read the file after another host had widened the mode
+and restored it. Any later change now ends the exemption (`test_appends_do_not_hide_the_return_to_a_mode_that_this_host_has_set`).
+
 **Cost.** None that is known.
 
 **What stays.** A hidden process after another host's change. The kernel may then have checked the former mode, and the mount cannot know, so it refuses.

@@ -114,6 +114,7 @@ void NodeIndex::update_inode(KernelInode& node, const Inode& inode, SteadyClock:
   if (state.inode.get_permissions() != previous.get_permissions() || state.inode.link_count != previous.link_count) {
     node.has_current_kernel_permissions_ = false;
   }
+  if (state.inode.get_permissions() != previous.get_permissions()) state.open.locally_set_permissions.reset();
   state.fetch_time = std::max(state.fetch_time, fetch_time);
   node.has_set_id_bits_ = (state.inode.mode & (S_ISUID | S_ISGID)) != 0;
 }

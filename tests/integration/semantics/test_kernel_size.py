@@ -203,6 +203,22 @@ def test_appends_do_not_hide_the_chmod_of_another_host(testbed, statements):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs another user")
+def test_appends_do_not_hide_the_return_to_a_mode_that_this_host_has_set(testbed):
+    testbed.publish_file(size=100)
+    log = testbed.open_file(testbed.local / "model", os.O_WRONLY | os.O_APPEND)
+    other_user = Job(testbed).run_statements("os.setgroups([]); os.setgid(65534); os.setuid(65534)")
+    log.path.chmod(0o600)
+    start_computing_reader(testbed)
+    for _ in range(3):
+        (testbed.remote / "model").chmod(0o664)
+        wait_until(lambda: log.path.stat().st_mode & 0o777 == 0o664, "the wider mode")
+        with repeat_in_background(lambda: os.write(log.descriptor, LINE)):
+            (testbed.remote / "model").chmod(0o600)
+            time.sleep(1.2)
+            other_user.run_statements("os.open(path, os.O_RDONLY)", expected=errno.EACCES)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs another user")
 @pytest.mark.parametrize("statements", ["os.close(os.open(path, os.O_RDONLY))", "assert os.access(path, os.R_OK)"])
 def test_appends_do_not_hide_a_permission_that_another_host_grants(testbed, statements):
     testbed.publish_file(size=100)
