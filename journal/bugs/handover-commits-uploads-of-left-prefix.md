@@ -16,9 +16,14 @@ refuses the handover otherwise. The new process has moved the cluster by then, s
 reproduced the same loss that way. Such a process now refuses a state with an upload pin, and the old one goes on and commits to its own prefix.
 A first attempt looked for that pin before the handles were loaded, and so found none.
 
-**Left.** Release 0.3.0 makes no such check as the old process. That was not reproduced.
+A model that tested this showed that the retry after an `fsync` moved the mount to that copy, by then outdated, because the refused put preceded the check of
+the newest revisions. That check now also follows a refused put (`test_handover_to_an_outdated_copy_is_refused_if_that_refuses_puts`).
+
+**Open.** Release 0.3.0 makes no such check as the old process, and records no prefix that the new one could compare. One handover that both upgrades and moves
+the mount confirmed an unreadable head in 4 of 4 runs; the chunks stay in the former prefix (`test_upgrade_that_also_moves_the_prefix_confirms_no_unreadable_head`,
+an expected failure). The new process could read one chunk of each upload pin. That was not built.
 
 **Cost.** On S3, a handover with unsynced uploads adds one etcd read to its pause, and is refused if the old process cannot reach etcd.
-So is one to other settings for the same bucket while that is full.
+So is one on a full bucket, if its settings are not the recorded ones, or none are recorded, as at the first upgrade.
 
 **Tests.** `test_handover_is_refused_if_its_prefix_lacks_the_uploads`, `test_handover_with_uploads_is_refused_if_the_copy_refuses_puts`.

@@ -65,7 +65,9 @@ Status S3Location::adopt_prefix(const CallContext& context) {
   // Only a running mount and maintenance can free a full bucket.
   const bool is_put_refused =
       has_error_code(status, ErrorCode::kNoSpace) || has_error_code(status, ErrorCode::kPermissionDenied);
-  return is_put_refused ? Status() : status;
+  if (!is_put_refused) return status;
+  status = check_newest_revisions(ContextFactory(context).make_context());
+  return has_error_code(status, ErrorCode::kConflict) ? status : Status();
 }
 
 Status S3Location::finish_adoption(const CallContext& context) {

@@ -4,11 +4,11 @@ import errno
 import os
 import random
 import threading
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import pytest
 
-from harness.cluster import format_overrides, wait_until
+from harness.cluster import BINARY, format_overrides, wait_until
 from harness.s3_proxy import format_error_document
 from support.cold_files import KIB, MIB, publish_file
 from support.file_model import TIMEOUT_SECONDS, BackgroundCall, expect_errno
@@ -91,6 +91,35 @@ def test_handover_with_uploads_is_refused_if_the_copy_refuses_puts(start_s3_clus
         os.fsync(file.fileno())
     assert (cluster.mounts[1] / "model").read_bytes() == delta
     assert "the uploads of unsynced writes" in result.stderr
+
+
+def test_handover_to_an_outdated_copy_is_refused_if_that_refuses_puts(start_s3_cluster, proxy, create_destination):
+    cluster = start_s3_cluster()
+    config = create_destination(is_copy=True)
+    contents = publish_file(cluster.mounts[1] / "model", MIB)
+    refusal = (403, format_error_document("AccessDenied"))
+    proxy.intercept = lambda request: refusal if request.method == "PUT" and "-moved/" in request.target else None
+    assert cluster.run_cluster_command("restart", "mount-0", *format_overrides(config), check=False).returncode != 0
+    assert (cluster.mounts[0] / "model").read_bytes() == contents
+
+
+@pytest.mark.skipif("SPARSEFS_PREVIOUS_BINARY" not in os.environ, reason="run `make test-upgrade`")
+@pytest.mark.xfail(strict=True, raises=OSError, reason="journal/bugs/handover-commits-uploads-of-left-prefix.md")
+def test_upgrade_that_also_moves_the_prefix_confirms_no_unreadable_head(start_s3_cluster, create_destination):
+    cluster = start_s3_cluster({"mount.io_timeout": "20s"}, binary=os.environ["SPARSEFS_PREVIOUS_BINARY"])
+    cluster.binary = BINARY
+    expected, delta = publish_file(cluster.mounts[0] / "model", 16 * MIB), os.urandom(16 * MIB)
+    config = create_destination(is_copy=True)
+    with suppress(OSError), (cluster.mounts[0] / "model").open("r+b", buffering=0) as file:
+        file.write(delta)
+        wait_until(lambda: cluster.get_stats(cluster.mounts[0])["dirty_bytes"] == 0, "the upload")
+        is_moved = (
+            cluster.run_cluster_command("restart", "mount-0", *format_overrides(config), check=False).returncode == 0
+        )
+        os.fsync(file.fileno())
+        expected = delta
+    cluster.restart("mount-1", config=config if is_moved else None, is_cold=True)
+    assert (cluster.mounts[1] / "model").read_bytes() == expected
 
 
 @pytest.mark.parametrize("is_copy", [True, False])

@@ -29,9 +29,11 @@ def proxy(minio):
 def start_s3_cluster(start_cluster, minio, prefix, proxy):
     """Starts a cluster on `prefix`, through the proxy. Only `gc` deletes, and every cold read reaches the bucket."""
 
-    def start(config=None, mounts=2):
+    def start(config=None, mounts=2, **options):
         defaults = minio.create_config(prefix) | {"s3.endpoint": proxy.endpoint, "cache.use_peers": False}
-        return start_cluster(stores=0, meta=1, maintenance=0, mounts=mounts, config=defaults | (config or {}))
+        return start_cluster(
+            stores=0, meta=1, maintenance=0, mounts=mounts, config=defaults | (config or {}), **options
+        )
 
     return start
 
