@@ -11,12 +11,17 @@ or left it conditional on the ended lock.
 **Rejected by reading.** An open could wait for the RELEASE of a closed handle that has a lock. But the exit of `flock 9` is such a close too, so each
 open under a shell's lock would wait 250 ms, and a longer delay would still lose the race.
 
-**Fix.** Each close sends a FLUSH, so the last FLUSH is the end of the lock unless a mapping holds the handle. If the file had no changes and no cached
-pages after that FLUSH, and the handle has not been used and has read no page, the release neither flushes nor restricts later changes.
+**Fix.** Each close sends a FLUSH, so the last FLUSH is the end of the lock unless a mapping holds the handle. If the file had no changes after that FLUSH, no
+closer had it mapped, and the handle has not been used since, the release neither flushes nor restricts later changes.
 
-**Cost.** If only a mapping that has read no page keeps the lock, its end no longer commits what another descriptor has written meanwhile. That
-descriptor's own flush does.
+**Mistakes.** The first version took a handle that had read no page for unmapped, and any cached page for a possible store. A model that tested it refuted both. After
+`flock`, `mmap` and `close`, the `munmap` released the lock with no flush, and the next holder's update was lost. And a `read` through a read-only descriptor fills
+the cache, so that half an edit still replaced a synced file in 8 of 10 kills, against none of 40 on 0.3.0. The mount now reads the closer's mappings, and cached
+pages count only beside another `O_RDWR` handle.
 
-**What stays.** The race, for a file that has cached pages at that close: they may hold stores that were made under the lock.
+**Cost.** Each close of a descriptor with an exclusive `flock` or OFD lock reads `/proc/PID/maps`, for at most 200 ms. That was not timed.
 
-**Tests.** `LateReleaseTest` in `vfs_test`. `test_release_of_a_closed_lock_spares_the_next_edit_of_a_mapped_file` is an expected failure.
+**What stays.** The race, if a closer has the file mapped or is hidden, or if cached pages may hold the stores of another handle, which may have been made under the lock.
+
+**Tests.** `LateReleaseTest` in `vfs_test`, `test_release_of_a_closed_lock_spares_the_next_edit_after_a_cached_read` and
+`test_end_of_a_mapping_that_keeps_a_lock_commits_the_writes_of_another_descriptor`. `test_release_of_a_closed_lock_spares_the_next_edit_of_a_mapped_file` is an expected failure.

@@ -101,8 +101,11 @@ bool waits_for_owner(const std::multimap<uint64_t, uint64_t>& blocking_owners, u
   return visited.contains(target);
 }
 
-bool may_have_changes(FileHandle& handle) {
-  return handle.get_file()->get_state().is_dirty || handle.get_node()->get_page_cache().may_have_cached_pages();
+bool may_have_other_stores(FileHandle& handle) {
+  KernelInode& node = *handle.get_node();
+  return node.get_page_cache().may_have_cached_pages() && node.get_handles().has_handle([&](const FileHandle& other) {
+    return &other != &handle && other.is_mappable();
+  });
 }
 
 }  // namespace
@@ -233,10 +236,14 @@ Status FileLocks::close_descriptor(FileHandle& handle, const Caller& caller, Clo
     outcome = is_idle ? CloseOutcome::kIdle : CloseOutcome::kSucceeded;
   }
   if (has_handle_lock) {
-    const bool is_file_clean = close_status && !is_killed && other_nodes.empty() && !may_have_changes(handle);
+    const bool is_exclusive = has_exclusive_lock(locks, handle);
+    const bool may_be_mapped = is_exclusive && may_keep_mapping(handle, caller, process);
+    const bool is_file_clean = is_exclusive && close_status && !is_killed && other_nodes.empty() &&
+                               !handle.get_file()->get_state().is_dirty && !may_have_other_stores(handle);
     MutexLock lock(mutex_);
     ClosedHandle& closed_handle = file->closed_handles[&handle];
-    closed_handle = {outcome, closed_handle.had_killed_process || waits_for_all_files, is_file_clean};
+    closed_handle = {outcome, closed_handle.had_killed_process || waits_for_all_files, is_file_clean,
+                     closed_handle.may_be_mapped || may_be_mapped};
   }
   if (!holds_any_lock(locks, unlock)) {
     remove_if_unused(std::move(file));
@@ -255,6 +262,13 @@ Status FileLocks::close_descriptor(FileHandle& handle, const Caller& caller, Clo
   return close_status;
 }
 
+// An exit or an exec ends every mapping, and an exec would delay the read of them.
+bool FileLocks::may_keep_mapping(FileHandle& handle, const Caller& caller, const ProcessStatus& process) {
+  if (process.id == kUnknownProcess) return true;
+  if (process.phase != ProcessPhase::kRunning || processes_.is_in_exec(caller.thread_id)) return false;
+  return processes_.has_mapping(process.id, inodes_.get_inode(*handle.get_node()).id).value_or(true);
+}
+
 void FileLocks::release_handle(FileHandle& handle) {
   const KernelInodePointer node = handle.get_node();
   LockedFilePointer file = find_file(*node);
@@ -265,7 +279,8 @@ void FileLocks::release_handle(FileHandle& handle) {
     if (const auto closed = file->closed_handles.extract(&handle)) closed_handle = closed.mapped();
   }
   // close() returns before RELEASE. Unless a mapping has kept the handle, later changes were not made under its lock.
-  const bool is_unused = closed_handle.was_file_clean && !handle.is_active() && !handle.has_read_pages();
+  const bool is_unused = closed_handle.was_file_clean && !closed_handle.may_be_mapped && !handle.is_active() &&
+                         !handle.may_have_writable_mapping();
   CloseOutcome outcome = is_unused ? CloseOutcome::kIdle : closed_handle.outcome;
   if (committer_.has_failed_changes(handle)) outcome = CloseOutcome::kFailed;
   const auto is_selected = [&](const FileLock& lock) { return lock.handle == &handle; };
@@ -704,7 +719,9 @@ Status FileLocks::flush_changes(FileHandle& handle, const Caller& caller) {
   if (Status status = handle.check_usable(); !status) {
     return handle.has_lost_changes() || handle.may_have_writable_mapping() ? status : Status();
   }
-  return may_have_changes(handle) ? committer_.flush_file(handle, caller) : Status();
+  const bool may_have_changes =
+      handle.get_file()->get_state().is_dirty || handle.get_node()->get_page_cache().may_have_cached_pages();
+  return may_have_changes ? committer_.flush_file(handle, caller) : Status();
 }
 
 void FileLocks::apply_change(LockedFile& file, std::initializer_list<FileLock> requests, bool has_failed_flush,

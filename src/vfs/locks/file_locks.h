@@ -66,6 +66,7 @@ class FileLocks {
     CloseOutcome outcome = CloseOutcome::kFailed;  // Of its last close.
     bool had_killed_process = false;               // Or another one that may have left commits of other files running.
     bool was_file_clean = false;  // After its last close, no uncommitted change could depend on its lock.
+    bool may_be_mapped = false;   // By any of its closers. The mapping then keeps the lock.
   };
 
   struct LockedFile {
@@ -141,6 +142,8 @@ class FileLocks {
   // The open kernel inodes whose changes an unlock through `handle` covers, besides its own. One with a write lock of
   // its own is left to the release of that lock.
   std::vector<KernelInodePointer> list_other_fenced_nodes(LockedFile& file, const FileHandle& handle) EXCLUDES(mutex_);
+  // Whether the process behind a FLUSH of `handle` may keep it open by a mapping.
+  bool may_keep_mapping(FileHandle& handle, const Caller& caller, const ProcessStatus& process);
   // For a close that releases the lock on a SQLite database in WAL mode. An exec closes the database before its log.
   Status flush_database_log(KernelInode& database, const Caller& caller);
   Status flush_nodes(std::span<const KernelInodePointer> nodes, const Caller& caller);

@@ -97,13 +97,26 @@ std::optional<size_t> count_writable_descriptors(TaskId id, procfs::FileIdentity
   return descriptor_count;
 }
 
-std::optional<bool> has_writable_mapping(TaskId id, procfs::FileIdentity file) {
+namespace {
+
+std::optional<bool> is_file_listed(TaskId id, procfs::FileIdentity file,
+                                   Result<std::vector<procfs::Mapping>> (*list_mappings)(TaskId)) {
   const TaskId thread_id = find_running_thread(id);
   if (procfs::is_absent(id)) return false;
   if (const auto status = procfs::read_status(thread_id); status && !status->has_address_space) return false;
-  const auto mappings = procfs::list_shared_writable_mappings(thread_id);
+  const auto mappings = list_mappings(thread_id);
   if (!mappings) return procfs::is_absent(id) ? std::optional(false) : std::nullopt;
   return std::ranges::contains(*mappings, file, &procfs::Mapping::file);
+}
+
+}  // namespace
+
+std::optional<bool> has_mapping(TaskId id, procfs::FileIdentity file) {
+  return is_file_listed(id, file, [](TaskId thread_id) { return procfs::list_mappings(thread_id); });
+}
+
+std::optional<bool> has_writable_mapping(TaskId id, procfs::FileIdentity file) {
+  return is_file_listed(id, file, procfs::list_shared_writable_mappings);
 }
 
 std::optional<bool> has_used_mapping(TaskId id, procfs::FileIdentity file) {

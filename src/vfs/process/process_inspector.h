@@ -166,6 +166,8 @@ class ProcessInspector {
   virtual std::optional<size_t> count_writable_descriptors(ProcessId process_id, metadata::InodeId inode_id) = 0;
   // Whether the process has a shared writable mapping of that file. False if it is gone, and nothing if unknown.
   virtual std::optional<bool> has_writable_mapping(ProcessId process_id, metadata::InodeId inode_id) = 0;
+  // The same for a mapping of any kind.
+  virtual std::optional<bool> has_mapping(ProcessId process_id, metadata::InodeId inode_id) = 0;
   // Of the processes that have started since the given tick, and so can have inherited a handle that was opened then.
   // Reads the start time of every process.
   virtual MappingProcesses list_mapping_processes(metadata::InodeId /*inode_id*/, uint64_t /*min_start_tick_count*/) {

@@ -176,6 +176,12 @@ std::optional<bool> ProcfsInspector::has_writable_mapping(ProcessId process_id, 
   return read_caller_memory(memory_pool_, [=] { return vfs::has_writable_mapping(process_id, file); });
 }
 
+std::optional<bool> ProcfsInspector::has_mapping(ProcessId process_id, metadata::InodeId inode_id) {
+  if (!can_inspect(process_id)) return std::nullopt;
+  const procfs::FileIdentity file{kernel_cache_.get_device(), inode_id};
+  return read_caller_memory(memory_pool_, [=] { return vfs::has_mapping(process_id, file); });
+}
+
 MappingProcesses ProcfsInspector::list_mapping_processes(metadata::InodeId inode_id, uint64_t min_start_tick_count) {
   constexpr int kMaxTimeoutCount = 3;
   const auto process_ids = procfs::list_processes();

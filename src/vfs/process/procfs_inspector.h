@@ -74,6 +74,7 @@ class ProcfsInspector final : public ProcessInspector {
   std::optional<ProcessTime> get_start_time(ProcessId process_id) override;
   std::optional<size_t> count_writable_descriptors(ProcessId process_id, metadata::InodeId inode_id) override;
   std::optional<bool> has_writable_mapping(ProcessId process_id, metadata::InodeId inode_id) override;
+  std::optional<bool> has_mapping(ProcessId process_id, metadata::InodeId inode_id) override;
   MappingProcesses list_mapping_processes(metadata::InodeId inode_id, uint64_t min_start_tick_count) override;
   bool has_used_mapping(ProcessId process_id, metadata::InodeId inode_id) override;
   bool has_lease(ThreadId opener_id, metadata::InodeId inode_id) override;

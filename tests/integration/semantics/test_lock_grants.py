@@ -269,3 +269,36 @@ def test_release_of_a_closed_lock_spares_the_next_edit_of_a_mapped_file(testbed)
         with (testbed.remote / "model").open("rb") as next_holder:
             fcntl.flock(next_holder, fcntl.LOCK_SH)
             assert next_holder.read() == b"base"
+
+
+def test_release_of_a_closed_lock_spares_the_next_edit_after_a_cached_read(testbed):
+    path = testbed.local / "model"
+    path.write_bytes(b"base")
+    sender, receiver = socket.socketpair()
+    with sender, receiver:
+        with path.open("rb", 0) as holder:
+            fcntl.flock(holder, fcntl.LOCK_EX)
+            assert holder.read() == b"base"
+            socket.send_fds(sender, [b"x"], [holder.fileno()])  # Delays RELEASE.
+        with path.open("r+b", 0) as editor, (testbed.remote / "model").open("rb") as next_holder:
+            editor.write(b"ed")
+            receiver.close()
+            fcntl.flock(next_holder, fcntl.LOCK_SH)
+            assert next_holder.read() == b"base"
+
+
+@requires_shared_mappings
+@pytest.mark.parametrize("sharing", ["MAP_SHARED", "MAP_PRIVATE"])
+def test_end_of_a_mapping_that_keeps_a_lock_commits_the_writes_of_another_descriptor(testbed, sharing):
+    (testbed.remote / "model").write_bytes(b"base")
+    job = Job(testbed).run_statements(
+        "import ctypes; libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p; size = ctypes.c_long(4)\n"
+        "fd = os.open(path, os.O_RDWR); fcntl.flock(fd, fcntl.LOCK_EX)\n"
+        f"address = libc.mmap(None, size, mmap.PROT_READ, mmap.{sharing}, fd, ctypes.c_long(0)); os.close(fd)"
+    )
+    job.run_statements(
+        "fd = os.open(path, os.O_RDWR); os.write(fd, b'edit'); libc.munmap(ctypes.c_void_p(address), size)"
+    )
+    with (testbed.remote / "model").open("rb") as next_holder:
+        fcntl.flock(next_holder, fcntl.LOCK_EX)
+        assert next_holder.read() == b"edit"

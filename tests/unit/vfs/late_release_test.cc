@@ -44,5 +44,15 @@ TEST_F(LateReleaseTest, EditBeforeTheLastCloseOfALockIsCommittedAtItsRelease) {
   EXPECT_EQ(read_head(), "edit");
 }
 
+TEST_F(LateReleaseTest, EditWhileAMappingKeepsTheLockIsCommittedAtItsRelease) {
+  const FileHandlePointer locked_handle = open_and_lock();
+  host.map_file(process, locked_handle);
+  ASSERT_TRUE(host.close_descriptor(process, locked_handle));
+  open_and_write(process, 0, "edit");
+  host.unmap_files(process);
+  host.deliver_release(locked_handle);
+  EXPECT_EQ(read_head(), "edit");
+}
+
 }  // namespace
 }  // namespace sparsefs::vfs
