@@ -1,4 +1,4 @@
-# An exit during an append to a large file committed half an edit
+# An exit during an append to a large file commits half an edit (open)
 
 **Found by** a model that tested [a neighbouring fix](synchronous-append-is-taken-for-torn.md).
 
@@ -7,9 +7,8 @@ overwrite and 9 to 14 MiB of the append. `RWF_APPEND` did the same.
 
 **Cause.** The call's range was computed from its unused position, so it seemed to end before its first request.
 
-**Fix.** The range of a request with `O_APPEND`, or of a call with `RWF_APPEND`, starts at the first request.
+**Failed attempt.** The range of every such append started at its first request. A model that tested it made other threads hold the mmap lock, so that the first read of
+a `writev`'s buffers timed out. A later request was then taken for the first, and a complete append and the edit before it were discarded after an exit with
+status 0, in 4 of 4 runs. That hits a correct job, so it was undone. By reading, an append whose unused offset lies beyond the file's end still has that risk.
 
-**Cost.** By reading: if `/proc` cannot be read in time for the first request of such a call, its end is overestimated, so that an `O_DSYNC` append gives `EIO`.
-`RWF_APPEND` is not decoded for the i386 ABI.
-
-**Test.** `test_exit_during_an_append_far_beyond_its_offset_keeps_the_synced_file`.
+**Test.** `test_exit_during_an_append_far_beyond_its_offset_keeps_the_synced_file`, an expected failure.

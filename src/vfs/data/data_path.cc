@@ -140,7 +140,7 @@ Status DataPath::write_range(FileHandle& handle, WriteRequest request, const Cal
     handle.get_node()->get_page_faults().record_writeback(range);
     handle.get_flush_controller().detect_killed_mapper(handle);
   } else {
-    torn_writes_.record_request(handle, range, request.flags, caller, status);
+    torn_writes_.record_request(handle, range, caller, status);
   }
   if (!status && failure_loses_stores) handle.get_flush_controller().record_failed_writeback();
   if (status && request.path == IoPath::kPageCache) handle.record_synchronous_write(caller.thread_id);

@@ -10,7 +10,7 @@ constexpr size_t kMinShortRequestBufferCount = 96;
 
 }  // namespace
 
-void TornWriteDetector::record_request(FileHandle& handle, ByteRange range, int flags, const Caller& caller,
+void TornWriteDetector::record_request(FileHandle& handle, ByteRange range, const Caller& caller,
                                        const Status& result) {
   // A killed writer's appends are committed anyway.
   if (caller.thread_id == kUnknownThread || (handle.get_open_flags() & O_APPEND) != 0) return;
@@ -27,9 +27,9 @@ void TornWriteDetector::record_request(FileHandle& handle, ByteRange range, int 
     call = previous->remainder;
   } else if (range.length >= kMinInspectedLength || handle.get_mode() == HandleMode::kPageCache) {
     const bool is_short = range.length <= kMaxShortRequestLength && handle.get_mode() == HandleMode::kDirect;
-    call = processes_.find_write_call_range(caller.thread_id, is_short ? kMinShortRequestBufferCount : 1, range.offset);
-    // An append ignores the offset of its call. Only an append writes below that offset.
-    if (call && ((flags & O_APPEND) != 0 || range.offset < call->offset)) call->offset = range.offset;
+    call = processes_.find_write_call_range(caller.thread_id, is_short ? kMinShortRequestBufferCount : 1);
+    // Only an append, by RWF_APPEND or an O_APPEND from fcntl(2), writes below the offset of its call.
+    if (call) call->offset = std::min(call->offset, range.offset);
   }
   if (call && range.end() < call->end()) {
     writes.add_write(caller.thread_id, {&handle, {range.end(), call->end() - range.end()}});

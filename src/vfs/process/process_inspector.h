@@ -93,10 +93,8 @@ class ProcessInspector {
   // runs or is in another call. Nothing in a page fault, and if unknown.
   virtual std::optional<ByteRange> find_read_call_range(ThreadId thread_id) = 0;
   // The range that the thread's write(2), a variant, or sendfile(2) transfers, if its handle has no O_APPEND. Nothing
-  // for any other call, for a write with fewer than `min_buffer_count` buffers, and if unknown. With RWF_APPEND, the
-  // range starts at `request_offset`.
-  virtual std::optional<ByteRange> find_write_call_range(ThreadId thread_id, size_t min_buffer_count,
-                                                         uint64_t request_offset) = 0;
+  // for any other call, for a write with fewer than `min_buffer_count` buffers, and if unknown.
+  virtual std::optional<ByteRange> find_write_call_range(ThreadId thread_id, size_t min_buffer_count) = 0;
   // Waits for the mmap lock of the process, so neither a page read nor a writeback may call it.
   // The mappings that receive `source_range` of the file that the thread is reading, whose st_ino is
   // `source_inode_number`. Empty if unknown.

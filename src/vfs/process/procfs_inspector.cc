@@ -36,8 +36,7 @@ std::optional<SystemCall> ProcfsInspector::find_system_call(ThreadId thread_id, 
   return call ? std::optional(*call) : std::nullopt;
 }
 
-std::optional<ByteRange> ProcfsInspector::find_write_call_range(ThreadId thread_id, size_t min_buffer_count,
-                                                                uint64_t request_offset) {
+std::optional<ByteRange> ProcfsInspector::find_write_call_range(ThreadId thread_id, size_t min_buffer_count) {
   if (!can_inspect(thread_id)) return std::nullopt;
   const Result<SystemCall> system_call = procfs::read_recurring_system_call(thread_id, kBlockedCallerTimeout);
   if (!system_call) return std::nullopt;
@@ -46,7 +45,7 @@ std::optional<ByteRange> ProcfsInspector::find_write_call_range(ThreadId thread_
   }
   const auto call = decode_write_call(*system_call);
   if (!call || (call->is_vector() ? call->count : 1) < min_buffer_count) return std::nullopt;
-  const auto offset = has_append_flag(*system_call) ? request_offset : find_start_offset(thread_id, *call);
+  const auto offset = find_start_offset(thread_id, *call);
   if (!offset) return std::nullopt;
   const std::optional<uint64_t> length = call->is_vector() ? read_vector_length(thread_id, *call) : call->count;
   if (!length) return std::nullopt;

@@ -209,10 +209,6 @@ std::optional<TransferCall> decode_write_call(const SystemCall& call) {
   return decode_transfer(call, kWriteNumbers, kI386WriteNumbers);
 }
 
-bool has_append_flag(const SystemCall& call) {
-  return get_number(call) == SYS_pwritev2 && (call.arguments[5] & RWF_APPEND) != 0;
-}
-
 std::optional<SendfileCall> decode_sendfile_call(const SystemCall& call) {
   if (get_number(call) != SYS_sendfile) return std::nullopt;
   return SendfileCall{.target_descriptor = static_cast<int>(call.arguments[0]),

@@ -58,8 +58,6 @@ bool is_exec_call(const SystemCall& call);
 std::optional<TransferCall> decode_read_call(const SystemCall& call);
 // For WRITE, and for the READ of a page of the call's buffer.
 std::optional<TransferCall> decode_write_call(const SystemCall& call);
-// For WRITE. Whether the call has RWF_APPEND.
-bool has_append_flag(const SystemCall& call);
 // For WRITE.
 std::optional<SendfileCall> decode_sendfile_call(const SystemCall& call);
 
