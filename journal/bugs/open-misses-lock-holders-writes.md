@@ -9,6 +9,9 @@ lacked its writes, and their `fsync` committed nothing.
 
 **Fix.** The first write also supersedes an open kernel inode that has neither changes nor a later revision, as another host's commit would.
 
-**Cost.** None that is known. The superseded reader keeps its revision, as before.
+**Mistake.** The first version ran only at a thread's first write. A model that tested it showed that opens missed 133 of 161 locked writes through a descriptor that
+was kept. It now runs at each write to a clean file (`test_opens_share_the_writes_of_a_holder_in_its_second_round_with_visibility_open`).
+
+**Cost.** Each write reads the file's state once more, which was not timed. The superseded reader keeps its revision, as before.
 
 **Test.** `test_opens_share_the_writes_of_a_holder_that_moved_beside_a_reader_with_visibility_open`.

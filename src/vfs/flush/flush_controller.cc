@@ -150,6 +150,11 @@ Result<ProcessIdentity> FlushController::record_change(FileHandle& handle, const
     if (state_.get_phase() == ClosePhase::kAbandoned && writers_.get_role(process) == ProcessRole::kInheritor) {
       return make_failed_writer_error();
     }
+    // A lookup may have superseded the node while it was clean, and later opens must find these writes.
+    if ((process_id || !handle.get_file()->get_state().is_dirty) &&
+        has_open_visibility(inodes_.get_inode(*node_).policy)) {
+      inodes_.get_locks().make_written_node_current(node_);
+    }
     if (process_id) record_first_write(handle);  // Each discard clears `process_by_thread_`.
     discards_.record_change();
     writers_.record_change(handle, process, kind);
@@ -238,8 +243,6 @@ bool FlushController::has_pending_writeback() {
 }
 
 void FlushController::record_first_write(FileHandle& handle) {
-  // A lookup may have superseded the node while it was clean, and later opens must find these writes.
-  if (has_open_visibility(inodes_.get_inode(*node_).policy)) inodes_.get_locks().make_written_node_current(node_);
   shared_.discards.record_write(get_inode_id(), handle.get_file()->get_state().committed_size == 0);
 }
 

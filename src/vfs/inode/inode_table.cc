@@ -364,7 +364,9 @@ void InodeTable::set_base(KernelInode& node, const Inode& base) {
     state.inode.mtime = base.mtime;
   }
   state.inode.head = base.head;
-  if (base.head.get_order() != state.min_base_order) state.foreign_base_time = table_.clock.now();
+  if (std::exchange(state.is_min_base_foreign, false) || base.head.get_order() != state.min_base_order) {
+    state.foreign_base_time = table_.clock.now();
+  }
   state.min_base_order = base.head.get_order();
   ++access_base_version(base.id);
 }

@@ -96,6 +96,7 @@ struct InodeState {
   uint64_t lookup_count = 0;
   EntryName last_name;                        // The most recent name, kept after it is removed.
   etcd::Sequence min_base_order = 0;          // The newest head that this host has opened or committed.
+  bool is_min_base_foreign = false;           // With `visibility=open`, a fetch has raised `min_base_order`.
   bool is_unlinked = false;                   // This host removed it.
   SteadyClock::time_point foreign_base_time;  // When it last got a base that it had not opened or committed before.
   Open open;

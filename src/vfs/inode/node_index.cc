@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "vfs/flush/death_rules.h"
 #include "vfs/flush/policy_rules.h"
 
 namespace sparsefs::vfs {
@@ -71,6 +72,8 @@ KernelInodePointer NodeIndex::bind_name(const EntryName& name, const Inode& inod
 
 void NodeIndex::apply_open_visibility(const EntryName& name, const std::optional<Inode>& inode,
                                       SteadyClock::time_point fetch_time) {
+  // Each host has its own LMDB reader table. Its processes must share that, and one revision of its data file.
+  if (is_reader_table_name(name.name) || is_reader_table_name(name.name + "-lock")) return;
   const auto can_bypass = [&](KernelInode& node) {
     const InodeState& state = access_state(node);
     return has_open_visibility(inode ? inode->policy : state.inode.policy) && state.open.file &&
@@ -106,8 +109,10 @@ void NodeIndex::update_inode(KernelInode& node, const Inode& inode, SteadyClock:
     node.has_stale_kernel_cache_ = true;
     if (inode.head.revision.size != previous.head.revision.size) node.is_size_change_pending_ = true;
     // An open that follows this fetch must not join one that pinned an earlier head.
-    if (has_open_visibility(inode.policy))
-      state.min_base_order = std::max(state.min_base_order, inode.head.get_order());
+    if (has_open_visibility(inode.policy) && inode.head.get_order() > state.min_base_order) {
+      state.min_base_order = inode.head.get_order();
+      state.is_min_base_foreign = true;
+    }
   } else {
     state.inode.head.is_synced |= previous.head.is_synced;
   }

@@ -97,8 +97,11 @@ def test_child_of_a_range_holder_does_not_replace_a_concurrent_commit(testbed):
 
 
 @pytest.mark.parametrize("is_changed_remotely", [False, True])
-def test_lmdb_commit_fails_if_the_reader_table_predates_the_data(testbed, is_changed_remotely):
+@pytest.mark.parametrize("visibility", ["host", "open"])
+def test_lmdb_commit_fails_if_the_reader_table_predates_the_data(testbed, is_changed_remotely, visibility):
     """LMDB closes its data file first, so the next process can join the old table and open newer data."""
+    if visibility == "open":
+        testbed.cluster.run("policy", "set", testbed.remote / "", "visibility=open")
     (testbed.remote / "lock.mdb").touch()
     table = testbed.open_file(testbed.local / "lock.mdb").descriptor
     lock_description(table, fcntl.LOCK_EX, 0, 1)
