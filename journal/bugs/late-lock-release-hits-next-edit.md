@@ -19,9 +19,19 @@ closer had it mapped, and the handle has not been used since, the release neithe
 the cache, so that half an edit still replaced a synced file in 8 of 10 kills, against none of 40 on 0.3.0. The mount now reads the closer's mappings, and cached
 pages count only beside another `O_RDWR` handle.
 
-**Cost.** Each close of a descriptor with an exclusive `flock` or OFD lock reads `/proc/PID/maps`, for at most 200 ms. That was not timed.
+A second tester showed that the mark of a mapping outlived it, since Python's `mmap` closes its duplicate before it unmaps; each process's last close now counts.
+It also found an older loss: a handle that had written was not flushed at the end of its mapping (`test_end_of_a_mapping_commits_later_writes_also_if_its_descriptor_has_written`).
 
-**What stays.** The race, if a closer has the file mapped or is hidden, or if cached pages may hold the stores of another handle, which may have been made under the lock.
+**Cost.** Each close of a descriptor with an exclusive `flock` or OFD lock reads `/proc/PID/maps`, for at most 200 ms: 5 ms for 2,000 mappings on a loaded machine. So does a
+child that closes inherited descriptors before its exec. With PyTorch imported and 100 HDF5 files open for writing, `subprocess.run` took 345 ms, against 17.
+
+**What stays.**
+
+- The race, if a closer has the file mapped or is hidden, if an `O_RDWR` holder has read through a mapping, or if cached pages may hold the stores of another handle.
+  Release 0.3.0 met it far less often: in none of 20 kills, against 7 of 10.
+- A loss that the fix brought: a worker maps the file and closes its descriptor before its parent locks and closes it. The worker's exit then ends the lock without a flush of other
+  descriptors (`test_end_of_a_mapping_whose_process_closed_before_the_lock_commits_later_writes`, an expected failure). Taking each close before the lock for a mapping
+  would bring the race back for every shell, whose redirections close a duplicate.
 
 **Tests.** `LateReleaseTest` in `vfs_test`, `test_release_of_a_closed_lock_spares_the_next_edit_after_a_cached_read` and
 `test_end_of_a_mapping_that_keeps_a_lock_commits_the_writes_of_another_descriptor`. `test_release_of_a_closed_lock_spares_the_next_edit_of_a_mapped_file` is an expected failure.

@@ -10,6 +10,7 @@
 namespace sparsefs::vfs {
 namespace {
 
+constexpr size_t kMaxMapperCount = 256;
 constexpr Duration kMaxPollInterval{50};
 constexpr Duration kPollIntervalPerQueuedRequest{5};
 constexpr Duration kMaxQueuedPollInterval{1000};
@@ -242,8 +243,13 @@ Status FileLocks::close_descriptor(FileHandle& handle, const Caller& caller, Clo
                                !handle.get_file()->get_state().is_dirty && !may_have_other_stores(handle);
     MutexLock lock(mutex_);
     ClosedHandle& closed_handle = file->closed_handles[&handle];
-    closed_handle = {outcome, closed_handle.had_killed_process || waits_for_all_files, is_file_clean,
-                     closed_handle.may_be_mapped || may_be_mapped};
+    closed_handle.outcome = outcome;
+    closed_handle.had_killed_process |= waits_for_all_files;
+    closed_handle.was_file_clean = is_file_clean;
+    std::set<ProcessId>& mapper_ids = closed_handle.mapper_ids;
+    // No close removes kUnknownProcess.
+    if (may_be_mapped) mapper_ids.insert(mapper_ids.size() < kMaxMapperCount ? process.id : kUnknownProcess);
+    if (is_exclusive && !may_be_mapped) mapper_ids.erase(process.id);
   }
   if (!holds_any_lock(locks, unlock)) {
     remove_if_unused(std::move(file));
@@ -279,14 +285,15 @@ void FileLocks::release_handle(FileHandle& handle) {
     if (const auto closed = file->closed_handles.extract(&handle)) closed_handle = closed.mapped();
   }
   // close() returns before RELEASE. Unless a mapping has kept the handle, later changes were not made under its lock.
-  const bool is_unused = closed_handle.was_file_clean && !closed_handle.may_be_mapped && !handle.is_active() &&
+  const bool is_unused = closed_handle.was_file_clean && closed_handle.mapper_ids.empty() && !handle.is_active() &&
                          !handle.may_have_writable_mapping();
   CloseOutcome outcome = is_unused ? CloseOutcome::kIdle : closed_handle.outcome;
   if (committer_.has_failed_changes(handle)) outcome = CloseOutcome::kFailed;
   const auto is_selected = [&](const FileLock& lock) { return lock.handle == &handle; };
   const LocalLocks locks = get_locks(*file);
   // The close of a handle that wrote was a flush already, but a mapping may have outlived it.
-  const bool needs_flush = !committer_.has_written(handle) || node->get_page_cache().may_have_cached_pages();
+  const bool needs_flush = !committer_.has_written(handle) || !closed_handle.mapper_ids.empty() ||
+                           node->get_page_cache().may_have_cached_pages();
   const auto other_nodes = is_unused ? std::vector<KernelInodePointer>() : list_other_fenced_nodes(*file, handle);
   if (has_exclusive_lock(locks, handle) && (outcome == CloseOutcome::kSucceeded || outcome == CloseOutcome::kIdle)) {
     const Caller caller{.stop_token = contexts_.get_stop_token()};

@@ -66,7 +66,9 @@ class FileLocks {
     CloseOutcome outcome = CloseOutcome::kFailed;  // Of its last close.
     bool had_killed_process = false;               // Or another one that may have left commits of other files running.
     bool was_file_clean = false;  // After its last close, no uncommitted change could depend on its lock.
-    bool may_be_mapped = false;   // By any of its closers. The mapping then keeps the lock.
+    // The processes that may have had the file mapped at their last close, and so may keep the lock. A child that
+    // inherits such a mapping earlier also inherits the descriptor, and closes it itself.
+    std::set<ProcessId> mapper_ids;
   };
 
   struct LockedFile {

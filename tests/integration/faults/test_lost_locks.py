@@ -103,6 +103,19 @@ def replace_under_lock(mount):
         fcntl.flock(lock_file, fcntl.LOCK_UN)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lock on the file itself is recorded without its name")
+def test_holder_whose_lock_has_timed_out_cannot_replace_an_update_that_followed_a_rename(testbed):
+    (testbed.remote / "model").touch()
+    holder = Job(testbed).run_statements(f"lock = os.open(path, os.O_RDONLY); {LOCK}")
+    testbed.cluster.pause(testbed.local.name)
+    try:
+        replace_under_lock(testbed.remote)
+        update_under_lock(testbed.remote)
+    finally:
+        testbed.cluster.resume(testbed.local.name)
+    holder.run_statements(REPLACE, errno.ESTALE)
+
+
 def lock_replaced_file(testbed):
     """Returns a job that has locked a replaced `model`, whose name another holder has replaced again since."""
     waiter = Job(testbed).run_statements("lock = os.open(path, os.O_RDWR)")

@@ -271,7 +271,8 @@ def test_release_of_a_closed_lock_spares_the_next_edit_of_a_mapped_file(testbed)
             assert next_holder.read() == b"base"
 
 
-def test_release_of_a_closed_lock_spares_the_next_edit_after_a_cached_read(testbed):
+@pytest.mark.parametrize("is_mapped", [False, True])
+def test_release_of_a_closed_lock_spares_the_next_edit_after_a_cached_read(testbed, is_mapped):
     path = testbed.local / "model"
     path.write_bytes(b"base")
     sender, receiver = socket.socketpair()
@@ -279,6 +280,8 @@ def test_release_of_a_closed_lock_spares_the_next_edit_after_a_cached_read(testb
         with path.open("rb", 0) as holder:
             fcntl.flock(holder, fcntl.LOCK_EX)
             assert holder.read() == b"base"
+            if is_mapped:
+                mmap.mmap(holder.fileno(), 0, prot=mmap.PROT_READ).close()
             socket.send_fds(sender, [b"x"], [holder.fileno()])  # Delays RELEASE.
         with path.open("r+b", 0) as editor, (testbed.remote / "model").open("rb") as next_holder:
             editor.write(b"ed")
@@ -299,6 +302,65 @@ def test_end_of_a_mapping_that_keeps_a_lock_commits_the_writes_of_another_descri
     job.run_statements(
         "fd = os.open(path, os.O_RDWR); os.write(fd, b'edit'); libc.munmap(ctypes.c_void_p(address), size)"
     )
+    assert_next_holder_reads(testbed, b"edit")
+
+
+def test_opens_share_the_writes_of_a_holder_in_its_second_round_with_visibility_open(testbed):
+    set_policy(testbed, "visibility=open")
+    local_path, remote_path = testbed.local / "log", testbed.remote / "log"
+    with local_path.open("ab", 0) as holder:
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        holder.write(b"first,")
+        fcntl.flock(holder, fcntl.LOCK_UN)
+        with remote_path.open("ab", 0) as previous_holder:
+            previous_holder.write(b"remote,")
+        assert local_path.read_bytes() == b"first,remote,"
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        holder.write(b"own")
+        assert local_path.read_bytes() == b"first,remote,own"
+
+
+@requires_shared_mappings
+@pytest.mark.parametrize("name", ["lock.mdb", "data.mdb", "samples.lmdb"])
+def test_processes_of_one_host_share_one_revision_of_lmdb_files_with_visibility_open(testbed, name):
+    set_policy(testbed, "visibility=open")
+    (testbed.remote / name).write_bytes(b"old!")
+    with (testbed.local / name).open("r+b", 0) as first, mmap.mmap(first.fileno(), 0) as first_table:
+        assert first_table[:] == b"old!"
+        (testbed.remote / name).write_bytes(b"new!")
+        with (testbed.local / name).open("r+b", 0) as second, mmap.mmap(second.fileno(), 0) as second_table:
+            first_table[:] = b"held"
+            assert second_table[:] == b"held"
+
+
+MAP_FILE = (
+    "import ctypes; libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p; size = ctypes.c_long(4)\n"
+    "map_file = lambda fd: ctypes.c_void_p(libc.mmap(None, size, mmap.PROT_READ, mmap.MAP_PRIVATE, fd, None))"
+)
+
+
+def assert_next_holder_reads(testbed, expected):
     with (testbed.remote / "model").open("rb") as next_holder:
         fcntl.flock(next_holder, fcntl.LOCK_EX)
-        assert next_holder.read() == b"edit"
+        assert next_holder.read() == expected
+
+
+def test_end_of_a_mapping_commits_later_writes_also_if_its_descriptor_has_written(testbed):
+    job = Job(testbed).run_statements(MAP_FILE)
+    job.run_statements("fd = os.open(path, os.O_RDWR | os.O_CREAT); fcntl.flock(fd, fcntl.LOCK_EX)")
+    job.run_statements("os.write(fd, b'base'); address = map_file(fd); os.close(fd)")
+    job.run_statements("fd = os.open(path, os.O_RDWR); os.write(fd, b'edit'); libc.munmap(address, size)")
+    assert_next_holder_reads(testbed, b"edit")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/late-lock-release-hits-next-edit.md")
+def test_end_of_a_mapping_whose_process_closed_before_the_lock_commits_later_writes(testbed):
+    (testbed.remote / "model").write_bytes(b"base")
+    job = Job(testbed).run_statements(MAP_FILE)
+    job.run_statements(
+        "fd = os.open(path, os.O_RDWR); ready, done = os.pipe(), os.pipe(); worker_id = os.fork()\n"
+        "if worker_id == 0: map_file(fd); os.close(fd); os.write(ready[1], b'x'); os.read(done[0], 1); os._exit(0)\n"
+        "os.read(ready[0], 1); fcntl.flock(fd, fcntl.LOCK_EX); os.close(fd)\n"
+        "fd = os.open(path, os.O_RDWR); os.write(fd, b'edit'); os.write(done[1], b'x'); os.waitpid(worker_id, 0)"
+    )
+    assert_next_holder_reads(testbed, b"edit")
