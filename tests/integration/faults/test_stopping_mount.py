@@ -111,3 +111,17 @@ def test_sigterm_saves_a_draft_of_each_of_many_files(testbed):
 def count_log_lines(testbed, text):
     lines = testbed.cluster.read_node_log(testbed.local.name).splitlines()
     return sum('"shard' in line and text in line for line in lines)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_fsync_of_a_job_that_outlives_a_stop_reports_the_discarded_writes_of_its_worker(testbed, is_restarted):
+    testbed.use_private_mount()
+    base = publish_synced_file(testbed)
+    parent = Job(testbed).run_statements("pass")
+    Job(testbed).run_statements("fd = os.open(path, os.O_RDWR); os.pwrite(fd, b'shard', 100)")
+    testbed.cluster.restart(testbed.local.name, is_cold=True)
+    testbed.assert_head(base)
+    if is_restarted:
+        parent = Job(testbed)
+    parent.run_statements("fd = os.open(path, os.O_RDWR); os.write(fd, b'header'); os.close(os.dup(fd))")
+    parent.run_statements("os.fsync(fd)", *([] if is_restarted else [errno.EIO]))

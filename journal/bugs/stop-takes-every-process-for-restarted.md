@@ -1,0 +1,15 @@
+# After a stop of the mount, a surviving job's `fsync` did not report its worker's discarded writes
+
+**Found by** a model that traced an unreliable test. Release 0.3.0 has the loss too.
+
+**Symptom.** A worker's edit of a synced file became a draft at a cold restart. Its parent then opened the file, wrote a header and called `fsync`, which succeeded.
+After a crash it gives `EIO`. Also, `test_signal_during_writeback_and_invalidation_leaves_nothing_blocked[SIGTERM]` failed in 2 of 65 runs on shared CPUs, with `EIO` from a `close`.
+
+**Cause.** A stop recorded its discards with the time of the last kill, usually 0, so every process counted as a restarted job. If the next start also found the record of a
+mapping, it merged that in with the present time, and the test's `close` failed as after a kill.
+
+**Fix.** A stop records its own time. As after a crash, an `fsync`, rename or link reports its discards, and no `close` does.
+
+**Cost.** A process that outlives a cold restart gets one `EIO` from its next `fsync` of such a file, unless it has truncated it to 0.
+
+**Tests.** `test_fsync_of_a_job_that_outlives_a_stop_reports_the_discarded_writes_of_its_worker`, and the test above, which is unchanged.
