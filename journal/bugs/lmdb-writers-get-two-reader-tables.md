@@ -17,6 +17,7 @@ workers hung, and up to 16 confirmed transactions of a run were missing.
 
 `visibility=host` lost none in four runs. The way in which two revisions of the data file lose a transaction was not traced.
 
-**Cost.** With `visibility=open`, a new open of a file named `*.mdb` or `*lmdb` shares the revision that its host has open.
+**Cost.** With `visibility=open`, a new open of a file named `*.mdb` or `*lmdb` shares the revision that its host has open, also with `lock=False` and after a rename
+over it. Exempting the data file only while its reader table is open would be narrower, and was not built. A second model's load lost none of 1,161 transactions.
 
 **Tests.** `test_processes_of_one_host_share_one_revision_of_lmdb_files_with_visibility_open` and `test_lmdb_commit_fails_if_the_reader_table_predates_the_data`.

@@ -10,6 +10,14 @@ mapping, it merged that in with the present time, and the test's `close` failed 
 
 **Fix.** A stop records its own time. As after a crash, an `fsync`, rename or link reports its discards, and no `close` does.
 
-**Cost.** A process that outlives a cold restart gets one `EIO` from its next `fsync` of such a file, unless it has truncated it to 0.
+**Mistake.** The first version also cancelled the `close` error of a kill that preceded the stop, as a model that tested it showed
+(`test_close_reports_a_kill_whose_changes_a_stop_has_discarded`).
+
+**Cost.** As after a kill, a process that outlives a cold restart gets one `EIO` from its next `fsync`, rename or link of such a file, unless that was truncated to 0. This also hits
+correct jobs: a supervisor that renames the file after a complete rerun (`test_supervisor_renames_a_file_that_a_rerun_has_completed_after_a_stop`, an expected failure), a
+process that repeats its save after `ENOTCONN`, and with `commit=fsync` the first statement of SQLite after it reconnects. The fix stays, since the old fault confirmed an incomplete file.
+
+**An older false error.** A writable mapping that lives through a stop counts as changed, even if it was synced, since the mount cannot see its later stores
+(`test_stop_beside_a_synced_mapping_fails_no_later_fsync`, an expected failure). Release 0.3.0 reported neither that nor a real loss.
 
 **Tests.** `test_fsync_of_a_job_that_outlives_a_stop_reports_the_discarded_writes_of_its_worker`, and the test above, which is unchanged.

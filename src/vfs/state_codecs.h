@@ -247,8 +247,8 @@ struct StateCodec<vfs::UnsyncedWriteMarker> {
   }
 };
 
-// Not carried: tasks_, deaths_, running_change_count_, is_resolution_postponed_, is_stopped_, mapping_check_budget_.
-// last_author_ and last_mapper_death_ are caches.
+// Not carried: tasks_, deaths_, running_change_count_, is_resolution_postponed_, is_stopped_, mapping_check_budget_,
+// is_discard_caused_by_stop_. last_author_ and last_mapper_death_ are caches.
 template <>
 struct StateCodec<vfs::FlushController> {
   using FlushController = vfs::FlushController;

@@ -231,7 +231,7 @@ class SdkBucket : public S3Bucket {
 
   // The reply of a server that returns no checksum equals that of a gateway with an empty page.
   Status check_stored_tail(const std::string& key, const Buffer& body, const CallContext& context) {
-    if (body.size() == 0) return {};
+    if (body.empty()) return {};
     const Result<Buffer> tail = get_object(key, {body.size() - 1, 1}, context);
     if (tail && std::ranges::equal(tail->span(), body.span().last(1))) return {};
     return make_error(ErrorCode::kUnavailable,

@@ -71,7 +71,7 @@ void DiscardRecorder::record_clean_file() {
 }
 
 DiscardTable::DraftCallback DiscardRecorder::record_discard(ClosePhase phase, std::optional<ProcessTime> death_time,
-                                                            ProcessTime current_time, bool is_stopped) {
+                                                            ProcessTime current_time, bool is_caused_by_stop) {
   // In this order, so that a concurrent utime(2) shows in the file or differs from `stored_mtime`.
   const InodeState state = inodes_.get_state(node_);
   const overlay::FileState file = state.open.file->get_state();
@@ -83,7 +83,7 @@ DiscardTable::DraftCallback DiscardRecorder::record_discard(ClosePhase phase, st
                                .has_empty_base = is_unsynced_close && file.committed_size == 0,
                                .applies_to_later_processes =
                                    !death_time && changes_.may_be_continued && changes_.informed_processes.empty(),
-                               .is_reported_by_close = death_time ? is_stopped : !is_unsynced_close},
+                               .is_reported_by_close = death_time ? is_caused_by_stop : !is_unsynced_close},
                      .mtime = file.mtime,
                      .directory_id = state.last_name.parent,
                      .stored_mtime = state.inode.mtime};

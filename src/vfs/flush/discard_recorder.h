@@ -38,7 +38,7 @@ class DiscardRecorder {
   // Must precede OpenFile::discard_changes(). `death_time` is present if no call of the writer has failed.
   // After a stop of the mount, as after its crash, no close reports the discard.
   DiscardTable::DraftCallback record_discard(ClosePhase phase, std::optional<ProcessTime> death_time,
-                                             ProcessTime current_time, bool is_stopped);
+                                             ProcessTime current_time, bool is_caused_by_stop);
 
  private:
   friend StateCodec<DiscardRecorder>;

@@ -525,6 +525,7 @@ void FlushController::record_stop(bool may_have_torn_write) {
   const ProcessTime time = services_.processes.get_current_time();
   MutexLock lock(mutex_);
   is_stopped_ = true;
+  is_discard_caused_by_stop_ = !unreported_failure_time_ && !deaths_.has_unclassified_death();
   last_kill_time_ = time;
   if (!may_have_torn_write) update_mapped_state();
   if (may_have_torn_write) state_.record_failure(ClosePhase::kCloseFailed);
@@ -922,7 +923,7 @@ void FlushController::resolve_failure() {
     // The other processes of an LMDB database keep reading their mappings. Their commits would meet the same conflict.
     const bool is_conflict = phase == ClosePhase::kCloseFailed && discards_.has_conflict() &&
                              node_state.open.lock_key.empty() && node_state.last_name.name.ends_with("mdb");
-    discard.on_saved = discards_.record_discard(phase, failure_time, current_time, is_stopped_);
+    discard.on_saved = discards_.record_discard(phase, failure_time, current_time, is_discard_caused_by_stop_);
     const bool refuses_conflicts = choose_conflict_policy(node_state.inode.policy, node_state.open.conflict_policy) ==
                                    metadata::ConflictPolicy::kRefuse;
     discard.on_start = std::bind_front(check_replacement, std::ref(shared_), refuses_conflicts);

@@ -272,6 +272,7 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   bool is_resolution_postponed_ GUARDED_BY(mutex_) = false;  // Until no RunningChange is left.
   bool may_miss_close_ GUARDED_BY(mutex_) = false;
   bool is_stopped_ GUARDED_BY(mutex_) = shared_.is_stopped;
+  bool is_discard_caused_by_stop_ GUARDED_BY(mutex_) = false;  // And not by an earlier kill.
 };
 
 }  // namespace sparsefs::vfs

@@ -9,7 +9,7 @@ import subprocess
 import pytest
 
 from harness.processes import wait_until
-from support.file_model import MAPPING_OPEN_FLAGS, MIB, expect_errno
+from support.file_model import MAPPING_OPEN_FLAGS, MIB, expect_errno, requires_shared_mappings
 from support.jobs import Job, apply_delta, publish_synced_file
 from support.live_mounts import call_in_process
 
@@ -125,3 +125,38 @@ def test_fsync_of_a_job_that_outlives_a_stop_reports_the_discarded_writes_of_its
         parent = Job(testbed)
     parent.run_statements("fd = os.open(path, os.O_RDWR); os.write(fd, b'header'); os.close(os.dup(fd))")
     parent.run_statements("os.fsync(fd)", *([] if is_restarted else [errno.EIO]))
+
+
+def test_close_reports_a_kill_whose_changes_a_stop_has_discarded(testbed):
+    testbed.use_private_mount()
+    base = publish_synced_file(testbed)
+    parent = Job(testbed).run_statements("idle_fd = os.open(path, os.O_RDWR)")
+    Job(testbed).run_statements("fd = os.open(path, os.O_RDWR); os.pwrite(fd, b'shard', 100)").kill_process()
+    testbed.cluster.restart(testbed.local.name, is_cold=True)
+    parent.run_statements("fd = os.open(path, os.O_RDWR); os.write(fd, b'header')")
+    parent.run_statements("os.close(fd)", errno.EIO)
+    testbed.assert_head(base)
+
+
+@requires_shared_mappings
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mapping may have got stores during the stop")
+def test_stop_beside_a_synced_mapping_fails_no_later_fsync(testbed):
+    testbed.use_private_mount()
+    publish_synced_file(testbed)
+    job = Job(testbed).run_statements(
+        "mapping = mmap.mmap(os.open(path, os.O_RDWR), 0); mapping[0] ^= 1; mapping.flush()"
+    )
+    testbed.cluster.restart(testbed.local.name, is_cold=True)
+    job.run_statements("fd = os.open(path, os.O_RDWR); os.write(fd, b'header'); os.fsync(fd)")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mount cannot tell that the rerun is complete")
+def test_supervisor_renames_a_file_that_a_rerun_has_completed_after_a_stop(testbed):
+    testbed.use_private_mount()
+    publish_synced_file(testbed)
+    supervisor = Job(testbed).run_statements("pass")
+    edit = "fd = os.open(path, os.O_RDWR); os.pwrite(fd, b'shard', 100)"
+    Job(testbed).run_statements(edit)
+    testbed.cluster.restart(testbed.local.name, is_cold=True)
+    Job(testbed).run_statements(f"{edit}; os.fsync(fd); os.close(fd)")
+    supervisor.run_statements("os.rename(path, path + '.done')")
