@@ -144,3 +144,15 @@ A model that had written none of them went through the tests that still accepted
 ## A wrong guess
 
 The first audit of `mappings` reported lost stores on both releases. It had read the target of a rename that never happened.
+
+## A review of that restoration
+
+Another model read each changed test. The two parameters that were added to the product for tests do not change its behaviour. These are still looser than in 0.3.0:
+
+- `test_scattered_regions` uses readers with resident buffers. Ordinary readers fetched up to 1.657 times their bytes, and no test holds that case.
+- Three tests of read traffic use one store node.
+- `AddingAndDraining` keeps its bound of 1.5, beside an exact prediction of each move and a new test with the equality.
+- The checker excuses `EINTR` and `ENOMEM` at a crash for descriptor calls outside `sessions`.
+- Under a sanitizer, the history test has a deadline for each round.
+
+The fragment total in `IdleRepairPass`, which 0.3.0 did not check, may now fall. A second model found the set-up changes for S3 as strict as before.
