@@ -29,6 +29,8 @@ child that closes inherited descriptors before its exec. With PyTorch imported a
 
 - The race, if a closer has the file mapped or is hidden, if an `O_RDWR` holder has read through a mapping, or if cached pages may hold the stores of another handle.
   Release 0.3.0 met it far less often: in none of 20 kills, against 7 of 10.
+- A child that closed its descriptor before an exec still counts as a mapper. The flush at the end of a mapping also widens the race for a holder that has written: 9 of 600 kills left
+  half an edit, against none of 400 before. The state of 0.3.0 names no mapper, so a lock whose descriptor it closed still ends without that flush. No test shows these three.
 - A loss that the fix brought: a worker maps the file and closes its descriptor before its parent locks and closes it. The worker's exit then ends the lock without a flush of other
   descriptors (`test_end_of_a_mapping_whose_process_closed_before_the_lock_commits_later_writes`, an expected failure). Taking each close before the lock for a mapping
   would bring the race back for every shell, whose redirections close a duplicate.

@@ -32,6 +32,7 @@ def list_rows(connection):
     return [number for (number,) in connection.execute("SELECT * FROM rows")]
 
 
+@requires_shared_mappings
 @pytest.mark.parametrize("is_locked_first", [False, True])
 def test_wal_connections_of_one_host_share_one_revision_with_visibility_open(testbed, is_locked_first):
     set_policy(testbed, "visibility=open")
@@ -364,3 +365,13 @@ def test_end_of_a_mapping_whose_process_closed_before_the_lock_commits_later_wri
         "fd = os.open(path, os.O_RDWR); os.write(fd, b'edit'); os.write(done[1], b'x'); os.waitpid(worker_id, 0)"
     )
     assert_next_holder_reads(testbed, b"edit")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/lmdb-writers-get-two-reader-tables.md")
+def test_open_of_a_replaced_lmdb_file_without_a_lock_file_gets_the_head_with_visibility_open(testbed):
+    set_policy(testbed, "visibility=open")
+    (testbed.remote / "samples.lmdb").write_bytes(b"old")
+    with (testbed.local / "samples.lmdb").open("rb"):
+        (testbed.remote / "temporary").write_bytes(b"new")
+        (testbed.remote / "temporary").replace(testbed.remote / "samples.lmdb")
+        assert (testbed.local / "samples.lmdb").read_bytes() == b"new"
