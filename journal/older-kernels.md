@@ -114,3 +114,9 @@ on each kernel. The mount never answers a write with a shorter length, so a late
 
 Four other files ran once. `test_rename_over_a_file_commits_only_whole_writes` met an etcd timeout on 6.1, and passed with two CPUs.
 `test_sigterm_saves_a_draft_of_each_of_many_files` saved none of its 1,200 drafts on 6.12. It has a `shutdown_timeout` of 100 s, and was not run again.
+It was later tried in a guest beside a load average of 200, and exceeded the 600 s of a test.
+
+At 558031c, two scripts failed in guests of one CPU on a loaded machine, and passed with two. On 6.1, etcd answered nothing during a handover. On 6.12, the
+[exit of a lock's holder beside a queue of writeback](bugs/exit-releases-lock-before-writeback.md) **lost an update**: the next holder got the lock after 70 s, and the first
+one's store became a draft. The logs were not kept. Probably the starved host lost its lock, and an exit cannot receive that error; this is unconfirmed. Four more runs lost nothing,
+and a fifth guest's kernel panicked at boot.
