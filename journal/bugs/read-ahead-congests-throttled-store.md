@@ -19,3 +19,13 @@ its first such fetch.
 **A regression of that fix**, found by a model that tested it: at a store latency of 2.6 s no fetch was fast enough, so a new mount kept to one
 prefetch, and 48 MiB took 34 s against 13 s. That cost stays. A change raised the limit to what the store delivers in 5 s, and was undone: with it, the test of
 the throttled store got `EIO` in 3 of 13 runs, and without it in 0 of 10.
+
+**The fix was incomplete,** and "0 of 10" was luck. The test later failed in CI, and then in 3 of 16 runs on the same code. A trace showed why: a read
+of 1 MiB that had joined a prefetch of 4 MiB kept repeating all 4 MiB. Those take 16 s, and an attempt at a node ends after 15 s, so each repetition
+only queued behind the previous one. The runs that passed had reads of up to 48 s, against the 50 s at which a read fails.
+
+**Second fix.** A prefetch that times out shrinks to the blocks that its readers have asked for. That includes one that a reader started from the
+queue, whose timeout did not stop read-ahead before. In 32 runs of the test's workload none failed, and the slowest read took 20 s.
+`RepeatsATimedOutPrefetchOnlyForTheBlocksOfItsReaders` in `tests/unit/cache/block_cache_test.cc` fails without it every time.
+
+**Cost.** The trimmed blocks are fetched when they are read.

@@ -331,13 +331,13 @@ void FillTable::run_fill(const FillPointer& fill) {
     if (!context) return finish_fill(fill, make_error(ErrorCode::kCancelled, "no reader needs the blocks"));
     auto result = source->fetch(fill->chunk, fill->range, fill->ticket, *context);
     if (!has_error_code(result, ErrorCode::kUnavailable)) return finish_fill(fill, std::move(result));
-    if (context->priority == Priority::kReadAhead && SteadyClock::now() >= context->deadline) suspend_prefetches();
+    if (fill->prefetch_token && SteadyClock::now() >= context->deadline) suspend_prefetches(*fill);
     backoff.wait({make_deadline(1s), context->priority, context->stop_token});
   }
 }
 
 // The bytes of a prefetch that times out are sent in vain, and delay the demand reads.
-void FillTable::suspend_prefetches() {
+void FillTable::suspend_prefetches(Fill& timed_out_fill) {
   MutexLock lock(mutex_);
   running_prefetch_limit_ = 0;
   for (FillList* list : {&prefetch_queue_, &running_}) {
@@ -346,6 +346,20 @@ void FillTable::suspend_prefetches() {
       if (fill->readers.empty()) remove_fill(fill);
     }
   }
+  if (timed_out_fill.list != nullptr) trim_unread_blocks(timed_out_fill);
+}
+
+// A reader that has joined a prefetch must not depend on a transfer that is larger than its own would be.
+// `fill` has a reader, and is between two fetches. Only its own thread reads its range without the mutex.
+void FillTable::trim_unread_blocks(Fill& fill) {
+  CoverageMap blocks = fill.read_blocks;
+  blocks.intersect(CoverageMap(fill.range));
+  const std::vector<ByteRange> runs = blocks.get_ranges(fill.chunk.length);
+  const ByteRange range{runs.front().offset, runs.back().end() - runs.front().offset};
+  const uint64_t trimmed_size = fill.range.length - range.length;
+  used_bytes_ -= trimmed_size;
+  if (fill.is_started_as_prefetch) running_prefetch_bytes_ -= trimmed_size;
+  fill.range = range;
 }
 
 void FillTable::adjust_prefetch_limit(const Fill& fill, bool has_succeeded) {

@@ -99,7 +99,8 @@ class FillTable {
   bool evict_until_free(FillList& list, uint64_t size, Pacing pacing) REQUIRES(mutex_);
   void start_fill(FillPointer fill) REQUIRES(mutex_);
   void run_fill(const FillPointer& fill) EXCLUDES(mutex_);
-  void suspend_prefetches() EXCLUDES(mutex_);
+  void suspend_prefetches(Fill& timed_out_fill) EXCLUDES(mutex_);
+  void trim_unread_blocks(Fill& fill) REQUIRES(mutex_);
   void adjust_prefetch_limit(const Fill& fill, bool has_succeeded) REQUIRES(mutex_);
   std::optional<CallContext> make_fetch_context(const Fill& fill, Duration prefetch_timeout) EXCLUDES(mutex_);
   void finish_fill(const FillPointer& fill, Result<format::VerifiedBlocks> result) EXCLUDES(mutex_);

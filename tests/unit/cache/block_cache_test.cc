@@ -143,6 +143,17 @@ TEST_F(BlockCacheTest, ServesDemandReadsWhileReadAheadIsStalled) {
   EXPECT_EQ(store_.get_bytes, 2 * kMiB);
 }
 
+TEST_F(BlockCacheTest, RepeatsATimedOutPrefetchOnlyForTheBlocksOfItsReaders) {
+  const format::ChunkRef chunk = store_.add_random_chunk(4 * kMiB - 5);
+  store_.stalls_read_ahead = true;
+  prefetch_chunk(chunk);
+  wait_until([&] { return store_.running_get_count > 0; });
+  net::get_value(read_range(chunk, {kMiB - 1, 2}));
+  EXPECT_EQ(store_.get_bytes, 2 * format::kBlockSize);
+  net::get_value(read_range(chunk, {0, chunk.length}));
+  EXPECT_EQ(store_.get_bytes, chunk.length);
+}
+
 TEST_F(BlockCacheTest, LimitsTheMemoryOfRunningFetches) {
   store_.stalls_gets = true;
   std::vector<std::future<Status>> reads;
