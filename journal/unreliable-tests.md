@@ -19,6 +19,7 @@ A model repeated the tests on a machine with a load of 50 to 170, and audited th
 | The rule `mapped-stores` never rejected 0.3.0 | Its files had at most 512 KiB, and [that loss](bugs/synchronous-write-loses-mapped-stores.md) needs two ranges of 1 MiB | A quarter of the files are larger. It rejected 0.3.0 in a run of 40 s, and has the broken build `stale-uncached-pages` |
 | The checker twice missed the broken build `unordered-commit` | Three held commits are too few: a late commit is legal if its session flushes again | 200 s of faults. Two runs with 15 faults had 4 and 3 violations |
 | `test_restored_directory_has_its_entries...` listed an empty directory | It restored the newest backup, and the cluster's first automatic one can follow the test's own: a failed run restored sequence 28, not 19 | It restores by ID, as do four other tests with that race |
+| `NamespaceTest.TimedOutUpdateCannotApplyAfterTheNextOne` failed once under TSan | The proxy stopped delaying writes when the call timed out. A copy that it read later was forwarded before the next update, which is legal. Holding a copy until then gave the same failure | The proxy delays that update by its contents, for the whole test, and must have recorded it |
 
 ## Two store nodes that ended with no log line
 

@@ -92,7 +92,10 @@ void FaultProxy::forward_request(const net::HttpRequest& request, net::HttpRespo
     const bool is_first = !std::ranges::contains(writes_, body);
     if (is_first) writes_.push_back(body);
     if (is_first && has_put(body)) ++update_count;
-    if (delays_writes) return;
+    if (delays_writes || (delayed_text && body.contains(*delayed_text))) {
+      ++delayed_write_count;
+      return;
+    }
     drops_reply = drops_all_replies || (drops_first_reply && is_first);
   }
   auto response = send_body(body);

@@ -62,6 +62,9 @@ class FaultProxy {
   std::atomic<bool> delays_writes = false;  // Records a write and drops the connection, without forwarding it.
   std::atomic<int> update_count = 0;        // Of distinct transactions that put a key.
   std::atomic<int> dropped_reply_count = 0;
+  std::atomic<int> delayed_write_count = 0;
+  // Each write that contains it is treated as with `delays_writes`. Set it before the first request.
+  std::optional<std::string> delayed_text;
 
  private:
   void forward_request(const net::HttpRequest& request, net::HttpResponder responder) EXCLUDES(mutex_);

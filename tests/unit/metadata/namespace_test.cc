@@ -211,14 +211,17 @@ TEST_F(NamespaceTest, UpdatesApplyOnceUnderLostRepliesAndDuplicates) {
 }
 
 TEST_F(NamespaceTest, TimedOutUpdateCannotApplyAfterTheNextOne) {
+  const std::string name = "late-file";
+  proxy.delayed_text = name;  // A copy of the update can reach the proxy after its call has timed out.
   const auto faulty = unwrap(Namespace::open(proxied_etcd, context));
   unwrap(faulty->create({kRoot, "first"}, {.mode = S_IFREG}, context));
-  proxy.delays_writes = true;
-  EXPECT_ERROR(faulty->create({kRoot, "late"}, {.mode = S_IFREG}, make_context(Duration(500))), kUnavailable);
-  proxy.delays_writes = false;
+  wait_until([&] {
+    EXPECT_ERROR(faulty->create({kRoot, name}, {.mode = S_IFREG}, make_context(Duration(500))), kUnavailable);
+    return proxy.delayed_write_count > 0;
+  });
   unwrap(faulty->unlink({kRoot, "first"}, context));
   proxy.replay_writes();
-  EXPECT_ERROR(lookup(kRoot, "late"), kNotFound);
+  EXPECT_ERROR(lookup(kRoot, name), kNotFound);
 
   unwrap(etcd.execute({.on_success = {etcd::make_prefix_delete(std::string(keys::kRequestSlots))}}, context));
   EXPECT_TRUE(faulty->create({kRoot, "after-pruning"}, {.mode = S_IFREG}, context));
