@@ -13,6 +13,9 @@ mapping, it merged that in with the present time, and the test's `close` failed 
 **Mistake.** The first version also cancelled the `close` error of a kill that preceded the stop, as a model that tested it showed
 (`test_close_reports_a_kill_whose_changes_a_stop_has_discarded`).
 
+Another model tested that amendment in about 900 cases and found no regression. If the stop meets a stalled commit of a killed writer's changes, the stop counts as the cause
+of their discard: the next `fsync` or rename reports it, and a `close` does not.
+
 **Cost.** As after a kill, a process that outlives a cold restart gets one `EIO` from its next `fsync`, rename or link of such a file, unless that was truncated to 0. This also hits
 correct jobs: a supervisor that renames the file after a complete rerun (`test_supervisor_renames_a_file_that_a_rerun_has_completed_after_a_stop`, an expected failure), a
 process that repeats its save after `ENOTCONN`, and with `commit=fsync` the first statement of SQLite after it reconnects. The fix stays, since the old fault confirmed an incomplete file.

@@ -36,7 +36,7 @@ class DiscardRecorder {
   // No change is uncommitted.
   void record_clean_file();
   // Must precede OpenFile::discard_changes(). `death_time` is present if no call of the writer has failed.
-  // After a stop of the mount, as after its crash, no close reports the discard.
+  // With `is_caused_by_stop`, as after a crash of the mount, no close reports the discard.
   DiscardTable::DraftCallback record_discard(ClosePhase phase, std::optional<ProcessTime> death_time,
                                              ProcessTime current_time, bool is_caused_by_stop);
 
