@@ -22,15 +22,18 @@ pages count only beside another `O_RDWR` handle.
 A second tester showed that the mark of a mapping outlived it, since Python's `mmap` closes its duplicate before it unmaps; each process's last close now counts.
 It also found an older loss: a handle that had written was not flushed at the end of its mapping (`test_end_of_a_mapping_commits_later_writes_also_if_its_descriptor_has_written`).
 
+The state of 0.3.0 names no mapper, so a lock whose descriptor it had closed ended without that flush after a handover. Such a handle now counts as mapped by an unknown
+process (`test_end_of_a_mapping_that_keeps_a_lock_of_the_previous_release_commits_later_writes`).
+
 **Cost.** Each close of a descriptor with an exclusive `flock` or OFD lock reads `/proc/PID/maps`, for at most 200 ms: 5 ms for 2,000 mappings on a loaded machine. So does a
 child that closes inherited descriptors before its exec. With PyTorch imported and 100 HDF5 files open for writing, `subprocess.run` took 345 ms, against 17.
 
 **What stays.**
 
-- The race, if a closer has the file mapped or is hidden, if an `O_RDWR` holder has read through a mapping, or if cached pages may hold the stores of another handle.
+- The race, if a closer has the file mapped, is hidden or closed it under 0.3.0, if an `O_RDWR` holder has read through a mapping, or if cached pages may hold the stores of another handle.
   Release 0.3.0 met it far less often: in none of 20 kills, against 7 of 10.
 - A child that closed its descriptor before an exec still counts as a mapper. The flush at the end of a mapping also widens the race for a holder that has written: 9 of 600 kills left
-  half an edit, against none of 400 before. The state of 0.3.0 names no mapper, so a lock whose descriptor it closed still ends without that flush. No test shows these three.
+  half an edit, against none of 400 before. No test shows these two.
 - A loss that the fix brought: a worker maps the file and closes its descriptor before its parent locks and closes it. The worker's exit then ends the lock without a flush of other
   descriptors (`test_end_of_a_mapping_whose_process_closed_before_the_lock_commits_later_writes`, an expected failure). Taking each close before the lock for a mapping
   would bring the race back for every shell, whose redirections close a duplicate.

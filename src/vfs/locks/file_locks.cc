@@ -242,7 +242,8 @@ Status FileLocks::close_descriptor(FileHandle& handle, const Caller& caller, Clo
     const bool is_file_clean = is_exclusive && close_status && !is_killed && other_nodes.empty() &&
                                !handle.get_file()->get_state().is_dirty && !may_have_other_stores(handle);
     MutexLock lock(mutex_);
-    ClosedHandle& closed_handle = file->closed_handles[&handle];
+    ClosedHandle& closed_handle =
+        file->closed_handles.try_emplace(&handle, ClosedHandle{.mapper_ids = {}}).first->second;
     closed_handle.outcome = outcome;
     closed_handle.had_killed_process |= waits_for_all_files;
     closed_handle.was_file_clean = is_file_clean;

@@ -67,8 +67,9 @@ class FileLocks {
     bool had_killed_process = false;               // Or another one that may have left commits of other files running.
     bool was_file_clean = false;  // After its last close, no uncommitted change could depend on its lock.
     // The processes that may have had the file mapped at their last close, and so may keep the lock. A child that
-    // inherits such a mapping earlier also inherits the descriptor, and closes it itself.
-    std::set<ProcessId> mapper_ids;
+    // inherits such a mapping earlier also inherits the descriptor, and closes it itself. The default is for the
+    // state of release 0.3.0, which names no mapper.
+    std::set<ProcessId> mapper_ids{kUnknownProcess};
   };
 
   struct LockedFile {

@@ -274,6 +274,31 @@ sys.stdin.read()"""
         assert path.read_bytes() == b"new"
 
 
+def test_end_of_a_mapping_that_keeps_a_lock_of_the_previous_release_commits_later_writes(old_cluster):
+    path, remote_path = (mount / "model" for mount in old_cluster.mounts)
+    program = """import ctypes, fcntl, mmap, os, sys
+libc, size = ctypes.CDLL(None), ctypes.c_size_t(4)
+libc.mmap.restype = ctypes.c_void_p
+with open(sys.argv[1], "w+b", buffering=0) as file:
+    fcntl.flock(file, fcntl.LOCK_EX)
+    file.write(b"base")
+    address = ctypes.c_void_p(libc.mmap(None, size, mmap.PROT_READ, mmap.MAP_PRIVATE, file.fileno(), None))
+print(flush=True)
+sys.stdin.readline()
+os.write(os.open(sys.argv[1], os.O_RDWR), b"edit")
+print(libc.munmap(address, size), flush=True)
+sys.stdin.read()"""
+    command = [sys.executable, "-c", program, path]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as job:
+        assert job.stdout.readline()
+        old_cluster.restart("mount-0")
+        job.stdin.write(b"\n")
+        assert job.stdout.readline() == b"0\n"
+        with remote_path.open("rb") as next_holder:
+            fcntl.flock(next_holder, fcntl.LOCK_EX)
+            assert next_holder.read() == b"edit"
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
 def test_mounts_of_files_from_the_previous_release_survive_a_crash(old_cluster, tmp_path):
     root = old_cluster.mounts[0]
