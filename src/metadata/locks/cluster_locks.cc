@@ -298,9 +298,9 @@ Status ClusterLocks::send_heartbeat(LockHolder& holder, const CallContext& conte
   return {};
 }
 
-Status ClusterLocks::refresh_key(const LockKey& key, const CallContext& context) {
-  const auto result = TRY(etcd_.execute({require_live_holder(*key.holder_)}, context));
-  return result.succeeded ? Status() : record_revocation(*key.holder_, context);
+Status ClusterLocks::refresh_holder(LockHolder& holder, const CallContext& context) {
+  const auto result = TRY(etcd_.execute({require_live_holder(holder)}, context));
+  return result.succeeded ? Status() : record_revocation(holder, context);
 }
 
 Status ClusterLocks::record_revocation(LockHolder& holder, const CallContext& context) {

@@ -86,8 +86,8 @@ class ClusterLocks {
   // Returns the strongest lock of another host that conflicts with `range`.
   Result<std::optional<LockRange>> find_conflict(InodeId id, const LockRange& range, const CallContext& context)
       EXCLUDES(mutex_);
-  // Brings LockKey::is_revoked() up to date.
-  Status refresh_key(const LockKey& key, const CallContext& context);
+  // Brings `holder.is_revoked` up to date.
+  Status refresh_holder(LockHolder& holder, const CallContext& context);
   // Deletes the keys that are not null. If etcd does not answer, that goes on in the background.
   void release(std::vector<std::unique_ptr<LockKey>> lock_keys, const CallContext& context);
 

@@ -84,7 +84,7 @@ Result<Inode> plan_removal(NamespaceTransaction& transaction, const EntryName& n
                            const RemovalCheck& check) {
   if (check) TRY(transaction.prefetch({name}, {name.parent}));
   Inode inode = TRY(transaction.get_named_inode(name));
-  if (check) TRY(check(TRY(transaction.get_inode(name.parent)), inode));
+  if (check) TRY(check(TRY(transaction.get_inode(name.parent)), name, inode));
   if (S_ISDIR(inode.mode) && !expects_directory)
     return make_error(ErrorCode::kIsDirectory, "{} is a directory", quote_name(name.name));
   if (!S_ISDIR(inode.mode) && expects_directory)
@@ -131,8 +131,8 @@ Result<RenameResult> plan_rename(NamespaceTransaction& transaction, const EntryN
     TRY(transaction.require_free_name(target));
   }
   if (check) {
-    TRY(check(TRY(transaction.get_inode(source.parent)), result.moved));
-    if (result.target) TRY(check(TRY(transaction.get_inode(target.parent)), *result.target));
+    TRY(check(TRY(transaction.get_inode(source.parent)), source, result.moved));
+    if (result.target) TRY(check(TRY(transaction.get_inode(target.parent)), target, *result.target));
   }
 
   transaction.order_before_commits(result.moved);

@@ -29,8 +29,8 @@ Status apply_attribute_change(Inode& inode, const AttributeChange& change);
 // Permission checks on the inodes that an update has read. The update is conditional on their attributes, and fails
 // with the check's error. A null check permits everything.
 using InodeCheck = std::function<Status(const Inode& inode)>;
-// For each inode that loses its name in `directory`.
-using RemovalCheck = std::function<Status(const Inode& directory, const Inode& inode)>;
+// For each inode that loses its `name` in `directory`.
+using RemovalCheck = std::function<Status(const Inode& directory, const EntryName& name, const Inode& inode)>;
 
 struct DirectoryEntry {
   std::string name;

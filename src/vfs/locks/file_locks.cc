@@ -639,8 +639,8 @@ Result<bool> FileLocks::try_extend_grant(LockedFile& file, Attempt& attempt, con
   const KernelInodePointer& node = attempt.handle.get_node();
   // After a pause, this request can precede the heartbeat that finds the key of the earlier holders lost.
   if (grant.covers(range) && !grant.is_revoked() && !holds_any_lock(get_locks(file), attempt.request)) {
-    TRY(cluster_locks_.refresh_key(*grant.keys.begin()->second,
-                                   contexts_.make_caller_context(attempt.caller.stop_token)));
+    TRY(cluster_locks_.refresh_holder(*grant.keys.begin()->second->get_holder(),
+                                      contexts_.make_caller_context(attempt.caller.stop_token)));
   }
   if (!grant.covers(range) && !grant.is_revoked()) {
     LockKeyPointer key = TRY(try_acquire_key(file, attempt, range));

@@ -29,6 +29,7 @@ GuardLockTable::GuardLockTable(const Environment& environment, InodeTable& inode
     : inodes_(inodes),
       processes_(environment.services.processes),
       kernel_cache_(environment.services.kernel_cache),
+      cluster_locks_(environment.services.cluster_locks),
       directory_(make_grant_directory_path(environment.services)) {
   for (GrantDirectory::Record& record : directory_.read_records()) {
     lost_grants_.push_back({.lock = record.lock,
@@ -243,6 +244,34 @@ std::vector<metadata::GuardLock> GuardLockTable::list_held_locks(ThreadId thread
   // For a rename over the locked file itself. This host may not know yet that a grant has timed out.
   for (size_t index = locks.size(); index-- > 0;) locks.push_back(metadata::make_own_file_lock(locks[index]));
   return locks;
+}
+
+Result<bool> GuardLockTable::has_later_holder_of_name(std::span<const metadata::GuardLock> held_locks,
+                                                      const EntryName& name, const Inode& inode,
+                                                      const CallContext& context) {
+  if (std::ranges::contains(held_locks, inode.id, &metadata::GuardLock::inode_id)) return false;
+  const uint64_t name_hash = hash_name(name);
+  for (const metadata::GuardLock& held_lock : held_locks) {
+    const auto is_later_grant = [&](const metadata::GuardLock& lock) {
+      return (metadata::is_own_file_lock(lock) || lock.name_hash == name_hash) &&
+             lock.grant_sequence > held_lock.grant_sequence && !std::ranges::contains(held_locks, lock);
+    };
+    if (held_lock.name_hash != name_hash || std::ranges::none_of(inode.head.guard_locks, is_later_grant)) continue;
+    if (!TRY(is_grant_valid(held_lock, context))) return true;
+  }
+  return false;
+}
+
+Result<bool> GuardLockTable::is_grant_valid(const metadata::GuardLock& guard_lock, const CallContext& context) {
+  std::shared_ptr<metadata::LockHolder> registration;
+  {
+    MutexLock lock(mutex_);
+    const auto found = grants_.find(guard_lock.inode_id);
+    if (found == grants_.end() || found->second.lock != guard_lock) return false;
+    registration = found->second.registration;
+  }
+  TRY(cluster_locks_.refresh_holder(*registration, context));
+  return !registration->is_revoked;
 }
 
 // No request reports the close of a descriptor from before a cold restart. A holder's open gets here before it has a

@@ -51,6 +51,10 @@ class GuardLockTable {
   // The unreleased locks that the thread has taken, or under which an ancestor has started its process. Other threads
   // and older children of a holder may be doing unrelated work.
   std::vector<metadata::GuardLock> list_held_locks(ThreadId thread_id) EXCLUDES(mutex_);
+  // For the removal of `name` from `inode`. Whether one of `held_locks` is a lost grant on an earlier file of that
+  // name, and a later holder of the name has committed the head. Never if the caller has a lock on `inode` itself.
+  Result<bool> has_later_holder_of_name(std::span<const metadata::GuardLock> held_locks, const EntryName& name,
+                                        const Inode& inode, const CallContext& context) EXCLUDES(mutex_);
 
  private:
   friend StateCodec<GuardLockTable>;
@@ -76,6 +80,8 @@ class GuardLockTable {
   void finish_grant(const Grant& grant) REQUIRES(mutex_);
   void add_guarded_node(Grant& grant, const KernelInodePointer& node) REQUIRES(mutex_);
   bool is_lost(const metadata::GuardLock& guard_lock) REQUIRES(mutex_);
+  // Asks etcd, because after a pause a request can precede the heartbeat that finds the grant lost.
+  Result<bool> is_grant_valid(const metadata::GuardLock& guard_lock, const CallContext& context) EXCLUDES(mutex_);
   bool has_lost_grants() EXCLUDES(mutex_);
   // The lost ones come last.
   std::vector<Grant*> list_grants() REQUIRES(mutex_);
@@ -85,6 +91,7 @@ class GuardLockTable {
   InodeTable& inodes_;
   ProcessInspector& processes_;
   KernelCache& kernel_cache_;
+  metadata::ClusterLocks& cluster_locks_;
   Mutex mutex_;
   std::map<InodeId, Grant> grants_ GUARDED_BY(mutex_);
   std::vector<Grant> lost_grants_ GUARDED_BY(mutex_);

@@ -2,6 +2,7 @@
 
 #include "metadata/records.h"
 #include "vfs/inode/handle.h"
+#include "vfs/locks/file_locks.h"
 #include "vfs/names/name_resolver.h"
 #include "vfs/names/permission_checker.h"
 
@@ -13,26 +14,10 @@ bool has_unknown_outcome(const Result<T>& result) {
   return has_error_code(result, ErrorCode::kUnavailable) || has_error_code(result, ErrorCode::kCancelled);
 }
 
-// Adds the caller's locks to `check_permission`. `read_source_id` is the source of a rename whose caller has read the
-// target under those locks, and otherwise 0.
-metadata::RemovalCheck add_lock_check(metadata::RemovalCheck check_permission,
-                                      std::span<const metadata::GuardLock> held_locks, InodeId read_source_id = 0) {
-  if (held_locks.empty()) return check_permission;
-  return [check_permission = std::move(check_permission), held_locks, read_source_id](const Inode& directory,
-                                                                                      const Inode& inode) -> Status {
-    const bool is_target = inode.id != read_source_id && read_source_id != 0;
-    if (is_target ? metadata::replaces_guarded_update(held_locks, inode.head, /*is_head_the_base=*/true)
-                  : metadata::has_later_grant(inode.head.guard_locks, held_locks)) {
-      return make_error(ErrorCode::kStale, "another holder of the caller's lock file has changed inode {}", inode.id);
-    }
-    return check_permission ? check_permission(directory, inode) : Status();
-  };
-}
-
 }  // namespace
 
 NameOperations::NameOperations(const Environment& environment, InodeTable& inodes, NameLocks& name_locks,
-                               LookupHistory& lookups, FileOpener& opener)
+                               LookupHistory& lookups, FileOpener& opener, FileLocks& file_locks)
     : contexts_(environment.contexts),
       clock_(environment.services.clock),
       directory_tree_(environment.services.directory_tree),
@@ -41,7 +26,8 @@ NameOperations::NameOperations(const Environment& environment, InodeTable& inode
       inodes_(inodes),
       name_locks_(name_locks),
       lookups_(lookups),
-      opener_(opener) {}
+      opener_(opener),
+      file_locks_(file_locks) {}
 
 Result<EntryName> NameOperations::make_entry_name(KernelInodeId parent_id, std::string_view name) {
   return vfs::make_entry_name(inodes_, parent_id, name);
@@ -96,7 +82,7 @@ Status NameOperations::unlink_entry(const EntryName& name, const Caller& caller,
   const CallContext context = contexts_.make_caller_context(caller.stop_token);
   const auto change = TRY(name_locks_.begin_change({name}, context));
   const auto removed = directory_tree_.unlink(
-      name, context, add_lock_check(PermissionChecker(processes_, caller).make_removal_check(), held_locks));
+      name, context, add_lock_check(PermissionChecker(processes_, caller).make_removal_check(), held_locks, context));
   if (has_unknown_outcome(removed)) inodes_.get_names().record_name_change(name);
   return inodes_.get_names().record_unlink(name, removed);
 }
@@ -117,8 +103,8 @@ Status NameOperations::rename_entry(const EntryName& source, const EntryName& ta
   const metadata::RemovalCheck check_permission = PermissionChecker(processes_, caller).make_removal_check();
   const bool has_read_target = std::ranges::any_of(held_locks, &metadata::GuardLock::read_sequence);
   const InodeId source_id = has_read_target ? TRY(directory_tree_.lookup(source, context)).id : 0;
-  const auto result =
-      directory_tree_.rename(source, target, mode, context, add_lock_check(check_permission, held_locks, source_id));
+  const auto result = directory_tree_.rename(source, target, mode, context,
+                                             add_lock_check(check_permission, held_locks, context, source_id));
   // If it did apply, the commit of a file that is open as `target` must not replace the file that was moved there.
   if (has_unknown_outcome(result)) {
     inodes_.get_names().record_name_change(source);
@@ -128,6 +114,24 @@ Status NameOperations::rename_entry(const EntryName& source, const EntryName& ta
   lookups_.record_rename(result->moved.id);
   if (result->target) lookups_.record_rename(result->target->id);
   return {};
+}
+
+metadata::RemovalCheck NameOperations::add_lock_check(metadata::RemovalCheck check_permission,
+                                                      std::span<const metadata::GuardLock> held_locks,
+                                                      const CallContext& context, InodeId read_source_id) {
+  if (held_locks.empty()) return check_permission;
+  return [this, check_permission = std::move(check_permission), held_locks, context, read_source_id](
+             const Inode& directory, const EntryName& name, const Inode& inode) -> Status {
+    const bool is_target = inode.id != read_source_id && read_source_id != 0;
+    const bool has_other_update =
+        is_target ? metadata::replaces_guarded_update(held_locks, inode.head, /*is_head_the_base=*/true)
+                  : metadata::has_later_grant(inode.head.guard_locks, held_locks);
+    if (has_other_update ||
+        TRY(file_locks_.get_guard_locks().has_later_holder_of_name(held_locks, name, inode, context))) {
+      return make_error(ErrorCode::kStale, "another holder of the caller's lock file has changed inode {}", inode.id);
+    }
+    return check_permission ? check_permission(directory, name, inode) : Status();
+  };
 }
 
 Result<std::optional<NameOperations::OpenedFile>> NameOperations::try_create_or_open(const EntryName& name,

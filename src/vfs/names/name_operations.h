@@ -4,6 +4,8 @@
 
 namespace sparsefs::vfs {
 
+class FileLocks;
+
 // The calls that add, remove or move a name. Each returned description counts as a lookup. Thread-safe.
 class NameOperations {
  public:
@@ -13,7 +15,7 @@ class NameOperations {
   };
 
   NameOperations(const Environment& environment, InodeTable& inodes, NameLocks& name_locks, LookupHistory& lookups,
-                 FileOpener& opener);
+                 FileOpener& opener, FileLocks& file_locks);
 
   // Fails for a name that is too long or reserved, and in a virtual directory.
   Result<EntryName> make_entry_name(KernelInodeId parent_id, std::string_view name);
@@ -31,6 +33,11 @@ class NameOperations {
                       std::span<const metadata::GuardLock> held_locks);
 
  private:
+  // Adds the caller's locks to `check_permission`. `read_source_id` is the source of a rename whose caller has read the
+  // target under those locks, and otherwise 0.
+  metadata::RemovalCheck add_lock_check(metadata::RemovalCheck check_permission,
+                                        std::span<const metadata::GuardLock> held_locks, const CallContext& context,
+                                        InodeId read_source_id = 0);
   // Returns nothing if another host removed the file before it was opened. The caller holds the name's mutex.
   Result<std::optional<OpenedFile>> try_create_or_open(const EntryName& name, uint32_t mode, int open_flags,
                                                        const Caller& caller, const CallContext& context);
@@ -45,6 +52,7 @@ class NameOperations {
   NameLocks& name_locks_;
   LookupHistory& lookups_;
   FileOpener& opener_;
+  FileLocks& file_locks_;
 };
 
 }  // namespace sparsefs::vfs

@@ -59,7 +59,8 @@ Status PermissionChecker::check_attribute_change(const metadata::Inode& inode,
 
 metadata::RemovalCheck PermissionChecker::make_removal_check() const {
   if (caller_.uid == 0) return nullptr;
-  return [checker = *this](const metadata::Inode& directory, const metadata::Inode& inode) -> Status {
+  return [checker = *this](const metadata::Inode& directory, const metadata::EntryName&,
+                           const metadata::Inode& inode) -> Status {
     const uint32_t uid = checker.caller_.uid;
     if ((directory.mode & S_ISVTX) == 0 || uid == directory.uid || checker.has_owner_rights(inode.get_permissions())) {
       return {};

@@ -103,7 +103,6 @@ def replace_under_lock(mount):
         fcntl.flock(lock_file, fcntl.LOCK_UN)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lock on the file itself is recorded without its name")
 def test_holder_whose_lock_has_timed_out_cannot_replace_an_update_that_followed_a_rename(testbed):
     (testbed.remote / "model").touch()
     holder = Job(testbed).run_statements(f"lock = os.open(path, os.O_RDONLY); {LOCK}")
@@ -114,6 +113,31 @@ def test_holder_whose_lock_has_timed_out_cannot_replace_an_update_that_followed_
     finally:
         testbed.cluster.resume(testbed.local.name)
     holder.run_statements(REPLACE, errno.ESTALE)
+    holder.run_statements("os.unlink(path)", errno.ESTALE)
+    holder.run_statements("os.rename(path, path + '~')", errno.ESTALE)
+    testbed.assert_head(b"later")
+
+
+def test_holder_whose_lock_has_timed_out_can_replace_the_successor_file_under_a_new_lock(testbed):
+    holder = Job(testbed).run_statements(f"lock = os.open(path, os.O_RDONLY); {LOCK}; {REPLACE}")
+    Job(testbed, "lock").run_statements(f"lock = os.open(path, os.O_RDONLY); {LOCK}")
+    testbed.cluster.pause(testbed.local.name)
+    try:
+        update_under_lock(testbed.remote)
+        with (testbed.remote / "lock").open("rb") as lock_file:
+            wait_for_lock(lock_file)  # The paused host has lost all of its locks.
+    finally:
+        testbed.cluster.resume(testbed.local.name)
+    holder.run_statements(REPLACE, errno.ESTALE)
+    holder.run_statements(f"lock = os.open(path, os.O_RDONLY); {LOCK}; {REPLACE}")  # The old descriptor stays open.
+    testbed.assert_head(b"")
+
+
+@pytest.mark.parametrize("statements", [REPLACE, "os.unlink(path)"], ids=["rename", "unlink"])
+def test_valid_holder_of_a_replaced_file_can_remove_the_update_of_its_successor(testbed, statements):
+    holder = Job(testbed).run_statements(f"lock = os.open(path, os.O_RDONLY); {LOCK}; {REPLACE}")
+    update_under_lock(testbed.remote)
+    holder.run_statements(statements)
 
 
 def lock_replaced_file(testbed):
