@@ -17,7 +17,13 @@ version 4 an update gives up the order after six attempts.
 
 **Open.** The delayed rename of a directory still applies after its `EIO`. It moves later saves, and removes none
 (`test_delayed_rename_of_a_directory_moves_no_later_commit`). A commit changes no key of the directories above it, so the rename would need
-a condition for each file of its tree, and etcd bounds those of a transaction. No fix was attempted.
+a condition for each file of its tree, and etcd bounds those of a transaction.
+
+**Failed attempts.** Both passed that test, and both failed a rename that works today:
+
+- A condition on the entries of each directory in the tree, and on the head of each file. A directory with 100 files was renamed, and one with 200 gave `EINVAL`, since a
+  transaction has at most 127 conditions. Dropping them for a larger tree would leave the fault in a checkpoint with many shards.
+- One range condition on all inodes. A commit to an unrelated file after each read of the rename starved it until it gave `EIO`.
 
 **Cost.** An unlink or rename that races with a commit is repeated. If its host dies after writing a waiter, the file's next
 commit waits 2 s.
