@@ -24,8 +24,11 @@ the throttled store got `EIO` in 3 of 13 runs, and without it in 0 of 10.
 of 1 MiB that had joined a prefetch of 4 MiB kept repeating all 4 MiB. Those take 16 s, and an attempt at a node ends after 15 s, so each repetition
 only queued behind the previous one. The runs that passed had reads of up to 48 s, against the 50 s at which a read fails.
 
-**Second fix.** A prefetch that times out shrinks to the blocks that its readers have asked for. That includes one that a reader started from the
-queue, whose timeout did not stop read-ahead before. In 32 runs of the test's workload none failed, and the slowest read took 20 s.
+**Second fix.** A prefetch that times out is never repeated. Each of its readers requests its own blocks. That includes a prefetch that a reader
+started from the queue, whose timeout did not stop read-ahead before. In 16 runs of the test's workload none failed, and the slowest read took 24 s.
 `RepeatsATimedOutPrefetchOnlyForTheBlocksOfItsReaders` in `tests/unit/cache/block_cache_test.cc` fails without it every time.
 
-**Cost.** The trimmed blocks are fetched when they are read.
+**A first version** shrank the prefetch to the span of its readers' blocks. A model that tested it got `EIO` from two small reads at opposite ends of
+a chunk, at 0.1 MiB/s for each node.
+
+**Cost.** The other blocks are fetched when they are read.

@@ -45,7 +45,7 @@ Status BlockCache::read(std::vector<ChunkRead> reads, const std::shared_ptr<Bloc
   FillTable::Reader reader(fills_, context);
   for (size_t index = 0; index < groups.size(); ++index) start_reads(groups[index], index, reader, source);
   while (reader.has_pending_fills()) {
-    const FillTable::Reader::Delivery delivery = TRY(reader.wait_for_next());
+    const FillTable::Reader::Delivery delivery = TRY(reader.wait_for_next(source));
     copy_to_outputs(delivery.blocks->data().span(), delivery.blocks->offset(), groups[delivery.tag]);
   }
   return {};
@@ -62,7 +62,7 @@ Result<Buffer> BlockCache::read_range(const format::ChunkRef& chunk, ByteRange r
   FillTable::Reader reader(fills_, context);
   start_reads({&read, 1}, 0, reader, source);
   while (reader.has_pending_fills()) {
-    const format::VerifiedBlocks& blocks = *TRY(reader.wait_for_next()).blocks;
+    const format::VerifiedBlocks& blocks = *TRY(reader.wait_for_next(source)).blocks;
     if (intersect_ranges(range, {blocks.offset(), blocks.data().size()}) == range) {
       return blocks.data().slice(range.offset - blocks.offset(), range.length);
     }

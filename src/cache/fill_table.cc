@@ -52,6 +52,7 @@ struct FillTable::Fill {
   SteadyClock::time_point finish_time;
   bool is_started_as_prefetch = false;
   bool is_speculative = false;
+  bool is_abandoned = false;  // A prefetch that has timed out. Its readers request their own blocks instead.
   bool is_write_queued = false;
   bool is_on_disk = false;
   CoverageMap read_blocks;
@@ -70,17 +71,23 @@ FillTable::Reader::~Reader() {
 
 CoverageMap FillTable::Reader::attach(const format::ChunkRef& chunk, CoverageMap blocks, size_t tag,
                                       const std::shared_ptr<BlockSource>& source) {
-  const size_t first_index = pending_.size();
   MutexLock lock(table_.mutex_);
+  return attach_locked(chunk, blocks, tag, source);
+}
+
+CoverageMap FillTable::Reader::attach_locked(const format::ChunkRef& chunk, CoverageMap blocks, size_t tag,
+                                             const std::shared_ptr<BlockSource>& source) {
+  const size_t first_index = pending_.size();
   for (const FillPointer& fill : table_.get_fills(chunk)) {
     if (!blocks.overlaps(CoverageMap(fill->range))) continue;
     fill->read_blocks.add(blocks);
+    pending_.push_back({fill, tag, blocks});
+    pending_.back().blocks.intersect(CoverageMap(fill->range));
     blocks.remove(CoverageMap(fill->range));
-    pending_.push_back({fill, tag});
   }
   if (source) {
     for (const ByteRange range : blocks.get_ranges(chunk.length)) {
-      pending_.push_back({table_.create_fill(chunk, range, source, table_.demand_queue_), tag});
+      pending_.push_back({table_.create_fill(chunk, range, source, table_.demand_queue_), tag, CoverageMap(range)});
       pending_.back().fill->read_blocks = blocks;
     }
   }
@@ -95,7 +102,7 @@ CoverageMap FillTable::Reader::attach(const format::ChunkRef& chunk, CoverageMap
   return blocks;
 }
 
-Result<FillTable::Reader::Delivery> FillTable::Reader::wait_for_next() {
+Result<FillTable::Reader::Delivery> FillTable::Reader::wait_for_next(const std::shared_ptr<BlockSource>& source) {
   const std::stop_callback on_stop(context_.stop_token, [this] {
     MutexLock lock(table_.mutex_);
     fill_finished_.notify_one();
@@ -109,9 +116,14 @@ Result<FillTable::Reader::Delivery> FillTable::Reader::wait_for_next() {
     const auto finished =
         std::ranges::find_if(pending_, [](const auto& item) { return item.fill->result.has_value(); });
     if (finished != pending_.end()) {
-      const size_t tag = finished->tag;
-      delivered_ = std::move(finished->fill);
+      const auto [fill, tag, blocks] = *finished;
       pending_.erase(finished);
+      if (fill->is_abandoned) {
+        table_.detach_reader(fill, this);
+        attach_locked(fill->chunk, blocks, tag, source);
+        continue;
+      }
+      delivered_ = fill;
       if (!*delivered_->result) return std::unexpected(delivered_->result->error());
       return Delivery{tag, &**delivered_->result};
     }
@@ -331,7 +343,10 @@ void FillTable::run_fill(const FillPointer& fill) {
     if (!context) return finish_fill(fill, make_error(ErrorCode::kCancelled, "no reader needs the blocks"));
     auto result = source->fetch(fill->chunk, fill->range, fill->ticket, *context);
     if (!has_error_code(result, ErrorCode::kUnavailable)) return finish_fill(fill, std::move(result));
-    if (fill->prefetch_token && SteadyClock::now() >= context->deadline) suspend_prefetches(*fill);
+    if (fill->prefetch_token && SteadyClock::now() >= context->deadline) {
+      suspend_prefetches(*fill);
+      return finish_fill(fill, std::move(result));
+    }
     backoff.wait({make_deadline(1s), context->priority, context->stop_token});
   }
 }
@@ -346,20 +361,7 @@ void FillTable::suspend_prefetches(Fill& timed_out_fill) {
       if (fill->readers.empty()) remove_fill(fill);
     }
   }
-  if (timed_out_fill.list != nullptr) trim_unread_blocks(timed_out_fill);
-}
-
-// A reader that has joined a prefetch must not depend on a transfer that is larger than its own would be.
-// `fill` has a reader, and is between two fetches. Only its own thread reads its range without the mutex.
-void FillTable::trim_unread_blocks(Fill& fill) {
-  CoverageMap blocks = fill.read_blocks;
-  blocks.intersect(CoverageMap(fill.range));
-  const std::vector<ByteRange> runs = blocks.get_ranges(fill.chunk.length);
-  const ByteRange range{runs.front().offset, runs.back().end() - runs.front().offset};
-  const uint64_t trimmed_size = fill.range.length - range.length;
-  used_bytes_ -= trimmed_size;
-  if (fill.is_started_as_prefetch) running_prefetch_bytes_ -= trimmed_size;
-  fill.range = range;
+  timed_out_fill.is_abandoned = true;
 }
 
 void FillTable::adjust_prefetch_limit(const Fill& fill, bool has_succeeded) {

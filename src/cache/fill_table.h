@@ -41,14 +41,19 @@ class FillTable {
     bool has_pending_fills() const { return !pending_.empty(); }
     // Returns the attached fills in the order of completion. A reader therefore holds no memory while it waits, and
     // readers cannot deadlock on the memory limit.
-    Result<Delivery> wait_for_next();
+    // If a prefetch that it has joined times out, it fetches only its own blocks from `source`.
+    Result<Delivery> wait_for_next(const std::shared_ptr<BlockSource>& source);
 
    private:
     friend class FillTable;
     struct Attachment {
       FillPointer fill;
       size_t tag;
+      CoverageMap blocks;  // Those of `fill` that this reader needs.
     };
+
+    CoverageMap attach_locked(const format::ChunkRef& chunk, CoverageMap blocks, size_t tag,
+                              const std::shared_ptr<BlockSource>& source) REQUIRES(table_.mutex_);
 
     FillTable& table_;
     const CallContext& context_;
@@ -100,7 +105,6 @@ class FillTable {
   void start_fill(FillPointer fill) REQUIRES(mutex_);
   void run_fill(const FillPointer& fill) EXCLUDES(mutex_);
   void suspend_prefetches(Fill& timed_out_fill) EXCLUDES(mutex_);
-  void trim_unread_blocks(Fill& fill) REQUIRES(mutex_);
   void adjust_prefetch_limit(const Fill& fill, bool has_succeeded) REQUIRES(mutex_);
   std::optional<CallContext> make_fetch_context(const Fill& fill, Duration prefetch_timeout) EXCLUDES(mutex_);
   void finish_fill(const FillPointer& fill, Result<format::VerifiedBlocks> result) EXCLUDES(mutex_);

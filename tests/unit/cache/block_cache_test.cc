@@ -148,8 +148,10 @@ TEST_F(BlockCacheTest, RepeatsATimedOutPrefetchOnlyForTheBlocksOfItsReaders) {
   store_.stalls_read_ahead = true;
   prefetch_chunk(chunk);
   wait_until([&] { return store_.running_get_count > 0; });
-  net::get_value(read_range(chunk, {kMiB - 1, 2}));
-  EXPECT_EQ(store_.get_bytes, 2 * format::kBlockSize);
+  auto first_read = std::async(std::launch::async, [&] { return read_range(chunk, {0, 1}); });
+  net::get_value(read_range(chunk, {3 * kMiB - 1, 2}));
+  net::get_value(first_read.get());
+  EXPECT_EQ(store_.get_bytes, 3 * format::kBlockSize);
   net::get_value(read_range(chunk, {0, chunk.length}));
   EXPECT_EQ(store_.get_bytes, chunk.length);
 }
