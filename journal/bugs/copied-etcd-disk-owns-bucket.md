@@ -11,9 +11,9 @@
 **Cost.** One more step after `--new-cluster` on S3.
 
 **A copy that starts with no recovery** has the ID too, and a single member has no peer to tell it so. It deleted later commits and later backups.
-So each sweep and each change of the backup list increments a counter in etcd, and then stores it in `owners/ETCD_ID`. An etcd whose counter is
-below that object's neither collects nor touches the backups, and never increments, so the refusal lasts. `claim-bucket` gives it a new ID, which
-ends the original's ownership. That costs one GET, one PUT and three etcd requests each time. A failed increment only warns, since a full bucket
+So each sweep and each change of the backup list increments a counter in etcd, and then stores it under `owners/ETCD_ID/`. An etcd whose counter is
+below the bucket's neither collects nor touches the backups, and never increments, so the refusal lasts. `claim-bucket` gives it a new ID, which
+ends the original's ownership. That costs two LISTs, a PUT, a deletion and three etcd requests each time. A failed increment only warns, since a full bucket
 must be swept; a [new backup requires it](stale-counter-accepts-old-disk.md).
 
 **Left on S3.** A copy from after the last sweep and the last backup still collects the commits since. To see them it needs a write to the bucket

@@ -6,6 +6,6 @@
 
 **Cause.** S3 refuses a range of an empty object, and only a body that was read counted as corrupt.
 
-**Fix.** That reply counts as a corrupt counter, which `claim-bucket` replaces. It has no cost.
+**Fix.** That reply first counted as a corrupt counter, which `claim-bucket` replaced. Now the [value is in the key](stale-counter-accepts-old-disk.md), and the body is ignored.
 
-**Test.** `test_claim_repairs_an_empty_owner_counter` in `tests/integration/maintenance/test_blocked_collection.py`.
+**Test.** `test_empty_owner_counter_object_blocks_no_command` in `tests/integration/maintenance/test_blocked_collection.py`.

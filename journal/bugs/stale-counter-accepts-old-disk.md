@@ -11,8 +11,13 @@ refuses nothing new: sweeps and deletions of backups still tolerate the failure.
 
 **Cost.** One more put and four etcd requests for each backup, which fails if that put does.
 
-**Left.** The delayed put, until the next sweep or backup. S3 accepts its signature for 15 minutes. No fix was built, for lack of time. It needs
-`If-Match`, which not every server implements, or one object for each value, which changes the layout of the bucket.
+**Fix of the second.** Each value is its own object, `owners/ETCD_ID/VALUE`, and the highest one counts. A delayed put only adds a lower one. After its
+put, an increment deletes all but the two highest, so a delayed deletion cannot lower the counter either. The second stays because a listing is no
+snapshot: beside an increment it may miss both the new object and a deleted one. A failed deletion is left to the next increment.
 
-**Test.** `test_backup_fails_unless_the_bucket_stores_the_owner_counter` in `tests/integration/maintenance/test_blocked_collection.py`, and the
-expected failure `test_copied_disk_collects_no_later_backup_after_a_delayed_counter_put`.
+**Not chosen.** `If-Match`, which not every server implements.
+
+**Cost.** The check is a LIST in place of a GET, and an increment adds a LIST and a batch delete.
+
+**Tests.** `test_backup_fails_unless_the_bucket_stores_the_owner_counter`, `test_copied_disk_collects_no_later_backup_after_a_delayed_counter_put` and
+`test_owner_counter_deletes_only_old_values` in `tests/integration/maintenance/test_blocked_collection.py`.

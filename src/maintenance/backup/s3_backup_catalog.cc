@@ -1,6 +1,5 @@
 #include "maintenance/backup/s3_backup_catalog.h"
 
-#include <charconv>
 #include <set>
 
 #include "etcd/etcd_gateway.h"
@@ -14,10 +13,13 @@ namespace sparsefs::maintenance {
 namespace {
 
 constexpr std::string_view kObjectPrefix = "backups/";
+constexpr std::string_view kObjectSuffix = ".json";
 constexpr uint64_t kObjectVersion = 1;
 constexpr uint64_t kMaxObjectSize = 64 * kKiB;
 
-std::string format_backup_key(etcd::Sequence sequence) { return std::format("{}{}.json", kObjectPrefix, sequence); }
+std::string format_backup_key(etcd::Sequence sequence) {
+  return std::format("{}{}{}", kObjectPrefix, sequence, kObjectSuffix);
+}
 
 class S3BackupCatalog final : public BackupCatalog {
  public:
@@ -71,20 +73,7 @@ class S3BackupCatalog final : public BackupCatalog {
 
  private:
   Result<std::set<etcd::Sequence>> list_sequences(const CallContext& context) {
-    std::set<etcd::Sequence> sequences;
-    std::string continuation_token;
-    do {
-      const store::ObjectPage page = TRY(net::retry_while_unavailable(
-          context, [&] { return bucket_->list_objects(std::string(kObjectPrefix), continuation_token, context); }));
-      for (const store::ObjectPage::Object& object : page.objects) {
-        const std::string_view name = std::string_view(object.key).substr(kObjectPrefix.size());
-        etcd::Sequence sequence = 0;
-        std::from_chars(name.begin(), name.end(), sequence);
-        if (object.key == format_backup_key(sequence)) sequences.insert(sequence);
-      }
-      continuation_token = page.continuation_token;
-    } while (!continuation_token.empty());
-    return sequences;
+    return store::list_numbered_objects(*bucket_, std::string(kObjectPrefix), kObjectSuffix, context);
   }
 
   // Whether a restore has made `backup` manual after its object was stored.

@@ -10,11 +10,13 @@
 
 #include <atomic>
 #include <bit>
+#include <charconv>
 #include <spanstream>
 #include <unordered_set>
 
 #include "base/checksum.h"
 #include "base/problem_registry.h"
+#include "net/retry.h"
 #include "store/s3/s3_credentials.h"
 #include "store/s3/s3_sdk.h"
 #include "store/store_metrics.h"
@@ -285,6 +287,24 @@ class SdkBucket : public S3Bucket {
 };
 
 }  // namespace
+
+Result<std::set<uint64_t>> list_numbered_objects(S3Bucket& bucket, const std::string& key_prefix,
+                                                 std::string_view key_suffix, const CallContext& context) {
+  std::set<uint64_t> numbers;
+  std::string continuation_token;
+  do {
+    const ObjectPage page = TRY(net::retry_while_unavailable(
+        context, [&] { return bucket.list_objects(key_prefix, continuation_token, context); }));
+    for (const ObjectPage::Object& object : page.objects) {
+      const std::string_view name = std::string_view(object.key).substr(key_prefix.size());
+      uint64_t number = 0;
+      std::from_chars(name.begin(), name.end(), number);
+      if (name == std::format("{}{}", number, key_suffix)) numbers.insert(number);
+    }
+    continuation_token = page.continuation_token;
+  } while (!continuation_token.empty());
+  return numbers;
+}
 
 Result<std::unique_ptr<S3Bucket>> open_s3_bucket(const S3Options& options, const CallContext& context) {
   const ScopedSdkContext scope(context);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "base/buffer.h"
 #include "base/call_context.h"
@@ -38,6 +39,10 @@ class S3Bucket {
   // Fails if the deletion of any key fails; `keys` then holds those to retry. Deleting a missing key succeeds.
   virtual Status delete_objects(std::vector<std::string>& keys, const CallContext& context) = 0;
 };
+
+// Returns each N for which an object has the key `key_prefix`, N in decimal, `key_suffix`. Retries each request.
+Result<std::set<uint64_t>> list_numbered_objects(S3Bucket& bucket, const std::string& key_prefix,
+                                                 std::string_view key_suffix, const CallContext& context);
 
 // Fails if no source has credentials. Sends nothing to the bucket.
 Result<std::unique_ptr<S3Bucket>> open_s3_bucket(const S3Options& options, const CallContext& context);

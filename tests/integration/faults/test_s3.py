@@ -118,7 +118,6 @@ def test_request_without_a_reply_ends_at_the_deadline_or_a_stop_request(start_s3
 def test_sweep_pages_through_shards_and_keeps_other_objects(start_s3_cluster, minio, prefix, proxy):
     cluster = start_s3_cluster()
     contents = publish_file(cluster.mounts[0] / "file", 9 * MIB)
-    collect_garbage(cluster)  # Creates the owner counter.
     for name in ("notes.txt", "chunks/00/notes.txt", f"chunks/00/{'0' * 62}-01", f"chunks/00/{'0' * 62}-{2**63}"):
         minio.send_request("PUT", f"{prefix}/{name}", b"x")
     put_garbage(minio, f"{prefix}/chunks/nested", ["0" * 64])
@@ -126,7 +125,8 @@ def test_sweep_pages_through_shards_and_keeps_other_objects(start_s3_cluster, mi
     chunk_ids = [f"00{index:062x}" for index in range(1010)] + [f"{index:02x}{'f' * 62}" for index in range(0, 256, 5)]
     put_garbage(minio, prefix, chunk_ids)
     assert collect_garbage(cluster)["deleted_bytes"] == len(chunk_ids)
-    assert minio.list_objects(prefix) == expected_objects
+    [counter_object] = minio.list_objects(f"{prefix}/owners/").items()
+    assert minio.list_objects(prefix) == expected_objects | dict([counter_object])
     assert any("continuation-token" in request.target for request in proxy.requests)
     assert_committed(cluster, "file", contents)
 

@@ -179,7 +179,6 @@ def test_backup_fails_unless_the_bucket_stores_the_owner_counter(start_s3_cluste
     collect_garbage(cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the put of the owner counter is unconditional")
 def test_copied_disk_collects_no_later_backup_after_a_delayed_counter_put(
     start_s3_cluster, minio, prefix, proxy, tmp_path
 ):
@@ -196,12 +195,36 @@ def test_copied_disk_collects_no_later_backup_after_a_delayed_counter_put(
     assert minio.list_objects(f"{prefix}/chunks/") == objects
 
 
-def test_claim_repairs_an_empty_owner_counter(start_s3_cluster, minio, prefix, proxy):
+def list_counter_values(minio, prefix):
+    return sorted(int(key.rpartition("/")[2]) for key in minio.list_objects(f"{prefix}/owners/"))
+
+
+def test_owner_counter_deletes_only_old_values(start_s3_cluster, minio, prefix, proxy):
+    cluster = start_s3_cluster(mounts=1)
+
+    def is_counter_deletion(request):
+        return request.method == "POST" and b"/owners/" in request.body
+
+    refusal = (403, format_error_document("AccessDenied"))
+    proxy.intercept = lambda request: refusal if is_counter_deletion(request) else None
+    for _ in range(4):
+        take_backup(cluster)
+    last_value = list_counter_values(minio, prefix)[-1]
+    assert last_value >= 10, "the values must differ in length"
+    proxy.intercept = lambda request: None
+    collect_garbage(cluster)
+    assert list_counter_values(minio, prefix) == [last_value, last_value + 1]
+    for request in list(filter(is_counter_deletion, proxy.requests)):
+        proxy.forward_request(request)
+    assert list_counter_values(minio, prefix) == [last_value, last_value + 1]
+
+
+def test_empty_owner_counter_object_blocks_no_command(start_s3_cluster, minio, prefix):
     cluster = start_s3_cluster(mounts=1)
     collect_garbage(cluster)
-    etcd_id = next(filter(is_counter_put, proxy.requests)).target.split("/owners/")[1].split("?")[0]
-    minio.send_request("PUT", f"{prefix}/owners/{etcd_id}", b"")
-    assert "claim-bucket" in cluster.run_with_config("gc", check=False).stderr
+    [key] = minio.list_objects(f"{prefix}/owners/")
+    minio.send_request("PUT", key, b"")
+    collect_garbage(cluster)
     cluster.run_with_config("metadata", "claim-bucket")
     collect_garbage(cluster)
 
