@@ -19,11 +19,15 @@ A first attempt looked for that pin before the handles were loaded, and so found
 A model that tested this showed that the retry after an `fsync` moved the mount to that copy, by then outdated, because the refused put preceded the check of
 the newest revisions. That check now also follows a refused put (`test_handover_to_an_outdated_copy_is_refused_if_that_refuses_puts`).
 
-**Open.** Release 0.3.0 makes no such check as the old process, and records no prefix that the new one could compare. One handover that both upgrades and moves
-the mount confirmed an unreadable head in 4 of 4 runs; the chunks stay in the former prefix (`test_upgrade_that_also_moves_the_prefix_confirms_no_unreadable_head`,
-an expected failure). The new process could read one chunk of each upload pin. That was not built.
+**From 0.3.0.** That release makes no such check as the old process, and records no prefix that the new one could compare. One handover that both upgraded
+and moved the mount confirmed an unreadable head in 4 of 4 runs. So the new process lists the chunks that each file has inherited from 0.3.0, and reads one block
+of each before the file's first fold or commit. If one is missing, the file gives `EIO` and its head stays whole. A further handover carries the list.
+One chunk for each upload pin would not do, since a copy made during the upload has some of them, and reading all would not fit into the pause. Of a tree that was
+already folded only the root is read: as for [commits](moved-prefix-still-accepts-commits.md), a copy that has the last object is taken to have the earlier ones.
 
 **Cost.** On S3, a handover with unsynced uploads adds one etcd read to its pause, and is refused if the old process cannot reach etcd.
 So is one on a full bucket, if its settings are not the recorded ones, or none are recorded, as at the first upgrade.
+After the upgrade, the `fsync` of 1 GiB with about 900 MiB inherited made 228 requests in place of 1, and took 0.4 s in place of 0.01 s (two runs, local MinIO, a loaded machine).
 
-**Tests.** `test_handover_is_refused_if_its_prefix_lacks_the_uploads`, `test_handover_with_uploads_is_refused_if_the_copy_refuses_puts`.
+**Tests.** `test_handover_is_refused_if_its_prefix_lacks_the_uploads`, `test_handover_with_uploads_is_refused_if_the_copy_refuses_puts`,
+and in `make test-upgrade`, `test_upgrade_that_also_moves_the_prefix_confirms_no_unreadable_head` and `test_uploads_of_the_previous_release_commit_only_if_the_prefix_has_them`.

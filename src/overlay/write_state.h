@@ -68,6 +68,8 @@ struct WriteState {
   SteadyClock::time_point previous_composition_time;
   SteadyClock::time_point composition_time;
   SteadyClock::time_point last_step_time;
+  // Uploads of a process of release 0.3.0, whose S3 prefix is unknown. No fold or commit starts before they are read.
+  std::vector<format::ChunkRef> unverified_chunks;
 };
 
 // A WriteState with the file's mutex. The functions passed in run under that mutex, so they must not wait, submit a
