@@ -23,4 +23,5 @@ the helper send a SETATTR, whose reply the kernel always applies. If that takes 
 is widened and then restored while one writer stays open can go unnoticed.
 
 **Tests.** `test_appends_do_not_hide_the_chmod_of_another_host`, `test_appends_do_not_hide_a_permission_that_another_host_grants`, and
-`test_access_that_the_mount_cannot_see_follows_a_remote_chmod_beside_appends`, an expected failure.
+`test_access_that_the_mount_cannot_see_follows_a_remote_chmod_beside_appends`, an expected failure, as is
+`test_open_that_the_mount_cannot_see_gets_a_permission_that_another_host_grants_beside_appends`.

@@ -18,4 +18,5 @@ and restored it. Any later change now ends the exemption (`test_appends_do_not_h
 **What stays.** A hidden process after another host's change. The kernel may then have checked the former mode, and the mount cannot know, so it refuses.
 
 **Tests.** `test_capability_overrides_a_mode_that_changed_beside_a_writer`, and `test_hidden_member_reads_a_file_whose_group_changed_beside_a_writer`,
-whose `remote` case is an expected failure.
+whose `remote` case is an expected failure, as is
+`test_capability_of_a_hidden_process_overrides_a_mode_that_another_host_changed_beside_a_writer`.

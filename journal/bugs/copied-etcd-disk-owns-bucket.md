@@ -27,4 +27,5 @@ found that while it made this fix. In a prototype, a node refused to start if et
 of the later commit and backup. A lasting refusal needs a counter on each node, which is a change of their protocol.
 
 **Test.** `test_new_cluster_from_a_copied_disk_does_not_own_the_bucket`, `test_owner_counter_never_refuses_the_current_disk` and the `test_copied_disk_*` tests in
-`tests/integration/maintenance/test_blocked_collection.py`. Those for the two remainders are expected failures.
+`tests/integration/maintenance/test_blocked_collection.py`. The last case of `test_copied_disk_of_a_single_member_collects_no_later_commit` and
+`test_copied_disk_of_a_single_member_collects_no_later_backup_on_store_nodes` are expected failures.

@@ -36,10 +36,10 @@ thread. So each new grant now ends the lost ones, also for open files with chang
 
 | Case | Cause, and the harm of a stricter rule |
 |---|---|
-| A process of its host has got the lock since | The rule above. Both narrower versions refused correct jobs |
-| A local process requests the lock, even in vain, while the former holder has the locked file open and unchanged | The request clears that file's guard, which would otherwise refuse the new holder's truncation |
-| It has closed a duplicate of its descriptor, and another local process opens the file for writing | A flushed handle counts as a completed save. The first version kept the guard, and refused later writers |
-| It renames in a thread that did not lock | A rename has only the locks of its thread. No fix was tried |
+| A process of its host has got the lock since | The rule above. Both narrower versions refused correct jobs (`test_lock_request_of_a_child_leaves_the_lost_lock_of_its_parent`, `test_former_holder_cannot_commit_after_a_next_holder_on_its_host`) |
+| A local process requests the lock, even in vain, while the former holder has the locked file open and unchanged | The request clears that file's guard, which would otherwise refuse the new holder's truncation (`test_failed_lock_request_leaves_the_lost_lock_on_an_open_file`) |
+| It has closed a duplicate of its descriptor, and another local process opens the file for writing | A flushed handle counts as a completed save. The first version kept the guard, and refused later writers (`test_idle_open_leaves_the_lost_lock_on_an_open_file`) |
+| It renames in a thread that did not lock | A rename has only the locks of its thread. No fix was tried (`test_former_holder_cannot_rename_in_another_thread`) |
 
 **Limits.** Those of lock files: format 4, a holder that the mount may inspect, and a head that the next holder committed. SQLite's locks and exact
 ranges are not recorded. On a full disk, grants go to a [reserve](full-data-directory-hides-lost-stores.md).

@@ -10,4 +10,5 @@ The mount gets no request for the read, so it can neither copy the bytes nor giv
 
 **Tried.** A page-cache handle for the mapped file, by `O_DSYNC`. The resize loses the bytes as before. The fix must be in the kernel.
 
-**Test.** `test_direct_read_of_another_filesystem_into_a_mapping_survives_a_resize`, an expected failure.
+**Tests.** `test_direct_read_of_another_filesystem_into_a_mapping_survives_a_resize` and
+`test_asynchronous_direct_read_into_a_mapping_survives_a_resize`, which are expected failures.

@@ -9,4 +9,5 @@
 | `diff` accepts a removed directory | Only with two snapshots | `compare_trees` opens both sides |
 | Removing `filesystem.json` discards a filesystem | The mounts refuse to start | The store nodes still hold its data, which is the intended guard. The procedure lacked a step |
 
-**Tests.** The three of `test_snapshot_limits.py`, which are expected failures.
+**Tests.** `test_restore_keeps_an_unchanged_file_with_two_names_in_the_snapshot`, `test_restore_of_one_file_creates_its_removed_parent` and
+`test_diff_compares_a_snapshot_with_its_removed_directory`, which are expected failures.

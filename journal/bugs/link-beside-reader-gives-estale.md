@@ -13,4 +13,5 @@ replace that record. Without it, a link through `/proc/self/fd` sends the same r
 ran `ln backup kept` while another host removed the rotated `backup`, and `kept` became a link of the new `model` in 58 of 60 rounds. It was undone.
 
 **Test.** `test_name_that_another_host_has_replaced_is_linked_beside_a_reader` in
-`tests/integration/semantics/test_stale_descriptors.py`, an expected failure.
+`tests/integration/semantics/test_stale_descriptors.py`, an expected failure, as is
+`test_replaced_name_is_linked_beside_a_reader_with_any_flags_and_mode`.

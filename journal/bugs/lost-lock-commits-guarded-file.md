@@ -32,4 +32,5 @@ the late commit is covered by [a later fix](reader-loses-update-under-lock-file.
 | Their commits need the lock's key | After one long pause, a job that holds a lock for its lifetime can never save again |
 | Their commits need their base | Misses a rewrite, a rename, and a next holder that commits last. The same rule gave [`ESTALE` to readers of LMDB](lmdb-reader-makes-other-commits-stale.md) |
 
-**Tests.** `tests/integration/semantics/test_guarded_files.py`. Its expected failure is `test_lock_guards_a_file_that_a_pool_opens`.
+**Tests.** `tests/integration/semantics/test_guarded_files.py`. `test_lock_guards_a_file_that_a_pool_opens` and
+`test_lost_lock_guards_a_file_that_a_pool_opens` are expected failures.

@@ -20,4 +20,5 @@ counter's, and work in 0.3.0.
 
 **Tests.** `test_next_holder_that_has_read_through_another_open_keeps_a_late_commit`, and
 `test_holder_beside_an_unrelated_reader_keeps_the_previous_update`, which is an expected failure except for an append.
+The append's `ESTALE` has the expected failure `test_holder_beside_an_unrelated_reader_can_append`.
 `test_holder_beside_an_unrelated_reader_may_rewrite_a_file_that_it_has_not_read` guards against the first failed attempt.

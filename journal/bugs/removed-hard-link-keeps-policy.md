@@ -16,4 +16,4 @@ failure. Each directory is a condition of the update, and a rename over a linked
 for no more.
 
 **Test.** `test_removed_hard_link_leaves_no_policy`, and `LinkedFileLosesAKeyWithTheLastDirectoryThatSetsIt` in
-`metadata_test`.
+`metadata_test`. `test_removed_hard_link_leaves_no_policy_on_a_file_that_was_linked_before_format_4` is an expected failure.

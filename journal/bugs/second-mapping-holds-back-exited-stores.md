@@ -14,4 +14,5 @@ Two other sources of evidence were examined, and not built. A page read names th
 loaded the pages to which the other then stores. The survivor's `smaps` and `pagemap` do not show its stores either: writeback has cleaned
 its page table before the request arrives, and it may have unmapped that range. Both would trade this draft for a torn head.
 
-**Test.** `test_stores_after_a_close_are_committed_at_the_exit_beside_a_later_idle_mapping`, an expected failure.
+**Tests.** `test_stores_after_a_close_are_committed_at_the_exit_beside_a_later_idle_mapping` and
+`test_stores_of_an_exited_process_survive_the_kill_of_a_later_idle_mapper`, which are expected failures.

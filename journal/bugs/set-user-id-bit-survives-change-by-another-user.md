@@ -13,7 +13,8 @@ A flush by a writer who is neither root nor the owner first reads the stored mod
 read of etcd. It also clears a bit that was set between the write and the flush, unless
 [the flushing process has the owner's rights](capable-copy-loses-set-id-bit.md).
 
-**Limit.** That read is not part of the commit, and is skipped if etcd does not answer within a second (`test_commit_clears_a_set_id_bit_that_is_set_while_it_runs`, an expected failure).
+**Limit.** That read is not part of the commit, and is skipped if etcd does not answer within a second (`test_commit_clears_a_set_id_bit_that_is_set_while_it_runs` and
+`test_write_clears_a_set_id_bit_that_another_host_has_set_while_etcd_is_slow`, which are expected failures).
 
 The flush clears the bit, and not the write, so it also clears one that was set after the last write
 (`test_set_id_bit_that_follows_the_last_write_survives_the_close`, an expected failure).

@@ -41,4 +41,5 @@ under an open reader can also reach the kernel through a `stat`; that was not re
 
 **Tests.** `test_save_after_a_smaller_remote_revision_keeps_its_stores_beside_preempted_stat_calls`, `test_remote_revision_does_not_hide_a_later_chmod`,
 `test_save_after_a_remote_change_of_size_and_attributes_keeps_its_stores`, and `test_stat_leaves_the_truncation_for_a_remote_revision_to_the_next_open`.
-Its `other mode` case is an expected failure, since the caller of `stat` still truncates.
+Its `other mode` case is an expected failure, since the caller of `stat` still truncates. So is
+`test_stat_leaves_the_truncation_to_the_next_open_after_a_remote_change_of_attributes`.

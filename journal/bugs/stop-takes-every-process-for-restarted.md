@@ -18,7 +18,8 @@ of their discard: the next `fsync` or rename reports it, and a `close` does not.
 
 **Cost.** As after a kill, a process that outlives a cold restart gets one `EIO` from its next `fsync`, rename or link of such a file, unless that was truncated to 0. This also hits
 correct jobs: a supervisor that renames the file after a complete rerun (`test_supervisor_renames_a_file_that_a_rerun_has_completed_after_a_stop`, an expected failure), a
-process that repeats its save after `ENOTCONN`, and with `commit=fsync` the first statement of SQLite after it reconnects. The fix stays, since the old fault confirmed an incomplete file.
+process that repeats its save after `ENOTCONN` (`test_job_repeats_its_save_in_place_after_a_stop`), and with `commit=fsync` the first statement of SQLite after it reconnects
+(`test_sqlite_reconnects_after_a_stop_with_commit_fsync`); both are expected failures too. The fix stays, since the old fault confirmed an incomplete file.
 
 **An older false error.** A writable mapping that lives through a stop counts as changed, even if it was synced, since the mount cannot see its later stores
 (`test_stop_beside_a_synced_mapping_fails_no_later_fsync`, an expected failure). Release 0.3.0 reported neither that nor a real loss.

@@ -28,5 +28,6 @@ draft, the rename gives `EIO`, and the worker gets `SIGBUS`. The rule stays, bec
 
 **Tests.** `test_rename_does_not_publish_the_unsynced_stores_of_a_second_thread`, `test_call_keeps_the_stores_of_an_inheritor_that_uses_its_mapping`,
 `test_unused_mapping_of_an_inheritor_does_not_publish_an_interrupted_save` and `test_job_with_an_idle_child_does_not_sync_its_own_interrupted_edit`.
-Expected failures: `test_rename_keeps_the_stores_that_a_living_inheritor_has_mapped`, `test_open_by_the_job_keeps_the_stores_beside_an_unused_mapping` and
+Expected failures: `test_mapping_that_an_inheritor_has_only_read_does_not_publish_an_interrupted_save`,
+`test_rename_keeps_the_stores_that_a_living_inheritor_has_mapped`, `test_open_by_the_job_keeps_the_stores_beside_an_unused_mapping` and
 `test_open_by_an_inheritor_keeps_the_stores_of_its_parent`.

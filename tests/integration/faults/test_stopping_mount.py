@@ -160,3 +160,31 @@ def test_supervisor_renames_a_file_that_a_rerun_has_completed_after_a_stop(testb
     testbed.cluster.restart(testbed.local.name, is_cold=True)
     Job(testbed).run_statements(f"{edit}; os.fsync(fd); os.close(fd)")
     supervisor.run_statements("os.rename(path, path + '.done')")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mount cannot tell that the second save is complete")
+def test_job_repeats_its_save_in_place_after_a_stop(testbed):
+    testbed.use_private_mount()
+    publish_synced_file(testbed)
+    edit = "fd = os.open(path, os.O_RDWR); os.pwrite(fd, b'shard', 100)"
+    job = Job(testbed).run_statements(edit)
+    testbed.cluster.restart(testbed.local.name, is_cold=True)
+    job.run_statements(f"{edit}; os.fsync(fd)")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fsync of the rollback reports the discarded pages")
+def test_sqlite_reconnects_after_a_stop_with_commit_fsync(testbed):
+    testbed.use_private_mount()
+    testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")
+    connect = "import sqlite3; connection = sqlite3.connect(path, timeout=100)"
+    job = Job(testbed).run_statements(
+        f"{connect}; connection.executescript('CREATE TABLE steps(data); INSERT INTO steps VALUES (1);"
+        "PRAGMA cache_size=5; BEGIN; INSERT INTO steps VALUES (zeroblob(500000));')"
+    )
+    testbed.cluster.restart(testbed.local.name, is_cold=True)
+    job.run_statements(
+        f"connection.close(); {connect}\n"
+        "try: result = connection.execute('SELECT data FROM steps').fetchall()\n"
+        "except sqlite3.OperationalError as error: result = str(error)",
+        expected=[[1]],
+    )

@@ -329,5 +329,18 @@ def test_revision_that_was_replaced_before_format_4_keeps_its_owner(start_cluste
     assert (path.parent / f".sparsefs/revisions/saved/{replaced_sequence}").stat().st_uid != 4711
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a link before format version 4 stored no directory")
+def test_removed_hard_link_leaves_no_policy_on_a_file_that_was_linked_before_format_4(start_cluster):
+    cluster = start_cluster(**LAYOUT)
+    load_archive(cluster, "format-3.tar.xz", "backup")
+    cluster.up()
+    cluster.add_node("maintenance", {"maintenance.interval": "200ms"})
+    wait_until(lambda: get_format_version(cluster) >= 4, "format version 4")
+    path, link = cluster.mounts[0] / "hard", cluster.mounts[0] / "directory/run/link"
+    link.hardlink_to(path)
+    link.unlink()
+    assert json.loads(cluster.run("policy", "show", path, "--json").stdout)["commit"] != POLICY["commit"]
+
+
 if __name__ == "__main__":
     write_archive(ARCHIVE_DIRECTORY / sys.argv[1])

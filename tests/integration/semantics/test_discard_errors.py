@@ -409,6 +409,9 @@ def run_events_around_a_crash(testbed, events, is_cold):
     actions = {
         "write": lambda: job.run_statements("os.write(fd, b'new')"),
         "replace": lambda: os.rename(testbed.remote / "replacement", testbed.remote / "model"),
+        "change": lambda: (testbed.remote / "model").chmod(0o600),
+        "map": lambda: job.run_statements("mapping = mmap.mmap(os.open(path, os.O_RDWR), 0)"),
+        "store": lambda: job.run_statements("mapping[0] ^= 1"),
         "unlink": (testbed.local / "model").unlink,
         "sleep": lambda: time.sleep(1.1),  # The mount logs the time of a file's changes once a second.
         "handover": lambda: testbed.cluster.restart(testbed.local.name),
@@ -491,3 +494,27 @@ def test_rename_on_another_host_reports_an_unsynced_close_during_a_slow_commit(t
     holder.run_statements("os.close(fd)")
     if get_errno(os.rename, testbed.remote / "model", testbed.remote / "moved") != errno.EIO:
         testbed.assert_head(apply_delta(base, b"onetwo"), "moved")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a failed close tells the other hosts")
+def test_rename_on_another_host_reports_the_discard_of_a_killed_writer(testbed):
+    base = publish_synced_file(testbed)
+    Job(testbed).run_statements(WRITE_DELTA).kill_process()
+    testbed.assert_draft(base, apply_delta(base))
+    with expect_errno(errno.EIO):
+        os.rename(testbed.remote / "model", testbed.remote / "moved")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the ctime is later than the last logged change")
+def test_crash_is_reported_for_a_replacement_that_has_changed_since(testbed):
+    run_events_around_a_crash(testbed, "replace write kill change", is_cold=False)
+    with expect_errno(errno.EIO):
+        sync_path(testbed.local / "model")
+
+
+@requires_shared_mappings
+@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="a store is not logged before its writeback")
+def test_crash_is_reported_for_stores_that_followed_a_replacement(testbed):
+    run_events_around_a_crash(testbed, "map store replace sleep store kill", is_cold=False)
+    with expect_errno(errno.EIO):
+        sync_path(testbed.local / "model")

@@ -10,6 +10,7 @@ import pytest
 
 from harness.processes import wait_until
 from support.file_model import BackgroundCall, expect_errno, get_errno
+from support.jobs import Job
 from support.locks import try_lock
 
 LOCK_TIMEOUT_SECONDS = 60
@@ -296,3 +297,29 @@ def test_append_to_the_head_succeeds_after_a_holder_of_the_replaced_lock_file(te
         file.write(b"2")
     file.close()
     testbed.assert_head(b"012", "counter")
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="the reader keeps the holder's host at the old revision")
+def test_holder_beside_an_unrelated_reader_can_append(testbed):
+    create_files(testbed)
+    with (testbed.local / "counter").open("rb"):
+        with hold_lock(testbed.remote):
+            append_to_counter(testbed.remote, b"1")
+        with hold_lock(testbed.local):
+            append_to_counter(testbed.local, b"2")
+    testbed.assert_head(b"012", "counter")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="another thread may be doing unrelated work")
+def test_lost_lock_guards_a_file_that_a_pool_opens(testbed):
+    testbed.use_private_mount()
+    create_files(testbed)
+    holder = Job(testbed, "counter").run_statements(
+        "from concurrent.futures import ThreadPoolExecutor; pool = ThreadPoolExecutor(1); pool.submit(int).result();"
+        "lock = os.open(os.path.dirname(path) + '/lock', os.O_RDONLY); fcntl.flock(lock, fcntl.LOCK_EX);"
+        "fd = pool.submit(os.open, path, os.O_RDWR).result(); os.write(fd, b'1')"
+    )
+    with pause_local_mount(testbed), hold_lock(testbed.remote):
+        edit_counter(testbed.remote, b"2")
+    holder.run_statements("try: os.close(fd)\nexcept OSError: pass")
+    assert (testbed.remote / "counter").read_bytes() == b"2"

@@ -654,3 +654,36 @@ def test_exit_during_an_append_far_beyond_its_offset_keeps_the_synced_file(testb
     wait_until(lambda: len(testbed.get_log()) > log_length, "the draft or the commit of the prefix")
     with path.open("rb") as file:
         assert (file.read(4), file.seek(0, os.SEEK_END)) in [(b"base", size), (b"edit", size + length)]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="chown needs root")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kernel must get the new attributes")
+@pytest.mark.parametrize("attribute_name", ["owner", "link count"])
+def test_stat_leaves_the_truncation_to_the_next_open_after_a_remote_change_of_attributes(testbed, attribute_name):
+    path, remote_path = testbed.local / "model", testbed.remote / "model"
+    path.write_bytes(bytes(MIB))
+    path.chmod(0o644)
+    observer = testbed.open_file(path, os.O_PATH)
+    if attribute_name == "owner":
+        os.chown(remote_path, 4711, -1)
+    else:
+        os.link(remote_path, testbed.remote / "link")
+    remote_path.write_bytes(b"reset")
+    wait_until(lambda: path.stat().st_size == len(b"reset"), "the new size")
+    assert get_kernel_size(observer.descriptor) == MIB
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a race: the kernel has the old mode")
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs another user")
+def test_open_that_the_mount_cannot_see_gets_a_permission_that_another_host_grants_beside_appends(testbed):
+    testbed.publish_file(size=100)
+    (testbed.remote / "model").chmod(0o600)
+    prefix = make_capability_prefix("sys_ptrace")
+    path = start_restricted_mount(testbed, prefix, {"mount.allow_hidden_writers": True}) / "model"
+    log = testbed.open_file(path, os.O_WRONLY | os.O_APPEND)
+    other_user = Job(testbed, path).run_statements("os.setgroups([]); os.setgid(65534); os.setuid(65534)")
+    Job(testbed, path).run_statements("fd = os.open(path, os.O_RDONLY)").send_statements("while True: pass")
+    with repeat_in_background(lambda: os.write(log.descriptor, LINE)):
+        (testbed.remote / "model").chmod(0o644)
+        time.sleep(1.2)  # The kernel may cache the former mode for 1 s.
+        other_user.run_statements("os.close(os.open(path, os.O_RDONLY))")

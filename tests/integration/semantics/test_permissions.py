@@ -11,6 +11,7 @@ import stat
 import struct
 import subprocess
 import threading
+import time
 from pathlib import Path
 
 import pytest
@@ -465,3 +466,31 @@ def test_hidden_member_reads_a_file_whose_group_changed_beside_a_writer(testbed,
         wait_until(lambda: path.stat().st_gid == SHARED_GID, "the new group")
         command = ["setpriv", f"--reuid={FIRST_UID}", f"--regid={FIRST_UID}", f"--groups={SHARED_GID}", "cat", path]
         assert subprocess.check_output(command) == b"row"
+
+
+@HIDDEN_GROUPS_ARE_IGNORED
+def test_capability_of_a_hidden_process_overrides_a_mode_that_another_host_changed_beside_a_writer(testbed):
+    create_owned_file(testbed.remote / "log", b"row", 0o644, SECOND_UID)
+    path = start_restricted_mount(testbed, OWN_PID_NAMESPACE, {"mount.allow_hidden_writers": True}) / "log"
+    with path.open("ab"):
+        (testbed.remote / "log").chmod(0o600)
+        wait_until(lambda: stat.S_IMODE(path.stat().st_mode) == 0o600, "the new mode")
+        assert subprocess.check_output([*make_capable_prefix("+dac_read_search"), "cat", path]) == b"row"
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the read of the mode has a timeout of 1 s")
+def test_write_clears_a_set_id_bit_that_another_host_has_set_while_etcd_is_slow(testbed):
+    interceptor = use_intercepted_mount(testbed)
+    user = UserProcess(testbed, FIRST_UID)
+    create_owned_file(testbed.remote / "program", b"old", 0o777, 0)
+    descriptor = user.call(os.open, testbed.local / "program", os.O_WRONLY)
+    (testbed.remote / "program").chmod(0o4777)
+    user.call(os.write, descriptor, b"new")
+
+    def delay_request(body, forward):
+        time.sleep(1.2)
+        return forward()
+
+    with interceptor.use_rule(delay_request):
+        user.call(os.close, descriptor)
+    assert get_mode(testbed.cold / "program") == 0o777

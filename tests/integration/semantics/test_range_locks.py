@@ -10,7 +10,8 @@ from concurrent.futures import FIRST_COMPLETED, wait
 
 import pytest
 
-from support.file_model import TIMEOUT_SECONDS, BackgroundCall, expect_errno, get_errno
+from support.file_model import TIMEOUT_SECONDS, BackgroundCall, expect_errno, get_errno, requires_shared_mappings
+from support.jobs import Job
 from support.locks import find_conflict, lock_description, try_lock, use_exact_ranges
 
 RECORD_SIZE = 8
@@ -175,6 +176,7 @@ def test_mutex_with_the_name_of_a_reader_table_excludes_across_hosts(testbed, na
     assert [try_lock(lock_description, descriptor, fcntl.LOCK_EX, 0, 1) for descriptor in descriptors] == [True, False]
 
 
+@requires_shared_mappings
 def test_sqlite_in_wal_mode_admits_one_host_at_a_time(testbed):
     def connect(host):
         return contextlib.closing(sqlite3.connect(host / "database", timeout=0, isolation_level=None))
@@ -256,3 +258,22 @@ def test_sqlite_does_not_take_a_reader_of_another_host_for_a_writer(testbed, sha
     assert find_conflict(local, fcntl.LOCK_EX, SQLITE_RESERVED_OFFSET, 1)[0] == fcntl.F_UNLCK
     lock_description(remote, fcntl.LOCK_EX, SQLITE_RESERVED_OFFSET, 1)
     assert find_conflict(local, fcntl.LOCK_EX, SQLITE_RESERVED_OFFSET, 1)[0] == fcntl.F_WRLCK
+
+
+@requires_shared_mappings
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its name identifies a reader table")
+def test_lmdb_processes_of_one_host_share_a_reader_table_of_any_name_with_visibility_open(testbed):
+    """The table has the writers' mutex. Each process holds a read lock on byte 0 while it has the database open."""
+    testbed.cluster.run("policy", "set", testbed.remote / "", "visibility=open")
+    (testbed.remote / "samples.db-lock").write_bytes(b"free")
+
+    def map_table(host):
+        return Job(testbed, host / "samples.db-lock").run_statements(
+            "fd = os.open(path, os.O_RDWR); fcntl.lockf(fd, fcntl.LOCK_SH, 1); table = mmap.mmap(fd, 0); table[0]"
+        )
+
+    first_writer = map_table(testbed.local)
+    map_table(testbed.remote).run_statements("table[:] = b'free'; table.close(); os.close(fd)")
+    second_writer = map_table(testbed.local)
+    first_writer.run_statements("table[:] = b'held'")
+    second_writer.run_statements("result = table[:].decode()", "held")

@@ -92,3 +92,31 @@ def test_asynchronous_read_into_a_mapping_succeeds(testbed, creates_ring_first):
     child = testbed.start_process(read_with_ring_into_mapping, testbed.local.directory, creates_ring_first)
     assert child.receive_message() == [READ_LENGTH, READ_LENGTH]
     testbed.assert_head(expected, "target")
+
+
+def read_directly_with_ring_into_mapping(connection, directory):
+    ring = raw_calls.Ring()
+    source = os.open(directory / "model", os.O_RDONLY | os.O_DIRECT)
+    mapping = mmap.mmap(os.open(directory / "target", os.O_RDWR), READ_LENGTH)
+    ring.add_operation(raw_calls.OPERATION_READ, source, mapping, READ_LENGTH)
+    ring.submit_operations(1)
+    mapping.flush()
+    connection.send(ring.list_results())
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the mount cannot see the buffer of the read")
+def test_asynchronous_direct_read_into_a_mapping_survives_a_resize(testbed):
+    if not call_in_process(raw_calls.has_io_uring):
+        pytest.skip("the kernel refuses io_uring")
+    expected = testbed.publish_file(size=READ_LENGTH)
+    target = testbed.open_file(testbed.local / "target", os.O_WRONLY | os.O_CREAT)
+    target.truncate(READ_LENGTH)
+    target.fsync()
+    testbed.open_file(testbed.local / "model", os.O_RDONLY | os.O_DIRECT)  # Fetches the tree before the stall.
+    with testbed.stall_store("gets") as wait_for_stall:
+        child = testbed.start_process(read_directly_with_ring_into_mapping, testbed.local.directory)
+        wait_for_stall()
+        BackgroundCall(target.truncate, READ_LENGTH + 1).result()
+    assert child.receive_message() == [READ_LENGTH]
+    target.fsync()
+    testbed.assert_head(expected + b"\0", "target")

@@ -324,3 +324,47 @@ def test_killed_parent_without_a_descriptor_does_not_abandon_the_stores_of_its_w
     job = start_mapper_without_descriptor(testbed)
     start_worker(job, "mapping.store(0, b'one')", "mapping.store(3, b'two')").kill_process()
     wait_until(lambda: (testbed.remote / "model").read_bytes() == apply_delta(base, b"onetwo"), "the commit")
+
+
+def assert_head_survives_the_release(testbed, base):
+    wait_until(lambda: len(testbed.get_log()) > 1, "the commit or the draft")
+    testbed.assert_head(base)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the killed process may only have read the pages")
+def test_stores_after_the_close_of_a_killed_process_keep_a_synced_head_beside_a_writable_handle(testbed):
+    base = publish_synced_file(testbed)
+    opener = Job(testbed).run_statements("fd = os.open(path, os.O_WRONLY)")
+    start_mapper_without_descriptor(testbed).run_statements("mapping.store(0, b'half')").kill_process()
+    opener.exit_process()
+    assert_head_survives_the_release(testbed, base)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the death sends no request that names the process")
+def test_stores_after_the_close_of_a_killed_process_keep_a_synced_head_after_their_writeback(testbed):
+    base = publish_synced_file(testbed)
+    job = start_mapper_without_descriptor(testbed).run_statements("mapping.store(0, b'half')")
+    job.run_statements("os.close(os.open(path, os.O_RDONLY))")  # Writes the page back.
+    wait_until(lambda: testbed.local.get_counter("written_bytes") > 0, "the page writeback")
+    job.kill_process()
+    assert_head_survives_the_release(testbed, base)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="writeback names the handle that was mapped last")
+def test_stores_of_an_exited_process_survive_the_kill_of_a_later_idle_mapper(testbed):
+    base = publish_synced_file(testbed)
+    writer = start_mapper_without_descriptor(testbed)
+    reader = start_job_that_has_read_its_pages(testbed)
+    writer.run_statements("mapping.store(0, b'full')").exit_process()
+    reader.kill_process()
+    wait_until(lambda: len(testbed.get_log()) > 1, "the commit or the draft")
+    testbed.assert_head(apply_delta(base, b"full"))
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a resident page does not show whether it was stored to")
+def test_mapping_that_an_inheritor_has_only_read_does_not_publish_an_interrupted_save(testbed):
+    base = publish_synced_file(testbed)
+    start_worker(start_unsynced_edit(testbed), "mapping[0]").run_statements(CLOSE_FILE)
+    testbed.publish_file("final", 10)
+    error_number = get_errno(os.rename, testbed.local / "model", testbed.local / "final")
+    testbed.assert_head(base, "model" if error_number else "final")
