@@ -33,10 +33,12 @@ child that closes inherited descriptors before its exec. With PyTorch imported a
 - The race, if a closer has the file mapped, is hidden or closed it under 0.3.0, if an `O_RDWR` holder has read through a mapping, or if cached pages may hold the stores of another handle.
   Release 0.3.0 met it far less often: in none of 20 kills, against 7 of 10.
 - A child that closed its descriptor before an exec still counts as a mapper. The flush at the end of a mapping also widens the race for a holder that has written: 9 of 600 kills left
-  half an edit, against none of 400 before. No test shows these two.
+  half an edit, against none of 400 before.
 - A loss that the fix brought: a worker maps the file and closes its descriptor before its parent locks and closes it. The worker's exit then ends the lock without a flush of other
   descriptors (`test_end_of_a_mapping_whose_process_closed_before_the_lock_commits_later_writes`, an expected failure). Taking each close before the lock for a mapping
   would bring the race back for every shell, whose redirections close a duplicate.
 
 **Tests.** `LateReleaseTest` in `vfs_test`, `test_release_of_a_closed_lock_spares_the_next_edit_after_a_cached_read` and
 `test_end_of_a_mapping_that_keeps_a_lock_commits_the_writes_of_another_descriptor`. `test_release_of_a_closed_lock_spares_the_next_edit_of_a_mapped_file` is an expected failure.
+So is each case of `test_late_release_commits_no_part_of_the_next_edit`, and so are `test_late_release_of_a_hidden_holder_commits_no_part_of_the_next_edit` and
+`test_late_release_does_not_fail_the_next_edit_with_commit_fsync`.
