@@ -40,5 +40,5 @@ child that closes inherited descriptors before its exec. With PyTorch imported a
 
 **Tests.** `LateReleaseTest` in `vfs_test`, `test_release_of_a_closed_lock_spares_the_next_edit_after_a_cached_read` and
 `test_end_of_a_mapping_that_keeps_a_lock_commits_the_writes_of_another_descriptor`. `test_release_of_a_closed_lock_spares_the_next_edit_of_a_mapped_file` is an expected failure.
-So is each case of `test_late_release_commits_no_part_of_the_next_edit`, and so are `test_late_release_of_a_hidden_holder_commits_no_part_of_the_next_edit` and
-`test_late_release_does_not_fail_the_next_edit_with_commit_fsync`.
+So is each case of `test_late_release_commits_no_part_of_the_next_edit`, and so are `test_late_release_of_a_hidden_holder_commits_no_part_of_the_next_edit`,
+`test_late_release_of_a_lock_of_the_previous_release_commits_no_part_of_the_next_edit` and `test_late_release_does_not_fail_the_next_edit_with_commit_fsync`.

@@ -19,5 +19,8 @@ snapshot: beside an increment it may miss both the new object and a deleted one.
 
 **Cost.** The check is a LIST in place of a GET, and an increment adds a LIST and a batch delete.
 
+**Left.** A copy from before a sweep that could not store the counter goes undetected
+(`test_copied_disk_collects_no_later_commit_after_a_refused_counter_put`, an expected failure).
+
 **Tests.** `test_backup_fails_unless_the_bucket_stores_the_owner_counter`, `test_copied_disk_collects_no_later_backup_after_a_delayed_counter_put` and
 `test_owner_counter_deletes_only_old_values` in `tests/integration/maintenance/test_blocked_collection.py`.

@@ -195,6 +195,22 @@ def test_copied_disk_collects_no_later_backup_after_a_delayed_counter_put(
     assert minio.list_objects(f"{prefix}/chunks/") == objects
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sweep tolerates a failed put of the owner counter")
+def test_copied_disk_collects_no_later_commit_after_a_refused_counter_put(
+    start_s3_cluster, minio, prefix, proxy, tmp_path
+):
+    cluster = start_s3_cluster(mounts=1)
+    old_disk = copy_disk(cluster, "meta-0", tmp_path / "etcd")
+    publish_file(cluster.mounts[0] / "model", MIB)
+    proxy.intercept = lambda request: (403, format_error_document("AccessDenied")) if is_counter_put(request) else None
+    cluster.run_with_config("gc")
+    proxy.intercept = lambda request: None
+    objects = minio.list_objects(f"{prefix}/chunks/")
+    start_from_disk(cluster, old_disk)
+    cluster.run_with_config("gc", check=False)
+    assert minio.list_objects(f"{prefix}/chunks/") == objects
+
+
 def list_counter_values(minio, prefix):
     return sorted(int(key.rpartition("/")[2]) for key in minio.list_objects(f"{prefix}/owners/"))
 

@@ -324,3 +324,31 @@ def test_creation_that_spans_the_upgrade_replaces_another_save_with_conflict_app
         remote_path.write_bytes(b"remote")
         old_cluster.restart("mount-0")
     assert remote_path.read_bytes() == b"local"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the state of the previous release names no mapper")
+def test_late_release_of_a_lock_of_the_previous_release_commits_no_part_of_the_next_edit(old_cluster):
+    path, remote_path = (mount / "model" for mount in old_cluster.mounts)
+    path.write_bytes(b"base")
+    program = """import fcntl, os, socket, sys
+sender, receiver = socket.socketpair()
+fd = os.open(sys.argv[1], os.O_RDWR)
+fcntl.flock(fd, fcntl.LOCK_EX)
+os.close(os.dup(fd))
+print(flush=True)
+sys.stdin.readline()
+socket.send_fds(sender, [b"x"], [fd])  # Delays RELEASE.
+os.close(fd)
+os.write(os.open(sys.argv[1], os.O_WRONLY), b"ed")
+receiver.close()
+print(flush=True)
+sys.stdin.readline()
+"""
+    with subprocess.Popen([sys.executable, "-c", program, path], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job:
+        assert job.stdout.readline()
+        old_cluster.restart("mount-0")
+        os.write(job.stdin.fileno(), b"\n")
+        assert job.stdout.readline()
+        with remote_path.open("rb") as next_holder:
+            fcntl.flock(next_holder, fcntl.LOCK_SH)
+            assert next_holder.read() == b"base"
