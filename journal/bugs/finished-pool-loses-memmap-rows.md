@@ -24,6 +24,8 @@ every other committed byte, are protected as before.
 **Open.** Each of the 15 rounds had a commit after the array's creation, probably by a late worker's close of the descriptor that it had mapped. A commit
 stores whole pages, so the zeros beside the finished rows become data, and the next store to them is a checkpoint edit.
 
+The fix does not help a synced file. There, a later tester saw the next rename give `EIO` in 11 of 25 rounds, against 2 of 25 with 0.3.0, in one run of each.
+
 **Rejected**, without a build. Both would publish half of a preempted job's edit over an unsynced checkpoint:
 
 - Exempting `SIGTERM`, which is also the signal of a scheduler.

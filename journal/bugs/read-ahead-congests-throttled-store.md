@@ -32,3 +32,6 @@ started from the queue, whose timeout did not stop read-ahead before. In 16 runs
 a chunk, at 0.1 MiB/s for each node.
 
 **Cost.** The other blocks are fetched when they are read.
+
+**Open.** At 0.1 MiB/s, where 1 MiB takes 10 s, one sequential reader with `mount.io_timeout = 30s` still got `EIO` in 1 of 7 runs, against 6 of 7 with that first version.
+The cause is probably the injector's reservation for the cancelled prefetch; no real link was tried. `test_read_of_10_seconds_gets_no_error_behind_an_abandoned_prefetch` is an expected failure.

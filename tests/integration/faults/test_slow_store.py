@@ -111,3 +111,12 @@ def test_fsync_behind_overwritten_chunks_does_not_time_out(testbed):
             file.write_random(0, 17 * MIB)
         model.fsync()
     testbed.assert_head(model.expected)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a race: the read can queue behind the cancelled read-ahead")
+def test_read_of_10_seconds_gets_no_error_behind_an_abandoned_prefetch(start_cluster):
+    cluster = start_cluster(meta=1, maintenance=0, config={"mount.io_timeout": "30s", "cache.use_peers": False})
+    (cluster.mounts[1] / "model").write_bytes(generate_bytes(16 * MIB))
+    cluster.set_faults(bandwidth_mibps=0.1)
+    with (cluster.mounts[0] / "model").open("r+b", buffering=0) as file:
+        assert [get_errno(file.read, MIB) for _ in range(2)] == [0, 0]

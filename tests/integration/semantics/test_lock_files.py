@@ -111,3 +111,12 @@ def test_lock_file_that_each_holder_removes_loses_no_update(testbed, operation):
     children = [testbed.start_process(increment_counter, host.directory, operation) for host in hosts]
     assert [child.wait_for_exit() for child in children] == [0] * len(hosts)
     assert int((testbed.remote / "counter").read_text()) == INCREMENT_COUNT * len(hosts)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="other hosts get the bytes only after a flush")
+def test_other_host_reads_the_owner_of_an_open_marker(testbed):
+    """filelock.SoftFileLock removes a marker that names no owner."""
+    with (testbed.local / "lock").open("xb", buffering=0) as marker:
+        marker.write(b"1234\nhost\n")
+        with (testbed.remote / "lock").open("rb") as waiter:
+            assert waiter.read() == b"1234\nhost\n"
