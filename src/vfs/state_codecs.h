@@ -248,7 +248,7 @@ struct StateCodec<vfs::UnsyncedWriteMarker> {
 };
 
 // Not carried: tasks_, deaths_, running_change_count_, is_resolution_postponed_, is_stopped_, mapping_check_budget_,
-// is_discard_caused_by_stop_. last_author_ and last_mapper_death_ are caches.
+// is_discard_caused_by_stop_, last_death_epoch_, periodic_stop_source_. last_author_ and last_mapper_death_ are caches.
 template <>
 struct StateCodec<vfs::FlushController> {
   using FlushController = vfs::FlushController;

@@ -368,14 +368,30 @@ void FlushController::run_periodic_commit() {
     inodes_.copy_reference(*node_);
   }
   if (may_have_stores) io_.write_back_pages();
-  const auto may_commit = [&] {
-    MutexLock lock(mutex_);
-    return !has_failure() || (state_.get_phase() == ClosePhase::kCloseFailed && writers_.has_active_writer());
-  };
-  if (inodes_.get_file(*node_)->get_state().is_dirty && may_commit()) {
-    std::ignore = flush_file(nullptr, {}, CutMode::kUseBarrier, CommitKind::kClose);
-  }
+  if (inodes_.get_file(*node_)->get_state().is_dirty) flush_periodically();
   inodes_.remove_reference(*node_);
+}
+
+void FlushController::flush_periodically() {
+  const std::stop_source stop_source;
+  CommitKind kind = CommitKind::kClose;
+  {
+    MutexLock lock(mutex_);
+    const bool has_writer = writers_.has_active_writer();
+    if (has_failure() && (state_.get_phase() != ClosePhase::kCloseFailed || !has_writer)) return;
+    if (!has_writer && state_.is_pending(last_death_epoch_)) kind = CommitKind::kBackground;
+    periodic_stop_source_ = kind == CommitKind::kClose ? stop_source : std::stop_source(std::nostopstate);
+  }
+  std::ignore = flush_file(nullptr, {.stop_token = stop_source.get_token()}, CutMode::kUseBarrier, kind);
+}
+
+void FlushController::cancel_orphaned_periodic_flush() {
+  std::stop_source stop_source(std::nostopstate);
+  {
+    MutexLock lock(mutex_);
+    if (!writers_.has_active_writer()) stop_source = periodic_stop_source_;
+  }
+  stop_source.request_stop();
 }
 
 Status FlushController::sync_and_close(FileHandle& handle, const Caller& caller) {
@@ -692,11 +708,13 @@ void FlushController::record_death(DeathPolicy policy, const DeathDetails& detai
   const Death death{policy, state_.get_epoch(), last_kill_time_,
                     details.is_active_writer && state_.get_phase() == ClosePhase::kCloseFailed,
                     details.precedes_writeback};
+  last_death_epoch_ = death.epoch;
   std::vector<overlay::Edit> edits;
   if (may_abandon_changes(policy) && policy != DeathPolicy::kAbandon) edits = inodes_.get_file(*node_)->list_edits();
   for (overlay::Edit& edit : edits) edit.is_base_cut_by_sync |= deaths_.has_sync_cut(edit.base_change);
   start_task([this, death, id = deaths_.add_death(death), edits = std::move(edits), exit_watch = details.exit_watch,
               needs_synced_base = policy == DeathPolicy::kProtectSyncedBase || has_lock_holder()]() mutable {
+    cancel_orphaned_periodic_flush();
     auto protected_base = death.policy == DeathPolicy::kAbandon ? DeathTable::kEveryBase
                                                                 : io_.find_protected_base(edits, needs_synced_base);
     edits.clear();  // The barrier may wait for a write that needs their staging space.

@@ -178,6 +178,10 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
 
   // Of `handle` and the other handles of `process`.
   DeathPolicy get_death_policy(FileHandle& handle, ProcessIdentity process = {}) REQUIRES(mutex_);
+  // A periodic flush replaces another host's commit only for a living writer. After the last one's death it is
+  // cancelled, and the commits that follow apply only to their base.
+  void flush_periodically() EXCLUDES(mutex_);
+  void cancel_orphaned_periodic_flush() EXCLUDES(mutex_);
   // Commits or abandons the changes as they are now. That runs in the background, because it may read the base.
   void record_death(DeathPolicy policy, const DeathDetails& details = {}) REQUIRES(mutex_);
   bool has_lock_holder() REQUIRES(mutex_);
@@ -273,6 +277,8 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
   bool may_miss_close_ GUARDED_BY(mutex_) = false;
   bool is_stopped_ GUARDED_BY(mutex_) = shared_.is_stopped;
   bool is_discard_caused_by_stop_ GUARDED_BY(mutex_) = false;  // And not by an earlier kill.
+  FlushGeneration last_death_epoch_ GUARDED_BY(mutex_) = 0;
+  std::stop_source periodic_stop_source_ GUARDED_BY(mutex_){std::nostopstate};
 };
 
 }  // namespace sparsefs::vfs

@@ -8,6 +8,7 @@ import os
 import signal
 import sqlite3
 import subprocess
+import time
 from contextlib import closing
 
 import pytest
@@ -250,6 +251,25 @@ def test_killed_edit_of_a_synced_file_is_committed_with_commit_always(testbed):
     write_synced_file(testbed.remote / "model", b"base")
     Job(testbed).run_statements("file = open(path, 'r+b', 0); file.write(b'K')").kill_process()
     wait_until(lambda: (testbed.remote / "model").read_bytes() == b"Kase", "the commit")
+
+
+@pytest.mark.parametrize("has_idle_opener", [False, True], ids=["running commit", "later commit"])
+def test_periodic_commit_of_a_killed_job_does_not_replace_a_later_change(testbed, has_idle_opener):
+    set_policy(testbed, "commit=always")
+    write_synced_file(testbed.remote / "model", b"base")
+    if has_idle_opener:
+        Job(testbed).run_statements("fd = os.open(path, os.O_WRONLY)")
+    with testbed.stall_store("puts"):
+        job = Job(testbed).run_statements("file = open(path, 'r+b', 0); file.write(b'K' * 100000)")
+        if has_idle_opener:
+            job.kill_process()
+        time.sleep(4)  # A periodic commit begins within 3 s.
+        if not has_idle_opener:
+            job.kill_process()
+        os.truncate(testbed.remote / "model", 0)
+    wait_until(lambda: len(testbed.get_log()) > 2, "the revision of the killed job")
+    assert not testbed.get_log()[-1]["was_head"]
+    testbed.assert_draft(b"", b"K" * 100000)
 
 
 def test_open_log_and_mapping_are_committed_with_commit_always(testbed):

@@ -1,0 +1,18 @@
+# With `commit=always`, a killed job's periodic commit replaced a later save
+
+**Found by** a model that tested the operator's tools. Release 0.3.0 has it too.
+
+**Symptom.** A job was killed while its periodic commit was uploading to a slow store, or earlier while an idle child kept the descriptor. Another host then
+restored the file, or saved and synced it. Seconds later the dead job's bytes became the head.
+
+**Cause.** The commit that a death starts applies only to its base. The periodic commit had the same changes, and replaced any head, as a `close` does.
+
+**Fix.** The death of the last writer cancels a running periodic commit, as it does a killed closer's. Until the changes are committed or another process writes,
+each periodic commit applies only to its base.
+
+**Not chosen.** Making every periodic commit conditional would stop those of a living logger once another host had saved its file.
+
+**Cost.** None was measured. The mount logs the cancelled flush.
+
+**Test.** `test_periodic_commit_of_a_killed_job_does_not_replace_a_later_change`. Its first version waited for a stalled upload, which precedes the periodic commit, and so
+passed without the fix.
