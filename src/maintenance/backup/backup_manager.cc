@@ -137,8 +137,7 @@ Result<ImageRoot> BackupManager::store_image(ImageRoot root, const metadata::Upl
   };
   TRY(metadata::scan_backup_keys(etcd_, root.sequence, add_key, contexts_.make_context()));
   root.image = TRY(writer.finish_image());
-  const auto location_sequence = TRY(store_.verify_location(UINT64_MAX, contexts_.make_context()));
-  TRY(metadata::finish_image_root(etcd_, root, pin, location_sequence, contexts_.make_context()));
+  TRY(publish_image(etcd_, store_, root, pin, contexts_.make_context()));
   return root;
 }
 

@@ -54,6 +54,18 @@ Result<format::Revision> ImageWriter::finish_image() {
   return trees.compose({}, stored_pages_, size_, upload_id_, write_node, contexts_.make_pass_context());
 }
 
+Status publish_image(etcd::KeyValueStore& etcd, store::ChunkStore& store, const metadata::ImageRoot& root,
+                     const metadata::UploadPin& pin, const CallContext& context) {
+  while (true) {
+    TRY(metadata::check_context(context, "publishing a metadata image"));
+    const auto location_sequence = TRY(store.verify_location(UINT64_MAX, context));
+    Status status = metadata::finish_image_root(etcd, root, pin, location_sequence, context);
+    if (!location_sequence || !has_error_code(status, ErrorCode::kFenced)) return status;
+    const auto location = TRY(etcd.get(metadata::keys::kS3Location, context));
+    if (!location || location->mod_revision <= *location_sequence) return status;
+  }
+}
+
 Status decode_image_page(ByteSpan page, const metadata::BackupKeyVisitor& visitor) {
   if (page.size() <= kPageMagic.size() || !as_string_view(page).starts_with(kPageMagic)) {
     return make_error(ErrorCode::kCorrupt, "a page of a metadata image does not start with {}", kPageMagic);

@@ -6,6 +6,7 @@
 #include "format/chunk_set.h"
 #include "format/extent_tree.h"
 #include "metadata/backup/backup.h"
+#include "metadata/backup/image_roots.h"
 #include "metadata/collection_roots.h"
 #include "store/chunk_store.h"
 
@@ -38,6 +39,11 @@ class ImageWriter {
   uint64_t size_ = 0;
   std::atomic<bool> is_store_full_ = false;  // Tree nodes are stored in parallel.
 };
+
+// Calls metadata::finish_image_root() for an image in `store`. A process that starts with another endpoint of the same
+// S3 prefix rewrites the location record, so each change of that record is verified, until `context` expires.
+Status publish_image(etcd::KeyValueStore& etcd, store::ChunkStore& store, const metadata::ImageRoot& root,
+                     const metadata::UploadPin& pin, const CallContext& context);
 
 // Fails with kUnsupported for a newer version, and otherwise with kCorrupt.
 Status decode_image_page(ByteSpan page, const metadata::BackupKeyVisitor& visitor);

@@ -131,8 +131,7 @@ Result<ImageRoot> SnapshotManager::store_image(ImageRoot root, const metadata::U
   TRY(metadata::scan_tree_keys(etcd_, metadata::get_snapshot_directory_id(root), root.sequence, add_key,
                                contexts.make_context()));
   root.image = TRY(writer.finish_image());
-  const auto location_sequence = TRY(store_.verify_location(UINT64_MAX, contexts.make_context()));
-  TRY(metadata::finish_image_root(etcd_, root, pin, location_sequence, contexts.make_context()));
+  TRY(publish_image(etcd_, store_, root, pin, contexts.make_context()));
   return root;
 }
 

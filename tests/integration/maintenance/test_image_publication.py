@@ -24,18 +24,7 @@ def has_image_put(transaction):
     )
 
 
-@pytest.mark.parametrize(
-    "is_copy",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bugs/endpoint-start-fails-snapshot.md"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_copy", [True, False])
 @pytest.mark.parametrize("command", ["backup", "snapshot"])
 def test_image_verifies_a_location_that_changes_before_its_publication(
     start_s3_cluster, minio, prefix, command, is_copy
