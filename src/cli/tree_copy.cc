@@ -160,13 +160,15 @@ Result<OpenDirectory> create_subdirectory_with_policy(const OpenDirectory& paren
   return std::unexpected(status.error());
 }
 
-// Such a commit applies as long as its base is the head, so it would undo the restore of a file that looks unchanged.
-bool may_have_background_commit(const OpenDirectory& directory, const struct stat& attributes) {
+// A background commit or an unsynced write applies as long as its base is the head. It would undo the restore of a file
+// that looks unchanged, or fail a later rename or fsync.
+bool may_have_uncommitted_writes(const OpenDirectory& directory, const struct stat& attributes) {
   if (!S_ISREG(attributes.st_mode)) return false;
   const auto holders =
-      fuse::query_open_file(directory.file, directory.path, {{"command", "holders"}, {"inode", attributes.st_ino}});
+      fuse::query_open_file(directory.file, directory.path,
+                            {{"command", "holders"}, {"inode", attributes.st_ino}, {"includes_unsynced_writes", true}});
   return !holders || std::ranges::any_of(*holders, [](const nlohmann::json& holder) {
-    return holder.contains("has_background_commit");
+    return holder.contains("has_background_commit") || holder.contains("has_unsynced_writes");
   });
 }
 
@@ -220,7 +222,7 @@ class RestorePlanner {
       } else {
         // An entry that cannot be compared is replaced, and so is each name of a file that has several in the source.
         // If the source has separate files for the names of an old one, only the first name stays.
-        if (has_counterpart && attributes.st_nlink == 1 && !may_have_background_commit(*target, old_entry.mapped()) &&
+        if (has_counterpart && attributes.st_nlink == 1 && !may_have_uncommitted_writes(*target, old_entry.mapped()) &&
             compare_entries(name, source, attributes, *target, old_entry.mapped()) == EntryDifference::kNone &&
             (old_entry.mapped().st_nlink == 1 || kept_inode_numbers_.insert(old_entry.mapped().st_ino).second)) {
           continue;

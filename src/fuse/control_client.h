@@ -15,7 +15,9 @@ namespace sparsefs::fuse {
 //                         base_sequence, replaced_sequence, was_head, published_sequence, is_synced, author
 //   {"command": "chunks"} the data chunks of the file's history, as the parallel arrays fingerprints and lengths
 //   {"command": "holders", "inode": ST_INO}
-//                         the hosts that have that file open or locked: host, is_open, locks
+//                         the hosts that have that file open or locked: host, is_open, locks. With
+//                         "includes_unsynced_writes": true, also {"has_unsynced_writes": true} if the head has
+//                         uncommitted writes
 //   {"command": "diff", "from": SEQUENCE, "to": SEQUENCE, "offset": OFFSET}
 //                         the next ranges from OFFSET on in which two retained revisions differ: offset, length
 //   {"command": "restore", "sequence": SEQUENCE}

@@ -109,21 +109,33 @@ Result<json> ControlQueries::describe_history(InodeId inode_id, const CallContex
 }
 
 // An inode ID has 61 random bits, so a caller knows it only from a directory that it may list or search.
-Result<json> ControlQueries::describe_holders(const json& inode_id, const Caller& caller, const CallContext& context) {
+Result<json> ControlQueries::describe_holders(const json& inode_id, bool includes_unsynced_writes, const Caller& caller,
+                                              const CallContext& context) {
   if (!inode_id.is_number_unsigned()) return make_error(ErrorCode::kInvalidArgument, "'inode' must be an inode number");
   InodeId id = inode_id.get<InodeId>();
   if (const KernelInodePointer node = inodes_.find_open_node(id)) id = TRY(resolve_inode(*node, 0, caller, context)).id;
-  const etcd::Sequence head_sequence = TRY(directory_tree_.get_inode(id, context)).head.sequence;
+  const metadata::Head head = TRY(directory_tree_.get_inode(id, context)).head;
   json holders = json::array();
   const auto writes = TRY(metadata::list_unsynced_writes(directory_tree_.get_etcd(), {id}, context));
   for (const auto& [host, holder] : TRY(metadata::list_file_holders(directory_tree_.get_etcd(), id, context))) {
     holders.push_back({{"host", host}, {"is_open", holder.is_open}, {"locks", holder.lock_kinds}});
     const auto is_running_commit = [&](const metadata::UnsyncedWrite& write) {
-      return write.cause == metadata::UnsyncedCause::kBackgroundCommit && write.base_sequence == head_sequence &&
+      return write.cause == metadata::UnsyncedCause::kBackgroundCommit && write.base_sequence == head.sequence &&
              write.host_name.starts_with(host + "#");
     };
     if (std::ranges::any_of(writes, is_running_commit)) holders.back()["has_background_commit"] = true;
   }
+  if (!includes_unsynced_writes) return holders;
+  bool has_unsynced_writes = std::ranges::any_of(writes, [&](const metadata::UnsyncedWrite& write) {
+    return write.cause != metadata::UnsyncedCause::kBackgroundCommit && write.base_sequence == head.sequence;
+  });
+  // Below format version 4, only its draft shows a first save that a later fsync or rename would publish.
+  if (head.revision.size == 0 && !metadata::has_unsynced_write_keys(directory_tree_.get_etcd())) {
+    for (const metadata::HistoryEntry& entry : TRY(directory_tree_.list_history(id, context))) {
+      if (!entry.was_head && entry.base_sequence == head.sequence) has_unsynced_writes = true;
+    }
+  }
+  if (has_unsynced_writes) holders.push_back({{"has_unsynced_writes", true}});
   return holders;
 }
 
@@ -231,7 +243,8 @@ Result<json> ControlQueries::run_query(Handle& handle, std::string_view text, co
     return make_error(ErrorCode::kInvalidArgument, "the command does not apply to a snapshot");
   if (query["command"] == "policy") return describe_policy(TRY(directory_tree_.get_inode(inode.id, context)));
   if (query["command"] == "set_policy") return set_policy(*handle.get_node(), query["values"], caller.uid, context);
-  if (query["command"] == "holders") return describe_holders(query["inode"], caller, context);
+  if (query["command"] == "holders")
+    return describe_holders(query["inode"], query["includes_unsynced_writes"] == true, caller, context);
   if (!S_ISREG(inode.mode)) return make_error(ErrorCode::kInvalidArgument, "only a regular file has revisions");
   if (query["command"] == "log") return describe_history(inode.id, context);
   if (query["command"] == "chunks") return describe_chunks(TRY(list_retained_chunks(environment_, inode.id, caller)));

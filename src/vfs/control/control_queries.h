@@ -29,8 +29,8 @@ class ControlQueries {
   Result<nlohmann::json> set_policy(KernelInode& node, const nlohmann::json& values, uint32_t caller_uid,
                                     const CallContext& context);
   Result<nlohmann::json> describe_history(InodeId inode_id, const CallContext& context);
-  Result<nlohmann::json> describe_holders(const nlohmann::json& inode_id, const Caller& caller,
-                                          const CallContext& context);
+  Result<nlohmann::json> describe_holders(const nlohmann::json& inode_id, bool includes_unsynced_writes,
+                                          const Caller& caller, const CallContext& context);
   Result<nlohmann::json> describe_differences(InodeId inode_id, const nlohmann::json& from, const nlohmann::json& to,
                                               const nlohmann::json& offset, const CallContext& context);
   Result<nlohmann::json> restore_revision(Handle& handle, InodeId inode_id, const nlohmann::json& sequence,

@@ -8,7 +8,6 @@ from support.file_model import get_errno
 from support.jobs import Job, sync_path
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/tree-restore-leaves-pending-first-save.md")
 @pytest.mark.parametrize("base", [b"", b"good"], ids=["first save", "overwrite"])
 @pytest.mark.parametrize("is_killed", [False, True], ids=["closed", "killed"])
 @pytest.mark.parametrize("restoring_host", ["local", "remote"])

@@ -270,6 +270,26 @@ def test_mount_compresses_only_from_format_version_3(start_cluster):
     wait_until(write_weights, "a compressed chunk")
 
 
+def test_tree_restore_supersedes_an_unsynced_first_save_at_format_version_3(start_cluster):
+    cluster = start_cluster(**LAYOUT)
+    load_archive(cluster, "format-3.tar.xz", "etcd directory")
+    cluster.up()
+    directory = cluster.mounts[0] / "job"
+    directory.mkdir()
+    (directory / "model").touch()
+    cluster.run("policy", "set", directory, "commit=fsync")
+    cluster.run("snapshot", "create", directory, "best")
+    (directory / "model").write_bytes(b"bad")
+    wait_until(
+        lambda: any(entry["size"] for entry in json.loads(cluster.run("log", directory / "model", "--json").stdout)),
+        "the draft",
+    )
+    cluster.run("restore", directory, "best")
+    sync_path(directory / "model")
+    assert (directory / "model").read_bytes() == b""
+    assert get_format_version(cluster) == 3
+
+
 def test_restore_of_an_old_format_keeps_newer_backups(start_cluster):
     cluster = start_cluster(**LAYOUT)
     load_archive(cluster, "format-2.tar.xz", "etcd directory")

@@ -1,0 +1,20 @@
+# A tree restore left unsynced writes pending
+
+**Found by** a model that tested the operator's tools. The `EIO` is a regression against release 0.3.0.
+
+**Symptom.** With `commit=fsync`, a file that was empty in the snapshot was later written without `fsync`. `restore` reported 0 changed files. Every
+rename on another host then gave `EIO`, and a rename or `sync` on the writer's host published the bytes from before the restore. If the file had contents, the
+next rename gave `EIO`.
+
+**Cause.** The restore skipped a file whose head was that of the snapshot, unless a background commit was running. The key of the unsynced writes and
+their draft stayed valid, since their base was still the head.
+
+**Fix.** The restore also replaces a file that has such a key for its head. Below format version 4 there are no keys, so it replaces an empty file
+that has a draft of its head. It asks with an option of the `holders` query, which an older mount ignores.
+
+**Cost.** Such a file gets a new inode, as a changed one does, which separates it from hard links outside the tree and from a writer that still has it open.
+Below format version 4, one more read of etcd for each empty file.
+
+**Limit.** From reading: during an upgrade, a restore does not see the save through a mount of 0.3.0, or before the draft is stored.
+
+**Tests.** `test_tree_restore_supersedes_unsynced_writes` and `test_tree_restore_supersedes_an_unsynced_first_save_at_format_version_3`.
