@@ -303,6 +303,10 @@ Status ClusterLocks::refresh_holder(LockHolder& holder, const CallContext& conte
   return result.succeeded ? Status() : record_revocation(holder, context);
 }
 
+Result<bool> ClusterLocks::has_key(const std::string& key, const CallContext& context) {
+  return TRY(etcd_.execute({{etcd::require_present(key)}}, context)).succeeded;
+}
+
 Status ClusterLocks::record_revocation(LockHolder& holder, const CallContext& context) {
   const Status is_same_generation = etcd_.check_sequence(holder.create_revision, context);
   if (!has_error_code(is_same_generation, ErrorCode::kConflict)) TRY(is_same_generation);

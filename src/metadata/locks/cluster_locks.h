@@ -88,6 +88,8 @@ class ClusterLocks {
       EXCLUDES(mutex_);
   // Brings `holder.is_revoked` up to date.
   Status refresh_holder(LockHolder& holder, const CallContext& context);
+  // Whether the result of a LockKey::get_key() still exists in etcd.
+  Result<bool> has_key(const std::string& key, const CallContext& context);
   // Deletes the keys that are not null. If etcd does not answer, that goes on in the background.
   void release(std::vector<std::unique_ptr<LockKey>> lock_keys, const CallContext& context);
 

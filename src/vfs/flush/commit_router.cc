@@ -12,6 +12,7 @@ CommitRouter::CommitRouter(const Environment& environment, InodeTable& inodes, N
     : options_(environment.options),
       directory_tree_(environment.services.directory_tree),
       session_(environment.services.session),
+      cluster_locks_(environment.services.cluster_locks),
       kernel_cache_(environment.services.kernel_cache),
       inodes_(inodes),
       name_locks_(name_locks),
@@ -81,7 +82,9 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
     const bool is_empty = request.revision.size == 0;
     if (is_empty && open.has_lock_requests) request.fallback_name = {};
     if (is_empty && state.inode.head.revision.size == 0) std::erase_if(request.guard_locks, metadata::is_own_file_lock);
-    auto result = session_.commit(request, context);
+    const bool is_unlocked_journal =
+        !request.is_draft && open.file && open.lock_key.empty() && is_journal_name(state.last_name.name);
+    auto result = is_unlocked_journal ? commit_journal(state, request, context) : session_.commit(request, context);
     inodes_.record_commit(node, request, result);
     if (result) kernel_cache_.invalidate_attributes(*node);  // The ctime has changed.
     if (result && !open.guard_locks.empty()) guards.record_commit(*node);
@@ -95,6 +98,37 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
     return result;
   }
   return make_error(ErrorCode::kUnavailable, "no commit within io_timeout = {}", options_.io_timeout);
+}
+
+Result<metadata::CommitResult> CommitRouter::commit_journal(const InodeState& state, metadata::CommitRequest& request,
+                                                            const CallContext& context) {
+  std::optional<FileLocks::DatabaseLock> database_lock = file_locks_.find_database_lock(state.last_name);
+  while (true) {
+    request.lock_key = database_lock ? database_lock->key : "";
+    auto result = session_.commit(request, context);
+    if (!database_lock || !has_error_code(result, ErrorCode::kStale)) return result;
+    if (TRY(file_locks_.is_lost(*database_lock, context))) break;
+    // Each change of SQLite's locks replaces the key, and the commit may be that of another connection or a timer.
+    database_lock = file_locks_.find_database_lock(state.last_name);
+    if (database_lock && database_lock->key == request.lock_key) return result;
+    if (context.is_expired())
+      return make_error(ErrorCode::kUnavailable, "no commit within io_timeout = {}", options_.io_timeout);
+  }
+  // With `synchronous=NORMAL` the changes complete confirmed transactions, and SQLite ignores the result of close().
+  // They are still valid if no other host has changed the database or this file.
+  request.conflict = metadata::ConflictPolicy::kRefuse;
+  Result<metadata::CommitResult> result = make_error(
+      ErrorCode::kStale, "another host has taken the lock on the database in inode {}", database_lock->inode_id);
+  if (LockKeyPointer key = TRY(file_locks_.try_reacquire_key(*database_lock, context))) {
+    request.lock_key = key->get_key();
+    result = session_.commit(request, context);
+    std::vector<LockKeyPointer> keys;
+    keys.push_back(std::move(key));
+    cluster_locks_.release(std::move(keys), context);
+  }
+  // Also after the release of the lost lock: an exec closes the database first.
+  if (has_error_code(result, ErrorCode::kStale)) state.open.file->refuse_commits(result.error());
+  return result;
 }
 
 }  // namespace sparsefs::vfs

@@ -18,10 +18,14 @@ class CommitRouter {
  private:
   Result<metadata::CommitResult> send_commit(const KernelInodePointer& node, metadata::CommitRequest& request,
                                              const CallContext& context);
+  // Commits SQLite's journal or log on condition of this host's lock on the database, if there is one.
+  Result<metadata::CommitResult> commit_journal(const InodeState& state, metadata::CommitRequest& request,
+                                                const CallContext& context);
 
   const Options& options_;
   metadata::Namespace& directory_tree_;
   metadata::Session& session_;
+  metadata::ClusterLocks& cluster_locks_;
   KernelCache& kernel_cache_;
   InodeTable& inodes_;
   NameLocks& name_locks_;

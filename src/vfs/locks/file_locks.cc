@@ -52,6 +52,14 @@ bool is_sqlite_lock(const FileLock& request) {
   return request.first >= kSqliteLockOffset && request.last < kSqliteLockOffset + kSqliteLockByteCount;
 }
 
+std::optional<EntryName> make_database_name(const EntryName& name) {
+  for (const std::string_view suffix : {"-journal", "-wal", "-shm"}) {
+    if (name.name.ends_with(suffix))
+      return EntryName{name.parent, name.name.substr(0, name.name.size() - suffix.size())};
+  }
+  return std::nullopt;
+}
+
 // Whether `request` is SQLite's lock on a database in WAL mode that it may write.
 Result<bool> is_wal_database_lock(FileHandle& handle, const FileLock& request, const std::stop_token& stop_token) {
   constexpr size_t kWriteVersionOffset = 18;
@@ -117,6 +125,7 @@ FileLocks::FileLocks(const Environment& environment, InodeTable& inodes, FileCom
       contexts_(environment.contexts),
       clock_(environment.services.clock),
       cluster_locks_(environment.services.cluster_locks),
+      directory_tree_(environment.services.directory_tree),
       session_(environment.services.session),
       processes_(environment.services.processes),
       inodes_(inodes),
@@ -228,9 +237,13 @@ Status FileLocks::close_descriptor(FileHandle& handle, const Caller& caller, Clo
     if (!is_idle) close_status = flush_changes(handle, caller);
     if (close_status) close_status = flush_nodes(other_nodes, caller);
   }
-  if (close_status && !waits_for_all_files && get_scope(*file) == LockScope::kSingleHost &&
-      holds_any_lock(locks, unlock)) {
-    close_status = flush_database_log(*handle.get_node(), caller);
+  const bool is_wal_database = get_scope(*file) == LockScope::kSingleHost;
+  const bool releases_database_lock = is_wal_database ? holds_any_lock(locks, unlock)
+                                                      : locks.releases_exclusive_lock(unlock) &&
+                                                            std::ranges::any_of(locks.list_locks(), is_sqlite_lock);
+  if (releases_database_lock && !waits_for_all_files) {
+    const Status log_status = flush_database_log(*handle.get_node(), is_wal_database ? "-wal" : "-journal", caller);
+    if (close_status) close_status = log_status;
   }
   CloseOutcome outcome = is_killed ? CloseOutcome::kKilled : CloseOutcome::kFailed;
   if (close_status && (may_flush || (is_idle && other_nodes.empty()))) {
@@ -371,6 +384,57 @@ bool FileLocks::has_stale_reader_table(KernelInode& node) {
     return table.last_name == make_reader_table_name(data.last_name) &&
            table.open.table_init_time < data.foreign_base_time;
   });
+}
+
+std::optional<FileLocks::DatabaseLock> FileLocks::find_database_lock(const EntryName& name) {
+  const std::optional<EntryName> database_name = make_database_name(name);
+  if (!database_name) return std::nullopt;
+  const auto has_name = [&](const KernelInodePointer& node) {
+    return inodes_.get_state(*node).last_name == *database_name;
+  };
+  MutexLock lock(mutex_);
+  const LockedFile* database = nullptr;
+  for (const auto& [id, file] : files_) {
+    // An older lock can be that on a removed database of the same name.
+    if (database != nullptr && file->lock_time < database->lock_time) continue;
+    if (std::ranges::any_of(file->locks.list_locks(), is_sqlite_lock) && std::ranges::any_of(file->nodes, has_name))
+      database = file.get();
+  }
+  if (database == nullptr || database->fencing_key.empty()) return std::nullopt;
+  DatabaseLock database_lock{database->inode_id, database->fencing_key, database->nodes};
+  for (const FileLock& held_lock : database->locks.list_locks()) database_lock.holder_ids.insert(held_lock.process_id);
+  return database_lock;
+}
+
+// A release replaces `fencing_key` before it deletes that key.
+Result<bool> FileLocks::is_lost(const DatabaseLock& database_lock, const CallContext& context) {
+  if (TRY(cluster_locks_.has_key(database_lock.key, context))) return false;
+  MutexLock lock(mutex_);
+  const auto found = files_.find(database_lock.inode_id);
+  return found != files_.end() && found->second->fencing_key == database_lock.key;
+}
+
+Result<LockKeyPointer> FileLocks::try_reacquire_key(const DatabaseLock& database_lock, const CallContext& context) {
+  LockKeyPointer key =
+      TRY(cluster_locks_.try_acquire(database_lock.inode_id, {LockMode::kExclusive}, nullptr, context));
+  if (!key) return nullptr;
+  const Result<Inode> database = directory_tree_.get_inode(database_lock.inode_id, context);
+  if (has_error_code(database, ErrorCode::kNotFound)) return nullptr;
+  const metadata::Head head = TRY(database).head;
+  for (const KernelInodePointer& node : database_lock.nodes) {
+    if (inodes_.get_inode(*node).head.revision != head.revision) return nullptr;
+  }
+  return key;
+}
+
+Status FileLocks::check_database_lock(const EntryName& name, const Caller& caller, const CallContext& context) {
+  const std::optional<DatabaseLock> database_lock = find_database_lock(name);
+  if (!database_lock || !TRY(is_lost(*database_lock, context)) ||
+      !database_lock->holder_ids.contains(processes_.get_process_status(caller.thread_id).id)) {
+    return {};
+  }
+  return make_error(ErrorCode::kStale, "this host has lost its lock on the database in inode {}",
+                    database_lock->inode_id);
 }
 
 bool FileLocks::is_idle() {
@@ -712,9 +776,9 @@ std::vector<KernelInodePointer> FileLocks::list_other_fenced_nodes(LockedFile& f
   return nodes;
 }
 
-Status FileLocks::flush_database_log(KernelInode& database, const Caller& caller) {
+Status FileLocks::flush_database_log(KernelInode& database, const std::string& suffix, const Caller& caller) {
   const EntryName name = inodes_.get_state(database).last_name;
-  const KernelInodePointer log = inodes_.get_names().find_bound_open_node({name.parent, name.name + "-wal"});
+  const KernelInodePointer log = inodes_.get_names().find_bound_open_node({name.parent, name.name + suffix});
   return log && is_flushed_by_close(log) ? committer_.flush_node(*log, caller) : Status();
 }
 

@@ -19,6 +19,14 @@ class FileLocks {
   // Of one file on one host. Each request takes time in proportion to their number.
   static constexpr size_t kMaxLockCount = 4096;
 
+  // This host's exclusive key on a SQLite database. The files beside the database depend on it too.
+  struct DatabaseLock {
+    InodeId inode_id = 0;
+    std::string key;
+    std::set<KernelInodePointer> nodes;
+    std::set<ProcessId> holder_ids;
+  };
+
   FileLocks(const Environment& environment, InodeTable& inodes, FileCommitter& committer, LockValidator& validator);
   ~FileLocks();
   FileLocks(const FileLocks&) = delete;
@@ -48,6 +56,14 @@ class FileLocks {
   // Whether `node` is the data file of an LMDB reader table in use, and has reached another host's commit since that
   // table was built. The table then names an older transaction, and a writer would overwrite the newer one.
   bool has_stale_reader_table(KernelInode& node) EXCLUDES(mutex_);
+  // Returns the lock on NAME if `name` is NAME-journal, NAME-wal or NAME-shm.
+  std::optional<DatabaseLock> find_database_lock(const EntryName& name) EXCLUDES(mutex_);
+  // Whether the key of `database_lock` was deleted before its release.
+  Result<bool> is_lost(const DatabaseLock& database_lock, const CallContext& context) EXCLUDES(mutex_);
+  // Returns a temporary key in place of a lost one, or null if another host has a lock or has changed the database.
+  Result<LockKeyPointer> try_reacquire_key(const DatabaseLock& database_lock, const CallContext& context);
+  // Fails with kStale if `name` belongs to a database on which the caller's process has lost its lock.
+  Status check_database_lock(const EntryName& name, const Caller& caller, const CallContext& context) EXCLUDES(mutex_);
   // Whether no call is running, and no release is left to the background.
   bool is_idle() EXCLUDES(mutex_);
   GuardLockTable& get_guard_locks() { return guard_locks_; }
@@ -147,8 +163,8 @@ class FileLocks {
   std::vector<KernelInodePointer> list_other_fenced_nodes(LockedFile& file, const FileHandle& handle) EXCLUDES(mutex_);
   // Whether the process behind a FLUSH of `handle` may keep it open by a mapping.
   bool may_keep_mapping(FileHandle& handle, const Caller& caller, const ProcessStatus& process);
-  // For a close that releases the lock on a SQLite database in WAL mode. An exec closes the database before its log.
-  Status flush_database_log(KernelInode& database, const Caller& caller);
+  // For a close that releases a writer's lock on a SQLite database. An exec closes that before its log or journal.
+  Status flush_database_log(KernelInode& database, const std::string& suffix, const Caller& caller);
   Status flush_nodes(std::span<const KernelInodePointer> nodes, const Caller& caller);
   // Call before the release of the fencing key. Commits become conditional on another key, if one is left.
   void replace_fencing_key(LockedFile& file, bool has_failed_flush, bool was_holder_idle, const CallContext& context)
@@ -169,6 +185,7 @@ class FileLocks {
   const ContextFactory& contexts_;
   Clock& clock_;
   metadata::ClusterLocks& cluster_locks_;
+  metadata::Namespace& directory_tree_;
   metadata::Session& session_;
   ProcessInspector& processes_;
   InodeTable& inodes_;

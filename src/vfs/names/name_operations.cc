@@ -81,8 +81,16 @@ Status NameOperations::unlink_entry(const EntryName& name, const Caller& caller,
                                     std::span<const metadata::GuardLock> held_locks) {
   const CallContext context = contexts_.make_caller_context(caller.stop_token);
   const auto change = TRY(name_locks_.begin_change({name}, context));
-  const auto removed = directory_tree_.unlink(
-      name, context, add_lock_check(PermissionChecker(processes_, caller).make_removal_check(), held_locks, context));
+  metadata::RemovalCheck check =
+      add_lock_check(PermissionChecker(processes_, caller).make_removal_check(), held_locks, context);
+  if (file_locks_.find_database_lock(name)) {
+    check = [&, other_check = std::move(check)](const Inode& directory, const EntryName&,
+                                                const Inode& inode) -> Status {
+      TRY(file_locks_.check_database_lock(name, caller, context));
+      return other_check ? other_check(directory, name, inode) : Status();
+    };
+  }
+  const auto removed = directory_tree_.unlink(name, context, check);
   if (has_unknown_outcome(removed)) inodes_.get_names().record_name_change(name);
   return inodes_.get_names().record_unlink(name, removed);
 }

@@ -7,8 +7,6 @@ import fcntl
 import sqlite3
 from contextlib import closing
 
-import pytest
-
 from harness.processes import wait_until
 from support.file_model import TIMEOUT_SECONDS, requires_shared_mappings
 from support.jobs import Job
@@ -38,7 +36,7 @@ def start_successors(testbed, names):
         with (testbed.remote / "lock").open() as file:
             wait_until(lambda: try_lock(fcntl.flock, file), "the lock", timeout=LOCK_TIMEOUT_SECONDS)
         # A successor in DELETE mode removes the journal, and one in TRUNCATE mode leaves it as it was.
-        scripts = {name: "PRAGMA journal_mode=TRUNCATE;" if name == "truncate" else "" for name in names}
+        scripts = {name: "PRAGMA journal_mode=TRUNCATE;" if "truncate" in name else "" for name in names}
         return [
             connect_job(testbed, testbed.remote / name, f"{script} INSERT INTO rows VALUES ('successor')")
             for name, script in scripts.items()
@@ -55,6 +53,11 @@ def try_commit(job, statement="SELECT 1"):
     )
 
 
+def exec_process(job):
+    job.send_statements("os.execvp('true', ['true'])")
+    assert job.process.wait(TIMEOUT_SECONDS) == 0
+
+
 def read_writers(testbed, names):
     host = testbed.add_host()
     writers = {}
@@ -64,7 +67,6 @@ def read_writers(testbed, names):
     return writers
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log does not depend on the database's lock")
 @requires_shared_mappings
 def test_lost_lock_keeps_the_log_of_the_next_holder(testbed):
     testbed.use_private_mount()
@@ -78,8 +80,7 @@ def test_lost_lock_keeps_the_log_of_the_next_holder(testbed):
     expected = {name: ["successor"] for name in ("commit", "exec", "unlink")}
     successors = start_successors(testbed, expected)
     try_commit(holders["commit"])
-    holders["exec"].send_statements("os.execvp('true', ['true'])")
-    assert holders["exec"].process.wait(TIMEOUT_SECONDS) == 0
+    exec_process(holders["exec"])
     holders["unlink"].run_statements("connection.close()")
     holders["no-successor"].run_statements("connection.close()")
     for successor in successors:
@@ -88,7 +89,6 @@ def test_lost_lock_keeps_the_log_of_the_next_holder(testbed):
     holders["commit"].run_statements("result = is_committed", False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the journal does not depend on the database's lock")
 def test_lost_lock_leaves_no_hot_journal_for_the_database_of_the_next_holder(testbed):
     testbed.use_private_mount()
     holders = {
@@ -98,11 +98,14 @@ def test_lost_lock_leaves_no_hot_journal_for_the_database_of_the_next_holder(tes
     # Only the close commits the truncation that ends this transaction.
     script = f"PRAGMA locking_mode=EXCLUSIVE; PRAGMA synchronous=NORMAL; {INSERT_ROW}"
     only_holder = start_holder(testbed, "no-successor", "TRUNCATE", script)
-    for successor in start_successors(testbed, holders):
+    exec_holder = start_holder(testbed, "truncate-exec", "TRUNCATE", f"PRAGMA synchronous=OFF; BEGIN; {INSERT_ROW}")
+    expected = {name: ["successor"] for name in (*holders, "truncate-exec")}
+    for successor in start_successors(testbed, expected):
         successor.run_statements("connection.close()")
+    exec_process(exec_holder)
     for holder in holders.values():
         try_commit(holder, INSERT_ROW)
         holder.run_statements("result = is_committed", False)
     only_holder.run_statements("connection.close()")
-    expected = {"delete": ["successor"], "truncate": ["successor"], "no-successor": ["holder"]}
+    expected["no-successor"] = ["holder"]
     assert read_writers(testbed, expected) == expected
