@@ -118,5 +118,8 @@ It was later tried in a guest beside a load average of 200, and exceeded the 600
 
 At 558031c, two scripts failed in guests of one CPU on a loaded machine, and passed with two. On 6.1, etcd answered nothing during a handover. On 6.12, the
 [exit of a lock's holder beside a queue of writeback](bugs/exit-releases-lock-before-writeback.md) **lost an update**: the next holder got the lock after 70 s, and the first
-one's store became a draft. The logs were not kept. Probably the starved host lost its lock, and an exit cannot receive that error; this is unconfirmed. Four more runs lost nothing,
+one's store became a draft. Four more runs lost nothing,
 and a fifth guest's kernel panicked at boot.
+
+One of four later runs with one CPU lost it again, and its logs confirm the cause. The starved host's heartbeats did not reach etcd for over 20 s, so the other host took the lock. The lock's guard then
+refused the first holder's commit, as intended, and an exit cannot receive that error.

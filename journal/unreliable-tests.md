@@ -32,6 +32,9 @@ unknown.** PIDs wrapped at 32,768 on that machine, and other scripts ran beside 
   `get_pid`. Each needed an unexpected exit first, and no test of that run shows one. They now check the process.
 - A node logged nothing at SIGTERM, so that could not be told from SIGKILL. It now logs a line.
 
+Later, three more nodes ended so while several models ran their own scripts, with up to 25,000 of the 32,768 PIDs in use. Two of them were reported as ended by SIGKILL. A minute's trace of that signal
+did not show the sender.
+
 ## Strict expected failures
 
 An unexpected pass of one fails CI. All were read, and ran with a pause of 2.2 s before each line of the test, with one of 0.1 s, and under
