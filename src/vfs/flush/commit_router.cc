@@ -69,7 +69,7 @@ Result<metadata::CommitResult> CommitRouter::send_commit(const KernelInodePointe
     if (request.requires_no_write_lock && request.conflict == metadata::ConflictPolicy::kReplace)
       request.conflict = metadata::ConflictPolicy::kRefuse;
     GuardLockTable& guards = file_locks_.get_guard_locks();
-    request.guard_locks = guards.add_read_sequences(guards.refresh_locks(open.guard_locks), state.last_name);
+    request.guard_locks = guards.list_commit_locks(*node);
     for (metadata::GuardLock& lock : request.guard_locks) {
       // An append keeps every byte of its base.
       if (request.is_append && state.inode.head.revision.size > 0) lock.read_sequence = state.inode.head.get_order();

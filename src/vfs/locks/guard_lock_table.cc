@@ -177,14 +177,28 @@ void GuardLockTable::add_read_only_handle(const FileHandle& handle) {
 std::vector<metadata::GuardLock> GuardLockTable::add_read_sequences(std::vector<metadata::GuardLock> locks,
                                                                     const EntryName& name) {
   MutexLock lock(mutex_);
+  for (const Grant& grant : grants_ | std::views::values) set_read_sequence(locks, grant, name);
+  return locks;
+}
+
+std::vector<metadata::GuardLock> GuardLockTable::list_commit_locks(KernelInode& node) {
+  std::vector<metadata::GuardLock> locks;
+  {
+    MutexLock lock(mutex_);  // A concurrent release moves `read_sequence` from the grant to the node.
+    const InodeState state = inodes_.get_state(node);
+    locks = state.open.guard_locks;
+    for (const Grant& grant : grants_ | std::views::values) set_read_sequence(locks, grant, state.last_name);
+  }
+  return refresh_locks(std::move(locks));
+}
+
+void GuardLockTable::set_read_sequence(std::span<metadata::GuardLock> locks, const Grant& grant,
+                                       const EntryName& name) {
   for (metadata::GuardLock& guard_lock : locks) {
-    const auto grant = grants_.find(guard_lock.inode_id);
-    if (grant == grants_.end() || grant->second.lock != guard_lock) continue;
-    const auto& sequences = grant->second.read_sequences;
-    if (const auto read = sequences.find(hash_name(name)); read != sequences.end())
+    if (guard_lock != grant.lock) continue;
+    if (const auto read = grant.read_sequences.find(hash_name(name)); read != grant.read_sequences.end())
       guard_lock.read_sequence = std::max(read->second, guard_lock.grant_sequence);
   }
-  return locks;
 }
 
 void GuardLockTable::record_commit(KernelInode& node) {
@@ -333,9 +347,12 @@ void GuardLockTable::finish_grant(const Grant& grant) {
   for (const KernelInodePointer& node : grant.guarded_nodes) {
     if (!may_have_changes(*node)) {
       drop_released_locks(*node);
-    } else if (grant.registration && !grant.registration->is_revoked) {
-      std::vector<metadata::GuardLock> locks = inodes_.get_state(*node).open.guard_locks;
-      for (metadata::GuardLock& guard_lock : locks) guard_lock.has_ended |= guard_lock == grant.lock;
+    } else if (grant.registration) {
+      const InodeState state = inodes_.get_state(*node);
+      std::vector<metadata::GuardLock> locks = state.open.guard_locks;
+      set_read_sequence(locks, grant, state.last_name);
+      const bool was_valid = !grant.registration->is_revoked;
+      for (metadata::GuardLock& guard_lock : locks) guard_lock.has_ended |= was_valid && guard_lock == grant.lock;
       inodes_.get_locks().set_guard_locks(*node, std::move(locks));
     }
   }

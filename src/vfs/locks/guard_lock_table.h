@@ -39,6 +39,8 @@ class GuardLockTable {
   // grant counts as read, because rsync reads a file that it replaces whole.
   std::vector<metadata::GuardLock> add_read_sequences(std::vector<metadata::GuardLock> locks, const EntryName& name)
       EXCLUDES(mutex_);
+  // The locks that guard the changes of `node`, with `has_ended` and `read_sequence`.
+  std::vector<metadata::GuardLock> list_commit_locks(KernelInode& node) EXCLUDES(mutex_);
   void record_commit(KernelInode& node) EXCLUDES(mutex_);
   // This host's grant on `inode_id`, in the form in which it guards that file itself.
   std::optional<metadata::GuardLock> find_own_file_lock(InodeId inode_id) EXCLUDES(mutex_);
@@ -76,7 +78,10 @@ class GuardLockTable {
   // Ends the lost grants of the lock that `new_lock` grants, whichever process had them.
   void supersede_lost_grants(const metadata::GuardLock& new_lock) EXCLUDES(mutex_);
   void remove_lost_grant(const metadata::GuardLock& guard_lock) EXCLUDES(mutex_);
-  // `grant` is no longer in the table. If it was valid until now, the nodes that keep its lock get `has_ended`.
+  // Sets `read_sequence` in the element of `locks` that is `grant`, if its holder has read `name`.
+  static void set_read_sequence(std::span<metadata::GuardLock> locks, const Grant& grant, const EntryName& name);
+  // `grant` is no longer in the table. The nodes that keep its lock get its `read_sequence`, and `has_ended` if it was
+  // valid until now.
   void finish_grant(const Grant& grant) REQUIRES(mutex_);
   void add_guarded_node(Grant& grant, const KernelInodePointer& node) REQUIRES(mutex_);
   bool is_lost(const metadata::GuardLock& guard_lock) REQUIRES(mutex_);
