@@ -5,10 +5,12 @@
 #include <thread>
 
 #include "base/hash.h"
+#include "metadata/locks/guard_lock_selection.h"
 #include "metadata/records.h"
 #include "vfs/flush/subtree_filter.h"
 #include "vfs/flush/unsynced_write_marker.h"
 #include "vfs/io_error.h"
+#include "vfs/locks/file_locks.h"
 
 namespace sparsefs::vfs {
 namespace {
@@ -30,13 +32,14 @@ std::unexpected<Error> make_unsynced_error(const UnsyncedWrite& write) {
 }  // namespace
 
 ClosedFilePublisher::ClosedFilePublisher(const Environment& environment, InodeTable& inodes, FileCommitter& committer,
-                                         CommitRouter& commits)
+                                         CommitRouter& commits, FileLocks& file_locks)
     : environment_(environment),
       services_(environment.services),
       etcd_(services_.directory_tree.get_etcd()),
       inodes_(inodes),
       committer_(committer),
-      commits_(commits) {}
+      commits_(commits),
+      file_locks_(file_locks) {}
 
 Status ClosedFilePublisher::settle_open_file(KernelInode& node, FirstSaveAction action, const Caller& caller) {
   const Inode inode = inodes_.get_inode(node);
@@ -119,7 +122,7 @@ Status ClosedFilePublisher::settle_discard(const Inode& inode, CommitKind kind, 
     entry = discards.find_entry(inode_id);
   }
   if (entry && is_draft_publishable(entry->facts) && TRY(is_only_save(inode, *entry, caller))) {
-    const Status status = publish_draft(inode_id, *entry, kind, make_context(caller));
+    const Status status = publish_draft(inode_id, *entry, kind, caller);
     if (status) {
       discards.record_publication(inode_id, entry->close_number);
       published_counter_.Increment();
@@ -163,7 +166,8 @@ Status ClosedFilePublisher::retire_own_key(const Inode& inode, const CallContext
 }
 
 Status ClosedFilePublisher::publish_draft(InodeId inode_id, const DiscardEntry& entry, CommitKind kind,
-                                          const CallContext& context) {
+                                          const Caller& caller) {
+  const CallContext context = make_context(caller);
   metadata::PinnedInode base = TRY(services_.session.pin_head(inode_id, {}, context));
   const std::vector<metadata::HistoryEntry> history = TRY(services_.directory_tree.list_history(inode_id, context));
   const auto found = std::ranges::find_if(history, [&](const metadata::HistoryEntry& other) {
@@ -189,6 +193,7 @@ Status ClosedFilePublisher::publish_draft(InodeId inode_id, const DiscardEntry& 
                                   .conflict = metadata::ConflictPolicy::kRefuse,
                                   .author = found->author,
                                   .published_draft_key = draft->pin->get_state().history_key};
+  request.guard_locks = metadata::select_guard_locks(file_locks_.get_guard_locks().list_held_locks(caller.thread_id), inode_id);
   if (const KernelInodePointer node = inodes_.find_open_node(inode_id)) {
     const InodeState::Open open = inodes_.get_state(*node).open;
     if (!open.is_lock_released) request.lock_key = open.lock_key;

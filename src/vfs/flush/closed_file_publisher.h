@@ -13,7 +13,7 @@ namespace sparsefs::vfs {
 class ClosedFilePublisher {
  public:
   ClosedFilePublisher(const Environment& environment, InodeTable& inodes, FileCommitter& committer,
-                      CommitRouter& commits);
+                      CommitRouter& commits, FileLocks& file_locks);
 
   // Must precede publish_file() for a rename or a link of an open file. See FileCommitter::settle_published_file().
   Status settle_open_file(KernelInode& node, FirstSaveAction action, const Caller& caller);
@@ -33,9 +33,8 @@ class ClosedFilePublisher {
   Result<bool> is_only_save(const Inode& inode, const DiscardEntry& entry, const Caller& caller);
   // After a call on this host has reported its writes. The key of a first save stays for the other hosts.
   Status retire_own_key(const Inode& inode, const CallContext& context);
-  // Fails with kStale if the draft is gone, or its base is no longer the head.
-  Status publish_draft(InodeId inode_id, const DiscardEntry& entry, metadata::CommitKind kind,
-                       const CallContext& context);
+  // Fails with kStale if the draft is gone, or its base is no longer the head. The commit has the caller's locks.
+  Status publish_draft(InodeId inode_id, const DiscardEntry& entry, metadata::CommitKind kind, const Caller& caller);
   // Moves this host's open file from the empty base to `head`, or else refuses its commits.
   void move_open_file(const metadata::PinnedInode& head);
   Status check_unsynced_writes(std::span<const metadata::UnsyncedWrite> writes, metadata::CommitKind kind,
@@ -55,6 +54,7 @@ class ClosedFilePublisher {
   InodeTable& inodes_;
   FileCommitter& committer_;
   CommitRouter& commits_;
+  FileLocks& file_locks_;
   CopyFallbackGuard copy_guard_{inodes_, committer_};
   prometheus::Counter& published_counter_ =
       get_counter("published_drafts", "Unsynced closes whose changes a later rename or fsync has committed");
