@@ -111,6 +111,14 @@ Result<std::optional<LockRange>> ClusterLocks::find_conflict(InodeId id, const L
   return conflict;
 }
 
+Result<bool> ClusterLocks::has_later_write_lock(InodeId id, etcd::Sequence sequence, const CallContext& context) {
+  const LockTable table = TRY(LockTable::read(etcd_, id, context));
+  const std::string holder_id = get_holder_id();
+  return std::ranges::any_of(table.list_entries(), [&](const LockTable::Entry& entry) {
+    return entry.kind == LockKind::kExclusive && entry.create_revision > sequence && entry.holder_id != holder_id;
+  });
+}
+
 void ClusterLocks::release(std::vector<std::unique_ptr<LockKey>> lock_keys, const CallContext& context) {
   std::erase(lock_keys, nullptr);
   for (size_t index = lock_keys.size(); index-- > 0;) {

@@ -86,6 +86,8 @@ class ClusterLocks {
   // Returns the strongest lock of another host that conflicts with `range`.
   Result<std::optional<LockRange>> find_conflict(InodeId id, const LockRange& range, const CallContext& context)
       EXCLUDES(mutex_);
+  // Whether another holder has an exclusive lock on any range of `id` that was granted after `sequence`.
+  Result<bool> has_later_write_lock(InodeId id, etcd::Sequence sequence, const CallContext& context) EXCLUDES(mutex_);
   // Brings `holder.is_revoked` up to date.
   Status refresh_holder(LockHolder& holder, const CallContext& context);
   // Whether the result of a LockKey::get_key() still exists in etcd.

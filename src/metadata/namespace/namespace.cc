@@ -81,7 +81,7 @@ Result<Inode> plan_create(NamespaceTransaction& transaction, const EntryName& na
 }
 
 Result<Inode> plan_removal(NamespaceTransaction& transaction, const EntryName& name, bool expects_directory,
-                           const RemovalCheck& check) {
+const RemovalCheck& check, std::span<const GuardLock> held_locks = {}) {
   if (check) TRY(transaction.prefetch({name}, {name.parent}));
   Inode inode = TRY(transaction.get_named_inode(name));
   if (check) TRY(check(TRY(transaction.get_inode(name.parent)), name, inode));
@@ -90,6 +90,7 @@ Result<Inode> plan_removal(NamespaceTransaction& transaction, const EntryName& n
   if (!S_ISDIR(inode.mode) && expects_directory)
     return make_error(ErrorCode::kNotDirectory, "{} is not a directory", quote_name(name.name));
   transaction.order_before_commits(inode);
+  transaction.require_no_new_holder(inode, held_locks);
   TRY(replace_link_parent(transaction, inode, name.parent, 0));
   TRY(transaction.drop_link(inode));
   transaction.delete_entry(name);
@@ -115,7 +116,7 @@ Result<bool> plan_move(NamespaceTransaction& transaction, Inode& inode, InodeId 
 }
 
 Result<RenameResult> plan_rename(NamespaceTransaction& transaction, const EntryName& source, const EntryName& target,
-                                 RenameMode mode, const RemovalCheck& check) {
+                                 RenameMode mode, const RemovalCheck& check, std::span<const GuardLock> held_locks) {
   const bool needs_source_parent = mode == RenameMode::kExchange || check;
   TRY(transaction.prefetch({source, target}, {target.parent, needs_source_parent ? source.parent : target.parent}));
   std::vector<InodeId> ids;
@@ -137,6 +138,8 @@ Result<RenameResult> plan_rename(NamespaceTransaction& transaction, const EntryN
 
   transaction.order_before_commits(result.moved);
   if (result.target) transaction.order_before_commits(*result.target);
+  transaction.require_no_new_holder(result.moved, held_locks);
+  if (result.target) transaction.require_no_new_holder(*result.target, held_locks);
   const RenameResult previous = result;
   bool moves_directory = TRY(plan_move(transaction, result.moved, source.parent, target));
   if (mode == RenameMode::kExchange) {
@@ -396,8 +399,8 @@ Result<Inode> Namespace::link(InodeId id, const EntryName& name, const CallConte
   return TRY(state_->apply_plan<Inode>(plan, context)).value;
 }
 
-Result<Inode> Namespace::unlink(const EntryName& name, const CallContext& context, const RemovalCheck& check) {
-  const auto plan = [&](NamespaceTransaction& transaction) { return plan_removal(transaction, name, false, check); };
+Result<Inode> Namespace::unlink(const EntryName& name, const CallContext& context, const RemovalCheck& check, std::span<const GuardLock> held_locks) {
+  const auto plan = [&](NamespaceTransaction& transaction) { return plan_removal(transaction, name, false, check, held_locks); };
   return TRY(state_->apply_plan<Inode>(plan, context)).value;
 }
 
@@ -408,9 +411,9 @@ Status Namespace::remove_directory(const EntryName& name, const CallContext& con
 }
 
 Result<RenameResult> Namespace::rename(const EntryName& source, const EntryName& target, RenameMode mode,
-                                       const CallContext& context, const RemovalCheck& check) {
+const CallContext& context, const RemovalCheck& check, std::span<const GuardLock> held_locks) {
   const auto plan = [&](NamespaceTransaction& transaction) {
-    return plan_rename(transaction, source, target, mode, check);
+    return plan_rename(transaction, source, target, mode, check, held_locks);
   };
   RenameResult result = TRY(state_->apply_plan<RenameResult>(plan, context)).value;
   if (result.changes_directory_policy) {

@@ -88,11 +88,13 @@ class Namespace {
   Result<Inode> link(InodeId id, const EntryName& name, const CallContext& context,
                      const EntryName& existing_name = {});
   // Returns the inode as it is afterwards. The last unlink drops its head and history; pins stay.
-  Result<Inode> unlink(const EntryName& name, const CallContext& context, const RemovalCheck& check = nullptr);
+  // `held_locks` are the caller's: `check` is repeated if a file that it has locked gets another write lock.
+  Result<Inode> unlink(const EntryName& name, const CallContext& context, const RemovalCheck& check = nullptr, std::span<const GuardLock> held_locks = {});
   Status remove_directory(const EntryName& name, const CallContext& context, const RemovalCheck& check = nullptr);
   // A regular file that replaces another continues its history, once the cluster has format version 2.
+  // `held_locks` are as in unlink().
   Result<RenameResult> rename(const EntryName& source, const EntryName& target, RenameMode mode,
-                              const CallContext& context, const RemovalCheck& check = nullptr);
+const CallContext& context, const RemovalCheck& check = nullptr, std::span<const GuardLock> held_locks = {});
   // Also sets ctime.
   Result<Inode> set_attributes(InodeId id, const AttributeChange& change, const CallContext& context,
                                const InodeCheck& check = nullptr);

@@ -7,6 +7,7 @@
 #include "metadata/history/retention.h"
 #include "metadata/history/unsynced_writes.h"
 #include "metadata/keys.h"
+#include "metadata/locks/lock_table.h"
 
 namespace sparsefs::metadata {
 namespace {
@@ -156,6 +157,12 @@ Status NamespaceTransaction::require_outside(InodeId directory, InodeId destinat
                                                     : TRY(read_inode(etcd_, id, revision_, context_)).inode.parent;
   }
   return {};
+}
+
+void NamespaceTransaction::require_no_new_holder(const Inode& inode, std::span<const GuardLock> held_locks) {
+  if (!std::ranges::contains(held_locks, inode.id, &GuardLock::inode_id)) return;
+  const std::string prefix = format_kind_prefix(inode.id, LockKind::kExclusive);
+  conditions_.emplace_back(etcd::require_unchanged_since(prefix, revision_)).range_end = etcd::get_prefix_end(prefix);
 }
 
 void NamespaceTransaction::put_entry(const EntryName& name, const Inode& inode) {

@@ -48,6 +48,8 @@ class NamespaceTransaction {
   void order_before_commits(const Inode& inode) {
     if (S_ISREG(inode.mode)) ordered_file_ids_.push_back(inode.id);
   }
+  // If one of `held_locks` is on `inode`, requires that no write lock on it is from after this transaction's reads.
+  void require_no_new_holder(const Inode& inode, std::span<const GuardLock> held_locks);
   OrderedFiles get_ordered_files() const { return {ordered_file_ids_, revision_}; }
   void set_final_read(etcd::Get get) { final_read_ = std::move(get); }
   void add_condition(etcd::Compare condition) { conditions_.push_back(std::move(condition)); }

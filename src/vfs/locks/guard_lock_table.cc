@@ -276,6 +276,16 @@ Result<bool> GuardLockTable::has_later_holder_of_name(std::span<const metadata::
   return false;
 }
 
+Result<bool> GuardLockTable::has_next_holder(std::span<const metadata::GuardLock> held_locks, InodeId inode_id,
+                                             const CallContext& context) {
+  const auto held_lock = std::ranges::find(held_locks, inode_id, &metadata::GuardLock::inode_id);
+  if (held_lock == held_locks.end()) return false;
+  if (!TRY(cluster_locks_.has_later_write_lock(inode_id, held_lock->grant_sequence, context))) return false;
+  // close() returns before its release, which removes the grant before the key. Such a caller has lost nothing.
+  MutexLock lock(mutex_);
+  return std::ranges::contains(list_grants(), *held_lock, &Grant::lock);
+}
+
 Result<bool> GuardLockTable::is_grant_valid(const metadata::GuardLock& guard_lock, const CallContext& context) {
   std::shared_ptr<metadata::LockHolder> registration;
   {

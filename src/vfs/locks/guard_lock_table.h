@@ -57,6 +57,9 @@ class GuardLockTable {
   // name, and a later holder of the name has committed the head. Never if the caller has a lock on `inode` itself.
   Result<bool> has_later_holder_of_name(std::span<const metadata::GuardLock> held_locks, const EntryName& name,
                                         const Inode& inode, const CallContext& context) EXCLUDES(mutex_);
+  // Whether one of `held_locks` is a lost grant on `inode_id`, and another host has that lock now.
+  Result<bool> has_next_holder(std::span<const metadata::GuardLock> held_locks, InodeId inode_id,
+                               const CallContext& context) EXCLUDES(mutex_);
 
  private:
   friend StateCodec<GuardLockTable>;

@@ -90,7 +90,7 @@ Status NameOperations::unlink_entry(const EntryName& name, const Caller& caller,
       return other_check ? other_check(directory, name, inode) : Status();
     };
   }
-  const auto removed = directory_tree_.unlink(name, context, check);
+  const auto removed = directory_tree_.unlink(name, context, check, held_locks);
   if (has_unknown_outcome(removed)) inodes_.get_names().record_name_change(name);
   return inodes_.get_names().record_unlink(name, removed);
 }
@@ -112,7 +112,7 @@ Status NameOperations::rename_entry(const EntryName& source, const EntryName& ta
   const bool has_read_target = std::ranges::any_of(held_locks, &metadata::GuardLock::read_sequence);
   const InodeId source_id = has_read_target ? TRY(directory_tree_.lookup(source, context)).id : 0;
   const auto result = directory_tree_.rename(source, target, mode, context,
-                                             add_lock_check(check_permission, held_locks, context, source_id));
+                                             add_lock_check(check_permission, held_locks, context, source_id), held_locks);
   // If it did apply, the commit of a file that is open as `target` must not replace the file that was moved there.
   if (has_unknown_outcome(result)) {
     inodes_.get_names().record_name_change(source);
@@ -134,10 +134,13 @@ metadata::RemovalCheck NameOperations::add_lock_check(metadata::RemovalCheck che
     const bool has_other_update =
         is_target ? metadata::replaces_guarded_update(held_locks, inode.head, /*is_head_the_base=*/true)
                   : metadata::has_later_grant(inode.head.guard_locks, held_locks);
+    GuardLockTable& guards = file_locks_.get_guard_locks();
     if (has_other_update ||
-        TRY(file_locks_.get_guard_locks().has_later_holder_of_name(held_locks, name, inode, context))) {
+        TRY(guards.has_later_holder_of_name(held_locks, name, inode, context))) {
       return make_error(ErrorCode::kStale, "another holder of the caller's lock file has changed inode {}", inode.id);
     }
+    if (TRY(guards.has_next_holder(held_locks, inode.id, context)))
+      return make_error(ErrorCode::kStale, "the caller's lock on inode {} was lost, and has another holder", inode.id);
     return check_permission ? check_permission(directory, name, inode) : Status();
   };
 }
