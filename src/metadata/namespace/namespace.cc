@@ -75,6 +75,7 @@ Result<Inode> plan_create(NamespaceTransaction& transaction, const EntryName& na
   }
   if (S_ISREG(inode.mode)) transaction.add_write(etcd::Put{keys::format_head(id), encode_commit({.inode_id = id})});
   transaction.add_write(make_mtime_put(id, now, now));
+  transaction.set_guard_locks(inode, prototype.head.guard_locks);
   transaction.put_attributes(inode);
   transaction.put_entry(name, inode);
   return inode;
@@ -141,8 +142,10 @@ Result<RenameResult> plan_rename(NamespaceTransaction& transaction, const EntryN
   transaction.require_no_new_holder(result.moved, held_locks);
   if (result.target) transaction.require_no_new_holder(*result.target, held_locks);
   const RenameResult previous = result;
+  transaction.set_guard_locks(result.moved, held_locks);
   bool moves_directory = TRY(plan_move(transaction, result.moved, source.parent, target));
   if (mode == RenameMode::kExchange) {
+    transaction.set_guard_locks(*result.target, held_locks);
     moves_directory |= TRY(plan_move(transaction, *result.target, target.parent, source));
   } else {
     transaction.delete_entry(source);

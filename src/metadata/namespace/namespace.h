@@ -79,7 +79,7 @@ class Namespace {
   // pin the file of the last step.
   Result<PathInodes> read_path(std::span<const PathStep> steps, Session* session, const CallContext& context);
   Result<Inode> get_inode(InodeId id, const CallContext& context);
-  // Uses the mode, uid, gid, device and symlink_target of `prototype`; applies the parent's set-group-ID bit.
+  // Uses the mode, uid, gid, device, symlink_target and head.guard_locks of `prototype`; applies the parent's set-group-ID bit.
   Result<Inode> create(const EntryName& name, const Inode& prototype, const CallContext& context);
   // Creates a regular file, and pins it in the same transaction if it can. Otherwise the result's `pin` is null.
   Result<PinnedInode> create_and_pin(const EntryName& name, const Inode& prototype, Session& session,
@@ -92,7 +92,7 @@ class Namespace {
   Result<Inode> unlink(const EntryName& name, const CallContext& context, const RemovalCheck& check = nullptr, std::span<const GuardLock> held_locks = {});
   Status remove_directory(const EntryName& name, const CallContext& context, const RemovalCheck& check = nullptr);
   // A regular file that replaces another continues its history, once the cluster has format version 2.
-  // `held_locks` are as in unlink().
+  // `held_locks` are as in unlink(), and become the `head.guard_locks` of a moved inode that is no regular file.
   Result<RenameResult> rename(const EntryName& source, const EntryName& target, RenameMode mode,
 const CallContext& context, const RemovalCheck& check = nullptr, std::span<const GuardLock> held_locks = {});
   // Also sets ctime.

@@ -7,6 +7,7 @@
 #include "metadata/history/retention.h"
 #include "metadata/history/unsynced_writes.h"
 #include "metadata/keys.h"
+#include "metadata/locks/guard_lock_selection.h"
 #include "metadata/locks/lock_table.h"
 
 namespace sparsefs::metadata {
@@ -173,6 +174,11 @@ void NamespaceTransaction::put_entry(const EntryName& name, const Inode& inode) 
 void NamespaceTransaction::delete_entry(const EntryName& name) {
   add_write(etcd::Delete{keys::format_entry(name)});
   changed_directories_.insert(name.parent);
+}
+
+void NamespaceTransaction::set_guard_locks(Inode& inode, std::span<const GuardLock> held_locks) const {
+  if (!S_ISREG(inode.mode) && etcd_.get_format_version() >= kMinGuardLockFormatVersion)
+    inode.head.guard_locks = select_guard_locks(held_locks, inode.id);
 }
 
 void NamespaceTransaction::put_attributes(Inode& inode) {

@@ -39,6 +39,8 @@ class NamespaceTransaction {
   // Creates or replaces the entry.
   void put_entry(const EntryName& name, const Inode& inode);
   void delete_entry(const EntryName& name);
+  // Must precede put_attributes(). Changes no regular file, whose commits store their locks.
+  void set_guard_locks(Inode& inode, std::span<const GuardLock> held_locks) const;
   // Stores the attributes, and sets ctime.
   void put_attributes(Inode& inode);
   // Removes one link, and the inode with its last link. A directory must be empty. If `successor_id` is not 0, that

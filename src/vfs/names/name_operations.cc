@@ -36,6 +36,7 @@ Result<EntryName> NameOperations::make_entry_name(KernelInodeId parent_id, std::
 Result<InodeDescription> NameOperations::create_entry(const EntryName& name, Inode prototype, const Caller& caller) {
   prototype.uid = caller.uid;
   prototype.gid = caller.gid;
+  prototype.head.guard_locks = file_locks_.get_guard_locks().list_held_locks(caller.thread_id);
   const CallContext context = contexts_.make_caller_context(caller.stop_token);
   const auto change = TRY(name_locks_.begin_change({name}, context));
   const auto fetch_time = clock_.now();
