@@ -82,7 +82,7 @@ Result<Inode> plan_create(NamespaceTransaction& transaction, const EntryName& na
 }
 
 Result<Inode> plan_removal(NamespaceTransaction& transaction, const EntryName& name, bool expects_directory,
-const RemovalCheck& check, std::span<const GuardLock> held_locks = {}) {
+                           const RemovalCheck& check, std::span<const GuardLock> held_locks = {}) {
   if (check) TRY(transaction.prefetch({name}, {name.parent}));
   Inode inode = TRY(transaction.get_named_inode(name));
   if (check) TRY(check(TRY(transaction.get_inode(name.parent)), name, inode));
@@ -402,8 +402,11 @@ Result<Inode> Namespace::link(InodeId id, const EntryName& name, const CallConte
   return TRY(state_->apply_plan<Inode>(plan, context)).value;
 }
 
-Result<Inode> Namespace::unlink(const EntryName& name, const CallContext& context, const RemovalCheck& check, std::span<const GuardLock> held_locks) {
-  const auto plan = [&](NamespaceTransaction& transaction) { return plan_removal(transaction, name, false, check, held_locks); };
+Result<Inode> Namespace::unlink(const EntryName& name, const CallContext& context, const RemovalCheck& check,
+                                std::span<const GuardLock> held_locks) {
+  const auto plan = [&](NamespaceTransaction& transaction) {
+    return plan_removal(transaction, name, false, check, held_locks);
+  };
   return TRY(state_->apply_plan<Inode>(plan, context)).value;
 }
 
@@ -414,7 +417,8 @@ Status Namespace::remove_directory(const EntryName& name, const CallContext& con
 }
 
 Result<RenameResult> Namespace::rename(const EntryName& source, const EntryName& target, RenameMode mode,
-const CallContext& context, const RemovalCheck& check, std::span<const GuardLock> held_locks) {
+                                       const CallContext& context, const RemovalCheck& check,
+                                       std::span<const GuardLock> held_locks) {
   const auto plan = [&](NamespaceTransaction& transaction) {
     return plan_rename(transaction, source, target, mode, check, held_locks);
   };

@@ -79,7 +79,8 @@ class Namespace {
   // pin the file of the last step.
   Result<PathInodes> read_path(std::span<const PathStep> steps, Session* session, const CallContext& context);
   Result<Inode> get_inode(InodeId id, const CallContext& context);
-  // Uses the mode, uid, gid, device, symlink_target and head.guard_locks of `prototype`; applies the parent's set-group-ID bit.
+  // Uses the mode, uid, gid, device, symlink_target and head.guard_locks of `prototype`; applies the parent's
+  // set-group-ID bit.
   Result<Inode> create(const EntryName& name, const Inode& prototype, const CallContext& context);
   // Creates a regular file, and pins it in the same transaction if it can. Otherwise the result's `pin` is null.
   Result<PinnedInode> create_and_pin(const EntryName& name, const Inode& prototype, Session& session,
@@ -89,12 +90,14 @@ class Namespace {
                      const EntryName& existing_name = {});
   // Returns the inode as it is afterwards. The last unlink drops its head and history; pins stay.
   // `held_locks` are the caller's: `check` is repeated if a file that it has locked gets another write lock.
-  Result<Inode> unlink(const EntryName& name, const CallContext& context, const RemovalCheck& check = nullptr, std::span<const GuardLock> held_locks = {});
+  Result<Inode> unlink(const EntryName& name, const CallContext& context, const RemovalCheck& check = nullptr,
+                       std::span<const GuardLock> held_locks = {});
   Status remove_directory(const EntryName& name, const CallContext& context, const RemovalCheck& check = nullptr);
   // A regular file that replaces another continues its history, once the cluster has format version 2.
   // `held_locks` are as in unlink(), and become the `head.guard_locks` of a moved inode that is no regular file.
   Result<RenameResult> rename(const EntryName& source, const EntryName& target, RenameMode mode,
-const CallContext& context, const RemovalCheck& check = nullptr, std::span<const GuardLock> held_locks = {});
+                              const CallContext& context, const RemovalCheck& check = nullptr,
+                              std::span<const GuardLock> held_locks = {});
   // Also sets ctime.
   Result<Inode> set_attributes(InodeId id, const AttributeChange& change, const CallContext& context,
                                const InodeCheck& check = nullptr);

@@ -193,7 +193,8 @@ Status ClosedFilePublisher::publish_draft(InodeId inode_id, const DiscardEntry& 
                                   .conflict = metadata::ConflictPolicy::kRefuse,
                                   .author = found->author,
                                   .published_draft_key = draft->pin->get_state().history_key};
-  request.guard_locks = metadata::select_guard_locks(file_locks_.get_guard_locks().list_held_locks(caller.thread_id), inode_id);
+  request.guard_locks =
+      metadata::select_guard_locks(file_locks_.get_guard_locks().list_held_locks(caller.thread_id), inode_id);
   if (const KernelInodePointer node = inodes_.find_open_node(inode_id)) {
     const InodeState::Open open = inodes_.get_state(*node).open;
     if (!open.is_lock_released) request.lock_key = open.lock_key;

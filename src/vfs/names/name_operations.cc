@@ -112,8 +112,8 @@ Status NameOperations::rename_entry(const EntryName& source, const EntryName& ta
   const metadata::RemovalCheck check_permission = PermissionChecker(processes_, caller).make_removal_check();
   const bool has_read_target = std::ranges::any_of(held_locks, &metadata::GuardLock::read_sequence);
   const InodeId source_id = has_read_target ? TRY(directory_tree_.lookup(source, context)).id : 0;
-  const auto result = directory_tree_.rename(source, target, mode, context,
-                                             add_lock_check(check_permission, held_locks, context, source_id), held_locks);
+  const auto result = directory_tree_.rename(
+      source, target, mode, context, add_lock_check(check_permission, held_locks, context, source_id), held_locks);
   // If it did apply, the commit of a file that is open as `target` must not replace the file that was moved there.
   if (has_unknown_outcome(result)) {
     inodes_.get_names().record_name_change(source);
@@ -136,8 +136,7 @@ metadata::RemovalCheck NameOperations::add_lock_check(metadata::RemovalCheck che
         is_target ? metadata::replaces_guarded_update(held_locks, inode.head, /*is_head_the_base=*/true)
                   : metadata::has_later_grant(inode.head.guard_locks, held_locks);
     GuardLockTable& guards = file_locks_.get_guard_locks();
-    if (has_other_update ||
-        TRY(guards.has_later_holder_of_name(held_locks, name, inode, context))) {
+    if (has_other_update || TRY(guards.has_later_holder_of_name(held_locks, name, inode, context))) {
       return make_error(ErrorCode::kStale, "another holder of the caller's lock file has changed inode {}", inode.id);
     }
     if (TRY(guards.has_next_holder(held_locks, inode.id, context)))

@@ -1,5 +1,6 @@
 """A process whose lock a restart of its mount has lost does not replace the next holder's update."""
 
+import contextlib
 import errno
 import fcntl
 import subprocess
@@ -193,6 +194,71 @@ def test_former_holder_cannot_commit_beside_the_next_holder(testbed):
         wait_for_lock(lock_file)
         holder.run_statements(REWRITE, errno.ESTALE)
     testbed.assert_head(b"first")
+
+
+@pytest.mark.parametrize("has_crash", [False, True])
+def test_former_holder_cannot_replace_the_file_that_the_next_holder_has_locked(testbed, has_crash):
+    if has_crash:
+        holder = lose_lock(testbed)
+        holder.run_statements("os.rename(path, path + '~'); os.rename(path + '~', path)")  # No other holder yet.
+    else:
+        holder = Job(testbed).run_statements(f"lock = os.open(path, os.O_RDONLY); {LOCK}")
+    with (testbed.remote / "model").open("rb") as lock_file:
+        with contextlib.ExitStack() as stack:
+            if not has_crash:
+                testbed.cluster.pause(testbed.local.name)
+                stack.callback(testbed.cluster.resume, testbed.local.name)
+            wait_for_lock(lock_file)
+        for statements in (REPLACE, "os.unlink(path)", "os.rename(path, path + '~')"):
+            holder.run_statements(statements, errno.ESTALE)
+        holder.run_statements("os.rename(path + '.tmp', path + '.rejected')")
+        testbed.assert_head(b"first")
+        fcntl.flock(lock_file, fcntl.LOCK_UN)
+    holder.run_statements(REPLACE)
+
+
+def test_former_holder_cannot_replace_a_first_save_that_a_rename_has_published(testbed):
+    testbed.cluster.run("policy", "set", testbed.remote / "", "commit=fsync")
+    holder = lose_lock(testbed, "lock")
+    with (testbed.remote / "lock").open("rb") as lock_file:
+        wait_for_lock(lock_file)
+        (testbed.remote / "replacement").write_bytes(b"later")
+        (testbed.remote / "replacement").replace(testbed.remote / "model")
+    save = "with open(path + '.tmp', 'wb') as file: file.write(b'again')\nos.replace(path + '.tmp', path)"
+    holder.run_statements(save, errno.ESTALE)
+    testbed.assert_head(b"later")
+    holder.run_statements(f"lock = os.open(lock_path, os.O_RDONLY); {LOCK}; os.replace(path + '.tmp', path)")
+    testbed.assert_head(b"again")
+
+
+def test_former_holder_cannot_move_a_directory_or_symlink_of_the_next_holder(testbed):
+    for name in ("new", "unrelated"):
+        (testbed.remote / name).mkdir()
+    (testbed.remote / "link").symlink_to("model")
+    holder = lose_lock(testbed, "lock").run_statements("os.chdir(os.path.dirname(path))")
+    with (testbed.remote / "lock").open("rb") as lock_file:
+        wait_for_lock(lock_file)
+        (testbed.remote / "new").rename(testbed.remote / "renamed_directory")
+        (testbed.remote / "link").rename(testbed.remote / "renamed_link")
+        (testbed.remote / "created_directory").mkdir()
+        (testbed.remote / "created_link").symlink_to("model")
+    (testbed.remote / "renamed_directory").chmod(0o750)
+    statements = [f"os.rename('{kind}_directory', 'old_{kind}')" for kind in ("renamed", "created")]
+    statements += ["os.replace('stale_link', 'renamed_link')", "os.unlink('created_link')"]
+    holder.run_statements("os.symlink('lock', 'stale_link'); os.rename('unrelated', 'moved')")
+    for statement in statements:
+        holder.run_statements(statement, errno.ESTALE)
+    holder.run_statements(f"lock = os.open(lock_path, os.O_RDONLY); {LOCK}").run_statements("; ".join(statements))
+
+
+@mark_lost_update("a directory has only the locks of its creation or last rename")
+def test_former_holder_cannot_move_a_directory_in_which_the_next_holder_has_saved(testbed):
+    (testbed.remote / "checkpoint").mkdir()
+    holder = lose_lock(testbed, "lock").run_statements("os.chdir(os.path.dirname(path))")
+    with (testbed.remote / "lock").open("rb") as lock_file:
+        wait_for_lock(lock_file)
+        (testbed.remote / "checkpoint/model").write_bytes(b"later")
+    holder.run_statements("os.rename('checkpoint', 'old')", errno.ESTALE)
 
 
 def test_lost_lock_refuses_neither_other_processes_nor_a_holder_that_has_closed_it(testbed):

@@ -99,6 +99,46 @@ def test_next_holder_that_has_read_through_another_open_keeps_a_late_commit(test
     testbed.assert_head(b"1", "counter")
 
 
+@pytest.mark.parametrize("calls_fsync", [False, True])
+def test_next_holder_that_unlocks_before_its_close_keeps_a_late_commit(testbed, calls_fsync):
+    create_files(testbed)
+    file = unlock_before_close(testbed)
+    with hold_lock(testbed.remote):
+        assert (testbed.remote / "counter").read_bytes() == b"0"
+        file.close()
+        next_file = testbed.open_file(testbed.remote / "counter", os.O_WRONLY | os.O_TRUNC)
+        next_file.write(0, b"x")
+        if calls_fsync:
+            with expect_errno(errno.ESTALE):
+                next_file.fsync()
+    with expect_errno(errno.ESTALE):
+        next_file.close()
+    testbed.assert_head(b"1", "counter")
+
+
+def test_holders_that_unlock_before_their_close_update_in_turn(testbed):
+    create_files(testbed)
+    for directory in [testbed.local, testbed.remote] * 2:
+        with hold_lock(directory):
+            value = (directory / "counter").read_bytes()
+            file = testbed.open_file(directory / "counter", os.O_WRONLY | os.O_TRUNC)
+            file.write(0, value + b"+")
+        file.close()
+    testbed.assert_head(b"0++++", "counter")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an open with O_RDWR may only write")
+def test_next_holder_that_has_read_through_a_writable_open_keeps_a_late_commit(testbed):
+    create_files(testbed)
+    file = unlock_before_close(testbed)
+    with hold_lock(testbed.remote):
+        with (testbed.remote / "counter").open("r+b") as source:
+            source.read()
+        file.close()
+        get_errno(replace_counter, testbed.remote, b"x")
+    testbed.assert_head(b"1", "counter")
+
+
 def append_to_counter(directory, value):
     with (directory / "counter").open("ab") as file:
         file.write(value[-1:])
@@ -282,6 +322,53 @@ def test_lock_guards_a_file_that_a_pool_opens(testbed):
     with contextlib.suppress(OSError):
         file.close()
     assert (testbed.remote / "counter").read_bytes() == b"2"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a waiter has a descriptor of the lock file too")
+def test_lock_guards_the_files_of_a_job_whose_launcher_has_exited(testbed):
+    create_files(testbed)
+    job = Job(testbed, "lock").run_statements("lock = os.open(path, os.O_RDONLY); fcntl.flock(lock, fcntl.LOCK_EX)")
+    # The child continues the job, and exits at the end of its input.
+    job.run_statements("if os.fork(): os._exit(0)")
+    testbed.child_stack.callback(job.process.stdout.read)
+    testbed.child_stack.callback(job.process.stdin.close)
+    job.process.wait()
+    job.run_statements("fd = os.open(os.path.dirname(path) + '/counter', os.O_WRONLY); os.write(fd, b'1')")
+    job.run_statements("fcntl.flock(lock, fcntl.LOCK_UN)")
+    with hold_lock(testbed.remote):
+        edit_counter(testbed.remote, b"2")
+    job.run_statements("os.close(fd)", errno.ESTALE)
+
+
+def test_lock_does_not_guard_the_files_of_a_waiter(testbed):
+    create_files(testbed)
+    holder = Job(testbed, "lock").run_statements("lock = os.open(path, os.O_RDONLY); fcntl.flock(lock, fcntl.LOCK_EX)")
+    waiter = Job(testbed, "lock").run_statements("lock = os.open(path, os.O_RDONLY)")
+    waiter.run_statements("fd = os.open(os.path.dirname(path) + '/counter', os.O_WRONLY | os.O_TRUNC)")
+    holder.exit_process()
+    with hold_lock(testbed.remote):
+        rewrite_counter(testbed.remote, b"1")
+    waiter.run_statements("fcntl.flock(lock, fcntl.LOCK_EX); os.write(fd, b'2'); os.close(fd)")
+    testbed.assert_head(b"2", "counter")
+
+
+def swap_directory(directory, value):
+    (directory / "new").mkdir()
+    (directory / "new/counter").write_bytes(value)
+    (directory / "checkpoint").rename(directory / f"old-{value.decode()}")
+    (directory / "new").rename(directory / "checkpoint")
+
+
+def test_holders_swap_a_directory_and_a_symlink_in_turn(testbed):
+    create_files(testbed)
+    (testbed.remote / "checkpoint").mkdir()
+    for index, directory in enumerate([testbed.local, testbed.remote] * 2):
+        with hold_lock(directory):
+            swap_directory(directory, b"%d" % index)
+            (directory / f"link-{index}").symlink_to(f"old-{index}")
+            (directory / f"link-{index}").replace(directory / "latest")
+    testbed.assert_head(b"3", "checkpoint/counter")
+    testbed.assert_head(b"2", "latest/counter")
 
 
 @pytest.mark.parametrize("host_name", ["local", "remote"])
