@@ -253,11 +253,11 @@ def test_former_holder_cannot_move_a_directory_or_symlink_of_the_next_holder(tes
 
 @mark_lost_update("a directory has only the locks of its creation or last rename")
 def test_former_holder_cannot_move_a_directory_in_which_the_next_holder_has_saved(testbed):
-    (testbed.remote / "checkpoint").mkdir()
+    (testbed.remote / "checkpoint/shard").mkdir(parents=True)
     holder = lose_lock(testbed, "lock").run_statements("os.chdir(os.path.dirname(path))")
     with (testbed.remote / "lock").open("rb") as lock_file:
         wait_for_lock(lock_file)
-        (testbed.remote / "checkpoint/model").write_bytes(b"later")
+        (testbed.remote / "checkpoint/shard/model").write_bytes(b"later")
     holder.run_statements("os.rename('checkpoint', 'old')", errno.ESTALE)
 
 

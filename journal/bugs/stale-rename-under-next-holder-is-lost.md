@@ -1,0 +1,16 @@
+# A holder whose lock had timed out renamed over the file that the next holder had locked
+
+**Found by** a model that tested the system without having written it. Release 0.3.0 loses the update too.
+
+**Symptom.** Two hosts locked the data file itself, read it, and saved by a rename. The first mount was paused for over 20 s, and renamed between the second
+host's read and its save. Both saves succeeded, and the first was lost.
+
+**Cause.** A rename or an unlink [was compared](timed-out-holder-renames-over-locked-file.md) only with the locks of the file's head, and the next holder had not committed yet.
+
+**Fix.** If its caller has locked the file, it gives `ESTALE` while another host has a later write lock. The update is conditional on there being no newer
+write lock, so a pause after the check does no harm. A caller that has just closed the lock's descriptor is not refused, although the release follows its `close`.
+Nor is a host that has reclaimed its lock after a metadata restore.
+
+**Cost.** One etcd read in a holder's rename or unlink of the locked file. The time was not measured.
+
+**Test.** `test_former_holder_cannot_replace_the_file_that_the_next_holder_has_locked`. A [related loss](writable-read-misses-late-commit.md) under a separate lock file is open.
