@@ -90,6 +90,29 @@ def test_close_outlasts_only_a_brief_denial(start_s3_cluster, proxy, is_brief):
     assert (result.returncode == 0) == is_brief
 
 
+@pytest.mark.parametrize("is_brief", [True, False])
+def test_close_repeats_the_denied_put_of_a_tree_until_the_timeout(start_s3_cluster, proxy, is_brief):
+    cluster = start_s3_cluster({} if is_brief else {"mount.io_timeout": "5s"})
+    contents = generate_bytes(100 * KIB)
+    denied_requests = []
+
+    def deny_small_puts(request):
+        is_tree = request.method == "PUT" and "/chunks/" in request.target and len(request.body) < len(contents)
+        if is_tree and (len(denied_requests) < 5 or not is_brief):
+            denied_requests.append(request)
+            return 403, format_error_document("AccessDenied")
+
+    proxy.intercept = deny_small_puts
+    descriptor = os.open(cluster.mounts[0] / "file", os.O_WRONLY | os.O_CREAT)
+    os.write(descriptor, contents)
+    try:
+        assert get_errno(os.close, descriptor) == (0 if is_brief else errno.EIO)
+    finally:
+        proxy.intercept = lambda request: None
+    assert denied_requests
+    assert (cluster.mounts[1] / "file").read_bytes() == (contents if is_brief else b"")
+
+
 def test_access_denied_fails_fsync_long_before_the_timeout(start_s3_cluster, proxy):
     cluster = start_s3_cluster()
     with (cluster.mounts[0] / "file").open("wb", buffering=0) as file:

@@ -1,0 +1,14 @@
+# A close discarded a save at once if S3 denied only its tree
+
+**Found by** a model that tested another fix. Release 0.3.0 has it too.
+
+**Symptom.** A job's data had been uploaded when it closed the file during 8 s of `AccessDenied`. The close gave `EIO` at once, and the save was lost.
+After an upgrade, truncated replies to the [check of inherited uploads](handover-commits-uploads-of-left-prefix.md) did the same; that was a regression of the check.
+
+**Cause.** Uploads of data are repeated after any error. The fold, which stores the tree and makes that check, was not.
+
+**Fix.** Any flush but an `fsync`, which keeps its writes, repeats such a fold until `mount.io_timeout` passes without progress.
+
+**Cost.** Under a lasting denial that close now waits for the timeout, [as one with data to upload does](access-denied-blocks-fsync.md).
+
+**Test.** `test_close_repeats_the_denied_put_of_a_tree_until_the_timeout`. The truncated replies have no test; the finder's script passes.
