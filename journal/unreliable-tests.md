@@ -20,6 +20,7 @@ A model repeated the tests on a machine with a load of 50 to 170, and audited th
 | The checker twice missed the broken build `unordered-commit` | Three held commits are too few: a late commit is legal if its session flushes again | 200 s of faults. Two runs with 15 faults had 4 and 3 violations |
 | `test_restored_directory_has_its_entries...` listed an empty directory | It restored the newest backup, and the cluster's first automatic one can follow the test's own: a failed run restored sequence 28, not 19 | It restores by ID, as do four other tests with that race |
 | `NamespaceTest.TimedOutUpdateCannotApplyAfterTheNextOne` failed once under TSan | The proxy stopped delaying writes when the call timed out. A copy that it read later was forwarded before the next update, which is legal. Holding a copy until then gave the same failure | The proxy delays that update by its contents, for the whole test, and must have recorded it |
+| `test_tree_restore_supersedes_unsynced_writes` failed with etcd paused for 1.3 s at its kill | A killed close has 1 s to store the key of an overwrite | The job closes a duplicate first, which waits for the key |
 
 ## Two store nodes that ended with no log line
 

@@ -9,11 +9,16 @@ next rename gave `EIO`.
 **Cause.** The restore skipped a file whose head was that of the snapshot, unless a background commit was running. The key of the unsynced writes and
 their draft stayed valid, since their base was still the head.
 
-**Fix.** The restore also replaces a file that has such a key for its head. Below format version 4 there are no keys, so it replaces an empty file
+**Fix.** The restore also replaces a file that has such a key for its head. A save that was closed below format version 4 has no key, so it also replaces an empty file
 that has a draft of its head. It asks with an option of the `holders` query, which an older mount ignores.
 
 **Cost.** Such a file gets a new inode, as a changed one does, which separates it from hard links outside the tree and from a writer that still has it open.
-Below format version 4, one more read of etcd for each empty file.
+One more read of etcd for each empty file.
+
+**Mistake.** The first version looked for that draft only while the cluster was below version 4. A model that tested it raised the version between the close and the restore.
+
+**A regression that stays.** The draft of a first save that is still uploading is dropped with its replaced file, as that of a changed file always was
+(`test_tree_restore_keeps_a_draft_that_is_still_uploading`, an expected failure). The old fault published those bytes over the restored file.
 
 **Limit.** From reading: during an upgrade, a restore does not see the save through a mount of 0.3.0, or before the draft is stored.
 

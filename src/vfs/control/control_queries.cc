@@ -129,8 +129,8 @@ Result<json> ControlQueries::describe_holders(const json& inode_id, bool include
   bool has_unsynced_writes = std::ranges::any_of(writes, [&](const metadata::UnsyncedWrite& write) {
     return write.cause != metadata::UnsyncedCause::kBackgroundCommit && write.base_sequence == head.sequence;
   });
-  // Below format version 4, only its draft shows a first save that a later fsync or rename would publish.
-  if (head.revision.size == 0 && !metadata::has_unsynced_write_keys(directory_tree_.get_etcd())) {
+  // A first save that was closed below format version 4 has only a draft, which a later fsync or rename would publish.
+  if (head.revision.size == 0) {
     for (const metadata::HistoryEntry& entry : TRY(directory_tree_.list_history(id, context))) {
       if (!entry.was_head && entry.base_sequence == head.sequence) has_unsynced_writes = true;
     }

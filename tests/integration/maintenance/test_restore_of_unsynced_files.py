@@ -4,7 +4,8 @@ import os
 
 import pytest
 
-from support.file_model import get_errno
+from harness.processes import wait_until
+from support.file_model import MIB, generate_bytes, get_errno
 from support.jobs import Job, sync_path
 
 
@@ -23,6 +24,8 @@ def test_tree_restore_supersedes_unsynced_writes(testbed, base, is_killed, resto
     testbed.cluster.run("snapshot", "create", directory, "best")
     job = Job(testbed, "run/model").run_statements("fd = os.open(path, os.O_WRONLY); os.write(fd, b'bad')")
     if is_killed:
+        if base:
+            job.run_statements("os.close(os.dup(fd))")  # Stores the key. A killed close has only 1 s for that.
         job.kill_process()
     else:
         job.run_statements("os.close(fd)").exit_process()
@@ -34,3 +37,24 @@ def test_tree_restore_supersedes_unsynced_writes(testbed, base, is_killed, resto
         assert get_errno(sync_path, host / "final/model") == 0
         assert (host / "final/model").read_bytes() == base
     assert (testbed.remote / "final/unchanged").stat().st_ino == unchanged_inode
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the draft of a replaced file is dropped")
+def test_tree_restore_keeps_a_draft_that_is_still_uploading(testbed):
+    directory = testbed.remote / "run"
+    directory.mkdir()
+    (directory / "model").touch()
+    testbed.cluster.run("policy", "set", directory, "commit=fsync")
+    testbed.cluster.run("snapshot", "create", directory, "best")
+    host = testbed.add_host()
+    with testbed.stall_store("puts") as wait_for_stall:
+        (host / "run/model").write_bytes(generate_bytes(MIB))
+        wait_for_stall()
+        testbed.cluster.run("restore", directory, "best")
+    testbed.cluster.run("snapshot", "delete", directory, "best")
+
+    def read_outcome():
+        is_saved = any(entry["size"] == MIB for entry in testbed.get_log("run/model"))
+        return "saved" if is_saved else "lost" if host.get_counter("lost_drafts") else None
+
+    assert wait_until(read_outcome, "the outcome of the draft") == "saved"

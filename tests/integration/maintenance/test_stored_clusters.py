@@ -270,7 +270,8 @@ def test_mount_compresses_only_from_format_version_3(start_cluster):
     wait_until(write_weights, "a compressed chunk")
 
 
-def test_tree_restore_supersedes_an_unsynced_first_save_at_format_version_3(start_cluster):
+@pytest.mark.parametrize("restore_version", [3, 4])
+def test_tree_restore_supersedes_an_unsynced_first_save_at_format_version_3(start_cluster, restore_version):
     cluster = start_cluster(**LAYOUT)
     load_archive(cluster, "format-3.tar.xz", "etcd directory")
     cluster.up()
@@ -284,10 +285,14 @@ def test_tree_restore_supersedes_an_unsynced_first_save_at_format_version_3(star
         lambda: any(entry["size"] for entry in json.loads(cluster.run("log", directory / "model", "--json").stdout)),
         "the draft",
     )
+    if restore_version == 4:
+        cluster.add_node("maintenance", {"maintenance.interval": "200ms"})
+        wait_until(lambda: get_format_version(cluster) == 4, "format version 4")
+        cluster.restart("mount-0")  # The new process reads the version at its start.
     cluster.run("restore", directory, "best")
     sync_path(directory / "model")
     assert (directory / "model").read_bytes() == b""
-    assert get_format_version(cluster) == 3
+    assert get_format_version(cluster) == restore_version
 
 
 def test_restore_of_an_old_format_keeps_newer_backups(start_cluster):
