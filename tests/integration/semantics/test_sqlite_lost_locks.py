@@ -5,7 +5,7 @@ The loss takes a pause of 20 seconds, so each test has several databases.
 
 import fcntl
 import sqlite3
-from contextlib import closing
+from contextlib import closing, contextmanager
 
 from harness.processes import wait_until
 from support.file_model import TIMEOUT_SECONDS, requires_shared_mappings
@@ -27,22 +27,29 @@ def start_holder(testbed, name, journal_mode, script):
     return connect_job(testbed, name, f"PRAGMA journal_mode={journal_mode}; CREATE TABLE rows (writer); {script}")
 
 
-def start_successors(testbed, names):
-    """Pauses the local mount until it has lost its locks, and a remote connection has committed to each database."""
+@contextmanager
+def pause_until_lock_loss(testbed):
+    """The block runs while the local mount is paused and has lost its locks."""
     (testbed.local / "lock").touch()
     Job(testbed, "lock").run_statements("file = open(path); fcntl.flock(file, fcntl.LOCK_EX)")
     testbed.cluster.pause(testbed.local.name)
     try:
         with (testbed.remote / "lock").open() as file:
             wait_until(lambda: try_lock(fcntl.flock, file), "the lock", timeout=LOCK_TIMEOUT_SECONDS)
+        yield
+    finally:
+        testbed.cluster.resume(testbed.local.name)
+
+
+def start_successors(testbed, names):
+    """Pauses the local mount until it has lost its locks, and a remote connection has committed to each database."""
+    with pause_until_lock_loss(testbed):
         # A successor in DELETE mode removes the journal, and one in TRUNCATE mode leaves it as it was.
         scripts = {name: "PRAGMA journal_mode=TRUNCATE;" if "truncate" in name else "" for name in names}
         return [
             connect_job(testbed, testbed.remote / name, f"{script} INSERT INTO rows VALUES ('successor')")
             for name, script in scripts.items()
         ]
-    finally:
-        testbed.cluster.resume(testbed.local.name)
 
 
 def try_commit(job, statement="SELECT 1"):
@@ -109,3 +116,30 @@ def test_lost_lock_leaves_no_hot_journal_for_the_database_of_the_next_holder(tes
     only_holder.run_statements("connection.close()")
     expected["no-successor"] = ["holder"]
     assert read_writers(testbed, expected) == expected
+
+
+@requires_shared_mappings
+def test_lost_lock_keeps_an_unsynced_log_beside_a_compaction_or_a_reader(testbed):
+    testbed.is_cluster_reusable = False
+    testbed.use_private_mount()
+    padding = (
+        "CREATE TABLE padding (data);" + "INSERT INTO padding VALUES (randomblob(9000)); PRAGMA wal_checkpoint;" * 12
+    )
+    scripts = {"compacted": padding, "read": "PRAGMA wal_checkpoint;"}
+    holders = {
+        name: start_holder(testbed, name, "WAL", f"PRAGMA synchronous=NORMAL; {script} {INSERT_ROW}")
+        for name, script in scripts.items()
+    }
+    compaction_line = f"windows of inode {(testbed.remote / 'compacted').stat().st_ino}"
+    with pause_until_lock_loss(testbed):
+        testbed.cluster.add_node("maintenance", {"maintenance.interval": "1s"})
+        wait_until(lambda: compaction_line in testbed.cluster.read_node_log("maintenance-0"), "the compaction")
+        reader = Job(testbed, testbed.remote / "read").run_statements(
+            "import sqlite3\n"
+            f"connection = sqlite3.connect(f'file:{{path}}?mode=ro', uri=True, timeout={LOCK_TIMEOUT_SECONDS}); "
+            "connection.execute('SELECT * FROM rows').fetchall()"
+        )
+    exec_process(holders["compacted"])  # Unlike a close, it does not refresh the attributes of the database.
+    holders["read"].run_statements("connection.close()")
+    reader.exit_process()
+    assert read_writers(testbed, scripts) == {name: ["holder"] for name in scripts}
