@@ -12,7 +12,14 @@ each periodic commit applies only to its base.
 
 **Not chosen.** Making every periodic commit conditional would stop those of a living logger once another host had saved its file.
 
-**Cost.** None was measured. The mount logs the cancelled flush.
+**Mistake.** The first version counted only `write()` calls. A model that tested it killed a process beside a living mapper, whose periodic commits then ended
+(`test_kill_does_not_cancel_the_periodic_commit_of_a_living_mapper`).
+
+**Cost.** A kill during a periodic commit now has the effects of one before it. If the dead writer's changes become a draft, because the head has moved or an outage outlasts
+`mount.io_timeout`, an idle writer of that host gets `EIO` from its next `fsync`.
+
+**Open.** No close reports the death of a mapper that had closed its descriptor, so its periodic commit still replaces a later change
+(`test_periodic_commit_of_a_killed_mapper_without_a_descriptor_does_not_replace_a_later_change`, an expected failure). No fix was tried.
 
 **Test.** `test_periodic_commit_of_a_killed_job_does_not_replace_a_later_change`. Its first version waited for a stalled upload, which precedes the periodic commit, and so
 passed without the fix.

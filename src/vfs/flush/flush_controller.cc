@@ -372,14 +372,20 @@ void FlushController::run_periodic_commit() {
   inodes_.remove_reference(*node_);
 }
 
+bool FlushController::has_living_writer() {
+  return writers_.has_active_writer() ||
+         std::ranges::any_of(writers_.list_handles(), [&](FileHandle* handle) REQUIRES(mutex_) {
+           return handle->is_mappable() && handle->is_mapped() && writers_.has_unclosed_process(*handle);
+         });
+}
+
 void FlushController::flush_periodically() {
   const std::stop_source stop_source;
   CommitKind kind = CommitKind::kClose;
   {
     MutexLock lock(mutex_);
-    const bool has_writer = writers_.has_active_writer();
-    if (has_failure() && (state_.get_phase() != ClosePhase::kCloseFailed || !has_writer)) return;
-    if (!has_writer && state_.is_pending(last_death_epoch_)) kind = CommitKind::kBackground;
+    if (has_failure() && (state_.get_phase() != ClosePhase::kCloseFailed || !writers_.has_active_writer())) return;
+    if (!has_living_writer() && state_.is_pending(last_death_epoch_)) kind = CommitKind::kBackground;
     periodic_stop_source_ = kind == CommitKind::kClose ? stop_source : std::stop_source(std::nostopstate);
   }
   std::ignore = flush_file(nullptr, {.stop_token = stop_source.get_token()}, CutMode::kUseBarrier, kind);
@@ -389,7 +395,7 @@ void FlushController::cancel_orphaned_periodic_flush() {
   std::stop_source stop_source(std::nostopstate);
   {
     MutexLock lock(mutex_);
-    if (!writers_.has_active_writer()) stop_source = periodic_stop_source_;
+    if (!has_living_writer()) stop_source = periodic_stop_source_;
   }
   stop_source.request_stop();
 }

@@ -178,6 +178,8 @@ class FlushController : public std::enable_shared_from_this<FlushController> {
 
   // Of `handle` and the other handles of `process`.
   DeathPolicy get_death_policy(FileHandle& handle, ProcessIdentity process = {}) REQUIRES(mutex_);
+  // Whether a process that has not closed the file has uncommitted writes, or a mapping that may be writable.
+  bool has_living_writer() REQUIRES(mutex_);
   // A periodic flush replaces another host's commit only for a living writer. After the last one's death it is
   // cancelled, and the commits that follow apply only to their base.
   void flush_periodically() EXCLUDES(mutex_);

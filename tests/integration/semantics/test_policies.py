@@ -22,6 +22,7 @@ from support.file_model import (
     expect_errno,
     generate_bytes,
     repeat_in_background,
+    requires_shared_mappings,
     run_concurrently,
 )
 from support.interceptors import use_intercepted_mount
@@ -270,6 +271,38 @@ def test_periodic_commit_of_a_killed_job_does_not_replace_a_later_change(testbed
     wait_until(lambda: len(testbed.get_log()) > 2, "the revision of the killed job")
     assert not testbed.get_log()[-1]["was_head"]
     testbed.assert_draft(b"", b"K" * 100000)
+
+
+@requires_shared_mappings
+def test_kill_does_not_cancel_the_periodic_commit_of_a_living_mapper(testbed):
+    set_policy(testbed, "commit=always")
+    write_synced_file(testbed.remote / "model", b"base")
+    mapper, reader = (
+        Job(testbed).run_statements("mapping = mmap.mmap(os.open(path, os.O_RDWR), 0); mapping[0]") for _ in range(2)
+    )
+    write_synced_file(testbed.remote / "model", b"next")
+    with testbed.stall_store("puts") as wait_for_stall:
+        mapper.run_statements("mapping[:1] = b'M'")
+        wait_for_stall()  # The periodic commit has written the page back.
+        reader.kill_process()
+    wait_until(lambda: (testbed.remote / "model").read_bytes() == b"Mase", "the periodic commit")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a race: no close reports the death during the periodic commit")
+@requires_shared_mappings
+def test_periodic_commit_of_a_killed_mapper_without_a_descriptor_does_not_replace_a_later_change(testbed):
+    set_policy(testbed, "commit=always")
+    write_synced_file(testbed.remote / "model", b"base")
+    job = Job(testbed).run_statements(
+        "mapping = mmap.mmap(os.open(path, os.O_RDWR), 0); mapping[0]; os.closerange(3, 100)"
+    )
+    with testbed.stall_store("puts") as wait_for_stall:
+        job.run_statements("mapping[:1] = b'K'")
+        wait_for_stall()
+        job.kill_process()
+        os.truncate(testbed.remote / "model", 0)
+    wait_until(lambda: len(testbed.get_log()) > 2, "the revision of the killed job")
+    testbed.assert_head(b"")
 
 
 def test_open_log_and_mapping_are_committed_with_commit_always(testbed):
