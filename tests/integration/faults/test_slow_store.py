@@ -1,9 +1,12 @@
 """A store that is slow, partly dead or refuses requests fails a call only as docs/semantics.md says."""
 
+import contextlib
 import errno
+import math
 import os
 import signal
 import subprocess
+import sys
 import time
 
 import pytest
@@ -90,27 +93,69 @@ def test_close_outlasts_only_a_brief_denial(start_s3_cluster, proxy, is_brief):
     assert (result.returncode == 0) == is_brief
 
 
+def deny_tree_puts(proxy, count):
+    """Denies the next `count` puts of chunks under 50 KiB, and returns a list that records them."""
+    denied_requests = []
+
+    def deny_request(request):
+        is_tree = request.method == "PUT" and "/chunks/" in request.target and len(request.body) < 50 * KIB
+        if is_tree and len(denied_requests) < count:
+            denied_requests.append(request)
+            return 403, format_error_document("AccessDenied")
+
+    proxy.intercept = deny_request
+    return denied_requests
+
+
 @pytest.mark.parametrize("is_brief", [True, False])
 def test_close_repeats_the_denied_put_of_a_tree_until_the_timeout(start_s3_cluster, proxy, is_brief):
     cluster = start_s3_cluster({} if is_brief else {"mount.io_timeout": "5s"})
     contents = generate_bytes(100 * KIB)
-    denied_requests = []
-
-    def deny_small_puts(request):
-        is_tree = request.method == "PUT" and "/chunks/" in request.target and len(request.body) < len(contents)
-        if is_tree and (len(denied_requests) < 5 or not is_brief):
-            denied_requests.append(request)
-            return 403, format_error_document("AccessDenied")
-
-    proxy.intercept = deny_small_puts
+    denied_requests = deny_tree_puts(proxy, 5 if is_brief else math.inf)
     descriptor = os.open(cluster.mounts[0] / "file", os.O_WRONLY | os.O_CREAT)
     os.write(descriptor, contents)
     try:
         assert get_errno(os.close, descriptor) == (0 if is_brief else errno.EIO)
     finally:
         proxy.intercept = lambda request: None
-    assert denied_requests
+    assert len(denied_requests) > 1
     assert (cluster.mounts[1] / "file").read_bytes() == (contents if is_brief else b"")
+
+
+def test_later_writes_do_not_prolong_a_close_whose_tree_is_denied(start_s3_cluster, proxy):
+    cluster = start_s3_cluster({"mount.io_timeout": "5s"})
+    path = cluster.mounts[0] / "file"
+    program = (
+        "import os, sys; fd = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)\n"
+        "for _ in sys.stdin: os.write(fd, os.urandom(100000))"
+    )
+    deny_tree_puts(proxy, math.inf)
+    with subprocess.Popen([sys.executable, "-c", program, path], stdin=subprocess.PIPE, bufsize=0) as writer:
+        descriptor = os.open(path, os.O_WRONLY | os.O_CREAT)
+        os.write(descriptor, generate_bytes(100 * KIB))
+        call = BackgroundCall(get_errno, os.close, descriptor)
+
+        def write_unless_closed():
+            with contextlib.suppress(BrokenPipeError):
+                writer.stdin.write(b"\n")
+            return call.done()
+
+        try:
+            wait_until(write_unless_closed, "the close to fail", timeout=60, interval=1)
+        finally:
+            proxy.intercept = lambda request: None
+    assert call.result() == errno.EIO
+
+
+def test_draft_outlasts_a_brief_denial_of_its_tree(start_s3_cluster, proxy):
+    cluster = start_s3_cluster()
+    cluster.run("policy", "set", cluster.mounts[0], "commit=fsync")
+    denied_requests = deny_tree_puts(proxy, 5)
+    (cluster.mounts[0] / "file").write_bytes(generate_bytes(100 * KIB))
+    wait_until(
+        lambda: any(entry["size"] == 100 * KIB for entry in cluster.get_log(cluster.mounts[1] / "file")), "the draft"
+    )
+    assert len(denied_requests) == 5
 
 
 def test_access_denied_fails_fsync_long_before_the_timeout(start_s3_cluster, proxy):
