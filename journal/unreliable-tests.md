@@ -21,6 +21,9 @@ A model repeated the tests on a machine with a load of 50 to 170, and audited th
 | `test_restored_directory_has_its_entries...` listed an empty directory | It restored the newest backup, and the cluster's first automatic one can follow the test's own: a failed run restored sequence 28, not 19 | It restores by ID, as do four other tests with that race |
 | `NamespaceTest.TimedOutUpdateCannotApplyAfterTheNextOne` failed once under TSan | The proxy stopped delaying writes when the call timed out. A copy that it read later was forwarded before the next update, which is legal. Holding a copy until then gave the same failure | The proxy delays that update by its contents, for the whole test, and must have recorded it |
 | `test_tree_restore_supersedes_unsynced_writes` failed with etcd paused for 1.3 s at its kill | A killed close has 1 s to store the key of an overwrite | The job closes a duplicate first, which waits for the key |
+| `test_member_of_a_vulnerable_version_defragments...` found the PID of a stopped etcd in `/proc` | Probably another task had reused it: the PIDs of that machine wrapped quickly | It looks among the children of the metadata node |
+| `test_closed_file_is_not_stale_while_blocked_writeback...` got `EIO` once, beside builds and guests | The search of `/proc` did not end in 30 s | None |
+| A poll of the format version raised `KeyError` in a slow guest | `status` omits that key after a timeout | The poll goes on |
 
 ## Two store nodes that ended with no log line
 
@@ -33,7 +36,7 @@ unknown.** PIDs wrapped at 32,768 on that machine, and other scripts ran beside 
   `get_pid`. Each needed an unexpected exit first, and no test of that run shows one. They now check the process.
 - A node logged nothing at SIGTERM, so that could not be told from SIGKILL. It now logs a line.
 
-Later, three more nodes ended so while several models ran their own scripts, with up to 25,000 of the 32,768 PIDs in use. Two of them were reported as ended by SIGKILL. A minute's trace of that signal
+Later, four more nodes ended so while several models ran their own scripts, with up to 25,000 of the 32,768 PIDs in use. Two of them were reported as ended by SIGKILL. A minute's trace of that signal
 did not show the sender.
 
 ## Strict expected failures

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.processes import wait_until
+from harness.processes import list_child_pids, wait_until
 from support.etcd_members import (
     BUNDLED_ETCD_PROGRAM,
     MEMBERS,
@@ -97,7 +97,7 @@ def test_member_of_a_vulnerable_version_defragments_only_while_its_etcd_is_stopp
     etcd.call_until_success("meta-0", "kv/deleterange", key=encode(b"filler"))
     for name in MEMBERS:
         wait_until(lambda name=name: databases[name].stat().st_ino != inodes[name], f"the defragmentation of {name}")
-        assert not Path(f"/proc/{pids[name]}").exists()
+        assert pids[name] not in list_child_pids(cluster.get_running_pids()[name])
         etcd.write_keys(name)
     etcd.assert_complete()
 

@@ -24,6 +24,7 @@ from support.backups import list_backups, lose_etcd_disks, take_backup
 from support.etcd_members import Etcd, encode
 from support.jobs import sync_path
 from support.maintenance_support import replace_file, run_fsck
+from support.users import requires_root
 
 ARCHIVE_DIRECTORY = Path(__file__).parent / "stored_clusters"
 LAYOUT = {"stores": 6, "mounts": 1, "meta": 1, "maintenance": 0}
@@ -202,7 +203,8 @@ def check_version_4_structures(cluster, root):
 
 
 def get_format_version(cluster):
-    return json.loads(cluster.run_with_config("status", "--json", check=False).stdout)["format"]["version"]
+    """Returns None if `status` has timed out before it read the version."""
+    return json.loads(cluster.run_with_config("status", "--json", check=False).stdout).get("format", {}).get("version")
 
 
 def write_archive(path):
@@ -310,6 +312,7 @@ def test_restore_of_an_old_format_keeps_newer_backups(start_cluster):
 
 @pytest.mark.parametrize("metadata_source", ["etcd directory", "backup"])
 @pytest.mark.parametrize("archive_name", sorted(os.listdir(ARCHIVE_DIRECTORY)))
+@requires_root
 def test_stored_cluster_opens_and_accepts_commits(start_cluster, archive_name, metadata_source):
     cluster = start_cluster(**LAYOUT)
     load_archive(cluster, archive_name, metadata_source)
@@ -355,6 +358,7 @@ def test_revision_that_was_replaced_before_format_4_keeps_its_owner(start_cluste
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a link before format version 4 stored no directory")
+@requires_root
 def test_removed_hard_link_leaves_no_policy_on_a_file_that_was_linked_before_format_4(start_cluster):
     cluster = start_cluster(**LAYOUT)
     load_archive(cluster, "format-3.tar.xz", "backup")
