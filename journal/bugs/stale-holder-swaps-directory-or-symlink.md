@@ -19,3 +19,6 @@ whole tree has no bound, and the kernel holds a mount-wide lock during a move be
 
 **Tests.** `test_former_holder_cannot_move_a_directory_or_symlink_of_the_next_holder`, and `test_holders_swap_a_directory_and_a_symlink_in_turn` for correct jobs.
 `test_former_holder_cannot_move_a_directory_in_which_the_next_holder_has_saved` is an expected failure.
+
+**Also open,** found by a model that tested the fix. A former holder can replace a regular file that the next holder wrote before it locked and renamed under the lock, and can
+remove its empty directory (`test_former_holder_cannot_remove_a_staged_file_or_an_empty_directory_of_the_next_holder`, an expected failure). No fix was tried.

@@ -11,6 +11,9 @@ host's read and its save. Both saves succeeded, and the first was lost.
 write lock, so a pause after the check does no harm. A caller that has just closed the lock's descriptor is not refused, although the release follows its `close`.
 Nor is a host that has reclaimed its lock after a metadata restore.
 
+**Mistake.** The first version took the host's own key from before such a restore for a next holder's, for 20 s, as a model that tested it showed
+(`test_holder_replaces_its_locked_file_just_after_a_metadata_restore`).
+
 **Cost.** One etcd read in a holder's rename or unlink of the locked file. The time was not measured.
 
 **Test.** `test_former_holder_cannot_replace_the_file_that_the_next_holder_has_locked`. A [related loss](writable-read-misses-late-commit.md) under a separate lock file is open.

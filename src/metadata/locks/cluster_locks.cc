@@ -111,11 +111,13 @@ Result<std::optional<LockRange>> ClusterLocks::find_conflict(InodeId id, const L
   return conflict;
 }
 
-Result<bool> ClusterLocks::has_later_write_lock(InodeId id, etcd::Sequence sequence, const CallContext& context) {
+Result<bool> ClusterLocks::has_later_write_lock(InodeId id, etcd::Sequence sequence,
+                                                const std::string& former_holder_id, const CallContext& context) {
   const LockTable table = TRY(LockTable::read(etcd_, id, context));
   const std::string holder_id = get_holder_id();
   return std::ranges::any_of(table.list_entries(), [&](const LockTable::Entry& entry) {
-    return entry.kind == LockKind::kExclusive && entry.create_revision > sequence && entry.holder_id != holder_id;
+    return entry.kind == LockKind::kExclusive && entry.create_revision > sequence && entry.holder_id != holder_id &&
+           entry.holder_id != former_holder_id;
   });
 }
 

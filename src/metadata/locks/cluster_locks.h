@@ -87,7 +87,9 @@ class ClusterLocks {
   Result<std::optional<LockRange>> find_conflict(InodeId id, const LockRange& range, const CallContext& context)
       EXCLUDES(mutex_);
   // Whether another holder has an exclusive lock on any range of `id` that was granted after `sequence`.
-  Result<bool> has_later_write_lock(InodeId id, etcd::Sequence sequence, const CallContext& context) EXCLUDES(mutex_);
+  // `former_holder_id` is an earlier registration of this host, whose keys a metadata restore makes look newer.
+  Result<bool> has_later_write_lock(InodeId id, etcd::Sequence sequence, const std::string& former_holder_id,
+                                    const CallContext& context) EXCLUDES(mutex_);
   // Brings `holder.is_revoked` up to date.
   Status refresh_holder(LockHolder& holder, const CallContext& context);
   // Whether the result of a LockKey::get_key() still exists in etcd.

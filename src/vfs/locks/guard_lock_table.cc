@@ -280,7 +280,13 @@ Result<bool> GuardLockTable::has_next_holder(std::span<const metadata::GuardLock
                                              const CallContext& context) {
   const auto held_lock = std::ranges::find(held_locks, inode_id, &metadata::GuardLock::inode_id);
   if (held_lock == held_locks.end()) return false;
-  if (!TRY(cluster_locks_.has_later_write_lock(inode_id, held_lock->grant_sequence, context))) return false;
+  std::string holder_id;
+  {
+    MutexLock lock(mutex_);
+    const auto found = grants_.find(inode_id);
+    if (found != grants_.end() && found->second.lock == *held_lock) holder_id = found->second.registration->id;
+  }
+  if (!TRY(cluster_locks_.has_later_write_lock(inode_id, held_lock->grant_sequence, holder_id, context))) return false;
   // close() returns before its release, which removes the grant before the key. Such a caller has lost nothing.
   MutexLock lock(mutex_);
   return std::ranges::contains(list_grants(), *held_lock, &Grant::lock);

@@ -4,6 +4,7 @@ import contextlib
 import errno
 import fcntl
 import subprocess
+import time
 
 import pytest
 
@@ -259,6 +260,29 @@ def test_former_holder_cannot_move_a_directory_in_which_the_next_holder_has_save
         wait_for_lock(lock_file)
         (testbed.remote / "checkpoint/shard/model").write_bytes(b"later")
     holder.run_statements("os.rename('checkpoint', 'old')", errno.ESTALE)
+
+
+@mark_lost_update("the rename of a regular file and rmdir neither record nor check the caller's locks")
+@pytest.mark.parametrize("statements", [REPLACE, "os.rmdir(path + '.directory')"], ids=["rename", "rmdir"])
+def test_former_holder_cannot_remove_a_staged_file_or_an_empty_directory_of_the_next_holder(testbed, statements):
+    (testbed.remote / "staged").write_bytes(b"later")
+    holder = lose_lock(testbed, "lock")
+    with (testbed.remote / "lock").open("rb") as lock_file:
+        wait_for_lock(lock_file)
+        (testbed.remote / "staged").replace(testbed.remote / "model")
+        (testbed.remote / "model.directory").mkdir()
+    holder.run_statements(statements, errno.ESTALE)
+
+
+def test_holder_replaces_its_locked_file_just_after_a_metadata_restore(testbed, tmp_path):
+    testbed.is_cluster_reusable = False
+    holder = Job(testbed).run_statements(f"lock = os.open(path, os.O_RDONLY); {LOCK}")
+    testbed.cluster.run_with_config("metadata", "backup", tmp_path / "backup")
+    testbed.cluster.run_with_config("metadata", "restore", tmp_path / "backup", "--overwrite")
+    wait_until(lambda: "reclaims its file locks" in testbed.cluster.read_node_log(testbed.local.name), "the reclaim")
+    time.sleep(2)  # For the host's new registration. The key of its former one stays for 20 s.
+    holder.run_statements(REPLACE)
+    testbed.assert_head(b"")
 
 
 def test_lost_lock_refuses_neither_other_processes_nor_a_holder_that_has_closed_it(testbed):
