@@ -41,6 +41,7 @@ Status UnsyncedWriteMarker::mark_closed_file(const Caller& caller, ProcessPhase 
   const bool is_killed = phase == ProcessPhase::kKilled;
   if (!is_killed) wait_for_commits();  // They delete the key, also if their cuts precede the closer's writes.
   const InodeState state = inodes_.get_state(node_);
+  if (!state.open.file) return {};  // A discard has revoked the closer's handle, with its reference to the file.
   // Another host may have deleted the key of a first save by a truncation.
   const overlay::FileState file = state.open.file->get_state();
   if (!file.is_dirty || (file.size == 0 && file.committed_size == 0)) return {};

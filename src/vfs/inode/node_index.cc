@@ -27,7 +27,7 @@ KernelInodePointer NodeIndex::find_by_open_name(const EntryName& name) {
   const NameTable::Binding* binding = names_.find_binding(name);
   if (binding == nullptr || binding->use == NameUse::kNone) return nullptr;
   const InodeState::Open& open = access_state(*binding->node).open;
-  return open.has_lock_requests && open.file->get_state().size == 0 ? nullptr : binding->node;
+  return open.has_lock_requests && open.file && open.file->get_state().size == 0 ? nullptr : binding->node;
 }
 
 KernelInodePointer NodeIndex::find_current_node(InodeId id) {

@@ -27,6 +27,21 @@ TEST_F(ClosedFilePublisherTest, FsyncPublishesTheDraftAndMovesItsHandle) {
   EXPECT_EQ(read_head(), "save");
 }
 
+TEST_F(ClosedFilePublisherTest, CloseSurvivesADiscardThatPrecedesItsAnnouncement) {
+  const FileHandlePointer handle = open_and_write(process, 0, "next");
+  const ProcessId worker = host.start_process();
+  open_and_write(worker, 4, "half");
+  host.end_process(worker, ProcessPhase::kKilled);
+  host.deliver_releases();
+  host.wait_until_settled();
+  std::ignore = read_new_open(host);
+  wait_until([&] { return !handle->check_usable(); });
+  host.deliver_releases();
+  wait_until([&] { return !host.get_filesystem().get_inodes().get_file(*handle->get_node()); });
+  EXPECT_TRUE(handle->get_flush_controller().announce_unsynced_close({.caller = host.make_caller(process)}));
+  EXPECT_FALSE(host.close_descriptor(process, handle));
+}
+
 TEST_F(ClosedFilePublisherTest, RestoredKeyOfAnotherHostPreventsThePublication) {
   etcd::Transaction restore;
   const auto copy_key = [&](const etcd::KeyValue& key) -> Status {
