@@ -15,15 +15,18 @@ SQLite's locks. If the key is lost, the commit takes a temporary one, and applie
 **Rejected.** Refusing every commit under a lost key. With `synchronous=NORMAL`, the unsynced log has confirmed transactions, and
 SQLite ignores the result of `close`. An outage would then lose them with no other host involved.
 
-**Mistakes.** A model that tested the fix lost a single host's unsynced transactions in two ways. A compaction of the database counted as another host's change, and a
-read-only connection elsewhere prevented the temporary key, which was exclusive. The check now compares the sequence too, and a log takes a shared key
-(`test_lost_lock_keeps_an_unsynced_log_beside_a_compaction_or_a_reader`).
+**Mistake.** A model that tested the fix lost a single host's unsynced transactions after a compaction of the database, which counted as another host's change. The check now compares
+the sequence too (`test_lost_lock_keeps_an_unsynced_log_beside_a_compaction`).
+
+**A regression that stays.** A read-only connection on another host prevents the temporary key, so the unsynced log is lost; 0.3.0 keeps it
+(`test_lost_lock_keeps_an_unsynced_log_beside_a_reader`, an expected failure). A shared key fixed that, and was undone. Another model showed that a writer which then connects on the
+reader's host continues the old log, which lost synced rows and corrupted a database.
 
 **Cost.** The holder's unlink of such a file takes one more etcd read. In `DELETE` mode, a lock that is lost between the sync of the
 database and that unlink now fails the `COMMIT`. After a lost lock or a metadata restore, the holder's `rmtree` of a database that it still has open gives `ESTALE`
 until the close.
 
 **Limit.** Below `synchronous=FULL`, a `COMMIT` in WAL mode makes no request to the cluster. What was not synced is lost if another
-host writes to the database first.
+host uses the database first.
 
 **Test.** `test_lost_lock_keeps_the_log_of_the_next_holder`.

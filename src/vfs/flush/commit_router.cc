@@ -119,9 +119,7 @@ Result<metadata::CommitResult> CommitRouter::commit_journal(const InodeState& st
   request.conflict = metadata::ConflictPolicy::kRefuse;
   Result<metadata::CommitResult> result = make_error(
       ErrorCode::kStale, "another host has taken the lock on the database in inode {}", database_lock->inode_id);
-  // A host with a shared lock changes neither file, but it must not meet a journal that has become hot under its lock.
-  const LockMode mode = state.last_name.name.ends_with("-wal") ? LockMode::kShared : LockMode::kExclusive;
-  if (LockKeyPointer key = TRY(file_locks_.try_reacquire_key(*database_lock, mode, context))) {
+  if (LockKeyPointer key = TRY(file_locks_.try_reacquire_key(*database_lock, context))) {
     request.lock_key = key->get_key();
     result = session_.commit(request, context);
     std::vector<LockKeyPointer> keys;

@@ -414,9 +414,9 @@ Result<bool> FileLocks::is_lost(const DatabaseLock& database_lock, const CallCon
   return found != files_.end() && found->second->fencing_key == database_lock.key;
 }
 
-Result<LockKeyPointer> FileLocks::try_reacquire_key(const DatabaseLock& database_lock, LockMode mode,
-                                                    const CallContext& context) {
-  LockKeyPointer key = TRY(cluster_locks_.try_acquire(database_lock.inode_id, {mode}, nullptr, context));
+Result<LockKeyPointer> FileLocks::try_reacquire_key(const DatabaseLock& database_lock, const CallContext& context) {
+  LockKeyPointer key =
+      TRY(cluster_locks_.try_acquire(database_lock.inode_id, {LockMode::kExclusive}, nullptr, context));
   if (!key) return nullptr;
   const Result<Inode> database = directory_tree_.get_inode(database_lock.inode_id, context);
   if (has_error_code(database, ErrorCode::kNotFound)) return nullptr;

@@ -60,10 +60,9 @@ class FileLocks {
   std::optional<DatabaseLock> find_database_lock(const EntryName& name) EXCLUDES(mutex_);
   // Whether the key of `database_lock` was deleted before its release.
   Result<bool> is_lost(const DatabaseLock& database_lock, const CallContext& context) EXCLUDES(mutex_);
-  // Returns a temporary key in place of a lost one, or null if another host has a lock that conflicts with `mode`
-  // or has changed the database.
-  Result<LockKeyPointer> try_reacquire_key(const DatabaseLock& database_lock, LockMode mode,
-                                           const CallContext& context);
+  // Returns a temporary key in place of a lost one, or null if another host has a lock or has changed the database.
+  // A shared lock counts: a later writer on that host would continue the reader's revision of the log.
+  Result<LockKeyPointer> try_reacquire_key(const DatabaseLock& database_lock, const CallContext& context);
   // Fails with kStale if `name` belongs to a database on which the caller's process has lost its lock.
   Status check_database_lock(const EntryName& name, const Caller& caller, const CallContext& context) EXCLUDES(mutex_);
   // Whether no call is running, and no release is left to the background.

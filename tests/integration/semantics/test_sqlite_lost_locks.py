@@ -7,6 +7,8 @@ import fcntl
 import sqlite3
 from contextlib import closing, contextmanager
 
+import pytest
+
 from harness.processes import wait_until
 from support.file_model import TIMEOUT_SECONDS, requires_shared_mappings
 from support.jobs import Job
@@ -119,27 +121,31 @@ def test_lost_lock_leaves_no_hot_journal_for_the_database_of_the_next_holder(tes
 
 
 @requires_shared_mappings
-def test_lost_lock_keeps_an_unsynced_log_beside_a_compaction_or_a_reader(testbed):
+def test_lost_lock_keeps_an_unsynced_log_beside_a_compaction(testbed):
     testbed.is_cluster_reusable = False
     testbed.use_private_mount()
-    padding = (
-        "CREATE TABLE padding (data);" + "INSERT INTO padding VALUES (randomblob(9000)); PRAGMA wal_checkpoint;" * 12
-    )
-    scripts = {"compacted": padding, "read": "PRAGMA wal_checkpoint;"}
-    holders = {
-        name: start_holder(testbed, name, "WAL", f"PRAGMA synchronous=NORMAL; {script} {INSERT_ROW}")
-        for name, script in scripts.items()
-    }
-    compaction_line = f"windows of inode {(testbed.remote / 'compacted').stat().st_ino}"
+    padding = "INSERT INTO padding VALUES (randomblob(9000)); PRAGMA wal_checkpoint;" * 12
+    script = f"PRAGMA synchronous=NORMAL; CREATE TABLE padding (data); {padding} {INSERT_ROW}"
+    holder = start_holder(testbed, "database", "WAL", script)
+    compaction_line = f"windows of inode {(testbed.remote / 'database').stat().st_ino}"
     with pause_until_lock_loss(testbed):
         testbed.cluster.add_node("maintenance", {"maintenance.interval": "1s"})
         wait_until(lambda: compaction_line in testbed.cluster.read_node_log("maintenance-0"), "the compaction")
-        reader = Job(testbed, testbed.remote / "read").run_statements(
+    exec_process(holder)  # Unlike a close, it does not refresh the attributes of the database.
+    assert read_writers(testbed, ["database"]) == {"database": ["holder"]}
+
+
+@requires_shared_mappings
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the reader's lock prevents the temporary key")
+def test_lost_lock_keeps_an_unsynced_log_beside_a_reader(testbed):
+    testbed.use_private_mount()
+    holder = start_holder(testbed, "database", "WAL", f"PRAGMA synchronous=NORMAL; PRAGMA wal_checkpoint; {INSERT_ROW}")
+    with pause_until_lock_loss(testbed):
+        reader = Job(testbed, testbed.remote / "database").run_statements(
             "import sqlite3\n"
             f"connection = sqlite3.connect(f'file:{{path}}?mode=ro', uri=True, timeout={LOCK_TIMEOUT_SECONDS}); "
             "connection.execute('SELECT * FROM rows').fetchall()"
         )
-    exec_process(holders["compacted"])  # Unlike a close, it does not refresh the attributes of the database.
-    holders["read"].run_statements("connection.close()")
+    holder.run_statements("connection.close()")
     reader.exit_process()
-    assert read_writers(testbed, scripts) == {name: ["holder"] for name in scripts}
+    assert read_writers(testbed, ["database"]) == {"database": ["holder"]}
