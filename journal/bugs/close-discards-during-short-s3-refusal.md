@@ -12,7 +12,7 @@ After an upgrade, truncated replies to the [check of inherited uploads](handover
 **Mistake.** The first version counted that time from the file's last progress, so another writer's uploads kept the close waiting. A model that tested it found that, and the lost draft.
 
 **Cost.** Under a lasting denial that close now waits for the timeout, [as one with data to upload does](access-denied-blocks-fsync.md). So does a periodic commit, which
-meanwhile makes the mount refuse a handover.
+meanwhile makes the mount refuse a handover. A denied draft does that too, and blocks the file's `fsync` and rename while it is repeated.
 
 **Test.** `test_close_repeats_the_denied_put_of_a_tree_until_the_timeout`, `test_later_writes_do_not_prolong_a_close_whose_tree_is_denied` and
 `test_draft_outlasts_a_brief_denial_of_its_tree`. The truncated replies have no test; the finder's script passes.

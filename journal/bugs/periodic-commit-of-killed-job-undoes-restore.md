@@ -19,7 +19,8 @@ each periodic commit applies only to its base.
 `mount.io_timeout`, an idle writer of that host gets `EIO` from its next `fsync`.
 
 **Open.** No close reports the death of a mapper that had closed its descriptor, so its periodic commit still replaces a later change
-(`test_periodic_commit_of_a_killed_mapper_without_a_descriptor_does_not_replace_a_later_change`, an expected failure). No fix was tried.
+(`test_periodic_commit_of_a_killed_mapper_without_a_descriptor_does_not_replace_a_later_change`, an expected failure). No fix was tried. So does a killed writer's beside
+another process's idle `O_RDWR` mapping, which counts as a living writer (`test_periodic_commit_of_a_killed_job_does_not_replace_a_later_change[idle mapper]`, an expected failure).
 
 **Test.** `test_periodic_commit_of_a_killed_job_does_not_replace_a_later_change`. Its first version waited for a stalled upload, which precedes the periodic commit, and so
 passed without the fix.

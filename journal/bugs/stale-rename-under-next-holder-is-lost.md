@@ -16,4 +16,11 @@ Nor is a host that has reclaimed its lock after a metadata restore.
 
 **Cost.** One etcd read in a holder's rename or unlink of the locked file. The time was not measured.
 
+**Open,** found by a model that tested that amendment. No fix was tried.
+
+- After the loss of etcd, the next holder has no key until it reclaims its lock, for about 2 s, so the former holder's rename succeeds
+  (`test_former_holder_cannot_replace_a_locked_file_just_after_the_loss_of_etcd`).
+- A regression: a valid holder whose lock spans two restores gets `ESTALE` for about 1 s after the second
+  (`test_holder_renames_its_locked_file_just_after_a_second_metadata_restore`). So does one beside a paused host that has lost the lock, and reclaims it after a restore.
+
 **Test.** `test_former_holder_cannot_replace_the_file_that_the_next_holder_has_locked`. A [related loss](writable-read-misses-late-commit.md) under a separate lock file is open.

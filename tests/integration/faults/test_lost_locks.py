@@ -9,6 +9,7 @@ import time
 import pytest
 
 from harness.processes import wait_until
+from support.backups import lose_etcd_disks
 from support.file_model import MIB, expect_errno
 from support.jobs import Job
 from support.live_mounts import call_in_process
@@ -283,6 +284,36 @@ def test_holder_replaces_its_locked_file_just_after_a_metadata_restore(testbed, 
     time.sleep(2)  # For the host's new registration. The key of its former one stays for 20 s.
     holder.run_statements(REPLACE)
     testbed.assert_head(b"")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a race: the key from between the restores looks like another host's")
+def test_holder_renames_its_locked_file_just_after_a_second_metadata_restore(testbed, tmp_path):
+    testbed.is_cluster_reusable = False
+    holder = Job(testbed).run_statements(f"lock = os.open(path, os.O_RDONLY); {LOCK}")
+    testbed.cluster.run_with_config("metadata", "backup", tmp_path / "backup")
+    for delay_seconds in (5, 0):
+        testbed.cluster.run_with_config("metadata", "restore", tmp_path / "backup", "--overwrite")
+        time.sleep(delay_seconds)
+    holder.run_statements(
+        "for _ in range(60): os.rename(path, path + '~'); os.rename(path + '~', path); time.sleep(0.05)"
+    )
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a race: the next holder has not reclaimed its lock yet")
+def test_former_holder_cannot_replace_a_locked_file_just_after_the_loss_of_etcd(testbed, tmp_path):
+    testbed.is_cluster_reusable = False
+    (testbed.remote / "staged").write_bytes(b"stale")
+    holder = lose_lock(testbed)
+    with (testbed.remote / "model").open("rb") as lock_file:
+        wait_for_lock(lock_file)
+        testbed.cluster.run_with_config("metadata", "backup", tmp_path / "backup")
+        testbed.cluster.pause(testbed.remote.name)
+        try:
+            lose_etcd_disks(testbed.cluster)
+            testbed.cluster.run_with_config("metadata", "restore", tmp_path / "backup")
+            holder.run_statements("os.rename(os.path.dirname(path) + '/staged', path)", errno.ESTALE)
+        finally:
+            testbed.cluster.resume(testbed.remote.name)
 
 
 def test_lost_lock_refuses_neither_other_processes_nor_a_holder_that_has_closed_it(testbed):

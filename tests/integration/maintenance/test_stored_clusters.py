@@ -203,8 +203,10 @@ def check_version_4_structures(cluster, root):
 
 
 def get_format_version(cluster):
-    """Returns None if `status` has timed out before it read the version."""
-    return json.loads(cluster.run_with_config("status", "--json", check=False).stdout).get("format", {}).get("version")
+    """Returns 0 if `status` has timed out before it read the version."""
+    return (
+        json.loads(cluster.run_with_config("status", "--json", check=False).stdout).get("format", {}).get("version", 0)
+    )
 
 
 def write_archive(path):

@@ -254,12 +254,29 @@ def test_killed_edit_of_a_synced_file_is_committed_with_commit_always(testbed):
     wait_until(lambda: (testbed.remote / "model").read_bytes() == b"Kase", "the commit")
 
 
-@pytest.mark.parametrize("has_idle_opener", [False, True], ids=["running commit", "later commit"])
-def test_periodic_commit_of_a_killed_job_does_not_replace_a_later_change(testbed, has_idle_opener):
+@pytest.mark.parametrize(
+    ("has_idle_opener", "has_idle_mapper"),
+    [
+        pytest.param(False, False, id="running commit"),
+        pytest.param(True, False, id="later commit"),
+        pytest.param(
+            False,
+            True,
+            id="idle mapper",
+            marks=[
+                requires_shared_mappings,
+                pytest.mark.xfail(raises=AssertionError, reason="a race: the mapper counts as a living writer"),
+            ],
+        ),
+    ],
+)
+def test_periodic_commit_of_a_killed_job_does_not_replace_a_later_change(testbed, has_idle_opener, has_idle_mapper):
     set_policy(testbed, "commit=always")
     write_synced_file(testbed.remote / "model", b"base")
     if has_idle_opener:
         Job(testbed).run_statements("fd = os.open(path, os.O_WRONLY)")
+    if has_idle_mapper:
+        Job(testbed).run_statements("mapping = mmap.mmap(os.open(path, os.O_RDWR), 0); mapping[0]")
     with testbed.stall_store("puts"):
         job = Job(testbed).run_statements("file = open(path, 'r+b', 0); file.write(b'K' * 100000)")
         if has_idle_opener:
@@ -283,7 +300,8 @@ def test_kill_does_not_cancel_the_periodic_commit_of_a_living_mapper(testbed):
     write_synced_file(testbed.remote / "model", b"next")
     with testbed.stall_store("puts") as wait_for_stall:
         mapper.run_statements("mapping[:1] = b'M'")
-        wait_for_stall()  # The periodic commit has written the page back.
+        wait_for_stall()
+        time.sleep(4)  # A periodic commit begins within 3 s.
         reader.kill_process()
     wait_until(lambda: (testbed.remote / "model").read_bytes() == b"Mase", "the periodic commit")
 
