@@ -24,6 +24,7 @@ A model repeated the tests on a machine with a load of 50 to 170, and audited th
 | `test_member_of_a_vulnerable_version_defragments...` found the PID of a stopped etcd in `/proc` | Probably another task had reused it: the PIDs of that machine wrapped quickly | It looks among the children of the metadata node |
 | `test_closed_file_is_not_stale_while_blocked_writeback...` got `EIO` once, beside builds and guests | The search of `/proc` did not end in 30 s | None |
 | A poll of the format version raised `KeyError` in a slow guest | `status` omits that key after a timeout | The poll goes on |
+| One of six long checker runs side by side timed out in `pause_lock_holder` | It sees only lock calls that began in the last second, and most took longer. The worker made 17 updates meanwhile | None |
 
 ## Two store nodes that ended with no log line
 
