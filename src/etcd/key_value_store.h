@@ -11,7 +11,7 @@
 namespace sparsefs::etcd {
 
 // The newest format version of a cluster that this program supports; metadata/format_version.h has the rules.
-inline constexpr uint64_t kSupportedFormatVersion = 4;
+inline constexpr uint64_t kSupportedFormatVersion = 5;
 
 // A linearizable store with the transactions of etcd. Thread-safe.
 class KeyValueStore {

@@ -296,7 +296,7 @@ def test_old_process_goes_on_if_the_new_one_fails_with_the_state(testbed, failur
         version, descriptors, _, _ = socket.recv_fds(client, 100, 16)
         for descriptor in descriptors:
             os.close(descriptor)
-        assert version == b"sparsefs mount state 1"
+        assert version == b"sparsefs mount state 2"
         write = BackgroundCall(file.write_random).wait_until_blocked()
         if failure == "error":
             client.send(b"the state is unknown")

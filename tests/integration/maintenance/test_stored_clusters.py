@@ -170,7 +170,7 @@ def check_version_3_metadata(cluster, root):
 
 
 def write_version_4_structures(cluster, root):
-    wait_until(lambda: get_format_version(cluster) == 4, "format version 4")
+    wait_until(lambda: get_format_version(cluster) == 5, "format version 5")
     private = root / "directory/private"
     private.write_bytes(b"private")
     private.chmod(0o600)
@@ -270,7 +270,7 @@ def test_mount_compresses_only_from_format_version_3(start_cluster):
     assert not write_weights()
     assert get_format_version(cluster) == 2
     cluster.add_node("maintenance", {"maintenance.interval": "200ms"})
-    wait_until(lambda: get_format_version(cluster) == 4, "format version 4", timeout=120)
+    wait_until(lambda: get_format_version(cluster) == 5, "format version 5", timeout=120)
     wait_until(write_weights, "a compressed chunk")
 
 
@@ -291,7 +291,7 @@ def test_tree_restore_supersedes_an_unsynced_first_save_at_format_version_3(star
     )
     if restore_version == 4:
         cluster.add_node("maintenance", {"maintenance.interval": "200ms"})
-        wait_until(lambda: get_format_version(cluster) == 4, "format version 4")
+        wait_until(lambda: get_format_version(cluster) == 5, "format version 5")
         cluster.restart("mount-0")  # The new process reads the version at its start.
     cluster.run("restore", directory, "best")
     sync_path(directory / "model")
