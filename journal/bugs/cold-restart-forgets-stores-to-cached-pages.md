@@ -6,11 +6,11 @@
 
 **Cause.** The stop kept the [mark of a mapped file](crash-forgets-stores-to-mapping.md) only for a handle with a page fault, but cached pages stay writable.
 
-**Fix.** It also keeps the mark if `/proc` shows a writable mapping in the opener, at the stop or at an earlier page read, or gives no answer.
+**First fix.** The stop also kept the mark if `/proc` showed a writable mapping in the opener. That missed the mapping of an inheritor.
+
+**Fix.** The stop reads no `/proc`, and keeps the mark of each file that has an `O_RDWR` handle and cached pages, as a crash does.
 
 **Cost.** The next `fsync` or rename of such a file gives one `EIO`, even if no store followed.
 
-**Open.** An inheritor's mapping without a page fault is missed if the opener has none
-(`test_restart_of_the_mount_reports_later_stores_of_an_inheritor_to_cached_pages`, an expected failure).
-
-**Test.** `test_restart_of_the_mount_reports_later_stores_to_pages_that_a_reader_cached`.
+**Tests.** `test_restart_of_the_mount_reports_later_stores_to_pages_that_a_reader_cached` and
+`test_restart_of_the_mount_reports_later_stores_of_an_inheritor_to_cached_pages`.

@@ -54,7 +54,8 @@ rename and link reads those keys, which costs one read of etcd: `test_rename_on_
 
 A host that has lost etcd cannot store it. A key from before the first write would cost each save a transaction, and would not tell a failed
 save from one that is still open. That has the expected failure `test_rename_on_another_host_reports_a_discard_in_an_outage_of_etcd`.
-A death stores no key, because the job's launcher sees it, and a job that restarts on another host must be able to rotate its checkpoint
-(`test_rename_on_another_host_reports_the_discard_of_a_killed_writer`, an expected failure).
-Nor does a failed background commit, as of stores after a `close`; no fix was built. A model that tested the fix found that:
-`test_rename_on_another_host_reports_a_failed_background_commit`, an expected failure.
+
+At first a death and a failed background commit stored no key: the launcher sees a death, and a job that restarts on another host should be able to rotate its
+checkpoint. But that rotation also succeeded when a supervisor published the interrupted save. Every discard now stores the key
+(`test_rename_on_another_host_reports_the_discard_of_a_killed_writer`, `test_rename_on_another_host_reports_a_failed_background_commit`). The cost is one `EIO` for a
+job that restarts on another host and rotates the file before it has saved it, as on the same host.

@@ -17,8 +17,8 @@ kill before that has arrived counts too.
 **Open.** These still commit:
 
 - `SIGTERM`, because a pool's finished worker may keep such a mapping (`test_stores_after_the_close_of_a_terminated_process_keep_a_synced_head`, an expected failure).
-- A death beside another writable handle, and that of an inheritor. Either may only have read the pages
-  (`test_stores_after_the_close_of_a_killed_process_keep_a_synced_head_beside_a_writable_handle`, an expected failure).
+- A death beside another `O_RDWR` handle, and that of an inheritor. Either may only have read the pages. An `O_WRONLY` handle without changes cannot be mapped, so it
+  no longer counts, and the discard revokes it (`test_stores_after_the_close_of_a_killed_process_keep_a_synced_head_beside_a_writable_handle`).
 - A death while another process has a writable mapping. A model that tested the first version showed that an idle parent's death abandoned its worker's stores
   (`test_killed_parent_without_a_descriptor_does_not_abandon_the_stores_of_its_worker`).
 - A death after all pages were written back, and before Linux 6.16 one that is reaped before its first page arrives

@@ -11,8 +11,12 @@ synced base is abandoned. All other changes are still committed at once.
 
 **Rejected.** Treating such a lock like one on the whole file. A holder that had synced its record and was then killed would fail the holders of other records.
 
-**Open.** Stores to a mapping are still committed (`test_killed_mapped_edit_under_a_range_lock_keeps_a_synced_head`, an expected failure). Counting them was undone: a
-model that tested it showed that a killed reader then failed a living editor (`test_killed_reader_of_a_mapped_range_fails_no_other_holder`).
+**Stores to a mapping.** Counting every pending store was undone: a language model that tested it showed that a killed reader then failed a living editor
+(`test_killed_reader_of_a_mapped_range_fails_no_other_holder`). They now count if the killed process had the only writable handle and the only mapping, so that they
+are certainly its own (`test_killed_mapped_edit_under_a_range_lock_keeps_a_synced_head`). A process that had finished its stores without `msync` loses them to a
+draft too, as it does without the lock.
+
+**Open.** They are still committed after `SIGTERM`, and beside another mapper.
 
 **Cost.** A database that locks records and repairs a killed writer's unsynced changes itself now finds its last commit. Its surviving processes get `EIO`
 until they reopen the file. `commit=always` restores the old rule.

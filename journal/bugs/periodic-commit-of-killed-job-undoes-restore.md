@@ -19,8 +19,10 @@ each periodic commit applies only to its base.
 `mount.io_timeout`, an idle writer of that host gets `EIO` from its next `fsync`.
 
 **Open.** No close reports the death of a mapper that had closed its descriptor, so its periodic commit still replaces a later change
-(`test_periodic_commit_of_a_killed_mapper_without_a_descriptor_does_not_replace_a_later_change`, an expected failure). No fix was tried. So does a killed writer's beside
-another process's idle `O_RDWR` mapping, which counts as a living writer (`test_periodic_commit_of_a_killed_job_does_not_replace_a_later_change[idle mapper]`, an expected failure).
+(`test_periodic_commit_of_a_killed_mapper_without_a_descriptor_does_not_replace_a_later_change`, an expected failure).
+
+**Beside an idle mapper.** Another process's idle `O_RDWR` mapping counted as a living writer, so the killed writer's commit stayed unconditional. A mapper now counts only
+while the file has uncommitted stores. If another host has saved meanwhile, the discard revokes the idle mapper, as it does after a kill before the periodic commit.
 
 **Test.** `test_periodic_commit_of_a_killed_job_does_not_replace_a_later_change`. Its first version waited for a stalled upload, which precedes the periodic commit, and so
 passed without the fix.

@@ -385,7 +385,6 @@ def test_move_over_a_symlink_does_not_copy_old_bytes(testbed):
 
 
 @requires_shared_mappings
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a failed close tells the other hosts")
 def test_rename_on_another_host_reports_a_failed_background_commit(testbed):
     testbed.use_private_mount(SHORT_TIMEOUT_CONFIG)
     publish_synced_file(testbed)
@@ -496,7 +495,6 @@ def test_rename_on_another_host_reports_an_unsynced_close_during_a_slow_commit(t
         testbed.assert_head(apply_delta(base, b"onetwo"), "moved")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a failed close tells the other hosts")
 def test_rename_on_another_host_reports_the_discard_of_a_killed_writer(testbed):
     base = publish_synced_file(testbed)
     Job(testbed).run_statements(WRITE_DELTA).kill_process()

@@ -1,6 +1,7 @@
 """A lock neither publishes the unfinished edit of another process, nor that of its killed holder."""
 
 import errno
+import signal
 import subprocess
 
 import pytest
@@ -143,9 +144,16 @@ def test_killed_reader_of_a_mapped_range_fails_no_other_holder(testbed):
 
 
 @requires_shared_mappings
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stores may be those of another holder")
 def test_killed_mapped_edit_under_a_range_lock_keeps_a_synced_head(testbed):
     base = publish_synced_file(testbed)
     Job(testbed).run_statements(MAP_AND_EDIT_RECORD).kill_process()
     wait_until(lambda: len(testbed.get_log()) > 1, "the commit or the draft")
     testbed.assert_head(base)
+
+
+@requires_shared_mappings
+def test_stores_under_a_range_lock_of_a_worker_that_its_pool_terminates_are_committed(testbed):
+    base = publish_synced_file(testbed)
+    Job(testbed).run_statements(MAP_AND_EDIT_RECORD).kill_process(signal.SIGTERM)
+    wait_until(lambda: len(testbed.get_log()) > 1, "the commit or the draft")
+    testbed.assert_head(apply_delta(base, b"edit"))

@@ -259,15 +259,7 @@ def test_killed_edit_of_a_synced_file_is_committed_with_commit_always(testbed):
     [
         pytest.param(False, False, id="running commit"),
         pytest.param(True, False, id="later commit"),
-        pytest.param(
-            False,
-            True,
-            id="idle mapper",
-            marks=[
-                requires_shared_mappings,
-                pytest.mark.xfail(raises=AssertionError, reason="a race: the mapper counts as a living writer"),
-            ],
-        ),
+        pytest.param(False, True, id="idle mapper", marks=requires_shared_mappings),
     ],
 )
 def test_periodic_commit_of_a_killed_job_does_not_replace_a_later_change(testbed, has_idle_opener, has_idle_mapper):

@@ -308,7 +308,6 @@ def test_close_by_an_idle_opener_does_not_publish_cached_stores_of_an_earlier_wr
     testbed.assert_head(apply_delta(base, b"x"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stop checks only the mappings of openers")
 def test_restart_of_the_mount_reports_later_stores_of_an_inheritor_to_cached_pages(testbed):
     testbed.use_private_mount()
     publish_synced_file(testbed)
@@ -331,7 +330,6 @@ def assert_head_survives_the_release(testbed, base):
     testbed.assert_head(base)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the killed process may only have read the pages")
 def test_stores_after_the_close_of_a_killed_process_keep_a_synced_head_beside_a_writable_handle(testbed):
     base = publish_synced_file(testbed)
     opener = Job(testbed).run_statements("fd = os.open(path, os.O_WRONLY)")
