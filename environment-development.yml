@@ -8,6 +8,7 @@ dependencies:
   - clangxx=22
   - compiler-rt=22
   - minio-server=2025.01.20.14.49.07
+  - etcd=3.4.16  # For etcdctl, and for the tests of an upgrade from it.
   - gtest=1.17
   - rapidcheck=2023.4.13
   - pytest=9

@@ -91,8 +91,8 @@ def install_prefix(binary: Path, prefix: Path) -> None:
         if name.startswith("libstdc++"):  # The only one with much debug information: 20 MiB.
             run_tool(f"{TOOL_PREFIX}strip", "--strip-debug", prefix / "lib/sparsefs" / name)
         replace_embedded_prefix(prefix / "lib/sparsefs" / name)
-    etcd, etcdctl = (binary.parent.parent / "libexec/sparsefs" / name for name in ("etcd", "etcdctl"))
-    for source in (etcd, etcdctl):
+    etcd, etcdutl = (binary.parent.parent / "libexec/sparsefs" / name for name in ("etcd", "etcdutl"))
+    for source in (etcd, etcdutl):
         install_file(source, prefix / "libexec/sparsefs" / source.name, 0o755)
     install_file(PACKAGING / "mount.sparsefs", prefix / "sbin/mount.sparsefs", 0o755)
     for directory, sources in {
@@ -103,7 +103,7 @@ def install_prefix(binary: Path, prefix: Path) -> None:
     }.items():
         for source in sources:
             install_file(source, prefix / directory / source.name)
-    notice = format_third_party_notice([*libraries.values(), etcdctl.resolve()])
+    notice = format_third_party_notice([*libraries.values()])
     etcd_version = run_tool(etcd, "--version").split()[2]
     write_text_file(prefix / "share/doc/sparsefs/THIRD_PARTY", f"{notice}etcd-server {etcd_version}: Apache-2.0\n")
     write_text_file(prefix / "share/man/man1/sparsefs.1", run_tool(binary, "manual"))

@@ -1,6 +1,7 @@
 #include "etcd/etcd_admin.h"
 
 #include <charconv>
+#include <cmath>
 
 #include "etcd/etcd_gateway.h"
 #include "etcd/transaction.h"
@@ -43,7 +44,7 @@ Result<uint64_t> EtcdAdmin::read_metric(std::string_view name, double scale, con
   if (const size_t offset = body.find(prefix); offset != std::string_view::npos) {
     std::from_chars(body.data() + offset + prefix.size(), body.data() + body.size(), value);
   }
-  value *= scale;
+  value = std::abs(value) * scale;
   if (value >= 1 && value < 0x1p63) return static_cast<uint64_t>(value);
   return make_error(ErrorCode::kNotFound, "the metrics of etcd at {} lack {}", address_, name);
 }

@@ -7,8 +7,8 @@ namespace sparsefs::etcd {
 // The prefix of one empty key for each member that had diverged, until an operator removes its old data.
 inline constexpr const char* kDivergedMembers = "sparsefs-diverged/";
 
-// An empty key that exists while the leader's database has reached its quota. etcd 3.5 does not refuse a nested
-// transaction then, so every update is conditional on its absence. It must be the next key after kRestoreGenerationKey.
+// An empty key that exists while the leader's database has reached its quota, which a supervised etcd does not enforce
+// itself. Every update is conditional on its absence. It must be the next key after kRestoreGenerationKey.
 inline constexpr const char* kFullDatabaseKey = "sparsefs-epoch-full";
 
 // The prefix of one empty key, NAME/START_TIME, for each etcd process whose supervisor supports `format_version`.
@@ -59,7 +59,7 @@ class EtcdAdmin {
   // Succeeds only at a voter that has applied a new log entry, and so every earlier one. It changes no key.
   Result<Barrier> commit_barrier(const CallContext& context) const;
   Result<EtcdMemberStatus> get_status(const CallContext& context) const;
-  // The database size at which this member raises the space alarm.
+  // The database size at which this member, or its supervisor, refuses updates.
   Result<uint64_t> get_quota(const CallContext& context) const;
   // Of the etcd process, in milliseconds since 1970. It changes when the machine's clock is set.
   Result<uint64_t> get_start_time(const CallContext& context) const;
@@ -90,7 +90,7 @@ class EtcdAdmin {
   Result<bool> has_foreign_keys(const CallContext& context) const;
 
  private:
-  // Returns the positive value of the metric `name`, times `scale`.
+  // Returns the magnitude of the metric `name`, times `scale`.
   Result<uint64_t> read_metric(std::string_view name, double scale, const CallContext& context) const;
 
   net::HttpClient& http_;

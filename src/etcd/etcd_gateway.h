@@ -32,8 +32,8 @@ std::string get_first_address(const Json& object, const char* field);
 
 // Returns a transaction whose only operation is `transaction`. Send every put this way. While its space alarm is set,
 // etcd refuses a logged put unless it is nested, and a 3.4 member that replays such a put after the alarm has been
-// cleared applies it, and so diverges. etcd 3.4 still checks the quota before it logs a request; for 3.5, see
-// kFullDatabaseKey.
+// cleared applies it, and so diverges. Only a member of release 0.4.0 or older, or an unsupervised one, raises that
+// alarm; see kFullDatabaseKey.
 Json nest_transaction(Json transaction);
 
 // Makes one POST to etcd's JSON gateway, and returns the body of a successful reply.

@@ -1,5 +1,6 @@
 #include "metadata_server/database_scan.h"
 
+#include <endian.h>
 #include <fcntl.h>
 
 #include <cstring>
@@ -140,20 +141,29 @@ class TreeReader {
   uint64_t remaining_page_count_;  // Ends a cycle.
 };
 
-// The bucket "key" maps each revision to a record, or to only its key after a deletion.
-Status visit_revisions(const std::filesystem::path& path, const Visitor& visit) {
-  const File file = TRY(File::open(path, O_RDONLY));
+Status visit_named_bucket(const std::filesystem::path& etcd_directory, std::string_view bucket_name,
+                          const Visitor& visit) {
+  const File file = TRY(File::open(get_database_path(etcd_directory), O_RDONLY));
   const FileHeader header = TRY(read_newest_file_header(file));
   std::ignore = ::posix_fadvise(file.descriptor(), 0, 0, POSIX_FADV_WILLNEED);
   TreeReader reader(file, header);
   std::string bucket;
   TRY(reader.visit_page(header.root.root_page_id, [&](std::string_view name, std::string_view value) {
-    if (name == "key") bucket = value;
+    if (name == bucket_name) bucket = value;
   }));
   return reader.visit_bucket(bucket, visit);
 }
 
 }  // namespace
+
+std::optional<uint64_t> read_applied_index(const std::filesystem::path& etcd_directory) {
+  std::optional<uint64_t> index;
+  std::ignore = visit_named_bucket(etcd_directory, "meta", [&](std::string_view key, std::string_view value) {
+    const auto big_endian_index = decode_structure<uint64_t>(value, 0);
+    if (key == "consistent_index" && big_endian_index) index = be64toh(*big_endian_index);
+  });
+  return index;
+}
 
 std::optional<std::string> find_corrupt_record(const std::filesystem::path& etcd_directory) {
   std::set<std::string, std::less<>> corrupt_keys;
@@ -167,8 +177,8 @@ std::optional<std::string> find_corrupt_record(const std::filesystem::path& etcd
       corrupt_keys.erase(replaced);
     }
   };
-  if (!visit_revisions(etcd_directory / "member" / "snap" / "db", check_revision) || corrupt_keys.empty())
-    return std::nullopt;
+  // This bucket maps each revision to a record, or to only its key after a deletion.
+  if (!visit_named_bucket(etcd_directory, "key", check_revision) || corrupt_keys.empty()) return std::nullopt;
   return *corrupt_keys.begin();
 }
 

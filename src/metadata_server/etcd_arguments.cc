@@ -37,7 +37,9 @@ std::vector<std::string> make_etcd_arguments(const MetadataServerOptions& option
                            : std::format("--initial-cluster-token={}", bootstrap_token),
       "--pre-vote=true",
       std::format("--election-timeout={}", options.election_timeout.count()),
-      std::format("--quota-backend-bytes={}", options.quota),
+      // A negative quota turns off etcd's space alarm, under which releases differ in the entries that they apply.
+      // kFullDatabaseKey enforces the quota instead, and EtcdAdmin::get_quota() reads its magnitude.
+      std::format("--quota-backend-bytes=-{}", options.quota),
       std::format("--snapshot-count={}", options.snapshot_count),
       // etcd's check refuses changes for 5 s after any member connects; the supervisor checks the quorum itself.
       "--strict-reconfig-check=false",

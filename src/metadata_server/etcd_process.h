@@ -10,7 +10,7 @@
 
 namespace sparsefs::metadata_server {
 
-// An etcd or etcdctl child process. It is killed when the thread that started it ends, by SIGKILL of the process too.
+// An etcd or etcdutl child process. It is killed when the thread that started it ends, by SIGKILL of the process too.
 class EtcdProcess {
  public:
   // The child inherits `lock`, so the data directory stays locked until it has exited.

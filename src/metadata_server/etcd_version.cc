@@ -36,43 +36,30 @@ Result<std::string> read_version_line(const std::filesystem::path& program, cons
 
 }  // namespace
 
-Result<bool> check_etcd_version(const std::filesystem::path& program, const CallContext& context) {
+Result<std::string> check_etcd_version(const std::filesystem::path& program, const CallContext& context) {
   if (access(program.c_str(), X_OK) != 0) {
     return make_system_error("meta_node.etcd_program: cannot run " + program.string());
   }
   const std::string line = TRY(read_version_line(program, context));
-  if (line.starts_with("etcd Version: 3.4.")) return false;
-  if (line.starts_with("etcd Version: 3.5.")) return true;
+  std::string version = line.substr(line.rfind(' ') + 1);
+  if (line.starts_with("etcd Version: 3.5.") && etcd::has_fix(version, {{3, 5, 5}})) return version;
   return make_error(ErrorCode::kUnsupported,
-                    "meta_node.etcd_program must be etcd 3.4 or 3.5, but `{} --version` prints \"{}\"",
+                    "meta_node.etcd_program must be etcd 3.5.5 or a later 3.5, but `{} --version` prints \"{}\"",
                     program.string(), line);
 }
 
-Status check_single_voter_support(const std::filesystem::path& program, const CallContext& context) {
-  const std::string line = TRY(read_version_line(program, context));
-  const std::string version = line.substr(line.rfind(' ') + 1);
-  if (etcd::has_fix(version, {{3, 4, 21}, {3, 5, 5}})) return {};
-  return make_error(ErrorCode::kUnsupported,
-                    "{} is etcd {}, which as the only voter acknowledges a write before it is on disk: set "
-                    "meta_node.etcd_program to etcd 3.5.5 or a later 3.5",
-                    program.string(), version);
-}
-
-bool has_cluster_version(net::HttpClient& http, const std::string& peer_address, std::string_view version,
-                         const CallContext& context) {
-  const auto response = http.send(peer_address, {.method = "GET", .target = "/version"}, context);
-  const std::string field = std::format(R"("etcdcluster":"{})", version.substr(0, version.rfind('.') + 1));
-  return response && !response->body.empty() && as_string_view(response->body.front().span()).contains(field);
-}
-
-Status check_no_downgrade(const std::filesystem::path& program, net::HttpClient& http, const std::string& peer_address,
+Status check_peer_version(const std::string& version, net::HttpClient& http, const std::string& peer_address,
                           const CallContext& context) {
-  if (!TRY(read_version_line(program, context)).starts_with("etcd Version: 3.4.")) return {};
-  if (!has_cluster_version(http, peer_address, "3.5.0", context.with_timeout(kPeerTimeout))) return {};
-  return make_error(
-      ErrorCode::kUnsupported,
-      "{} is etcd 3.4, to which a cluster of version 3.5 cannot return: set meta_node.etcd_program to etcd 3.5",
-      program.string());
+  if (!etcd::has_fix(version, {{3, 5, 33}})) return {};
+  const auto response =
+      http.send(peer_address, {.method = "GET", .target = "/version"}, context.with_timeout(kPeerTimeout));
+  if (!response || response->body.empty() ||
+      !as_string_view(response->body.front().span()).contains(R"("etcdserver":"3.4.)"))
+    return {};
+  return make_error(ErrorCode::kUnsupported,
+                    "etcd {} can diverge from the etcd 3.4 at {}: stop every metadata node before you upgrade them, or "
+                    "set meta_node.etcd_program to an etcd from 3.5.5 to 3.5.32 until none runs 3.4",
+                    version, peer_address);
 }
 
 }  // namespace sparsefs::metadata_server

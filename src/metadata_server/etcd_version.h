@@ -8,19 +8,13 @@
 
 namespace sparsefs::metadata_server {
 
-// Runs `program --version`. Fails with kUnsupported unless it is an etcd release with which raft_log.h is tested: that
-// writes etcd's private log format before each start. Returns whether it is the newest such minor release.
-Result<bool> check_etcd_version(const std::filesystem::path& program, const CallContext& context);
+// Returns the version that `program --version` prints. Fails with kUnsupported unless it is etcd 3.5.5 or a later 3.5:
+// raft_log.h writes that release's private log format, and an earlier single voter acknowledges unsynced writes.
+Result<std::string> check_etcd_version(const std::filesystem::path& program, const CallContext& context);
 
-// Fails with kUnsupported if `program`, as the only voter, could lose an acknowledged write in a power loss.
-Status check_single_voter_support(const std::filesystem::path& program, const CallContext& context);
-
-// Whether the member at `peer_address` reports the major and minor number of `version` as its cluster's version.
-bool has_cluster_version(net::HttpClient& http, const std::string& peer_address, std::string_view version,
-                         const CallContext& context);
-
-// Fails with kUnsupported if `program` is etcd 3.4, and the member at `peer_address` reports a later cluster version.
-Status check_no_downgrade(const std::filesystem::path& program, net::HttpClient& http, const std::string& peer_address,
+// Fails with kUnsupported if etcd `version` could diverge from the member at `peer_address`. etcd 3.4, which earlier
+// releases ran, raises its space alarm for nested puts and then applies them, whereas 3.5.33 and later refuse them.
+Status check_peer_version(const std::string& version, net::HttpClient& http, const std::string& peer_address,
                           const CallContext& context);
 
 }  // namespace sparsefs::metadata_server

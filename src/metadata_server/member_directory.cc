@@ -13,6 +13,8 @@ constexpr const char* kJoinMarker = "joining";
 constexpr const char* kEtcdData = "etcd";
 constexpr const char* kPreviousData = "etcd.previous";
 constexpr const char* kDivergedData = "etcd.diverged";
+constexpr const char* kOriginalData = "etcd.original";
+constexpr const char* kIncompleteData = "etcd.incomplete";
 constexpr const char* kNoMajorityMarker = "no-majority";
 constexpr const char* kRecoveryMarker = "recovery";
 constexpr const char* kRecoveryBackup = "recovery.backup";
@@ -21,6 +23,10 @@ constexpr const char* kTrustDisk = "trust-disk";
 constexpr const char* kNewCluster = "new-cluster";
 
 bool is_present(const std::filesystem::path& path) { return access(path.c_str(), F_OK) == 0; }
+
+bool has_unfinished_recovery(const std::filesystem::path& path) {
+  return is_present(path / kOriginalData) || is_present(path / kRecoveryBackup);
+}
 
 Result<bool> contains_text(const std::filesystem::path& path, uint64_t size, std::string_view text) {
   const File file = TRY(File::open(path, O_RDONLY));
@@ -79,11 +85,11 @@ Result<DiskState> MemberDirectory::read_state() const { return read_disk_state(p
 
 Status MemberDirectory::discard_data() const {
   if (TRY(read_log_summary(get_etcd_path())).position.has_data() || TRY(contains_filesystem_keys(get_etcd_path())))
-    return move_data(path_ / kPreviousData);
+    return move_data(get_etcd_path(), path_ / kPreviousData);
   return remove_durably(get_etcd_path());
 }
 
-Status MemberDirectory::discard_diverged_data() const { return move_data(path_ / kDivergedData); }
+Status MemberDirectory::discard_diverged_data() const { return move_data(get_etcd_path(), path_ / kDivergedData); }
 
 bool MemberDirectory::has_diverged_data() const { return is_present(path_ / kDivergedData); }
 
@@ -97,9 +103,9 @@ Status MemberDirectory::check_start_allowed() const {
                     path_.string());
 }
 
-Status MemberDirectory::move_data(const std::filesystem::path& destination) const {
+Status MemberDirectory::move_data(const std::filesystem::path& source, const std::filesystem::path& destination) const {
   TRY(remove_durably(destination));
-  if (rename(get_etcd_path().c_str(), destination.c_str()) != 0) {
+  if (rename(source.c_str(), destination.c_str()) != 0) {
     return make_system_error("rename to " + destination.string());
   }
   return TRY(File::open(path_, O_RDONLY | O_DIRECTORY)).sync();
@@ -143,7 +149,37 @@ std::optional<RecoveryMode> MemberDirectory::find_recovery_request() const {
   return std::nullopt;
 }
 
+Result<std::filesystem::path> MemberDirectory::create_synced_directory(const DirectoryCreator& create) const {
+  std::filesystem::path path = path_ / kIncompleteData;
+  TRY(remove_durably(path));
+  TRY(create(path));
+  if (syncfs(lock_.descriptor()) != 0) return make_system_error("syncfs " + path_.string());
+  return path;
+}
+
+Status MemberDirectory::preserve_original_data() const {
+  if (is_present(path_ / kOriginalData)) return {};
+  const auto copy_data = [&](const std::filesystem::path& destination) -> Status {
+    std::error_code error;
+    copy(get_etcd_path(), destination, std::filesystem::copy_options::recursive, error);
+    if (error) return make_error(ErrorCode::kIo, "cannot copy {}: {}", get_etcd_path().string(), error.message());
+    return {};
+  };
+  return move_data(TRY(create_synced_directory(copy_data)), path_ / kOriginalData);
+}
+
+Status MemberDirectory::replace_data(const DirectoryCreator& create) const {
+  const std::filesystem::path path = TRY(create_synced_directory(create));
+  if (renameat2(AT_FDCWD, path.c_str(), AT_FDCWD, get_etcd_path().c_str(), RENAME_EXCHANGE) != 0) {
+    return make_system_error("rename to " + get_etcd_path().string());
+  }
+  return remove_durably(path);
+}
+
+bool MemberDirectory::is_recovering() const { return has_unfinished_recovery(path_); }
+
 Status MemberDirectory::clear_recovery_request() const {
+  if (is_present(path_ / kOriginalData)) TRY(move_data(path_ / kOriginalData, path_ / kPreviousData));
   TRY(remove_durably(path_ / kNoMajorityMarker));
   // A backup that outlived its request would be restored by the next one.
   TRY(remove_durably(get_recovery_backup_path()));
@@ -165,11 +201,10 @@ Status request_recovery(const MetadataServerOptions& options, RecoveryMode mode)
   if (!TRY(read_disk_state(path)).log.position.has_data()) {
     return make_error(ErrorCode::kNotFound, "{} has no complete etcd data to recover from", path.string());
   }
-  if (mode == RecoveryMode::kTrustDisk && is_present(path / kRecoveryBackup)) {
+  if (mode == RecoveryMode::kTrustDisk && has_unfinished_recovery(path)) {
     return make_error(ErrorCode::kConflict,
-                      "--trust-disk: a recovery with --new-cluster is unfinished, and only {} has the complete data. "
-                      "Start this member to finish it",
-                      (path / kRecoveryBackup).string());
+                      "--trust-disk: a recovery with --new-cluster is unfinished in {}. Start this member to finish it",
+                      path.string());
   }
   return write_file(path / kRecoveryMarker, mode == RecoveryMode::kTrustDisk ? kTrustDisk : kNewCluster);
 }

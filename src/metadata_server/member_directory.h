@@ -20,6 +20,8 @@ struct DiskState {
 // The data directory of a metadata node: etcd's own directory, and marker files that survive a power loss.
 class MemberDirectory {
  public:
+  using DirectoryCreator = std::function<Status(const std::filesystem::path&)>;
+
   // Creates and locks the directory. It waits briefly for the etcd of a killed supervisor to exit.
   static Result<MemberDirectory> open(const std::filesystem::path& path);
 
@@ -46,7 +48,13 @@ class MemberDirectory {
   Status remove_defragmentation_files() const;
 
   std::optional<RecoveryMode> find_recovery_request() const;
-  // Also removes the backup that a recovery made, and undoes block_start().
+  // Copies etcd's directory to "etcd.original" before a recovery first changes it.
+  Status preserve_original_data() const;
+  // Atomically and durably replaces etcd's directory with the one that `create` makes at the path that it receives.
+  Status replace_data(const DirectoryCreator& create) const;
+  // Whether a recovery has begun and not ended.
+  bool is_recovering() const;
+  // Also removes the backup that a recovery made, moves its original data to "etcd.previous", and undoes block_start().
   Status clear_recovery_request() const;
   // Removes only the request, for a recovery that has not begun.
   Status drop_recovery_request() const;
@@ -55,7 +63,8 @@ class MemberDirectory {
  private:
   MemberDirectory(std::filesystem::path path, File lock) : path_(std::move(path)), lock_(std::move(lock)) {}
 
-  Status move_data(const std::filesystem::path& destination) const;
+  Status move_data(const std::filesystem::path& source, const std::filesystem::path& destination) const;
+  Result<std::filesystem::path> create_synced_directory(const DirectoryCreator& create) const;
   Status remove_durably(const std::filesystem::path& path) const;
 
   std::filesystem::path path_;

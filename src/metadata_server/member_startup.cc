@@ -4,7 +4,6 @@
 
 #include "metadata_server/consistency_check.h"
 #include "metadata_server/etcd_arguments.h"
-#include "metadata_server/etcd_version.h"
 
 namespace sparsefs::metadata_server {
 namespace {
@@ -53,13 +52,12 @@ std::string explain_unusable_data(const MemberEnvironment& environment, const Di
 class MemberStartup {
  public:
   MemberStartup(const MemberEnvironment& environment, DiskState disk, int failed_start_count, bool has_diverged,
-                bool has_corrupt_record, bool has_newest_etcd)
+                bool has_corrupt_record)
       : environment_(environment),
         disk_(std::move(disk)),
         failed_start_count_(failed_start_count),
         has_diverged_(has_diverged && disk_.log.position.has_data()),
-        has_corrupt_record_(has_corrupt_record && disk_.log.position.has_data()),
-        has_newest_etcd_(has_newest_etcd) {}
+        has_corrupt_record_(has_corrupt_record && disk_.log.position.has_data()) {}
 
   Result<StartupPlan> wait_for_plan() {
     server_ = TRY(PeerStateServer::start(get_listen_address(options_, options_.peer_address), environment_.tls));
@@ -68,8 +66,7 @@ class MemberStartup {
     Deadline next_log_time = environment_.clock.now() + 3 * options_.election_timeout;
     do {
       state_.claims_new_cluster = directory_.find_recovery_request() == RecoveryMode::kNewCluster;
-      std::error_code error;
-      state_.is_recovering = exists(directory_.get_recovery_backup_path(), error) || error;
+      state_.is_recovering = directory_.is_recovering();
       server_->publish_state(state_);
       const ClusterView view = query_view();
       const auto voter_address = find_member_with_leader(view);
@@ -138,8 +135,7 @@ class MemberStartup {
     // Otherwise a machine that was replaced would run under the ID of its replacement.
     if (!server_->is_reached_by_peers()) return std::nullopt;
     // The machine with the lost disk may only be suspended. Its etcd would resume without asking its supervisor.
-    if (!disk_.log.position.has_data() && !disk_.has_unreadable_data && !self->client_address.empty() &&
-        can_change_identity(*members)) {
+    if (!disk_.log.position.has_data() && !disk_.has_unreadable_data && !self->client_address.empty()) {
       spdlog::info("{} takes a new ID, because it has no data", options_.name);
       TRY(check_disk_unchanged());
       return TRY(add_learner(voter_address, *members, *barrier));
@@ -168,17 +164,6 @@ class MemberStartup {
     spdlog::info("{} starts from its disk beside a quorum", options_.name);
     TRY(directory_.prepare_voter({barrier->cluster_id, self->id}, barrier->term));
     return StartupPlan();
-  }
-
-  // The removal of the last member on etcd 3.4 would raise the cluster's version, which excludes that etcd.
-  bool can_change_identity(const std::vector<etcd::EtcdMember>& members) const {
-    return has_newest_etcd_ || std::ranges::all_of(members, [&](const etcd::EtcdMember& member) {
-             if (member.is_learner || member.peer_address == options_.peer_address) return true;
-             const etcd::EtcdAdmin admin(environment_.http, member.client_address);
-             const auto status = admin.get_status(make_context());
-             return status && admin.commit_barrier(make_context()) &&
-                    has_cluster_version(environment_.http, member.peer_address, status->version, make_context());
-           });
   }
 
   // Under its ID, the member could elect a leader of earlier voters if it were cut off before it has caught up.
@@ -374,7 +359,6 @@ class MemberStartup {
   const int failed_start_count_;
   bool has_diverged_;
   bool has_corrupt_record_;  // Until the other members have been compared.
-  const bool has_newest_etcd_;
   const std::string unusable_data_reason_ = explain_unusable_data(environment_, disk_);
   StartupState state_{.phase = Phase::kWaiting,
                       .log = unusable_data_reason_.empty() ? disk_.log.position : LogPosition(),
@@ -395,9 +379,9 @@ class MemberStartup {
 }  // namespace
 
 Result<StartupPlan> prepare_startup(const MemberEnvironment& environment, int failed_start_count, bool has_diverged,
-                                    bool has_corrupt_record, bool has_newest_etcd) {
+                                    bool has_corrupt_record) {
   return MemberStartup(environment, TRY(environment.directory.read_state()), failed_start_count, has_diverged,
-                       has_corrupt_record, has_newest_etcd)
+                       has_corrupt_record)
       .wait_for_plan();
 }
 

@@ -38,8 +38,8 @@ struct StartupPlan {
 // Waits until startup_rules.h or an operator allows this member to start etcd, and prepares the data directory for it.
 // `failed_start_count` is how often in a row etcd has exited with an error before it served. If `has_diverged`, the
 // data is discarded once the other members have committed a barrier; with `has_corrupt_record`, only if they also
-// agree. `has_newest_etcd` is true for etcd 3.5.
+// agree.
 Result<StartupPlan> prepare_startup(const MemberEnvironment& environment, int failed_start_count, bool has_diverged,
-                                    bool has_corrupt_record, bool has_newest_etcd);
+                                    bool has_corrupt_record);
 
 }  // namespace sparsefs::metadata_server

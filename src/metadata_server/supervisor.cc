@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <thread>
@@ -30,7 +31,6 @@ constexpr Duration kRecoveryTimeout = std::chrono::minutes(30);
 constexpr Duration kVersionTimeout = std::chrono::minutes(1);
 constexpr Duration kAnnouncementInterval = std::chrono::minutes(1);
 constexpr int kMaxFailedStartCount = 8;
-constexpr uint64_t kRecoveryQuotaFactor = 4;
 
 Status validate_options(const MetadataServerOptions& options) {
   if (options.name.empty() || options.data_directory.empty() || options.client_address.empty() ||
@@ -48,7 +48,7 @@ Status validate_options(const MetadataServerOptions& options) {
   return {};
 }
 
-// Keeps the newest revision, which etcd 3.4.16 must not compact.
+// Keeps the newest revision, which etcd before 3.5.14 must not compact.
 Status drop_old_revisions(const etcd::EtcdAdmin& admin, const CallContext& context) {
   const uint64_t revision = TRY(admin.get_status(context)).revision;
   TRY(admin.refresh_used_size(context));
@@ -62,7 +62,7 @@ class Supervisor {
              std::function<void()> on_ready)
       : environment_(environment),
         etcd_program_(options_.etcd_program.empty() ? program_directory / "etcd" : options_.etcd_program),
-        etcdctl_program_(program_directory / "etcdctl"),
+        etcdutl_program_(program_directory / "etcdutl"),
         on_ready_(std::move(on_ready)) {}
 
   Status supervise_until_stopped() {
@@ -90,19 +90,14 @@ class Supervisor {
  private:
   // Returns why etcd has stopped or has to.
   Status run_etcd() {
-    const bool has_newest_etcd = TRY(check_etcd_version(etcd_program_, environment_.make_context(kVersionTimeout)));
+    const std::string version = TRY(check_etcd_version(etcd_program_, environment_.make_context(kVersionTimeout)));
     TRY(directory_.check_start_allowed());
-    // etcd's exits would be attributed to the data, which would then be discarded. After the first one it may be too
-    // late, since a leader on 3.5 that has seen the member lowers the version that it reports.
     for (const MemberAddress& member : environment_.member_list.get_members()) {
-      TRY(check_no_downgrade(etcd_program_, environment_.http, member.peer_address,
+      TRY(check_peer_version(version, environment_.http, member.peer_address,
                              environment_.make_context(kVersionTimeout)));
     }
-    StartupPlan plan = TRY(prepare_startup(environment_, failed_start_count_, consistency_.has_diverged(),
-                                           TRY(has_corrupt_database()), has_newest_etcd));
-    if (options_.members.size() == 1 || plan.mode == StartupPlan::Mode::kNewCluster) {
-      TRY(check_single_voter_support(etcd_program_, environment_.make_context(kVersionTimeout)));
-    }
+    StartupPlan plan = TRY(
+        prepare_startup(environment_, failed_start_count_, consistency_.has_diverged(), TRY(has_corrupt_database())));
     consistency_.clear_divergence();
     if (plan.mode == StartupPlan::Mode::kNewCluster) TRY(force_new_cluster());
     TRY(directory_.clear_recovery_request());
@@ -152,6 +147,8 @@ class Supervisor {
       if (environment_.clock.now() < next_status_time) continue;
       auto status = self_.get_status(environment_.make_context(kProbeTimeout));
       publish_fullness(status);
+      // Maintenance and operators defragment too.
+      TRY(sync_replaced_database());
       if (!status || status->leader_id == 0) {
         TRY(check_full_stop());
       } else if (defragmentation_schedule_.claim_turn(*status)) {
@@ -187,7 +184,7 @@ class Supervisor {
 
   // Reads the key each time, because an earlier leader may have changed it at any time.
   void publish_fullness(const Result<etcd::EtcdMemberStatus>& status) const {
-    if (!status || !status->is_leader() || status->version.starts_with("3.4.")) return;
+    if (!status || !status->is_leader()) return;
     const CallContext context = environment_.make_context(kProbeTimeout);
     const bool is_full = status->database_size >= options_.quota;
     const auto keys = self_.list_keys(etcd::kFullDatabaseKey, context);
@@ -236,40 +233,68 @@ class Supervisor {
                               ? self_.defragment_database(environment_.make_context(kRecoveryTimeout))
                               : defragment_offline();
     if (!result) spdlog::warn("defragmentation failed: {}", result.error().message);
+    TRY(sync_replaced_database());
     // The disk has been locked all along, so this start needs no barrier.
     return process_ ? Status() : start_etcd(make_arguments(options_));
   }
 
+  // Before 3.5.37, a defragmentation does not sync its rename, and etcd then writes to a file that a power loss can
+  // drop.
+  Status sync_replaced_database() {
+    struct stat attributes{};
+    const std::filesystem::path path = get_database_path(directory_.get_etcd_path());
+    if (::stat(path.c_str(), &attributes) != 0 || attributes.st_ino == synced_database_inode_) return {};
+    TRY(TRY(File::open(path.parent_path(), O_RDONLY | O_DIRECTORY)).sync());
+    synced_database_inode_ = attributes.st_ino;
+    return {};
+  }
+
   Status defragment_offline() {
     process_.reset();
-    const std::filesystem::path path = directory_.get_etcd_path();
-    // etcd 3.4.16 never removes the file of an interrupted defragmentation.
-    TRY(directory_.remove_defragmentation_files());
-    const auto tool =
-        TRY(EtcdProcess::start(etcdctl_program_, {"defrag", "--data-dir=" + path.string()}, directory_.get_lock()));
+    Status status = run_etcdutl({"defrag", "--data-dir=" + directory_.get_etcd_path().string()});
+    if (!status) TRY(directory_.remove_defragmentation_files());
+    return status;
+  }
+
+  Status run_etcdutl(std::vector<std::string> arguments) const {
+    const std::string command = arguments.front();
+    const auto tool = TRY(EtcdProcess::start(etcdutl_program_, std::move(arguments), directory_.get_lock()));
     while (tool->check_running() && environment_.clock.sleep_for(kPollInterval, environment_.stop_token)) {
     }
-    if (tool->get_exit_status() != 0) {
-      TRY(directory_.remove_defragmentation_files());
-      return make_error(ErrorCode::kIo, "{} did not succeed", etcdctl_program_.string());
-    }
-    // The tool does not sync its rename, after which etcd would write to a file that a power loss can drop.
-    return TRY(File::open(path / "member" / "snap", O_RDONLY | O_DIRECTORY)).sync();
+    if (tool->get_exit_status() == 0) return {};
+    return make_error(ErrorCode::kIo, "`{} {}` did not succeed", etcdutl_program_.string(), command);
+  }
+
+  // etcd may store applied entries before they are in its log, and --force-new-cluster panics on such a database. It
+  // then has everything that the log has, so a new log loses nothing. Any other database needs its log replayed.
+  Status replace_log_behind_database() const {
+    const std::filesystem::path path = directory_.get_etcd_path();
+    if (read_applied_index(path).value_or(0) <= TRY(read_log_summary(path)).position.index) return {};
+    spdlog::warn("the database of {} is ahead of its log, so the new cluster starts from the database", options_.name);
+    return directory_.replace_data([&](const std::filesystem::path& destination) {
+      const std::string peer_url = "https://" + options_.peer_address;
+      return run_etcdutl({"snapshot", "restore", get_database_path(path).string(), "--skip-hash-check",
+                          "--data-dir=" + destination.string(), "--name=" + options_.name,
+                          std::format("--initial-cluster={}={}", options_.name, peer_url),
+                          "--initial-advertise-peer-urls=" + peer_url,
+                          std::format("--initial-cluster-token={}", get_wall_time().time_since_epoch().count())});
+    });
   }
 
   // This member may lack the last commits, so a restore of its own data starts a new epoch before any client sees it.
   Status force_new_cluster() {
     spdlog::warn("{} starts a new cluster from its own data, as requested", options_.name);
+    TRY(directory_.preserve_original_data());
+    const uint64_t term = TRY(directory_.read_state()).log.term;
+    TRY(replace_log_behind_database());
     const auto now = std::chrono::duration_cast<std::chrono::seconds>(get_wall_time().time_since_epoch());
-    TRY(commit_whole_log(directory_.get_etcd_path(), choose_recovery_term(TRY(directory_.read_state()).log.term, now)));
+    TRY(commit_whole_log(directory_.get_etcd_path(), choose_recovery_term(term, now)));
     // The log may come from another address, which follow_membership() replaces in etcd.
     TRY(directory_.record_peer_address(options_.peer_address));
     // On other ports, which neither clients nor members know.
     MetadataServerOptions private_options = options_;
     private_options.client_address = TRY(choose_free_port(options_.client_address));
     private_options.peer_address = TRY(choose_free_port(options_.peer_address));
-    // The restore keeps the old revision of every key beside the new one.
-    private_options.quota = kRecoveryQuotaFactor * options_.quota;
     std::vector<std::string> arguments = make_arguments(private_options);
     arguments.emplace_back("--force-new-cluster=true");
     TRY(start_etcd(std::move(arguments)));
@@ -351,7 +376,7 @@ class Supervisor {
   const MetadataServerOptions& options_ = environment_.options;
   const MemberDirectory& directory_ = environment_.directory;
   const std::filesystem::path etcd_program_;
-  const std::filesystem::path etcdctl_program_;
+  const std::filesystem::path etcdutl_program_;
   const etcd::EtcdAdmin self_{environment_.http, options_.client_address};
   std::function<void()> on_ready_;  // Null once called.
   DefragmentationSchedule defragmentation_schedule_{environment_};
@@ -360,6 +385,7 @@ class Supervisor {
   bool has_served_ = false;  // Since the last wait for a start.
   Deadline next_announcement_time_;
   int failed_start_count_ = 0;
+  ino_t synced_database_inode_ = 0;
 };
 
 }  // namespace

@@ -39,7 +39,7 @@ struct MetadataServerOptions {
 
 // Runs one etcd member as a child process until a stop is requested, and calls `on_ready` when it first serves as a
 // voter. Unless the other members have a quorum, that takes every member's run_metadata_server to be running.
-// `program_directory` has the bundled etcd and etcdctl.
+// `program_directory` has the bundled etcd and etcdutl.
 Status run_metadata_server(const MetadataServerOptions& options, const net::TlsOptions& tls, net::HttpClient& http,
                            const std::filesystem::path& program_directory, const std::function<void()>& on_ready,
                            const std::stop_token& stop_token);

@@ -54,9 +54,9 @@ def corrupt_until_logged(cluster, name, text):
     wait_until(lambda: has_log_text() or replace_database_bytes(cluster, name, VALUE, b"corrupt0"), text)
 
 
-def test_space_alarm_refuses_no_logged_update_of_a_mount(start_members):
+def test_space_alarm_refuses_no_logged_update_of_a_mount(start_members, previous_etcd):
     """etcd 3.4 would apply a refused update when it replays its log after the alarm has been cleared."""
-    cluster, etcd = start_members(mounts=1)
+    cluster, etcd = start_members(mounts=1, etcd_program=previous_etcd)
     supervisor_pids = [node["pid"] for node in cluster.list_nodes("meta")]
     try:
         # A supervisor would clear the alarm.

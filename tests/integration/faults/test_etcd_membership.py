@@ -14,9 +14,7 @@ import pytest
 from harness.processes import wait_until
 from support.deployment import Deployment
 from support.etcd_members import (
-    BUNDLED_ETCD_PROGRAM,
     MEMBERS,
-    PREVIOUS_ETCD_PROGRAM,
     encode,
     get_data_directory,
     kill_members,
@@ -176,20 +174,10 @@ def test_replaced_machine_does_not_start_beside_its_replacement(deployment, is_f
     assert_serving(deployment, 3)
 
 
-KEEPS_ID = pytest.mark.xfail(strict=True, raises=AssertionError, reason="etcd 3.4 keeps its ID while a voter is down")
-
-
-@pytest.mark.parametrize(
-    ("is_other_voter_down", "settings"),
-    [
-        (False, {}),
-        (True, {"etcd_program": BUNDLED_ETCD_PROGRAM}),
-        pytest.param(True, {"etcd_program": PREVIOUS_ETCD_PROGRAM}, marks=KEEPS_ID),
-    ],
-)
-def test_etcd_of_a_replaced_machine_cannot_resume_as_a_voter(start_members, tmp_path, is_other_voter_down, settings):
+@pytest.mark.parametrize("is_other_voter_down", [False, True])
+def test_etcd_of_a_replaced_machine_cannot_resume_as_a_voter(start_members, tmp_path, is_other_voter_down):
     """An etcd that is started without its supervisor stands for one that was only suspended."""
-    cluster, etcd = start_members(meta=5 if is_other_voter_down else 3, **settings)
+    cluster, etcd = start_members(meta=5 if is_other_voter_down else 3)
     if is_other_voter_down:
         kill_members(cluster, ["meta-4"])
     etcd.write_keys("meta-2")

@@ -11,7 +11,7 @@ from harness.disk import Disk
 from support.etcd_members import (
     BUNDLED_ETCD_PROGRAM,
     MEMBERS,
-    PREVIOUS_ETCD_PROGRAM,
+    disguise_etcd,
     encode,
     get_data_directory,
     kill_members,
@@ -92,20 +92,42 @@ def test_trust_disk_is_refused_during_an_unfinished_recovery(start_members):
     assert result.returncode != 0 and "is unfinished" in result.stderr
 
 
-def test_single_member_refuses_an_etcd_that_acknowledges_before_its_sync(start_members):
-    with pytest.raises(RuntimeError, match="acknowledges a write before it is on disk"):
-        start_members(meta=1, etcd_program=PREVIOUS_ETCD_PROGRAM)
+def test_etcd_that_acknowledges_before_its_sync_is_refused(start_members, tmp_path):
+    with pytest.raises(RuntimeError, match="must be etcd 3.5.5"):
+        start_members(meta=1, etcd_program=disguise_etcd(tmp_path, BUNDLED_ETCD_PROGRAM, "3.5.4"))
 
 
-def test_new_cluster_recovery_waits_for_an_etcd_that_syncs_first(start_members):
-    cluster, etcd = start_members(mounts=1, etcd_program=PREVIOUS_ETCD_PROGRAM)
-    etcd.write_keys("meta-0")
+def zero_last_log_entries(path, entry_count):
+    """Leaves what a power loss does after etcd has stored entries in its database, but not yet in its log."""
+    with path.open("r+b") as file:
+        contents, offset, entry_offsets = file.read(8 * 2**20), 0, []
+        while header := int.from_bytes(contents[offset : offset + 8], "little"):
+            if contents[offset + 8 : offset + 10] == b"\x08\x02":
+                entry_offsets.append(offset)
+            offset += 8 + header % 2**56 + (header >> 56) % 8
+        file.seek(entry_offsets[-entry_count])
+        file.write(bytes(offset - entry_offsets[-entry_count]))
+
+
+def test_new_cluster_recovers_a_database_that_is_ahead_of_its_log_and_keeps_the_original(start_members):
+    cluster, etcd = start_members(mounts=1)
+    (cluster.mounts[0] / "file").write_bytes(b"contents")
+    etcd.write_keys("meta-0", 10)
+    etcd.call_until_success("meta-0", "maintenance/hash")  # Commits the database.
     kill_members(cluster, MEMBERS)
+    for name in MEMBERS[1:]:
+        replace_disk(cluster, name)
+    directory = get_data_directory(cluster, "meta-0")
+    (log_path,) = directory.glob("etcd/member/wal/*.wal")
+    zero_last_log_entries(log_path, 8)
+    log = log_path.read_bytes()
     request_recovery(cluster, "meta-0", "--new-cluster")
-    with pytest.raises(RuntimeError, match="acknowledges a write before it is on disk"):
-        cluster.restart("meta-0")
-    cluster.restart("meta-0", config={"meta_node.etcd_program": BUNDLED_ETCD_PROGRAM})
-    assert etcd.list_keys("meta-0", b"test")
+    cluster.restart(*MEMBERS)
+    etcd.assert_complete()
+    with cluster.open_cold_mount() as mountpoint:
+        assert (mountpoint / "file").read_bytes() == b"contents"
+    is_preserved = (directory / "etcd.previous/member/wal" / log_path.name).read_bytes() == log
+    assert is_preserved
 
 
 @pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/dev/loop-control"), reason="a loop device needs root")

@@ -21,6 +21,7 @@ from support.etcd_members import (
     OTHER_ETCD_PROGRAM,
     PREVIOUS_ETCD_PROGRAM,
     copy_disk,
+    disguise_etcd,
     encode,
     get_data_directory,
     kill_members,
@@ -239,15 +240,16 @@ def test_leader_kills_in_a_row_under_load_lose_nothing(start_members):
 
 
 @pytest.mark.parametrize("is_rolling", [True, False])
-def test_upgrade_from_the_previous_etcd_keeps_disks_and_files(start_members, is_rolling):
-    cluster, etcd = start_members(mounts=1, etcd_program=PREVIOUS_ETCD_PROGRAM, snapshot_count=10)
+def test_upgrade_from_the_previous_etcd_keeps_disks_and_files(start_members, previous_etcd, tmp_path, is_rolling):
+    program = disguise_etcd(tmp_path, BUNDLED_ETCD_PROGRAM, "3.5.32")
+    cluster, etcd = start_members(mounts=1, etcd_program=previous_etcd, snapshot_count=10)
     contents = os.urandom(100_000)
     (cluster.mounts[0] / "file").write_bytes(contents)
     etcd.write_keys("meta-0", 30)
     disks = describe_disks(cluster, etcd)
     for names in [[name] for name in MEMBERS] if is_rolling else [MEMBERS]:
         assert all(etcd.get_status(name)["version"].startswith("3.4.") for name in names)
-        cluster.restart(*names, config={"meta_node.etcd_program": BUNDLED_ETCD_PROGRAM})
+        cluster.restart(*names, config={"meta_node.etcd_program": program})
         etcd.write_keys(names[0])
     assert not any(etcd.get_status(name)["version"].startswith("3.4.") for name in MEMBERS)
     assert describe_disks(cluster, etcd) == disks
@@ -275,30 +277,23 @@ def test_single_member_opens_the_data_of_the_previous_etcd(start_members):
 def test_return_to_the_previous_etcd_is_refused_and_leaves_the_data(start_members):
     cluster, etcd = start_members(etcd_program=BUNDLED_ETCD_PROGRAM)
 
-    def read_versions(name):
-        with etcd.connect(name) as connection:
-            connection.request("GET", "/version")
-            return connection.getresponse().read()
-
-    wait_until(lambda: all(b'"etcdcluster":"3.5' in read_versions(name) for name in MEMBERS), "cluster version 3.5")
     etcd.write_keys("meta-0")
-    with pytest.raises(RuntimeError, match="cannot return"):
+    with pytest.raises(RuntimeError, match="must be etcd 3.5.5 or a later 3.5"):
         cluster.restart("meta-0", config={"meta_node.etcd_program": PREVIOUS_ETCD_PROGRAM})
     assert not (get_data_directory(cluster, "meta-0") / "etcd.previous").exists()
     cluster.restart("meta-0", config={"meta_node.etcd_program": BUNDLED_ETCD_PROGRAM})
     etcd.assert_complete()
 
 
-def test_last_member_on_the_previous_etcd_keeps_its_id_with_an_empty_disk(start_members):
-    """Its removal would raise the cluster's version to 3.5."""
-    cluster, etcd = start_members(etcd_program=PREVIOUS_ETCD_PROGRAM)
-    for name in MEMBERS[:2]:
-        cluster.restart(name, config={"meta_node.etcd_program": BUNDLED_ETCD_PROGRAM})
-    member_id = etcd.get_member_id("meta-2")
-    kill_members(cluster, ["meta-2"])
-    replace_disk(cluster, "meta-2")
-    cluster.restart("meta-2", config={"meta_node.etcd_program": PREVIOUS_ETCD_PROGRAM})
-    assert etcd.get_member_id("meta-2") == member_id
+def test_etcd_that_counts_nested_puts_is_refused_beside_the_previous_etcd(start_members, previous_etcd, tmp_path):
+    cluster, etcd = start_members(etcd_program=previous_etcd)
+    etcd.write_keys("meta-0")
+    config = {"meta_node.etcd_program": disguise_etcd(tmp_path, BUNDLED_ETCD_PROGRAM, "3.5.33")}
+    with pytest.raises(RuntimeError, match="can diverge from the etcd 3.4"):
+        cluster.restart("meta-0", config=config)
+    kill_members(cluster, MEMBERS[1:])
+    cluster.restart(*MEMBERS, config=config)
+    etcd.assert_complete()
 
 
 def test_bundled_etcd_has_the_fix_for_stale_reads():
@@ -328,7 +323,7 @@ def test_untested_etcd_version_is_refused_before_its_log_is_written(start_member
         return {path: hashlib.sha256(path.read_bytes()).digest() for path in directory.rglob("*.wal")}
 
     expected_hashes = hash_log_files()
-    with pytest.raises(RuntimeError, match=r"must be etcd 3\.4 or 3\.5.*3\.50\.1"):
+    with pytest.raises(RuntimeError, match=r"must be etcd 3\.5\.5 or a later 3\.5.*3\.50\.1"):
         cluster.restart("meta-0", config={"meta_node.etcd_program": program})
     assert expected_hashes
     assert hash_log_files() == expected_hashes

@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -13,7 +14,6 @@ from support.etcd_members import (
     BUNDLED_ETCD_PROGRAM,
     MEMBERS,
     OTHER_ETCD_PROGRAM,
-    PREVIOUS_ETCD_PROGRAM,
     encode,
     get_data_directory,
     list_metadata_problems,
@@ -23,16 +23,38 @@ from support.etcd_members import (
 QUOTA = 4 * 2**20
 
 
-def has_space_alarm(etcd):
-    return bool((etcd.call("meta-0", "maintenance/alarm", action="GET") or {}).get("alarms"))
-
-
 def fill_database(etcd, make_key):
     def put_value():
         etcd.call("meta-0", "kv/put", key=encode(make_key()), value=encode(os.urandom(2**18)))
-        return has_space_alarm(etcd)
+        status = etcd.get_status("meta-0")
+        return "errors" in status or int(status["dbSize"]) >= QUOTA
 
-    wait_until(put_value, "the space alarm", interval=0)
+    wait_until(put_value, "a full database", interval=0)
+
+
+def test_members_raise_no_space_alarm_at_their_quota(start_members):
+    """Under the alarm, etcd 3.5.33 refuses logged updates that earlier releases apply, so mixed members diverge."""
+    cluster, etcd = start_members(quota=QUOTA)
+    fill_database(etcd, lambda: b"filler/" + os.urandom(8))
+    for name in MEMBERS:
+        etcd.call(name, "kv/put", key=encode(b"filler"), value=encode(bytes(2**18)))
+        assert "alarms" not in etcd.call_until_success(name, "maintenance/alarm", action="GET")
+    wait_until(lambda: etcd.call_until_success("meta-0", "kv/range", key=encode(b"sparsefs-epoch-full")).get("kvs"))
+    assert run_status(cluster)["meta"][0]["quota_bytes"] == QUOTA
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or not shutil.which("strace"), reason="needs root and strace")
+def test_supervisor_syncs_the_directory_of_a_defragmented_database(start_members, tmp_path):
+    cluster, etcd = start_members(meta=1)
+    trace = tmp_path / "trace"
+    command = ["strace", "-fy", "--trace=fsync", "-o", trace, "-p", str(cluster.get_running_pids()["meta-0"])]
+    with subprocess.Popen(command, stderr=subprocess.PIPE) as tracer:
+        try:
+            assert b"attached" in tracer.stderr.readline()
+            wait_until(lambda: etcd.call("meta-0", "maintenance/defragment") is not None, "the defragmentation")
+            wait_until(lambda: "member/snap>" in trace.read_text(), "the sync of member/snap")
+        finally:
+            tracer.terminate()
 
 
 def test_read_only_opens_of_twice_the_quota_all_succeed(start_members):
@@ -81,10 +103,10 @@ def test_status_reports_a_database_full_of_live_data_until_the_quota_is_raised(s
     wait_until(lambda: not list_metadata_problems(cluster), "a healthy status")
 
 
-def test_member_of_a_vulnerable_version_defragments_only_while_its_etcd_is_stopped(start_members):
+def test_member_of_a_vulnerable_version_defragments_only_while_its_etcd_is_stopped(start_members, previous_etcd):
     """A stopped etcd receives no snapshot, which together with a defragmentation could corrupt its database."""
     cluster, etcd = start_members(
-        etcd_program=PREVIOUS_ETCD_PROGRAM,
+        etcd_program=previous_etcd,
         compaction_retention="1s",
         defragmentation_interval="1s",
         defragmentation_threshold="1MiB",
@@ -107,6 +129,7 @@ def run_etcd_without_supervisor(cluster, request):
     assert not any("compaction" in argument for argument in arguments)
     cluster.kill("maintenance-0")
     cluster.kill("meta-0")
+    arguments = [argument.replace("quota-backend-bytes=-", "quota-backend-bytes=") for argument in arguments]
     process = subprocess.Popen([OTHER_ETCD_PROGRAM or BUNDLED_ETCD_PROGRAM, *arguments], env={})
     request.addfinalizer(lambda: (process.kill(), process.wait()))
 
@@ -145,7 +168,7 @@ def test_maintenance_compacts_and_recovers_an_etcd_without_a_supervisor(start_me
 
 
 def test_quota_limits_the_updates_of_a_mount(start_members):
-    """etcd 3.5 passes a nested transaction whatever the size of its database."""
+    """A supervised etcd passes every transaction whatever the size of its database."""
     cluster, etcd = start_members(meta=1, mounts=1, quota=QUOTA)
     cluster.restart("mount-0", config={"mount.io_timeout": "3s"})
     names = map(str, itertools.count())
@@ -165,8 +188,8 @@ def test_quota_limits_the_updates_of_a_mount(start_members):
     wait_until(lambda: not is_link_refused(), "a new link")
 
 
-def test_full_mark_of_an_earlier_leader_is_removed_under_a_leader_on_the_previous_etcd(start_members):
-    cluster, etcd = start_members(mounts=1, etcd_program=PREVIOUS_ETCD_PROGRAM)
+def test_full_mark_of_an_earlier_leader_is_removed_under_a_leader_on_the_previous_etcd(start_members, previous_etcd):
+    cluster, etcd = start_members(mounts=1, etcd_program=previous_etcd)
     etcd.call_until_success("meta-0", "kv/put", key=encode(b"sparsefs-epoch-full"))
     (cluster.mounts[0] / "file").write_bytes(b"contents")
     assert (cluster.mounts[0] / "file").read_bytes() == b"contents"

@@ -206,9 +206,9 @@ def test_compaction_and_defragmentation_recover_a_full_database(start_members):
 
     def fill_database():
         etcd.call("meta-0", "kv/put", key=encode(b"filler/" + os.urandom(8)), value=value)
-        return (etcd.call("meta-0", "maintenance/alarm", action="GET") or {}).get("alarms")
+        return int(etcd.get_status("meta-0")["dbSize"]) >= quota
 
-    wait_until(fill_database, "the space alarm", interval=0)
+    wait_until(fill_database, "a full database", interval=0)
     etcd.call_until_success("meta-0", "kv/deleterange", key=encode(b"filler/"), range_end=encode(b"filler0"))
     etcd.write_keys("meta-0")
     for name in MEMBERS:

@@ -20,7 +20,7 @@ MEMBERS = ["meta-0", "meta-1", "meta-2"]
 BUNDLED_ETCD_PROGRAM = BINARY.parents[1] / "libexec/sparsefs/etcd"
 # etcd 3.4.16, which release 0.3.0 bundled.
 PREVIOUS_ETCD_PROGRAM = Path(sys.prefix) / "bin/etcd"
-# `make test-etcd-3.4` sets it, and `start_members` then runs that program.
+# `make test-etcd` sets it, and `start_members` then runs that program.
 OTHER_ETCD_PROGRAM = os.environ.get("SPARSEFS_TEST_ETCD")
 
 
@@ -105,14 +105,26 @@ def start_members(start_cluster):
 
     def start(meta=3, mounts=0, maintenance=0, **settings):
         if OTHER_ETCD_PROGRAM:
-            if meta == 1 and PREVIOUS_ETCD_PROGRAM.samefile(OTHER_ETCD_PROGRAM):
-                pytest.skip("a single member refuses etcd 3.4.16")
             settings.setdefault("etcd_program", OTHER_ETCD_PROGRAM)
         config = {f"meta_node.{key}": value for key, value in settings.items()}
         cluster = start_cluster(meta=meta, stores=1, mounts=mounts, maintenance=maintenance, config=config)
         return cluster, Etcd(cluster)
 
     return start
+
+
+def disguise_etcd(directory, program, version):
+    """Returns a script that runs `program`, and that the supervisor takes for etcd `version`."""
+    script = directory / f"etcd-{version}"
+    script.write_text(f'#!/bin/sh\n[ "$1" != --version ] || exec echo etcd Version: {version}\nexec {program} "$@"\n')
+    script.chmod(0o755)
+    return script
+
+
+@pytest.fixture
+def previous_etcd(tmp_path):
+    """etcd 3.4.16, for members that stand for those of an earlier release."""
+    return disguise_etcd(tmp_path, PREVIOUS_ETCD_PROGRAM, "3.5.30")
 
 
 def get_data_directory(cluster, name):
