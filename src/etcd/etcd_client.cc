@@ -22,6 +22,8 @@ namespace {
 constexpr Duration kMaxAttemptTimeout{8000};
 // A database that is full of old revisions recovers within seconds.
 constexpr Duration kSpaceRecoveryTimeout = std::chrono::seconds(30);
+// A client with this many records since its last confirmation waits for the log before its next durable update.
+constexpr uint64_t kMaxUnconfirmedRecordCount = 16384;
 
 // Also removes the checksums from the values of `result`.
 Result<TransactionResult> verify_checksums(TransactionResult result, const std::string& endpoint) {
@@ -50,6 +52,12 @@ Status check_read_sequences(const Transaction& transaction, const RestoreGenerat
     }
   }
   return {};
+}
+
+// The update has applied, but a recovery may undo it. Callers treat kUnavailable as an unknown outcome.
+Error make_unconfirmed_error(const Error& error) {
+  return {error.code == ErrorCode::kCancelled ? error.code : ErrorCode::kUnavailable,
+          "the metadata log has not confirmed an update: " + error.message};
 }
 
 // The attempts of one transaction.
@@ -132,14 +140,22 @@ struct EtcdClient::State {
       const KnownGeneration known = get_generation();
       TRY(check_read_sequences(transaction, known.generation));
       const TransactionCodec codec(known);
+      std::optional<LoggedTransaction> logged;
+      if (known.generation.min_format_version >= kMinLogFormatVersion && !options.is_restorer) {
+        logged.emplace(transaction, std::max(last_revision.load(), known.generation.sequence_offset));
+      }
+      const Transaction& request = logged ? logged->get_transaction() : transaction;
       const net::HttpResponse response =
-          TRY(transport.send_transaction(attempt, codec.encode_request(transaction, attempt.proposes_reads), context));
+          TRY(transport.send_transaction(attempt, codec.encode_request(request, attempt.proposes_reads), context));
       TransactionCodec::Reply reply = TRY(codec.decode_reply(TRY(decode_grpc_response(endpoint, response))));
       transport.get_selector().report_reply(attempt, reply.term);
-      if (!reply.changed_generation && reply.has_failed_outer_condition && !is_read_only(transaction)) {
+      if (!reply.changed_generation && reply.has_failed_outer_condition && !is_read_only(request)) {
         return make_error(ErrorCode::kNoSpace, "etcd at {}: the database has reached meta_node.quota", endpoint);
       }
-      if (!reply.changed_generation) return verify_checksums(std::move(reply.result), endpoint);
+      if (!reply.changed_generation) {
+        if (logged) logged->extract_record(reply.result);
+        return verify_checksums(std::move(reply.result), endpoint);
+      }
       KnownGeneration current{TRY(decode_restore_generation(*reply.changed_generation)), *reply.changed_generation};
       TRY(check_format_version(current.generation.min_format_version));
       if (current.generation.is_restoring && !options.is_restorer) {
@@ -181,6 +197,8 @@ struct EtcdClient::State {
   KnownGeneration known_generation GUARDED_BY(mutex);
   std::atomic<Sequence> last_revision = 0;  // Of a recent reply.
   Status availability GUARDED_BY(mutex);
+  LogConfirmer confirmer;
+  std::atomic<uint64_t> unconfirmed_record_count = 0;
 };
 
 EtcdClient::EtcdClient(net::HttpClient& http, EtcdOptions options)
@@ -189,6 +207,38 @@ EtcdClient::EtcdClient(net::HttpClient& http, EtcdOptions options)
 EtcdClient::~EtcdClient() = default;
 
 Result<TransactionResult> EtcdClient::execute(const Transaction& transaction, const CallContext& context) {
+  if (!state_->confirmer) return send_transaction(transaction, context);
+  if (state_->unconfirmed_record_count >= kMaxUnconfirmedRecordCount &&
+      !list_durable_writes(transaction.on_success).empty()) {
+    TRY(limit_log_backlog(context));
+  }
+  TransactionResult result = TRY(send_transaction(transaction, context));
+  if (result.record_id.empty()) return result;
+  ++state_->unconfirmed_record_count;
+  if (is_confirmed_branch(transaction, result.succeeded)) {
+    TRY(confirm_record(result, context).transform_error(make_unconfirmed_error));
+  }
+  return result;
+}
+
+Status EtcdClient::confirm_record(const TransactionResult& result, const CallContext& context) {
+  static auto& latency = get_latency_histogram("log_confirmation_seconds", "Time of a wait for the metadata log");
+  const ScopedTimer timer(latency);
+  TRY(state_->confirmer({result.revision, result.record_id}, context));
+  state_->unconfirmed_record_count = 0;
+  return {};
+}
+
+// Only removals can free a full store, so they continue, up to etcd's quota.
+Status EtcdClient::limit_log_backlog(const CallContext& context) {
+  const TransactionResult result = TRY(send_transaction({.confirmed_branch = Branch::kBoth}, context));
+  const Status status = confirm_record(result, context);
+  if (!has_error_code(status, ErrorCode::kNoSpace)) return status.transform_error(make_unconfirmed_error);
+  state_->unconfirmed_record_count = 0;
+  return {};
+}
+
+Result<TransactionResult> EtcdClient::send_transaction(const Transaction& transaction, const CallContext& context) {
   static auto& latency = get_latency_histogram("etcd_transaction_seconds", "Time of an etcd transaction, with retries");
   static auto& retries = get_counter("etcd_retries", "etcd transactions sent again after a failure or a timeout");
   const ScopedTimer timer(latency);
@@ -242,6 +292,8 @@ void EtcdClient::set_endpoints(std::vector<std::string> endpoints) {
   const MutexLock lock(state_->mutex);
   state_->current_transport = std::move(transport);
 }
+
+void EtcdClient::set_log_confirmer(LogConfirmer confirmer) { state_->confirmer = std::move(confirmer); }
 
 Sequence EtcdClient::get_sequence_offset() { return state_->get_generation().generation.sequence_offset; }
 

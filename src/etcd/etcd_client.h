@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "etcd/key_value_store.h"
+#include "etcd/log_record.h"
 #include "net/http_client.h"
 
 namespace sparsefs::etcd {
@@ -17,6 +18,9 @@ struct EtcdOptions {
 
   static EtcdOptions parse(ConfigReader& reader);
 };
+
+// Returns once the metadata log has a record. Fails with kNoSpace if the chunk store is too full for that.
+using LogConfirmer = std::function<Status(const LogPosition&, const CallContext&)>;
 
 // A linearizable client of etcd's gRPC API that fails over between members. Thread-safe.
 class EtcdClient final : public KeyValueStore {
@@ -33,9 +37,14 @@ class EtcdClient final : public KeyValueStore {
   void set_availability(Status availability);
   // Also applies to the retries of running calls.
   void set_endpoints(std::vector<std::string> endpoints);
+  // Call it before the first transaction. A client without a confirmer writes records, but waits for none.
+  void set_log_confirmer(LogConfirmer confirmer);
 
  private:
   Sequence get_sequence_offset() override;
+  Result<TransactionResult> send_transaction(const Transaction& transaction, const CallContext& context);
+  Status confirm_record(const TransactionResult& result, const CallContext& context);
+  Status limit_log_backlog(const CallContext& context);
 
   struct State;
   std::unique_ptr<State> state_;

@@ -38,7 +38,7 @@ inline constexpr uint64_t kCreateTarget = 1, kModTarget = 2, kValueTarget = 3;
 // The first two are also those of DeleteRangeRequest.
 namespace range_request {
 inline constexpr uint64_t kKey = 1, kRangeEnd = 2, kLimit = 3, kRevision = 4, kSortOrder = 5, kSortTarget = 6,
-                          kCountOnly = 9;
+                          kCountOnly = 9, kMinModRevision = 10;
 // A value of kSortOrder and one of kSortTarget.
 inline constexpr uint64_t kAscend = 1, kCreateTarget = 2;
 }  // namespace range_request
@@ -49,7 +49,7 @@ namespace put_request {
 inline constexpr uint64_t kKey = 1, kValue = 2;
 }
 namespace key_value {
-inline constexpr uint64_t kKey = 1, kCreateRevision = 2, kModRevision = 3, kValue = 5;
+inline constexpr uint64_t kKey = 1, kCreateRevision = 2, kModRevision = 3, kVersion = 4, kValue = 5;
 }
 
 }  // namespace sparsefs::etcd::rpc

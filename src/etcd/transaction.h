@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <variant>
 #include <vector>
@@ -17,6 +18,7 @@ struct KeyValue {
   std::string value;
   Sequence create_revision = 0;
   Sequence mod_revision = 0;
+  uint64_t version = 0;  // The number of puts since the key's creation.
 };
 
 // An absent key has revision 0, and fails every comparison of its value.
@@ -39,6 +41,7 @@ struct Get {
   Sequence revision = 0;  // 0 is the current revision.
   bool count_only = false;
   bool oldest_first = false;  // Sorts by create_revision, before `limit` applies.
+  Sequence min_mod_revision = 0;  // Leaves out the keys that were last written before it.
 };
 struct Put {
   std::string key;
@@ -62,6 +65,9 @@ struct Transaction {
   std::vector<Compare> conditions;
   std::vector<Operation> on_success;
   std::vector<Operation> on_failure;
+  // If this branch runs, the call returns only once the metadata log has its record, and with it every earlier update.
+  // Otherwise it fails with kUnavailable. The branch gets a record even if it only reads.
+  std::optional<Branch> confirmed_branch;
 
   ResultHandle add_get(const Get& get, Branch branch = Branch::kSuccess);
 };
@@ -73,6 +79,7 @@ struct TransactionResult {
   std::vector<uint64_t> counts;                // Likewise: how many keys a Get matched.
   bool was_resent = false;                     // An earlier copy had an unknown outcome.
   Sequence min_revision = 0;                   // No copy was applied before this revision.
+  std::string record_id;                       // Of the branch's record in the metadata log, if it has one.
 
   // The Get of `handle` must be in the branch that ran.
   const std::vector<KeyValue>& get_keys(ResultHandle handle) const;
@@ -81,8 +88,10 @@ struct TransactionResult {
   uint64_t get_count(ResultHandle handle) const;
 };
 
+// What a record of the metadata log adds to a branch.
+inline constexpr size_t kLogOperationCount = 2;
 // The most conditions, and the most operations per branch, that etcd's default limit leaves to a transaction.
-inline constexpr size_t kMaxOperationCount = 127;
+inline constexpr size_t kMaxOperationCount = 127 - kLogOperationCount;
 
 std::string get_prefix_end(std::string_view prefix);
 

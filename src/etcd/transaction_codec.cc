@@ -127,6 +127,7 @@ std::string TransactionCodec::encode_operation(const Operation& operation) const
   if (get.limit != 0) request.add_integer(field::kLimit, get.limit);
   if (get.revision != 0) request.add_integer(field::kRevision, encode_sequence(get.revision));
   if (get.count_only) request.add_integer(field::kCountOnly, 1);
+  if (get.min_mod_revision != 0) request.add_integer(field::kMinModRevision, encode_sequence(get.min_mod_revision));
   if (get.oldest_first) {
     request.add_integer(field::kSortOrder, field::kAscend).add_integer(field::kSortTarget, field::kCreateTarget);
   }
@@ -145,7 +146,7 @@ Result<TransactionResult> TransactionCodec::decode_branch(const ProtobufMessage&
       const ProtobufMessage key = TRY(parse_reply_message(key_bytes));
       keys.push_back({std::string(key.get_bytes(field::kKey)), std::string(key.get_bytes(field::kValue)),
                       decode_sequence(key.get_integer(field::kCreateRevision)),
-                      decode_sequence(key.get_integer(field::kModRevision))});
+                      decode_sequence(key.get_integer(field::kModRevision)), key.get_integer(field::kVersion)});
     }
   }
   return result;

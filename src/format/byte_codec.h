@@ -3,6 +3,7 @@
 #include <bit>
 #include <concepts>
 #include <cstring>
+#include <string>
 #include <vector>
 
 #include "base/hash.h"
@@ -25,6 +26,12 @@ class ByteEncoder {
   void write_varint(uint64_t value) {
     for (; value >= 0x80; value >>= 7) bytes_.push_back(static_cast<uint8_t>(value | 0x80));
     bytes_.push_back(static_cast<uint8_t>(value));
+  }
+
+  // Writes the length as a varint, and then the bytes.
+  void write_string(std::string_view text) {
+    write_varint(text.size());
+    write_bytes(as_byte_span(text));
   }
 
   ByteSpan get_bytes() const { return bytes_; }
@@ -64,6 +71,12 @@ class ByteDecoder {
     }
     is_valid_ = false;
     return 0;
+  }
+
+  std::string read_string() {
+    std::string text(read_varint(remaining_.size()), '\0');
+    read_into(text.data(), text.size());
+    return text;
   }
 
   bool is_valid() const { return is_valid_; }

@@ -137,7 +137,7 @@ Result<etcd::TransactionResult> MemoryKeyValueStore::apply_transaction(const etc
     if (const auto* put = std::get_if<etcd::Put>(&operation)) {
       const std::vector<KeyValue> old = read_range(put->key, "", next_revision);
       keys_[put->key][next_revision] = {put->key, put->value, old.empty() ? next_revision : old[0].create_revision,
-                                        next_revision};
+                                        next_revision, old.empty() ? 1 : old[0].version + 1};
       result.revision = next_revision;
     } else if (const auto* deletion = std::get_if<etcd::Delete>(&operation)) {
       for (const KeyValue& key : read_range(deletion->key, deletion->range_end, next_revision)) {
@@ -148,6 +148,7 @@ Result<etcd::TransactionResult> MemoryKeyValueStore::apply_transaction(const etc
       const auto& get = std::get<etcd::Get>(operation);
       keys = read_range(get.key, get.range_end, get.revision == 0 ? next_revision : get.revision);
       count = keys.size();
+      std::erase_if(keys, [&](const KeyValue& key) { return key.mod_revision < get.min_mod_revision; });
       if (get.oldest_first) std::ranges::stable_sort(keys, {}, &KeyValue::create_revision);
       if (get.limit != 0 && keys.size() > get.limit) keys.resize(get.limit);
       if (get.count_only) keys.clear();

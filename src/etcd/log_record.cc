@@ -1,0 +1,119 @@
+#include "etcd/log_record.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/checksum.h"
+#include "base/hash.h"
+#include "format/byte_codec.h"
+
+namespace sparsefs::etcd {
+namespace {
+
+constexpr uint8_t kAwaitedFlag = 1;
+constexpr uint8_t kCheckpointFlag = 2;
+constexpr uint8_t kPutKind = 0;
+constexpr uint8_t kDeleteKind = 1;
+constexpr size_t kRandomIdLength = 20;
+
+uint32_t compute_body_checksum(std::string_view id, std::string_view bytes) {
+  return compute_crc32c(as_byte_span(bytes), compute_crc32c(as_byte_span(id)));
+}
+
+}  // namespace
+
+bool is_durable_key(std::string_view key) {
+  constexpr std::string_view kPrefix = "sparsefs/";
+  static constexpr auto kVolatilePrefixes =
+      std::to_array<std::string_view>({"host/", "pin/", "reader/", "slot/", "commit-waiter/", "change/", "backup-copy/",
+                                       "backup-report/", "store/backup-import", "space-request", "chunk-audit"});
+  if (!key.starts_with(kPrefix)) return false;
+  key.remove_prefix(kPrefix.size());
+  return std::ranges::none_of(kVolatilePrefixes, [&](std::string_view prefix) { return key.starts_with(prefix); });
+}
+
+std::vector<Operation> list_durable_writes(const std::vector<Operation>& branch) {
+  std::vector<Operation> writes;
+  std::ranges::copy_if(branch, std::back_inserter(writes), [](const Operation& operation) {
+    return !std::holds_alternative<Get>(operation) &&
+           std::visit([](const auto& write) { return is_durable_key(write.key); }, operation);
+  });
+  return writes;
+}
+
+std::string generate_log_record_id(Sequence known_sequence) {
+  return std::format("{:016x}{}", known_sequence, generate_random_id().substr(0, kRandomIdLength));
+}
+
+std::string format_min_log_record_key(Sequence known_sequence) {
+  return std::format("{}{:016x}", kLogRecordPrefix, known_sequence);
+}
+
+std::string encode_log_record_body(std::string_view id, const LogRecordBody& body) {
+  format::ByteEncoder encoder;
+  encoder.write_fixed<uint8_t>((body.is_awaited ? kAwaitedFlag : 0) | (body.starts_checkpoint ? kCheckpointFlag : 0));
+  for (const Operation& write : body.writes) {
+    if (const auto* put = std::get_if<Put>(&write)) {
+      encoder.write_fixed(kPutKind);
+      encoder.write_string(put->key);
+      encoder.write_string(put->value);
+    } else {
+      encoder.write_fixed(kDeleteKind);
+      encoder.write_string(std::get<Delete>(write).key);
+      encoder.write_string(std::get<Delete>(write).range_end);
+    }
+  }
+  encoder.write_fixed(compute_body_checksum(id, as_string_view(encoder.get_bytes())));
+  return std::string(as_string_view(encoder.get_bytes()));
+}
+
+Result<LogRecordBody> decode_log_record_body(std::string_view id, std::string_view value) {
+  const std::string_view bytes = value.substr(0, value.size() - std::min(value.size(), sizeof(uint32_t)));
+  if (format::ByteDecoder(as_byte_span(value.substr(bytes.size()))).read_fixed<uint32_t>() !=
+      compute_body_checksum(id, bytes)) {
+    return make_error(ErrorCode::kCorrupt, "log record {} does not match its checksum", id);
+  }
+  format::ByteDecoder decoder(as_byte_span(bytes));
+  const auto flags = decoder.read_fixed<uint8_t>();
+  LogRecordBody body{.is_awaited = (flags & kAwaitedFlag) != 0, .starts_checkpoint = (flags & kCheckpointFlag) != 0};
+  while (decoder.is_valid() && decoder.get_remaining_size() > 0) {
+    const bool is_put = decoder.read_varint(kDeleteKind) == kPutKind;
+    std::string key = decoder.read_string();
+    std::string operand = decoder.read_string();
+    body.writes.push_back(is_put ? Operation(Put{std::move(key), std::move(operand)})
+                                 : Delete{std::move(key), std::move(operand)});
+  }
+  if (!decoder.is_valid()) return make_error(ErrorCode::kCorrupt, "log record {} is malformed", id);
+  return body;
+}
+
+void add_log_record(const std::string& id, const LogRecordBody& body, std::vector<Operation>& branch) {
+  branch.emplace_back(Put{kLogRecordPrefix + id, encode_log_record_body(id, body)});
+  branch.emplace_back(Put{kLogCounterKey});
+}
+
+LoggedTransaction::LoggedTransaction(const Transaction& original, Sequence known_sequence) : original_(original) {
+  for (const bool is_success : {true, false}) {
+    const LogRecordBody body{list_durable_writes(is_success ? original.on_success : original.on_failure),
+                             is_confirmed_branch(original, is_success)};
+    if (body.writes.empty() && !body.is_awaited) continue;
+    if (!logged_) logged_ = original;
+    std::string& id = is_success ? success_id_ : failure_id_;
+    id = generate_log_record_id(known_sequence);
+    add_log_record(id, body, is_success ? logged_->on_success : logged_->on_failure);
+  }
+}
+
+void LoggedTransaction::extract_record(TransactionResult& result) const {
+  result.record_id = result.succeeded ? success_id_ : failure_id_;
+  const size_t operation_count = (result.succeeded ? original_.on_success : original_.on_failure).size();
+  result.results.resize(std::min(operation_count, result.results.size()));
+  result.counts.resize(result.results.size());
+}
+
+bool is_confirmed_branch(const Transaction& transaction, bool is_success) {
+  return transaction.confirmed_branch == Branch::kBoth ||
+         transaction.confirmed_branch == (is_success ? Branch::kSuccess : Branch::kFailure);
+}
+
+}  // namespace sparsefs::etcd

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "base/result.h"
+#include "etcd/transaction.h"
+
+// From format version 5, EtcdClient adds a record to each transaction that writes a durable key: a copy of those
+// writes, under a key of its own. A log writer moves the records to the chunk store; see maintenance/log/.
+namespace sparsefs::etcd {
+
+inline constexpr uint64_t kMinLogFormatVersion = 5;
+
+// The key of a record is this prefix and its ID.
+inline constexpr const char* kLogRecordPrefix = "sparsefs-log/";
+// Written with each record, so its version counts them.
+inline constexpr const char* kLogCounterKey = "sparsefs-log-counter";
+
+// Two etcd clusters that descend from one disk can issue the same sequence, but not with the same ID.
+struct LogPosition {
+  Sequence sequence = 0;
+  std::string id;
+
+  bool operator==(const LogPosition&) const = default;
+};
+
+// The value of a record's key.
+struct LogRecordBody {
+  std::vector<Operation> writes;  // Puts and deletions of durable keys, in order.
+  bool is_awaited = false;        // Its client waits for the confirmation.
+  bool starts_checkpoint = false;
+};
+
+// Whether a recovery must bring `key` back: the keys under "sparsefs/", except those of running processes.
+bool is_durable_key(std::string_view key);
+std::vector<Operation> list_durable_writes(const std::vector<Operation>& branch);
+
+// Returns a unique ID. It starts with `known_sequence`, a sequence from before the record's, so that a reader of new
+// records can skip the older keys, which etcd keeps in its index until a compaction.
+std::string generate_log_record_id(Sequence known_sequence);
+// Returns the lowest key that a record can have whose client knew `known_sequence`.
+std::string format_min_log_record_key(Sequence known_sequence);
+
+// The encoding has a checksum, which also covers `id`.
+std::string encode_log_record_body(std::string_view id, const LogRecordBody& body);
+Result<LogRecordBody> decode_log_record_body(std::string_view id, std::string_view value);
+
+// Appends the kLogOperationCount puts that store a record.
+void add_log_record(const std::string& id, const LogRecordBody& body, std::vector<Operation>& branch);
+
+bool is_confirmed_branch(const Transaction& transaction, bool is_success);
+
+// One copy of a transaction, with a record in each branch that needs one. Several copies of a transaction can apply,
+// so each has its own IDs.
+class LoggedTransaction {
+ public:
+  LoggedTransaction(const Transaction& original, Sequence known_sequence);
+
+  const Transaction& get_transaction() const { return logged_ ? *logged_ : original_; }
+  // Turns the result of get_transaction() into that of the original, with its `record_id`.
+  void extract_record(TransactionResult& result) const;
+
+ private:
+  const Transaction& original_;
+  std::optional<Transaction> logged_;
+  std::string success_id_;
+  std::string failure_id_;
+};
+
+}  // namespace sparsefs::etcd
