@@ -28,6 +28,8 @@ Result<Connection> create_clients(const config::Config& config) {
   Connection connection;
   connection.http = TRY(net::HttpClient::create(config.tls));
   connection.etcd = std::make_unique<etcd::EtcdClient>(*connection.http, config.etcd);
+  connection.log = std::make_unique<maintenance::MetadataLog>(*connection.http, *connection.etcd, config.store);
+  connection.etcd->set_log_confirmer(std::bind_front(&maintenance::MetadataLog::confirm_record, connection.log.get()));
   return connection;
 }
 
@@ -45,6 +47,7 @@ Result<Connection> connect_to_cluster(const config::Config& config, const std::s
   Connection connection = TRY(connect_to_metadata(config, stop_token));
   const CallContext context{make_deadline(config.connect_timeout), Priority::kDemandRead, stop_token};
   connection.store = TRY(store::open_chunk_store(config.store, *connection.http, *connection.etcd, context));
+  connection.log->share_store(*connection.store);
   return connection;
 }
 

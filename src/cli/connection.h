@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "config/config.h"
 #include "etcd/etcd_client.h"
+#include "maintenance/log/metadata_log.h"
 
 namespace sparsefs::cli {
 
@@ -22,6 +23,7 @@ struct Connection {
   std::unique_ptr<net::HttpClient> http;
   std::unique_ptr<etcd::EtcdClient> etcd;
   std::unique_ptr<store::StoreBackend> store;  // Set only by connect_to_cluster().
+  std::unique_ptr<maintenance::MetadataLog> log;  // Confirms the records of `etcd`.
 };
 
 // Sends nothing, for a server that must start while etcd is down.

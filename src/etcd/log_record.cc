@@ -23,11 +23,11 @@ uint32_t compute_body_checksum(std::string_view id, std::string_view bytes) {
 }  // namespace
 
 bool is_durable_key(std::string_view key) {
-  constexpr std::string_view kPrefix = "sparsefs/";
+  constexpr std::string_view kPrefix = kDurablePrefixes.back();
   static constexpr auto kVolatilePrefixes =
       std::to_array<std::string_view>({"host/", "pin/", "reader/", "slot/", "commit-waiter/", "change/", "backup-copy/",
                                        "backup-report/", "store/backup-import", "space-request", "chunk-audit"});
-  if (!key.starts_with(kPrefix)) return false;
+  if (!key.starts_with(kPrefix)) return key.starts_with(kDurablePrefixes.front());
   key.remove_prefix(kPrefix.size());
   return std::ranges::none_of(kVolatilePrefixes, [&](std::string_view prefix) { return key.starts_with(prefix); });
 }

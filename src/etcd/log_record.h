@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "base/result.h"
 #include "etcd/transaction.h"
 
@@ -29,7 +31,9 @@ struct LogRecordBody {
   bool starts_checkpoint = false;
 };
 
-// Whether a recovery must bring `key` back: the keys under "sparsefs/", except those of running processes.
+// In key order. The first is metadata::keys::kLockRevocations.
+inline constexpr std::array kDurablePrefixes = {"sparsefs-lock/revoked/", "sparsefs/"};
+// Whether a recovery must bring `key` back: the keys under kDurablePrefixes, except those of running processes.
 bool is_durable_key(std::string_view key);
 std::vector<Operation> list_durable_writes(const std::vector<Operation>& branch);
 

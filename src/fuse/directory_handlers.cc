@@ -53,8 +53,10 @@ Status handle_releasedir(Server& server, fuse_req_t request, fuse_ino_t, fuse_fi
   return reply_success(request);
 }
 
-// Every change of a directory is durable when its call returns.
-Status handle_fsyncdir(Server&, fuse_req_t request, fuse_ino_t, int, fuse_file_info*) { return reply_success(request); }
+Status handle_fsyncdir(Server&, fuse_req_t request, fuse_ino_t, int, fuse_file_info* info) {
+  TRY(get_handle<vfs::DirectoryHandle>(info).sync_directory(get_caller(request)));
+  return reply_success(request);
+}
 
 }  // namespace
 

@@ -26,7 +26,12 @@ Status add_base_pin(etcd::KeyValueStore& etcd, const etcd::KeyValue& key, RootSn
   return {};
 }
 
-// Requires the snapshot's pinned upload IDs.
+Status add_pin(etcd::KeyValueStore& etcd, const etcd::KeyValue& key, RootSnapshot& snapshot, const CallContext& context) {
+  if (key.key.ends_with("/upload")) snapshot.pinned_upload_ids.insert(key.create_revision);
+  return key.key.ends_with("/base") ? add_base_pin(etcd, key, snapshot, context) : Status();
+}
+
+// Requires the snapshot's pinned upload IDs, whose keys sort before it.
 Status add_image_root(const etcd::KeyValue& key, RootSnapshot& snapshot) {
   ImageRoot root = TRY(decode_image_root(key));
   if (root.image) {
@@ -51,40 +56,36 @@ Result<RootSnapshot> scan_roots(etcd::KeyValueStore& etcd, const CallContext& co
     snapshot.has_pending_import = true;
     snapshot.min_upload_id = key->create_revision;
   }
-  std::map<InodeId, Head> heads;
+  snapshot.record_id = result.record_id;
   // Only groups and names the roots, so it need not be of the same sequence.
   const std::map<InodeId, InodeId> segment_owners = TRY(read_segment_owners(etcd, contexts.make_context()));
-  const auto add_head = [&](const etcd::KeyValue& key) -> Status {
-    if (!key.key.ends_with("/head")) return {};
+  std::vector<std::pair<InodeId, CollectionRoot>> history_entries;  // With the ID of their segment.
+  std::map<InodeId, Head> heads;
+  const auto add_key = [&](const etcd::KeyValue& key) -> Status {
+    TRY(snapshot.digest.add_key(key));
+    if (key.key.starts_with(keys::kPins)) return add_pin(etcd, key, snapshot, contexts.make_context());
+    if (key.key.starts_with(keys::kImageRoots)) return add_image_root(key, snapshot);
+    if (!keys::is_head_or_history_entry(key.key)) return {};
     const CommitRecord commit = TRY(decode_commit(key));
-    heads[commit.inode_id] = commit.entry.head;
-    snapshot.roots.push_back({CollectionRoot::Kind::kHead, commit.inode_id, commit.entry.head, key.mod_revision});
-    return {};
-  };
-  const auto add_history_entry = [&](const etcd::KeyValue& key) -> Status {
-    if (keys::is_trimmed_head(key.key)) return {};
-    const CommitRecord commit = TRY(decode_commit(key));
+    if (key.key.starts_with(keys::kInodes)) {
+      heads[commit.inode_id] = commit.entry.head;
+      snapshot.roots.push_back({CollectionRoot::Kind::kHead, commit.inode_id, commit.entry.head, key.mod_revision});
+      return {};
+    }
     // A copied entry names the inode that received the commit, and belongs to the file that links its segment.
     const InodeId segment_id = TRY(keys::parse_number(key.key, keys::kHistories));
+    const auto owner = segment_owners.find(segment_id);
+    history_entries.emplace_back(
+        segment_id, CollectionRoot{CollectionRoot::Kind::kHistory, owner != segment_owners.end() ? owner->second : segment_id,
+                                   commit.entry.head, key.mod_revision});
+    return {};
+  };
+  TRY(scan_durable_prefixes(etcd, snapshot.sequence, add_key, contexts.make_context()));
+  for (auto& [segment_id, root] : history_entries) {
     const Head& head = heads[segment_id];
-    if (head.sequence != commit.entry.head.sequence || head.revision != commit.entry.head.revision) {
-      const auto owner = segment_owners.find(segment_id);
-      snapshot.roots.push_back({CollectionRoot::Kind::kHistory,
-                                owner != segment_owners.end() ? owner->second : segment_id, commit.entry.head,
-                                key.mod_revision});
-    }
-    return {};
-  };
-  const auto add_pin = [&](const etcd::KeyValue& key) -> Status {
-    if (key.key.ends_with("/upload")) snapshot.pinned_upload_ids.insert(key.create_revision);
-    if (key.key.ends_with("/base")) TRY(add_base_pin(etcd, key, snapshot, contexts.make_context()));
-    return {};
-  };
-  TRY(etcd.scan(std::string(keys::kInodes), snapshot.sequence, add_head, contexts.make_context()));
-  TRY(etcd.scan(std::string(keys::kHistories), snapshot.sequence, add_history_entry, contexts.make_context()));
-  TRY(etcd.scan(std::string(keys::kPins), snapshot.sequence, add_pin, contexts.make_context()));
-  const auto add_image = [&](const etcd::KeyValue& key) { return add_image_root(key, snapshot); };
-  TRY(etcd.scan(std::string(keys::kImageRoots), snapshot.sequence, add_image, contexts.make_context()));
+    if (head.sequence != root.head.sequence || head.revision != root.head.revision) snapshot.roots.push_back(std::move(root));
+  }
+  std::ranges::stable_sort(snapshot.roots, {}, &CollectionRoot::kind);
   return snapshot;
 }
 

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "metadata/backup/image_roots.h"
+#include "metadata/durable_keys.h"
 #include "metadata/history/history.h"
 
 namespace sparsefs::metadata {
@@ -31,6 +32,8 @@ struct RootSnapshot {
   // Above 0 while an image root or an import of backups is pending, or if `roots` lacks a base pin: its host stopped
   // before resolving it, and etcd has compacted that head.
   format::UploadId min_upload_id = 0;
+  std::string record_id;  // Of the write at `sequence` in the metadata log. Empty before format version 5.
+  KeyDigest digest;       // Of all durable keys, from the same replies as the roots.
 };
 
 // Reads all roots at the sequence of a write that it makes. Fails rather than return a partial snapshot; that includes

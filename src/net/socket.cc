@@ -77,6 +77,11 @@ Result<HostPort> parse_address(std::string_view address) {
   return make_error(ErrorCode::kInvalidArgument, "address '{}' is not host:port with a port of 0 to 65535", address);
 }
 
+std::string format_address(const HostPort& address) {
+  return address.host.contains(':') ? std::format("[{}]:{}", address.host, address.port)
+                                    : std::format("{}:{}", address.host, address.port);
+}
+
 void read_address(ConfigReader& reader, std::string_view key, std::string& address) {
   reader.read_string(key, address);
   if (address.empty()) return;

@@ -32,6 +32,7 @@ struct SendQueueState {
 
 // Accepts "name:port", "1.2.3.4:port" and "[::1]:port".
 Result<HostPort> parse_address(std::string_view address);
+std::string format_address(const HostPort& address);
 // Reads a config key that is empty or that parse_address() accepts.
 void read_address(ConfigReader& reader, std::string_view key, std::string& address);
 bool is_ip_address(const std::string& host);

@@ -124,6 +124,7 @@ class GcCommand : public Command {
     if (retention) result.keep_revisions = retention->keep_revisions;
     ProgressLine line;
     const maintenance::CollectionOptions collection{
+        .log = connection.log.get(),
         .retention = retention,
         .release_automatic_backup = [&] { return release_automatic_backup(backups, etcd, contexts.make_context()); },
         .progress =

@@ -5,6 +5,8 @@
 #include "base/metrics.h"
 #include "etcd/compaction_hold.h"
 #include "maintenance/backup/metadata_image.h"
+#include "maintenance/log/log_comparison.h"
+#include "maintenance/log/metadata_log.h"
 #include "metadata/namespace/inode_paths.h"
 #include "metadata/records.h"
 #include "metadata/session/abandoned_keys.h"
@@ -76,6 +78,9 @@ class Collection {
   Result<CollectionReport> mark_and_sweep() {
     for (int attempt = 1;; ++attempt) {
       metadata::RootSnapshot snapshot = TRY(read_snapshot());
+      const Status protection = check_log(snapshot);
+      if (has_error_code(protection, ErrorCode::kStale) && attempt < kMaxAttemptCount) continue;
+      TRY(protection);
       const auto mark_start = SteadyClock::now();
       std::expected<MarkedKeys, MarkFailure> marked = mark_snapshot(snapshot, attempt >= kMaxAttemptCount);
       if (!marked) {
@@ -131,6 +136,18 @@ class Collection {
           std::ranges::any_of(TRY(metadata::list_image_roots(etcd_, "", contexts_.make_context())).roots, is_pending)) {
       }
     }
+  }
+
+  Status check_log(metadata::RootSnapshot& snapshot) {
+    if (options_.log == nullptr) {
+      if (snapshot.record_id.empty()) return {};
+      return make_error(ErrorCode::kInvalidArgument, "a collection of format version 5 needs the metadata log");
+    }
+    LogWriter& writer = *TRY(options_.log->open_writer(contexts_.make_context()));
+    if (snapshot.record_id.empty()) return check_no_log(writer, contexts_.make_context());
+    const Status confirmation =
+        options_.log->confirm_record({snapshot.sequence, snapshot.record_id}, contexts_.make_context());
+    return protect_log(writer, confirmation, snapshot, contexts_);
   }
 
   // Adds the revisions of the images to `snapshot.roots`.

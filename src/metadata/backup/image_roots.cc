@@ -59,6 +59,7 @@ Result<std::optional<ImageRoot>> put_root(etcd::KeyValueStore& etcd, const Image
   const etcd::Put put = make_image_root_put(root);
   conditions.push_back(etcd::require_mod_revision(put.key, expected_mod_revision));
   etcd::Transaction transaction{std::move(conditions), {put}};
+  if (root.image) transaction.confirmed_branch = etcd::Branch::kBoth;
   const auto stored = transaction.add_get({put.key}, etcd::Branch::kBoth);
   const auto result = TRY(etcd.execute(transaction, context));
   if (result.find_key(stored) == nullptr) return std::nullopt;

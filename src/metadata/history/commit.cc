@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/metrics.h"
+#include "etcd/log_record.h"
 #include "metadata/history/synced_mark.h"
 #include "metadata/history/unsynced_writes.h"
 #include "metadata/keys.h"
@@ -24,6 +25,10 @@ constexpr size_t kMinRoundsBeforeEviction = 3;
 constexpr uint64_t kMinAuthorFormatVersion = 3;
 constexpr uint64_t kMinRestoredDraftFormatVersion = 4;
 constexpr uint64_t kMinRewriteFormatVersion = 4;
+
+Result<bool> is_commit_of(const etcd::KeyValue* commit_key, const std::string& commit_id) {
+  return commit_key != nullptr && !commit_key->value.empty() && TRY(decode_commit(*commit_key)).commit_id == commit_id;
+}
 
 // Learns the outcome of the commits that were sent on one pin, and keeps the pin's state in step with etcd. Each
 // commit is conditional on the pin's commit key and writes its record there. An empty value is a cancellation.
@@ -88,15 +93,22 @@ class PinUpdater {
     // Fencing deletes the commit key, but not the history entry.
     const auto history_entry =
         transaction.add_get({keys::format_history_entry(pending.inode_id, pending.commit_id)}, etcd::Branch::kBoth);
-    const auto result = TRY(environment_.etcd.execute(transaction, context_));
+    auto result = TRY(environment_.etcd.execute(transaction, context_));
+    // The commit's own record may be unconfirmed, or lost with its etcd. A record that is written together with a read
+    // of the commit covers it.
+    if (result.find_key(history_entry) != nullptr || TRY(is_commit_of(result.find_key(commit_key), pending.commit_id))) {
+      transaction.confirmed_branch = etcd::Branch::kBoth;
+      if (environment_.etcd.get_format_version() >= etcd::kMinLogFormatVersion) {
+        result = TRY(environment_.etcd.execute(transaction, context_));
+      }
+    }
 
     const etcd::KeyValue* stored = result.find_key(commit_key);
     if (stored != nullptr && stored->value.empty()) {
       state_.commit_key_revision = stored->mod_revision;
       pin_.set_state(state_);
-    } else if (stored != nullptr) {
-      const CommitRecord record = TRY(decode_commit(*stored));
-      if (record.commit_id == pending.commit_id) return recover_commit(record, true);
+    } else if (TRY(is_commit_of(stored, pending.commit_id))) {
+      return recover_commit(TRY(decode_commit(*stored)), true);
     }
     stored = result.find_key(history_entry);
     if (stored == nullptr) return std::nullopt;
@@ -265,7 +277,11 @@ class Committer {
         choose_target().and_then(std::bind_front(&Committer::check_replaced_head, this));
     etcd::Transaction check{make_pin_conditions(base_, request_.upload_pins, request_.source_pins)};
     const auto draft = check.add_get({get_history_key()}, etcd::Branch::kBoth);
-    const auto result = TRY(etcd_.execute(check, context_));
+    auto result = TRY(etcd_.execute(check, context_));
+    if (request_.is_draft && result.find_key(draft) != nullptr) {
+      check.confirmed_branch = etcd::Branch::kBoth;
+      result = TRY(etcd_.execute(check, context_));
+    }
     if (request_.is_draft && result.find_key(draft) != nullptr) {
       return AppliedCommit{{target_.inode_id, TRY(decode_commit(*result.find_key(draft))).entry.head.sequence}};
     }
@@ -430,6 +446,7 @@ class Committer {
     if (request_.own_file_lock && !request_.is_draft && etcd_.get_format_version() >= kMinGuardLockFormatVersion)
       record.entry.head.guard_locks.push_back(*request_.own_file_lock);
     etcd::Transaction transaction{make_conditions(), {etcd::Put{get_history_key(), encode_commit(record)}}};
+    transaction.confirmed_branch = etcd::Branch::kSuccess;
     std::ranges::copy(order_conditions, std::back_inserter(transaction.conditions));
     transaction.on_success.emplace_back(etcd::Put{keys::format_change(id)});
     std::optional<etcd::ResultHandle> location;

@@ -11,7 +11,8 @@ Result<SyncedMark> mark_commit_synced(etcd::KeyValueStore& etcd, InodeId id, etc
   const std::string head_key = keys::format_head(id);
   std::optional<etcd::Sequence> head_revision = entry.mod_revision;  // Absent if the head is another commit.
   while (true) {
-    etcd::Transaction transaction;
+    // A failure can show that the commit is marked already.
+    etcd::Transaction transaction{.confirmed_branch = etcd::Branch::kBoth};
     const auto entry_get = transaction.add_get({entry.key}, etcd::Branch::kFailure);
     const auto head_get = transaction.add_get({head_key}, etcd::Branch::kFailure);
     if (entry.value.empty()) {

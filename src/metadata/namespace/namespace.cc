@@ -137,6 +137,7 @@ Result<RenameResult> plan_rename(NamespaceTransaction& transaction, const EntryN
     if (result.target) TRY(check(TRY(transaction.get_inode(target.parent)), target, *result.target));
   }
 
+  transaction.require_confirmation();
   transaction.order_before_commits(result.moved);
   if (result.target) transaction.order_before_commits(*result.target);
   transaction.require_no_new_holder(result.moved, held_locks);
@@ -391,6 +392,7 @@ Result<Inode> Namespace::link(InodeId id, const EntryName& name, const CallConte
     const Inode parent = TRY(transaction.require_free_name(name));
     Inode inode = TRY(transaction.get_inode(id));
     if (S_ISDIR(inode.mode)) return make_error(ErrorCode::kPermissionDenied, "cannot hard-link directory {}", id);
+    transaction.require_confirmation();
     ++inode.link_count;
     if (state_->etcd.get_format_version() >= kMinLinkParentsFormatVersion)
       TRY(add_link_parent(transaction, inode, existing_name, name.parent));

@@ -53,6 +53,8 @@ class NamespaceTransaction {
   // If one of `held_locks` is on `inode`, requires that no write lock on it is from after this transaction's reads.
   void require_no_new_holder(const Inode& inode, std::span<const GuardLock> held_locks);
   OrderedFiles get_ordered_files() const { return {ordered_file_ids_, revision_}; }
+  // Makes the call wait until the metadata log has the update.
+  void require_confirmation() { needs_confirmation_ = true; }
   void set_final_read(etcd::Get get) { final_read_ = std::move(get); }
   void add_condition(etcd::Compare condition) { conditions_.push_back(std::move(condition)); }
   void add_write(etcd::Operation write) { writes_.push_back(std::move(write)); }
@@ -85,6 +87,7 @@ class NamespaceTransaction {
   std::vector<etcd::Compare> conditions_;
   std::vector<etcd::Operation> writes_;
   std::optional<etcd::Get> final_read_;
+  bool needs_confirmation_ = false;
   std::vector<Inode> written_inodes_;
   std::vector<InodeId> ordered_file_ids_;
 };

@@ -8,6 +8,7 @@
 #include "base/reserved_thread.h"
 #include "metadata/history/synced_mark.h"
 #include "metadata/keys.h"
+#include "metadata/log_keys.h"
 #include "metadata/session/base_pin_table.h"
 #include "metadata/session/replaced_head_monitor.h"
 #include "metadata/session/transferable_session.h"
@@ -151,7 +152,8 @@ class EtcdSession final : public TransferableSession {
     if (Status status = has_entry ? Status() : renew_pin(pin, context); !has_error_code(status, ErrorCode::kFenced))
       TRY(status);
     const BasePinState state = pin.get_state();
-    if (!state.is_lost || state.history_key.empty()) return {};
+    if (state.history_key.empty()) return confirm_creation(state, context);
+    if (!state.is_lost) return {};
     return check_commit_not_undone(etcd_, state.inode_id, state.head.sequence, context);
   }
 
@@ -160,6 +162,13 @@ class EtcdSession final : public TransferableSession {
   bool is_compaction_pending(InodeId id) override { return replaced_heads_.is_compaction_pending(id); }
 
  private:
+  // No commit covers a file that this host has created and left empty.
+  Status confirm_creation(const BasePinState& state, const CallContext& context) {
+    if (state.head.sequence != state.create_revision || state.head.sequence <= confirmed_sequence_) return {};
+    confirmed_sequence_ = TRY(confirm_updates(etcd_, context));
+    return {};
+  }
+
   CommitEnvironment make_commit_environment() {
     return {etcd_, *pin_writer_.get_registry(), registrar_.get_host(), registrar_.get_observed_revision()};
   }

@@ -9,6 +9,7 @@ struct Update {
   std::vector<etcd::Compare> conditions;
   std::vector<etcd::Operation> writes;
   std::optional<etcd::Get> final_read;  // Runs after `writes`, in their transaction.
+  bool needs_confirmation = false;      // A success is reported only once the metadata log has the update.
 };
 
 struct AppliedUpdate {
@@ -36,7 +37,7 @@ class UpdateApplier {
   Slot take_slot() EXCLUDES(mutex_);
   Result<std::optional<AppliedUpdate>> apply_in_slot(Slot& slot, Update update, const CallContext& context);
   // Writes the slot unless an update already has. Returns that update's sequence.
-  Result<std::optional<etcd::Sequence>> resolve_pending_update(Slot& slot, const CallContext& context);
+  Result<std::optional<etcd::Sequence>> resolve_pending_update(Slot& slot, bool needs_confirmation, const CallContext& context);
 
   etcd::KeyValueStore& etcd_;
   Mutex mutex_;

@@ -1,0 +1,216 @@
+#include "maintenance/log/log_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include <charconv>
+
+#include "metadata/log_keys.h"
+#include "net/http_server.h"
+#include "net/socket.h"
+
+namespace sparsefs::maintenance {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::seconds(1);
+constexpr Duration kStartPollInterval{250};
+constexpr Duration kRequestTimeout = std::chrono::seconds(10);
+// An idle writer learns only from a read of the anchor that a restore has sealed the log.
+constexpr Duration kReloadInterval = std::chrono::seconds(10);
+constexpr Duration kExpiryInterval{50};
+constexpr size_t kMaxWaitingRequestCount = 65536;
+constexpr uint64_t kMaxRequestSize = 256;
+
+std::optional<etcd::LogPosition> parse_position(const net::HttpBody& body) {
+  const std::string_view text = body.empty() ? "" : as_string_view(body.front().span());
+  etcd::LogPosition position;
+  const char* end = std::from_chars(text.begin(), text.end(), position.sequence).ptr;
+  if (position.sequence == 0 || end == text.end() || *end != ' ') return std::nullopt;
+  position.id.assign(end + 1, text.end());
+  return position;
+}
+
+// The requests that wait for an append. One thread confirms them in order, so the first one's append covers the rest.
+class ConfirmationQueue {
+ public:
+  explicit ConfirmationQueue(MetadataLog& log)
+      : log_(log),
+        confirmation_thread_(std::bind_front(&ConfirmationQueue::confirm_requests, this)),
+        expiry_thread_(std::bind_front(&ConfirmationQueue::expire_requests, this)) {}
+
+  ~ConfirmationQueue() {
+    confirmation_thread_.request_stop();
+    expiry_thread_.request_stop();
+    const MutexLock lock(mutex_);
+    request_condition_.notify_all();
+    expiry_condition_.notify_all();
+  }
+
+  void handle_request(const net::HttpRequest& request, net::HttpResponder respond) EXCLUDES(mutex_) {
+    if (request.target == kPingTarget) return respond({});
+    if (request.target != kConfirmTarget) return respond({.status = 404});
+    std::optional<etcd::LogPosition> record = parse_position(request.body);
+    if (!record) return respond({.status = 400});
+    const MutexLock lock(mutex_);
+    if (requests_.size() >= kMaxWaitingRequestCount) return respond({.status = kPendingStatus});
+    requests_.push_back({*std::move(record), std::move(respond), make_deadline(kMaxReplyDelay - kExpiryInterval)});
+    request_condition_.notify_one();
+    if (std::exchange(is_expiry_paused_, false)) expiry_condition_.notify_one();
+  }
+
+  void set_primary(bool is_primary) { is_primary_ = is_primary; }
+
+ private:
+  struct Request {
+    etcd::LogPosition record;
+    net::HttpResponder respond;
+    Deadline reply_time;
+  };
+
+  void answer_first_request(int status) REQUIRES(mutex_) {
+    net::HttpResponse response{.status = status};
+    if (!is_primary_) response.headers[kStandbyHeader] = "1";
+    requests_.front().respond(std::move(response));
+    requests_.pop_front();
+  }
+
+  void confirm_requests(const std::stop_token& stop_token) EXCLUDES(mutex_) {
+    const ContextFactory contexts(kRequestTimeout, Priority::kCommit, stop_token);
+    for (;;) {
+      etcd::LogPosition record;
+      {
+        const MutexLock lock(mutex_);
+        while (requests_.empty() && !stop_token.stop_requested()) request_condition_.wait(mutex_);
+        if (stop_token.stop_requested()) return;
+        record = requests_.front().record;
+      }
+      const Result<LogWriter*> writer = log_.open_writer(contexts.make_context());
+      const Status status =
+          writer.and_then([&](LogWriter* opened) { return opened->confirm_record(record, contexts.make_context()); });
+      {
+        const MutexLock lock(mutex_);
+        has_failed_ = has_error_code(status, ErrorCode::kUnavailable);
+        if (!requests_.empty() && requests_.front().record == record) {
+          answer_first_request(status                                        ? kConfirmedStatus
+                               : has_error_code(status, ErrorCode::kNoSpace) ? kNoSpaceStatus
+                                                                             : kFailedStatus);
+        }
+      }
+      if (writer) log_.schedule_compaction(/*is_idle=*/false);
+    }
+  }
+
+  void expire_requests(const std::stop_token& stop_token) EXCLUDES(mutex_) {
+    const MutexLock lock(mutex_);
+    while (!stop_token.stop_requested()) {
+      while (!requests_.empty() && requests_.front().reply_time <= SteadyClock::now()) {
+        answer_first_request(has_failed_ ? kFailedStatus : kPendingStatus);
+      }
+      is_expiry_paused_ = requests_.empty();
+      expiry_condition_.wait_until(mutex_, is_expiry_paused_ ? Deadline::max() : make_deadline(kExpiryInterval));
+    }
+  }
+
+  MetadataLog& log_;
+  std::atomic<bool> is_primary_ = false;
+  Mutex mutex_;
+  ConditionVariable request_condition_;
+  ConditionVariable expiry_condition_;
+  std::deque<Request> requests_ GUARDED_BY(mutex_);
+  bool has_failed_ GUARDED_BY(mutex_) = false;  // The last append timed out, so clients should try elsewhere.
+  bool is_expiry_paused_ GUARDED_BY(mutex_) = false;
+  std::jthread confirmation_thread_;
+  std::jthread expiry_thread_;
+};
+
+// Keeps the announcement of one service, and does the work of the primary.
+class ServiceRole {
+ public:
+  ServiceRole(std::string address, net::HttpClient& http, etcd::KeyValueStore& etcd, MetadataLog& log)
+      : address_(std::move(address)), http_(http), etcd_(etcd), log_(log) {}
+
+  bool has_announced() const { return has_announced_; }
+
+  // Returns whether this service is the primary.
+  Result<bool> run_pass(const CallContext& context) {
+    std::vector<std::string> addresses = TRY(list_log_services(etcd_, context));
+    if (etcd_.get_format_version() < etcd::kMinLogFormatVersion) return false;
+    const auto own_entry = std::ranges::find(addresses, address_);
+    if (own_entry == addresses.end() || !has_announced_) {
+      // This is also the check of an etcd that has just started.
+      TRY(append_records(context));
+      TRY(etcd_.execute({.on_success = {etcd::Put{format_key(address_)}}}, context));
+      has_announced_ = true;
+      if (addresses.empty()) log_.schedule_compaction(/*is_idle=*/true);
+      return addresses.empty();
+    }
+    // Each service watches the one before it, and the first the last. One that was only slow announces itself again.
+    const std::string& watched = own_entry == addresses.begin() ? addresses.back() : *std::prev(own_entry);
+    if (watched != address_) TRY(watch_service(watched, context));
+    if (own_entry != addresses.begin()) return false;
+    TRY(append_records(context));
+    log_.schedule_compaction(/*is_idle=*/true);
+    return true;
+  }
+
+  Status withdraw_announcement(const std::string& address, const CallContext& context) {
+    TRY(etcd_.execute({.on_success = {etcd::Delete{format_key(address)}}}, context));
+    return {};
+  }
+
+ private:
+  static std::string format_key(const std::string& address) { return metadata::keys::kLogServices + address; }
+
+  Status watch_service(const std::string& address, const CallContext& context) {
+    if (http_.send(address, {"GET", kPingTarget}, context.with_timeout(kLogServiceTimeout))) return {};
+    return withdraw_announcement(address, context);
+  }
+
+  Status append_records(const CallContext& context) {
+    LogWriter& writer = *TRY(log_.open_writer(context));
+    if (SteadyClock::now() >= reload_time_) {
+      const Result<LogState> state = writer.reload_state(context);
+      if (!has_error_code(state, ErrorCode::kNotFound)) TRY(state);
+      reload_time_ = make_deadline(kReloadInterval);
+    }
+    // A service in a full store still confirms what fits.
+    Status status = writer.append_records(context);
+    return has_error_code(status, ErrorCode::kNoSpace) ? Status() : status;
+  }
+
+  const std::string address_;
+  net::HttpClient& http_;
+  etcd::KeyValueStore& etcd_;
+  MetadataLog& log_;
+  bool has_announced_ = false;
+  Deadline reload_time_;
+};
+
+}  // namespace
+
+void run_log_service(const std::stop_token& stop_token, const LogServiceOptions& options, net::HttpClient& http,
+                     etcd::KeyValueStore& etcd, MetadataLog& log) {
+  ConfirmationQueue queue(log);
+  const net::HttpServerOptions server_options{
+      .listen_address = options.listen_address, .tls = options.tls, .max_body_size = kMaxRequestSize, .max_thread_count = 4};
+  const auto server = net::HttpServer::start(server_options, [&queue](std::unique_ptr<net::PendingRequest> pending) {
+    pending->accept(std::bind_front(&ConfirmationQueue::handle_request, &queue));
+  });
+  if (!server) {
+    spdlog::error("the log service cannot listen on {}: {}", options.listen_address, server.error().message);
+    return;
+  }
+  const std::string address = net::format_address({options.advertised_host, (*server)->get_port()});
+  ServiceRole role(address, http, etcd, log);
+  const ContextFactory contexts(kRequestTimeout, Priority::kCommit, stop_token);
+  bool has_failed = false;
+  do {
+    const Result<bool> is_primary = role.run_pass(contexts.make_context());
+    if (is_primary) queue.set_primary(*is_primary);
+    if (!is_primary && !has_failed && !stop_token.stop_requested()) {
+      spdlog::warn("the log service at {} waits: {}", address, is_primary.error().message);
+    }
+    has_failed = !is_primary;
+  } while (sleep_unless_stopped(role.has_announced() || has_failed ? kPollInterval : kStartPollInterval, stop_token));
+}
+
+}  // namespace sparsefs::maintenance

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+
+#include "base/mutex.h"
+#include "etcd/key_value_store.h"
+#include "etcd/log_record.h"
+#include "net/http_client.h"
+
+// The protocol of a log service. `PUT /confirm` has the body "SEQUENCE ID", and `GET /ping` none.
+namespace sparsefs::maintenance {
+
+inline constexpr const char* kConfirmTarget = "/confirm";
+inline constexpr const char* kPingTarget = "/ping";
+inline constexpr int kConfirmedStatus = 200;
+inline constexpr int kPendingStatus = 202;  // The append is still running; ask again.
+inline constexpr int kFailedStatus = 503;
+inline constexpr int kNoSpaceStatus = 507;
+// In a reply of a service that is not the primary.
+inline constexpr const char* kStandbyHeader = "sparsefs-standby";
+// A service answers within this time, so a longer silence means that it is frozen or cut off.
+inline constexpr Duration kMaxReplyDelay{300};
+inline constexpr Duration kLogServiceTimeout = kMaxReplyDelay + Duration(400);
+
+// Returns the addresses of the log services, the primary first.
+Result<std::vector<std::string>> list_log_services(etcd::KeyValueStore& etcd, const CallContext& context);
+
+// Has a log service confirm a record, so that the commits of many hosts share appends. Thread-safe.
+class LogServiceClient {
+ public:
+  LogServiceClient(net::HttpClient& http, etcd::KeyValueStore& etcd) : http_(http), etcd_(etcd) {}
+
+  // Returns false if no service is working on it, and fails with kNoSpace if the store is too full.
+  Result<bool> confirm_record(const etcd::LogPosition& record, const CallContext& context) EXCLUDES(mutex_);
+
+ private:
+  // Returns the HTTP status, which is kFailedStatus if there was no reply.
+  int request_confirmation(const std::string& address, const etcd::LogPosition& record, const CallContext& context)
+      EXCLUDES(mutex_);
+  std::vector<std::string> list_candidates(const CallContext& context) EXCLUDES(mutex_);
+
+  struct Suspicion {
+    Deadline end;
+    bool has_failed = false;  // Otherwise the service was only slow.
+  };
+
+  net::HttpClient& http_;
+  etcd::KeyValueStore& etcd_;
+  Mutex mutex_;
+  std::vector<std::string> addresses_ GUARDED_BY(mutex_);
+  std::map<std::string, Suspicion> suspicions_ GUARDED_BY(mutex_);
+  bool needs_listing_ GUARDED_BY(mutex_) = true;
+  Deadline next_listing_time_ GUARDED_BY(mutex_);
+};
+
+}  // namespace sparsefs::maintenance

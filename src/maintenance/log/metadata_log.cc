@@ -1,0 +1,112 @@
+#include "maintenance/log/metadata_log.h"
+
+#include <spdlog/spdlog.h>
+
+#include "net/retry.h"
+
+namespace sparsefs::maintenance {
+namespace {
+
+constexpr Duration kRequestTimeout = std::chrono::seconds(30);
+constexpr Duration kCompactionRetryDelay = std::chrono::seconds(1);
+constexpr Duration kCheckpointRetryDelay = std::chrono::seconds(5);
+// Each deletion is a Raft write, and each record that waits for one slows the reads of the next appends.
+constexpr size_t kMinDeletedRecordCount = 64;
+
+// Logs the first failure of a series, and pauses after each.
+void handle_outcome(std::string_view task, const Status& status, bool& has_failed, Duration retry_delay,
+                    const std::stop_token& stop_token) {
+  if (!status && !has_failed && !stop_token.stop_requested()) {
+    spdlog::warn("{} of the metadata log failed and will be repeated: {}", task, status.error().message);
+  }
+  has_failed = !status;
+  if (has_failed) sleep_unless_stopped(retry_delay, stop_token);
+}
+
+}  // namespace
+
+MetadataLog::MetadataLog(net::HttpClient& http, etcd::KeyValueStore& etcd, store::StoreOptions store_options)
+    : http_(http),
+      etcd_(etcd),
+      store_options_(std::move(store_options)),
+      services_(http, etcd),
+      compaction_thread_(std::bind_front(&MetadataLog::run_compactions, this)),
+      checkpoint_thread_(std::bind_front(&MetadataLog::run_checkpoints, this)) {}
+
+MetadataLog::~MetadataLog() {
+  compaction_thread_.request_stop();
+  checkpoint_thread_.request_stop();
+  const MutexLock lock(mutex_);
+  compaction_condition_.notify_all();
+  checkpoint_condition_.notify_all();
+}
+
+Status MetadataLog::confirm_record(const etcd::LogPosition& record, const CallContext& context) {
+  return net::retry_while_unavailable(context, [&]() -> Status {
+    if (TRY(services_.confirm_record(record, context))) return {};
+    const CallContext attempt = context.with_timeout(kRequestTimeout);
+    Status status = TRY(open_writer(attempt))->confirm_record(record, attempt);
+    schedule_compaction(/*is_idle=*/false);
+    return status;
+  });
+}
+
+Result<LogWriter*> MetadataLog::open_writer(const CallContext& context) {
+  if (LogWriter* writer = writer_) return writer;
+  auto ownership = TRY(open_mutex_.lock(context));
+  const TimedMutexLock lock(open_mutex_, std::move(ownership));
+  if (owned_writer_) return owned_writer_.get();
+  if (shared_store_ == nullptr) own_store_ = TRY(store::open_chunk_store(store_options_, http_, etcd_, context));
+  anchor_ = TRY(store::open_anchor(store_options_, http_, etcd_, context));
+  owned_writer_ = std::make_unique<LogWriter>(LogServices{etcd_, own_store_ ? *own_store_ : *shared_store_, *anchor_});
+  return writer_ = owned_writer_.get();
+}
+
+void MetadataLog::schedule_compaction(bool is_idle) {
+  const MutexLock lock(mutex_);
+  needs_compaction_ = true;
+  is_idle_ |= is_idle;
+  compaction_condition_.notify_one();
+}
+
+void MetadataLog::run_compactions(const std::stop_token& stop_token) {
+  const ContextFactory contexts(kRequestTimeout, Priority::kCommit, stop_token);
+  for (bool has_failed = false;;) {
+    bool is_idle = false;
+    {
+      const MutexLock lock(mutex_);
+      while (!needs_compaction_ && !stop_token.stop_requested()) compaction_condition_.wait(mutex_);
+      if (stop_token.stop_requested()) return;
+      needs_compaction_ = false;
+      is_idle = std::exchange(is_idle_, false);
+    }
+    LogWriter& writer = *writer_;
+    if (const auto last = writer.get_last_state(); last && is_checkpoint_due(last->state, options_)) {
+      const MutexLock lock(mutex_);
+      needs_checkpoint_ = true;
+      checkpoint_condition_.notify_one();
+    }
+    const Status deletion = writer.delete_appended_records(is_idle ? 1 : kMinDeletedRecordCount, contexts.make_context());
+    const Status compaction = compact_log_tail(writer, options_, contexts.make_context());
+    handle_outcome("a compaction", deletion ? compaction : deletion, has_failed, kCompactionRetryDelay, stop_token);
+  }
+}
+
+void MetadataLog::run_checkpoints(const std::stop_token& stop_token) {
+  const ContextFactory contexts(kRequestTimeout, Priority::kDemandRead, stop_token);
+  for (bool has_failed = false;;) {
+    {
+      const MutexLock lock(mutex_);
+      while (!needs_checkpoint_ && !stop_token.stop_requested()) checkpoint_condition_.wait(mutex_);
+      if (stop_token.stop_requested()) return;
+      needs_checkpoint_ = false;
+    }
+    LogWriter& writer = *writer_;
+    const Status status = writer.reload_state(contexts.make_context()).and_then([&](const LogState& state) {
+      return is_checkpoint_due(state, options_) ? write_checkpoint(writer, options_, contexts) : Status();
+    });
+    handle_outcome("a checkpoint", status, has_failed, kCheckpointRetryDelay, stop_token);
+  }
+}
+
+}  // namespace sparsefs::maintenance

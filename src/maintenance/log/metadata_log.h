@@ -1,0 +1,55 @@
+#pragma once
+
+#include <thread>
+
+#include "maintenance/log/log_compactor.h"
+#include "maintenance/log/log_service_client.h"
+#include "store/store_factory.h"
+
+namespace sparsefs::maintenance {
+
+// A process's access to the metadata log. It has a writer of its own, which it opens at the first use, and two threads
+// that compact the log after that writer's appends. Thread-safe.
+class MetadataLog {
+ public:
+  MetadataLog(net::HttpClient& http, etcd::KeyValueStore& etcd, store::StoreOptions store_options);
+  ~MetadataLog();
+
+  // Spares the writer a store of its own. Call it before any other method.
+  void share_store(store::ChunkStore& store) { shared_store_ = &store; }
+
+  // As LogWriter::confirm_record(). It asks the log services, and appends by itself if none of them works.
+  Status confirm_record(const etcd::LogPosition& record, const CallContext& context);
+
+  Result<LogWriter*> open_writer(const CallContext& context) EXCLUDES(open_mutex_);
+  // Call it after a use of the writer. With `is_idle`, even a single appended record is deleted from etcd.
+  void schedule_compaction(bool is_idle) EXCLUDES(mutex_);
+
+ private:
+  void run_compactions(const std::stop_token& stop_token) EXCLUDES(mutex_);
+  void run_checkpoints(const std::stop_token& stop_token) EXCLUDES(mutex_);
+
+  net::HttpClient& http_;
+  etcd::KeyValueStore& etcd_;
+  store::StoreOptions store_options_;
+  const LogCompactionOptions options_;
+  store::ChunkStore* shared_store_ = nullptr;
+  LogServiceClient services_;
+
+  TimedMutex open_mutex_;
+  std::unique_ptr<store::StoreBackend> own_store_ GUARDED_BY(open_mutex_);
+  std::unique_ptr<store::Anchor> anchor_ GUARDED_BY(open_mutex_);
+  std::unique_ptr<LogWriter> owned_writer_ GUARDED_BY(open_mutex_);
+  std::atomic<LogWriter*> writer_ = nullptr;
+
+  Mutex mutex_;
+  ConditionVariable compaction_condition_;
+  ConditionVariable checkpoint_condition_;
+  bool needs_compaction_ GUARDED_BY(mutex_) = false;
+  bool is_idle_ GUARDED_BY(mutex_) = false;
+  bool needs_checkpoint_ GUARDED_BY(mutex_) = false;
+  std::jthread compaction_thread_;
+  std::jthread checkpoint_thread_;
+};
+
+}  // namespace sparsefs::maintenance
