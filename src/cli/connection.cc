@@ -1,6 +1,10 @@
 #include "cli/connection.h"
 
 #include <spdlog/fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include "etcd/member_discovery.h"
+#include "maintenance/log/log_service.h"
 
 namespace sparsefs::cli {
 
@@ -49,6 +53,16 @@ Result<Connection> connect_to_cluster(const config::Config& config, const std::s
   connection.store = TRY(store::open_chunk_store(config.store, *connection.http, *connection.etcd, context));
   connection.log->share_store(*connection.store);
   return connection;
+}
+
+void run_log_service(const std::stop_token& stop_token, const config::Config& config, const std::string& listen_address,
+                     const std::string& advertised_host) {
+  const Result<Connection> connection = create_clients(config);
+  if (!connection) return spdlog::error("the log service cannot start: {}", connection.error().message);
+  const std::jthread member_discovery =
+      etcd::start_member_discovery(*connection->http, {connection->etcd.get()}, config.etcd.endpoints);
+  maintenance::run_log_service(stop_token, {listen_address, advertised_host, config.tls}, *connection->http,
+                               *connection->etcd, *connection->log);
 }
 
 }  // namespace sparsefs::cli

@@ -32,4 +32,8 @@ Result<Connection> create_clients(const config::Config& config);
 Result<Connection> connect_to_metadata(const config::Config& config, const std::stop_token& stop_token);
 Result<Connection> connect_to_cluster(const config::Config& config, const std::stop_token& stop_token);
 
+// Calls maintenance::run_log_service() with clients of its own, so that no other work delays a confirmation.
+void run_log_service(const std::stop_token& stop_token, const config::Config& config, const std::string& listen_address,
+                     const std::string& advertised_host);
+
 }  // namespace sparsefs::cli

@@ -99,7 +99,7 @@ Pass make_backup_pass(BackupManager& backups, metadata::Session& session, Durati
 }  // namespace
 
 Status run_maintenance(const MaintenanceOptions& options, store::StoreBackend& store, BackupCatalog& catalog,
-                       etcd::KeyValueStore& etcd, const std::function<void()>& on_ready,
+                       etcd::KeyValueStore& etcd, MetadataLog& log, const std::function<void()>& on_ready,
                        const std::stop_token& stop_token) {
   const ContextFactory contexts{options.io_timeout, Priority::kMaintenance, stop_token};
   const auto session = TRY(metadata::start_session(
@@ -112,7 +112,7 @@ Status run_maintenance(const MaintenanceOptions& options, store::StoreBackend& s
   metadata::LockReaper lock_reaper(etcd, get_system_clock());
   BackupManager backups(etcd, store, catalog, contexts);
   Compactor compactor(etcd, *session, store, contexts, options.compaction_window_size);
-  Collector collector({etcd, *session, store, backups, options.compaction ? &compactor : nullptr, get_system_clock()},
+  Collector collector({etcd, *session, store, backups, options.compaction ? &compactor : nullptr, get_system_clock(), &log},
                       options, contexts);
 
   std::map<std::string, TaskHealth> health_by_task;

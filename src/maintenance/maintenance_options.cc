@@ -2,6 +2,7 @@
 
 #include "metadata/history/retention.h"
 #include "metadata/session/etcd_session.h"
+#include "net/socket.h"
 
 namespace sparsefs::maintenance {
 
@@ -22,6 +23,7 @@ MaintenanceOptions MaintenanceOptions::parse(ConfigReader& reader, bool uses_s3)
   reader.read_byte_size("maintenance.repair_rate", options.repair.bytes_per_second, 0, 1024 * kGiB);
   reader.read_duration("maintenance.dead_node_timeout", options.repair.dead_node_timeout, 0ms, 30 * 24h);
   reader.read_duration("maintenance.rebuild_time", options.repair.rebuild_time, 0ms, 30 * 24h);
+  net::read_address(reader, "maintenance.log_address", options.log_address);
   return options;
 }
 

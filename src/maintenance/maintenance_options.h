@@ -19,6 +19,7 @@ struct MaintenanceOptions {
   // mount.chunk_size. A larger window would count every new file as fragmented.
   uint64_t compaction_window_size = format::kMaxChunkSize;
   store::RepairOptions repair;
+  std::string log_address;  // Of its log service, if any, as "host:port".
 
   static MaintenanceOptions parse(ConfigReader& reader, bool uses_s3);
 };

@@ -4,6 +4,7 @@
 
 #include "base/context_factory.h"
 #include "metadata/keys.h"
+#include "metadata/log_keys.h"
 
 namespace sparsefs::metadata {
 namespace {
@@ -95,6 +96,7 @@ Status wait_until_mountable(etcd::KeyValueStore& etcd, uint64_t expected_node_co
 }
 
 Status check_filesystem_servable(etcd::KeyValueStore& etcd, const CallContext& context) {
+  TRY(check_no_log_refusal(etcd, context));
   const BindingState state = TRY(read_binding_state(etcd, context));
   return state.offer_count < state.joined_node_count ? Status() : check_no_offers(state);
 }

@@ -36,6 +36,7 @@ MetadataServerOptions MetadataServerOptions::parse(ConfigReader& reader) {
   net::read_address(reader, "meta_node.client_address", options.client_address);
   net::read_address(reader, "meta_node.peer_address", options.peer_address);
   reader.read_string("meta_node.listen_host", options.listen_host);
+  reader.read_integer("meta_node.log_port", options.log_port, 0, UINT16_MAX);
   options.members = parse_members(reader);
   reader.read_path("meta_node.etcd_program", options.etcd_program);
   reader.read_duration("meta_node.election_timeout", options.election_timeout, Duration(500), seconds(50));

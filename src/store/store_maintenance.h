@@ -12,6 +12,8 @@ struct SweepRequest {
   format::UploadId min_upload_id = 0;
   // For a caller that keeps running: slow and unreachable store nodes are swept after the call has returned.
   bool continues_in_background = false;
+  // The snapshot is from before the metadata log began, so it is unsafe if the log has begun in another etcd.
+  bool precedes_log = false;
 };
 
 // Counts stored objects: fragments on store nodes, whole chunks in a bucket.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/metrics.h"
+#include "etcd/log_record.h"
 #include "etcd/restore_generation.h"
 #include "store/cluster/sweep_filter.h"
 
@@ -50,6 +51,10 @@ Status check_sweep_generation(etcd::KeyValueStore& etcd, const store::SweepFilte
   constexpr uint64_t kMinGenerationTagFormatVersion = 4;
   const uint32_t tag = TRY(etcd::read_generation_tag(etcd, context));
   TRY(etcd.check_sequence(filter.max_upload_id(), context));
+  if (filter.get_generation_tag() == store::get_logged_sweep_tag(tag)) return {};
+  if (etcd.get_format_version() >= etcd::kMinLogFormatVersion) {
+    return make_error(ErrorCode::kConflict, "the sweep is from another etcd cluster, or from before the metadata log began");
+  }
   const bool may_lack_tag = etcd.get_format_version() < kMinGenerationTagFormatVersion;
   if (filter.get_generation_tag() == tag || (filter.get_generation_tag() == 0 && may_lack_tag)) return {};
   return make_error(ErrorCode::kConflict, "the sweep is from another etcd cluster than this store node uses");

@@ -3,10 +3,21 @@
 #include "cli/server_command.h"
 #include "etcd/member_discovery.h"
 #include "etcd/space_manager.h"
+#include "net/socket.h"
 #include "store/cluster/node_monitor.h"
 
 namespace sparsefs::cli {
 namespace {
+
+// The metadata nodes have log services, but an external etcd has none.
+void serve_metadata_log(const std::stop_token& stop_token, const config::Config& config) {
+  if (const auto address = net::parse_address(config.maintenance.log_address)) {
+    const bool is_ip_address = net::is_ip_address(address->host);
+    run_log_service(stop_token, config, net::format_address({is_ip_address ? address->host : "0.0.0.0", address->port}), address->host);
+  } else if (config.meta_node.members.empty()) {
+    run_log_service(stop_token, config, "0.0.0.0:0", config.mount.host_name);
+  }
+}
 
 class MaintenanceCommand : public ServerCommand {
  public:
@@ -27,9 +38,10 @@ class MaintenanceCommand : public ServerCommand {
     if (!config.store.s3) {
       node_monitor = std::jthread(store::run_node_monitor, std::ref(*http), std::ref(*connection.etcd));
     }
+    const std::jthread log_service(serve_metadata_log, std::cref(client_config));
     const auto catalog = TRY(maintenance::open_backup_catalog(config.store, *connection.http, *connection.etcd,
                                                               {make_deadline(config.connect_timeout), {}, stop_token}));
-    return maintenance::run_maintenance(config.maintenance, *connection.store, *catalog, *connection.etcd, on_ready,
+    return maintenance::run_maintenance(config.maintenance, *connection.store, *catalog, *connection.etcd, *connection.log, on_ready,
                                         stop_token);
   }
 };

@@ -4,6 +4,8 @@
 #include "base/process.h"
 #include "cli/server_command.h"
 #include "etcd/etcd_admin.h"
+#include "metadata_server/etcd_arguments.h"
+#include "net/socket.h"
 
 namespace sparsefs::cli {
 namespace {
@@ -23,6 +25,15 @@ void export_member_metrics(const std::stop_token& stop_token, net::HttpClient& h
   }
 }
 
+void serve_metadata_log(const std::stop_token& stop_token, config::Config config) {
+  const metadata_server::MetadataServerOptions& options = config.meta_node;
+  if (config.etcd.endpoints.empty()) config.etcd.endpoints = {options.client_address};
+  Result<net::HostPort> address = net::parse_address(options.client_address);
+  if (!address) return;  // The supervisor reports that.
+  address->port = options.log_port;
+  run_log_service(stop_token, config, metadata_server::get_listen_address(options, net::format_address(*address)), address->host);
+}
+
 class MetaCommand : public ServerCommand {
  public:
   MetaCommand() : ServerCommand(Role::kMeta) {}
@@ -32,6 +43,7 @@ class MetaCommand : public ServerCommand {
     const auto http = TRY(net::HttpClient::create(config.tls));
     const auto program_directory = TRY(get_executable_path()).parent_path().parent_path() / "libexec/sparsefs";
     const std::jthread exporter(export_member_metrics, std::ref(*http), std::cref(config.meta_node));
+    const std::jthread log_service(serve_metadata_log, config);
     return metadata_server::run_metadata_server(config.meta_node, config.tls, *http, program_directory, on_ready,
                                                 stop_token);
   }

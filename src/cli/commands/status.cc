@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "cli/connection.h"
+#include "cli/log_health.h"
 #include "cli/metadata_health.h"
 #include "cli/output.h"
 #include "maintenance/audit/garbage_classifier.h"
@@ -289,6 +290,7 @@ class StatusCommand : public Command {
     if (status && !config.meta_node.members.empty())
       report_outdated_members(members, *connection.http, context, report);
     if (status) status = check_store(config, connection, members.etcd_token, context, report);
+    if (status) status = check_metadata_log(connection, {make_deadline(config.connect_timeout), {}, stop_token}, report);
     if (!status) report.problems.push_back("Files cannot be opened or committed: " + status.error().message);
     print_report(report);
     if (!report.problems.empty()) return make_error(ErrorCode::kUnavailable, "the cluster is not healthy");

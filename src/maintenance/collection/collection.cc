@@ -143,8 +143,8 @@ class Collection {
       if (snapshot.record_id.empty()) return {};
       return make_error(ErrorCode::kInvalidArgument, "a collection of format version 5 needs the metadata log");
     }
+    if (snapshot.record_id.empty()) return options_.log->check_no_log(contexts_.make_context());
     LogWriter& writer = *TRY(options_.log->open_writer(contexts_.make_context()));
-    if (snapshot.record_id.empty()) return check_no_log(writer, contexts_.make_context());
     const Status confirmation =
         options_.log->confirm_record({snapshot.sequence, snapshot.record_id}, contexts_.make_context());
     return protect_log(writer, confirmation, snapshot, contexts_);
@@ -230,7 +230,8 @@ class Collection {
         .pinned_upload_ids = {snapshot.pinned_upload_ids.begin(), snapshot.pinned_upload_ids.end()},
         .marked_keys = std::move(marked.keys),
         .min_upload_id = std::max(snapshot.min_upload_id, marked.min_upload_id),
-        .continues_in_background = options_.continues_sweep_in_background};
+        .continues_in_background = options_.continues_sweep_in_background,
+        .precedes_log = options_.log != nullptr && snapshot.record_id.empty()};
     // A restore brings back roots that the snapshot lacks.
     TRY(etcd_.check_sequence(snapshot.sequence, contexts_.make_context()));
     const auto start = SteadyClock::now();

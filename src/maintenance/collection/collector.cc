@@ -91,6 +91,7 @@ Status Collector::reclaim_space() {
 Result<CollectionReport> Collector::run_collection(const metadata::RetentionPolicy& retention,
                                                    double max_automatic_backup_ratio) {
   const CollectionOptions options{
+      .log = services_.log,
       .retention = retention,
       .release_automatic_backup = [&] { return services_.backups.release_automatic_backup(services_.session); },
       .max_automatic_backup_ratio = max_automatic_backup_ratio,

@@ -21,6 +21,7 @@ class Collector {
     BackupManager& backups;
     Compactor* compactor;  // Null if compaction is off.
     Clock& clock;
+    MetadataLog* log = nullptr;  // See CollectionOptions.
   };
 
   Collector(Services services, const MaintenanceOptions& options, ContextFactory contexts)

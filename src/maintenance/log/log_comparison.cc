@@ -124,13 +124,6 @@ Result<std::optional<LogComparison>> read_log_comparison(etcd::KeyValueStore& et
   });
 }
 
-Status check_no_log(LogWriter& writer, const CallContext& context) {
-  const Result<LogState> state = writer.reload_state(context);
-  if (has_error_code(state, ErrorCode::kNotFound)) return {};
-  TRY(state);
-  return make_error(ErrorCode::kStale, "nothing was deleted, because etcd is older than the metadata log in the chunk store");
-}
-
 Status protect_log(LogWriter& writer, const Status& confirmation, metadata::RootSnapshot& snapshot,
                    const ContextFactory& contexts) {
   const bool is_store_full = has_error_code(confirmation, ErrorCode::kNoSpace);

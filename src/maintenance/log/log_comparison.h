@@ -13,10 +13,6 @@ struct LogComparison {
 // Returns the result of the last comparison, if there was one.
 Result<std::optional<LogComparison>> read_log_comparison(etcd::KeyValueStore& etcd, const CallContext& context);
 
-// For a snapshot from before format version 5. Fails with kStale if the store has a log: the version has just risen,
-// or etcd has started from an old disk.
-Status check_no_log(LogWriter& writer, const CallContext& context);
-
 // Makes a sweep of `snapshot` safe: what it deletes is then garbage in every state that a recovery can give, and is no
 // part of the log. `confirmation` is the outcome of the wait for the snapshot's record. If the store was too full for
 // that, the snapshot gains the heads that an unconfirmed commit or rename has replaced.

@@ -152,17 +152,13 @@ class ServiceRole {
     return true;
   }
 
-  Status withdraw_announcement(const std::string& address, const CallContext& context) {
-    TRY(etcd_.execute({.on_success = {etcd::Delete{format_key(address)}}}, context));
-    return {};
-  }
-
  private:
   static std::string format_key(const std::string& address) { return metadata::keys::kLogServices + address; }
 
   Status watch_service(const std::string& address, const CallContext& context) {
     if (http_.send(address, {"GET", kPingTarget}, context.with_timeout(kLogServiceTimeout))) return {};
-    return withdraw_announcement(address, context);
+    TRY(etcd_.execute({.on_success = {etcd::Delete{format_key(address)}}}, context));
+    return {};
   }
 
   Status append_records(const CallContext& context) {

@@ -51,6 +51,14 @@ Status MetadataLog::confirm_record(const etcd::LogPosition& record, const CallCo
   });
 }
 
+Status MetadataLog::check_no_log(const CallContext& context) {
+  if (!store_options_.s3) return {};
+  const Result<LogState> state = TRY(open_writer(context))->reload_state(context);
+  if (has_error_code(state, ErrorCode::kNotFound)) return {};
+  TRY(state);
+  return make_error(ErrorCode::kStale, "nothing was deleted, because etcd is older than the metadata log in the bucket");
+}
+
 Result<LogWriter*> MetadataLog::open_writer(const CallContext& context) {
   if (LogWriter* writer = writer_) return writer;
   auto ownership = TRY(open_mutex_.lock(context));

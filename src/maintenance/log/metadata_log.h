@@ -21,6 +21,10 @@ class MetadataLog {
   // As LogWriter::confirm_record(). It asks the log services, and appends by itself if none of them works.
   Status confirm_record(const etcd::LogPosition& record, const CallContext& context);
 
+  // For a collection before format version 5. Fails with kStale if the bucket has a log: the version has just risen, or
+  // etcd has started from an old disk. Store nodes make that check themselves.
+  Status check_no_log(const CallContext& context);
+
   Result<LogWriter*> open_writer(const CallContext& context) EXCLUDES(open_mutex_);
   // Call it after a use of the writer. With `is_idle`, even a single appended record is deleted from etcd.
   void schedule_compaction(bool is_idle) EXCLUDES(mutex_);

@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "base/metrics.h"
-#include "etcd/log_record.h"
 #include "metadata/history/synced_mark.h"
 #include "metadata/history/unsynced_writes.h"
 #include "metadata/keys.h"
@@ -98,9 +97,7 @@ class PinUpdater {
     // of the commit covers it.
     if (result.find_key(history_entry) != nullptr || TRY(is_commit_of(result.find_key(commit_key), pending.commit_id))) {
       transaction.confirmed_branch = etcd::Branch::kBoth;
-      if (environment_.etcd.get_format_version() >= etcd::kMinLogFormatVersion) {
-        result = TRY(environment_.etcd.execute(transaction, context_));
-      }
+      result = TRY(environment_.etcd.execute(transaction, context_));
     }
 
     const etcd::KeyValue* stored = result.find_key(commit_key);

@@ -38,6 +38,9 @@ class SweepFilter {
   Buffer bits_;
 };
 
+// Returns the tag of a sweep whose collector has consulted the metadata log.
+inline uint32_t get_logged_sweep_tag(uint32_t generation_tag) { return generation_tag ^ 2; }
+
 // The filters of one sweep, each for a range of placement groups.
 class SweepPlan {
  public:

@@ -1,5 +1,7 @@
 #include "vfs/names/directory_handle.h"
 
+#include "metadata/log_keys.h"
+
 namespace sparsefs::vfs {
 namespace {
 
@@ -81,6 +83,12 @@ Result<const metadata::DirectoryEntry*> DirectoryHandle::seek_entry(uint64_t ind
     TRY(fetch_next_page(caller));
   }
   return &page_[index - page_index_];
+}
+
+Status DirectoryHandle::sync_directory(const Caller& caller) {
+  if (options_.is_read_only) return {};
+  TRY(metadata::confirm_updates(directory_tree_.get_etcd(), contexts_.make_caller_context(caller.stop_token)));
+  return {};
 }
 
 Status DirectoryHandle::check_unchanged(const Caller& caller) {

@@ -26,6 +26,8 @@ class DirectoryHandle : public Handle {
 
   // Appends entries from `first_index` on, and none at the end of the directory.
   Status list_entries(uint64_t first_index, DirectoryOutput& output, const Caller& caller) EXCLUDES(mutex_);
+  // Returns once every change that has been made to the directory, on any host, would survive the loss of etcd.
+  Status sync_directory(const Caller& caller);
 
  private:
   friend StateCodec<DirectoryHandle>;

@@ -1,0 +1,50 @@
+#include "cli/log_health.h"
+
+#include "maintenance/log/log_comparison.h"
+#include "metadata/log_keys.h"
+
+namespace sparsefs::cli {
+namespace {
+
+constexpr Duration kAnchorTimeout = std::chrono::seconds(5);
+
+Status describe_comparison(etcd::KeyValueStore& etcd, const CallContext& context, HealthReport& report) {
+  const std::optional<maintenance::LogComparison> comparison = TRY(maintenance::read_log_comparison(etcd, context));
+  if (!comparison) {
+    report.summary.back() += " No collection has compared it with etcd yet.";
+    return {};
+  }
+  const auto age = std::max(std::chrono::floor<std::chrono::seconds>(get_wall_time() - comparison->time), {});
+  report.details["log"]["comparison_age_seconds"] = age.count();
+  report.summary.back() += std::format(" It was last compared with etcd {} s ago.", age.count());
+  if (!comparison->mismatch.empty()) report.problems.push_back("Nothing is collected: " + comparison->mismatch);
+  return {};
+}
+
+}  // namespace
+
+Status check_metadata_log(const Connection& connection, const CallContext& context, HealthReport& report) {
+  TRY(metadata::check_no_log_refusal(*connection.etcd, context));
+  Result<maintenance::LogState> state = make_error(ErrorCode::kNotFound, "the format version has no log");
+  if (connection.etcd->get_format_version() >= etcd::kMinLogFormatVersion) {
+    const CallContext anchor_context = context.with_timeout(kAnchorTimeout);
+    state = connection.log->open_writer(anchor_context).and_then([&](maintenance::LogWriter* writer) {
+      return writer->reload_state(anchor_context);
+    });
+  }
+  const bool has_checkpoint = state && state->checkpoint;
+  report.details["log"] = {{"has_checkpoint", has_checkpoint}, {"comparison_age_seconds", nullptr}};
+  if (!state && state.error().code != ErrorCode::kNotFound) {
+    report.problems.push_back("Commits and renames wait, because the metadata log is unreachable: " + state.error().message);
+    return {};
+  }
+  if (!has_checkpoint) {
+    report.summary.emplace_back("Metadata log: no checkpoint yet. Until then, the loss of etcd loses all that followed the last backup.");
+    return {};
+  }
+  report.details["log"]["sequence"] = state->last_record.sequence;
+  report.summary.push_back(std::format("Metadata log: complete up to sequence {}.", state->last_record.sequence));
+  return describe_comparison(*connection.etcd, context, report);
+}
+
+}  // namespace sparsefs::cli
