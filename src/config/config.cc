@@ -17,7 +17,8 @@ Result<Config> parse_config(ConfigReader& reader) {
   config.maintenance = maintenance::MaintenanceOptions::parse(reader, config.store.s3.has_value());
   config.maintenance.compaction_window_size = config.mount.chunk_size;
   reader.read_duration("meta.connect_timeout", config.connect_timeout, Duration(100), std::chrono::hours(24));
-  reader.read_integer("mount.expected_store_node_count", config.expected_store_node_count, 0, UINT32_MAX);
+  std::string ignored_value;  // Release 0.4.0 wrote this key to every mount's config.
+  reader.read_string("mount.expected_store_node_count", ignored_value);
   net::read_address(reader, "metrics.listen_address", config.metrics_listen_address);
   TRY(reader.finish());
   return config;

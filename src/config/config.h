@@ -20,7 +20,7 @@ struct Config {
   cache::CacheOptions cache;
   maintenance::MaintenanceOptions maintenance;
   Duration connect_timeout = std::chrono::seconds(15);
-  uint64_t expected_store_node_count = 1;  // The store nodes that must have joined before a mount creates a filesystem.
+
   std::string metrics_listen_address;      // Empty: no metrics server.
 };
 

@@ -245,11 +245,10 @@ Result<DeploymentPlan> plan_deployment(ConfigReader& reader, std::optional<store
   }
   std::string connect_timeout = "5m";  // The machines start in any order.
   reader.read_string("meta.connect_timeout", connect_timeout);
-  std::string store_node_count = std::to_string(options.hosts_by_role.at(Role::kStore).size());
-  reader.read_string("mount.expected_store_node_count", store_node_count);
   reader.erase_section("deploy");
 
   DeploymentPlan plan;
+  plan.store_node_count = options.hosts_by_role.at(Role::kStore).size();
   plan.shared_config = TRY(local_cluster::merge_config(reader.format_toml(), local_cluster::kClusterConfigName,
                                                        plan_shared_settings(options, reader, current_code)));
   if (!options.allows_machine_dependence) {
@@ -260,7 +259,6 @@ Result<DeploymentPlan> plan_deployment(ConfigReader& reader, std::optional<store
     for (const HostEntry& entry : entries) {
       PlannedProcess& node = plan.nodes_by_host[entry.host].emplace_back(plan_node(options, role, entry));
       node.settings.push_back("meta.connect_timeout=" + connect_timeout);
-      if (role == Role::kMount) node.settings.push_back("mount.expected_store_node_count=" + store_node_count);
     }
   }
   return plan;

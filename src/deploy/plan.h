@@ -15,6 +15,7 @@ struct PlannedProcess {
 };
 
 struct DeploymentPlan {
+  size_t store_node_count = 0;
   std::string shared_config;  // TOML; by itself it is the config of a client.
   std::map<std::string, std::vector<PlannedProcess>> nodes_by_host;
 };

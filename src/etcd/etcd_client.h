@@ -22,6 +22,8 @@ struct EtcdOptions {
 // Returns once the metadata log has a record. Fails with kNoSpace if the chunk store is too full for that.
 using LogConfirmer = std::function<Status(const LogPosition&, const CallContext&)>;
 
+using RollbackCheck = std::function<Status(Sequence, const CallContext&)>;
+
 // A linearizable client of etcd's gRPC API that fails over between members. Thread-safe.
 class EtcdClient final : public KeyValueStore {
  public:
@@ -30,6 +32,7 @@ class EtcdClient final : public KeyValueStore {
 
   Result<TransactionResult> execute(const Transaction& transaction, const CallContext& context) override;
   Status check_sequence(Sequence sequence, const CallContext& context) override;
+  Status check_no_rollback(Sequence sequence, const CallContext& context) override;
   uint64_t get_format_version() override;
 
   // While `availability` is an error, nothing is sent: a call waits as if etcd were down, and then fails with
@@ -39,6 +42,8 @@ class EtcdClient final : public KeyValueStore {
   void set_endpoints(std::vector<std::string> endpoints);
   // Call it before the first transaction. A client without a confirmer writes records, but waits for none.
   void set_log_confirmer(LogConfirmer confirmer);
+  // Supplies check_no_rollback(). Call it before that.
+  void set_rollback_check(RollbackCheck check) { rollback_check_ = std::move(check); }
 
  private:
   Sequence get_sequence_offset() override;
@@ -48,6 +53,7 @@ class EtcdClient final : public KeyValueStore {
 
   struct State;
   std::unique_ptr<State> state_;
+  RollbackCheck rollback_check_;
 };
 
 }  // namespace sparsefs::etcd

@@ -40,6 +40,9 @@ class KeyValueStore {
   // Fails with kConflict unless this cluster has issued `sequence` since its last restore.
   virtual Status check_sequence(Sequence sequence, const CallContext& context) = 0;
 
+  // Asks the chunk store in place of etcd. Fails with kFenced if a rollback has followed `sequence`.
+  virtual Status check_no_rollback(Sequence /*sequence*/, const CallContext& /*context*/) { return {}; }
+
   // The cluster's format version as of the last transaction, or 1 before the first. Makes no request, so it may lag
   // behind a rise of the version. Check it before writing a structure that an older version lacks.
   virtual uint64_t get_format_version() = 0;

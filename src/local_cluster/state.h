@@ -11,6 +11,8 @@ namespace sparsefs::local_cluster {
 
 inline constexpr const char* kClusterConfigName = "sparsefs.toml";
 inline constexpr const char* kClusterStateName = "cluster.json";
+// A file that asks for a new filesystem. It holds the number of store nodes, all of which must have empty disks.
+inline constexpr const char* kFormatRequestName = "format-request";
 
 // A process that was started to take a mount over.
 struct Successor {

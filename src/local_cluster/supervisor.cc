@@ -42,7 +42,7 @@ Status kill_node(const std::filesystem::path& directory, const ClusterProcess& n
                                    : Status();
 }
 
-Result<Daemon> start_daemon(const std::filesystem::path& directory, const ClusterState& state,
+Result<Daemon> start_daemon(const std::filesystem::path& directory,
                             const ClusterProcess& node, bool takes_over) {
   const ProcessDetails details = get_process_details(directory, node);
   TRY(create_private_directory(details.log_file.parent_path()));
@@ -52,21 +52,14 @@ Result<Daemon> start_daemon(const std::filesystem::path& directory, const Cluste
   if (!fuse::resolve_mountpoint(details.mountpoint)) create_directories(details.mountpoint, ignored);
   std::vector<std::string> arguments{std::string(get_role_name(node.role)),
                                      "--config=" + (directory / node.config_file).string()};
-  // The state of a deployed machine lists only its own nodes, and its config files have this key.
-  if (node.role == Role::kMount && !state.host.empty()) {
-    std::string node_count = std::to_string(state.count_nodes(Role::kStore));
-    if (auto reader = ConfigReader::load(directory / node.config_file, {}))
-      reader->read_string("mount.expected_store_node_count", node_count);
-    arguments.push_back("--set=mount.expected_store_node_count=" + node_count);
-  }
   for (const std::string& assignment : node.overrides) arguments.push_back("--set=" + assignment);
   if (takes_over) arguments.emplace_back("--take-over");
   return Daemon::start(arguments, details.log_file);
 }
 
-Result<Daemon> start_node(const std::filesystem::path& directory, const ClusterState& state, ClusterProcess& node) {
+Result<Daemon> start_node(const std::filesystem::path& directory, ClusterProcess& node) {
   TRY(kill_remaining_processes(directory, node));
-  Daemon daemon = TRY(start_daemon(directory, state, node, /*takes_over=*/false));
+  Daemon daemon = TRY(start_daemon(directory, node, /*takes_over=*/false));
   node.process = daemon.get_identity();
   node.process_code = get_process_details(directory, node).code;
   return daemon;
@@ -79,7 +72,7 @@ Status hand_over_mount(const std::filesystem::path& directory, const ClusterProc
   Daemon daemon;
   TRY(update_cluster_state(directory, [&](ClusterState& state) -> Status {
     std::vector<Successor>& successors = TRY(state.find_node(node.name))->successors;
-    daemon = TRY(start_daemon(directory, state, node, /*takes_over=*/true));
+    daemon = TRY(start_daemon(directory, node, /*takes_over=*/true));
     successors.push_back({daemon.get_identity(), get_process_details(directory, node).code});
     return {};
   }));
@@ -190,7 +183,7 @@ Status start_nodes(const std::filesystem::path& directory, const std::vector<std
       for (const std::string& name : names) {
         ClusterProcess& node = *TRY(state.find_node(name));
         if (get_start_phase(node) != phase || Process::open(node.process)) continue;
-        daemons.emplace(name, TRY(start_node(directory, state, node)));
+        daemons.emplace(name, TRY(start_node(directory, node)));
         started_names.push_back(name);
       }
       return {};

@@ -59,6 +59,21 @@ Status check_no_offers(const BindingState& state) {
                     state.offer_count);
 }
 
+// Returns the last state, once `is_ready` holds for it or `context` has expired.
+Result<BindingState> poll_binding_state(etcd::KeyValueStore& etcd, std::string_view description,
+                                        const std::function<bool(const BindingState&)>& is_ready,
+                                        const CallContext& context) {
+  const ContextFactory contexts(context);
+  for (bool is_first_poll = true;; is_first_poll = false) {
+    BindingState state = TRY(read_binding_state(etcd, contexts.make_context()));
+    TRY(check_no_offers(state));
+    if (is_ready(state)) return state;
+    if (is_first_poll) spdlog::info("waiting for {}", description);
+    if (!sleep_unless_stopped(kPollInterval, context.stop_token)) return make_error(ErrorCode::kCancelled, "interrupted");
+    if (context.is_expired()) return state;
+  }
+}
+
 }  // namespace
 
 Status check_filesystem_not_lost(etcd::KeyValueStore& etcd, const CallContext& context) {
@@ -70,29 +85,24 @@ Status check_filesystem_not_replaced(etcd::KeyValueStore& etcd, const CallContex
   return check_no_offers(TRY(read_binding_state(etcd, context)));
 }
 
-Status wait_until_mountable(etcd::KeyValueStore& etcd, uint64_t expected_node_count, const CallContext& context) {
-  const ContextFactory contexts(context);
-  uint64_t joined_node_count = 0;
-  for (size_t poll_count = 0; !context.is_expired(); ++poll_count) {
-    const BindingState state = TRY(read_binding_state(etcd, contexts.make_context()));
-    TRY(check_no_offers(state));
-    if (state.has_filesystem || state.has_bucket) return {};
-    joined_node_count = state.has_placement_map ? state.joined_node_count : 0;
-    if (joined_node_count > 0 && joined_node_count >= expected_node_count) return {};
-    if (poll_count == 0) spdlog::info("etcd holds no filesystem; waiting for the store nodes");
-    sleep_unless_stopped(kPollInterval, context.stop_token);
-  }
-  const ErrorCode code = context.stop_token.stop_requested() ? ErrorCode::kCancelled : ErrorCode::kUnavailable;
-  if (joined_node_count > 0) {
-    return make_error(code,
-                      "etcd holds no filesystem, and only {} of {} store nodes have joined within "
-                      "meta.connect_timeout. Start the others, which may hold the data of a lost filesystem. If the "
-                      "cluster is new, you may lower mount.expected_store_node_count instead",
-                      joined_node_count, expected_node_count);
-  }
-  return make_error(code,
-                    "etcd holds no filesystem, and no store node has reported within meta.connect_timeout whether the "
-                    "cluster is new or needs a metadata restore: start the store nodes");
+Status wait_for_filesystem(etcd::KeyValueStore& etcd, const CallContext& context) {
+  if (TRY(poll_binding_state(etcd, "a filesystem", &BindingState::has_filesystem, context)).has_filesystem) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "etcd holds no filesystem after meta.connect_timeout. If it has lost its data, run `sparsefs metadata "
+                    "restore --from-store`. If the cluster is new, run `sparsefs format`");
+}
+
+Status wait_for_store_nodes(etcd::KeyValueStore& etcd, uint64_t node_count, const CallContext& context) {
+  const auto have_joined = [&](const BindingState& state) {
+    return state.has_filesystem || (state.has_placement_map && state.joined_node_count >= node_count);
+  };
+  const BindingState state = TRY(poll_binding_state(etcd, "the store nodes", have_joined, context));
+  if (have_joined(state)) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "no filesystem was created, because only {} of {} store nodes have joined within "
+                    "meta.connect_timeout. Start the others, which may hold the data of a lost filesystem. If the "
+                    "cluster is new, `sparsefs format` does without them",
+                    state.joined_node_count, node_count);
 }
 
 Status check_filesystem_servable(etcd::KeyValueStore& etcd, const CallContext& context) {

@@ -14,10 +14,12 @@ inline constexpr std::string_view kReplacedFilesystemRemedy =
 // Also fails if etcd holds a filesystem, and a store node reports that it has the data of an earlier one.
 Status check_filesystem_not_replaced(etcd::KeyValueStore& etcd, const CallContext& context);
 
-// A mount calls this before Namespace::open. An empty etcd is either new or has lost its data, and only the chunk store
-// can tell which. So this waits until etcd has a filesystem, a bucket, or `expected_node_count` store nodes that have
-// joined it with empty disks. It includes the checks above.
-Status wait_until_mountable(etcd::KeyValueStore& etcd, uint64_t expected_node_count, const CallContext& context);
+// A mount calls this before Namespace::open, so that it never creates a filesystem. It includes the checks above.
+Status wait_for_filesystem(etcd::KeyValueStore& etcd, const CallContext& context);
+
+// Returns once `node_count` store nodes, and at least one, have joined. A node with the data of a lost filesystem never
+// joins, and makes this fail with kConflict.
+Status wait_for_store_nodes(etcd::KeyValueStore& etcd, uint64_t node_count, const CallContext& context);
 
 // The check for a running mount. Fails with kConflict only if the store nodes that report another filesystem are at
 // least as many as those that have joined this one, so that one old disk does not stop a working cluster.

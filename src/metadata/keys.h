@@ -13,6 +13,7 @@ inline constexpr const char* kDirectoryMove = "sparsefs/directory-move";
 inline constexpr const char* kCollection = "sparsefs/collection";
 inline constexpr const char* kChunkAudit = "sparsefs/chunk-audit";
 inline constexpr const char* kRetention = "sparsefs/retention";
+inline constexpr const char* kStore = "sparsefs/store/";
 inline constexpr const char* kStorePlacement = "sparsefs/store/placement";
 // Outside kAll, so that a backup does not copy it.
 inline constexpr const char* kEtcdId = "sparsefs-etcd-id";

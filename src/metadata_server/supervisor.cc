@@ -59,11 +59,11 @@ Status drop_old_revisions(const etcd::EtcdAdmin& admin, const CallContext& conte
 class Supervisor {
  public:
   Supervisor(const MemberEnvironment& environment, const std::filesystem::path& program_directory,
-             std::function<void()> on_ready)
+             std::function<void()> on_ready, const LogRecoveryCallback& recover_from_log)
       : environment_(environment),
         etcd_program_(options_.etcd_program.empty() ? program_directory / "etcd" : options_.etcd_program),
         etcdutl_program_(program_directory / "etcdutl"),
-        on_ready_(std::move(on_ready)) {}
+        on_ready_(std::move(on_ready)), recover_from_log_(recover_from_log) {}
 
   Status supervise_until_stopped() {
     for (net::Backoff backoff;;) {
@@ -281,7 +281,7 @@ class Supervisor {
     });
   }
 
-  // This member may lack the last commits, so a restore of its own data starts a new epoch before any client sees it.
+  // This member may lack the last commits, so a restore starts a new generation before any client sees it.
   Status force_new_cluster() {
     spdlog::warn("{} starts a new cluster from its own data, as requested", options_.name);
     TRY(directory_.preserve_original_data());
@@ -308,16 +308,7 @@ class Supervisor {
     TRY(admin.disarm_space_alarms(context));
     TRY(admin.delete_key(etcd::kFullDatabaseKey, context));
     TRY(drop_old_revisions(admin, context));
-    const etcd::EtcdOptions etcd_options{{private_options.client_address}, true};
-    const std::filesystem::path backup_path = directory_.get_recovery_backup_path();
-    // After an interrupted restore, only the backup is complete.
-    if (!read_file(backup_path)) {
-      etcd::EtcdClient etcd(environment_.http, etcd_options);
-      TRY(metadata::write_backup(etcd, backup_path, context));
-    }
-    TRY(metadata::restore_backup(environment_.http, etcd_options, backup_path, true, context));
-    // The cluster that this disk comes from may still run, so only an operator can give this one its bucket.
-    TRY(admin.delete_key(metadata::keys::kEtcdId, context));
+    TRY(start_restore_generation(private_options.client_address, context));
     TRY(drop_old_revisions(admin, context));
     if (TRY(admin.get_status(context)).database_size > options_.quota / 2) {
       // After a failure, the member defragments once it serves.
@@ -325,6 +316,26 @@ class Supervisor {
     }
     process_.reset();
     return {};
+  }
+
+  // Without the metadata log, the member's own data is all there is. If the log is only unreachable, it confirms nothing
+  // for that data, and `metadata restore --from-store` completes the recovery.
+  Status start_restore_generation(const std::string& client_address, const CallContext& context) const {
+    const etcd::EtcdOptions etcd_options{{client_address}, true};
+    const std::filesystem::path backup_path = directory_.get_recovery_backup_path();
+    // After an interrupted restore, only the backup is complete.
+    if (!read_file(backup_path)) {
+      etcd::EtcdClient etcd(environment_.http, etcd_options);
+      TRY(metadata::write_backup(etcd, backup_path, context));
+    }
+    const Result<bool> has_log = recover_from_log_ ? recover_from_log_(client_address) : false;
+    if (has_log.value_or(false)) return {};
+    if (!has_log) {
+      spdlog::error("{} needs `sparsefs metadata restore --from-store`: {}", options_.name, has_log.error().message);
+    }
+    TRY(metadata::restore_backup(environment_.http, etcd_options, backup_path, true, context));
+    // The cluster that this disk comes from may still run, so only an operator can give this one its bucket.
+    return etcd::EtcdAdmin(environment_.http, client_address).delete_key(metadata::keys::kEtcdId, context);
   }
 
   // Returns `address` with another port.
@@ -379,6 +390,7 @@ class Supervisor {
   const std::filesystem::path etcdutl_program_;
   const etcd::EtcdAdmin self_{environment_.http, options_.client_address};
   std::function<void()> on_ready_;  // Null once called.
+  const LogRecoveryCallback& recover_from_log_;
   DefragmentationSchedule defragmentation_schedule_{environment_};
   ConsistencyMonitor consistency_{environment_};
   std::unique_ptr<EtcdProcess> process_;
@@ -392,7 +404,7 @@ class Supervisor {
 
 Status run_metadata_server(const MetadataServerOptions& options, const net::TlsOptions& tls, net::HttpClient& http,
                            const std::filesystem::path& program_directory, const std::function<void()>& on_ready,
-                           const std::stop_token& stop_token) {
+                           const std::stop_token& stop_token, const LogRecoveryCallback& recover_from_log) {
   TRY(validate_options(options));
   const MemberDirectory directory = TRY(MemberDirectory::open(options.data_directory));
   const etcd::SpaceManagerOptions space_options{
@@ -400,7 +412,7 @@ Status run_metadata_server(const MetadataServerOptions& options, const net::TlsO
   const std::jthread space_manager(etcd::run_space_manager, std::ref(http), std::cref(space_options));
   MemberList member_list(options, get_system_clock());
   const MemberEnvironment environment{options, tls, http, directory, member_list, stop_token};
-  return Supervisor(environment, program_directory, on_ready).supervise_until_stopped();
+  return Supervisor(environment, program_directory, on_ready, recover_from_log).supervise_until_stopped();
 }
 
 }  // namespace sparsefs::metadata_server

@@ -38,12 +38,15 @@ struct MetadataServerOptions {
   static MetadataServerOptions parse(ConfigReader& reader);
 };
 
+// Gives the etcd at `client_address` the newest state of the metadata log. Returns false if there is no log.
+using LogRecoveryCallback = std::function<Result<bool>(const std::string& client_address)>;
+
 // Runs one etcd member as a child process until a stop is requested, and calls `on_ready` when it first serves as a
 // voter. Unless the other members have a quorum, that takes every member's run_metadata_server to be running.
-// `program_directory` has the bundled etcd and etcdutl.
+// `program_directory` has the bundled etcd and etcdutl. `recover_from_log`, if set, serves RecoveryMode::kNewCluster.
 Status run_metadata_server(const MetadataServerOptions& options, const net::TlsOptions& tls, net::HttpClient& http,
                            const std::filesystem::path& program_directory, const std::function<void()>& on_ready,
-                           const std::stop_token& stop_token);
+                           const std::stop_token& stop_token, const LogRecoveryCallback& recover_from_log = {});
 
 // An operator's decision to start a member although another member is missing.
 enum class RecoveryMode {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/file.h"
+#include "etcd/log_record.h"
 #include "etcd/member_discovery.h"
 #include "etcd/restore_generation.h"
 #include "metadata/filesystem_binding.h"
@@ -42,6 +43,15 @@ Result<metadata::RecoveryRecord> read_record(const std::filesystem::path& path, 
   return record;
 }
 
+Result<std::vector<metadata::ImageRoot>> decode_finished_backups(const std::vector<etcd::KeyValue>& root_keys) {
+  std::vector<metadata::ImageRoot> backups;
+  for (const etcd::KeyValue& key : root_keys) {
+    if (auto root = TRY(metadata::decode_image_root(key)); root.image) backups.push_back(std::move(root));
+  }
+  std::ranges::sort(backups, {}, &metadata::ImageRoot::sequence);
+  return backups;
+}
+
 }  // namespace
 
 RecoveryAgent::RecoveryAgent(std::string node_name, const std::filesystem::path& data_directory,
@@ -78,6 +88,8 @@ Result<std::optional<store::PlacementMap>> RecoveryAgent::offer_record_if_etcd_i
     if (map.cluster_id() == own_map.cluster_id()) {
       // The restore that must be run again reads its backup from this node.
       if (TRY(etcd::read_restore_generation(unbound_etcd_, context)).is_restoring) return map;
+      // An etcd from an old disk must not make the node register in a map that the log has replaced.
+      if (record_->has_log && own_map.is_successor_of(map)) return own_map;
       TRY(restore_lost_members(*stored_map, context));
       return std::nullopt;
     }
@@ -88,10 +100,7 @@ Result<std::optional<store::PlacementMap>> RecoveryAgent::offer_record_if_etcd_i
         {{etcd::require_mod_revision(keys::kStorePlacement, stored_map == nullptr ? 0 : stored_map->mod_revision)},
          {etcd::Put{offer_key_, metadata::encode_recovery_record(*record_)}}},
         context));
-    spdlog::warn(
-        "etcd has lost the cluster's metadata; this node lists {} backups for `sparsefs metadata restore "
-        "--from-store`",
-        record_->backups.size());
+    spdlog::warn("etcd has lost the cluster's metadata; this node waits for `sparsefs metadata restore --from-store`");
   }
   if (!has_filesystem) return own_map;
   // If this node served, its etcd client would bind to that filesystem and refuse the original one.
@@ -143,6 +152,9 @@ Result<bool> RecoveryAgent::copy_record(const std::string& cluster_id, const Cal
     const store::PlacementMap map = TRY(store::PlacementMap::parse(changed_map->value));
     if (map.cluster_id() != cluster_id) return false;
     placement_version_ = map.version();
+    if (record_ && record_->has_log && TRY(store::PlacementMap::parse(record_->placement_map)).is_successor_of(map)) {
+      return true;
+    }
   }
   if (const etcd::KeyValue* key = state.find_key(import_key)) {
     if (changed_map != nullptr) TRY(restore_lost_members(*changed_map, context));
@@ -151,11 +163,13 @@ Result<bool> RecoveryAgent::copy_record(const std::string& cluster_id, const Cal
   }
 
   metadata::RecoveryRecord record{state.revision, changed_map != nullptr ? changed_map->value : record_->placement_map};
-  for (const etcd::KeyValue& key : state.get_keys(roots)) {
-    if (auto root = TRY(metadata::decode_image_root(key)); root.image) record.backups.push_back(std::move(root));
+  record.has_log = (record_ && record_->has_log) || etcd_.get_format_version() >= etcd::kMinLogFormatVersion;
+  if (!record.has_log) {
+    record.backups = TRY(decode_finished_backups(state.get_keys(roots)));
+  } else if (record_) {
+    record.backups = record_->backups;
   }
-  std::ranges::sort(record.backups, {}, &metadata::ImageRoot::sequence);
-  if (changed_map != nullptr || record.backups != record_->backups) {
+  if (changed_map != nullptr || record.backups != record_->backups || record.has_log != record_->has_log) {
     TRY(write_preallocated_json(path_, metadata::encode_recovery_record(record)));
     record_ = record;
   }

@@ -1,7 +1,5 @@
 #include "metadata/backup/backup.h"
 
-#include <spdlog/fmt/ranges.h>
-#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <climits>
@@ -12,18 +10,12 @@
 #include "cli/connection.h"
 #include "cli/output.h"
 #include "maintenance/backup/backup_manager.h"
-#include "maintenance/backup/recovery.h"
+#include "maintenance/recovery/metadata_restore.h"
 #include "metadata/format_version.h"
-#include "metadata/keys.h"
 #include "metadata/session/etcd_session.h"
-#include "store/s3/s3_deletion.h"
 
 namespace sparsefs::cli {
 namespace {
-
-constexpr Duration kRestoreTimeout = std::chrono::minutes(30);
-// A running store node notices within a few seconds that etcd has lost its data.
-constexpr Duration kNodeReportTimeout = std::chrono::seconds(10);
 
 // The clients that every backup command needs.
 struct BackupConnection {
@@ -133,10 +125,10 @@ class ListBackupsCommand : public Command {
  private:
   Result<std::vector<metadata::ImageRoot>> list_backups(const config::Config& config,
                                                         const std::stop_token& stop_token) const {
-    const BackupConnection connection = TRY(BackupConnection::open(config, stop_token));
-    const CallContext context = connection.contexts.make_context();
-    if (is_from_store_) return TRY(connection.catalog->read_recovery_source(kNodeReportTimeout, context)).backups;
-    return TRY(metadata::list_image_roots(*connection.cluster.etcd, metadata::kBackupRootPrefix, context)).roots;
+    const Connection connection = TRY(connect_to_metadata(config, stop_token));
+    const ContextFactory contexts{config.maintenance.io_timeout, Priority::kMaintenance, stop_token};
+    if (is_from_store_) return maintenance::list_stored_backups({config.store, config.etcd, *connection.http, contexts});
+    return TRY(metadata::list_image_roots(*connection.etcd, metadata::kBackupRootPrefix, contexts.make_context())).roots;
   }
 
   ConfigArguments config_arguments_;
@@ -164,117 +156,11 @@ class DeleteBackupCommand : public Command {
   uint64_t id_ = 0;
 };
 
-class RestoreBackupCommand : public Command {
- public:
-  void define_arguments(Arguments& arguments) override {
-    config_arguments_.define(arguments);
-    arguments.add_optional("FILE", &path_, "A file from `sparsefs metadata backup`");
-    arguments.add_optional("--from-store", &is_from_store_, "Restore a backup from the chunk store, in place of FILE");
-    arguments.add_optional("--id", &id_, "With --from-store: the backup to restore (default: the newest)");
-    arguments.add_optional("--overwrite", &overwrite_, "Discard the filesystem that the cluster holds now");
-  }
-
-  Status run(const std::stop_token& stop_token) override {
-    if (is_from_store_ != path_.empty() || (id_ && !is_from_store_)) {
-      return make_error(ErrorCode::kInvalidArgument, "expected either FILE, or --from-store with an optional --id");
-    }
-    config::Config config = TRY(load_config(config_arguments_));
-    config.etcd.is_restorer = true;
-    const BackupConnection connection = TRY(BackupConnection::open(config, stop_token));
-    const CallContext context{make_deadline(kRestoreTimeout), Priority::kMaintenance, stop_token};
-    metadata::BackupContents backup = TRY(read_contents(connection));
-    const bool was_retained = backup.root_key.has_value();
-    const std::optional<bool> is_listed = backup.is_listed;
-    const etcd::Sequence recorded_id = is_listed.value_or(false) ? store::kListedBackupId : backup.sequence;
-    std::vector<etcd::KeyValue> deletion_records;
-    if (config.store.s3) {
-      if (!TRY(connection.cluster.etcd->get(metadata::keys::kS3Binding, context)))
-        TRY(store::record_unknown_deletions(*connection.cluster.etcd, recorded_id, context));
-      deletion_records = TRY(store::list_unknown_deletions(*connection.cluster.etcd, context));
-      // A backup that this etcd took after the previous restore shares its data with the backup of that restore.
-      std::erase_if(deletion_records, [&](const etcd::KeyValue& record) {
-        return was_retained && backup.sequence > record.mod_revision;
-      });
-    }
-    const auto summary =
-        metadata::restore_contents(*connection.cluster.http, config.etcd, std::move(backup), overwrite_, context);
-    if (has_error_code(summary, ErrorCode::kExists)) {
-      return make_error(ErrorCode::kExists, "{}; --overwrite discards it", summary.error().message);
-    }
-    if (summary && config.store.s3) {
-      TRY(store::update_unknown_deletions(*connection.cluster.etcd, deletion_records, recorded_id, context));
-      // The backup may name the prefix from before a move. After a failure, `claim-bucket` records this one.
-      config.store.adopts_prefix = true;
-      std::ignore = store::open_chunk_store(config.store, *connection.cluster.http, *connection.cluster.etcd,
-                                            connection.contexts.make_context().with_timeout(config.connect_timeout));
-    }
-    if (summary && !was_retained) {
-      // Without the bucket's list, `fsck` waits for the unknown deletions instead.
-      const auto is_selected = [&](std::optional<etcd::Sequence> id) { return !id || !is_listed.value_or(true); };
-      TRY(store::wait_for_pending_deletions(*connection.cluster.etcd, is_selected, connection.contexts));
-    }
-    std::cout << std::format("Restored {} keys, as of sequence {}. Check the files with `sparsefs fsck`.\n",
-                             TRY(summary).key_count, summary->sequence);
-    if (!summary->newer_backup_ids.empty()) {
-      std::cout << fmt::format("These newer backups retain their data until `sparsefs metadata delete-backup`: {}.\n",
-                               fmt::join(summary->newer_backup_ids, ", "));
-    }
-    if (config.store.s3) {
-      std::cout << "If this etcd cluster replaces a lost one, run `sparsefs metadata claim-bucket`: until then "
-                   "it neither collects nor takes backups.\n";
-    }
-    return {};
-  }
-
- private:
-  Result<metadata::BackupContents> read_contents(const BackupConnection& connection) const {
-    const metadata::ImageRootList listed = TRY(metadata::list_image_roots(
-        *connection.cluster.etcd, metadata::kBackupRootPrefix, connection.contexts.make_context()));
-    metadata::BackupContents backup = TRY(is_from_store_ ? read_from_store(connection) : read_from_file(connection));
-    backup.start_sequence = listed.sequence;
-    const auto root = std::ranges::find(listed.roots, backup.sequence, &metadata::ImageRoot::sequence);
-    if (root != listed.roots.end()) backup.root_key = metadata::make_image_root_put(*root).key;
-    return backup;
-  }
-
-  Result<metadata::BackupContents> read_from_store(const BackupConnection& connection) const {
-    const maintenance::RecoverySource source =
-        TRY(connection.catalog->read_recovery_source(kNodeReportTimeout, connection.contexts.make_context()));
-    metadata::BackupContents backup = TRY(maintenance::read_stored_backup(source, id_, connection.contexts));
-    TRY(maintenance::add_store_state(source, backup));
-    return backup;
-  }
-
-  // A file restores without the chunk store too. Maintenance then imports the store's list of backups.
-  Result<metadata::BackupContents> read_from_file(const BackupConnection& connection) const {
-    metadata::BackupContents backup = TRY(metadata::read_backup(path_));
-    const auto source = connection.catalog->read_recovery_source(
-        kNodeReportTimeout, connection.contexts.make_context().with_timeout(2 * kNodeReportTimeout));
-    if (source) {
-      TRY(maintenance::add_store_state(*source, backup));
-    } else {
-      spdlog::warn("the restored cluster lists its backups only once maintenance reaches the chunk store: {}",
-                   source.error().message);
-      TRY(maintenance::adopt_placement_map(*connection.cluster.http, *connection.cluster.etcd, backup,
-                                           connection.contexts.make_context()));
-    }
-    return backup;
-  }
-
-  ConfigArguments config_arguments_;
-  std::filesystem::path path_;
-  bool is_from_store_ = false;
-  std::optional<uint64_t> id_;
-  bool overwrite_ = false;
-};
-
 const CommandRegistration<BackupCommand> backup_registration("metadata backup",
                                                              "Back up all metadata, and retain the data of its files");
 const CommandRegistration<ListBackupsCommand> list_registration("metadata backups", "List the backups, newest first");
 const CommandRegistration<DeleteBackupCommand> delete_registration("metadata delete-backup",
                                                                    "Delete a backup, and release its file data");
-const CommandRegistration<RestoreBackupCommand> restore_registration("metadata restore",
-                                                                     "Replace all metadata by a backup");
 
 }  // namespace
 }  // namespace sparsefs::cli

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/connection.h"
+#include "cli/filesystem_creation.h"
 #include "cli/output.h"
 #include "local_cluster/layout.h"
 #include "local_cluster/supervisor.h"
@@ -54,10 +55,23 @@ class ClusterCommand : public Command {
   // Leaves none of the nodes that it started running after a failure.
   Status start_all_or_none(const std::vector<std::string>& names, const CallContext& context) const {
     std::vector<std::string> started_names;
-    Status status = local_cluster::start_nodes(directory_, names, context, started_names);
+    Status status = start_servers_and_format(names, context, started_names);
+    if (status) status = local_cluster::start_nodes(directory_, names, context, started_names);
     if (!status)
       std::ignore = local_cluster::stop_nodes(directory_, started_names, local_cluster::StopMode::kTerminate);
     return status;
+  }
+
+  Status start_servers_and_format(std::vector<std::string> names, const CallContext& context,
+                                  std::vector<std::string>& started_names) const {
+    if (std::error_code error; !exists(directory_ / local_cluster::kFormatRequestName, error)) return {};
+    for (const local_cluster::ClusterProcess& node : TRY(local_cluster::load_cluster_state(directory_)).nodes) {
+      if (node.role != Role::kMeta && node.role != Role::kStore) std::erase(names, node.name);
+    }
+    TRY(local_cluster::start_nodes(directory_, names, context, started_names));
+    config::Config config = TRY(load_config({directory_ / local_cluster::kClusterConfigName}));
+    config.connect_timeout = std::max(config.connect_timeout, timeout_);
+    return create_requested_filesystem(config, directory_, context.stop_token);
   }
 
   Status forget_node(const std::string& name) const {

@@ -30,6 +30,9 @@ Status write_host_directory(const deploy::DeploymentPlan& plan, const std::strin
     const std::filesystem::path path = directory / state.nodes.back().config_file;
     TRY(write_file(path, TRY(local_cluster::merge_config(plan.shared_config, path, node.settings))));
   }
+  if (state.count_nodes(Role::kMount) > 0) {
+    TRY(write_file(directory / local_cluster::kFormatRequestName, std::to_string(plan.store_node_count)));
+  }
   return local_cluster::save_cluster_state(directory, state);
 }
 

@@ -4,6 +4,7 @@
 #include "base/process.h"
 #include "cli/server_command.h"
 #include "etcd/etcd_admin.h"
+#include "maintenance/recovery/metadata_restore.h"
 #include "metadata_server/etcd_arguments.h"
 #include "net/socket.h"
 
@@ -44,8 +45,15 @@ class MetaCommand : public ServerCommand {
     const auto program_directory = TRY(get_executable_path()).parent_path().parent_path() / "libexec/sparsefs";
     const std::jthread exporter(export_member_metrics, std::ref(*http), std::cref(config.meta_node));
     const std::jthread log_service(serve_metadata_log, config);
+    const auto recover_from_log = [&](const std::string& client_address) {
+      const ContextFactory contexts{config.maintenance.io_timeout, Priority::kCommit, stop_token};
+      return maintenance::run_log_operation(
+          {config.store, {{client_address}}, *http, contexts}, [](maintenance::LogRecovery& recovery) {
+            return recovery.recover_confirmed_state(/*overwrite=*/true).transform([](const auto& /*summary*/) {});
+          });
+    };
     return metadata_server::run_metadata_server(config.meta_node, config.tls, *http, program_directory, on_ready,
-                                                stop_token);
+                                                stop_token, recover_from_log);
   }
 };
 

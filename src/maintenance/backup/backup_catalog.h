@@ -14,7 +14,8 @@ struct RecoverySource {
   bool is_complete = true;                   // Otherwise the store may have other backups, which an import must add.
 };
 
-// The chunk store's own copy of the list of backups, which outlives etcd. Thread-safe.
+// The chunk store's own copy of the list of backups, which outlives etcd. From format version 5 the metadata log
+// replaces it. Thread-safe.
 class BackupCatalog {
  public:
   virtual ~BackupCatalog() = default;

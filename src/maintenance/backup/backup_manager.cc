@@ -6,8 +6,10 @@
 
 #include "base/metrics.h"
 #include "etcd/compaction_hold.h"
+#include "etcd/log_record.h"
 #include "metadata/backup/backup_import.h"
 #include "metadata/format_version.h"
+#include "metadata/log_keys.h"
 
 namespace sparsefs::maintenance {
 namespace {
@@ -30,6 +32,14 @@ void log_newer_backups(const std::vector<ImageRoot>& backups, etcd::Sequence res
 }
 
 }  // namespace
+
+bool BackupManager::has_log() { return etcd_.get_format_version() >= etcd::kMinLogFormatVersion; }
+
+Status BackupManager::publish_backups(const metadata::ImageRootList& backups, const CallContext& context) {
+  if (!has_log()) return catalog_.publish_backups(backups, context);
+  TRY(metadata::confirm_updates(etcd_, context));
+  return {};
+}
 
 Result<metadata::ImageRootList> BackupManager::list_backups() {
   for (const CallContext context = contexts_.make_context();;) {
@@ -98,7 +108,7 @@ Result<ImageRoot> BackupManager::take_backup(metadata::Session& session, const I
   TRY(etcd::retry_with_compaction_hold(
       etcd_, context, [&](const CallContext& attempt) { return metadata::raise_format_version(etcd_, attempt); }));
   // Fails if the store is not this cluster's, or does not list the last backup yet, so that backups cannot pile up.
-  const Status publication = catalog_.publish_backups(TRY(list_backups()), context);
+  const Status publication = publish_backups(TRY(list_backups()), context);
   is_store_full = has_error_code(publication, ErrorCode::kNoSpace);
   if (has_error_code(publication, ErrorCode::kUnavailable)) {
     // A node on a full copy-on-write filesystem cannot record a backup until this store has space again.
@@ -143,7 +153,7 @@ Result<ImageRoot> BackupManager::store_image(ImageRoot root, const metadata::Upl
 
 Status BackupManager::delete_replaced_backups() {
   const metadata::ImageRootList backups = TRY(list_backups());
-  TRY(catalog_.publish_backups(backups, contexts_.make_context()));
+  TRY(publish_backups(backups, contexts_.make_context()));
   TRY(delete_backups(backups.roots, [&](const ImageRoot& older) {
     return std::ranges::any_of(backups.roots, [&](const ImageRoot& newer) { return is_replaced_by(older, newer); });
   }));
@@ -151,9 +161,9 @@ Status BackupManager::delete_replaced_backups() {
 }
 
 Status BackupManager::delete_backup(etcd::Sequence id) {
-  TRY(catalog_.check_ownership(contexts_.make_context()));
-  const auto has_id = [&](const ImageRoot& backup) { return backup.sequence == id; };
-  if (TRY(delete_backups(TRY(list_backups()).roots, has_id)) > 0) return {};
+  const std::vector<ImageRoot> backups = TRY(list_backups()).roots;
+  if (!has_log()) TRY(catalog_.check_ownership(contexts_.make_context()));
+  if (TRY(delete_backups(backups, [&](const ImageRoot& backup) { return backup.sequence == id; })) > 0) return {};
   return make_error(ErrorCode::kNotFound, "there is no backup {}; `sparsefs metadata backups` lists them", id);
 }
 
@@ -164,7 +174,7 @@ Result<size_t> BackupManager::delete_backups(const std::vector<ImageRoot>& backu
     TRY(metadata::delete_image_root(etcd_, backup, contexts_.make_context()));
     ++count;
   }
-  if (count > 0) TRY(catalog_.publish_backups(TRY(list_backups()), contexts_.make_context()));
+  if (count > 0) TRY(publish_backups(TRY(list_backups()), contexts_.make_context()));
   return count;
 }
 

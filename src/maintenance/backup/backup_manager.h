@@ -43,6 +43,10 @@ class BackupManager {
  private:
   using BackupPredicate = std::function<bool(const metadata::ImageRoot&)>;
 
+  bool has_log();
+  // Returns once the chunk store lists `backups`: in the metadata log, or before format version 5 in the catalog.
+  Status publish_backups(const metadata::ImageRootList& backups, const CallContext& context);
+
   // These set `is_store_full` if the chunk store has no space for the image. kNoSpace may also come from etcd.
   Status take_automatic_backup(metadata::Session& session, bool& is_store_full);
   Result<metadata::ImageRoot> take_backup(metadata::Session& session, const metadata::ImageRoot& prototype,

@@ -128,6 +128,12 @@ Status write_checkpoint(LogWriter& writer, const LogCompactionOptions& options, 
   return {};
 }
 
+Status ensure_checkpoint(LogWriter& writer, const ContextFactory& contexts) {
+  TRY(writer.append_records(contexts.make_context()));
+  while (!TRY(writer.reload_state(contexts.make_context())).checkpoint) TRY(write_checkpoint(writer, {}, contexts));
+  return writer.delete_appended_records(0, contexts.make_context());
+}
+
 Result<LogCheckpoint> store_etcd_checkpoint(const LogServices& services, etcd::Sequence sequence,
                                             const ContextFactory& contexts) {
   const auto visit_keys = [&](const metadata::BackupKeyVisitor& visitor) {

@@ -23,6 +23,9 @@ bool is_checkpoint_due(const LogState& state, const LogCompactionOptions& option
 // read from etcd, and each later one from the log, so that damage in etcd does not enter it.
 Status write_checkpoint(LogWriter& writer, const LogCompactionOptions& options, const ContextFactory& contexts);
 
+// Returns once the log has every update of etcd, and a checkpoint.
+Status ensure_checkpoint(LogWriter& writer, const ContextFactory& contexts);
+
 // Stores the durable keys of etcd as of `sequence`.
 Result<LogCheckpoint> store_etcd_checkpoint(const LogServices& services, etcd::Sequence sequence,
                                             const ContextFactory& contexts);

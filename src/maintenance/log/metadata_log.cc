@@ -59,6 +59,12 @@ Status MetadataLog::check_no_log(const CallContext& context) {
   return make_error(ErrorCode::kStale, "nothing was deleted, because etcd is older than the metadata log in the bucket");
 }
 
+Status MetadataLog::check_no_rollback(etcd::Sequence sequence, const CallContext& context) {
+  const auto log = read_log_state(TRY(open_writer(context))->get_services().anchor, context);
+  if (has_error_code(log, ErrorCode::kNotFound) || TRY(log).state.rollback_sequence < sequence) return {};
+  return make_error(ErrorCode::kFenced, "the metadata was rolled back after sequence {}", sequence);
+}
+
 Result<LogWriter*> MetadataLog::open_writer(const CallContext& context) {
   if (LogWriter* writer = writer_) return writer;
   auto ownership = TRY(open_mutex_.lock(context));

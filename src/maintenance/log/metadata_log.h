@@ -25,6 +25,9 @@ class MetadataLog {
   // etcd has started from an old disk. Store nodes make that check themselves.
   Status check_no_log(const CallContext& context);
 
+  // As KeyValueStore::check_no_rollback(). It needs etcd unless open_writer() has succeeded before.
+  Status check_no_rollback(etcd::Sequence sequence, const CallContext& context);
+
   Result<LogWriter*> open_writer(const CallContext& context) EXCLUDES(open_mutex_);
   // Call it after a use of the writer. With `is_idle`, even a single appended record is deleted from etcd.
   void schedule_compaction(bool is_idle) EXCLUDES(mutex_);

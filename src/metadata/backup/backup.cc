@@ -7,12 +7,12 @@
 #include "base/hash.h"
 #include "etcd/compaction_hold.h"
 #include "etcd/etcd_gateway.h"
-#include "etcd/restore_generation.h"
+#include "etcd/log_record.h"
 #include "metadata/backup/backup_import.h"
 #include "metadata/backup/image_roots.h"
+#include "metadata/backup/restore_steps.h"
 #include "metadata/format_version.h"
 #include "metadata/keys.h"
-#include "metadata/locks/lock_keys.h"
 #include "metadata/records.h"
 
 namespace sparsefs::metadata {
@@ -20,8 +20,6 @@ namespace {
 
 // A backup is JSON lines: a header, one [key, value] pair in base64 per key, and the hash of all lines before.
 constexpr uint64_t kBackupVersion = 1;
-constexpr size_t kMaxBatchSize = 512 * kKiB;
-constexpr const char* kStorePrefix = "sparsefs/store/";
 
 std::string format_checksum_line(std::string_view lines) {
   return etcd::Json{{"blake3", encode_hex(compute_hash({as_byte_span(lines)}).bytes)}}.dump() + '\n';
@@ -30,6 +28,7 @@ std::string format_checksum_line(std::string_view lines) {
 std::string format_backup_root_prefix() { return std::format("{}{}", keys::kImageRoots, kBackupRootPrefix); }
 
 bool is_excluded_key(std::string_view key) {
+  if (!key.starts_with(keys::kAll)) return true;
   static const std::string kBackupRoots = format_backup_root_prefix();
   static const auto kPrefixes = std::to_array<std::string_view>(
       {keys::kHosts, keys::kPins, keys::kReaders, keys::kRequestSlots, keys::kCommitWaiters, keys::kChanges,
@@ -37,19 +36,8 @@ bool is_excluded_key(std::string_view key) {
   return std::ranges::any_of(kPrefixes, [&](std::string_view prefix) { return key.starts_with(prefix); });
 }
 
-// Returns an offset above every sequence issued so far, by a lost cluster too. No cluster makes an update per
-// microsecond, so the time in microseconds exceeds the sequences of any generation that began earlier, such as that of
-// an earlier restore of the same backup. An offset ahead of the clock would break that for the next restore,
-// so the margin applies only if the clock is behind already.
-etcd::Sequence choose_sequence_offset(etcd::Sequence highest_known) {
-  constexpr etcd::Sequence kMargin = etcd::Sequence{1} << 32;
-  const etcd::Sequence now =
-      std::chrono::duration_cast<std::chrono::microseconds>(get_wall_time().time_since_epoch()).count();
-  return now > highest_known ? now : highest_known + kMargin;
-}
-
 // The prefixes, in order, whose keys describe the present contents of the chunk store rather than the filesystem.
-std::vector<std::string> list_store_prefixes() { return {format_backup_root_prefix(), kStorePrefix}; }
+std::vector<std::string> list_store_prefixes() { return {format_backup_root_prefix(), keys::kStore}; }
 
 // Returns the keys under list_store_prefixes(), if they describe the store of `backup`.
 Result<std::optional<std::set<std::string>>> list_retained_keys(etcd::KeyValueStore& etcd, const BackupContents& backup,
@@ -62,62 +50,6 @@ Result<std::optional<std::set<std::string>>> list_retained_keys(etcd::KeyValueSt
   for (const std::string& prefix : list_store_prefixes()) TRY(etcd.scan(prefix, 0, add_key, context));
   if (TRY(get_store_identity(current)) != TRY(get_store_identity(backup.keys))) return std::nullopt;
   return current | std::views::transform(&etcd::Put::key) | std::ranges::to<std::set>();
-}
-
-// Stores `generation` and deletes the filesystem but for `retained_prefixes`, once. `previous` is the generation key as
-// last read, or null. A resent copy may already carry the new generation, and without its own condition would delete
-// restored keys if it arrived late. `root_key` must still exist, or collection may have deleted the backup's data.
-Status begin_restore(etcd::KeyValueStore& etcd, const etcd::KeyValue* previous,
-                     const etcd::RestoreGeneration& generation, const std::vector<std::string>& retained_prefixes,
-                     const std::optional<std::string>& root_key, const CallContext& context) {
-  const std::string value = etcd::encode_restore_generation(generation);
-  etcd::Transaction transaction{
-      {etcd::require_mod_revision(etcd::kRestoreGenerationKey, previous == nullptr ? 0 : previous->mod_revision)},
-      {etcd::Put{etcd::kRestoreGenerationKey, value}}};
-  if (root_key) transaction.conditions.push_back(etcd::require_present(*root_key));
-  std::string range_begin = keys::kAll;
-  for (const std::string& prefix : retained_prefixes) {
-    transaction.on_success.emplace_back(etcd::Delete{std::exchange(range_begin, etcd::get_prefix_end(prefix)), prefix});
-  }
-  transaction.on_success.emplace_back(etcd::Delete{range_begin, etcd::get_prefix_end(keys::kAll)});
-  const auto stored = transaction.add_get({etcd::kRestoreGenerationKey}, etcd::Branch::kFailure);
-  const auto result = TRY(etcd.execute(transaction, context));
-  if (result.succeeded || (result.find_key(stored) != nullptr && result.find_key(stored)->value == value)) return {};
-  if (root_key && !TRY(etcd.get(*root_key, context))) {
-    return make_error(ErrorCode::kConflict,
-                      "nothing was restored, because the backup has just been replaced or deleted");
-  }
-  return make_error(ErrorCode::kConflict, "another metadata restore has just started");
-}
-
-// The client of a restore follows any generation, so each of its writes needs this condition.
-etcd::Compare require_generation(const etcd::RestoreGeneration& generation) {
-  return {.key = etcd::kRestoreGenerationKey,
-          .target = etcd::Compare::Target::kValue,
-          .value = etcd::encode_restore_generation(generation)};
-}
-
-std::unexpected<Error> make_superseded_error() {
-  return make_error(ErrorCode::kConflict, "another metadata restore started meanwhile, or etcd lost its data again");
-}
-
-Status put_keys(etcd::KeyValueStore& etcd, const etcd::RestoreGeneration& generation, std::vector<etcd::Put> keys,
-                const CallContext& context) {
-  etcd::Transaction batch{{require_generation(generation)}};
-  size_t batch_size = 0;
-  const auto send_batch = [&]() -> Status {
-    if (!TRY(etcd.execute(batch, context)).succeeded) return make_superseded_error();
-    batch.on_success.clear();
-    batch_size = 0;
-    return {};
-  };
-  for (etcd::Put& key : keys) {
-    const size_t size = key.key.size() + key.value.size();
-    if (batch.on_success.size() == etcd::kMaxOperationCount || batch_size + size > kMaxBatchSize) TRY(send_batch());
-    batch_size += size;
-    batch.on_success.emplace_back(std::move(key));
-  }
-  return send_batch();
 }
 
 // Makes `backup` store a newer automatic backup as a manual one, and returns the IDs of all newer backups. Call it
@@ -139,26 +71,9 @@ Result<std::vector<etcd::Sequence>> preserve_newer_backups(etcd::KeyValueStore& 
   return roots | std::views::transform(&ImageRoot::sequence) | std::ranges::to<std::vector>();
 }
 
-Status finish_restore(etcd::KeyValueStore& etcd, etcd::RestoreGeneration generation, const CallContext& context) {
-  const etcd::Compare is_running = require_generation(generation);
-  generation.is_restoring = false;
-  const std::string value = etcd::encode_restore_generation(generation);
-  etcd::Transaction transaction{
-      {is_running}, {etcd::Put{etcd::kRestoreGenerationKey, value}, etcd::make_prefix_delete(keys::kRecoveryOffers)}};
-  transaction.on_success.emplace_back(etcd::Put{keys::kLockGracePeriod, keys::kLiveHolderValue});
-  const auto now = std::chrono::floor<std::chrono::microseconds>(get_wall_time().time_since_epoch());
-  transaction.on_success.emplace_back(etcd::Put{keys::kRestoreEndTime, std::to_string(now.count())});
-  const auto stored = transaction.add_get({etcd::kRestoreGenerationKey}, etcd::Branch::kBoth);
-  const auto result = TRY(etcd.execute(transaction, context));
-  const etcd::KeyValue* key = result.find_key(stored);
-  if (key != nullptr &&
-      TRY(etcd::decode_restore_generation(key->value)).sequence_offset == generation.sequence_offset) {
-    return {};
-  }
-  return make_superseded_error();
-}
-
 }  // namespace
+
+bool is_backup_key(std::string_view key) { return !is_excluded_key(key); }
 
 Result<std::string> get_portable_value(const etcd::KeyValue& key) {
   return keys::is_head_or_history_entry(key.key) ? encode_commit(TRY(decode_commit(key))) : key.value;
@@ -262,12 +177,15 @@ Result<BackupSummary> restore_contents(net::HttpClient& http, etcd::EtcdOptions 
     std::erase_if(backup.keys,
                   [prefix = format_backup_root_prefix()](const etcd::Put& key) { return key.key.starts_with(prefix); });
   }
-  if (!backup.has_backup_list) backup.keys.push_back(make_pending_import_put(backup.sequence));
+  if (!backup.has_backup_list && generation.min_format_version < etcd::kMinLogFormatVersion) {
+    backup.keys.push_back(make_pending_import_put(backup.sequence));
+  }
   if (retained_keys) std::erase_if(backup.keys, [&](const etcd::Put& key) { return retained_keys->contains(key.key); });
-  TRY(begin_restore(etcd, previous, generation, retained_keys ? list_store_prefixes() : std::vector<std::string>(),
+  TRY(begin_restore(etcd, previous == nullptr ? 0 : previous->mod_revision, generation,
+                    make_filesystem_deletions(retained_keys ? list_store_prefixes() : std::vector<std::string>()),
                     backup.root_key, context));
   summary.newer_backup_ids = TRY(preserve_newer_backups(etcd, backup, context));
-  TRY(put_keys(etcd, generation, std::move(backup.keys), context));
+  TRY(put_restored_keys(etcd, generation, std::move(backup.keys), context));
   TRY(finish_restore(etcd, generation, context));
   return summary;
 }

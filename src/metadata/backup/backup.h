@@ -28,6 +28,9 @@ using BackupKeyVisitor = std::function<Status(const etcd::Put&)>;
 // Returns the value for a copy of `key`, in which a sequence that its mod_revision implies is written out.
 Result<std::string> get_portable_value(const etcd::KeyValue& key);
 
+// Whether scan_backup_keys() visits `key`.
+bool is_backup_key(std::string_view key);
+
 // Visits, in key order, the names, attributes, heads, histories and store membership as of `sequence`. It leaves out
 // the keys of running processes and the list of backups.
 Status scan_backup_keys(etcd::KeyValueStore& etcd, etcd::Sequence sequence, const BackupKeyVisitor& visitor,
@@ -41,6 +44,7 @@ Result<BackupContents> read_backup(const std::filesystem::path& path);
 // Returns a string that is equal for two sets of keys if they describe the same chunk store.
 Result<std::string> get_store_identity(std::span<const etcd::Put> keys);
 
+// For a cluster without a metadata log, or a copy that must leave the log alone; see maintenance/recovery/ otherwise.
 // Replaces the metadata by `backup`, which fences every host, and starts a new restore generation. If etcd describes
 // the same chunk store as `backup`, the store's membership and the list of backups stay. An automatic backup that is
 // newer than `backup` becomes manual. Clients wait until the restore is complete; after a failure, run it again.

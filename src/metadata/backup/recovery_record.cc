@@ -26,6 +26,7 @@ std::string encode_recovery_record(const RecoveryRecord& record) {
                   {"sequence", record.sequence},
                   {"placement_map", record.placement_map},
                   {"backups", std::move(backups)}};
+  if (record.has_log) json["has_log"] = true;
   json[kChecksumField] = compute_checksum(json);
   return json.dump();
 }
@@ -38,7 +39,7 @@ Result<RecoveryRecord> decode_recovery_record(std::string_view text, std::string
   const uint64_t version = TRY(etcd::decode_json(text, description, [&](const etcd::Json& json) {
     if (json.at("version") == kRecordVersion) {
       is_intact = !json.contains(kChecksumField) || json.at(kChecksumField) == compute_checksum(json);
-      record = {json.at("sequence"), json.at("placement_map")};
+      record = {json.at("sequence"), json.at("placement_map"), {}, json.value("has_log", false)};
       json.at("backups").get_to(roots);
     }
     return json.at("version").get<uint64_t>();

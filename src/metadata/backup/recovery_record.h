@@ -10,7 +10,8 @@ namespace sparsefs::metadata {
 struct RecoveryRecord {
   etcd::Sequence sequence = 0;  // The other fields were read at this sequence.
   std::string placement_map;
-  std::vector<ImageRoot> backups;  // Finished ones, oldest first.
+  std::vector<ImageRoot> backups;  // Finished ones, oldest first. The list stops changing once `has_log`.
+  bool has_log = false;            // The cluster has a metadata log.
 
   // The value of the node's key under keys::kBackupCopies: the sequence of the newest backup.
   std::string format_confirmation() const { return std::to_string(backups.empty() ? 0 : backups.back().sequence); }

@@ -33,16 +33,18 @@ Result<UnsyncedWrite> decode_unsynced_write(const etcd::KeyValue& key) {
 
 bool has_unsynced_write_keys(etcd::KeyValueStore& etcd) { return etcd.get_format_version() >= kMinFormatVersion; }
 
-Status put_unsynced_write(etcd::KeyValueStore& etcd, const UnsyncedWrite& write, const CallContext& context) {
-  if (!has_unsynced_write_keys(etcd)) return {};
+etcd::Put make_unsynced_write_put(const UnsyncedWrite& write) {
   const etcd::Json value{{"directory", write.directory_id},
                          {"base_sequence", write.base_sequence},
                          {"is_reported", write.is_reported},
                          {"is_closed", write.is_closed},
                          {"cause", write.cause}};
-  TRY(etcd.execute({{etcd::require_present(keys::format_head(write.inode_id))},
-                    {etcd::Put{format_file_prefix(write.inode_id) + write.host_name, value.dump()}}},
-                   context));
+  return {format_file_prefix(write.inode_id) + write.host_name, value.dump()};
+}
+
+Status put_unsynced_write(etcd::KeyValueStore& etcd, const UnsyncedWrite& write, const CallContext& context) {
+  if (!has_unsynced_write_keys(etcd)) return {};
+  TRY(etcd.execute({{etcd::require_present(keys::format_head(write.inode_id))}, {make_unsynced_write_put(write)}}, context));
   return {};
 }
 

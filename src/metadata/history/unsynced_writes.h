@@ -30,6 +30,7 @@ struct UnsyncedWrite {
 };
 
 bool has_unsynced_write_keys(etcd::KeyValueStore& etcd);
+etcd::Put make_unsynced_write_put(const UnsyncedWrite& write);
 // Does nothing if the file was removed.
 Status put_unsynced_write(etcd::KeyValueStore& etcd, const UnsyncedWrite& write, const CallContext& context);
 Result<bool> has_unsynced_writes(etcd::KeyValueStore& etcd, const CallContext& context);

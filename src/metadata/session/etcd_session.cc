@@ -129,6 +129,11 @@ class EtcdSession final : public TransferableSession {
     return applied.transform([&](const AppliedCommit& commit) { return record_commit(request, commit); });
   }
 
+  Status check_no_rollback(BasePin& pin, const CallContext& context) override {
+    const BasePinState state = pin.get_state();
+    return etcd_.check_no_rollback(std::max(state.create_revision, state.head.sequence), context);
+  }
+
   Status mark_synced(BasePin& pin, etcd::Sequence sequence, const CallContext& context) override {
     const auto needs_mark = [&](const BasePinState& state) {
       return state.head.sequence == sequence && !state.head.is_synced && !state.history_key.empty();

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "etcd/log_record.h"
 #include "etcd/restore_generation.h"
 #include "metadata/keys.h"
 #include "net/retry.h"
@@ -131,6 +132,7 @@ Status check_s3_binding(S3Bucket& bucket, etcd::KeyValueStore& etcd, const std::
     return make_error(ErrorCode::kConflict, "etcd no longer holds the S3 marker {}: the metadata was replaced", marker);
   }
   if (TRY(read_marker(bucket, context)) != marker) return make_other_prefix_error("the bucket", marker);
+  if (etcd.get_format_version() >= etcd::kMinLogFormatVersion) return {};
   const std::string etcd_id = TRY(get_etcd_id(etcd, context));
   TRY(check_owner(bucket, etcd, etcd_id, context));
   TRY(check_owner_counter(bucket, etcd, etcd_id, context));

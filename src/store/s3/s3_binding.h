@@ -17,7 +17,8 @@ Result<std::string> bind_s3_prefix(S3Bucket& bucket, const std::string& location
 
 // Fails with kConflict unless both etcd and the prefix still hold `marker`, and the prefix is not owned by another
 // etcd cluster: a backup copies the marker, and the collector of the copy knows no later commit. It also fails for an
-// outdated copy of the owner's disk, and increments the counter of s3_owner_counter.h.
+// outdated copy of the owner's disk, and increments the counter of s3_owner_counter.h. From format version 5
+// it checks only the marker, because the metadata log decides which etcd cluster may delete.
 Status check_s3_binding(S3Bucket& bucket, etcd::KeyValueStore& etcd, const std::string& marker,
                         const CallContext& context);
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/word_reader.h"
+#include "etcd/log_record.h"
 #include "metadata/keys.h"
 
 namespace sparsefs::store {
@@ -25,6 +26,8 @@ bool has_expired(const etcd::KeyValue& record) { return record.key <= format_rec
 Status delete_unless_restored(S3Bucket& bucket, etcd::KeyValueStore& etcd, etcd::Sequence sequence,
                               std::vector<std::string>& keys, const CallContext& context) {
   const CallContext request_context = context.with_timeout(kRequestTimeout);
+  // The metadata log has confirmed the mark, and a rollback copies any chunk that the log does not retain.
+  if (etcd.get_format_version() >= etcd::kMinLogFormatVersion) return bucket.delete_objects(keys, request_context);
   const Timestamp now = get_wall_time();
   const std::string record_key = format_record_prefix(now + kRecordLifetime) + generate_random_id();
   const etcd::Delete expired_records{metadata::keys::kS3Deletions, format_record_prefix(now)};

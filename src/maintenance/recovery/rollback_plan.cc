@@ -1,0 +1,125 @@
+#include "maintenance/recovery/rollback_plan.h"
+
+#include <map>
+#include <ranges>
+
+#include "etcd/log_record.h"
+#include "maintenance/backup/metadata_image.h"
+#include "maintenance/recovery/salvage.h"
+#include "metadata/format_version.h"
+#include "metadata/history/unsynced_writes.h"
+#include "metadata/keys.h"
+#include "metadata/records.h"
+
+namespace sparsefs::maintenance {
+namespace {
+
+namespace keys = metadata::keys;
+using metadata::CommitRecord;
+using metadata::ImageRoot;
+using metadata::InodeId;
+
+bool describes_store(const etcd::Put& key) { return key.key.starts_with(keys::kStore); }
+
+Result<ImageRoot> store_preserved_backup(store::ChunkStore& store, std::span<const etcd::Put> present,
+                                         format::UploadId upload_id, const ContextFactory& contexts) {
+  ImageRoot root{.name = std::format("{}{:016x}", metadata::kBackupRootPrefix, upload_id),
+                 .upload_id = upload_id,
+                 .sequence = upload_id + 1,
+                 .time = get_wall_time(),
+                 .was_automatic = true};
+  ImageWriter writer(store, upload_id, contexts);
+  for (const etcd::Put& key : present) {
+    if (!metadata::is_backup_key(key.key)) continue;
+    TRY(writer.add_key(key));
+    ++root.key_count;
+  }
+  root.image = TRY(writer.finish_image());
+  return root;
+}
+
+Result<std::map<InodeId, CommitRecord>> decode_heads(std::span<const etcd::Put> durable_keys) {
+  std::map<InodeId, CommitRecord> heads;
+  for (const etcd::Put& key : durable_keys) {
+    if (!key.key.starts_with(keys::kInodes) || !keys::is_head_or_history_entry(key.key)) continue;
+    heads.emplace(TRY(keys::parse_number(key.key, keys::kInodes)), TRY(metadata::decode_commit({key.key, key.value})));
+  }
+  return heads;
+}
+
+// A job that has closed a file no longer learns that its commit was undone, and would rename the older contents into
+// place. These keys make the next rename or link of each such file fail.
+Result<std::vector<etcd::Put>> mark_undone_commits(std::span<const etcd::Put> present,
+                                                   std::span<const etcd::Put> restored) {
+  const std::map<InodeId, CommitRecord> present_heads = TRY(decode_heads(present));
+  std::map<InodeId, CommitRecord> restored_heads = TRY(decode_heads(restored));
+  std::vector<etcd::Put> marks;
+  for (const etcd::Put& key : restored) {
+    if (!key.key.starts_with(keys::kEntries)) continue;
+    const InodeId id = TRY(metadata::decode_entry({key.key, key.value})).id;
+    const auto restored_head = restored_heads.extract(id);
+    const auto present_head = present_heads.find(id);
+    if (!restored_head || present_head == present_heads.end()) continue;
+    const metadata::HistoryEntry& undone = present_head->second.entry;
+    const etcd::Sequence base_sequence = restored_head.mapped().entry.head.sequence;
+    if (undone.head.sequence <= base_sequence) continue;
+    marks.push_back(metadata::make_unsynced_write_put({.inode_id = id,
+                                                       .host_name = undone.host + "#rollback",
+                                                       .directory_id = TRY(keys::parse_number(key.key, keys::kEntries)),
+                                                       .base_sequence = base_sequence,
+                                                       .is_closed = true,
+                                                       .cause = metadata::UnsyncedCause::kFailedClose}));
+  }
+  return marks;
+}
+
+// Sorts `durable_keys`. Of two equal keys, the earlier one stays.
+void remove_duplicate_keys(std::vector<etcd::Put>& durable_keys) {
+  std::ranges::stable_sort(durable_keys, {}, &etcd::Put::key);
+  durable_keys.erase(std::ranges::unique(durable_keys, {}, &etcd::Put::key).begin(), durable_keys.end());
+}
+
+}  // namespace
+
+Result<std::vector<ImageRoot>> decode_backup_roots(std::span<const etcd::Put> keys) {
+  const std::string prefix = metadata::format_image_root_key(metadata::kBackupRootPrefix);
+  std::vector<ImageRoot> roots;
+  for (const etcd::Put& key : keys) {
+    if (!key.key.starts_with(prefix)) continue;
+    ImageRoot root = TRY(metadata::decode_image_root({key.key, key.value}));
+    if (root.image) roots.push_back(std::move(root));
+  }
+  std::ranges::sort(roots, {}, &ImageRoot::sequence);
+  return roots;
+}
+
+Result<RollbackPlan> plan_rollback(store::ChunkStore& store, std::vector<etcd::Put> present,
+                                   metadata::BackupContents backup, etcd::Sequence sequence_offset,
+                                   const ContextFactory& contexts) {
+  // It is above the range of every earlier sweep, and below the sequences of the new generation.
+  const format::UploadId upload_id = sequence_offset - 1;
+  std::vector<ImageRoot> backups = TRY(decode_backup_roots(present));
+  const bool is_listed = std::ranges::contains(backups, backup.sequence, &ImageRoot::sequence);
+  RollbackPlan plan;
+  if (const auto format = std::ranges::find(present, keys::kFormat, &etcd::Put::key); format != present.end()) {
+    plan.keys.push_back(*format);
+    backups.push_back(TRY(store_preserved_backup(store, present, upload_id, contexts)));
+    plan.keys.push_back(metadata::make_image_root_put(backups.back()));
+  }
+  plan.keys.push_back({keys::kFormat, metadata::encode_format_version(etcd::kMinLogFormatVersion)});
+  for (const ImageRoot& root : backups) {
+    if (!root.is_automatic && root.sequence > backup.sequence) plan.newer_backup_ids.push_back(root.sequence);
+  }
+
+  std::erase_if(backup.keys, [](const etcd::Put& key) { return !etcd::is_durable_key(key.key); });
+  if (!is_listed) plan.damaged_files = TRY(salvage_keys(store, backups, upload_id, backup.keys, contexts));
+  std::ranges::move(TRY(mark_undone_commits(present, backup.keys)), std::back_inserter(plan.keys));
+  for (etcd::Put& key : present) {
+    if (describes_store(key) || !metadata::is_backup_key(key.key)) plan.keys.push_back(std::move(key));
+  }
+  std::ranges::move(backup.keys, std::back_inserter(plan.keys));
+  remove_duplicate_keys(plan.keys);
+  return plan;
+}
+
+}  // namespace sparsefs::maintenance
