@@ -6,8 +6,9 @@ import os
 import random
 import shutil
 import subprocess
+import tempfile
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -17,9 +18,11 @@ from checker.records import Call, get_time
 from checker.testbed import IO_TIMEOUT_SECONDS, Testbed
 from harness.cluster import wait_until
 from harness.disk import allocate_free_space
+from harness.etcd_recovery import copy_etcd_disk, run_second_etcd
 from harness.proxy import Proxy
 
 ETCD_UNREACHABLE_MESSAGE = "no etcd member in meta.endpoints answered"
+ETCD_OUTAGE_MESSAGES = (ETCD_UNREACHABLE_MESSAGE, "metadata restore")
 EVIDENCE_TIMEOUT_SECONDS = 30
 REPAIR_TIMEOUT_SECONDS = 180
 
@@ -53,7 +56,7 @@ class Injection:
             except RuntimeError as error:
                 is_own_outage = not set(self.targets).isdisjoint(self.testbed.list_names("meta"))
                 has_outage = start_time < self.testbed.etcd_outage_end_time and not is_own_outage
-                if not has_outage or ETCD_UNREACHABLE_MESSAGE not in str(error):
+                if not has_outage or not any(message in str(error) for message in ETCD_OUTAGE_MESSAGES):
                     raise
 
     def restart_targets(self, is_cold: bool = False) -> None:
@@ -334,7 +337,9 @@ def read_recent_revisions(testbed: Testbed) -> Call:
     return {"readable_count": len(readable_paths), "unreadable_paths": unreadable_paths}
 
 
-def _replace_disks(injection: Injection, replacement: Path | None = None, stopped_names: Sequence[str] = ()) -> bool:
+def _replace_disks(
+    injection: Injection, replacements: Mapping[str, Path] | None = None, stopped_names: Sequence[str] = ()
+) -> bool:
     """Kills the targets, replaces their data, and starts them together with `stopped_names`."""
     testbed = injection.testbed
     for name in {*injection.targets, *stopped_names} & testbed.cluster.get_running_pids().keys():
@@ -342,8 +347,8 @@ def _replace_disks(injection: Injection, replacement: Path | None = None, stoppe
     for name in injection.targets:
         directory = Path(testbed.nodes[name]["data_dir"]).resolve()
         shutil.rmtree(directory)
-        if replacement:
-            replacement.rename(directory)
+        if replacements:
+            shutil.move(replacements[name], directory)
         else:
             directory.mkdir(mode=0o700)
         if name in testbed.disks:
@@ -378,7 +383,48 @@ def restore_old_disk(injection: Injection) -> bool:
     subprocess.run(["cp", "-a", directory, snapshot], check=True)
     injection.testbed.cluster.resume(injection.targets[0])
     time.sleep(injection.seconds + 2)
-    return _replace_disks(injection, snapshot)
+    return _replace_disks(injection, {injection.targets[0]: snapshot})
+
+
+def _recover_metadata(injection: Injection) -> bool:
+    time.sleep(injection.seconds)
+    return "every confirmed" in injection.testbed.cluster.run_with_config("metadata", "restore", "--from-store").stdout
+
+
+def erase_etcd_disks(injection: Injection) -> bool:
+    return _replace_disks(injection) and _recover_metadata(injection)
+
+
+def _wait_for_confirmed_commit(testbed: Testbed) -> None:
+    start_time = get_time()
+    wait_until(
+        lambda: any(call["kind"] == "fsync" and not call["error"] for call in testbed.load_worker_calls(start_time)),
+        "a successful fsync",
+        REPAIR_TIMEOUT_SECONDS,
+    )
+
+
+def restore_old_etcd_disks(injection: Injection) -> bool:
+    """Every member goes back, so that none can tell."""
+    testbed = injection.testbed
+    with tempfile.TemporaryDirectory(dir=testbed.options.cluster_directory) as directory:
+        disks = {name: copy_etcd_disk(testbed.cluster, name, Path(directory, name)) for name in injection.targets}
+        time.sleep(injection.seconds + 2)
+        _wait_for_confirmed_commit(testbed)
+        _replace_disks(injection, disks)
+    return _recover_metadata(injection)
+
+
+def fork_recovery(injection: Injection) -> bool:
+    """A copy of a member's disk becomes a second cluster and takes the log over. The first then takes it back."""
+    testbed = injection.testbed
+    with tempfile.TemporaryDirectory(dir=testbed.options.cluster_directory) as directory:
+        disk = copy_etcd_disk(testbed.cluster, injection.targets[0], Path(directory, "etcd"))
+        _wait_for_confirmed_commit(testbed)
+        with run_second_etcd(testbed.cluster, disk, is_survivor=True) as arguments:
+            keep = f"--keep={testbed.options.create_config()['maintenance.keep_revisions']}"
+            testbed.cluster.run_with_config("gc", keep, *arguments)
+            return _recover_metadata(injection)
 
 
 def corrupt_disk(injection: Injection) -> bool:
@@ -454,6 +500,10 @@ class Fault:
 
 
 INITIAL_FAULTS = [Fault(inject, ("mount",), is_initial=True) for inject in (hand_over_busy_mount, stop_busy_mount)]
+RECOVERY_FAULTS = [
+    Fault(inject, ("meta",), None, is_destructive=True)
+    for inject in (erase_etcd_disks, restore_old_etcd_disks, fork_recovery)
+]
 SHORT_RUN_FAULTS = [
     *INITIAL_FAULTS,
     Fault(drop_commit_replies, ("mount",)),
@@ -507,5 +557,6 @@ ALL_FAULTS = [
     Fault(drain_node, ("store",)),
     Fault(add_and_remove_node, ("store",)),
     Fault(collect_concurrently, ("maintenance",)),
+    *RECOVERY_FAULTS,
     *PRIVATE_DISK_FAULTS,
 ]

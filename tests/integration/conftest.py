@@ -1,3 +1,4 @@
+import contextlib
 import tempfile
 import threading
 from pathlib import Path
@@ -13,7 +14,8 @@ CLUSTERS_KEY = pytest.StashKey[list[Cluster]]()
 WATCHDOG_DELAY_SECONDS = 5
 
 
-def pytest_configure():
+def pytest_configure(config):
+    config.addinivalue_line("markers", "format_4: the clusters of start_cluster have no metadata log")
     install_test_credentials()
 
 
@@ -79,9 +81,15 @@ def start_cluster(request):
         request.node.stash.setdefault(CLUSTERS_KEY, []).append(cluster)
         request.addfinalizer(cluster.destroy)
         cluster.up()
+        if request.node.get_closest_marker("format_4"):
+            from support.format_4 import hold_format_4  # It imports a plugin, which pytest must load first.
+
+            minio = cluster.minio or (request.getfixturevalue("minio") if "s3" in cluster.read_config() else None)
+            stack.enter_context(hold_format_4(cluster, minio))
         return cluster
 
-    return start
+    with contextlib.ExitStack() as stack:
+        yield start
 
 
 @pytest.fixture

@@ -344,12 +344,6 @@ def test_status_reports_two_clusters_that_were_recovered_from_one(twice_recovere
     assert any("separate etcd clusters" in problem for problem in list_metadata_problems(twice_recovered_cluster))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a survivor cannot tell a cut-off member from a lost one")
-def test_survivors_that_cannot_reach_each_other_make_one_cluster(twice_recovered_cluster):
-    logs = "".join(map(twice_recovered_cluster.read_node_log, MEMBERS))
-    assert logs.count("starts a new cluster from its own data") == 1
-
-
 def test_status_lists_a_member_that_has_not_announced_this_release(start_members):
     cluster, etcd = start_members(mounts=1)
     wait_until(lambda: len(etcd.list_keys("meta-0", b"sparsefs-member-version")) == 3, "the announcements")

@@ -158,40 +158,12 @@ def test_mount_of_a_lost_filesystem_creates_no_empty_one(start_members):
     for name in ("store-0", "meta-0"):
         replace_disk(cluster, name)
     cluster.restart("meta-0", "store-0")
-    with pytest.raises(RuntimeError, match="than this mount served before"):
-        cluster.restart("mount-0")
+    with pytest.raises(RuntimeError, match="etcd holds no filesystem"):
+        cluster.restart("mount-0", config={"meta.connect_timeout": "3s"})
     assert encode(b"sparsefs/format") not in etcd.list_keys("meta-0", b"sparsefs")
-    cluster.add_node("mount")
+    cluster.run_with_config("format")
     with pytest.raises(RuntimeError, match="than this mount served before"):
         cluster.restart("mount-0")
     remove_filesystem_record(cluster, "mount-0")
     cluster.restart("mount-0")
     assert os.listdir(cluster.mounts[0]) == []
-
-
-def test_cluster_up_passes_the_expected_store_node_count_to_the_mount(start_cluster):
-    config = {"mount.expected_store_node_count": 2, "meta.connect_timeout": "15s"}
-    with pytest.raises(RuntimeError, match="only 1 of 2 store nodes"):
-        start_cluster(meta=1, stores=1, mounts=1, maintenance=0, backend="nodes", config=config)
-
-
-@pytest.mark.parametrize(
-    "config",
-    [
-        pytest.param({}, id="generated config"),
-        pytest.param(
-            {"mount.expected_store_node_count": 1},
-            id="default count",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that a node is missing"),
-        ),
-    ],
-)
-def test_new_host_creates_no_filesystem_while_a_store_node_with_data_is_down(start_cluster, config):
-    cluster = start_cluster(meta=1, stores=2, mounts=1, maintenance=0, backend="nodes")
-    (cluster.mounts[0] / "file").write_bytes(b"contents")
-    cluster.down()
-    for name in ("store-0", "meta-0", "mount-0"):
-        replace_disk(cluster, name)
-    cluster.restart("meta-0", "store-0")
-    settings = [f"--set={key}={value}" for key, value in config.items()]
-    assert cluster.run_cluster_command("restart", "mount-0", *settings, check=False).returncode != 0

@@ -4,21 +4,20 @@ import errno
 import os
 import random
 import shutil
-import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
 from harness.cluster import wait_until
-from support.backups import list_backups, lose_etcd_disks, take_backup
+from support.backups import has_contents, list_backups, lose_etcd_disks, take_backup
 from support.cold_files import MIB, publish_file
 from support.etcd_members import remove_filesystem_record
 from support.file_model import get_errno
-from support.live_mounts import call_in_process
 from support.maintenance_support import (
     assert_committed,
     collect_garbage,
     commit_deltas,
+    count_collections,
     get_maintenance_metric,
     measure_stored_bytes,
     run_fsck,
@@ -26,89 +25,6 @@ from support.maintenance_support import (
 
 CONFIG = {"maintenance.interval": "100ms", "maintenance.collection_interval": "100ms", "mount.io_timeout": "2s"}
 STORE_NODES = ["store-0", "store-1", "store-2"]
-
-
-def wait_for_new_automatic_backup(cluster):
-    """Returns once the store lists an automatic backup that began after this call."""
-    # The first one may have begun earlier, and a backup is deleted only after its successor is published.
-    for _ in range(2):
-        known_ids = {backup["id"] for backup in list_backups(cluster)}
-
-        def has_only_new_backups(known_ids=known_ids):
-            ids = {backup["id"] for backup in list_backups(cluster) if backup["kind"] == "automatic"}
-            return ids and not ids & known_ids
-
-        wait_until(has_only_new_backups, "an automatic backup")
-
-
-def count_collections(cluster, outcome):
-    return get_maintenance_metric(cluster, f'maintenance_{outcome}_total{{task="collection"}}')
-
-
-def wait_for_failed_collection(cluster):
-    failure_count = count_collections(cluster, "failures")
-    wait_until(lambda: count_collections(cluster, "failures") > failure_count, "a collection to fail")
-
-
-def list_stored_objects(cluster):
-    """Returns the bucket's chunks, or the number of fragments on each store node."""
-    if cluster.minio:
-        return cluster.minio.list_objects("sparsefs/chunks/")
-    return [cluster.get_metric(name, "node_fragments") for name in STORE_NODES]
-
-
-def has_contents(path, contents):
-    try:
-        return path.read_bytes() == contents
-    except OSError:
-        return False
-
-
-@pytest.mark.parametrize("backend", ["nodes", "s3"])
-def test_running_mounts_recover_from_the_store_alone(start_cluster, backend):
-    config = CONFIG | {"maintenance.backup_interval": "1s", "maintenance.io_timeout": "2s"}
-    cluster = start_cluster(meta=1, backend=backend, config=config)
-    directory, remote_directory = (mount / "run" for mount in cluster.mounts)
-    directory.mkdir()
-    first = publish_file(directory / "model", 6 * MIB)
-    manual_id = take_backup(cluster)
-    second = publish_file(directory / "model", 5 * MIB)
-    history = cluster.get_log(directory / "model")
-    wait_for_new_automatic_backup(cluster)
-    cluster.restart("maintenance-0", config={"maintenance.backup_interval": "1h"})
-    publish_file(directory / "model", MIB)
-    (directory / "late").write_bytes(b"after the last backup")
-    assert len((remote_directory / "model").read_bytes()) == MIB
-
-    lose_etcd_disks(cluster)
-    wait_for_failed_collection(cluster)
-    stored_objects = list_stored_objects(cluster)
-    for operation in (os.listdir, lambda path: open(path / "model", "rb"), lambda path: open(path / "new", "wb")):
-        with pytest.raises(OSError) as failure:
-            operation(directory)
-        assert failure.value.errno == errno.EIO
-    assert cluster.run_with_config("gc", check=False).returncode == 1
-    assert manual_id in [backup["id"] for backup in list_backups(cluster, "--from-store")]
-    with pytest.raises(RuntimeError, match="restore"):
-        cluster.add_mount()
-    wait_for_failed_collection(cluster)
-    assert list_stored_objects(cluster) == stored_objects
-
-    cluster.run_with_config("metadata", "restore", "--from-store")
-    if cluster.minio:
-        cluster.run_with_config("metadata", "claim-bucket")
-    for path in (directory, remote_directory):
-        wait_until(lambda path=path: has_contents(path / "model", second), "the restored revision")
-        assert os.listdir(path) == ["model"]
-    assert cluster.get_log(directory / "model") == history
-    third = publish_file(directory / "model", 2 * MIB)
-    collect_garbage(cluster, "--keep", 1)
-    assert has_contents(remote_directory / "model", third)
-    assert run_fsck(cluster) == []
-
-    cluster.run_with_config("metadata", "restore", "--from-store", "--id", manual_id, "--overwrite")
-    wait_until(lambda: has_contents(remote_directory / "model", first), "the revision of the manual backup")
-    assert run_fsck(cluster) == []
 
 
 def test_recovery_after_a_power_loss_finds_data_on_a_node_that_joined_after_the_backup(start_cluster):
@@ -165,11 +81,13 @@ def test_mount_that_starts_before_the_store_nodes_creates_no_filesystem(start_cl
     result = cluster.run_with_config("mount", "--set=meta.connect_timeout=2s", tmp_path, check=False)
     assert (result.returncode, "restore" in result.stderr) == (1, True), result.stderr
 
-    # A mount that expects one node, with an empty disk, cannot tell this from a new cluster, but the next node can.
+    # `format` beside one node, with an empty disk, cannot tell this from a new cluster, but the next node can.
     store_directory = cluster.list_nodes("store")[0]["data_dir"]
     shutil.move(store_directory, tmp_path / "store")
     remove_filesystem_record(cluster, "mount-0")
-    cluster.restart("store-0", "mount-0", config={"mount.expected_store_node_count": 1}, is_cold=True)
+    cluster.restart("store-0")
+    cluster.run_with_config("format")
+    cluster.restart("mount-0", is_cold=True)
     for name in ("store-1", "mount-0"):
         with pytest.raises(RuntimeError, match="another filesystem"):
             cluster.restart(name, is_cold=True)
@@ -200,7 +118,9 @@ def test_emptied_store_node_no_longer_blocks_the_mounts_of_a_new_filesystem(star
     lose_etcd_disks(cluster)
     shutil.rmtree(directories[0])
     remove_filesystem_record(cluster, "mount-0")
-    cluster.restart("store-0", "mount-0", config={"mount.expected_store_node_count": 1})
+    cluster.restart("store-0")
+    cluster.run_with_config("format")
+    cluster.restart("mount-0")
     with pytest.raises(RuntimeError, match="empty data directory"):
         cluster.restart("store-1")
     wait_until(lambda: get_lookup_error(cluster.mounts[0] / "absent") == errno.EIO, "the suspension of the mount")
@@ -208,38 +128,6 @@ def test_emptied_store_node_no_longer_blocks_the_mounts_of_a_new_filesystem(star
     cluster.restart("store-1")
     wait_until(lambda: cluster.run_with_config("fsck", check=False).returncode == 0, "the deletion of the offer")
     assert_committed(cluster, "model", publish_file(cluster.mounts[0] / "model", MIB))
-
-
-@pytest.mark.parametrize("backend", ["nodes", "s3"])
-def test_new_cluster_from_a_lagging_member_keeps_newer_backups(start_cluster, tmp_path, backend):
-    cluster = start_cluster(meta=1, mounts=1, maintenance=0, backend=backend, config=CONFIG)
-    publish_file(cluster.mounts[0] / "model", MIB)
-    etcd_directory = cluster.get_node("meta-0")["data_dir"]
-    cluster.down()
-    shutil.copytree(etcd_directory, tmp_path / "etcd")
-    cluster.up()
-    manual_contents = publish_file(cluster.mounts[0] / "model", MIB)
-    collect_garbage(cluster, "--keep", 1)
-    manual_id = take_backup(cluster)
-    automatic_contents = publish_file(cluster.mounts[0] / "model", MIB)
-    cluster.add_node("maintenance")
-    wait_until(lambda: "took automatic backup" in cluster.read_node_log("maintenance-0"), "an automatic backup")
-    automatic_id = list_backups(cluster)[0]["id"]
-
-    cluster.kill("meta-0")
-    shutil.rmtree(etcd_directory)
-    shutil.move(tmp_path / "etcd", etcd_directory)
-    cluster.run_with_config("metadata", "recover", "--new-cluster", f"--set=meta_node.data_directory={etcd_directory}")
-    cluster.restart("meta-0")
-    if backend == "s3":
-        cluster.run_with_config("metadata", "claim-bucket")
-    expected_kinds = ["automatic", "preserved", "manual"]
-    wait_until(lambda: [backup["kind"] for backup in list_backups(cluster)] == expected_kinds, "the import")
-    assert f"backup {automatic_id} is newer" in cluster.read_node_log("maintenance-0")
-    for backup_id, contents in ((manual_id, manual_contents), (automatic_id, automatic_contents)):
-        cluster.run_with_config("metadata", "restore", "--from-store", "--id", backup_id, "--overwrite")
-        collect_garbage(cluster)
-        assert_committed(cluster, "model", contents)
 
 
 def test_restore_of_a_file_waits_for_the_list_of_backups(start_cluster, tmp_path):
@@ -328,11 +216,11 @@ def test_backup_file_is_written_while_the_store_is_down(start_cluster, tmp_path)
 def test_fsync_fails_after_a_restore_has_undone_its_commit(start_cluster, is_synced):
     cluster = start_cluster(meta=1, stores=1, mounts=1)
     with (cluster.mounts[0] / "model").open("wb", buffering=0) as file:
-        take_backup(cluster)
+        backup_id = take_backup(cluster)
         file.write(b"weights")
         os.fsync(file) if is_synced else os.close(os.dup(file.fileno()))
         lose_etcd_disks(cluster)
-        cluster.run_with_config("metadata", "restore", "--from-store")
+        cluster.run_with_config("metadata", "restore", "--from-store", "--id", backup_id)
 
         def is_sync_refused():
             try:
@@ -367,21 +255,3 @@ def test_fsync_fails_after_a_restore_has_undone_its_truncation(start_cluster):
         file.write(b"new")
         assert get_errno(file.close) == errno.EIO
     assert (cluster.mounts[1] / "model").read_bytes() == b"weights"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mount cannot tell a restore from an outage")
-def test_repeated_fsync_fails_after_a_restore_that_the_mount_could_not_observe(start_cluster):
-    cluster = start_cluster(meta=1, stores=1, mounts=1)
-    command = [cluster.binary, "metadata"]
-    options = ["--config", cluster.config_path, "--id", str(take_backup(cluster))]
-    call_in_process(os.getpid)  # Starts the pool now: its first process would flush the file on the paused mount.
-    with (cluster.mounts[0] / "model").open("wb", buffering=0) as file:
-        file.write(b"weights")
-        os.fsync(file)
-        cluster.pause("mount-0")
-        try:
-            call_in_process(subprocess.check_call, [*command, "restore", "--from-store", "--overwrite", *options])
-            cluster.kill("meta-0")
-        finally:
-            cluster.resume("mount-0")
-        assert get_errno(os.fsync, file) == errno.EIO

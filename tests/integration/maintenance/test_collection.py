@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import wait_until
-from support.backups import run_second_etcd
+from harness.etcd_recovery import run_second_etcd
 from support.cold_files import MIB, check_range, compute_digest, publish_file
 from support.detached_writer import DetachedWriter
 from support.maintenance_support import (

@@ -4,7 +4,6 @@ import errno
 import json
 import os
 import re
-import shutil
 import signal
 import subprocess
 import sys
@@ -14,8 +13,9 @@ import time
 import pytest
 
 from harness.cluster import wait_until
+from harness.etcd_recovery import run_second_etcd
 from harness.s3_proxy import format_error_document
-from support.backups import list_backups, lose_etcd_disks, run_second_etcd, take_backup
+from support.backups import list_backups, lose_etcd_disks, read_recovery_record, restore_metadata, take_backup
 from support.cold_files import MIB, publish_file
 from support.etcd_members import (
     Etcd,
@@ -25,10 +25,9 @@ from support.etcd_members import (
     get_data_directory,
     replace_disk,
     request_recovery,
-    run_status,
 )
 from support.file_model import BackgroundCall, expect_errno
-from support.maintenance_support import assert_committed, collect_garbage, run_fsck
+from support.maintenance_support import assert_committed, run_fsck
 from support.s3_fixtures import copy_prefix
 
 EPOCH_KEY = encode(b"sparsefs-epoch")
@@ -40,54 +39,9 @@ def cluster(start_cluster):
     return start_cluster(meta=1, mounts=1, maintenance=0, backend="nodes", config={"mount.io_timeout": "20s"})
 
 
-def restore_metadata(cluster, *arguments, **options):
-    return cluster.run_with_config("metadata", "restore", *arguments, **options)
-
-
-def read_recovery_record(cluster, name):
-    with open(f"{cluster.get_node(name)['data_dir']}/recovery.json") as file:
-        return file.read()
-
-
 def read_generation(cluster):
     (key,) = Etcd(cluster).call_until_success("meta-0", "kv/range", key=EPOCH_KEY)["kvs"]
     return json.loads(decode(key["value"]).splitlines()[-1])
-
-
-@pytest.mark.parametrize("source", ["file", "store"])
-def test_restore_beside_one_outdated_store_node_keeps_newer_backups(cluster, tmp_path, source):
-    take_backup(cluster, tmp_path / "backup")
-    cluster.kill("store-0")
-    contents = publish_file(cluster.mounts[0] / "model", MIB)
-    newest_id = take_backup(cluster)
-    for name in cluster.get_running_pids():
-        cluster.kill(name)
-    lose_etcd_disks(cluster)
-    cluster.restart("store-0")
-    result = restore_metadata(cluster, tmp_path / "backup" if source == "file" else "--from-store")
-    cluster.restart("store-1", "store-2", "mount-0")
-    take_backup(cluster)
-    collect_garbage(cluster)
-    assert newest_id in [backup["id"] for backup in list_backups(cluster)]
-    restore_metadata(cluster, "--from-store", "--id", newest_id, "--overwrite")
-    assert_committed(cluster, "model", contents)
-    assert "may list newer backups" in result.stderr
-
-
-def test_store_node_with_an_empty_disk_does_not_complete_an_import(cluster, tmp_path):
-    take_backup(cluster, tmp_path / "backup")
-    cluster.kill("store-0")
-    newest_id = take_backup(cluster)
-    for name in cluster.get_running_pids():
-        cluster.kill(name)
-    lose_etcd_disks(cluster)
-    shutil.rmtree(cluster.get_node("store-1")["data_dir"])
-    restore_metadata(cluster, tmp_path / "backup")
-    cluster.restart("store-0", "store-1")
-    assert cluster.run_with_config("metadata", "backup", check=False).returncode == 1
-    cluster.restart("store-2")
-    take_backup(cluster)
-    assert newest_id in [backup["id"] for backup in list_backups(cluster)]
 
 
 def test_generation_after_two_rollbacks_and_a_loss_is_the_highest(cluster):
@@ -175,8 +129,7 @@ def test_new_cluster_from_a_lagging_member_keeps_the_added_store_nodes(cluster, 
 
 def test_restore_ignores_a_corrupt_recovery_record(cluster):
     contents = publish_file(cluster.mounts[0] / "model", MIB)
-    backup_id = take_backup(cluster)
-    wait_until(lambda: all(str(backup_id) in read_recovery_record(cluster, name) for name in STORE_NODES))
+    wait_until(lambda: all("has_log" in read_recovery_record(cluster, name) for name in STORE_NODES))
     cluster.down()
     record = json.loads(read_recovery_record(cluster, "store-0"))
     record["sequence"] ^= 1 << 40  # The record with the highest sequence is used.
@@ -193,8 +146,7 @@ def test_restore_ignores_a_corrupt_recovery_record(cluster):
 def test_restore_uses_the_only_recovery_record_despite_a_checksum_mismatch(start_cluster):
     cluster = start_cluster(stores=1, mounts=1, meta=1, backend="nodes")
     contents = publish_file(cluster.mounts[0] / "model", MIB)
-    backup_id = take_backup(cluster)
-    wait_until(lambda: str(backup_id) in read_recovery_record(cluster, "store-0"))
+    wait_until(lambda: "has_log" in read_recovery_record(cluster, "store-0"))
     cluster.down()
     record = json.loads(read_recovery_record(cluster, "store-0"))
     record["sequence"] ^= 1
@@ -204,78 +156,6 @@ def test_restore_uses_the_only_recovery_record_despite_a_checksum_mismatch(start
     restore_metadata(cluster, "--from-store")
     cluster.up()
     assert_committed(cluster, "model", contents)
-
-
-@pytest.fixture
-def lagging_cluster(cluster, tmp_path):
-    """A recovered cluster whose metadata lacks store-3. Only that node knows, and no store node runs."""
-    wait_until(lambda: all("store-2" in read_recovery_record(cluster, name) for name in STORE_NODES))
-    for name in STORE_NODES:
-        cluster.kill(name)
-    old_disk = copy_disk(cluster, "meta-0", tmp_path / "etcd")
-    cluster.add_node("store")
-    wait_until(lambda: "store-3" in read_recovery_record(cluster, "store-3"), "the node's copy of the placement map")
-    for name in cluster.get_running_pids():
-        cluster.kill(name)
-    replace_disk(cluster, "meta-0", old_disk)
-    request_recovery(cluster, "meta-0", "--new-cluster")
-    cluster.restart("meta-0")
-    return cluster
-
-
-def test_node_that_moves_during_a_recovery_hides_no_dropped_node(lagging_cluster):
-    cluster = lagging_cluster
-    address = cluster.get_node("store-0")["address"].split(":")[0] + ":32000"
-    cluster.restart("store-0", config={"store_node.listen_address": address, "store_node.advertise_address": address})
-    cluster.restart("store-1", "store-2")
-    cluster.restart("store-3")
-    assert "restored version" in cluster.read_node_log("store-3")
-    cluster.add_node("maintenance")
-    wait_until(lambda: [node["up"] for node in run_status(cluster)["store"]] == [True] * 4, "the new address")
-
-
-def test_new_node_joins_a_recovered_cluster_only_after_the_others_have_reported(lagging_cluster):
-    cluster = lagging_cluster
-    result = cluster.run_cluster_command("add", "store", check=False)
-    assert result.returncode != 0 and "has not reported its placement map" in result.stderr
-    cluster.restart(*STORE_NODES, "store-3")
-    name = cluster.add_node("store")["name"]
-    assert [node["name"] for node in run_status(cluster)["store"]][3:] == ["store-3", name]
-
-
-def test_second_etcd_does_not_claim_a_bucket_without_an_owner(start_s3_cluster, minio, prefix, tmp_path):
-    cluster = start_s3_cluster(mounts=1)
-    take_backup(cluster, tmp_path / "backup")
-    contents = publish_file(cluster.mounts[0] / "model", MIB)
-    with run_second_etcd(cluster, tmp_path / "etcd") as arguments:
-        restore_metadata(cluster, tmp_path / "backup", *arguments)
-        minio.send_request("DELETE", f"{prefix}/owner.json")
-        result = cluster.run_with_config("gc", *arguments, check=False)
-    assert_committed(cluster, "model", contents)
-    assert (result.returncode, "claim-bucket" in result.stderr) == (1, True)
-
-
-def test_restore_with_a_wrong_prefix_keeps_the_backups(start_s3_cluster, minio, prefix, tmp_path):
-    cluster = start_s3_cluster(mounts=1)
-    backup_ids = {take_backup(cluster, tmp_path / "backup"), take_backup(cluster)}
-    lose_etcd_disks(cluster)
-    result = restore_metadata(cluster, tmp_path / "backup", f"--set=s3.prefix={prefix}-mistyped")
-    assert "check s3.endpoint, s3.bucket and s3.prefix" in result.stderr
-    cluster.run_with_config("metadata", "claim-bucket")
-    backup_ids.add(take_backup(cluster))
-    assert {backup["id"] for backup in list_backups(cluster, "--from-store")} == backup_ids
-
-
-def test_restore_from_an_outdated_copy_of_the_prefix_keeps_the_backups(start_s3_cluster, minio, prefix, tmp_path):
-    cluster = start_s3_cluster(mounts=1)
-    backup_ids = {take_backup(cluster, tmp_path / "backup")}
-    copy_prefix(minio, prefix, f"{prefix}-copy")
-    backup_ids.add(take_backup(cluster))
-    lose_etcd_disks(cluster)
-    restore_metadata(cluster, tmp_path / "backup", f"--set=s3.prefix={prefix}-copy")
-    cluster.run_with_config("metadata", "claim-bucket")
-    backup_ids.add(take_backup(cluster))
-    assert {backup["id"] for backup in list_backups(cluster, "--from-store")} == backup_ids
 
 
 def test_host_with_the_prefix_from_before_a_move_commits_nothing(start_s3_cluster, minio, prefix):
@@ -357,29 +237,6 @@ def test_hosts_share_a_bucket_through_two_endpoints(start_s3_cluster, minio, pre
         cluster.restart("mount-0", is_cold=True)
 
 
-def test_sweep_of_a_bucket_ends_at_a_restore(start_s3_cluster, proxy, tmp_path):
-    cluster = start_s3_cluster(mounts=1)
-    contents = publish_file(cluster.mounts[0] / "model", MIB)
-    cluster.run_with_config("metadata", "delete-backup", take_backup(cluster, tmp_path / "backup"))
-    (cluster.mounts[0] / "model").unlink()
-    cluster.restart("mount-0", is_cold=True)  # Releases the pins.
-    has_sweep_begun = threading.Event()
-
-    def throttle_listing(request):
-        if "list-type" in request.target and "chunks%2F" in request.target:
-            has_sweep_begun.set()
-            return 503, format_error_document("SlowDown")
-
-    proxy.intercept = throttle_listing
-    collection = BackgroundCall(lambda: cluster.run_with_config("gc", check=False))
-    wait_until(has_sweep_begun.is_set, "the sweep")
-    restore_metadata(cluster, tmp_path / "backup", "--overwrite")
-    proxy.intercept = lambda request: None
-    return_code = collection.result().returncode
-    assert_committed(cluster, "model", contents)
-    assert return_code == 1
-
-
 def test_backup_through_a_repointed_symlink_keeps_that_of_the_other_file(cluster, tmp_path):
     backup_ids = []
     for day in ("monday", "tuesday", "tuesday"):
@@ -410,84 +267,6 @@ def test_full_store_keeps_drafts_while_a_killed_backup_retains_garbage(start_clu
     assert [entry["was_head"] for entry in cluster.get_log(directory / "model")] == [False, True]
 
 
-def test_restore_records_the_new_prefix_before_it_waits(start_s3_cluster, minio, prefix, tmp_path):
-    cluster = start_s3_cluster(mounts=1)
-    cluster.run_with_config("metadata", "delete-backup", take_backup(cluster, tmp_path / "backup"))
-    cluster.kill("mount-0", signal.SIGTERM)
-    copy_prefix(minio, prefix, f"{prefix}-moved")
-    lose_etcd_disks(cluster)
-    arguments = ["restore", "--config", cluster.config_path, tmp_path / "backup", f"--set=s3.prefix={prefix}-moved"]
-    with subprocess.Popen([cluster.binary, "metadata", *arguments], stderr=subprocess.PIPE, text=True) as restore:
-        is_waiting = any("has not confirmed a deletion" in line for line in restore.stderr)
-        restore.kill()
-    assert is_waiting
-    assert "is an outdated copy" in cluster.run_cluster_command("restart", "mount-0", check=False).stderr
-
-
-@pytest.mark.parametrize("is_retained", [False, True])
-def test_restore_waits_for_a_delayed_deletion_of_its_data(start_s3_cluster, proxy, tmp_path, is_retained):
-    """A backup file that nothing retains may lose data to collection, but not after the restore has returned."""
-    cluster = start_s3_cluster(mounts=1)
-    publish_file(cluster.mounts[0] / "model", MIB)
-    cluster.run_with_config("metadata", "delete-backup", take_backup(cluster, tmp_path / "backup"))
-    (cluster.mounts[0] / "model").unlink()
-    cluster.restart("mount-0", is_cold=True)  # Releases the pins.
-    if is_retained:
-        take_backup(cluster, tmp_path / "backup")
-    held_requests = []
-
-    def hold_deletion(request):
-        if request.method == "POST" and b"/chunks/" in request.body:
-            held_requests.append(request)
-            return 403, format_error_document("AccessDenied")
-
-    proxy.intercept = hold_deletion
-    cluster.run_with_config("gc", check=False)
-    arguments = ["metadata", "restore", "--config", cluster.config_path, tmp_path / "backup", "--overwrite"]
-    with subprocess.Popen([cluster.binary, *arguments], stderr=subprocess.PIPE, text=True) as restore:
-        try:
-            assert any("has not confirmed a deletion" in line for line in restore.stderr) != is_retained
-            proxy.forward_request(held_requests[0])
-            assert [damage["state"] for damage in run_fsck(cluster)] == ([] if is_retained else ["unreadable"])
-            assert is_retained or restore.poll() is None
-            expire_deletion_records(cluster)
-            assert restore.wait(60) == 0
-        finally:
-            restore.kill()
-
-
-def expire_deletion_records(cluster):
-    key_range = {"key": encode(b"sparsefs-s3-deletion/"), "range_end": encode(b"sparsefs-s3-deletion0")}
-    Etcd(cluster).call_until_success("meta-0", "kv/deleterange", **key_range)
-
-
-def test_restore_does_not_wait_for_a_confirmed_deletion(start_s3_cluster, tmp_path):
-    cluster = start_s3_cluster(mounts=1)
-    cluster.run_with_config("metadata", "delete-backup", take_backup(cluster, tmp_path / "backup"))
-    assert collect_garbage(cluster)["deleted_bytes"] > 0
-    assert "has not confirmed" not in restore_metadata(cluster, tmp_path / "backup", "--overwrite").stderr
-
-
-def test_removed_store_nodes_do_not_complete_the_list_of_backups(start_cluster, tmp_path):
-    config = {"store.data_fragments": 1, "store.parity_fragments": 0, "maintenance.interval": "200ms"}
-    cluster = start_cluster(meta=1, stores=1, mounts=1, backend="nodes", config=config)
-    cluster.add_node("store")
-    cluster.run_with_config("nodes", "drain", "store-0")
-    wait_until(lambda: cluster.run_with_config("nodes", "remove", "store-0", check=False).returncode == 0, "the drain")
-    wait_until(lambda: "removed" in read_recovery_record(cluster, "store-0"), "the node's copy of the placement map")
-    cluster.kill("store-0")
-    take_backup(cluster, tmp_path / "backup")
-    newest_id = take_backup(cluster)
-    for name in cluster.get_running_pids():
-        cluster.kill(name)
-    lose_etcd_disks(cluster)
-    cluster.restart("store-0")
-    restore_metadata(cluster, tmp_path / "backup")
-    cluster.restart("store-1")
-    take_backup(cluster)
-    assert newest_id in [backup["id"] for backup in list_backups(cluster)]
-
-
 def test_second_etcd_finds_chunks_that_moved_after_the_backup(start_cluster, tmp_path):
     config = {"store.data_fragments": 1, "store.parity_fragments": 0, "maintenance.interval": "200ms"}
     cluster = start_cluster(meta=1, stores=1, mounts=1, backend="nodes", config=config | {"mount.chunk_size": "64KiB"})
@@ -506,146 +285,6 @@ def test_second_etcd_finds_chunks_that_moved_after_the_backup(start_cluster, tmp
         move_chunks_to_new_node("store-1")
         result = cluster.run_with_config("fsck", *arguments, check=False)
     assert (result.returncode, result.stdout) == (1, "") and "cannot find chunks that have moved" in result.stderr
-
-
-def test_refused_deletion_keeps_the_backup(start_s3_cluster):
-    cluster = start_s3_cluster(mounts=1)
-    backup_id = take_backup(cluster)
-    take_backup(cluster)
-    lose_etcd_disks(cluster)
-    restore_metadata(cluster, "--from-store")
-    assert cluster.run_with_config("metadata", "delete-backup", backup_id, check=False).returncode == 1
-    cluster.run_with_config("metadata", "claim-bucket")
-    take_backup(cluster)
-    assert backup_id in [backup["id"] for backup in list_backups(cluster)]
-
-
-def delay_deletion_past_the_loss_of_etcd(cluster, proxy, tmp_path):
-    """Writes a backup file that nothing retains. Returns the refused request that deletes its data."""
-    publish_file(cluster.mounts[0] / "model", MIB)
-    cluster.run_with_config("metadata", "delete-backup", take_backup(cluster, tmp_path / "backup"))
-    (cluster.mounts[0] / "model").unlink()
-    cluster.restart("mount-0", is_cold=True)  # Releases the pins.
-
-    def is_deletion(request):
-        return request.method == "POST" and b"/chunks/" in request.body
-
-    proxy.intercept = lambda request: (403, format_error_document("AccessDenied")) if is_deletion(request) else None
-    cluster.run_with_config("gc", check=False)
-    lose_etcd_disks(cluster)
-    return next(filter(is_deletion, proxy.requests))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S3 cannot withdraw a signed deletion")
-def test_deletion_that_is_delayed_past_the_loss_of_etcd_deletes_nothing(start_s3_cluster, proxy, tmp_path):
-    cluster = start_s3_cluster(mounts=1)
-    deletion = delay_deletion_past_the_loss_of_etcd(cluster, proxy, tmp_path)
-    arguments = ["metadata", "restore", "--config", cluster.config_path, tmp_path / "backup"]
-    with subprocess.Popen([cluster.binary, *arguments], stderr=subprocess.PIPE, text=True) as restore:
-        try:
-            any("has not confirmed a deletion" in line for line in restore.stderr)  # Or until its exit.
-            proxy.forward_request(deletion)
-            expire_deletion_records(cluster)
-            restore.wait(60)
-        finally:
-            restore.kill()
-    assert (restore.returncode, run_fsck(cluster)) == (0, [])
-
-
-def test_restore_waits_for_a_deletion_that_is_delayed_past_the_loss_of_etcd(start_s3_cluster, proxy, tmp_path):
-    cluster = start_s3_cluster(mounts=1)
-    deletion = delay_deletion_past_the_loss_of_etcd(cluster, proxy, tmp_path)
-    arguments = ["metadata", "restore", "--config", cluster.config_path, tmp_path / "backup"]
-    with subprocess.Popen([cluster.binary, *arguments], stderr=subprocess.PIPE, text=True) as restore:
-        try:
-            assert any("has not confirmed a deletion" in line for line in restore.stderr)
-            proxy.forward_request(deletion)
-            assert restore.poll() is None
-            expire_deletion_records(cluster)
-            assert restore.wait(60) == 0
-        finally:
-            restore.kill()
-    assert [damage["state"] for damage in run_fsck(cluster)] == ["unreadable"]
-
-
-def test_fsck_waits_for_a_delayed_deletion_after_a_restore_without_the_bucket(
-    start_s3_cluster, proxy, tmp_path, prefix
-):
-    cluster = start_s3_cluster(mounts=1)
-    deletion = delay_deletion_past_the_loss_of_etcd(cluster, proxy, tmp_path)
-    restore_metadata(cluster, tmp_path / "backup", f"--set=s3.prefix={prefix}-mistyped")
-    command = [cluster.binary, "fsck", "--json", "--config", cluster.config_path]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as fsck:
-        try:
-            assert any("has not confirmed a deletion" in line for line in fsck.stderr)
-            proxy.forward_request(deletion)
-            assert fsck.poll() is None
-            expire_deletion_records(cluster)
-            report = json.loads(fsck.communicate(timeout=60)[0])
-        finally:
-            fsck.kill()
-    assert [damage["state"] for damage in report["damaged"]] == ["unreadable"]
-
-
-def test_retained_backup_that_was_restored_without_the_bucket_delays_nothing(start_s3_cluster, tmp_path, prefix):
-    cluster = start_s3_cluster(mounts=1)
-    publish_file(cluster.mounts[0] / "model", MIB)
-    take_backup(cluster, tmp_path / "backup")
-    lose_etcd_disks(cluster)
-    restore_metadata(cluster, tmp_path / "backup", f"--set=s3.prefix={prefix}-mistyped")
-    assert "has not confirmed" not in cluster.run_with_config("fsck").stderr
-    assert "has not confirmed" not in restore_metadata(cluster, tmp_path / "backup", "--overwrite").stderr
-
-
-def has_deletion_wait(cluster, *arguments):
-    """Runs a command, and kills it if it starts to wait for a deletion. Otherwise it must succeed."""
-    command = [cluster.binary, *arguments, "--config", cluster.config_path]
-    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
-        try:
-            is_waiting = any("has not confirmed a deletion" in line for line in process.stderr)
-            assert is_waiting or process.wait(60) == 0
-            return is_waiting
-        finally:
-            process.kill()
-
-
-def test_fsck_does_not_wait_after_the_replacement_of_a_retained_backup(start_s3_cluster, tmp_path, prefix):
-    cluster = start_s3_cluster(mounts=1)
-    publish_file(cluster.mounts[0] / "model", MIB)
-    backup_id = take_backup(cluster, tmp_path / "backup")
-    lose_etcd_disks(cluster)
-    restore_metadata(cluster, tmp_path / "backup", f"--set=s3.prefix={prefix}-mistyped")
-    cluster.run_with_config("metadata", "claim-bucket")
-    take_backup(cluster, tmp_path / "backup")
-    assert backup_id not in [backup["id"] for backup in list_backups(cluster, "--from-store")]
-    assert not has_deletion_wait(cluster, "fsck")
-
-
-@pytest.mark.parametrize("is_taken_after_the_loss", [False, True])
-def test_fsck_waits_only_for_the_data_of_the_last_restore(start_s3_cluster, tmp_path, is_taken_after_the_loss):
-    cluster = start_s3_cluster(mounts=1)
-    publish_file(cluster.mounts[0] / "model", MIB)
-    cluster.run_with_config("metadata", "delete-backup", take_backup(cluster, tmp_path / "backup"))
-    take_backup(cluster)
-    lose_etcd_disks(cluster)
-    assert has_deletion_wait(cluster, "metadata", "restore", tmp_path / "backup")
-    assert cluster.run_with_config("metadata", "restore", "--from-store", check=False).returncode == 1
-    assert has_deletion_wait(cluster, "fsck")
-    if is_taken_after_the_loss:
-        cluster.run_with_config("metadata", "claim-bucket")
-        take_backup(cluster)
-    restore_metadata(cluster, "--from-store", "--overwrite")
-    assert has_deletion_wait(cluster, "fsck") == is_taken_after_the_loss
-
-
-def test_second_restore_waits_for_a_deletion_of_the_lost_etcd(start_s3_cluster, proxy, tmp_path):
-    cluster = start_s3_cluster(mounts=1)
-    take_backup(cluster)
-    delay_deletion_past_the_loss_of_etcd(cluster, proxy, tmp_path)
-    assert not has_deletion_wait(cluster, "metadata", "restore", "--from-store")
-    assert not has_deletion_wait(cluster, "fsck")
-    assert has_deletion_wait(cluster, "metadata", "restore", tmp_path / "backup", "--overwrite")
-    assert has_deletion_wait(cluster, "fsck")
 
 
 def test_commit_during_the_check_of_a_copy_cancels_the_move(start_s3_cluster, minio, prefix, proxy):
@@ -703,8 +342,7 @@ def test_upload_that_spans_a_move_commits_nothing_unreadable(start_s3_cluster, m
 def test_single_node_starts_with_a_corrupt_cluster_id_in_its_recovery_record(start_cluster, is_etcd_lost):
     cluster = start_cluster(stores=1, mounts=1, meta=1, backend="nodes")
     contents = publish_file(cluster.mounts[0] / "model", MIB)
-    backup_id = take_backup(cluster)
-    wait_until(lambda: str(backup_id) in read_recovery_record(cluster, "store-0"))
+    wait_until(lambda: "has_log" in read_recovery_record(cluster, "store-0"))
     cluster.kill("store-0")
     text = read_recovery_record(cluster, "store-0")
     cluster_id = re.search(r'cluster_id\\":\\"(\w+)', text)[1]

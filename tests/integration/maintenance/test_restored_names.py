@@ -1,6 +1,5 @@
 """A file or directory that a restore of the metadata brings back works on the host that had removed it."""
 
-import contextlib
 import os
 import shutil
 import subprocess
@@ -56,19 +55,3 @@ def test_restored_directory_has_its_entries_beside_a_process_in_the_removed_one(
         cluster.kill("mount-0")
         cluster.restart("mount-0")
         assert os.listdir(directory) == ["model"]
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/rename-after-restore-installs-empty-file.md"
-)
-def test_rename_does_not_install_a_closed_file_whose_commit_a_restore_has_undone(cluster):
-    path, temporary_path = (cluster.mounts[0] / name for name in ("model", "temporary"))
-    path.write_bytes(b"old")
-    with temporary_path.open("wb", buffering=0) as file:
-        file.write(b"new")
-        backup_id = take_backup(cluster)
-        os.fsync(file)
-    roll_back_metadata(cluster, backup_id)
-    with contextlib.suppress(OSError):
-        temporary_path.replace(path)
-    assert (cluster.mounts[1] / "model").read_bytes() in (b"old", b"new")

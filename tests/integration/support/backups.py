@@ -1,12 +1,9 @@
 """Helpers for the tests of metadata backups and recovery."""
 
-import contextlib
 import json
 import shutil
-import socket
-import subprocess
 
-from harness.cluster import format_overrides
+from support.etcd_members import replace_disk
 
 
 def list_backups(cluster, *arguments):
@@ -27,17 +24,31 @@ def lose_etcd_disks(cluster):
     cluster.restart(*(node["name"] for node in nodes))
 
 
-@contextlib.contextmanager
-def run_second_etcd(cluster, directory):
-    """Yields the arguments that make a command use it. It has the cluster's CA."""
-    host = cluster.get_node("meta-0")["address"].partition(":")[0]
-    with socket.create_server((host, 0)) as first, socket.create_server((host, 0)) as second:
-        client_address, peer_address = (f"{host}:{server.getsockname()[1]}" for server in (first, second))
-    settings = {"name": "second", "data_directory": directory, "members": [f"second={peer_address}"]}
-    settings |= {"client_address": client_address, "peer_address": peer_address}
-    overrides = format_overrides({f"meta_node.{key}": value for key, value in settings.items()})
-    with subprocess.Popen([cluster.binary, "meta", "--config", cluster.config_path, *overrides]) as process:
-        try:
-            yield format_overrides({"meta.endpoints": [client_address], "meta.connect_timeout": "2m"})
-        finally:
-            process.terminate()
+def restore_metadata(cluster, *arguments, **options):
+    return cluster.run_with_config("metadata", "restore", *arguments, **options)
+
+
+def start_from_disk(cluster, disk):
+    """Restarts the single member with another disk."""
+    cluster.kill("meta-0")
+    replace_disk(cluster, "meta-0", disk)
+    cluster.restart("meta-0")
+
+
+def list_stored_objects(cluster):
+    """Returns the bucket's chunks, or the number of fragments on each store node."""
+    if cluster.minio:
+        return cluster.minio.list_objects("sparsefs/chunks/")
+    return [cluster.get_metric(node["name"], "node_fragments") for node in cluster.list_nodes("store")]
+
+
+def has_contents(path, contents):
+    try:
+        return path.read_bytes() == contents
+    except OSError:
+        return False
+
+
+def read_recovery_record(cluster, name):
+    with open(f"{cluster.get_node(name)['data_dir']}/recovery.json") as file:
+        return file.read()

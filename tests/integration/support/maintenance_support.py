@@ -81,3 +81,7 @@ def assert_committed(cluster, name, contents):
     with cluster.open_cold_mount() as mount:
         assert compute_digest((mount / name).read_bytes()) == compute_digest(contents)
         return cluster.get_stats(mount)
+
+
+def count_collections(cluster, outcome):
+    return get_maintenance_metric(cluster, f'maintenance_{outcome}_total{{task="collection"}}')

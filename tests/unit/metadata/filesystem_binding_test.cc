@@ -25,7 +25,7 @@ TEST_F(FilesystemBindingTest, RunningMountStopsOnlyIfOffersAreAsManyAsJoinedNode
   for (const char* name : {"a", "b"}) put_node_key(keys::kStoreVersions, name);
   put_node_key(keys::kRecoveryOffers, "c");
   EXPECT_TRUE(check_filesystem_servable(etcd, context));
-  EXPECT_TRUE(has_error_code(wait_until_mountable(etcd, 1, context), ErrorCode::kConflict));
+  EXPECT_TRUE(has_error_code(wait_for_filesystem(etcd, context), ErrorCode::kConflict));
   put_node_key(keys::kRecoveryOffers, "d");
   EXPECT_TRUE(has_error_code(check_filesystem_servable(etcd, context), ErrorCode::kConflict));
 }
@@ -33,7 +33,7 @@ TEST_F(FilesystemBindingTest, RunningMountStopsOnlyIfOffersAreAsManyAsJoinedNode
 TEST_F(FilesystemBindingTest, OfferDoesNotStopAFilesystemInABucket) {
   put_key(keys::kS3Binding);
   put_node_key(keys::kRecoveryOffers, "a");
-  EXPECT_TRUE(wait_until_mountable(etcd, 1, context));
+  EXPECT_TRUE(wait_for_filesystem(etcd, context));
   EXPECT_TRUE(check_filesystem_not_replaced(etcd, context));
   EXPECT_TRUE(check_filesystem_servable(etcd, context));
 }
