@@ -41,7 +41,7 @@ class RecoverCommand : public Command {
     const auto replace = [](maintenance::LogRecovery& recovery) -> Status {
       std::cout << (TRY(recovery.replace_lost_anchor())
                         ? "The metadata log has begun again from etcd.\n"
-                        : "The anchor has the newest surviving value, which etcd lacks. It may lack the last commits. "
+                        : "etcd is outdated, so the anchor has what survived of it, which may lack the last commits. "
                           "Now run `sparsefs metadata restore --from-store`.\n");
       return {};
     };

@@ -239,11 +239,7 @@ Result<bool> LogRecovery::replace_lost_anchor() {
   if (!survivor && !is_loss(survivor.error())) return std::unexpected(survivor.error());
   const LogState state = survivor.value_or(LogState());
   if (!TRY(inspect_etcd(state)).is_current()) {
-    if (!survivor) {
-      return make_error(ErrorCode::kNotFound,
-                        "neither the anchor nor etcd has the metadata: run `sparsefs metadata restore FILE` first");
-    }
-    TRY(anchor.force_create(value->content, contexts_.make_context()));
+    TRY(anchor.force_create(encode_log_state(state), contexts_.make_context()));
     return false;
   }
   TRY(anchor.force_create(encode_log_state({.rollback_sequence = state.rollback_sequence}), contexts_.make_context()));
