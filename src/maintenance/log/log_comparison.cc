@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "etcd/etcd_gateway.h"
+#include "format/chunk_set.h"
 #include "maintenance/collection/mark.h"
 #include "maintenance/log/log_compactor.h"
 #include "maintenance/log/log_replay.h"
@@ -119,7 +120,7 @@ Result<std::optional<LogComparison>> read_log_comparison(etcd::KeyValueStore& et
   const std::optional<etcd::KeyValue> key = TRY(etcd.get(metadata::keys::kLogComparison, context));
   if (!key) return std::nullopt;
   return etcd::decode_json(key->value, key->key, [](const etcd::Json& json) {
-    return std::optional(LogComparison{metadata::Timestamp(std::chrono::nanoseconds(json.at("time").get<int64_t>())),
+    return std::optional(LogComparison{Timestamp(std::chrono::nanoseconds(json.at("time").get<int64_t>())),
                                        json.at("mismatch")});
   });
 }

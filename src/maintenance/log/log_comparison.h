@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/context_factory.h"
 #include "maintenance/log/log_writer.h"
 #include "metadata/collection_roots.h"
 
@@ -7,7 +8,7 @@
 namespace sparsefs::maintenance {
 
 struct LogComparison {
-  metadata::Timestamp time;
+  Timestamp time;
   std::string mismatch;  // Empty if etcd and the log were equal.
 };
 // Returns the result of the last comparison, if there was one.
