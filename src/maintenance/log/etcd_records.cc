@@ -34,10 +34,12 @@ LogRelation find_relation(const LogState& state, const std::string& generation_i
   if (confirmed != nullptr) {
     std::from_chars(confirmed->value.data(), confirmed->value.data() + confirmed->value.size(), confirmed_sequence);
   }
-  if (confirmed_sequence > state.last_record.sequence || state.generation_id.empty()) return LogRelation::kIsAhead;
+  const bool is_ahead = confirmed_sequence > state.last_record.sequence;
+  if (state.generation_id.empty()) return LogRelation::kIsAhead;
   if (generation_id != state.generation_id) {
-    return confirmed == nullptr ? LogRelation::kIsDetached : LogRelation::kIsBehind;
+    return confirmed == nullptr || is_ahead ? LogRelation::kIsDetached : LogRelation::kIsBehind;
   }
+  if (is_ahead) return LogRelation::kIsAhead;
   const bool has_last_record = last_record != nullptr && last_record->mod_revision == state.last_record.sequence;
   return has_last_record ? LogRelation::kContinues : LogRelation::kIsBehind;
 }

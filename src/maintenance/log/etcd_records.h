@@ -11,7 +11,7 @@ enum class LogRelation {
   kContinues,  // It has the state's last record, and so every confirmed update.
   kIsAhead,    // It knows of a later confirmation, so the state is an outdated copy.
   kIsBehind,   // It once wrote this log, and lacks confirmed updates.
-  kIsDetached  // It was restored without the log, as for the test of a backup.
+  kIsDetached  // It was restored without this log, as for the test of a backup.
 };
 
 struct PendingRecords {
