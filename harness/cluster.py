@@ -223,6 +223,15 @@ class Cluster:
                 pids[name] = process["pid"]
         return pids
 
+    def get_log_service_addresses(self) -> dict[str, str]:
+        """Maps the name of each running node that has a log service to its address."""
+        pattern = re.compile(r"the log service listens on (\S+)")
+        return {
+            name: addresses[-1]
+            for name in self.get_running_pids()
+            if (addresses := pattern.findall(self.read_node_log(name)))
+        }
+
     def get_etcd_pid(self, name: str) -> int:
         return wait_until(lambda: list_child_pids(self.get_running_pids()[name]), f"the etcd process of {name}")[0]
 

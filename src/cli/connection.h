@@ -22,7 +22,7 @@ Result<config::Config> load_config(const ConfigArguments& arguments);
 struct Connection {
   std::unique_ptr<net::HttpClient> http;
   std::unique_ptr<etcd::EtcdClient> etcd;
-  std::unique_ptr<store::StoreBackend> store;  // Set only by connect_to_cluster().
+  std::unique_ptr<store::StoreBackend> store;     // Set only by connect_to_cluster().
   std::unique_ptr<maintenance::MetadataLog> log;  // Confirms the records of `etcd`.
 };
 

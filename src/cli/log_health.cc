@@ -35,11 +35,13 @@ Status check_metadata_log(const Connection& connection, const CallContext& conte
   const bool has_checkpoint = state && state->checkpoint;
   report.details["log"] = {{"has_checkpoint", has_checkpoint}, {"comparison_age_seconds", nullptr}};
   if (!state && state.error().code != ErrorCode::kNotFound) {
-    report.problems.push_back("Commits and renames wait, because the metadata log is unreachable: " + state.error().message);
+    report.problems.push_back("Commits and renames wait, because the metadata log is unreachable: " +
+                              state.error().message);
     return {};
   }
   if (!has_checkpoint) {
-    report.summary.emplace_back("Metadata log: no checkpoint yet. Until then, the loss of etcd loses all that followed the last backup.");
+    report.summary.emplace_back(
+        "Metadata log: no checkpoint yet. Until then, the loss of etcd loses all that followed the last backup.");
     return {};
   }
   report.details["log"]["sequence"] = state->last_record.sequence;

@@ -17,6 +17,7 @@ constexpr uint64_t kMetaClientPort = 0;
 constexpr uint64_t kMetaPeerPort = 1;
 constexpr uint64_t kMetaMetricsPort = 2;
 constexpr uint64_t kMaintenanceMetricsPort = 3;
+constexpr uint64_t kLogServicePort = 4;
 constexpr uint64_t kFirstStorePort = 100;
 constexpr uint64_t kFirstMountPort = 300;
 constexpr uint64_t kPortCount = 500;
@@ -148,9 +149,11 @@ PlannedProcess plan_node(const DeployOptions& options, Role role, const HostEntr
   uint64_t metrics_port = port + 1;
   if (role == Role::kMeta) {
     metrics_port = kMetaMetricsPort;
-    node.settings = {"meta_node.name=" + unique_name, "meta_node.data_directory=" + data_directory,
+    node.settings = {"meta_node.name=" + unique_name,
+                     "meta_node.data_directory=" + data_directory,
                      "meta_node.client_address=" + format_address(options, entry.host, kMetaClientPort),
                      "meta_node.peer_address=" + format_address(options, entry.host, kMetaPeerPort),
+                     std::format("meta_node.log_port={}", options.base_port + kLogServicePort),
                      "meta_node.listen_host=" + listen_host};
   } else if (role == Role::kStore) {
     node.settings = {"store_node.name=" + unique_name, "store_node.data_directory=" + data_directory,

@@ -58,4 +58,12 @@ std::array<Compare, 2> require_record(const std::string& key, std::string_view v
           Compare{.key = key, .target = kTarget, .comparison = Compare::Operator::kLess, .value = fields + '~'}};
 }
 
+// '|' sorts between ',' and '}'.
+Compare require_checksum(const std::string& key, std::string_view value) {
+  return {.key = key,
+          .target = Compare::Target::kValue,
+          .comparison = Compare::Operator::kLess,
+          .value = std::string(value.substr(0, value.size() - 1)) + '|'};
+}
+
 }  // namespace sparsefs::etcd

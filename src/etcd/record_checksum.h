@@ -23,5 +23,7 @@ bool has_wrong_record_checksum(std::string_view key, std::string_view stored_val
 
 // Conditions that `key` has the fields of the JSON object `value`, with or without a checksum after them.
 std::array<Compare, 2> require_record(const std::string& key, std::string_view value);
+// The condition that `key`, which has the fields of `value`, has a checksum after them.
+Compare require_checksum(const std::string& key, std::string_view value);
 
 }  // namespace sparsefs::etcd

@@ -40,7 +40,7 @@ struct Get {
   uint64_t limit = 0;
   Sequence revision = 0;  // 0 is the current revision.
   bool count_only = false;
-  bool oldest_first = false;  // Sorts by create_revision, before `limit` applies.
+  bool oldest_first = false;      // Sorts by create_revision, before `limit` applies.
   Sequence min_mod_revision = 0;  // Leaves out the keys that were last written before it.
 };
 struct Put {

@@ -9,10 +9,12 @@
 #include "base/metrics.h"
 #include "maintenance/collection/collector.h"
 #include "maintenance/collection/fencing.h"
+#include "maintenance/log/metadata_log.h"
 #include "maintenance/repair_task.h"
 #include "maintenance/task_health.h"
 #include "metadata/format_version.h"
 #include "metadata/locks/lock_reaper.h"
+#include "metadata/missing_checksums.h"
 #include "metadata/namespace/policy_inheritance.h"
 #include "metadata/session/etcd_session.h"
 
@@ -80,9 +82,10 @@ void wait_for_filesystem(etcd::KeyValueStore& etcd, Duration interval, const Con
   }
 }
 
-Status upgrade_format(etcd::KeyValueStore& etcd, const CallContext& context) {
+Status upgrade_format(etcd::KeyValueStore& etcd, MetadataLog& log, const CallContext& context) {
+  TRY(log.prepare_store(context));
   TRY(metadata::raise_format_version(etcd, context));
-  return {};
+  return metadata::add_missing_checksums(etcd, context);
 }
 
 Pass make_backup_pass(BackupManager& backups, metadata::Session& session, Duration backup_interval) {
@@ -112,8 +115,9 @@ Status run_maintenance(const MaintenanceOptions& options, store::StoreBackend& s
   metadata::LockReaper lock_reaper(etcd, get_system_clock());
   BackupManager backups(etcd, store, catalog, contexts);
   Compactor compactor(etcd, *session, store, contexts, options.compaction_window_size);
-  Collector collector({etcd, *session, store, backups, options.compaction ? &compactor : nullptr, get_system_clock(), &log},
-                      options, contexts);
+  Collector collector(
+      {etcd, *session, store, backups, options.compaction ? &compactor : nullptr, get_system_clock(), &log}, options,
+      contexts);
 
   std::map<std::string, TaskHealth> health_by_task;
   std::vector<std::jthread> tasks;
@@ -126,7 +130,7 @@ Status run_maintenance(const MaintenanceOptions& options, store::StoreBackend& s
   start_task("lock_expiry", metadata::LockReaper::kPassInterval,
              make_unconditional_pass([&] { return lock_reaper.run_pass(contexts.make_context()); }));
   start_task("format_version", options.interval,
-             make_unconditional_pass([&] { return upgrade_format(etcd, contexts.make_context()); }));
+             make_unconditional_pass([&] { return upgrade_format(etcd, log, contexts.make_context()); }));
   start_task("backup_import", poll_interval,
              make_unconditional_pass([&] { return backups.list_backups().transform([](const auto& /*list*/) {}); }));
   start_task("policies", options.interval,

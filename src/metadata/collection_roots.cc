@@ -26,7 +26,8 @@ Status add_base_pin(etcd::KeyValueStore& etcd, const etcd::KeyValue& key, RootSn
   return {};
 }
 
-Status add_pin(etcd::KeyValueStore& etcd, const etcd::KeyValue& key, RootSnapshot& snapshot, const CallContext& context) {
+Status add_pin(etcd::KeyValueStore& etcd, const etcd::KeyValue& key, RootSnapshot& snapshot,
+               const CallContext& context) {
   if (key.key.ends_with("/upload")) snapshot.pinned_upload_ids.insert(key.create_revision);
   return key.key.ends_with("/base") ? add_base_pin(etcd, key, snapshot, context) : Status();
 }
@@ -75,15 +76,16 @@ Result<RootSnapshot> scan_roots(etcd::KeyValueStore& etcd, const CallContext& co
     // A copied entry names the inode that received the commit, and belongs to the file that links its segment.
     const InodeId segment_id = TRY(keys::parse_number(key.key, keys::kHistories));
     const auto owner = segment_owners.find(segment_id);
-    history_entries.emplace_back(
-        segment_id, CollectionRoot{CollectionRoot::Kind::kHistory, owner != segment_owners.end() ? owner->second : segment_id,
-                                   commit.entry.head, key.mod_revision});
+    history_entries.emplace_back(segment_id, CollectionRoot{CollectionRoot::Kind::kHistory,
+                                                            owner != segment_owners.end() ? owner->second : segment_id,
+                                                            commit.entry.head, key.mod_revision});
     return {};
   };
   TRY(scan_durable_prefixes(etcd, snapshot.sequence, add_key, contexts.make_context()));
   for (auto& [segment_id, root] : history_entries) {
     const Head& head = heads[segment_id];
-    if (head.sequence != root.head.sequence || head.revision != root.head.revision) snapshot.roots.push_back(std::move(root));
+    if (head.sequence != root.head.sequence || head.revision != root.head.revision)
+      snapshot.roots.push_back(std::move(root));
   }
   std::ranges::stable_sort(snapshot.roots, {}, &CollectionRoot::kind);
   return snapshot;

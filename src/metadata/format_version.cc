@@ -6,8 +6,10 @@
 
 #include "base/hash.h"
 #include "etcd/etcd_gateway.h"
+#include "etcd/log_record.h"
 #include "metadata/keys.h"
 #include "metadata/locks/lock_keys.h"
+#include "metadata/log_keys.h"
 #include "metadata/records.h"
 #include "net/retry.h"
 
@@ -58,6 +60,8 @@ class FormatSnapshot {
     const auto placement = read.add_get({keys::kStorePlacement});
     const auto grace_period = read.add_get({keys::kLockGracePeriod});
     const auto restore_end_time = read.add_get({keys::kRestoreEndTime});
+    const auto bucket = read.add_get({keys::kS3Binding});
+    const auto preparation = read.add_get({keys::kAnchorPrepared});
     const auto result = TRY(etcd.execute(read, context));
     if (result.find_key(format) == nullptr) return make_no_filesystem_error();
 
@@ -68,6 +72,8 @@ class FormatSnapshot {
       snapshot.generation_ = TRY(etcd::decode_restore_generation(key->value));
     }
     if (snapshot.generation_.min_format_version == kSupportedFormatVersion) return snapshot;
+    snapshot.state_.needs_anchor = (result.find_key(bucket) != nullptr || result.find_key(placement) != nullptr) &&
+                                   result.find_key(preparation) == nullptr;
     TRY(snapshot.add_outdated_hosts(etcd, context));
     if (is_recent_restore(snapshot.generation_, result.find_key(restore_end_time),
                           result.find_key(grace_period) != nullptr)) {
@@ -81,8 +87,9 @@ class FormatSnapshot {
 
   const FormatState& get_state() const { return state_; }
   uint64_t get_target_version() const {
-    if (state_.outdated_processes.empty()) return kSupportedFormatVersion;
-    return std::max({kMinWritableFormatVersion, state_.version, generation_.min_format_version});
+    const uint64_t usable_version = state_.needs_anchor ? etcd::kMinLogFormatVersion - 1 : kSupportedFormatVersion;
+    return std::max({state_.outdated_processes.empty() ? usable_version : kMinWritableFormatVersion, state_.version,
+                     generation_.min_format_version});
   }
   bool needs_raise() const {
     return std::min(state_.version, generation_.min_format_version) < get_target_version() ||

@@ -34,6 +34,7 @@ struct FormatState {
   uint64_t version = 0;
   // The registered processes that support less than this process does, such as "host gpu-7" or "store node store-2".
   std::vector<std::string> outdated_processes;
+  bool needs_anchor = false;  // The chunk store is not ready for the anchor of the metadata log yet.
 };
 
 Result<FormatState> read_format_state(etcd::KeyValueStore& etcd, const CallContext& context);

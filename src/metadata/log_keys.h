@@ -14,6 +14,8 @@ inline constexpr const char* kLogRefusal = "sparsefs-log-refusal";
 inline constexpr const char* kLogComparison = "sparsefs-log-comparison";
 // The prefix of one empty key for the address of each log service. The oldest is the primary.
 inline constexpr const char* kLogServices = "sparsefs-log-service/";
+// Empty. The chunk store is ready for the anchor.
+inline constexpr const char* kAnchorPrepared = "sparsefs-log-prepared";
 
 }  // namespace keys
 

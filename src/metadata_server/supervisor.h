@@ -23,7 +23,7 @@ struct MetadataServerOptions {
   std::filesystem::path data_directory;
   std::string client_address;          // "host:port", as clients reach this member.
   std::string peer_address;            // "host:port", as in `members`.
-  uint64_t log_port = 0;  // Of the log service, on the host of `client_address`. 0 picks a free one.
+  uint64_t log_port = 0;               // Of the log service, on the host of `client_address`. 0 picks a free one.
   std::string listen_host;             // The IP address to bind; default: that of each address, or all for a DNS name.
   std::vector<MemberAddress> members;  // Every member, this one included; the same on all of them.
   std::filesystem::path etcd_program;  // Default: the bundled one.

@@ -53,7 +53,8 @@ Status check_sweep_generation(etcd::KeyValueStore& etcd, const store::SweepFilte
   TRY(etcd.check_sequence(filter.max_upload_id(), context));
   if (filter.get_generation_tag() == store::get_logged_sweep_tag(tag)) return {};
   if (etcd.get_format_version() >= etcd::kMinLogFormatVersion) {
-    return make_error(ErrorCode::kConflict, "the sweep is from another etcd cluster, or from before the metadata log began");
+    return make_error(ErrorCode::kConflict,
+                      "the sweep is from another etcd cluster, or from before the metadata log began");
   }
   const bool may_lack_tag = etcd.get_format_version() < kMinGenerationTagFormatVersion;
   if (filter.get_generation_tag() == tag || (filter.get_generation_tag() == 0 && may_lack_tag)) return {};

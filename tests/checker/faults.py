@@ -5,6 +5,7 @@ import functools
 import os
 import random
 import shutil
+import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -421,6 +422,38 @@ def collect_concurrently(injection: Injection) -> bool:
     return injection.testbed.cluster.run_with_config("gc", keep, check=False).returncode == 0
 
 
+def _disturb_log_writer(injection: Injection, signal_number: int) -> bool:
+    """Signals the supervisor with the primary log service. Its etcd ends with it, but does not pause with it."""
+    cluster, names = injection.testbed.cluster, injection.testbed.list_names("meta")
+
+    def find_primary() -> str | None:
+        return next((name for name in names if cluster.get_metric(name, "log_service_is_primary")), None)
+
+    def count_other_appends() -> float:
+        return sum(cluster.get_metric(name, "log_appends_total") for name in names if name not in injection.targets)
+
+    injection.targets = [wait_until(find_primary, "a primary log service", REPAIR_TIMEOUT_SECONDS)]
+    initial_count = count_other_appends()
+    if signal_number == signal.SIGKILL:
+        cluster.kill(injection.targets[0])
+    else:
+        cluster.send_signal(injection.targets[0], signal_number)
+    has_fired = injection.wait_for_evidence(lambda: count_other_appends() > initial_count)
+    if signal_number == signal.SIGKILL:
+        injection.restart_targets()
+    else:
+        cluster.send_signal(injection.targets[0], signal.SIGCONT)
+    return has_fired
+
+
+def kill_log_writer(injection: Injection) -> bool:
+    return _disturb_log_writer(injection, signal.SIGKILL)
+
+
+def pause_log_writer(injection: Injection) -> bool:
+    return _disturb_log_writer(injection, signal.SIGSTOP)
+
+
 def kill_minio(injection: Injection) -> bool:
     injection.testbed.cluster.minio.kill()
     time.sleep(injection.seconds)
@@ -470,6 +503,7 @@ SHORT_RUN_FAULTS = [
     Fault(kill_worker, ("mount",)),
     Fault(outlast_timeout, ("store",), None),
     Fault(erase_disk, ("store",), 2, is_destructive=True),
+    Fault(pause_log_writer, ("meta",)),
 ]
 S3_FAULTS = [
     Fault(kill_minio, ("store",), None),
@@ -503,6 +537,7 @@ ALL_FAULTS = [
         for inject in (erase_disk, restore_old_disk)
         for role in ("store", "meta")
     ),
+    *(Fault(inject, ("meta",)) for inject in (kill_log_writer, pause_log_writer)),
     Fault(corrupt_disk, ("store",), is_destructive=True),
     Fault(drain_node, ("store",)),
     Fault(add_and_remove_node, ("store",)),

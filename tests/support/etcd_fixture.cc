@@ -90,7 +90,9 @@ void FaultProxy::forward_request(const net::HttpRequest& request, net::HttpRespo
   if (has_put(body) || has_deletion(body)) {
     const MutexLock lock(mutex_);
     // Each copy of a transaction has a log record with another ID.
-    const auto strip_record = [](std::string_view write) { return write.substr(0, write.find(etcd::kLogRecordPrefix)); };
+    const auto strip_record = [](std::string_view write) {
+      return write.substr(0, write.find(etcd::kLogRecordPrefix));
+    };
     const bool is_first = !std::ranges::contains(writes_, strip_record(body), strip_record);
     if (is_first) writes_.push_back(body);
     if (is_first && has_put(body)) ++update_count;

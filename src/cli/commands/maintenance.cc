@@ -13,7 +13,8 @@ namespace {
 void serve_metadata_log(const std::stop_token& stop_token, const config::Config& config) {
   if (const auto address = net::parse_address(config.maintenance.log_address)) {
     const bool is_ip_address = net::is_ip_address(address->host);
-    run_log_service(stop_token, config, net::format_address({is_ip_address ? address->host : "0.0.0.0", address->port}), address->host);
+    run_log_service(stop_token, config, net::format_address({is_ip_address ? address->host : "0.0.0.0", address->port}),
+                    address->host);
   } else if (config.meta_node.members.empty()) {
     run_log_service(stop_token, config, "0.0.0.0:0", config.mount.host_name);
   }
@@ -41,8 +42,8 @@ class MaintenanceCommand : public ServerCommand {
     const std::jthread log_service(serve_metadata_log, std::cref(client_config));
     const auto catalog = TRY(maintenance::open_backup_catalog(config.store, *connection.http, *connection.etcd,
                                                               {make_deadline(config.connect_timeout), {}, stop_token}));
-    return maintenance::run_maintenance(config.maintenance, *connection.store, *catalog, *connection.etcd, *connection.log, on_ready,
-                                        stop_token);
+    return maintenance::run_maintenance(config.maintenance, *connection.store, *catalog, *connection.etcd,
+                                        *connection.log, on_ready, stop_token);
   }
 };
 

@@ -31,7 +31,8 @@ void serve_metadata_log(const std::stop_token& stop_token, config::Config config
   Result<net::HostPort> address = net::parse_address(options.client_address);
   if (!address) return;  // The supervisor reports that.
   address->port = options.log_port;
-  run_log_service(stop_token, config, metadata_server::get_listen_address(options, net::format_address(*address)), address->host);
+  run_log_service(stop_token, config, metadata_server::get_listen_address(options, net::format_address(*address)),
+                  address->host);
 }
 
 class MetaCommand : public ServerCommand {

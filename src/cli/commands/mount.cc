@@ -87,6 +87,7 @@ class MountCommand : public ServerCommand {
     const Connection connection = TRY(connect_to_cluster(client_config, stop_token));
     TRY(metadata::wait_until_mountable(*connection.etcd, config.expected_store_node_count,
                                        {make_deadline(config.connect_timeout), Priority::kDemandRead, stop_token}));
+    TRY(connection.log->prepare_store({make_deadline(config.connect_timeout), Priority::kDemandRead, stop_token}));
     etcd::EtcdClient monitor_etcd(*connection.http, config.etcd);
     const std::jthread member_discovery =
         etcd::start_member_discovery(*connection.http, {connection.etcd.get(), &monitor_etcd}, config.etcd.endpoints);

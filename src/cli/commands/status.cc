@@ -237,6 +237,9 @@ Status check_format(etcd::KeyValueStore& etcd, const CallContext& context, Healt
   const std::vector<std::string>& outdated = state->outdated_processes;
   report.details["format"] = {{"version", state->version}, {"outdated_processes", outdated}};
   std::string& summary = report.summary.emplace_back(std::format("Format version: {}.", state->version));
+  if (state->needs_anchor && outdated.empty()) {
+    summary += " It rises once every store node has answered, or the bucket has shown that it obeys If-Match.";
+  }
   if (outdated.empty()) return {};
   summary += fmt::format(" It rises to {} once {} more processes are upgraded: {}{}.", etcd::kSupportedFormatVersion,
                          outdated.size(), fmt::join(outdated | std::views::take(kMaxListedCount), ", "),
@@ -290,7 +293,8 @@ class StatusCommand : public Command {
     if (status && !config.meta_node.members.empty())
       report_outdated_members(members, *connection.http, context, report);
     if (status) status = check_store(config, connection, members.etcd_token, context, report);
-    if (status) status = check_metadata_log(connection, {make_deadline(config.connect_timeout), {}, stop_token}, report);
+    if (status)
+      status = check_metadata_log(connection, {make_deadline(config.connect_timeout), {}, stop_token}, report);
     if (!status) report.problems.push_back("Files cannot be opened or committed: " + status.error().message);
     print_report(report);
     if (!report.problems.empty()) return make_error(ErrorCode::kUnavailable, "the cluster is not healthy");

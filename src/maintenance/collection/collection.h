@@ -32,7 +32,7 @@ struct CollectionReport {
 class MetadataLog;
 
 struct CollectionOptions {
-  MetadataLog* log = nullptr;  // Required if etcd writes log records.
+  MetadataLog* log = nullptr;                          // Required if etcd writes log records.
   std::optional<metadata::RetentionPolicy> retention;  // If absent, no history is trimmed.
   // Replaces or deletes the automatic backup. It is called at most once, before the sweep, if that backup is damaged or
   // if it alone retains more than `max_automatic_backup_ratio` times the bytes that the other roots do.

@@ -70,8 +70,10 @@ Result<Page> read_page(etcd::KeyValueStore& etcd, const LogState& state, etcd::S
              .generation_revision = get_mod_revision(result.find_key(generation)),
              .location_revision = get_mod_revision(result.find_key(location))}};
   if (page.pending.relation != LogRelation::kContinues) return page;
-  page.expected_count = (result.find_key(counter) == nullptr ? 0 : result.find_key(counter)->version) - state.record_count;
-  for (const etcd::KeyValue& key : result.get_keys(records)) page.pending.records.push_back({get_position(key), key.value});
+  page.expected_count =
+      (result.find_key(counter) == nullptr ? 0 : result.find_key(counter)->version) - state.record_count;
+  for (const etcd::KeyValue& key : result.get_keys(records))
+    page.pending.records.push_back({get_position(key), key.value});
   return page;
 }
 
@@ -108,7 +110,8 @@ Result<PendingRecords> PendingRecordReader::read_records(const LogState& state, 
 
 Result<LogState> write_checkpoint_record(etcd::KeyValueStore& etcd, const CallContext& context) {
   for (;;) {
-    const etcd::Sequence known_sequence = TRY(etcd.execute({.on_success = {etcd::Get{keys::kFormat}}}, context)).revision;
+    const etcd::Sequence known_sequence =
+        TRY(etcd.execute({.on_success = {etcd::Get{keys::kFormat}}}, context)).revision;
     const std::string id = etcd::generate_log_record_id(known_sequence);
     // A second copy would give the record another sequence. So would one after the record's deletion, but then the
     // counter includes both.
@@ -146,7 +149,8 @@ Status delete_records(etcd::KeyValueStore& etcd, std::span<const etcd::LogPositi
     records = records.subspan(batch.size());
     etcd::Transaction deletion{{etcd::require_mod_revision(format_record_key(last_record), last_record.sequence)},
                                {etcd::Put{keys::kLogConfirmedSequence, std::to_string(last_record.sequence)}}};
-    for (const etcd::LogPosition& record : batch) deletion.on_success.emplace_back(etcd::Delete{format_record_key(record)});
+    for (const etcd::LogPosition& record : batch)
+      deletion.on_success.emplace_back(etcd::Delete{format_record_key(record)});
     if (!TRY(etcd.execute(deletion, context)).succeeded) break;
   } while (!records.empty());
   return {};

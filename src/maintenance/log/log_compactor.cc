@@ -15,7 +15,7 @@ namespace sparsefs::maintenance {
 namespace {
 
 // The anchor lists about this many small segments, and one more for each kSmallSegmentSize of the log.
-constexpr size_t kMergedSegmentCount = 16;
+constexpr size_t kMergedSegmentCount = 8;
 constexpr uint32_t kSmallSegmentSize = 512 * kKiB;
 
 // Returns how many of the last segments to merge with a tail of `tail_size` bytes. It stops at one that is large
@@ -25,8 +25,7 @@ size_t count_merged_segments(const std::vector<LogSegment>& segments, uint64_t t
   uint64_t size = tail_size;
   for (const LogSegment& segment : segments | std::views::reverse) {
     const uint64_t length = segment.chunk.length;
-    if (length >= kSmallSegmentSize || size >= 2 * kSmallSegmentSize) break;
-    if (count >= kMergedSegmentCount && length > size / 2) break;
+    if (length >= kSmallSegmentSize || size >= 2 * kSmallSegmentSize || length > size + tail_size) break;
     size += length;
     ++count;
   }
@@ -57,7 +56,9 @@ Result<LogCheckpoint> store_first_checkpoint(LogWriter& writer, const LogState& 
 
 Result<LogCheckpoint> store_next_checkpoint(LogWriter& writer, const LogState& state, const ContextFactory& contexts) {
   store::ChunkStore& store = writer.get_services().store;
-  const auto visit_keys = [&](const auto& visitor) { return replay_log(store, state, state.upload_id, visitor, contexts); };
+  const auto visit_keys = [&](const auto& visitor) {
+    return replay_log(store, state, state.upload_id, visitor, contexts);
+  };
   Result<LogCheckpoint> checkpoint = store_checkpoint(store, state.upload_id, visit_keys, contexts);
   if (!checkpoint && is_loss(checkpoint.error())) {
     TRY(discard_unreadable_log(writer, state, checkpoint.error(), contexts.make_context()));
@@ -96,10 +97,7 @@ Status compact_log_tail(LogWriter& writer, const LogCompactionOptions& options, 
 bool is_checkpoint_due(const LogState& state, const LogCompactionOptions& options) {
   if (!state.checkpoint || state.has_pending_checkpoint()) return true;
   uint64_t log_size = 0;
-  for (const LogSegment& segment : state.segments) {
-    // A merged segment can consist mostly of records that the checkpoint covers.
-    if (&segment != &state.segments.front()) log_size += segment.chunk.length;
-  }
+  for (const LogSegment& segment : state.segments) log_size += segment.chunk.length;
   return log_size >= std::clamp(state.checkpoint->image.size, options.min_log_size, options.max_log_size);
 }
 
@@ -119,7 +117,8 @@ Status write_checkpoint(LogWriter& writer, const LogCompactionOptions& options, 
     if (current.upload_id != checkpoint.sequence || current.generation_id != state.generation_id) return false;
     current.checkpoint = checkpoint;
     if (state.checkpoint) {
-      std::erase_if(current.segments, [&](const LogSegment& segment) { return segment.last_sequence <= checkpoint.sequence; });
+      std::erase_if(current.segments,
+                    [&](const LogSegment& segment) { return segment.last_sequence <= checkpoint.sequence; });
     }
     return true;
   };
@@ -141,7 +140,8 @@ Result<LogCheckpoint> store_etcd_checkpoint(const LogServices& services, etcd::S
 
 Status discard_unreadable_log(LogWriter& writer, const LogState& state, const Error& loss, const CallContext& context) {
   const LogState latest = TRY(writer.reload_state(context));
-  if (latest.checkpoint != state.checkpoint || !std::ranges::includes(latest.list_upload_ids(), state.list_upload_ids())) {
+  if (latest.checkpoint != state.checkpoint ||
+      !std::ranges::includes(latest.list_upload_ids(), state.list_upload_ids())) {
     return {};
   }
   const LogState restarted = TRY(start_checkpoint(writer, context));  // Fails unless etcd has every confirmed update.
@@ -149,7 +149,8 @@ Status discard_unreadable_log(LogWriter& writer, const LogState& state, const Er
     if (current.checkpoint != state.checkpoint || current.generation_id != restarted.generation_id) return false;
     spdlog::error("the metadata log is unreadable, and begins again from etcd: {}", loss.message);
     current.checkpoint.reset();
-    std::erase_if(current.segments, [&](const LogSegment& segment) { return segment.last_sequence <= current.upload_id; });
+    std::erase_if(current.segments,
+                  [&](const LogSegment& segment) { return segment.last_sequence <= current.upload_id; });
     return true;
   };
   return writer.update_state(discard, context);

@@ -35,7 +35,8 @@ Result<std::string> describe_difference(const LogServices& services, const LogSt
     if (!etcd::is_durable_key(key.key) || KeyDigest::get_bucket_index(key.key) != bucket_index) return {};
     const auto logged = logged_values.extract(key.key);
     if (logged && logged.mapped() == TRY(metadata::get_portable_value(key))) return {};
-    difference = std::format("etcd has {} key {}", logged ? "another value for" : "the extra", metadata::quote_name(key.key));
+    difference =
+        std::format("etcd has {} key {}", logged ? "another value for" : "the extra", metadata::quote_name(key.key));
     return {};
   };
   TRY(metadata::scan_durable_prefixes(services.etcd, sequence, compare_key, contexts.make_context()));
@@ -63,7 +64,8 @@ Status compare_snapshot(LogWriter& writer, const LogState& state, const metadata
         describe_difference(services, state, snapshot.sequence, *bucket_index, contexts).value_or("in an unknown key"));
   }
   const etcd::Json comparison{{"time", get_wall_time().time_since_epoch().count()}, {"mismatch", mismatch}};
-  const etcd::Put put{metadata::keys::kLogComparison, comparison.dump(-1, ' ', false, etcd::Json::error_handler_t::replace)};
+  const etcd::Put put{metadata::keys::kLogComparison,
+                      comparison.dump(-1, ' ', false, etcd::Json::error_handler_t::replace)};
   TRY(services.etcd.execute({.on_success = {put}}, contexts.make_context()));
   if (mismatch.empty()) return {};
   return make_error(ErrorCode::kCorrupt, "nothing was deleted, because {}", mismatch);
@@ -107,7 +109,8 @@ Status protect_unconfirmed_snapshot(LogWriter& writer, const LogState& state, me
     const metadata::CommitRecord commit = TRY(metadata::decode_commit({key.key, key.value}));
     const std::optional<format::ChunkRef>& node = commit.entry.head.revision.root;
     if (node && root_nodes.insert(*node).second) {
-      snapshot.roots.push_back({metadata::CollectionRoot::Kind::kHistory, commit.inode_id, commit.entry.head, snapshot.sequence});
+      snapshot.roots.push_back(
+          {metadata::CollectionRoot::Kind::kHistory, commit.inode_id, commit.entry.head, snapshot.sequence});
     }
     return {};
   };
@@ -120,8 +123,8 @@ Result<std::optional<LogComparison>> read_log_comparison(etcd::KeyValueStore& et
   const std::optional<etcd::KeyValue> key = TRY(etcd.get(metadata::keys::kLogComparison, context));
   if (!key) return std::nullopt;
   return etcd::decode_json(key->value, key->key, [](const etcd::Json& json) {
-    return std::optional(LogComparison{Timestamp(std::chrono::nanoseconds(json.at("time").get<int64_t>())),
-                                       json.at("mismatch")});
+    return std::optional(
+        LogComparison{Timestamp(std::chrono::nanoseconds(json.at("time").get<int64_t>())), json.at("mismatch")});
   });
 }
 
@@ -129,7 +132,8 @@ Status protect_log(LogWriter& writer, const Status& confirmation, metadata::Root
                    const ContextFactory& contexts) {
   const bool is_store_full = has_error_code(confirmation, ErrorCode::kNoSpace);
   if (!confirmation && !is_store_full) {
-    return make_error(confirmation.error().code, "nothing was deleted, because the metadata log has not confirmed the collection: {}",
+    return make_error(confirmation.error().code,
+                      "nothing was deleted, because the metadata log has not confirmed the collection: {}",
                       confirmation.error().message);
   }
   const Result<LogState> read = writer.reload_state(contexts.make_context());

@@ -30,17 +30,18 @@ Result<etcd::Sequence> delete_old_records(etcd::KeyValueStore& etcd, const std::
 }
 
 Result<LogState> start_log(const LogServices& services, bool stores_checkpoint, const ContextFactory& contexts) {
-  return etcd::retry_with_compaction_hold(services.etcd, contexts.make_context(),
-                                          [&](const CallContext& context) -> Result<LogState> {
-    LogState state = TRY(write_checkpoint_record(services.etcd, context));
-    if (stores_checkpoint) state.checkpoint = TRY(store_etcd_checkpoint(services, state.upload_id, contexts));
-    return state;
-  });
+  return etcd::retry_with_compaction_hold(
+      services.etcd, contexts.make_context(), [&](const CallContext& context) -> Result<LogState> {
+        LogState state = TRY(write_checkpoint_record(services.etcd, context));
+        if (stores_checkpoint) state.checkpoint = TRY(store_etcd_checkpoint(services, state.upload_id, contexts));
+        return state;
+      });
 }
 
 }  // namespace
 
-Result<VersionedLogState> seal_log(store::Anchor& anchor, const std::string& generation_id, const CallContext& context) {
+Result<VersionedLogState> seal_log(store::Anchor& anchor, const std::string& generation_id,
+                                   const CallContext& context) {
   for (net::Backoff backoff(Duration(2), Duration(100));;) {
     VersionedLogState sealed = TRY(read_log_state(anchor, context));
     sealed.state.generation_id = generation_id;

@@ -4,6 +4,7 @@
 
 #include <charconv>
 
+#include "base/metrics.h"
 #include "metadata/log_keys.h"
 #include "net/http_server.h"
 #include "net/socket.h"
@@ -186,8 +187,10 @@ class ServiceRole {
 void run_log_service(const std::stop_token& stop_token, const LogServiceOptions& options, net::HttpClient& http,
                      etcd::KeyValueStore& etcd, MetadataLog& log) {
   ConfirmationQueue queue(log);
-  const net::HttpServerOptions server_options{
-      .listen_address = options.listen_address, .tls = options.tls, .max_body_size = kMaxRequestSize, .max_thread_count = 4};
+  const net::HttpServerOptions server_options{.listen_address = options.listen_address,
+                                              .tls = options.tls,
+                                              .max_body_size = kMaxRequestSize,
+                                              .max_thread_count = 4};
   const auto server = net::HttpServer::start(server_options, [&queue](std::unique_ptr<net::PendingRequest> pending) {
     pending->accept(std::bind_front(&ConfirmationQueue::handle_request, &queue));
   });
@@ -196,12 +199,18 @@ void run_log_service(const std::stop_token& stop_token, const LogServiceOptions&
     return;
   }
   const std::string address = net::format_address({options.advertised_host, (*server)->get_port()});
+  spdlog::info("the log service listens on {}", address);
   ServiceRole role(address, http, etcd, log);
   const ContextFactory contexts(kRequestTimeout, Priority::kCommit, stop_token);
+  auto& primary_gauge =
+      get_gauge("log_service_is_primary", "1 if hosts send their confirmations to this process first");
   bool has_failed = false;
   do {
     const Result<bool> is_primary = role.run_pass(contexts.make_context());
-    if (is_primary) queue.set_primary(*is_primary);
+    if (is_primary) {
+      queue.set_primary(*is_primary);
+      primary_gauge.Set(*is_primary ? 1 : 0);
+    }
     if (!is_primary && !has_failed && !stop_token.stop_requested()) {
       spdlog::warn("the log service at {} waits: {}", address, is_primary.error().message);
     }

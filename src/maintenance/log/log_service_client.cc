@@ -47,7 +47,8 @@ Result<bool> LogServiceClient::confirm_record(const etcd::LogPosition& record, c
 int LogServiceClient::request_confirmation(const std::string& address, const etcd::LogPosition& record,
                                            const CallContext& context) {
   const Buffer body = Buffer::copy_from(as_byte_span(std::format("{} {}", record.sequence, record.id)));
-  const auto response = http_.send(address, {"PUT", kConfirmTarget, {}, {body}}, context.with_timeout(kLogServiceTimeout));
+  const auto response =
+      http_.send(address, {"PUT", kConfirmTarget, {}, {body}}, context.with_timeout(kLogServiceTimeout));
   if (!response) return kFailedStatus;
   if (response->headers.contains(kStandbyHeader)) {
     const MutexLock lock(mutex_);

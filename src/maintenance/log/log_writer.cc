@@ -85,7 +85,8 @@ Result<bool> LogWriter::append_page(const CallContext& context) {
   if (!current) return restart_log(nullptr, context).transform([] { return false; });
   const PendingRecords pending = TRY(reader_.read_records(current->state, context));
   if (pending.relation != LogRelation::kContinues) return handle_divergence(*current, pending, context);
-  if (pending.has_refusal) TRY(services_.etcd.execute({.on_success = {etcd::Delete{metadata::keys::kLogRefusal}}}, context));
+  if (pending.has_refusal)
+    TRY(services_.etcd.execute({.on_success = {etcd::Delete{metadata::keys::kLogRefusal}}}, context));
 
   LogState state = current->state;
   if (!apply_proposed_segments(state) && pending.records.empty()) return true;
@@ -176,7 +177,8 @@ Status LogWriter::restart_log(const VersionedLogState* outdated, const CallConte
 Result<bool> LogWriter::store_state(const VersionedLogState* expected, LogState state, const CallContext& context) {
   const std::string content = encode_log_state(state);
   if (content.size() > store::kMaxAnchorSize) {
-    return make_error(ErrorCode::kNoSpace, "the metadata log has {} segments, and needs a checkpoint", state.segments.size());
+    return make_error(ErrorCode::kNoSpace, "the metadata log has {} segments, and needs a checkpoint",
+                      state.segments.size());
   }
   needs_reload_ = true;
   const Result<store::AnchorVersion> version =
@@ -277,7 +279,8 @@ Status LogWriter::find_record(const LogState& state, const etcd::LogPosition& re
     if (contains_record(records, record)) return {};
   }
   return make_error(ErrorCode::kConflict,
-                    "etcd has lost the update of sequence {}, or a checkpoint has replaced its record", record.sequence);
+                    "etcd has lost the update of sequence {}, or a checkpoint has replaced its record",
+                    record.sequence);
 }
 
 Status LogWriter::delete_appended_records(size_t min_count, const CallContext& context) {

@@ -2,12 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include "metadata/format_version.h"
+#include "metadata/log_keys.h"
 #include "net/retry.h"
 
 namespace sparsefs::maintenance {
 namespace {
 
 constexpr Duration kRequestTimeout = std::chrono::seconds(30);
+constexpr Duration kPreparationTimeout = std::chrono::seconds(5);
 constexpr Duration kCompactionRetryDelay = std::chrono::seconds(1);
 constexpr Duration kCheckpointRetryDelay = std::chrono::seconds(5);
 // Each deletion is a Raft write, and each record that waits for one slows the reads of the next appends.
@@ -51,12 +54,29 @@ Status MetadataLog::confirm_record(const etcd::LogPosition& record, const CallCo
   });
 }
 
+Status MetadataLog::prepare_store(const CallContext& context) {
+  if (etcd_.get_format_version() >= etcd::kMinLogFormatVersion) return {};
+  if (const auto format = metadata::read_format_state(etcd_, context); !has_error_code(format, ErrorCode::kNotFound)) {
+    if (!TRY(format).needs_anchor || !format->outdated_processes.empty()) return {};
+  }
+  const CallContext attempt = context.with_timeout(kPreparationTimeout);
+  const Status preparation = TRY(open_writer(attempt))->get_services().anchor.prepare_store(attempt);
+  if (!preparation) {
+    spdlog::log(has_failed_preparation_.exchange(true) ? spdlog::level::debug : spdlog::level::warn,
+                "the format version stays below {}: {}", etcd::kMinLogFormatVersion, preparation.error().message);
+    return {};
+  }
+  TRY(etcd_.execute({.on_success = {etcd::Put{metadata::keys::kAnchorPrepared}}}, context));
+  return {};
+}
+
 Status MetadataLog::check_no_log(const CallContext& context) {
   if (!store_options_.s3) return {};
   const Result<LogState> state = TRY(open_writer(context))->reload_state(context);
   if (has_error_code(state, ErrorCode::kNotFound)) return {};
   TRY(state);
-  return make_error(ErrorCode::kStale, "nothing was deleted, because etcd is older than the metadata log in the bucket");
+  return make_error(ErrorCode::kStale,
+                    "nothing was deleted, because etcd is older than the metadata log in the bucket");
 }
 
 Result<LogWriter*> MetadataLog::open_writer(const CallContext& context) {
@@ -94,7 +114,8 @@ void MetadataLog::run_compactions(const std::stop_token& stop_token) {
       needs_checkpoint_ = true;
       checkpoint_condition_.notify_one();
     }
-    const Status deletion = writer.delete_appended_records(is_idle ? 1 : kMinDeletedRecordCount, contexts.make_context());
+    const Status deletion =
+        writer.delete_appended_records(is_idle ? 1 : kMinDeletedRecordCount, contexts.make_context());
     const Status compaction = compact_log_tail(writer, options_, contexts.make_context());
     handle_outcome("a compaction", deletion ? compaction : deletion, has_failed, kCompactionRetryDelay, stop_token);
   }

@@ -21,6 +21,9 @@ class MetadataLog {
   // As LogWriter::confirm_record(). It asks the log services, and appends by itself if none of them works.
   Status confirm_record(const etcd::LogPosition& record, const CallContext& context);
 
+  // Call it before metadata::raise_format_version(). The version stays at 4 until the store is ready for the anchor,
+  // which needs an answer from every store node, or a bucket with conditional writes. That case is no error.
+  Status prepare_store(const CallContext& context);
   // For a collection before format version 5. Fails with kStale if the bucket has a log: the version has just risen, or
   // etcd has started from an old disk. Store nodes make that check themselves.
   Status check_no_log(const CallContext& context);
@@ -45,6 +48,7 @@ class MetadataLog {
   std::unique_ptr<store::Anchor> anchor_ GUARDED_BY(open_mutex_);
   std::unique_ptr<LogWriter> owned_writer_ GUARDED_BY(open_mutex_);
   std::atomic<LogWriter*> writer_ = nullptr;
+  std::atomic<bool> has_failed_preparation_ = false;
 
   Mutex mutex_;
   ConditionVariable compaction_condition_;

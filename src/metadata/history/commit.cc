@@ -95,7 +95,8 @@ class PinUpdater {
     auto result = TRY(environment_.etcd.execute(transaction, context_));
     // The commit's own record may be unconfirmed, or lost with its etcd. A record that is written together with a read
     // of the commit covers it.
-    if (result.find_key(history_entry) != nullptr || TRY(is_commit_of(result.find_key(commit_key), pending.commit_id))) {
+    if (result.find_key(history_entry) != nullptr ||
+        TRY(is_commit_of(result.find_key(commit_key), pending.commit_id))) {
       transaction.confirmed_branch = etcd::Branch::kBoth;
       result = TRY(environment_.etcd.execute(transaction, context_));
     }

@@ -211,7 +211,7 @@ class EtcdSession final : public TransferableSession {
   PinWriter pin_writer_{etcd_, registrar_};
   BasePinTable base_pins_{etcd_, pin_writer_};
   ReplacedHeadMonitor replaced_heads_;
-  Deadline next_heartbeat_;  // Only the background thread uses it while that runs.
+  Deadline next_heartbeat_;                             // Only the background thread uses it while that runs.
   std::atomic<etcd::Sequence> confirmed_sequence_ = 0;  // The metadata log has at least the updates up to it.
   ReservedThread background_thread_;
 };

@@ -63,7 +63,8 @@ Result<std::optional<AppliedUpdate>> UpdateApplier::apply_in_slot(Slot& slot, Up
   return sequence.transform([](etcd::Sequence value) { return AppliedUpdate{value}; });
 }
 
-Result<std::optional<etcd::Sequence>> UpdateApplier::resolve_pending_update(Slot& slot, bool needs_confirmation, const CallContext& context) {
+Result<std::optional<etcd::Sequence>> UpdateApplier::resolve_pending_update(Slot& slot, bool needs_confirmation,
+                                                                            const CallContext& context) {
   etcd::Transaction transaction{{etcd::require_mod_revision(slot.key, slot.revision)}, {etcd::Put{slot.key, kSettled}}};
   if (needs_confirmation) transaction.confirmed_branch = etcd::Branch::kFailure;
   const auto slot_key = transaction.add_get({slot.key}, etcd::Branch::kFailure);

@@ -37,7 +37,8 @@ class UpdateApplier {
   Slot take_slot() EXCLUDES(mutex_);
   Result<std::optional<AppliedUpdate>> apply_in_slot(Slot& slot, Update update, const CallContext& context);
   // Writes the slot unless an update already has. Returns that update's sequence.
-  Result<std::optional<etcd::Sequence>> resolve_pending_update(Slot& slot, bool needs_confirmation, const CallContext& context);
+  Result<std::optional<etcd::Sequence>> resolve_pending_update(Slot& slot, bool needs_confirmation,
+                                                               const CallContext& context);
 
   etcd::KeyValueStore& etcd_;
   Mutex mutex_;

@@ -29,7 +29,8 @@ SweepDispatcher::~SweepDispatcher() {
 
 Result<SweepResult> SweepDispatcher::sweep_nodes(const SweepRequest& request, const CallContext& context) {
   const uint32_t generation_tag = TRY(etcd::read_generation_tag(etcd_, context.with_timeout(timeouts_.request)));
-  const auto plan = std::make_shared<const SweepPlan>(request, SweepFilter::kMaxKeyCount, request.precedes_log ? generation_tag : get_logged_sweep_tag(generation_tag));
+  const auto plan = std::make_shared<const SweepPlan>(
+      request, SweepFilter::kMaxKeyCount, request.precedes_log ? generation_tag : get_logged_sweep_tag(generation_tag));
   const MutexLock call_lock(call_mutex_);
   TRY(client_.placement().refresh(Duration::zero(), context));
   const auto map = client_.placement().get_map();

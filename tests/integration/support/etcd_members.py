@@ -164,3 +164,13 @@ def run_status(cluster):
 
 def list_metadata_problems(cluster):
     return [problem for problem in run_status(cluster)["problems"] if problem.startswith("Metadata node")]
+
+
+def list_log_services(cluster):
+    """Returns the names of the metadata nodes whose log service is announced, the primary first."""
+    prefix = b"sparsefs-log-service/"
+    query = {"key": encode(prefix), "range_end": encode(prefix[:-1] + b"0"), "sort_target": "CREATE"}
+    keys = Etcd(cluster).call_until_success("meta-0", "kv/range", **query).get("kvs", [])
+    addresses = [decode(key["key"]).removeprefix(prefix).decode() for key in keys]
+    names = {address: name for name, address in cluster.get_log_service_addresses().items()}
+    return [names[address] for address in addresses if address in names]

@@ -28,7 +28,8 @@ class MetadataLogTest : public testing::Test {
     CHECK(write_checkpoint(writer, options, contexts));
   }
 
-  etcd::LogPosition apply_writes(etcd::KeyValueStore& target, std::vector<etcd::Operation> writes, bool is_awaited = false) {
+  etcd::LogPosition apply_writes(etcd::KeyValueStore& target, std::vector<etcd::Operation> writes,
+                                 bool is_awaited = false) {
     etcd::Transaction transaction{.on_success = std::move(writes)};
     if (is_awaited) transaction.confirmed_branch = etcd::Branch::kSuccess;
     const etcd::TransactionResult result = unwrap(target.execute(transaction, context));
@@ -69,11 +70,13 @@ class MetadataLogTest : public testing::Test {
 
   Result<metadata::RootSnapshot> take_protected_snapshot() {
     metadata::RootSnapshot snapshot = TRY(metadata::read_root_snapshot(etcd, context));
-    TRY(protect_log(writer, writer.confirm_record({snapshot.sequence, snapshot.record_id}, context), snapshot, contexts));
+    TRY(protect_log(writer, writer.confirm_record({snapshot.sequence, snapshot.record_id}, context), snapshot,
+                    contexts));
     return snapshot;
   }
   void sweep_store(const metadata::RootSnapshot& snapshot) {
-    unwrap(store.sweep({snapshot.sequence, {snapshot.pinned_upload_ids.begin(), snapshot.pinned_upload_ids.end()}}, context));
+    unwrap(store.sweep({snapshot.sequence, {snapshot.pinned_upload_ids.begin(), snapshot.pinned_upload_ids.end()}},
+                       context));
   }
 
   const CallContext context = make_context();
@@ -95,9 +98,10 @@ TEST_F(MetadataLogTest, ReplayEqualsEtcdWithTwoWritersCheckpointsAndDelayedSweep
     LogWriter& active = random() % 8 == 0 ? second_writer : writer;
     const std::string key = draw_key();
     const std::array<etcd::Operation, 4> writes{etcd::Put{key, std::string(random() % 400, 'v')}, etcd::Put{key},
-                                                etcd::Delete{key}, etcd::Delete{key, std::min(draw_key(), key + '\xff')}};
-    const etcd::LogPosition record =
-        apply_writes(etcd, {step % 97 == 0 ? etcd::make_prefix_delete(key.substr(0, key.size() - 1)) : writes[random() % 4]});
+                                                etcd::Delete{key},
+                                                etcd::Delete{key, std::min(draw_key(), key + '\xff')}};
+    const etcd::LogPosition record = apply_writes(
+        etcd, {step % 97 == 0 ? etcd::make_prefix_delete(key.substr(0, key.size() - 1)) : writes[random() % 4]});
     if (random() % 3 == 0) continue;
     unwrap(active.confirm_record(record, context));
     unwrap(compact_log_tail(active, options, context));
@@ -127,7 +131,8 @@ TEST_F(MetadataLogTest, AnchorStaysSmallWithoutCheckpoints) {
 
 TEST_F(MetadataLogTest, WaitingRecordsShareAppends) {
   std::vector<etcd::LogPosition> records;
-  for (int index = 0; index < 2000; ++index) records.push_back(put_key(etcd, std::to_string(index), std::string(1500, 'v')));
+  for (int index = 0; index < 2000; ++index)
+    records.push_back(put_key(etcd, std::to_string(index), std::string(1500, 'v')));
   const uint64_t initial_version = unwrap(anchor.read(context)).version.number;
   for (const etcd::LogPosition& record : records) unwrap(writer.confirm_record(record, context));
   EXPECT_EQ(unwrap(anchor.read(context)).version.number, initial_version + 1);
@@ -135,7 +140,8 @@ TEST_F(MetadataLogTest, WaitingRecordsShareAppends) {
 }
 
 TEST_F(MetadataLogTest, BacklogOfSeveralPagesAndRecordsWithOldIdsAreComplete) {
-  for (int index = 0; index < 5000; ++index) put_key(etcd, std::to_string(index), std::string(index < 100 ? 60000 : 1, 'v'));
+  for (int index = 0; index < 5000; ++index)
+    put_key(etcd, std::to_string(index), std::string(index < 100 ? 60000 : 1, 'v'));
   unwrap(writer.append_records(context));
   etcd.known_sequence = 1;
   put_key(etcd, "from an idle host");
