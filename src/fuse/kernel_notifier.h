@@ -36,7 +36,6 @@ class KernelNotifier final : public vfs::KernelCache {
   }
   void enable_direct_mappings() { supports_direct_mappings_ = true; }
   void record_early_writeback_end() { has_early_writeback_end_ = true; }
-  void enable_parallel_writes() { supports_parallel_writes_ = true; }
 
   Status store_pages(vfs::KernelInodeId id, uint64_t offset, const Buffer& bytes) override {
     // NOLINTNEXTLINE(bugprone-invalid-enum-default-initialization): a memory buffer has no fuse_buf_flags.
@@ -58,7 +57,6 @@ class KernelNotifier final : public vfs::KernelCache {
   }
   PageRetriever& get_retriever() { return retriever_; }
   bool supports_direct_mappings() const override { return supports_direct_mappings_; }
-  bool supports_parallel_writes() const override { return supports_parallel_writes_; }
   bool is_background_queue_congested() const override { return 2 * background_count_.Value() >= kMaxBackgroundCount; }
   dev_t get_device() const override { return device_; }
 
@@ -76,7 +74,6 @@ class KernelNotifier final : public vfs::KernelCache {
   prometheus::Gauge& background_count_ = get_gauge("background_requests", "Page reads and writebacks being served");
   std::atomic<bool> has_early_writeback_end_ = false;
   std::atomic<bool> supports_direct_mappings_ = false;
-  std::atomic<bool> supports_parallel_writes_ = false;
 };
 
 }  // namespace sparsefs::fuse

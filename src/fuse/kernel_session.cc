@@ -28,8 +28,6 @@ namespace {
 constexpr unsigned kCongestionThreshold = 256;
 // The protocol of Linux 5.16, which has FOPEN_NOFLUSH.
 constexpr unsigned kNoFlushMinorVersion = 35;
-// The protocol of Linux 6.9, whose inode I/O modes allow parallel writes together with mappings of direct handles.
-constexpr unsigned kIoModesMinorVersion = 40;
 // The protocol of Linux 6.16, in which a page stays under writeback until the reply.
 constexpr unsigned kAwaitedWritebackMinorVersion = 44;
 
@@ -43,9 +41,6 @@ void initialize_connection(void* user_data, fuse_conn_info* connection) {
   Server& server = *static_cast<Server*>(user_data);
   if (server.allows_direct_mappings && fuse_set_feature_flag(connection, FUSE_CAP_DIRECT_IO_ALLOW_MMAP)) {
     server.notifier.enable_direct_mappings();
-    if (server.allows_parallel_writes && connection->proto_minor >= kIoModesMinorVersion) {
-      server.notifier.enable_parallel_writes();
-    }
   } else {
     spdlog::warn("on this kernel, a shared mapping of an O_RDWR descriptor fails with ENODEV unless it has O_DSYNC");
   }

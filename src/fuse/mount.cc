@@ -185,8 +185,6 @@ Status run_mount(MountOptions options, const MountServices& services, std::optio
                               .shutdown_timeout = options.shutdown_timeout,
                               .is_read_only = options.read_only,
                               .allow_hidden_writers = options.allow_hidden_writers,
-                              .direct_read_min_size = options.direct_read_min_size,
-                              .direct_read_all_files = options.direct_read_all_files,
                               .prefill = {.thread_count = options.prefill_thread_count},
                               .exact_lock_ranges = options.exact_lock_ranges},
                              filesystem_services, root);

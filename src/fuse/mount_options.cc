@@ -10,7 +10,7 @@
 namespace sparsefs::fuse {
 namespace {
 
-// A mount of release 0.3.0 must be able to hand over with its configuration unchanged.
+// A configuration of release 0.3.0 may have these keys.
 void ignore_direct_read_keys(ConfigReader& reader) {
   uint64_t min_size = 0;
   bool applies_to_all_files = false;

@@ -36,8 +36,6 @@ class KernelCache {
 
   // From Linux 6.6 on, a direct handle can have shared mappings, and a direct read first writes back dirty pages.
   virtual bool supports_direct_mappings() const = 0;
-  // From Linux 6.9 on, the direct writes to a file that has no page-cache handle run in parallel.
-  virtual bool supports_parallel_writes() const = 0;
   // Whether so many page reads and writebacks are running that the kernel may hold back a RELEASE behind them.
   virtual bool is_background_queue_congested() const = 0;
   // The mount's st_dev.

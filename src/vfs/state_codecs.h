@@ -378,15 +378,6 @@ struct StateCodec<vfs::LookupHistory> {
   }
 };
 
-// Not carried: is_disabled_ follows the new configuration.
-template <>
-struct StateCodec<vfs::HandleModePolicy> {
-  static void transfer(StateArchive& archive, vfs::HandleModePolicy& self) WHILE_IDLE {
-    TRANSFER_MEMBER(editors_);
-    TRANSFER_MEMBER(edit_times_);
-  }
-};
-
 // Not carried: scans_ and suspended_plans_ are detected again; running_stores_, is_stopped_, is_paused_.
 template <>
 struct StateCodec<vfs::PagePrefiller> {
@@ -407,7 +398,6 @@ struct StateCodec<vfs::MappableFileTable> {
 template <>
 struct StateCodec<vfs::DataPath> {
   static void transfer(StateArchive& archive, vfs::DataPath& self) {
-    TRANSFER_MEMBER(handle_modes_);
     TRANSFER_MEMBER(prefiller_);
     TRANSFER_MEMBER(mappable_files_);
   }

@@ -62,15 +62,23 @@ DataPath::DataPath(const Environment& environment, InodeTable& inodes, Attribute
       inodes_(inodes),
       attributes_(attributes),
       committer_(committer),
-      handle_modes_(environment, inodes),
       prefiller_(environment.options.prefill, kernel_cache_) {}
+
+HandleMode DataPath::choose_handle_mode(int open_flags) const {
+  // Only a page-cache handle gets an FSYNC after each O_DSYNC write. O_SYNC includes the O_DSYNC bit.
+  if ((open_flags & O_DSYNC) != 0) return HandleMode::kPageCache;
+  // A write through the page cache costs another copy, and is never parallel.
+  if ((open_flags & O_ACCMODE) != O_RDONLY) return HandleMode::kDirect;
+  // A read from a direct handle pins its buffer, and an mmap() of one drops every page of the file, pinned or not.
+  const bool bypasses_cache = (open_flags & O_DIRECT) != 0 && kernel_cache_.supports_direct_mappings();
+  return bypasses_cache ? HandleMode::kDirect : HandleMode::kPageCache;
+}
 
 Status DataPath::add_handle(const FileHandlePointer& handle, bool holds_directory_lock, const Caller& caller) {
   if (is_open_for_writing(handle->get_open_flags()))
     TRY(convert_io_result(prefiller_.add_writer(*handle, caller.stop_token)));
   // Its generation may have had no handle, and then no invalidation, during some changes.
   if (handle->has_retired_generation()) kernel_cache_.invalidate_retired_pages(*handle->get_node(), kWholeFile);
-  handle_modes_.record_file_size(*handle, handle->get_file()->get_state().size);
   KernelInode& node = *handle->get_node();
   if (reads_page_cache(*handle)) node.get_tail_readers().add_thread(*handle, caller.thread_id);
   const bool may_follow_clone = mappable_files_.add_handle(handle);
@@ -90,7 +98,6 @@ Status DataPath::add_handle(const FileHandlePointer& handle, bool holds_director
 
 void DataPath::remove_handle(const FileHandle& handle) {
   prefiller_.remove_handle(handle);
-  handle_modes_.remove_handle(handle);
   mappable_files_.remove_handle(handle);
   handle.get_node()->get_partial_writes().remove_handle(handle);
   handle.get_node()->get_tail_readers().remove_handle(handle);
@@ -117,7 +124,6 @@ Result<Buffer> DataPath::read_range(FileHandle& handle, ByteRange range, IoPath 
                          ? read_with_missed_stores(environment_, inodes_, node, range,
                                                    handle.get_file()->get_state().size, read_file, caller.stop_token)
                          : read_file());
-  if (is_implicitly_direct(handle)) TRY(protect_read_buffer(node, range.offset, {bytes.data(), bytes.size()}, caller));
   if (mappable_files_.may_have_dirty_pages()) {
     TRY(convert_io_result(write_mapped_buffers(node, range.offset, {bytes.data(), bytes.size()}, caller)));
   }
@@ -191,7 +197,6 @@ Status DataPath::truncate_file(FileHandle& handle, uint64_t size, const Caller& 
   const HandleSet::PendingOpen pending_open(handle.get_node()->get_handles());
   const RunningChange change =
       TRY(handle.get_flush_controller().begin_application(handle, caller, ChangeKind::kTruncation));
-  handle_modes_.record_file_size(handle, size);
   // The kernel drops the pages itself. The guard's lock only excludes write_mapped_buffer(), which has no inode lock.
   const auto apply = [&](ByteRange) { return handle.get_file()->truncate(size); };
   TRY(convert_io_result(apply_direct_change(*handle.get_node(), {size, 0}, apply)));
@@ -216,7 +221,6 @@ Status DataPath::allocate_range(FileHandle& handle, ByteRange range, int mode, c
     return handle.check_usable();
   }
   TRY(handle.get_flush_controller().begin_change(handle, caller));
-  if (mode == 0) handle_modes_.record_file_size(handle, std::max(range.end(), state.size));
   const bool clear = (mode & kClearModes) != 0;
   const auto apply = [&](ByteRange) {
     return handle.get_file()->allocate_range(range, clear, (mode & FALLOC_FL_KEEP_SIZE) == 0);
@@ -323,21 +327,6 @@ void DataPath::record_cached_pages(FileHandle& handle) {
   if (!mappable_files_.record_cached_pages(node)) return;
   kernel_cache_.invalidate_attributes(node);  // st_blocks counts those pages.
   barrier_.start_lookup(node.get_id());       // For write_back_missed_stores() in an FSYNC.
-}
-
-Status DataPath::protect_read_buffer(KernelInode& source, uint64_t source_offset, ByteSpan bytes,
-                                     const Caller& caller) {
-  if (bytes.empty()) return {};
-  const Status status =
-      processes_.protect_read_buffer(caller.thread_id, inodes_.get_inode(source).id, source_offset, bytes);
-  if (status || (has_error_code(status, ErrorCode::kPermissionDenied) && !mappable_files_.may_have_dirty_pages())) {
-    return {};
-  }
-  handle_modes_.disable_implicit_direct_reads();
-  return make_error(ErrorCode::kIo,
-                    "a read that bypasses the page cache could lose its bytes: {}. Reopen the file: this mount now "
-                    "acts as with mount.direct_read_min_size = 0",
-                    status.error().message);
 }
 
 Status DataPath::write_mapped_buffers(KernelInode& source, uint64_t source_offset, ByteSpan bytes,

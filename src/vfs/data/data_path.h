@@ -5,7 +5,6 @@
 #include "vfs/data/page_prefiller.h"
 #include "vfs/data/torn_write_detector.h"
 #include "vfs/flush/file_committer.h"
-#include "vfs/inode/handle_mode_policy.h"
 #include "vfs/names/attribute_operations.h"
 
 namespace sparsefs::vfs {
@@ -37,8 +36,8 @@ class DataPath {
   DataPath(const Environment& environment, InodeTable& inodes, AttributeOperations& attributes,
            FileCommitter& committer);
 
-  HandleModePolicy& get_handle_modes() { return handle_modes_; }
   PagePrefiller& get_prefiller() { return prefiller_; }
+  HandleMode choose_handle_mode(int open_flags) const;
   // Must precede the reply to the open. With `holds_directory_lock`, as in CREATE, it fails with kStale where it would
   // wait for a barrier. remove_handle() must follow, also if it fails.
   Status add_handle(const FileHandlePointer& handle, bool holds_directory_lock, const Caller& caller);
@@ -79,8 +78,6 @@ class DataPath {
   // `bytes` are the result of a direct read at `source_offset`. The kernel has pinned the pages of the caller's buffer,
   // and still drops them on many calls. So the parts that lie in a mapping of this mount are also written to its file.
   Status write_mapped_buffers(KernelInode& source, uint64_t source_offset, ByteSpan bytes, const Caller& caller);
-  // For an implicitly direct handle: covers the mappings that write_mapped_buffers() misses, or fails the read.
-  Status protect_read_buffer(KernelInode& source, uint64_t source_offset, ByteSpan bytes, const Caller& caller);
   Status write_mapped_buffer(FileHandle& target, uint64_t offset, ByteSpan bytes, const Caller& caller);
   // Whether the writeback through `handle` can only hold stores to the mappings of revoked handles.
   static bool is_revoked_writeback(FileHandle& handle);
@@ -109,7 +106,6 @@ class DataPath {
   InodeTable& inodes_;
   AttributeOperations& attributes_;
   FileCommitter& committer_;
-  HandleModePolicy handle_modes_;
   PagePrefiller prefiller_;
   MappableFileTable mappable_files_;
   TornWriteDetector torn_writes_{processes_};

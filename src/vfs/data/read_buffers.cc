@@ -1,8 +1,5 @@
 #include "vfs/data/read_buffers.h"
 
-#include <set>
-
-#include "vfs/data/mapping_store.h"
 #include "vfs/process/system_call.h"
 
 namespace sparsefs::vfs {
@@ -60,21 +57,6 @@ std::vector<MappedBuffer> intersect_buffers(const std::vector<MemoryBuffer>& buf
   return mapped_buffers;
 }
 
-std::set<dev_t> list_sparsefs_devices(ThreadId thread_id) {
-  std::set<dev_t> devices;
-  for (const procfs::Mount& mount : procfs::list_mounts(thread_id)) {
-    if (mount.type == "fuse.sparsefs") devices.insert(mount.device);
-  }
-  return devices;
-}
-
-bool has_sparsefs_mapping(ThreadId thread_id, const std::vector<procfs::Mapping>& mappings, dev_t own_device) {
-  if (mappings.empty()) return false;
-  std::set<dev_t> devices = list_sparsefs_devices(thread_id);
-  devices.insert(own_device);
-  return std::ranges::any_of(mappings, [&](const auto& mapping) { return devices.contains(mapping.file.device); });
-}
-
 }  // namespace
 
 std::optional<ByteRange> find_read_call_range(ThreadId thread_id) {
@@ -95,30 +77,6 @@ std::vector<MappedBuffer> list_mapped_buffers(ThreadId thread_id, ino_t source_i
   const auto mappings = procfs::list_shared_writable_mappings(thread_id);
   if (!mappings || mappings->empty()) return {};
   return intersect_buffers(find_read_buffers(thread_id, source_inode_number, source_range), *mappings);
-}
-
-bool can_protect_read_buffers(ThreadId thread_id, dev_t own_device) {
-  const auto mappings = procfs::list_shared_writable_mappings(thread_id);
-  return mappings && !has_sparsefs_mapping(thread_id, *mappings, own_device) &&
-         procfs::read_system_call(thread_id, kBlockedCallerTimeout) && !procfs::has_io_ring(thread_id).value_or(true);
-}
-
-Status protect_read_buffer(ThreadId thread_id, procfs::FileIdentity source, uint64_t source_offset, ByteSpan bytes) {
-  const auto mappings = procfs::list_shared_writable_mappings(thread_id);
-  if (!mappings) return make_error(ErrorCode::kPermissionDenied, "{}", mappings.error().message);
-  if (mappings->empty()) return {};
-  const auto buffers = find_read_buffers(thread_id, source.inode_number, {source_offset, bytes.size()});
-  if (buffers.empty() && has_sparsefs_mapping(thread_id, *mappings, source.device)) {
-    return make_error(ErrorCode::kUnsupported,
-                      "thread {} has a shared writable mapping on a sparsefs mount, and its buffer is unknown",
-                      thread_id);
-  }
-  for (const MappedBuffer& buffer : intersect_buffers(buffers, *mappings)) {
-    if (buffer.device == source.device || !list_sparsefs_devices(thread_id).contains(buffer.device)) continue;
-    TRY(store_to_mapping(thread_id, buffer.address,
-                         bytes.subspan(buffer.source_offset - source_offset, buffer.target_range.length)));
-  }
-  return {};
 }
 
 }  // namespace sparsefs::vfs

@@ -24,7 +24,5 @@ struct MappedBuffer {
 // These implement the methods of ProcessInspector that have their names, with /proc.
 std::optional<ByteRange> find_read_call_range(ThreadId thread_id);
 std::vector<MappedBuffer> list_mapped_buffers(ThreadId thread_id, ino_t source_inode_number, ByteRange source_range);
-bool can_protect_read_buffers(ThreadId thread_id, dev_t own_device);
-Status protect_read_buffer(ThreadId thread_id, procfs::FileIdentity source, uint64_t source_offset, ByteSpan bytes);
 
 }  // namespace sparsefs::vfs

@@ -100,14 +100,6 @@ class ProcessInspector {
   // `source_inode_number`. Empty if unknown.
   virtual std::vector<MappedBuffer> list_mapped_buffers(ThreadId thread_id, ino_t source_inode_number,
                                                         ByteRange source_range) = 0;
-  // Whether protect_read_buffer() will succeed for the thread's process, unless that later gets both asynchronous I/O
-  // and a shared writable mapping on a sparsefs mount. Waits for the mmap lock. False if unknown.
-  virtual bool can_protect_read_buffers(ThreadId thread_id) = 0;
-  // `bytes` are the result of the thread's direct read at `source_offset`. Stores those that go to a mapping on another
-  // sparsefs mount. Fails with kUnsupported if the buffer is unknown and may be a mapping on any such mount, and with
-  // kPermissionDenied if the mappings are unknown. Waits for the mmap lock.
-  virtual Status protect_read_buffer(ThreadId thread_id, ino_t source_inode_number, uint64_t source_offset,
-                                     ByteSpan bytes) = 0;
   virtual PathCall classify_path_call(ThreadId thread_id) = 0;
   // Equal in two requests only if one system call has sent both. Ask at most once per request. Nothing if unknown, and
   // for a call that read_path_argument() does not know.

@@ -27,14 +27,6 @@ class ProcfsInspector final : public ProcessInspector {
     if (!can_inspect(thread_id)) return {};
     return vfs::list_mapped_buffers(thread_id, source_inode_number, source_range);
   }
-  bool can_protect_read_buffers(ThreadId thread_id) override {
-    return can_inspect(thread_id) && vfs::can_protect_read_buffers(thread_id, kernel_cache_.get_device());
-  }
-  Status protect_read_buffer(ThreadId thread_id, ino_t source_inode_number, uint64_t source_offset,
-                             ByteSpan bytes) override {
-    if (!can_inspect(thread_id)) return make_error(ErrorCode::kPermissionDenied, "the caller has no thread ID");
-    return vfs::protect_read_buffer(thread_id, {kernel_cache_.get_device(), source_inode_number}, source_offset, bytes);
-  }
   PathCall classify_path_call(ThreadId thread_id) override;
   std::optional<CallId> identify_path_call(ThreadId thread_id) override;
   void record_lookup(ThreadId thread_id, uint32_t mode) override;
