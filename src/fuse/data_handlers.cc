@@ -64,7 +64,7 @@ Status handle_copy_file_range(Server& server, fuse_req_t request, fuse_ino_t, of
                               size_t length, int) {
   constexpr uint64_t kMaxLength = 2 * kGiB;  // The reply has 32 bits.
   const ByteRange source_range{static_cast<uint64_t>(source_offset), std::min<uint64_t>(length, kMaxLength)};
-  const uint64_t cloned_length = TRY(server.filesystem.get_data_path().clone_range(
+  const uint64_t cloned_length = TRY(server.filesystem.get_data_path().get_cloner().clone_range(
       get_handle(source_info), source_range, get_handle(target_info), target_offset, get_caller(request)));
   fuse_reply_write(request, cloned_length);
   return {};

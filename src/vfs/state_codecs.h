@@ -394,7 +394,7 @@ struct StateCodec<vfs::MappableFileTable> {
   }
 };
 
-// Not carried: torn_writes_ has no state.
+// Not carried, because they have no state: direct_writer_, cloner_, torn_writes_.
 template <>
 struct StateCodec<vfs::DataPath> {
   static void transfer(StateArchive& archive, vfs::DataPath& self) {

@@ -1,7 +1,5 @@
 #include "vfs/data/data_path.h"
 
-#include <unistd.h>
-
 #include "vfs/data/mapping_store.h"
 #include "vfs/data/missed_stores.h"
 #include "vfs/io_error.h"
@@ -9,39 +7,8 @@
 namespace sparsefs::vfs {
 namespace {
 
-constexpr uint64_t kSeekBlockSize = 4 * kKiB;
-
-uint64_t round_down_to_block(uint64_t offset) { return offset / kSeekBlockSize * kSeekBlockSize; }
-uint64_t round_up_to_block(uint64_t offset) { return round_down_to_block(offset + kSeekBlockSize - 1); }
-
-uint64_t round_up_to_page(uint64_t offset) {
-  const auto page_size = static_cast<uint64_t>(getpagesize());
-  return (offset + page_size - 1) / page_size * page_size;
-}
-
-// The part of `range` that lies between the end of a file of `size` bytes and the end of its last page.
-ByteRange find_padding(ByteRange range, uint64_t size) {
-  const uint64_t begin = std::max(range.offset, size);
-  const uint64_t end = std::min(range.end(), round_up_to_page(size));
-  return begin < end ? ByteRange{begin, end - begin} : ByteRange{};
-}
-
 bool reads_page_cache(const FileHandle& handle) {
   return handle.get_mode() == HandleMode::kPageCache && (handle.get_open_flags() & O_ACCMODE) != O_WRONLY;
-}
-
-// Whether the pages that `range` touches hold no other bytes of a file of `size` bytes.
-bool covers_whole_pages(ByteRange range, uint64_t size) {
-  const auto page_size = static_cast<uint64_t>(getpagesize());
-  return range.offset % page_size == 0 && (range.end() % page_size == 0 || range.end() >= size);
-}
-
-// `writer` is absent for stores to a mapping.
-Status apply_part(overlay::OpenFile& file, const overlay::StagedRange& write, ByteRange part,
-                  std::optional<ThreadId> writer, overlay::DeferredWork& work) {
-  overlay::StagedRange piece{part, write.bytes};
-  piece.bytes.offset += part.offset - write.range.offset;
-  return file.apply_write(piece, writer, work);
 }
 
 // A discard during the call that gave `result` may have removed the handle's own writes from it.
@@ -140,7 +107,8 @@ Status DataPath::write_range(FileHandle& handle, WriteRequest request, const Cal
   }
   // The kernel marks a page clean when its writeback fails, and reads it again after a write() to it has failed.
   const bool failure_loses_stores =
-      request.path == IoPath::kWriteback || (request.path == IoPath::kPageCache && may_have_dirty_pages(handle, range));
+      request.path == IoPath::kWriteback ||
+      (request.path == IoPath::kPageCache && direct_writer_.may_have_dirty_pages(handle, range));
   const Status status = stage_and_apply_write(handle, request, caller);
   if (request.path == IoPath::kWriteback) {
     handle.get_node()->get_page_faults().record_writeback(range);
@@ -199,7 +167,7 @@ Status DataPath::truncate_file(FileHandle& handle, uint64_t size, const Caller& 
       TRY(handle.get_flush_controller().begin_application(handle, caller, ChangeKind::kTruncation));
   // The kernel drops the pages itself. The guard's lock only excludes write_mapped_buffer(), which has no inode lock.
   const auto apply = [&](ByteRange) { return handle.get_file()->truncate(size); };
-  TRY(convert_io_result(apply_direct_change(*handle.get_node(), {size, 0}, apply)));
+  TRY(convert_io_result(direct_writer_.apply_change(*handle.get_node(), {size, 0}, apply)));
   if (size == 0) {
     committer_.record_truncation_to_zero(*handle.get_node(), caller);
     inodes_.record_truncation_to_zero(*handle.get_node());
@@ -227,7 +195,7 @@ Status DataPath::allocate_range(FileHandle& handle, ByteRange range, int mode, c
   };
   TRY(convert_io_result(handle.get_file()->wait_for_backlog(caller.stop_token)));
   const RunningChange change = TRY(handle.get_flush_controller().begin_application(handle, caller));
-  if (clear) return convert_io_result(apply_direct_change(*handle.get_node(), range, apply));
+  if (clear) return convert_io_result(direct_writer_.apply_change(*handle.get_node(), range, apply));
   TRY(convert_io_result(apply(range)));
   kernel_cache_.invalidate_retired_pages(*handle.get_node(), range);
   return {};
@@ -237,56 +205,8 @@ Result<std::optional<uint64_t>> DataPath::find_offset(FileHandle& handle, uint64
                                                       const Caller& caller) {
   TRY(handle.check_usable());
   handle.mark_accessed();
-  const uint64_t size = handle.get_file()->get_state().size;
-  if (start >= size) return std::nullopt;
-  const uint64_t block = round_down_to_block(start);
-  const uint64_t offset =
-      TRY(validate_read_result(handle, target == SeekTarget::kData ? find_data_block(handle, block, caller)
-                                                                   : find_hole_block(handle, block, caller)));
-  if (target == SeekTarget::kData && offset >= size) return std::nullopt;
-  return std::clamp(offset, start, size);
-}
-
-Result<uint64_t> DataPath::clone_range(FileHandle& source, ByteRange source_range, FileHandle& target,
-                                       uint64_t target_offset, const Caller& caller) {
-  if (target.get_mode() != HandleMode::kDirect) {
-    return make_error(ErrorCode::kUnsupported, "no FSYNC would follow a clone");
-  }
-  TRY(source.check_usable());
-  source.mark_accessed();
-  target.mark_accessed();
-  TRY(target.get_flush_controller().begin_change(target, caller));
-  const auto file = target.get_file();
-  auto clone = file->prepare_clone(*source.get_file(), source_range, caller.stop_token);
-  if (!clone && std::ranges::contains(std::array{ErrorCode::kUnsupported, ErrorCode::kConflict, ErrorCode::kFenced},
-                                      clone.error().code)) {
-    return make_error(ErrorCode::kUnsupported, "{}", clone.error().message);
-  }
-  if (!clone) return convert_to_io_error(clone.error());
-  TRY(source.check_usable());  // As in validate_read_result().
-  const ByteRange range{target_offset, clone->range.length + clone->remaining_length};
-  if (range.length == 0) return 0;
-  // After the reply the kernel drops every page that the clone touches, without writing it back.
-  if (!covers_whole_pages(range, file->get_state().size) && !mappable_files_.try_begin_unaligned_clone(target)) {
-    return make_error(ErrorCode::kUnsupported, "a clone would discard stores to the rest of its pages");
-  }
-  for (uint64_t offset = range.offset;;) {
-    const auto apply = [&](ByteRange) { return file->apply_clone(*clone, offset); };
-    const uint64_t previous_size = file->get_state().size;
-    {
-      const RunningChange change = TRY(target.get_flush_controller().begin_application(target, caller));
-      TRY(convert_io_result(apply_direct_change(*target.get_node(), {offset, clone->range.length}, apply)));
-    }
-    wait_for_tail_readers(*target.get_node(), {offset, clone->range.length}, previous_size, caller);
-    offset += clone->range.length;
-    if (offset == range.end()) return range.length;
-    clone = file->prepare_clone_remainder(*clone, caller.stop_token);
-    if (clone) continue;
-    // The result is short, and ends at a page boundary for the reason above.
-    const uint64_t end = offset - offset % kPageSize;
-    if (end > range.offset) return end - range.offset;
-    return convert_to_io_error(clone.error());
-  }
+  const bool is_mappable = mappable_files_.is_mappable(*handle.get_node());
+  return validate_read_result(handle, find_seek_offset(handle, start, target, is_mappable, caller.stop_token));
 }
 
 void DataPath::announce_read_call(FileHandle& handle, ByteRange request, IoPath path, const Caller& caller) {
@@ -349,7 +269,8 @@ Status DataPath::write_mapped_buffers(KernelInode& source, uint64_t source_offse
 
 Status DataPath::write_mapped_buffer(FileHandle& target, uint64_t offset, ByteSpan bytes, const Caller& caller) {
   const RunningChange change = TRY(target.get_flush_controller().begin_writeback(target));
-  return apply_direct_write(target, {offset, bytes.size()}, bytes, std::nullopt, /*work_after_reply=*/nullptr, caller);
+  return direct_writer_.apply_write(target, {offset, bytes.size()}, bytes, std::nullopt, /*work_after_reply=*/nullptr,
+                                    caller);
 }
 
 // Writeback names the handle that was mapped last, whichever mapping of the generation has dirtied the page.
@@ -415,7 +336,7 @@ Status DataPath::stage_and_apply_write(FileHandle& handle, WriteRequest& request
   auto data = request.buffer.empty() ? overlay::WriteData(request.bytes)
                                      : overlay::WriteData(std::exchange(request.buffer, {}));
   if (request.path == IoPath::kDirect) {
-    return apply_direct_write(handle, range, std::move(data), last_byte, request.work_after_reply, caller);
+    return direct_writer_.apply_write(handle, range, std::move(data), last_byte, request.work_after_reply, caller);
   }
   const overlay::StagedRange write{range,
                                    TRY(convert_io_result(file->stage_bytes(std::move(data), caller.stop_token)))};
@@ -430,113 +351,8 @@ Status DataPath::stage_and_apply_write(FileHandle& handle, WriteRequest& request
       writeback ? node.get_page_cache().apply_writeback(range, std::ref(apply)) : apply_cached_write();
   if (!writeback) record_cached_pages(handle);
   kernel_cache_.invalidate_retired_pages(node, range);
-  if (!writeback) wait_for_tail_readers(node, range, previous_size, caller);
+  if (!writeback) direct_writer_.wait_for_tail_readers(node, range, previous_size, caller);
   return status;
-}
-
-// The kernel raises its size only when the whole write() ends, which no request reports. If a reply with attributes
-// changes that size first, the kernel truncates the page cache to it without the inode lock, possibly after later
-// writes and stores. So it applies no such reply until raise_size() has given it the new size.
-Status DataPath::apply_direct_write(FileHandle& handle, ByteRange range, overlay::WriteData data,
-                                    std::optional<uint8_t> last_byte, overlay::DeferredWork* work_after_reply,
-                                    const Caller& caller) {
-  KernelInode& node = *handle.get_node();
-  const auto file = handle.get_file();
-  const std::optional<ThreadId> writer = last_byte ? std::optional(caller.thread_id) : std::nullopt;
-  std::optional<RunningChange> change;  // A discard must follow the change of the kernel's size.
-  std::optional<uint64_t> size_before_extension;
-  ByteRange padding{};
-  Result<bool> may_be_cached = false;
-  {
-    // The invalidation waits for writeback, which may need the staging space that these two keep from being freed.
-    const overlay::StagedRange write{range,
-                                     TRY(convert_io_result(file->stage_bytes(std::move(data), caller.stop_token)))};
-    overlay::DeferredWork own_work;
-    overlay::DeferredWork& work =
-        work_after_reply == nullptr || may_have_dirty_pages(handle, range) ? own_work : *work_after_reply;
-    if (writer) change.emplace(TRY(handle.get_flush_controller().begin_application(handle, caller)));
-    if (const uint64_t size = file->get_state().size; writer && range.end() > size) {
-      size_before_extension = size;
-      padding = find_padding(range, size);
-      node.begin_extension(size);
-    }
-    const auto apply = [&](ByteRange) -> Status {
-      // A mapping cannot extend its file.
-      const uint64_t end = writer ? range.end() : std::min(range.end(), file->get_state().size);
-      if (end <= range.offset) return {};
-      return convert_io_result(apply_part(*file, write, {range.offset, end - range.offset}, writer, work));
-    };
-    may_be_cached = node.get_page_cache().apply_direct_write(range, apply, padding);
-  }
-  if (!size_before_extension) change.reset();
-  if (may_be_cached) invalidate_changed_pages(node, range, *may_be_cached);
-  if (may_be_cached && size_before_extension && last_byte) {
-    wait_for_tail_readers(node, range, *size_before_extension, caller);
-    kernel_cache_.raise_size(node, range.end(), *last_byte);
-    if (padding.length > 0) {
-      // raise_size() has invalidated the write's last page.
-      if (round_up_to_page(range.end()) > round_up_to_page(padding.end())) {
-        invalidate_changed_pages(node, padding, node.get_page_cache().may_have_cached_pages(padding));
-      }
-      node.get_page_cache().release_padding(padding);
-    }
-  }
-  if (size_before_extension) node.end_extension();
-  TRY(may_be_cached);
-  return {};
-}
-
-void DataPath::wait_for_tail_readers(KernelInode& node, ByteRange range, uint64_t previous_size, const Caller& caller) {
-  if (find_padding(range, previous_size).length == 0) return;
-  const CallContext context{make_deadline(environment_.options.tail_reader_timeout), Priority::kCommit,
-                            caller.stop_token};
-  node.get_tail_readers().wait_for_threads(
-      caller.thread_id, std::bind_front(&ProcessInspector::get_cpu_time_if_runnable, &processes_), context);
-}
-
-Status DataPath::apply_direct_change(KernelInode& node, ByteRange range, const PageCacheGuard::Apply& apply) {
-  invalidate_changed_pages(node, range, TRY(node.get_page_cache().apply_direct_write(range, apply)));
-  return {};
-}
-
-// Before Linux 6.19 nothing else drops these pages.
-void DataPath::invalidate_changed_pages(KernelInode& node, ByteRange range, bool may_be_cached) {
-  if (may_be_cached) {
-    kernel_cache_.invalidate_pages(node, range);
-  } else {
-    kernel_cache_.invalidate_retired_pages(node, range);
-  }
-}
-
-bool DataPath::may_have_dirty_pages(FileHandle& handle, ByteRange range) {
-  KernelInode& node = *handle.get_node();
-  return mappable_files_.may_have_dirty_pages() && mappable_files_.is_mappable(node) &&
-         range.offset < round_up_to_page(handle.get_file()->get_state().size) &&
-         node.get_page_cache().may_have_cached_pages(range);
-}
-
-// Stores to a mapping are unknown until their pages are written back, and forcing that would drop pinned pages. So the
-// cached pages of a mappable file count as data.
-Result<uint64_t> DataPath::find_data_block(FileHandle& handle, uint64_t offset, const Caller& caller) {
-  KernelInode& node = *handle.get_node();
-  const uint64_t cached_offset =
-      mappable_files_.is_mappable(node) ? node.get_page_cache().find_cached_offset(offset) : INT64_MAX;
-  const auto file = handle.get_file();
-  const uint64_t size = file->get_state().size;
-  const uint64_t data_offset = std::min(cached_offset, TRY(file->find_data(offset, caller.stop_token)));
-  return data_offset < size ? round_down_to_block(data_offset) : INT64_MAX;
-}
-
-Result<uint64_t> DataPath::find_hole_block(FileHandle& handle, uint64_t offset, const Caller& caller) {
-  KernelInode& node = *handle.get_node();
-  const auto file = handle.get_file();
-  for (;; offset += kSeekBlockSize) {
-    if (caller.stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "SEEK_HOLE was cancelled");
-    if (mappable_files_.is_mappable(node)) offset = node.get_page_cache().find_uncached_offset(offset);
-    if (offset >= file->get_state().size) return offset;
-    offset = round_up_to_block(std::max(offset, TRY(file->find_hole(offset, caller.stop_token))));
-    if (TRY(find_data_block(handle, offset, caller)) > offset) return offset;
-  }
 }
 
 }  // namespace sparsefs::vfs

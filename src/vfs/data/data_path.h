@@ -1,8 +1,9 @@
 #pragma once
 
 #include "base/state_codec.h"
-#include "vfs/data/mappable_file_table.h"
 #include "vfs/data/page_prefiller.h"
+#include "vfs/data/range_cloner.h"
+#include "vfs/data/seek.h"
 #include "vfs/data/torn_write_detector.h"
 #include "vfs/flush/file_committer.h"
 #include "vfs/names/attribute_operations.h"
@@ -27,8 +28,6 @@ struct WriteRequest {
   overlay::DeferredWork* work_after_reply = nullptr;
 };
 
-enum class SeekTarget { kData, kHole };
-
 // The calls that read or change the contents of an open file, and their coherence with the page cache
 // (journal/page-cache-coherence.md). Thread-safe.
 class DataPath {
@@ -36,6 +35,7 @@ class DataPath {
   DataPath(const Environment& environment, InodeTable& inodes, AttributeOperations& attributes,
            FileCommitter& committer);
 
+  RangeCloner& get_cloner() { return cloner_; }
   PagePrefiller& get_prefiller() { return prefiller_; }
   HandleMode choose_handle_mode(int open_flags) const;
   // Must precede the reply to the open. With `holds_directory_lock`, as in CREATE, it fails with kStale where it would
@@ -59,13 +59,9 @@ class DataPath {
   Status truncate_file(FileHandle& handle, uint64_t size, const Caller& caller);
   // `mode` is that of fallocate(2). Reserves no space: the store allocates it at upload.
   Status allocate_range(FileHandle& handle, ByteRange range, int mode, const Caller& caller);
-  // The result is `start`, the size, or a multiple of 4 KiB. Returns nothing if there is no such offset from `start`
-  // on.
+  // See find_seek_offset().
   Result<std::optional<uint64_t>> find_offset(FileHandle& handle, uint64_t start, SeekTarget target,
                                               const Caller& caller);
-  // Returns the number of bytes cloned. On kUnsupported the kernel copies the bytes itself.
-  Result<uint64_t> clone_range(FileHandle& source, ByteRange source_range, FileHandle& target, uint64_t target_offset,
-                               const Caller& caller);
 
  private:
   friend StateCodec<DataPath>;
@@ -84,20 +80,6 @@ class DataPath {
   bool has_storing_inheritor(FileHandle& handle, const ProcessStatus& killed_process);
   // Takes `request.buffer`.
   Status stage_and_apply_write(FileHandle& handle, WriteRequest& request, const Caller& caller);
-  // Stages `data`, and applies it to `range`. `last_byte`, the last of `data`, is absent for the buffer of a read. The
-  // uploads that fall due are added to `work_after_reply`, if that is set and no page has to be invalidated.
-  Status apply_direct_write(FileHandle& handle, ByteRange range, overlay::WriteData data,
-                            std::optional<uint8_t> last_byte, overlay::DeferredWork* work_after_reply,
-                            const Caller& caller);
-  // Must lie between a write to `range` of a file of `previous_size` bytes and the change of the kernel's size.
-  void wait_for_tail_readers(KernelInode& node, ByteRange range, uint64_t previous_size, const Caller& caller);
-  // Applies a change that bypasses the page cache.
-  Status apply_direct_change(KernelInode& node, ByteRange range, const PageCacheGuard::Apply& apply);
-  void invalidate_changed_pages(KernelInode& node, ByteRange range, bool may_be_cached);
-  bool may_have_dirty_pages(FileHandle& handle, ByteRange range);
-  // These return the start of a 4 KiB block from `offset`, itself such a start, on; or at least the size.
-  Result<uint64_t> find_data_block(FileHandle& handle, uint64_t offset, const Caller& caller);
-  Result<uint64_t> find_hole_block(FileHandle& handle, uint64_t offset, const Caller& caller);
 
   const Environment& environment_;
   KernelCache& kernel_cache_;
@@ -108,6 +90,8 @@ class DataPath {
   FileCommitter& committer_;
   PagePrefiller prefiller_;
   MappableFileTable mappable_files_;
+  DirectWriter direct_writer_{environment_, mappable_files_};
+  RangeCloner cloner_{mappable_files_, direct_writer_};
   TornWriteDetector torn_writes_{processes_};
 };
 
