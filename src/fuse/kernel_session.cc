@@ -255,7 +255,7 @@ bool KernelSession::serve_request(MutableByteSpan buffer) {
   begin_request_read();
   const ssize_t length = read_valid_request(server_, get_descriptor(), buffer);
   const bool is_connected = length > 0 || (length < 0 && (errno == EINTR || errno == ENOENT));
-  // The short end of a large call must not pause the one thread that serves a write sequence.
+  // A small write must not pause the one thread that serves a write sequence.
   end_request_read(length > 0 && decode_header(buffer).opcode == FUSE_WRITE &&
                    std::cmp_less_equal(length, kMaxSmallWriteSize) && !is_write_sequence_active());
   if (length > 0) {

@@ -72,23 +72,21 @@ void wait_before_request(int descriptor) {
 }
 
 void record_request(int descriptor, RequestKind kind) {
-  const bool is_large_write = kind == RequestKind::kLargeWrite;
-  if (!is_large_write && !has_sequence) {
+  const bool is_write = kind == RequestKind::kWrite;
+  if (!is_write && !has_sequence) {
     if (kind == RequestKind::kLookup) own_ticket = ++last_ticket;
     return;
   }
-  if (is_large_write) unanswered_write.emplace();
-  const bool is_only_request = is_large_write && unanswered_write_count == 1 && !is_readable(descriptor);
+  if (is_write) unanswered_write.emplace();
+  const bool is_only_request = is_write && unanswered_write_count == 1 && !is_readable(descriptor);
   const MutexLock lock(sequence_mutex);
-  if (is_large_write) {
-    sequence.record_large_write(SteadyClock::now(), is_only_request);
-  } else if (kind == RequestKind::kShortWrite) {
-    sequence.record_short_write();
+  if (is_write) {
+    sequence.record_write(SteadyClock::now(), is_only_request);
   } else {
     sequence.record_other_request();
   }
   has_sequence = !sequence.is_empty();
-  if (is_large_write || sequence.is_active(SteadyClock::now())) own_ticket = ++last_ticket;
+  if (is_write || sequence.is_active(SteadyClock::now())) own_ticket = ++last_ticket;
 }
 
 void record_write_reply() { unanswered_write.reset(); }

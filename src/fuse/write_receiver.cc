@@ -18,7 +18,6 @@ namespace sparsefs::fuse {
 namespace {
 
 constexpr size_t kHeaderSize = sizeof(fuse_in_header) + sizeof(fuse_write_in);
-constexpr size_t kMinPolledWriteSize = 256 * kKiB;  // After a shorter write, a poll in vain costs more than the write.
 constexpr int kRequestsAfterLargeWrite = 1024;
 
 // Only this many further requests are read with a pooled buffer, so a mount without large writes does not pay for one.
@@ -36,9 +35,7 @@ bool is_large_write(const void* buffer, ssize_t length) { return get_write_size(
 
 RequestKind classify_request(const void* buffer, ssize_t length) {
   if (length > 0 && static_cast<const fuse_in_header*>(buffer)->opcode == FUSE_LOOKUP) return RequestKind::kLookup;
-  const size_t write_size = get_write_size(buffer, length);
-  if (write_size == 0) return RequestKind::kOther;
-  return write_size >= kMinPolledWriteSize ? RequestKind::kLargeWrite : RequestKind::kShortWrite;
+  return get_write_size(buffer, length) > 0 ? RequestKind::kWrite : RequestKind::kOther;
 }
 
 // As readv(2). The first of `parts` receives the headers.

@@ -6,25 +6,19 @@
 
 namespace sparsefs::fuse {
 
-// Recognizes that the mount's requests are large writes which follow each other promptly, with one in flight at a time.
+// Recognizes that the mount's requests are writes which follow each other promptly, with one in flight at a time.
 // No I/O, clock or lock.
 class WriteSequence {
  public:
   static constexpr uint64_t kMinLength = 4;
-  // From the arrival of one large write to that of the next.
+  // From the arrival of one write to that of the next.
   static constexpr std::chrono::microseconds kMaxInterval{2000};
 
-  // `is_only_request` says that no other request is queued, and no other large write unanswered.
-  void record_large_write(SteadyClock::time_point now, bool is_only_request) {
+  // `is_only_request` says that no other request is queued, and no other write unanswered.
+  void record_write(SteadyClock::time_point now, bool is_only_request) {
     if (now >= deadline_) length_ = 0;
     length_ = is_only_request ? length_ + 1 : 0;
     deadline_ = now + kMaxInterval;
-    has_short_write_ = false;
-  }
-  // The last request of a call may be short, so only a second one in a row ends the sequence.
-  void record_short_write() {
-    if (has_short_write_) length_ = 0;
-    has_short_write_ = true;
   }
   void record_other_request() { length_ = 0; }
 
@@ -34,7 +28,6 @@ class WriteSequence {
  private:
   uint64_t length_ = 0;
   Deadline deadline_;
-  bool has_short_write_ = false;  // Since the last large one.
 };
 
 }  // namespace sparsefs::fuse

@@ -7,18 +7,18 @@ namespace {
 
 class WriteSequenceTest : public testing::Test {
  protected:
-  void record_large_writes(uint64_t count) {
+  void record_writes(uint64_t count) {
     for (uint64_t index = 0; index < count; ++index) {
       now_ += WriteSequence::kMaxInterval / 2;
-      sequence_.record_large_write(now_, /*is_only_request=*/true);
+      sequence_.record_write(now_, /*is_only_request=*/true);
     }
   }
 
   void expect_restart() {
     EXPECT_FALSE(sequence_.is_active(now_));
-    record_large_writes(WriteSequence::kMinLength - 1);
+    record_writes(WriteSequence::kMinLength - 1);
     EXPECT_FALSE(sequence_.is_active(now_));
-    record_large_writes(1);
+    record_writes(1);
     EXPECT_TRUE(sequence_.is_active(now_));
   }
 
@@ -34,22 +34,12 @@ TEST_F(WriteSequenceTest, EndsWhenAWriteBlocks) {
 }
 
 TEST_F(WriteSequenceTest, EndsAtAConcurrentRequest) {
-  sequence_.record_large_write(now_, /*is_only_request=*/false);
+  sequence_.record_write(now_, /*is_only_request=*/false);
   expect_restart();
 }
 
 TEST_F(WriteSequenceTest, EndsAtAnotherKindOfRequest) {
   sequence_.record_other_request();
-  expect_restart();
-}
-
-TEST_F(WriteSequenceTest, EndsOnlyAtTwoShortWritesInARow) {
-  for (int call_index = 0; call_index < 3; ++call_index) {
-    record_large_writes(1);
-    sequence_.record_short_write();
-    EXPECT_TRUE(sequence_.is_active(now_));
-  }
-  sequence_.record_short_write();
   expect_restart();
 }
 
