@@ -1,8 +1,9 @@
 #pragma once
 
+#include <pthread.h>
 #include <xmmintrin.h>
 
-#include <condition_variable>
+#include <cerrno>
 #include <mutex>
 
 #include "base/units.h"
@@ -55,29 +56,34 @@ class THREAD_ANNOTATION(scoped_lockable) MutexLock {
 };
 
 // Has no predicate overloads because the analysis cannot see a held lock inside a lambda: wait in a loop.
+// Built for glibc before 2.30, std::condition_variable waits on the wall clock, whose backward steps delay timeouts.
 class ConditionVariable {
  public:
-  void wait(Mutex& mutex) REQUIRES(mutex) {
-    std::unique_lock lock(mutex.mutex_, std::adopt_lock);
-    condition_.wait(lock);
-    lock.release();
+  ConditionVariable() {
+    pthread_condattr_t attributes;
+    pthread_condattr_init(&attributes);
+    pthread_condattr_setclock(&attributes, CLOCK_MONOTONIC);  // The clock of Deadline.
+    pthread_cond_init(&condition_, &attributes);
+    pthread_condattr_destroy(&attributes);
   }
+  ~ConditionVariable() { pthread_cond_destroy(&condition_); }
+  ConditionVariable(const ConditionVariable&) = delete;
+  ConditionVariable& operator=(const ConditionVariable&) = delete;
+
+  void wait(Mutex& mutex) REQUIRES(mutex) { pthread_cond_wait(&condition_, mutex.mutex_.native_handle()); }
 
   // Returns false if `deadline` passed.
   bool wait_until(Mutex& mutex, Deadline deadline) REQUIRES(mutex) {
-    std::unique_lock lock(mutex.mutex_, std::adopt_lock);
-    // libstdc++ converts the deadline to the system clock, which overflows for Deadline::max().
-    const Deadline bounded_deadline = std::min(deadline, make_deadline(std::chrono::hours(24)));
-    const auto status = condition_.wait_until(lock, bounded_deadline);
-    lock.release();
-    return status == std::cv_status::no_timeout || bounded_deadline < deadline;
+    const std::chrono::nanoseconds time = std::max(deadline, Deadline()).time_since_epoch();
+    const timespec absolute_time{time.count() / std::nano::den, time.count() % std::nano::den};
+    return pthread_cond_timedwait(&condition_, mutex.mutex_.native_handle(), &absolute_time) != ETIMEDOUT;
   }
 
-  void notify_one() { condition_.notify_one(); }
-  void notify_all() { condition_.notify_all(); }
+  void notify_one() { pthread_cond_signal(&condition_); }
+  void notify_all() { pthread_cond_broadcast(&condition_); }
 
  private:
-  std::condition_variable condition_;
+  pthread_cond_t condition_{};
 };
 
 }  // namespace sparsefs

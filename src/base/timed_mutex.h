@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <utility>
 
 #include "base/call_context.h"
 #include "base/mutex.h"
@@ -13,9 +14,30 @@ namespace sparsefs {
 //   auto ownership = TRY(mutex_.lock(context));
 //   const TimedMutexLock lock(mutex_, std::move(ownership));
 class THREAD_ANNOTATION(capability("mutex")) TimedMutex {
+  // In place of std::timed_mutex, which waits on the wall clock.
+  class Lockable {
+   public:
+    bool try_lock_until(Deadline deadline) EXCLUDES(mutex_) {
+      const MutexLock lock(mutex_);
+      while (is_locked_ && unlocked_.wait_until(mutex_, deadline)) {
+      }
+      return !std::exchange(is_locked_, true);
+    }
+    void unlock() EXCLUDES(mutex_) {
+      const MutexLock lock(mutex_);
+      is_locked_ = false;
+      unlocked_.notify_one();
+    }
+
+   private:
+    Mutex mutex_;
+    ConditionVariable unlocked_;
+    bool is_locked_ GUARDED_BY(mutex_) = false;
+  };
+
  public:
   // Unlocks at its destruction. It can be moved, and suffices for a mutex that guards no field.
-  using Ownership = std::unique_lock<std::timed_mutex>;
+  using Ownership = std::unique_lock<Lockable>;
 
   // Fails with kCancelled or kUnavailable, as CallContext describes.
   Result<Ownership> lock(const CallContext& context) {
@@ -35,14 +57,13 @@ class THREAD_ANNOTATION(capability("mutex")) TimedMutex {
     }
   }
 
-  // ThreadSanitizer does not intercept the wait on a steady clock.
-  Ownership try_lock_briefly() { return {mutex_, std::chrono::system_clock::now() + kPollInterval}; }
-  Ownership lock_without_deadline() { return Ownership(mutex_); }
+  Ownership try_lock_briefly() { return {mutex_, make_deadline(kPollInterval)}; }
+  Ownership lock_without_deadline() { return {mutex_, Deadline::max()}; }
 
  private:
   static constexpr Duration kPollInterval{50};
 
-  std::timed_mutex mutex_;
+  Lockable mutex_;
 };
 
 // Shows the ownership of `mutex` to the thread-safety analysis.
