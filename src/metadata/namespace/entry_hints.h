@@ -2,9 +2,9 @@
 
 #include <sys/stat.h>
 
-#include <map>
 #include <optional>
 
+#include "base/lru_map.h"
 #include "base/mutex.h"
 #include "metadata/records.h"
 
@@ -21,8 +21,7 @@ class EntryHints {
  public:
   std::optional<EntryHint> find_hint(const EntryName& name) EXCLUDES(mutex_) {
     const MutexLock lock(mutex_);
-    const auto hint = hints_.find(name);
-    return hint == hints_.end() ? std::nullopt : std::optional(hint->second);
+    return hints_.find(name);
   }
 
   void set_hint(const EntryName& name, const Inode& inode) EXCLUDES(mutex_) {
@@ -31,8 +30,7 @@ class EntryHints {
 
   void set_hint(const EntryName& name, const EntryHint& hint) EXCLUDES(mutex_) {
     const MutexLock lock(mutex_);
-    if (hints_.size() == kMaxHintCount) hints_.clear();
-    hints_[name] = hint;
+    hints_.assign(name, hint);
   }
 
   void remove_hint(const EntryName& name) EXCLUDES(mutex_) {
@@ -43,27 +41,23 @@ class EntryHints {
   // The count of directory `id` while its mtime key has `mtime_revision`.
   std::optional<uint64_t> find_subdirectory_count(InodeId id, etcd::Sequence mtime_revision) EXCLUDES(mutex_) {
     const MutexLock lock(mutex_);
-    const auto count = subdirectory_counts_.find({id, mtime_revision});
-    return count == subdirectory_counts_.end() ? std::nullopt : std::optional(count->second);
+    return subdirectory_counts_.find({id, mtime_revision});
   }
 
   void set_subdirectory_count(InodeId id, etcd::Sequence mtime_revision, uint64_t count) EXCLUDES(mutex_) {
     const MutexLock lock(mutex_);
-    if (subdirectory_counts_.size() == kMaxHintCount) subdirectory_counts_.clear();
-    subdirectory_counts_[{id, mtime_revision}] = count;
+    subdirectory_counts_.assign({id, mtime_revision}, count);
   }
 
   // Only the attributes of the result are meaningful, and not its head, mtime or count of subdirectories.
   std::optional<StoredInode> find_attributes(InodeId id) EXCLUDES(mutex_) {
     const MutexLock lock(mutex_);
-    const auto stored = attributes_.find(id);
-    return stored == attributes_.end() ? std::nullopt : std::optional(stored->second);
+    return attributes_.find(id);
   }
 
   void set_attributes(const StoredInode& stored) EXCLUDES(mutex_) {
     const MutexLock lock(mutex_);
-    if (attributes_.size() == kMaxAttributesCount) attributes_.clear();
-    attributes_[stored.inode.id] = stored;
+    attributes_.assign(stored.inode.id, stored);
   }
 
  private:
@@ -71,9 +65,9 @@ class EntryHints {
   static constexpr size_t kMaxHintCount = 16384;
 
   Mutex mutex_;
-  std::map<EntryName, EntryHint> hints_ GUARDED_BY(mutex_);
-  std::map<std::pair<InodeId, etcd::Sequence>, uint64_t> subdirectory_counts_ GUARDED_BY(mutex_);
-  std::map<InodeId, StoredInode> attributes_ GUARDED_BY(mutex_);
+  LruMap<EntryName, EntryHint> hints_ GUARDED_BY(mutex_){kMaxHintCount};
+  LruMap<std::pair<InodeId, etcd::Sequence>, uint64_t> subdirectory_counts_ GUARDED_BY(mutex_){kMaxHintCount};
+  LruMap<InodeId, StoredInode> attributes_ GUARDED_BY(mutex_){kMaxAttributesCount};
 };
 
 }  // namespace sparsefs::metadata
