@@ -126,6 +126,7 @@ struct StateCodec<vfs::InodeTable> {
   static void transfer(StateArchive& archive, vfs::InodeTable& self) WHILE_IDLE {
     TRANSFER_MEMBER(table_.change_count);
     TRANSFER_MEMBER(table_.index);
+    TRANSFER_MEMBER(table_.last_changes);
   }
 };
 

@@ -279,7 +279,8 @@ Status InodeTable::record_attribute_change(KernelInode& node, const metadata::At
   }
   NodeIndex::update_inode(node, changed, table_.clock.now());
   if (inode) table_.index.update_view_directories(*inode, table_.clock.now());
-  ++table_.change_count;
+  table_.record_change(state.inode.id);
+  if (inode) table_.record_change(inode->id);
   if (state.open.file && (change.permissions || change.uid || change.gid)) {
     state.open.locally_set_permissions = changed.get_permissions();
   }
@@ -309,13 +310,13 @@ void InodeTable::record_commit(const KernelInodePointer& node, const metadata::C
   ++access_base_version(result->inode_id);
   state.inode.mtime = request.mtime;
   state.inode.ctime = std::max(state.inode.ctime, result->ctime);
-  ++table_.change_count;
+  table_.record_change(result->inode_id);
 }
 
 KernelInodePointer InodeTable::record_publication(const Inode& inode) {
   MutexLock lock(table_.mutex);
   ++access_base_version(inode.id);
-  ++table_.change_count;
+  table_.record_change(inode.id);
   KernelInodePointer node = table_.index.find_current_node(inode.id);
   if (!node) return nullptr;
   InodeState& state = table_.access_state(*node);

@@ -97,7 +97,7 @@ class InodeTable {
   void record_truncation_to_zero(KernelInode& node) EXCLUDES(table_.mutex);
   void mark_base_synced(KernelInode& node, etcd::Sequence sequence) EXCLUDES(table_.mutex);
 
-  // Counts this host's metadata changes, which make directory pages read before them unusable as lookups.
+  // Counts this host's metadata changes, which make their inodes in earlier directory pages unusable as lookups.
   uint64_t get_change_count() const { return table_.change_count; }
   // Changes whenever a node of the inode gets a base or commits, and sometimes for other inodes.
   uint64_t get_base_version(InodeId id) { return access_base_version(id); }

@@ -16,7 +16,14 @@ struct InodeTableState {
   Mutex mutex;
   ConditionVariable node_closed;
   NodeIndex index GUARDED_BY(mutex);
+  // `change_count` after the last change of an inode or its entries, by the inode's ID modulo the size.
+  std::vector<uint64_t> last_changes GUARDED_BY(mutex) = std::vector<uint64_t>(4096);
 
+  void record_change(InodeId id) REQUIRES(mutex) { last_changes[id % last_changes.size()] = ++change_count; }
+  // May also be true after a change of another inode.
+  bool has_changed_since(InodeId id, uint64_t count) const REQUIRES(mutex) {
+    return last_changes[id % last_changes.size()] > count;
+  }
   InodeState& access_state(KernelInode& node) REQUIRES(mutex) { return node.state_; }
   SteadyClock::time_point get_cache_expiry(KernelInode& node) REQUIRES(mutex);
   InodeDescription make_description(KernelInode& node) REQUIRES(mutex);

@@ -86,12 +86,19 @@ std::optional<InodeDescription> NameBindings::lookup_open_name(const EntryName& 
   return table_.count_lookup(*node);
 }
 
+bool NameBindings::has_changed_since(InodeId id, uint64_t change_count) {
+  MutexLock lock(table_.mutex);
+  return table_.has_changed_since(id, change_count);
+}
+
 std::optional<InodeDescription> NameBindings::lookup_listed_name(const EntryName& name, const Inode& inode,
                                                                  SteadyClock::time_point fetch_time,
                                                                  uint64_t change_count) {
   MutexLock lock(table_.mutex);
-  if (change_count != table_.change_count || table_.clock.now() - fetch_time >= table_.cache_timeout)
+  if (table_.has_changed_since(name.parent, change_count) || table_.has_changed_since(inode.id, change_count) ||
+      table_.clock.now() - fetch_time >= table_.cache_timeout) {
     return std::nullopt;
+  }
   // Only a lookup can tell whether the open file was replaced or has moved.
   const KernelInodePointer open_node = table_.index.find_by_open_name(name);
   if (open_node && table_.access_state(*open_node).inode.id != inode.id) return std::nullopt;
@@ -134,8 +141,9 @@ void NameBindings::unbind_node(KernelInode& node) {
   table_.index.get_names().unbind_node(node);
 }
 
-void NameBindings::record_name_change(const EntryName& name) {
+void NameBindings::record_name_change(const EntryName& name, std::optional<InodeId> linked_id) {
   MutexLock lock(table_.mutex);
+  if (linked_id) table_.record_change(*linked_id);
   table_.index.get_names().unbind_name(name);
   record_entry_change(name);
 }
@@ -145,7 +153,7 @@ Status NameBindings::record_unlink(const EntryName& name, const Result<Inode>& r
   const bool is_only_local = has_error_code(removed, ErrorCode::kNotFound) && table_.index.find_by_open_name(name);
   table_.index.record_removal(name, is_only_local ? std::nullopt : std::optional(TRY(removed)), table_.clock.now());
   record_entry_change(name);
-  TRY(removed);  // Only one of several hosts may succeed, since an unlink can claim a file.
+  table_.record_change(TRY(removed).id);  // Only one of several hosts may succeed, since an unlink can claim a file.
   return {};
 }
 
@@ -181,6 +189,8 @@ void NameBindings::record_rename(const EntryName& source, const EntryName& targe
   rebind(target, std::move(moved));
   record_entry_change(source);
   record_entry_change(target);
+  table_.record_change(result.moved.id);
+  if (result.target) table_.record_change(result.target->id);
 }
 
 bool NameBindings::has_outdated_parent(KernelInode& node) {
@@ -195,7 +205,7 @@ void NameBindings::record_followed_moves(KernelInode& node, uint64_t move_count)
 }
 
 void NameBindings::record_entry_change(const EntryName& name) {
-  ++table_.change_count;
+  table_.record_change(name.parent);
   if (const KernelInodePointer parent = table_.index.find_current_node(name.parent))
     table_.access_state(*parent).change_time = table_.clock.now();
 }

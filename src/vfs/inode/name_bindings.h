@@ -42,7 +42,9 @@ class NameBindings {
   std::optional<InodeDescription> lookup_cached_name(const EntryName& name) EXCLUDES(table_.mutex);
   // Extends the cache timeout of the name of an open file, and of its attributes.
   std::optional<InodeDescription> lookup_open_name(const EntryName& name) EXCLUDES(table_.mutex);
-  // Returns nothing if the change count is no longer `change_count`, its value before the listing was fetched.
+  // Whether this host may have changed directory `id` since InodeTable::get_change_count() returned `change_count`.
+  bool has_changed_since(InodeId id, uint64_t change_count) EXCLUDES(table_.mutex);
+  // Returns nothing if that holds for the directory or for `inode`. `change_count` is from before the listing.
   std::optional<InodeDescription> lookup_listed_name(const EntryName& name, const Inode& inode,
                                                      SteadyClock::time_point fetch_time, uint64_t change_count)
       EXCLUDES(table_.mutex);
@@ -55,8 +57,10 @@ class NameBindings {
       EXCLUDES(table_.mutex);
   // Makes the names of `node` resolve as the metadata says, although it stays open.
   void unbind_node(KernelInode& node) EXCLUDES(table_.mutex);
-  // After a creation, the removal of a directory, or any change whose outcome is unknown.
-  void record_name_change(const EntryName& name) EXCLUDES(table_.mutex);
+  // After a creation, the removal of a directory, or any change whose outcome is unknown. `linked_id` is the
+  // inode of a new hard link.
+  void record_name_change(const EntryName& name, std::optional<InodeId> linked_id = std::nullopt)
+      EXCLUDES(table_.mutex);
   // `removed` is the result of the unlink in the metadata. Returns its error. After kNotFound, an open node loses
   // `name` all the same.
   Status record_unlink(const EntryName& name, const Result<Inode>& removed) EXCLUDES(table_.mutex);

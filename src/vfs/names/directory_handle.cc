@@ -155,11 +155,12 @@ void DirectoryHandle::trim_page(uint64_t first_index, uint64_t end_index) {
 // A prefetch is used only while its attributes may be cached. That also bounds the wait of a caller that is killed.
 Result<std::vector<metadata::DirectoryEntry>> DirectoryHandle::read_stored_page(const Caller& caller) {
   std::optional<Prefetch> prefetch = std::exchange(prefetch_, std::nullopt);
-  if (prefetch && prefetch->change_count == change_count_ &&
+  if (prefetch && !inodes_.get_names().has_changed_since(inode_.id, prefetch->change_count) &&
       clock_.now() - prefetch->fetch_time < options_.cache_timeout / 2 &&
       prefetch->page.wait_for(options_.cache_timeout) == std::future_status::ready) {
     if (auto page = prefetch->page.get()) {
       fetch_time_ = prefetch->fetch_time;
+      change_count_ = prefetch->change_count;
       return page;
     }
   }
