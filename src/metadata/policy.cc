@@ -18,6 +18,7 @@ constexpr std::string_view kInheritValue = "inherit";
 constexpr std::array<std::string_view, 3> kCommitNames{"close", "fsync", "always"};
 constexpr std::array<std::string_view, 3> kConflictNames{"replace", "refuse", "append"};
 constexpr std::array<std::string_view, 2> kVisibilityNames{"host", "open"};
+constexpr std::array<std::string_view, 2> kLockNames{"cluster", "lmdb"};
 
 template <typename Enum>
 Result<std::optional<Enum>> parse_enum(std::string_view key, std::string_view value,
@@ -49,8 +50,8 @@ Result<std::optional<Duration>> parse_keep_for(std::string_view value) {
 
 Policy merge_policies(const Policy& policy, const Policy& fallback) {
   const auto choose_value = [&](auto key) { return (policy.*key).has_value() ? policy.*key : fallback.*key; };
-  return {choose_value(&Policy::commit), choose_value(&Policy::conflict), choose_value(&Policy::visibility),
-          choose_value(&Policy::keep_revisions), choose_value(&Policy::keep_for)};
+  return {choose_value(&Policy::commit),         choose_value(&Policy::conflict), choose_value(&Policy::visibility),
+          choose_value(&Policy::keep_revisions), choose_value(&Policy::keep_for), choose_value(&Policy::locks)};
 }
 
 Result<Policy> assign_policy_values(Policy policy, const PolicyValues& values) {
@@ -61,13 +62,15 @@ Result<Policy> assign_policy_values(Policy policy, const PolicyValues& values) {
       policy.conflict = TRY(parse_enum<ConflictPolicy>(key, value, kConflictNames));
     } else if (key == "visibility") {
       policy.visibility = TRY(parse_enum<VisibilityPolicy>(key, value, kVisibilityNames));
+    } else if (key == "locks") {
+      policy.locks = TRY(parse_enum<LockPolicy>(key, value, kLockNames));
     } else if (key == "keep_revisions") {
       policy.keep_revisions = TRY(parse_keep_revisions(value));
     } else if (key == "keep_for") {
       policy.keep_for = TRY(parse_keep_for(value));
     } else {
       return make_error(ErrorCode::kInvalidArgument,
-                        "{} is not a policy key: use commit, conflict, visibility, keep_revisions or keep_for",
+                        "{} is not a policy key: use commit, conflict, visibility, locks, keep_revisions or keep_for",
                         fmt::format("{:?}", key));
     }
   }
@@ -79,6 +82,7 @@ PolicyValues format_policy_values(const Policy& policy) {
   if (policy.commit) values["commit"] = kCommitNames.at(std::to_underlying(*policy.commit));
   if (policy.conflict) values["conflict"] = kConflictNames.at(std::to_underlying(*policy.conflict));
   if (policy.visibility) values["visibility"] = kVisibilityNames.at(std::to_underlying(*policy.visibility));
+  if (policy.locks) values["locks"] = kLockNames.at(std::to_underlying(*policy.locks));
   if (policy.keep_revisions) values["keep_revisions"] = std::to_string(*policy.keep_revisions);
   if (policy.keep_for) values["keep_for"] = format_duration(*policy.keep_for);
   return values;

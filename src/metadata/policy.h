@@ -11,6 +11,8 @@
 namespace sparsefs::metadata {
 
 inline constexpr uint64_t kMinPolicyFormatVersion = 3;
+// An older release cannot read an inode that has the key `locks`.
+inline constexpr uint64_t kMinLockPolicyFormatVersion = 5;
 // Bounds the history that `keep_revisions` or `keep_for` gives a file, since any owner of a directory may set them.
 inline constexpr uint32_t kMaxPolicyRevisionCount = 10000;
 
@@ -18,6 +20,7 @@ inline constexpr uint32_t kMaxPolicyRevisionCount = 10000;
 enum class CommitPolicy : uint8_t { kClose, kFsync, kAlways };
 enum class ConflictPolicy : uint8_t { kReplace, kRefuse, kAppend };
 enum class VisibilityPolicy : uint8_t { kHost, kOpen };
+enum class LockPolicy : uint8_t { kCluster, kLmdb };
 
 // An absent key is inherited.
 struct Policy {
@@ -26,6 +29,7 @@ struct Policy {
   std::optional<VisibilityPolicy> visibility;
   std::optional<uint32_t> keep_revisions;
   std::optional<Duration> keep_for;
+  std::optional<LockPolicy> locks;
 
   bool operator==(const Policy&) const = default;
 };

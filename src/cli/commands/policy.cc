@@ -24,7 +24,7 @@ class PolicySetCommand : public Command {
     arguments.add_required(
         "SETTINGS", &settings_,
         "KEY=VALUE: commit=close|fsync|always, conflict=replace|refuse|append, visibility=host|open, "
-        "keep_revisions=COUNT, keep_for=DURATION. The value inherit removes a key");
+        "locks=cluster|lmdb, keep_revisions=COUNT, keep_for=DURATION. The value inherit removes a key");
     output_.define(arguments);
   }
 

@@ -81,8 +81,16 @@ Result<Inode> plan_create(NamespaceTransaction& transaction, const EntryName& na
   return inode;
 }
 
+Status add_lock_conditions(NamespaceTransaction& transaction, const std::vector<Inode>& inodes,
+                           const CallerLocks& locks) {
+  for (const Inode& inode : inodes) transaction.require_no_new_holder(inode, locks.held_locks);
+  if (!locks.make_fence) return {};
+  for (etcd::Compare& condition : TRY(locks.make_fence(inodes))) transaction.add_condition(std::move(condition));
+  return {};
+}
+
 Result<Inode> plan_removal(NamespaceTransaction& transaction, const EntryName& name, bool expects_directory,
-                           const RemovalCheck& check, std::span<const GuardLock> held_locks = {}) {
+                           const RemovalCheck& check, const CallerLocks& locks) {
   if (check) TRY(transaction.prefetch({name}, {name.parent}));
   Inode inode = TRY(transaction.get_named_inode(name));
   if (check) TRY(check(TRY(transaction.get_inode(name.parent)), name, inode));
@@ -91,7 +99,7 @@ Result<Inode> plan_removal(NamespaceTransaction& transaction, const EntryName& n
   if (!S_ISDIR(inode.mode) && expects_directory)
     return make_error(ErrorCode::kNotDirectory, "{} is not a directory", quote_name(name.name));
   transaction.order_before_commits(inode);
-  transaction.require_no_new_holder(inode, held_locks);
+  TRY(add_lock_conditions(transaction, {inode}, locks));
   TRY(replace_link_parent(transaction, inode, name.parent, 0));
   TRY(transaction.drop_link(inode));
   transaction.delete_entry(name);
@@ -117,7 +125,7 @@ Result<bool> plan_move(NamespaceTransaction& transaction, Inode& inode, InodeId 
 }
 
 Result<RenameResult> plan_rename(NamespaceTransaction& transaction, const EntryName& source, const EntryName& target,
-                                 RenameMode mode, const RemovalCheck& check, std::span<const GuardLock> held_locks) {
+                                 RenameMode mode, const RemovalCheck& check, const CallerLocks& locks) {
   const bool needs_source_parent = mode == RenameMode::kExchange || check;
   TRY(transaction.prefetch({source, target}, {target.parent, needs_source_parent ? source.parent : target.parent}));
   std::vector<InodeId> ids;
@@ -139,13 +147,13 @@ Result<RenameResult> plan_rename(NamespaceTransaction& transaction, const EntryN
 
   transaction.order_before_commits(result.moved);
   if (result.target) transaction.order_before_commits(*result.target);
-  transaction.require_no_new_holder(result.moved, held_locks);
-  if (result.target) transaction.require_no_new_holder(*result.target, held_locks);
+  TRY(add_lock_conditions(
+      transaction, result.target ? std::vector{result.moved, *result.target} : std::vector{result.moved}, locks));
   const RenameResult previous = result;
-  transaction.set_guard_locks(result.moved, held_locks);
+  transaction.set_guard_locks(result.moved, locks.held_locks);
   bool moves_directory = TRY(plan_move(transaction, result.moved, source.parent, target));
   if (mode == RenameMode::kExchange) {
-    transaction.set_guard_locks(*result.target, held_locks);
+    transaction.set_guard_locks(*result.target, locks.held_locks);
     moves_directory |= TRY(plan_move(transaction, *result.target, target.parent, source));
   } else {
     transaction.delete_entry(source);
@@ -403,24 +411,27 @@ Result<Inode> Namespace::link(InodeId id, const EntryName& name, const CallConte
 }
 
 Result<Inode> Namespace::unlink(const EntryName& name, const CallContext& context, const RemovalCheck& check,
-                                std::span<const GuardLock> held_locks) {
+                                const CallerLocks& locks) {
   const auto plan = [&](NamespaceTransaction& transaction) {
-    return plan_removal(transaction, name, false, check, held_locks);
+    return plan_removal(transaction, name, false, check, locks);
   };
   return TRY(state_->apply_plan<Inode>(plan, context)).value;
 }
 
-Status Namespace::remove_directory(const EntryName& name, const CallContext& context, const RemovalCheck& check) {
-  const auto plan = [&](NamespaceTransaction& transaction) { return plan_removal(transaction, name, true, check); };
+Status Namespace::remove_directory(const EntryName& name, const CallContext& context, const RemovalCheck& check,
+                                   const CallerLocks& locks) {
+  const auto plan = [&](NamespaceTransaction& transaction) {
+    return plan_removal(transaction, name, true, check, locks);
+  };
   TRY(state_->apply_plan<Inode>(plan, context));
   return {};
 }
 
 Result<RenameResult> Namespace::rename(const EntryName& source, const EntryName& target, RenameMode mode,
                                        const CallContext& context, const RemovalCheck& check,
-                                       std::span<const GuardLock> held_locks) {
+                                       const CallerLocks& locks) {
   const auto plan = [&](NamespaceTransaction& transaction) {
-    return plan_rename(transaction, source, target, mode, check, held_locks);
+    return plan_rename(transaction, source, target, mode, check, locks);
   };
   RenameResult result = TRY(state_->apply_plan<RenameResult>(plan, context)).value;
   if (result.changes_directory_policy) {
@@ -432,11 +443,12 @@ Result<RenameResult> Namespace::rename(const EntryName& source, const EntryName&
 Result<Inode> Namespace::set_policy(InodeId id, const PolicyValues& values, uint32_t caller_uid,
                                     const CallContext& context) {
   TRY(read_format_version(state_->etcd, context));  // Refreshes the cached version.
-  if (const uint64_t version = state_->etcd.get_format_version(); version < kMinPolicyFormatVersion) {
+  const uint64_t min_version = values.contains("locks") ? kMinLockPolicyFormatVersion : kMinPolicyFormatVersion;
+  if (const uint64_t version = state_->etcd.get_format_version(); version < min_version) {
     return make_error(
         ErrorCode::kUnsupported,
         "a policy needs format version {}, and the cluster has {}; `sparsefs status` names the processes to upgrade",
-        kMinPolicyFormatVersion, version);
+        min_version, version);
   }
   const auto plan = [&](NamespaceTransaction& transaction) {
     return plan_policy_change(transaction, id, values, caller_uid);

@@ -32,6 +32,15 @@ using InodeCheck = std::function<Status(const Inode& inode)>;
 // For each inode that loses its `name` in `directory`.
 using RemovalCheck = std::function<Status(const Inode& directory, const EntryName& name, const Inode& inode)>;
 
+// The locks of the caller of a rename or a removal.
+struct CallerLocks {
+  // The RemovalCheck is repeated if a file that one of them locks gets another write lock.
+  std::span<const GuardLock> held_locks;
+  // Called in each attempt, with the inodes that lose a name. The update fails with its error, and is conditional on
+  // its result. May be null.
+  std::function<Result<std::vector<etcd::Compare>>(std::span<const Inode> inodes)> make_fence;
+};
+
 struct DirectoryEntry {
   std::string name;
   Inode inode;
@@ -89,15 +98,15 @@ class Namespace {
   Result<Inode> link(InodeId id, const EntryName& name, const CallContext& context,
                      const EntryName& existing_name = {});
   // Returns the inode as it is afterwards. The last unlink drops its head and history; pins stay.
-  // `held_locks` are the caller's: `check` is repeated if a file that it has locked gets another write lock.
   Result<Inode> unlink(const EntryName& name, const CallContext& context, const RemovalCheck& check = nullptr,
-                       std::span<const GuardLock> held_locks = {});
-  Status remove_directory(const EntryName& name, const CallContext& context, const RemovalCheck& check = nullptr);
+                       const CallerLocks& locks = {});
+  Status remove_directory(const EntryName& name, const CallContext& context, const RemovalCheck& check = nullptr,
+                          const CallerLocks& locks = {});
   // A regular file that replaces another continues its history, once the cluster has format version 2.
-  // `held_locks` are as in unlink(), and become the `head.guard_locks` of a moved inode that is no regular file.
+  // `locks.held_locks` become the `head.guard_locks` of a moved inode that is no regular file.
   Result<RenameResult> rename(const EntryName& source, const EntryName& target, RenameMode mode,
                               const CallContext& context, const RemovalCheck& check = nullptr,
-                              std::span<const GuardLock> held_locks = {});
+                              const CallerLocks& locks = {});
   // Also sets ctime.
   Result<Inode> set_attributes(InodeId id, const AttributeChange& change, const CallContext& context,
                                const InodeCheck& check = nullptr);
