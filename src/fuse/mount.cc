@@ -187,8 +187,7 @@ Status run_mount(MountOptions options, const MountServices& services, std::optio
                               .allow_hidden_writers = options.allow_hidden_writers,
                               .direct_read_min_size = options.direct_read_min_size,
                               .direct_read_all_files = options.direct_read_all_files,
-                              .prefill = {.thread_count = options.prefill_thread_count},
-                              .exact_lock_ranges = options.exact_lock_ranges},
+                              .prefill = {.thread_count = options.prefill_thread_count}},
                              filesystem_services, root);
   const MountIdentity identity{get_device(options.mountpoint).value_or(0), root.id, options.read_only,
                                options.allow_other, read_namespaces()};

@@ -34,7 +34,6 @@ struct MountOptions {
   bool allow_hidden_writers = false;
   uint64_t direct_read_min_size = 0;
   bool direct_read_all_files = false;
-  bool exact_lock_ranges = false;
   bool path_prefetch = true;  // See vfs::CallTracker for its cost.
   uint64_t prefill_thread_count = 12;
   bool compression = true;

@@ -22,6 +22,15 @@ void ignore_direct_read_keys(ConfigReader& reader) {
       "O_DIRECT if the writes to its file must stay parallel");
 }
 
+void reject_exact_lock_ranges(ConfigReader& reader) {
+  bool is_enabled = false;
+  reader.read_boolean("mount.exact_lock_ranges", is_enabled);
+  if (!is_enabled) return;
+  reader.reject("mount.exact_lock_ranges",
+                "this setting was removed, because it could lose updates. Delete it: a range lock then covers the "
+                "whole file for other hosts. To edit one file from several hosts, use `sparsefs merge`");
+}
+
 }  // namespace
 
 MountOptions MountOptions::parse(ConfigReader& reader) {
@@ -50,7 +59,7 @@ MountOptions MountOptions::parse(ConfigReader& reader) {
   reader.read_integer("mount.upload_concurrency", options.upload_concurrency, 1, 1024);
   reader.read_byte_size("mount.write_memory_size", options.write_memory_size, kMiB, 1024 * kGiB);
   ignore_direct_read_keys(reader);
-  reader.read_boolean("mount.exact_lock_ranges", options.exact_lock_ranges);
+  reject_exact_lock_ranges(reader);
   reader.read_boolean("mount.path_prefetch", options.path_prefetch);
   reader.read_integer("mount.prefill_thread_count", options.prefill_thread_count, 0, 16);
   return options;

@@ -96,8 +96,7 @@ struct StateCodec<metadata::LockKey> {
 };
 
 // Both processes may send heartbeats meanwhile, and delete the same dropped keys.
-// Not carried: reaper_ starts its observations again, next_heartbeat_time_ is at once, and FileLocks sets
-// is_idle_writer_.
+// Not carried: reaper_ starts its observations again, and next_heartbeat_time_ is at once.
 template <>
 struct StateCodec<metadata::ClusterLocks> {
   static void transfer(StateArchive& archive, metadata::ClusterLocks& self) {
@@ -107,7 +106,6 @@ struct StateCodec<metadata::ClusterLocks> {
     TRANSFER_MEMBER(holder_);
     TRANSFER_MEMBER(held_locks_);
     TRANSFER_MEMBER(dropped_keys_);
-    TRANSFER_MEMBER(writer_keys_);
     TRANSFER_MEMBER(reaping_end_time_);
     // Neither process may unregister the holder while the other can still use it.
     self.unregistration_time_ = self.clock_.now() + std::chrono::minutes(1);

@@ -25,7 +25,6 @@ LockKind get_lock_kind(const LockRange& range) {
 }
 
 std::vector<LockKind> list_conflicting_kinds(LockKind kind) {
-  if (kind == LockKind::kWriter) return {LockKind::kWriter};
   if (kind == LockKind::kShared) return {LockKind::kExclusive};
   return {LockKind::kExclusive, LockKind::kShared};
 }
@@ -71,9 +70,7 @@ ClusterLocks::ClusterLocks(etcd::KeyValueStore& etcd, Clock& clock, std::string 
 ClusterLocks::~ClusterLocks() {
   background_thread_.stop_task();
   {
-    decltype(writer_keys_) writer_keys;  // Destroyed after the mutex is released.
     const MutexLock lock(mutex_);
-    std::swap(writer_keys, writer_keys_);
     unregistration_time_ = {};
   }
   const CallContext context{make_deadline(kShutdownTimeout)};
@@ -133,44 +130,6 @@ void ClusterLocks::release(std::vector<std::unique_ptr<LockKey>> lock_keys, cons
   if (!lock_keys.empty()) std::ignore = etcd_.execute(deletion, context);
 }
 
-Result<bool> ClusterLocks::try_acquire_writer_key(InodeId id, const LockRange& range, LockWait* wait,
-                                                  const CallContext& context) {
-  std::unique_ptr<LockKey> writer_key = take_writer_key(id);
-  if (!writer_key) writer_key = TRY(try_acquire_key({id, LockKind::kWriter, range}, wait, context));
-  if (!writer_key) return false;
-  const MutexLock lock(mutex_);
-  std::swap(writer_keys_[id], writer_key);
-  return true;
-}
-
-std::unique_ptr<LockKey> ClusterLocks::take_writer_key(InodeId id) {
-  const MutexLock lock(mutex_);
-  auto entry = writer_keys_.extract(id);
-  return entry ? std::move(entry.mapped()) : nullptr;
-}
-
-void ClusterLocks::set_idle_writer_predicate(std::function<bool(InodeId)> is_idle) {
-  const MutexLock lock(predicate_mutex_);
-  is_idle_writer_ = std::move(is_idle);
-}
-
-void ClusterLocks::drop_idle_writer_keys() {
-  const MutexLock predicate_lock(predicate_mutex_);
-  if (!is_idle_writer_) return;
-  std::vector<InodeId> ids;
-  {
-    const MutexLock lock(mutex_);
-    std::ranges::copy(writer_keys_ | std::views::keys, std::back_inserter(ids));
-  }
-  for (const InodeId id : ids) {
-    if (!is_idle_writer_(id)) continue;
-    decltype(writer_keys_)::node_type entry;  // Destroyed after the mutex is released.
-    const MutexLock lock(mutex_);
-    entry = writer_keys_.extract(id);
-    if (entry) dropped_keys_.push_back(entry.mapped()->key_);  // In one step, so that a handover cannot miss the key.
-  }
-}
-
 void ClusterLocks::start_reaping() {
   const MutexLock lock(mutex_);
   reaping_end_time_ = clock_.now() + kReapingPeriod;
@@ -187,9 +146,7 @@ Result<std::unique_ptr<LockKey>> ClusterLocks::try_acquire_key(const KeyRequest&
   LockTable table;
   net::Backoff backoff;
   for (size_t round = 0;; ++round) {
-    if (round > 0 || wait != nullptr || request.kind == LockKind::kWriter) {
-      table = TRY(LockTable::read(etcd_, request.inode_id, context));
-    }
+    if (round > 0 || wait != nullptr) table = TRY(LockTable::read(etcd_, request.inode_id, context));
     const ConflictCheck check{get_holder_id(), table.get_newest_revision()};
     if (!TRY(is_next_in_queue(request, table, check.holder_id, wait, context))) {
       start_reaping();
@@ -214,7 +171,7 @@ Result<std::unique_ptr<LockKey>> ClusterLocks::try_acquire_key(const KeyRequest&
 // shared request passes all, as it does on Linux.
 Result<bool> ClusterLocks::is_next_in_queue(const KeyRequest& request, const LockTable& table,
                                             const std::string& holder_id, LockWait* wait, const CallContext& context) {
-  LockTable::Request query{holder_id, request.range, request.kind == LockKind::kWriter};
+  LockTable::Request query{holder_id, request.range};
   const bool is_blocked = table.is_blocked(query);
   if (wait == nullptr || !request.range.is_exclusive()) return !is_blocked;
 
@@ -387,7 +344,6 @@ Status ClusterLocks::unregister_if_idle(const CallContext& context) {
 }
 
 Status ClusterLocks::run_background_pass(const CallContext& context) {
-  drop_idle_writer_keys();
   TRY(maintain_own_keys(context));
   TRY(reclaim_locks(context));
   TRY(unregister_if_idle(context));

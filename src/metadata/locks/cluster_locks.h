@@ -97,17 +97,6 @@ class ClusterLocks {
   // Deletes the keys that are not null. If etcd does not answer, that goes on in the background.
   void release(std::vector<std::unique_ptr<LockKey>> lock_keys, const CallContext& context);
 
-  // A commit replaces the whole file, so of two hosts that write under disjoint ranges at once, one must fail. One host
-  // at a time holds a file's writer key, which lets the other wait instead. No exclusion of ranges depends on it.
-  //
-  // Returns whether this host now has the key. It takes none while try_acquire() of `range` would return null.
-  Result<bool> try_acquire_writer_key(InodeId id, const LockRange& range, LockWait* wait, const CallContext& context)
-      EXCLUDES(mutex_);
-  // Returns the key for release(), or null.
-  std::unique_ptr<LockKey> take_writer_key(InodeId id) EXCLUDES(mutex_);
-  // Each background pass releases the writer keys of the files for which `is_idle` returns true. It may be empty.
-  void set_idle_writer_predicate(std::function<bool(InodeId)> is_idle) EXCLUDES(predicate_mutex_);
-
   // Sends a heartbeat when one is due, deletes dropped keys, and reclaims locks after a metadata restore. After a
   // conflict it also runs a LockReaper, so that the locks of a dead host are released without a maintenance node. For
   // one thread at a time.
@@ -151,7 +140,6 @@ class ClusterLocks {
   // conflict, and fails with kWouldBlock during the grace period.
   Result<std::unique_ptr<LockKey>> create_key(const KeyRequest& request, const std::optional<ConflictCheck>& check,
                                               const CallContext& context) EXCLUDES(mutex_);
-  void drop_idle_writer_keys() EXCLUDES(mutex_, predicate_mutex_);
   Status send_heartbeat(LockHolder& holder, const CallContext& context);
   Status record_revocation(LockHolder& holder, const CallContext& context);
   Status reclaim_locks(const CallContext& context) EXCLUDES(mutex_);
@@ -165,14 +153,10 @@ class ClusterLocks {
   LockReaper reaper_;                  // Used by run_background_pass() alone.
   Deadline next_heartbeat_time_ = {};  // Likewise.
 
-  Mutex predicate_mutex_;  // Held during each call of the predicate, and taken before `mutex_`.
-  std::function<bool(InodeId)> is_idle_writer_ GUARDED_BY(predicate_mutex_);
-
   Mutex mutex_;
   std::shared_ptr<LockHolder> holder_ GUARDED_BY(mutex_);
   std::map<std::string, HeldLock> held_locks_ GUARDED_BY(mutex_);  // By the key that try_acquire() returned.
   std::vector<std::string> dropped_keys_ GUARDED_BY(mutex_);
-  std::map<InodeId, std::unique_ptr<LockKey>> writer_keys_ GUARDED_BY(mutex_);
   Deadline unregistration_time_ GUARDED_BY(mutex_);  // If the holder has no key by then.
   Deadline reaping_end_time_ GUARDED_BY(mutex_);
   ReservedThread background_thread_;

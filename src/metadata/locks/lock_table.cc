@@ -76,10 +76,7 @@ std::optional<LockRange> LockTable::find_conflict(const std::string& holder_id, 
 }
 
 bool LockTable::is_blocked(const Request& request) const {
-  return std::ranges::any_of(entries_, [&](const Entry& entry) {
-    return entry.holder_id != request.holder_id &&
-           (is_conflicting_lock(entry, request.range) || (request.needs_writer_key && entry.kind == LockKind::kWriter));
-  });
+  return find_conflict(request.holder_id, request.range).has_value();
 }
 
 size_t LockTable::get_queue_position(const Request& request) const {
@@ -91,7 +88,7 @@ size_t LockTable::get_queue_position(const Request& request) const {
     });
   };
   return std::ranges::count_if(list_earlier_entries(request), [&](const Entry& entry) {
-    return entry.kind == LockKind::kWaiter && (request.needs_writer_key || entry.range.overlaps(request.range)) &&
+    return entry.kind == LockKind::kWaiter && entry.range.overlaps(request.range) &&
            (is_request_blocked || !waits_for_other_bytes(entry));
   });
 }

@@ -12,7 +12,7 @@ namespace sparsefs::metadata {
 enum class LockKind {
   kShared,
   kExclusive,
-  kWriter,    // See ClusterLocks::try_acquire_writer_key().
+  kWriter,    // Ignored. Release 0.4.0 writes it with `mount.exact_lock_ranges`.
   kWaiter,    // A blocked exclusive request.
   kUpgrader,  // A blocked exclusive request whose owner holds a lock on the file.
 };
@@ -37,7 +37,6 @@ class LockTable {
   struct Request {
     std::string holder_id;
     LockRange range;
-    bool needs_writer_key = false;
     std::string queue_key;  // Of its own entry, if it has one.
   };
 
@@ -49,7 +48,7 @@ class LockTable {
   bool has_key(const std::string& key) const;
   // Returns a lock of another holder that conflicts with `range`; an exclusive one if there is one.
   std::optional<LockRange> find_conflict(const std::string& holder_id, const LockRange& range) const;
-  // Whether a conflicting lock, or another holder's writer key, excludes `request`.
+  // Whether a conflicting lock excludes `request`.
   bool is_blocked(const Request& request) const;
   // Counts the earlier waiters that `request` competes with. If it is not blocked, it passes those that wait for other
   // bytes.

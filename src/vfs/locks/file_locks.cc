@@ -131,11 +131,7 @@ FileLocks::FileLocks(const Environment& environment, InodeTable& inodes, FileCom
       inodes_(inodes),
       committer_(committer),
       validator_(validator),
-      guard_locks_(environment, inodes) {
-  cluster_locks_.set_idle_writer_predicate([this](InodeId id) { return is_idle_writer(id); });
-}
-
-FileLocks::~FileLocks() { cluster_locks_.set_idle_writer_predicate({}); }
+      guard_locks_(environment, inodes) {}
 
 // close() returns before the RELEASE that ends its flock, so a conflict counts only once it has lasted a moment.
 Status FileLocks::try_set_lock(FileHandle& handle, FileLock request, const Caller& caller) {
@@ -510,9 +506,8 @@ LockScope FileLocks::choose_scope(KernelInode& node) {
 // Programs that map a file for writing and lock parts of it, as SQLite does with its WAL index, expect the other
 // holders to see their stores at once. SQLite's bytes in a database are states of one protocol, which admits one writer
 // beside readers, and takes any lock on its reserved byte for a writer.
-bool FileLocks::needs_whole_file(KernelInode& node, const FileLock& request) const {
-  return (!options_.exact_lock_ranges && !is_sqlite_lock(request)) ||
-         node.get_handles().has_handle(&FileHandle::may_have_writable_mapping);
+bool FileLocks::needs_whole_file(KernelInode& node, const FileLock& request) {
+  return !is_sqlite_lock(request) || node.get_handles().has_handle(&FileHandle::may_have_writable_mapping);
 }
 
 bool FileLocks::has_revoked_mapper(LockedFile& file) {
@@ -522,25 +517,6 @@ bool FileLocks::has_revoked_mapper(LockedFile& file) {
     if (handle == nullptr || !handle->has_taken_range_lock() || handle->check_usable()) return false;
     const std::string name = inodes_.get_state(*handle->get_node()).last_name.name;
     return name.ends_with("-shm") || is_reader_table_name(name);
-  });
-}
-
-bool FileLocks::is_idle_writer(InodeId id) {
-  std::set<KernelInodePointer> nodes;
-  bool was_accessed = false;
-  {
-    MutexLock lock(mutex_);
-    const auto found = files_.find(id);
-    if (found == files_.end() || clock_.now() < found->second->writer_idle_time) return false;
-    nodes = found->second->nodes;
-    was_accessed = found->second->was_accessed;
-  }
-  return std::ranges::none_of(nodes, [&](const KernelInodePointer& node) {
-    const auto file = inodes_.get_file(*node);
-    const overlay::FileState state = file ? file->get_state() : overlay::FileState();
-    // The truncation of a lock file by its open is no use of it.
-    return (state.is_dirty && state.size > 0) ||
-           (!was_accessed && node->get_handles().has_handle(&FileHandle::has_accessed));
   });
 }
 
@@ -556,9 +532,7 @@ Status FileLocks::retry_until_granted(LockedFile& file, Attempt& attempt) {
   const auto start_time = clock_.now();
   while (!TRY(try_change(file, attempt))) {
     const auto waited_time = std::chrono::duration_cast<Duration>(clock_.now() - start_time);
-    const Duration timeout = attempt.local_conflict         ? options_.release_timeout
-                             : attempt.waits_for_writer_key ? options_.writer_key_timeout
-                                                            : remote_timeout;
+    const Duration timeout = attempt.local_conflict ? options_.release_timeout : remote_timeout;
     if (attempt.wait == nullptr && waited_time >= timeout) {
       return make_error(ErrorCode::kWouldBlock, "a conflicting lock is held");
     }
@@ -681,25 +655,6 @@ Result<bool> FileLocks::try_change(LockedFile& file, Attempt& attempt) {
   return true;
 }
 
-Result<LockKeyPointer> FileLocks::try_acquire_key(LockedFile& file, Attempt& attempt, const LockRange& range) {
-  const CallContext context = contexts_.make_caller_context(attempt.caller.stop_token);
-  // An owner that holds a lock must not wait for the writer key, whose holder may be waiting for that lock.
-  if (!range.is_exclusive() || range.is_whole_file() || holds_any_lock(get_locks(file), attempt.request)) {
-    return cluster_locks_.try_acquire(file.inode_id, range, attempt.wait, context);
-  }
-  const bool has_writer_key = TRY(cluster_locks_.try_acquire_writer_key(file.inode_id, range, attempt.wait, context));
-  attempt.waits_for_writer_key =
-      !has_writer_key && attempt.wait == nullptr && !TRY(cluster_locks_.find_conflict(file.inode_id, range, context));
-  if (!has_writer_key) return nullptr;
-  LockKeyPointer key = TRY(cluster_locks_.try_acquire(file.inode_id, range, nullptr, context));
-  if (!key) return nullptr;
-  const bool was_accessed = attempt.handle.has_accessed();
-  MutexLock lock(mutex_);
-  file.writer_idle_time = Deadline::max();  // Until apply_change().
-  file.was_accessed = was_accessed;
-  return key;
-}
-
 Result<bool> FileLocks::try_extend_grant(LockedFile& file, Attempt& attempt, const LockRange& range) {
   LockGrant& grant = file.grant;
   const KernelInodePointer& node = attempt.handle.get_node();
@@ -709,7 +664,8 @@ Result<bool> FileLocks::try_extend_grant(LockedFile& file, Attempt& attempt, con
                                       contexts_.make_caller_context(attempt.caller.stop_token)));
   }
   if (!grant.covers(range) && !grant.is_revoked()) {
-    LockKeyPointer key = TRY(try_acquire_key(file, attempt, range));
+    LockKeyPointer key = TRY(cluster_locks_.try_acquire(file.inode_id, range, attempt.wait,
+                                                        contexts_.make_caller_context(attempt.caller.stop_token)));
     if (!grant.is_revoked()) {
       if (!key) return false;
       grant.keys[range] = std::move(key);
@@ -815,11 +771,7 @@ void FileLocks::apply_change(LockedFile& file, std::initializer_list<FileLock> r
   {
     MutexLock lock(mutex_);  // Before the release admits another writer.
     file.had_write_range = has_write_range || (file.had_write_range && !file.fencing_key.empty());
-    file.writer_idle_time = has_write_range
-                                ? std::min(file.writer_idle_time, clock_.now() + options_.idle_writer_timeout)
-                                : Deadline::max();
   }
-  if (!has_write_range) released_keys.push_back(cluster_locks_.take_writer_key(file.inode_id));
   cluster_locks_.release(std::move(released_keys), context);
   MutexLock lock(mutex_);
   if (file.locks.list_locks().empty()) file.lock_time = SteadyClock::now();

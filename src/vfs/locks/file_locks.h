@@ -28,7 +28,6 @@ class FileLocks {
   };
 
   FileLocks(const Environment& environment, InodeTable& inodes, FileCommitter& committer, LockValidator& validator);
-  ~FileLocks();
   FileLocks(const FileLocks&) = delete;
   FileLocks& operator=(const FileLocks&) = delete;
 
@@ -101,12 +100,8 @@ class FileLocks {
     // The rest is guarded by FileLocks::mutex_; `locks` and `scope` change only under both.
     LocalLocks locks;
     LockScope scope = LockScope::kWholeFile;
-    bool had_write_range = false;  // An exclusive key on part of the file, since the grant became exclusive.
-    // As of the last request that needed the writer key: from when the key may be idle, and whether its handle had used
-    // the contents.
-    Deadline writer_idle_time = Deadline::max();
-    bool was_accessed = false;
-    std::set<KernelInodePointer> nodes;                  // Those through which a lock was requested.
+    bool had_write_range = false;        // An exclusive key on part of the file, since the grant became exclusive.
+    std::set<KernelInodePointer> nodes;  // Those through which a lock was requested.
     std::map<const void*, ClosedHandle> closed_handles;  // Those that hold a lock.
     // The kernel inodes that have got `fencing_key`. With `visibility=open`, a file can be open at several revisions.
     std::set<KernelInodePointer> fenced_nodes;
@@ -129,7 +124,6 @@ class FileLocks {
     const Caller& caller;
     metadata::LockWait* wait = nullptr;
     std::optional<FileLock> local_conflict;  // Of the last try; absent if another host was in the way.
-    bool waits_for_writer_key = false;       // Nothing else was in the way of the last try of a nonblocking call.
   };
 
   // That of the node, or of the replacement that an empty, removed file has hidden from an open.
@@ -141,12 +135,11 @@ class FileLocks {
   SteadyClock::time_point get_lock_time(LockedFile& file) EXCLUDES(mutex_);
   LockScope get_scope(LockedFile& file) EXCLUDES(mutex_);
   LockScope choose_scope(KernelInode& node);
-  bool needs_whole_file(KernelInode& node, const FileLock& request) const;
+  static bool needs_whole_file(KernelInode& node, const FileLock& request);
   // Whether one of the processes, or a descendant, may have opened `node` for writing.
   bool may_be_opened_by(KernelInode& node, const std::set<ProcessId>& process_ids);
   // Whether a handle whose mapping a discard has revoked still holds a lock on the shared memory of SQLite or LMDB.
   bool has_revoked_mapper(LockedFile& file) EXCLUDES(mutex_);
-  bool is_idle_writer(InodeId id) EXCLUDES(mutex_);
 
   Status retry_until_granted(LockedFile& file, Attempt& attempt) EXCLUDES(mutex_);
   Status pause_after_conflict(LockedFile& file, const Attempt& attempt, Duration pause) EXCLUDES(mutex_);
@@ -154,8 +147,6 @@ class FileLocks {
   Result<bool> try_change(LockedFile& file, Attempt& attempt) EXCLUDES(mutex_);
   // `range` is the one that the request needs in the cluster.
   Result<bool> try_extend_grant(LockedFile& file, Attempt& attempt, const LockRange& range) REQUIRES(file.change_mutex);
-  Result<LockKeyPointer> try_acquire_key(LockedFile& file, Attempt& attempt, const LockRange& range)
-      REQUIRES(file.change_mutex) EXCLUDES(mutex_);
   // Makes the commits of `node` conditional on the fencing key, if there is one, unless it has changes from an earlier
   // lock.
   void fence_node(LockedFile& file, const KernelInodePointer& node) REQUIRES(mutex_);

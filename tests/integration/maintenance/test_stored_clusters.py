@@ -153,7 +153,7 @@ def check_version_3_metadata(cluster, root):
     for path, expected_own_keys in ((directory, set(POLICY)), (directory / "shard", set())):
         policy = json.loads(cluster.run("policy", "show", path, "--json").stdout)
         assert set(policy.pop("own_keys")) == expected_own_keys
-        assert policy == POLICY
+        assert policy == POLICY | {"locks": "cluster"}
 
     contents = (directory / "shard").read_bytes()
     uid, pid = map(int, contents.split())

@@ -271,19 +271,6 @@ def test_holders_update_in_turn_beside_a_reader_of_an_old_revision(testbed, upda
     testbed.assert_head(b"5", "counter")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="holders of exact ranges may write at the same time")
-def test_exact_ranges_of_a_lock_file_lose_no_update(testbed):
-    create_files(testbed)
-    hosts = [testbed.add_host({"mount.exact_lock_ranges": True}) for _ in range(2)]
-    with contextlib.suppress(OSError):
-        for index, host in enumerate(hosts):
-            fcntl.lockf(testbed.open_file(host / "lock").descriptor, fcntl.LOCK_EX, 1, index)
-        values = [(host / "counter").read_bytes() for host in hosts]
-        for host, value in zip(hosts, values, strict=True):
-            rewrite_counter(host, value + b"+")
-        testbed.assert_head(b"0++", "counter")
-
-
 def test_lock_guards_the_files_of_its_own_thread_alone(testbed):
     create_files(testbed)
     file = BackgroundCall(unlock_before_close, testbed).result()

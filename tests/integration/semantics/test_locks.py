@@ -17,7 +17,7 @@ from support.file_model import BackgroundCall, Mapping, assert_same_bytes, expec
 from support.interceptors import use_intercepted_mount
 from support.jobs import sync_path
 from support.live_mounts import SHORT_TIMEOUT_CONFIG
-from support.locks import find_conflict, lock_description, try_lock, use_exact_ranges
+from support.locks import find_conflict, lock_description, try_lock
 
 DEAD_HOST_SECONDS = 30
 MAX_LOCK_COUNT = 4096
@@ -46,19 +46,18 @@ def test_locks_exclude_across_hosts(testbed, set_lock):
     assert try_lock(set_lock, remote_file.descriptor)
 
 
-@pytest.mark.parametrize("host_name", ["local", "remote"])
-def test_byte_ranges_are_exact(testbed, host_name):
-    if host_name == "remote":
-        use_exact_ranges(testbed)
+@pytest.mark.parametrize(("host_name", "offset"), [("local", 0), ("remote", 2**30)])
+def test_byte_ranges_are_exact(testbed, host_name, offset):
+    """Between hosts, only the 512 bytes that SQLite locks are."""
     file, _ = testbed.open_base_file(size=1000)
     other = testbed.open_file(getattr(testbed, host_name) / "model").descriptor
-    lock_description(file.descriptor, fcntl.LOCK_EX, 100, 100)
-    lock_description(file.descriptor, fcntl.LOCK_UN, 140, 10)
-    assert try_lock(lock_description, other, fcntl.LOCK_SH, 200, 1)
-    assert try_lock(lock_description, other, fcntl.LOCK_EX, 140, 10)
-    assert not try_lock(lock_description, other, fcntl.LOCK_SH, 199, 5)
-    assert find_conflict(other, fcntl.LOCK_SH, 145, 100) == (fcntl.F_WRLCK, 150, 50)
-    assert find_conflict(other, fcntl.LOCK_EX, 200, 100)[0] == fcntl.F_UNLCK
+    lock_description(file.descriptor, fcntl.LOCK_EX, offset + 100, 100)
+    lock_description(file.descriptor, fcntl.LOCK_UN, offset + 140, 10)
+    assert try_lock(lock_description, other, fcntl.LOCK_SH, offset + 200, 1)
+    assert try_lock(lock_description, other, fcntl.LOCK_EX, offset + 140, 10)
+    assert not try_lock(lock_description, other, fcntl.LOCK_SH, offset + 199, 5)
+    assert find_conflict(other, fcntl.LOCK_SH, offset + 145, 100) == (fcntl.F_WRLCK, offset + 150, 50)
+    assert find_conflict(other, fcntl.LOCK_EX, offset + 200, 100)[0] == fcntl.F_UNLCK
     assert try_lock(fcntl.flock, other) == (host_name == "local")
     assert not try_lock(fcntl.flock, file.descriptor)
 

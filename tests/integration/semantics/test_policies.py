@@ -33,6 +33,7 @@ DEFAULT_POLICY = {
     "commit": "close",
     "conflict": "replace",
     "visibility": "host",
+    "locks": "cluster",
     "keep_revisions": None,
     "keep_for": None,
     "own_keys": [],

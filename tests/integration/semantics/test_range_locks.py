@@ -6,16 +6,16 @@ import fcntl
 import mmap
 import os
 import sqlite3
-from concurrent.futures import FIRST_COMPLETED, wait
 
 import pytest
 
-from support.file_model import TIMEOUT_SECONDS, BackgroundCall, expect_errno, get_errno, requires_shared_mappings
+from support.file_model import expect_errno, requires_shared_mappings
 from support.jobs import Job
-from support.locks import find_conflict, lock_description, try_lock, use_exact_ranges
+from support.locks import find_conflict, lock_description, try_lock
 
 RECORD_SIZE = 8
-SQLITE_RESERVED_OFFSET = 2**30 + 1
+SQLITE_LOCK_OFFSET = 2**30  # The next 512 bytes are the only ones that are exact between hosts.
+SQLITE_RESERVED_OFFSET = SQLITE_LOCK_OFFSET + 1
 
 
 def open_on_each_host(testbed, name, flags=os.O_RDWR):
@@ -30,10 +30,7 @@ def increment_record(connection, path, index, count):
             os.pwrite(file.fileno(), b"%08d" % (value + 1), index * RECORD_SIZE)
 
 
-@pytest.mark.parametrize("has_exact_ranges", [False, True])
-def test_updates_of_different_records_all_succeed(testbed, has_exact_ranges):
-    if has_exact_ranges:
-        use_exact_ranges(testbed)
+def test_updates_of_different_records_all_succeed(testbed):
     hosts = [testbed.local, testbed.remote] * 2
     (testbed.remote / "records").write_bytes(b"%08d" % 0 * len(hosts))
     children = [
@@ -43,30 +40,13 @@ def test_updates_of_different_records_all_succeed(testbed, has_exact_ranges):
     testbed.assert_head(b"%08d" % 15 * len(hosts), "records")
 
 
-def test_first_write_lock_waits_only_for_a_host_that_uses_the_file(testbed):
-    use_exact_ranges(testbed)
-    base = testbed.publish_file(size=30)
-    local, remote = open_on_each_host(testbed, "model")
-    lock_description(local, fcntl.LOCK_EX, 0, 10)
-    BackgroundCall(lock_description, remote, fcntl.LOCK_EX, 10, 10).result()
-    os.pwrite(remote, b"R", 10)
-    assert find_conflict(remote, fcntl.LOCK_SH) == (fcntl.F_WRLCK, 0, 10)
-    lock_description(local, fcntl.LOCK_UN)
-    assert not try_lock(lock_description, local, fcntl.LOCK_EX, 0, 10)
-    lock_description(remote, fcntl.LOCK_UN)
-    assert try_lock(lock_description, local, fcntl.LOCK_EX, 0, 10)
-    assert os.pread(local, 30, 0) == base[:10] + b"R" + base[11:]
-
-
-@pytest.mark.parametrize(("lock_name", "name"), [("model", "model"), ("lock", "model"), ("lock.mdb", "data.mdb")])
+@pytest.mark.parametrize(("lock_name", "name"), [("model", "model"), ("lock", "model")])
 def test_second_of_two_concurrent_writers_gets_estale(testbed, lock_name, name):
-    use_exact_ranges(testbed)
     (testbed.remote / lock_name).touch()
     base = testbed.publish_file(name, 30)
     descriptors = open_on_each_host(testbed, name)
     for offset, descriptor in enumerate(open_on_each_host(testbed, lock_name)):
-        lock_description(descriptor, fcntl.LOCK_SH, 100, 1)  # A holder's further locks do not wait for other writers.
-        assert try_lock(lock_description, descriptor, fcntl.LOCK_EX, offset, 1)
+        assert try_lock(lock_description, descriptor, fcntl.LOCK_EX, SQLITE_LOCK_OFFSET + offset, 1)
     for offset, descriptor in enumerate(descriptors):
         os.pwrite(descriptor, bytes([base[offset] ^ 1]), offset)
     os.fsync(descriptors[0])
@@ -85,10 +65,9 @@ def write_and_expect_estale(connection, path):
 
 
 def test_child_of_a_range_holder_does_not_replace_a_concurrent_commit(testbed):
-    use_exact_ranges(testbed)
     (testbed.remote / "lock").touch()
     testbed.publish_file(size=30)
-    fcntl.lockf(testbed.open_file(testbed.local / "lock").descriptor, fcntl.LOCK_EX, 1)
+    fcntl.lockf(testbed.open_file(testbed.local / "lock").descriptor, fcntl.LOCK_EX, 1, SQLITE_LOCK_OFFSET)
     child = testbed.start_process(write_and_expect_estale, testbed.local / "model")
     assert child.receive_message() == "written"
     contents = testbed.publish_file(size=30)
@@ -119,22 +98,18 @@ def test_lmdb_commit_fails_if_the_reader_table_predates_the_data(testbed, is_cha
 
 
 def test_further_range_is_not_granted_on_stale_contents(testbed):
-    use_exact_ranges(testbed)
     testbed.publish_file(size=30)
     local, remote = open_on_each_host(testbed, "model")
-    lock_description(local, fcntl.LOCK_SH, 0, 10)
+    lock_description(local, fcntl.LOCK_SH, SQLITE_LOCK_OFFSET, 10)
     os.pread(local, 10, 0)
-    assert try_lock(lock_description, remote, fcntl.LOCK_EX, 10, 10)
+    assert try_lock(lock_description, remote, fcntl.LOCK_EX, SQLITE_LOCK_OFFSET + 10, 10)
     os.pwrite(remote, b"new record", 10)
     lock_description(remote, fcntl.LOCK_UN)
     with expect_errno(errno.ESTALE):
-        lock_description(local, fcntl.LOCK_SH, 10, 10)
+        lock_description(local, fcntl.LOCK_SH, SQLITE_LOCK_OFFSET + 10, 10)
 
 
-@pytest.mark.parametrize("has_exact_ranges", [False, True])
-def test_lock_file_that_was_truncated_before_a_commit_can_be_written(testbed, has_exact_ranges):
-    if has_exact_ranges:
-        use_exact_ranges(testbed)
+def test_lock_file_that_was_truncated_before_a_commit_can_be_written(testbed):
     testbed.publish_file("lock", size=10)
     file = testbed.open_file(testbed.local / "lock", os.O_WRONLY | os.O_TRUNC)
     testbed.publish_file("lock", size=20)
@@ -203,36 +178,6 @@ def test_hosts_append_under_a_lock_without_reopening(testbed, set_lock):
         set_lock(descriptor, fcntl.LOCK_UN)
     assert (testbed.local / "results").read_bytes() == b"header\n0\n1\n2\n3\n4\n"
     testbed.assert_head(b"header\n0\n1\n2\n3\n4\n5\n", "results")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a wait for a write lock is checked for a deadlock")
-def test_cycle_of_read_waiters_on_two_hosts_gives_edeadlk(testbed):
-    use_exact_ranges(testbed)
-    testbed.publish_file(size=30)
-    descriptors = open_on_each_host(testbed, "model")
-    for index, descriptor in enumerate(descriptors):
-        fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, index)
-    calls = [BackgroundCall(fcntl.lockf, descriptors[index], fcntl.LOCK_SH, 1, 1 - index) for index in range(2)]
-    wait(calls, timeout=10, return_when=FIRST_COMPLETED)
-    for descriptor in descriptors:
-        fcntl.lockf(descriptor, fcntl.LOCK_UN)
-    assert errno.EDEADLK in [get_errno(call.result) for call in calls]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check for a deadlock takes a host for one owner")
-def test_waiters_without_a_cycle_get_their_ranges(testbed):
-    use_exact_ranges(testbed)
-    testbed.publish_file(size=30)
-    readers, waiters = (open_on_each_host(testbed, "model") for _ in range(2))
-    for index, (reader, waiter) in enumerate(zip(readers, waiters, strict=True)):
-        lock_description(reader, fcntl.LOCK_SH, 10 + index, 1)
-        lock_description(waiter, fcntl.LOCK_SH, 0, 1)
-    first_call = BackgroundCall(lock_description, waiters[0], fcntl.LOCK_EX, 11, 1).wait_until_blocked()
-    calls = [first_call, BackgroundCall(lock_description, waiters[1], fcntl.LOCK_EX, 10, 1)]
-    wait(calls, timeout=20, return_when=FIRST_COMPLETED)
-    for reader in readers:
-        lock_description(reader, fcntl.LOCK_UN)
-    assert [call.exception(TIMEOUT_SECONDS) for call in calls] == [None, None]
 
 
 def test_sqlite_writer_begins_beside_a_reader_of_another_host(testbed):

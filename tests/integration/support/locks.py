@@ -8,12 +8,6 @@ FLOCK_FORMAT = "hhqqi4x"
 RECORD_TYPES = {fcntl.LOCK_SH: fcntl.F_RDLCK, fcntl.LOCK_EX: fcntl.F_WRLCK, fcntl.LOCK_UN: fcntl.F_UNLCK}
 
 
-def use_exact_ranges(testbed):
-    """Replaces both hosts."""
-    testbed.child_stack.callback(setattr, testbed, "remote", testbed.remote)
-    testbed.local, testbed.remote = (testbed.add_host({"mount.exact_lock_ranges": True}) for _ in range(2))
-
-
 def pack_range(operation, start=0, length=0):
     return struct.pack(FLOCK_FORMAT, RECORD_TYPES[operation & ~fcntl.LOCK_NB], os.SEEK_SET, start, length, 0)
 

@@ -114,28 +114,7 @@ TEST_F(ClusterLocksTest, UpgradesDeadlockOnlyInACycle) {
   EXPECT_ERROR(host_b.try_acquire(kFile, {LockMode::kExclusive, 0, 0}, &second_wait_b, context), kDeadlock);
 }
 
-TEST_F(ClusterLocksTest, WriterKeyMovesInOrderOnceItsHolderIsIdle) {
-  bool is_idle = false;
-  host_a.set_idle_writer_predicate([&](InodeId) { return is_idle; });
-  const auto try_acquire_writer_key = [&](ClusterLocks& host, uint64_t offset, LockWait* wait) {
-    return unwrap(host.try_acquire_writer_key(kFile, {LockMode::kExclusive, offset, offset}, wait, context));
-  };
-  ASSERT_TRUE(try_acquire_writer_key(host_a, 0, nullptr));
-  const auto held = try_lock_bytes(host_a, 0, 0);
-  run_hosts({&host_a}, seconds(2));
-  LockWait wait_b;
-  LockWait wait_c;
-  EXPECT_FALSE(try_acquire_writer_key(host_b, 1, &wait_b));
-  is_idle = true;
-  run_hosts({&host_a}, seconds(1));
-  EXPECT_FALSE(try_acquire_writer_key(host_c, 0, nullptr));
-  EXPECT_FALSE(try_acquire_writer_key(host_c, 2, &wait_c));
-  EXPECT_TRUE(try_acquire_writer_key(host_b, 1, &wait_b));
-  host_a.set_idle_writer_predicate({});
-}
-
-TEST_F(ClusterLocksTest, ReaperRemovesEveryRangeAndTheWriterKey) {
-  ASSERT_TRUE(unwrap(host_a.try_acquire_writer_key(kFile, {LockMode::kExclusive, 0, 0}, nullptr, context)));
+TEST_F(ClusterLocksTest, ReaperRemovesEveryRange) {
   const std::array held{try_lock_bytes(host_a, 0, 0), try_lock_bytes(host_a, 2, 2), try_lock_bytes(host_b, 1, 1)};
   EXPECT_FALSE(try_lock_bytes(host_b, 2, 2));
   run_hosts({&host_b}, LockReaper::kHolderTimeout + seconds(1));

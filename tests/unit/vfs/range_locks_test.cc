@@ -6,6 +6,8 @@
 namespace sparsefs::vfs {
 namespace {
 
+// Only SQLite's bytes are exact between hosts, and a query of its reserved byte ignores read locks.
+constexpr uint64_t kFirstOffset = kGiB + 2;
 constexpr uint64_t kByteCount = 12;
 constexpr size_t kOwnerCount = 4;
 constexpr std::array<std::optional<LockMode>, 4> kModes{std::nullopt, std::nullopt, LockMode::kShared,
@@ -39,17 +41,20 @@ class RangeLocksTest : public FileCommitterTest {
   Status set_lock(size_t index, std::optional<LockMode> mode, uint64_t first, uint64_t last) {
     const Caller caller = get_host(index).make_caller(processes[index]);
     return get_host(index).get_filesystem().get_file_locks().try_set_lock(
-        *handles[index], {LockFamily::kRecord, caller.lock_owner, mode, first, last}, caller);
+        *handles[index],
+        {LockFamily::kRecord, caller.lock_owner, mode, kFirstOffset + first,
+         std::min(kFirstOffset + last, kMaxLockOffset)},
+        caller);
   }
 
   bool is_conflict_reported(size_t index, LockMode mode, uint64_t offset) {
     const Caller caller = get_host(index).make_caller(processes[index]);
-    const FileLock request{LockFamily::kRecord, caller.lock_owner, mode, offset, offset};
+    const FileLock request{LockFamily::kRecord, caller.lock_owner, mode, kFirstOffset + offset, kFirstOffset + offset};
     return unwrap(get_host(index).get_filesystem().get_file_locks().find_conflict(*handles[index], request, caller))
         .has_value();
   }
 
-  static constexpr Options kNoWaitOptions{.release_timeout = {}, .exact_lock_ranges = true, .writer_key_timeout = {}};
+  static constexpr Options kNoWaitOptions{.release_timeout = {}};
 
   SimulatedHost first_host{*names, *session, locks, store, kNoWaitOptions, kOverlayOptions};
   SimulatedHost second_host{*names, *observer_session, observer_locks, store, kNoWaitOptions, kOverlayOptions};
@@ -61,7 +66,6 @@ TEST_F(RangeLocksTest, TwoHostsMatchAReferenceTable) {
   for (uint32_t seed = 1; seed <= 3; ++seed) {
     std::mt19937 random(seed);
     ReferenceTable table{};
-    // An owner that holds a lock does not wait for the writer key.
     for (size_t index = 0; index < kOwnerCount; ++index) ASSERT_TRUE(set_lock(index, LockMode::kShared, 100, 100));
     for (int step = 0; step < 150; ++step) {
       SCOPED_TRACE(std::format("seed {}, step {}", seed, step));
@@ -93,7 +97,7 @@ TEST_F(RangeLocksTest, RangesBeyondTheLimitCoverTheWholeFile) {
     ASSERT_TRUE(set_lock(0, LockMode::kShared, 2 * index, 2 * index));
   }
   EXPECT_FALSE(is_conflict_reported(1, LockMode::kExclusive, 1));
-  ASSERT_TRUE(set_lock(0, LockMode::kShared, 1000, 1000));
+  ASSERT_TRUE(set_lock(0, LockMode::kShared, 500, 500));
   EXPECT_TRUE(is_conflict_reported(1, LockMode::kExclusive, 1));
   EXPECT_EQ(read_keys(prefix).size(), 1);
   ASSERT_TRUE(set_lock(0, std::nullopt, 3, kMaxLockOffset));
