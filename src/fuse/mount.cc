@@ -185,8 +185,7 @@ Status run_mount(MountOptions options, const MountServices& services, std::optio
                               .shutdown_timeout = options.shutdown_timeout,
                               .is_read_only = options.read_only,
                               .allow_hidden_writers = options.allow_hidden_writers,
-                              .prefill = {.thread_count = options.prefill_thread_count},
-                              .exact_lock_ranges = options.exact_lock_ranges},
+                              .prefill = {.thread_count = options.prefill_thread_count}},
                              filesystem_services, root);
   const MountIdentity identity{get_device(options.mountpoint).value_or(0), root.id, options.read_only,
                                options.allow_other, read_namespaces()};
