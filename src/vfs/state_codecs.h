@@ -126,6 +126,7 @@ struct StateCodec<vfs::InodeTable> {
   static void transfer(StateArchive& archive, vfs::InodeTable& self) WHILE_IDLE {
     TRANSFER_MEMBER(table_.change_count);
     TRANSFER_MEMBER(table_.index);
+    TRANSFER_MEMBER(table_.last_changes);
   }
 };
 
@@ -378,15 +379,6 @@ struct StateCodec<vfs::LookupHistory> {
   }
 };
 
-// Not carried: is_disabled_ follows the new configuration.
-template <>
-struct StateCodec<vfs::HandleModePolicy> {
-  static void transfer(StateArchive& archive, vfs::HandleModePolicy& self) WHILE_IDLE {
-    TRANSFER_MEMBER(editors_);
-    TRANSFER_MEMBER(edit_times_);
-  }
-};
-
 // Not carried: scans_ and suspended_plans_ are detected again; running_stores_, is_stopped_, is_paused_.
 template <>
 struct StateCodec<vfs::PagePrefiller> {
@@ -403,11 +395,10 @@ struct StateCodec<vfs::MappableFileTable> {
   }
 };
 
-// Not carried: torn_writes_ has no state.
+// Not carried, because they have no state: direct_writer_, cloner_, torn_writes_.
 template <>
 struct StateCodec<vfs::DataPath> {
   static void transfer(StateArchive& archive, vfs::DataPath& self) {
-    TRANSFER_MEMBER(handle_modes_);
     TRANSFER_MEMBER(prefiller_);
     TRANSFER_MEMBER(mappable_files_);
   }
