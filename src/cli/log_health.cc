@@ -23,15 +23,17 @@ Status describe_comparison(etcd::KeyValueStore& etcd, const CallContext& context
 
 }  // namespace
 
+Result<maintenance::LogState> read_log(const Connection& connection, const CallContext& context) {
+  if (connection.etcd->get_format_version() < etcd::kMinLogFormatVersion) {
+    return make_error(ErrorCode::kNotFound, "the format version has no metadata log");
+  }
+  const CallContext anchor_context = context.with_timeout(kAnchorTimeout);
+  return TRY(connection.log->open_writer(anchor_context))->reload_state(anchor_context);
+}
+
 Status check_metadata_log(const Connection& connection, const CallContext& context, HealthReport& report) {
   TRY(metadata::check_no_log_refusal(*connection.etcd, context));
-  Result<maintenance::LogState> state = make_error(ErrorCode::kNotFound, "the format version has no log");
-  if (connection.etcd->get_format_version() >= etcd::kMinLogFormatVersion) {
-    const CallContext anchor_context = context.with_timeout(kAnchorTimeout);
-    state = connection.log->open_writer(anchor_context).and_then([&](maintenance::LogWriter* writer) {
-      return writer->reload_state(anchor_context);
-    });
-  }
+  const Result<maintenance::LogState> state = read_log(connection, context);
   const bool has_checkpoint = state && state->checkpoint;
   report.details["log"] = {{"has_checkpoint", has_checkpoint}, {"comparison_age_seconds", nullptr}};
   if (!state && state.error().code != ErrorCode::kNotFound) {

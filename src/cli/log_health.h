@@ -5,6 +5,9 @@
 
 namespace sparsefs::cli {
 
+// Fails with kNotFound if the cluster has no log yet.
+Result<maintenance::LogState> read_log(const Connection& connection, const CallContext& context);
+
 // The part of `sparsefs status` that describes the metadata log. It changes nothing.
 Status check_metadata_log(const Connection& connection, const CallContext& context, HealthReport& report);
 

@@ -7,6 +7,7 @@
 #include "fuse/control_client.h"
 #include "maintenance/audit/fsck_scope.h"
 #include "maintenance/backup/backup_catalog.h"
+#include "maintenance/log/log_verification.h"
 #include "metadata/filesystem_binding.h"
 #include "store/cluster/placement_query.h"
 #include "store/s3/s3_deletion.h"
@@ -93,6 +94,11 @@ Result<maintenance::FsckReport> run_check(const config::Config& config, const ma
       TRY(maintenance::check_filesystem(*connection.etcd, *connection.store, scope, contexts, show_progress));
   if (!report.damaged_revisions.empty() && !config.store.s3) {
     TRY(store::check_placement_map_is_current(*connection.http, *connection.etcd, contexts.make_context()));
+  }
+  if (report.damaged_revisions.empty() && scope.inode_id == metadata::kRootInodeId && scope.snapshot_id == 0 &&
+      connection.etcd->get_format_version() >= etcd::kMinLogFormatVersion) {
+    TRY(maintenance::verify_log_chunks(*TRY(connection.log->open_writer(contexts.make_context())), *connection.store,
+                                       contexts));
   }
   return report;
 }

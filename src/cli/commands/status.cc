@@ -81,7 +81,9 @@ Result<RedundancyFindings> find_redundancy_problem(const config::Config& config,
                                     static_cast<uint8_t>(config.store.parity_fragments)};
   const auto store = TRY(store::open_chunk_store(config.store, *connection.http, *connection.etcd, make_context()));
   const ContextFactory contexts{config.connect_timeout, Priority::kMaintenance, stop_token};
-  maintenance::GarbageClassifier classifier(*connection.etcd, *store, contexts);
+  maintenance::GarbageClassifier classifier(
+      *connection.etcd, *store, contexts,
+      read_log(connection, make_context()).value_or(maintenance::LogState()).list_upload_ids());
   const store::RedundancyScanReport scan =
       TRY(store::run_redundancy_scan(client, *connection.etcd, scheme, make_context(),
                                      std::bind_front(&maintenance::GarbageClassifier::are_garbage, &classifier)));

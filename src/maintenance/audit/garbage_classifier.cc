@@ -19,7 +19,8 @@ Result<bool> GarbageClassifier::classify_chunks(std::span<const format::ChunkRef
   if (!is_marked_) snapshot_ = TRY(metadata::read_root_snapshot(etcd_, contexts_.make_context()));
   for (const format::ChunkRef& chunk : chunks) {
     const format::UploadId id = chunk.key.upload_id;
-    if (id < snapshot_.min_upload_id || id > snapshot_.sequence || snapshot_.pinned_upload_ids.contains(id))
+    if (id < snapshot_.min_upload_id || id > snapshot_.sequence || snapshot_.pinned_upload_ids.contains(id) ||
+        log_upload_ids_.contains(id))
       return false;
   }
   const auto fingerprints = chunks | std::views::transform(compute_fingerprint) | std::ranges::to<std::set>();

@@ -139,11 +139,7 @@ Result<LogCheckpoint> store_etcd_checkpoint(const LogServices& services, etcd::S
 }
 
 Status discard_unreadable_log(LogWriter& writer, const LogState& state, const Error& loss, const CallContext& context) {
-  const LogState latest = TRY(writer.reload_state(context));
-  if (latest.checkpoint != state.checkpoint ||
-      !std::ranges::includes(latest.list_upload_ids(), state.list_upload_ids())) {
-    return {};
-  }
+  if (!TRY(writer.reload_state(context)).has_chunks_of(state)) return {};
   const LogState restarted = TRY(start_checkpoint(writer, context));  // Fails unless etcd has every confirmed update.
   const auto discard = [&](LogState& current) {
     if (current.checkpoint != state.checkpoint || current.generation_id != restarted.generation_id) return false;

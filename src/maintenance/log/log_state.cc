@@ -86,6 +86,10 @@ std::set<format::UploadId> LogState::list_upload_ids() const {
   return ids;
 }
 
+bool LogState::has_chunks_of(const LogState& earlier) const {
+  return checkpoint == earlier.checkpoint && std::ranges::includes(list_upload_ids(), earlier.list_upload_ids());
+}
+
 std::string encode_log_state(const LogState& state) {
   ByteEncoder encoder = start_encoding(kStateMagic);
   encoder.write_string(state.generation_id);

@@ -55,6 +55,8 @@ struct LogState {
 
   bool has_pending_checkpoint() const { return !checkpoint || checkpoint->sequence != upload_id; }
   std::set<format::UploadId> list_upload_ids() const;
+  // Whether no sweep can have deleted a chunk of the `earlier` state yet.
+  bool has_chunks_of(const LogState& earlier) const;
 
   bool operator==(const LogState&) const = default;
 };

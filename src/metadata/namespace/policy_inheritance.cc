@@ -14,7 +14,8 @@ namespace sparsefs::metadata {
 namespace {
 
 // The directory needs one condition, and each entry two.
-constexpr uint64_t kPageSize = (etcd::kMaxOperationCount - 1) / 2;
+// With the largest extended attributes, the update of a page and its log record must fit in etcd's 1.5 MiB.
+constexpr uint64_t kPageSize = 40;
 
 class PolicyPropagator {
  public:

@@ -227,8 +227,8 @@ def test_log_stays_bounded_without_a_log_service_or_maintenance(start_logged_clu
     cluster.send_signal("meta-0", signal.SIGSTOP)
     initial_count = cluster.get_metric("mount-0", "log_checkpoints_total")
     save_file(path, b"")
-    for index in range(150):
-        os.setxattr(path, "user.filler", os.urandom(8000))
+    for index in range(250):
+        os.setxattr(path, "user.filler", os.urandom(4000))
         save_file(path, b"%d" % index)
 
     def has_checkpoint():

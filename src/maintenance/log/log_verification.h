@@ -1,0 +1,13 @@
+#pragma once
+
+#include "base/context_factory.h"
+#include "maintenance/log/log_writer.h"
+#include "store/store_maintenance.h"
+
+namespace sparsefs::maintenance {
+
+// Reads every fragment of the log's checkpoint and segments. Fails with kCorrupt if a chunk is lost or lacks
+// redundancy.
+Status verify_log_chunks(LogWriter& writer, store::StoreBackend& store, const ContextFactory& contexts);
+
+}  // namespace sparsefs::maintenance
