@@ -29,6 +29,7 @@ Result<bool> create_filesystem(const config::Config& config, uint64_t store_node
                       "--from-store`");
   }
   if (!has_error_code(log, ErrorCode::kNotFound)) TRY(log);
+  TRY(connection.log->prepare_store(contexts.make_context()));
   TRY(metadata::Namespace::open(etcd, contexts.make_context()));
   if (etcd.get_format_version() >= etcd::kMinLogFormatVersion) TRY(maintenance::ensure_checkpoint(writer, contexts));
   return true;

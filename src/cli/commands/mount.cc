@@ -90,6 +90,7 @@ class MountCommand : public ServerCommand {
     // The check runs while etcd is silent, so the addresses of the anchor are read now.
     TRY(connection.log->open_writer({make_deadline(config.connect_timeout), Priority::kDemandRead, stop_token}));
     connection.etcd->set_rollback_check(std::bind_front(&maintenance::MetadataLog::check_no_rollback, connection.log.get()));
+    TRY(connection.log->prepare_store({make_deadline(config.connect_timeout), Priority::kDemandRead, stop_token}));
     etcd::EtcdClient monitor_etcd(*connection.http, config.etcd);
     const std::jthread member_discovery =
         etcd::start_member_discovery(*connection.http, {connection.etcd.get(), &monitor_etcd}, config.etcd.endpoints);
