@@ -1,5 +1,7 @@
 #include "store/store_factory.h"
 
+#include "store/anchor/node_anchor.h"
+#include "store/anchor/s3_anchor.h"
 #include "store/cluster/cluster_store.h"
 #include "store/s3/s3_binding.h"
 #include "store/s3/s3_store.h"
@@ -40,6 +42,13 @@ Result<std::unique_ptr<StoreBackend>> open_chunk_store(const StoreOptions& optio
   auto store = std::make_unique<ClusterStore>(http, etcd, std::move(map), scheme);
   if (options.keeps_connections_open) store->keep_connections_open();
   return store;
+}
+
+Result<std::unique_ptr<Anchor>> open_anchor(const StoreOptions& options, net::HttpClient& http,
+                                            etcd::KeyValueStore& etcd, const CallContext& context) {
+  if (options.s3) return open_s3_anchor(TRY(open_s3_bucket(*options.s3, context)));
+  return open_node_anchor(http, TRY(read_placement_map(etcd, context)), make_placement_source(etcd),
+                          options.parity_fragments);
 }
 
 }  // namespace sparsefs::store

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "etcd/etcd_client.h"
+#include "store/anchor/anchor.h"
 #include "store/s3/s3_options.h"
 #include "store/store_maintenance.h"
 
@@ -22,5 +23,10 @@ struct StoreOptions {
 // Fails with kConflict if the cluster already uses the other backend.
 Result<std::unique_ptr<StoreBackend>> open_chunk_store(const StoreOptions& options, net::HttpClient& http,
                                                        etcd::KeyValueStore& etcd, const CallContext& context);
+
+// The anchor uses `etcd` only for the addresses of the store nodes, and keeps those that it reads here. While etcd has
+// none, call open_node_anchor() with another source.
+Result<std::unique_ptr<Anchor>> open_anchor(const StoreOptions& options, net::HttpClient& http,
+                                            etcd::KeyValueStore& etcd, const CallContext& context);
 
 }  // namespace sparsefs::store

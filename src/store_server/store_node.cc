@@ -25,6 +25,7 @@ constexpr Duration kCompleteMapTimeout = 30s;
 constexpr Duration kPlacementPollInterval = 10s;
 constexpr Duration kStateRefreshInterval = 200ms;
 constexpr Duration kPingTimeout = 3s;
+constexpr Duration kCatchUpWaitTimeout = 250ms;
 constexpr Duration kDiskIdleTime = 1s;
 constexpr Duration kDiskProbeInterval = 5s;
 constexpr uint64_t kMinDurableMarkFormatVersion = 3;
@@ -274,6 +275,8 @@ Status run_store_node(const StoreNodeOptions& options, const net::TlsOptions& tl
       [&](const std::stop_token& token) { recovery_agent.run_until_stopped(*placement, token); });
   spdlog::info("store node {} serves {} fragments at {}", options.name, disk->get_usage().fragment_count,
                member.address);
+  // Whoever waits for this node may take the next one down, which the catch-up needs.
+  service->get_acceptor().wait_for_catch_up(kCatchUpWaitTimeout);
   on_ready();
   while (sleep_unless_stopped(kStateRefreshInterval, stop_token)) service->refresh_state();
   return {};

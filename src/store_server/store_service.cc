@@ -70,6 +70,7 @@ StoreService::StoreService(StoreNodeOptions options, FragmentDisk& disk, net::Ht
       placement_(placement),
       continuity_token_(generate_continuity_token()),
       operations_(options_.name, disk, http, etcd, placement),
+      acceptor_(options_.name, options_.data_directory, disk.health(), http, placement),
       bulk_queue_("store-bulk",
                   {.memory_bytes = options_.request_memory, .queue_length = kMaxQueueLength, .is_adaptive = true},
                   kThreadsPerQueue),
@@ -88,6 +89,7 @@ StoreService::~StoreService() {
   for (RequestQueue* queue : {&bulk_queue_, &small_queue_, &index_queue_, &maintenance_queue_, &verify_queue_})
     queue->admission->close();
   faults_.stop();
+  acceptor_.stop();
   disk_.wait_for_writes();
 }
 
@@ -205,6 +207,7 @@ void StoreService::admit_request(store::Operation operation, std::unique_ptr<net
       responder(make_response(operation == kPing ? net::HttpBody() : answer_heartbeat(message.body)));
     });
   }
+  if (operation == kAnchorQuery || operation == kAnchorUpdate) return admit_anchor_request(std::move(request));
   if (operation == kGet) return admit_get(std::move(request));
   AdmissionRequest admission = describe_request(*request);
   RequestQueue& queue = select_queue(operation, admission.size);
@@ -254,6 +257,23 @@ void StoreService::admit_get(std::unique_ptr<net::PendingRequest> request) {
       });
     };
     queue.admission->enqueue(std::move(admission), std::move(on_admission));
+  });
+}
+
+// Every commit waits for the anchor, so its requests skip the queues. Each client has at most four in flight.
+void StoreService::admit_anchor_request(std::unique_ptr<net::PendingRequest> request) {
+  if (request->get_content_length() > store::kMaxPaxosFrameSize) {
+    return request->discard_body_and_respond(
+        make_response(make_error(ErrorCode::kInvalidArgument, "the body exceeds {} bytes", store::kMaxPaxosFrameSize)));
+  }
+  request->accept([this](const net::HttpRequest& message, net::HttpResponder responder) {
+    const Buffer body = store::get_received_body(message.body);
+    faults_.corrupt_bytes(body.span());
+    acceptor_.handle_request(
+        body.span(), [this, responder = std::move(responder)](const Result<Buffer>& reply) mutable {
+          send_response(make_response(reply.transform([](const Buffer& frame) { return net::HttpBody{frame}; })), 0,
+                        std::move(responder));
+        });
   });
 }
 
@@ -345,6 +365,8 @@ Result<net::HttpBody> StoreService::execute_operation(store::Operation operation
     case store::Operation::kPing:
     case store::Operation::kHeartbeat:
     case store::Operation::kFaults:
+    case store::Operation::kAnchorQuery:
+    case store::Operation::kAnchorUpdate:
       break;
   }
   return make_error(ErrorCode::kUnsupported, "the operation does not run on a worker thread");

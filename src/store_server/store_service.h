@@ -4,6 +4,7 @@
 
 #include "net/http_server.h"
 #include "store_server/admission_queue.h"
+#include "store_server/anchor_acceptor.h"
 #include "store_server/fault_injector.h"
 #include "store_server/heartbeat_state.h"
 #include "store_server/node_operations.h"
@@ -23,6 +24,7 @@ class StoreService {
   // Applies the node's state in the cached placement map, updates the gauges, and logs changes of the disk's health.
   // For one thread.
   void refresh_state();
+  AnchorAcceptor& get_acceptor() { return acceptor_; }
 
  private:
   // Requests of one queue never wait for another queue's memory or threads. Repair and verification need their own,
@@ -38,6 +40,7 @@ class StoreService {
 
   void admit_request(store::Operation operation, std::unique_ptr<net::PendingRequest> request);
   void admit_get(std::unique_ptr<net::PendingRequest> request);
+  void admit_anchor_request(std::unique_ptr<net::PendingRequest> request);
   Status check_presence(const Buffer& get_request) const;
   Result<net::HttpBody> answer_heartbeat(const net::HttpBody& body);
   RequestQueue& select_queue(store::Operation operation, uint64_t size);
@@ -66,6 +69,7 @@ class StoreService {
   DiskHealth::Operation injected_stall_ GUARDED_BY(stall_mutex_);  // Stalled puts simulate a hung disk.
   std::stop_source shutdown_;
   NodeOperations operations_;
+  AnchorAcceptor acceptor_;
   FaultInjector faults_;
   RequestQueue bulk_queue_;
   RequestQueue small_queue_;

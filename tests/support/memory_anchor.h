@@ -19,6 +19,7 @@ class MemoryAnchor final : public store::Anchor {
 
   void set_fault(Fault fault) EXCLUDES(mutex_);
 
+  Status prepare_store(const CallContext& /*context*/) override { return {}; }
   Result<store::AnchorVersion> create(std::string_view content, const CallContext& context) override EXCLUDES(mutex_);
   Result<store::AnchorValue> read(const CallContext& context) override EXCLUDES(mutex_);
   Result<store::AnchorVersion> compare_and_swap(const store::AnchorVersion& expected, std::string_view content,

@@ -26,6 +26,7 @@ struct AnchorValue {
 struct AnchorHealth {
   std::vector<std::string> member_names;  // The store nodes that hold the anchor. Empty for a bucket.
   std::vector<std::string> problems;      // Empty if the anchor has its full redundancy.
+  bool can_survive_rack_loss = true;
 };
 
 // The store's one mutable value: a linearizable register of at most kMaxAnchorSize opaque bytes, whose safety does not
@@ -37,11 +38,15 @@ class Anchor {
  public:
   virtual ~Anchor() = default;
 
-  // Fails with kExists if there is an anchor, and with kUnsupported if the bucket ignores conditional writes.
+  // Fails with kUnsupported if the bucket ignores conditional writes. On store nodes, the first call needs an answer
+  // from every node, and afterwards all calls need only a majority of the members. It creates no value.
+  virtual Status prepare_store(const CallContext& context) = 0;
+
+  // Includes prepare_store(). Fails with kExists if there is an anchor.
   virtual Result<AnchorVersion> create(std::string_view content, const CallContext& context) = 0;
 
-  // Returns the current value. Fails with kNotFound only if the store has no trace of an anchor, and with kUnavailable
-  // if it has lost the majority of one. Does not slow down a writer.
+  // Returns the current value. Fails with kNotFound only if none was ever created, and with kUnavailable if the
+  // majority is lost or, before prepare_store(), if any node is down. Does not slow down a writer.
   virtual Result<AnchorValue> read(const CallContext& context) = 0;
 
   // Replaces the content if the version is still `expected`, and fails with kConflict otherwise. Takes one round trip

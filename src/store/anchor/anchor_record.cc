@@ -76,6 +76,11 @@ Result<AnchorVersion> make_swap_result(SwapOutcome outcome, const AnchorVersion&
   return make_error(ErrorCode::kConflict, "the anchor is not at version {}", expected.number);
 }
 
+prometheus::Histogram& get_swap_histogram() {
+  static auto& histogram = get_latency_histogram("anchor_swap_seconds", "Duration of a compare-and-swap of the anchor");
+  return histogram;
+}
+
 Buffer make_checked_frame(const format::ByteEncoder& payload) {
   const ByteSpan bytes = payload.get_bytes();
   const std::array header{kFrameMagic, static_cast<uint32_t>(bytes.size()), compute_crc32c(bytes)};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/metrics.h"
 #include "format/byte_codec.h"
 #include "store/anchor/anchor.h"
 
@@ -42,6 +43,8 @@ struct AnchorRecord {
 Status check_anchor_size(std::string_view content);
 // Returns the result of Anchor::compare_and_swap(), or of Anchor::create() if `expected` has number 0.
 Result<AnchorVersion> make_swap_result(SwapOutcome outcome, const AnchorVersion& expected, WriteId write_id);
+
+prometheus::Histogram& get_swap_histogram();
 
 // Adds a magic number, which includes the format's version, and a CRC-32C.
 Buffer make_checked_frame(const format::ByteEncoder& payload);

@@ -20,24 +20,32 @@ bool AcceptorState::apply_request(const AcceptorRequest& request) {
   const Ballot previous_promise = promise;
   if (offered.configuration > position.configuration) promise = {};
   const bool accepts = offered > position && offered.ballot >= promise;
-  if (accepts) vote = request.vote;
+  if (accepts) {
+    vote = request.vote;
+    is_vote_learned = false;
+  }
   promise = std::max({promise, offered.ballot, request.promise});
   return accepts || promise != previous_promise;
 }
 
 AcceptorReply AcceptorState::make_reply(const AcceptorRequest& request) const {
   const VotePosition position = get_position(vote);
-  return {id, position, promise, position > request.known_position ? vote : nullptr};
+  return {id, position, promise, position > request.known_position ? vote : nullptr, is_vote_learned};
 }
 
 void AcceptorCatchUp::add_reply(const AcceptorReply& reply) {
-  replied_ids_.insert(reply.id);
+  // A node that is no acceptor yet has ID 0.
+  if (reply.id != newest_.id && reply.id != 0) replied_ids_.insert(reply.id);
   const VotePosition position = get_position(newest_.vote);
-  if (get_position(reply.vote) > position) newest_.vote = reply.vote;
+  if (get_position(reply.vote) > position) {
+    newest_.vote = reply.vote;
+    has_new_vote_ = true;
+  }
   if (reply.position.configuration > position.configuration) newest_.promise = {};
   if (reply.position.configuration >= position.configuration) {
     newest_.promise = std::max(newest_.promise, reply.promise);
   }
+  if (has_new_vote_) newest_.is_vote_learned = newest_.vote->ballot < newest_.promise;
 }
 
 bool AcceptorCatchUp::is_complete(size_t other_node_count) const {

@@ -86,6 +86,7 @@ struct AcceptorReply {
   VotePosition position;
   Ballot promise;  // In the configuration of `position`.
   VotePointer vote;
+  bool is_vote_learned = false;
   bool is_catching_up = false;  // The state may be from an old copy of the disk, and the request was not applied.
   std::string disk_error;       // Set if the acceptor cannot write. The request was not applied.
 };
@@ -95,6 +96,9 @@ struct AcceptorState {
   AcceptorId id = 0;
   VotePointer vote;
   Ballot promise;  // At least the ballot of `vote`.
+  // `vote` is from a catch-up, and below `promise`. The acceptor may have cast it, or have promised not to. So a new
+  // ballot must build on it, but it does not count towards a majority.
+  bool is_vote_learned = false;
 
   // Returns true if the state has changed. It must be durable before any reply shows it.
   bool apply_request(const AcceptorRequest& request);
@@ -113,11 +117,12 @@ class AcceptorCatchUp {
   const std::set<AcceptorId>& get_replied_ids() const { return replied_ids_; }
   // `other_node_count` is the number of the cluster's other store nodes.
   bool is_complete(size_t other_node_count) const;
-  // For the acceptor's own state.
-  AcceptorRequest make_update() const { return {{}, newest_.vote, newest_.promise}; }
+  // The state with which the acceptor continues.
+  const AcceptorState& get_state() const { return newest_; }
 
  private:
   AcceptorState newest_;
+  bool has_new_vote_ = false;
   std::set<AcceptorId> replied_ids_;
 };
 

@@ -27,8 +27,8 @@ Proposer::Step Proposer::handle_reply(const AcceptorReply& reply) {
   const bool has_configuration = reply.position.configuration == request.known_position.configuration;
   const Ballot ballot = state_.phase == Phase::kPrepare ? request.promise : request.known_position.ballot;
   // The votes of one ballot form a chain, so a later one vouches for the requested one.
-  const bool has_vote =
-      has_configuration && reply.position.ballot == ballot && reply.position >= request.known_position;
+  const bool has_vote = has_configuration && !reply.is_vote_learned && reply.position.ballot == ballot &&
+                        reply.position >= request.known_position;
   if (state_.phase != Phase::kQuery && !has_vote && has_configuration && reply.promise > ballot) {
     // A reader takes a ballot only if the owner of the higher one has made no proposal that it could forward.
     const bool is_blocked = state_.phase == Phase::kWriteBack && state_.newest_vote == request.vote;
@@ -43,8 +43,9 @@ Proposer::Step Proposer::handle_reply(const AcceptorReply& reply) {
       std::ranges::contains(ids, reply.id)) {
     return Step::kWait;
   }
-  if (state_.phase == Phase::kQuery && (ids.empty() || reply.position < state_.oldest_position)) {
-    state_.oldest_position = reply.position;
+  if (state_.phase == Phase::kQuery) {
+    const VotePosition position = reply.is_vote_learned ? VotePosition() : reply.position;
+    state_.oldest_position = ids.empty() ? position : std::min(position, state_.oldest_position);
   }
   ids.insert(std::ranges::upper_bound(ids, reply.id), reply.id);
   return ids.size() < compute_majority(members.size()) ? Step::kWait : finish_round();

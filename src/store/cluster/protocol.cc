@@ -21,9 +21,10 @@ namespace sparsefs::store {
 namespace {
 
 constexpr std::string_view kTargetPrefix = "/v1/";
-constexpr std::array<std::string_view, 20> kOperationNames = {
-    "put",    "get",    "locate",    "check",   "delete",     "list",   "sweep", "repair", "status",    "ping",
-    "faults", "digest", "supersede", "summary", "list-cells", "verify", "find",  "probe",  "heartbeat", "placement"};
+constexpr std::array<std::string_view, 22> kOperationNames = {
+    "put",    "get",   "locate",    "check",     "delete",       "list",         "sweep",      "repair",
+    "status", "ping",  "faults",    "digest",    "supersede",    "summary",      "list-cells", "verify",
+    "find",   "probe", "heartbeat", "placement", "anchor-query", "anchor-update"};
 constexpr size_t kMaxErrorMessageSize = 1024;
 
 constexpr std::array<std::pair<ErrorCode, int>, 10> kErrorStatuses = {{{ErrorCode::kInvalidArgument, 400},

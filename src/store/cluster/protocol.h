@@ -31,7 +31,9 @@ enum class Operation {
   kFind,
   kProbe,
   kHeartbeat,
-  kPlacement
+  kPlacement,
+  kAnchorQuery,
+  kAnchorUpdate
 };
 
 std::string get_operation_target(Operation operation);

@@ -140,45 +140,28 @@ class SdkBucket : public S3Bucket {
   Status put_object(const std::string& key, const Buffer& body, bool only_if_absent,
                     const CallContext& context) override {
     model::PutObjectRequest request;
-    request.WithBucket(bucket_).WithKey(key_prefix_ + key).WithChecksumCRC32C(compute_crc32c_header(body));
-    request.SetContentType("application/octet-stream");
-    request.SetBody(std::make_shared<std::spanstream>(std::span(reinterpret_cast<char*>(body.data()), body.size()),
-                                                      std::ios_base::in));
     if (only_if_absent) request.SetIfNoneMatch("*");
-    bool has_reply_body = false;
-    request.SetRequestSignedHandler([&](const auto&) { has_reply_body = false; });  // Again after a redirect.
-    request.SetDataReceivedEventHandler([&](const auto*, auto*, long long size) { has_reply_body |= size > 0; });
-    const auto reply = TRY(send_request("PutObject", key, context, [&] { return client_.PutObject(request); }));
-    // A gateway may answer with a page of its own and status 200, also after a redirect. A static page has an ETag.
-    const std::string& checksum = reply.GetChecksumCRC32C();
-    const bool is_confirmed = checksum.empty() ? !has_reply_body : checksum == request.GetChecksumCRC32C();
-    if (is_confirmed && !reply.GetETag().empty())
-      return checksum.empty() ? check_stored_tail(key, body, context) : Status();
-    return make_error(ErrorCode::kUnavailable,
-                      "S3 PutObject of {}: the reply has a body, no ETag, or another checksum (check s3.endpoint)",
-                      key);
+    const bool has_checksum = !TRY(send_put(request, key, body, context)).GetChecksumCRC32C().empty();
+    return has_checksum ? Status() : check_stored_tail(key, body, context);
+  }
+
+  Result<std::string> replace_object(const std::string& key, const Buffer& body, const std::string& etag,
+                                     const CallContext& context) override {
+    model::PutObjectRequest request;
+    etag.empty() ? request.SetIfNoneMatch("*") : request.SetIfMatch(etag);
+    const model::PutObjectResult reply = TRY(send_put(request, key, body, context));
+    return reply.GetChecksumCRC32C().empty() ? std::string() : reply.GetETag();
   }
 
   Result<Buffer> get_object(const std::string& key, ByteRange range, const CallContext& context) override {
-    const Buffer buffer = Buffer::allocate(std::max<size_t>(range.length, kMinResponseCapacity));
-    model::GetObjectRequest request;
-    request.WithBucket(bucket_).WithKey(key_prefix_ + key);
-    request.SetRange(std::format("bytes={}-{}", range.offset, range.end() - 1));
-    request.SetResponseStreamFactory([&buffer] { return Aws::New<ResponseStream>("sparsefs", buffer); });
-    const auto reply = TRY(send_request("GetObject", key, context, [&] { return client_.GetObject(request); }));
-    const std::streamoff size = reply.GetBody().tellp();
-    if (size < 0) return make_error(ErrorCode::kUnavailable, "S3 GetObject of {}: the reply is too long", key);
-    // A gateway's own page, or a connection that closed inside the headers, is no evidence about the object.
-    if (reply.GetContentType().starts_with("text/html")) {
-      return make_error(ErrorCode::kUnavailable, "S3 GetObject of {}: the reply is an HTML page (check s3.endpoint)",
-                        key);
-    }
-    if (std::cmp_not_equal(size, range.length) && reply.GetETag().empty() && reply.GetContentRange().empty()) {
-      return make_error(ErrorCode::kUnavailable,
-                        "S3 GetObject of {}: the reply has neither an ETag nor a Content-Range (check s3.endpoint)",
-                        key);
-    }
-    return buffer.slice(0, size);
+    return TRY(send_get(key, range, context)).body;
+  }
+
+  Result<TaggedObject> get_tagged_object(const std::string& key, uint64_t max_size,
+                                         const CallContext& context) override {
+    TaggedObject object = TRY(send_get(key, {0, max_size}, context));
+    if (!object.etag.empty()) return object;
+    return make_error(ErrorCode::kUnavailable, "S3 GetObject of {}: the reply has no ETag (check s3.endpoint)", key);
   }
 
   Result<ObjectPage> list_objects(const std::string& key_prefix, const std::string& continuation_token,
@@ -230,6 +213,48 @@ class SdkBucket : public S3Bucket {
 
  private:
   enum class AccessState { kUntested, kAccepted, kRejected };
+
+  // `request` has only its conditions.
+  Result<model::PutObjectResult> send_put(model::PutObjectRequest& request, const std::string& key, const Buffer& body,
+                                          const CallContext& context) {
+    request.WithBucket(bucket_).WithKey(key_prefix_ + key).WithChecksumCRC32C(compute_crc32c_header(body));
+    request.SetContentType("application/octet-stream");
+    request.SetBody(std::make_shared<std::spanstream>(std::span(reinterpret_cast<char*>(body.data()), body.size()),
+                                                      std::ios_base::in));
+    bool has_reply_body = false;
+    request.SetRequestSignedHandler([&](const auto&) { has_reply_body = false; });  // Again after a redirect.
+    request.SetDataReceivedEventHandler([&](const auto*, auto*, long long size) { has_reply_body |= size > 0; });
+    auto reply = TRY(send_request("PutObject", key, context, [&] { return client_.PutObject(request); }));
+    // A gateway may answer with a page of its own and status 200, also after a redirect. A static page has an ETag.
+    const std::string& checksum = reply.GetChecksumCRC32C();
+    const bool is_confirmed = checksum.empty() ? !has_reply_body : checksum == request.GetChecksumCRC32C();
+    if (is_confirmed && !reply.GetETag().empty()) return reply;
+    return make_error(ErrorCode::kUnavailable,
+                      "S3 PutObject of {}: the reply has a body, no ETag, or another checksum (check s3.endpoint)",
+                      key);
+  }
+
+  Result<TaggedObject> send_get(const std::string& key, ByteRange range, const CallContext& context) {
+    const Buffer buffer = Buffer::allocate(std::max<size_t>(range.length, kMinResponseCapacity));
+    model::GetObjectRequest request;
+    request.WithBucket(bucket_).WithKey(key_prefix_ + key);
+    request.SetRange(std::format("bytes={}-{}", range.offset, range.end() - 1));
+    request.SetResponseStreamFactory([&buffer] { return Aws::New<ResponseStream>("sparsefs", buffer); });
+    const auto reply = TRY(send_request("GetObject", key, context, [&] { return client_.GetObject(request); }));
+    const std::streamoff size = reply.GetBody().tellp();
+    if (size < 0) return make_error(ErrorCode::kUnavailable, "S3 GetObject of {}: the reply is too long", key);
+    // A gateway's own page, or a connection that closed inside the headers, is no evidence about the object.
+    if (reply.GetContentType().starts_with("text/html")) {
+      return make_error(ErrorCode::kUnavailable, "S3 GetObject of {}: the reply is an HTML page (check s3.endpoint)",
+                        key);
+    }
+    if (std::cmp_not_equal(size, range.length) && reply.GetETag().empty() && reply.GetContentRange().empty()) {
+      return make_error(ErrorCode::kUnavailable,
+                        "S3 GetObject of {}: the reply has neither an ETag nor a Content-Range (check s3.endpoint)",
+                        key);
+    }
+    return TaggedObject{buffer.slice(0, size), reply.GetETag()};
+  }
 
   // The reply of a server that returns no checksum equals that of a gateway with an empty page.
   Status check_stored_tail(const std::string& key, const Buffer& body, const CallContext& context) {

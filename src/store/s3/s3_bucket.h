@@ -19,6 +19,11 @@ struct ObjectPage {
   std::string continuation_token;  // Empty on the last page. An earlier page may have no objects.
 };
 
+struct TaggedObject {
+  Buffer body;
+  std::string etag;
+};
+
 // The S3 requests that sparsefs makes, with keys relative to s3.prefix. Each call is a single attempt that ends when
 // its context expires; kUnavailable marks a failure to retry, throttling included. Thread-safe.
 class S3Bucket {
@@ -31,6 +36,14 @@ class S3Bucket {
   // that does not implement the condition may give kUnsupported.
   virtual Status put_object(const std::string& key, const Buffer& body, bool only_if_absent,
                             const CallContext& context) = 0;
+  // A put that fails with kExists unless the object has `etag`, or is absent for an empty one. A server may instead
+  // give kNotFound for an absent object, or ignore the condition. Returns the new ETag, or an empty string if the reply
+  // does not prove the put.
+  virtual Result<std::string> replace_object(const std::string& key, const Buffer& body, const std::string& etag,
+                                             const CallContext& context) = 0;
+  // Returns the first `max_size` bytes.
+  virtual Result<TaggedObject> get_tagged_object(const std::string& key, uint64_t max_size,
+                                                 const CallContext& context) = 0;
   // Returns fewer bytes if the object ends inside `range`. A missing key is kNotFound.
   virtual Result<Buffer> get_object(const std::string& key, ByteRange range, const CallContext& context) = 0;
   // Returns at most 1000 objects.

@@ -101,10 +101,10 @@ class Fingerprint {
   }
   void add(const AcceptorRequest& request) { add_all(request.known_position, request.vote, request.promise); }
   void add(const AcceptorReply& reply) {
-    add_all(reply.id, reply.position, reply.promise, reply.vote, reply.is_catching_up);
+    add_all(reply.id, reply.position, reply.promise, reply.vote, reply.is_vote_learned, reply.is_catching_up);
   }
-  void add(const AcceptorState& state) { add_all(state.id, state.vote, state.promise); }
-  void add(const AcceptorCatchUp& catch_up) { add_all(catch_up.make_update(), catch_up.get_replied_ids()); }
+  void add(const AcceptorState& state) { add_all(state.id, state.vote, state.promise, state.is_vote_learned); }
+  void add(const AcceptorCatchUp& catch_up) { add_all(catch_up.get_state(), catch_up.get_replied_ids()); }
   void add(const Node& node) { add_all(node.state, node.catch_up, node.disk_copy); }
   void add(const Client& client) {
     const Proposer::State& state = client.proposer.state();
@@ -293,7 +293,8 @@ class Model {
     if (!node.catch_up) return;
     if (other != nullptr) node.catch_up->add_reply(other->state.make_reply(node.catch_up->make_query()));
     if (!node.catch_up->is_complete(lacks(Safeguard::kCatchUpOfSoleMember) ? 0 : options_.node_count - 1)) return;
-    node.state.apply_request(node.catch_up->make_update());
+    node.state = node.catch_up->get_state();
+    if (lacks(Safeguard::kLearnedVote)) node.state.is_vote_learned = false;
     node.catch_up.reset();
   }
 

@@ -23,6 +23,7 @@ enum class Safeguard {
   kStateBeforeSeal,      // A node gets a vote before it becomes a member, so that no copy of a member's disk is empty.
   kCatchUp,              // A restarted acceptor asks the other members before it votes,
   kCatchUpOfSoleMember,  // and all other nodes if it knows no other member.
+  kLearnedVote,          // A vote that it finds below a promise does not count as its own.
 };
 
 enum class Violation {

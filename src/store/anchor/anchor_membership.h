@@ -1,0 +1,37 @@
+#pragma once
+
+#include "store/anchor/member_selection.h"
+#include "store/anchor/paxos_client.h"
+
+namespace sparsefs::store {
+
+// Creates the anchor's configurations, and keeps them in line with the cluster. Any number of processes may do so at
+// once. Not thread-safe.
+class AnchorMembership {
+ public:
+  AnchorMembership(PaxosClient& client, size_t parity_count) : client_(client), parity_count_(parity_count) {}
+
+  // Gives the nodes an anchor of number 0, unless they have one. That needs an answer from every node.
+  Status found_anchor(const CallContext& context);
+  // Starts a new generation on the nodes that work.
+  Result<AnchorVersion> replace_anchor(std::string_view content, const CallContext& context);
+  // Changes the members if select_members() says so, and updates the nodes that are behind. A node counts as down since
+  // the first call that missed it. Fails with kNotFound if no node that answers has an anchor.
+  Status update_members(Duration dead_node_timeout, const CallContext& context);
+  AnchorHealth check_members(const AnchorMembers& members, const CallContext& context);
+
+ private:
+  using Targets = std::vector<PaxosClient::Target>;
+
+  Targets survey_nodes(const CallContext& context);
+  std::vector<MemberCandidate> list_candidates(const Targets& targets, const AnchorMembers& members);
+  // Returns the names of those of `nodes` that have not confirmed the configuration of `vote`.
+  std::vector<std::string> store_vote(const VotePointer& vote, const AnchorMembers& nodes, const CallContext& context);
+  void update_outdated_nodes(const Targets& targets, const CallContext& context);
+
+  PaxosClient& client_;
+  const size_t parity_count_;
+  std::map<std::string, SteadyClock::time_point> down_start_times_;  // By name.
+};
+
+}  // namespace sparsefs::store

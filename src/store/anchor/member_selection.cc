@@ -1,0 +1,76 @@
+#include "store/anchor/member_selection.h"
+
+#include "store/anchor/paxos_codec.h"
+
+namespace sparsefs::store {
+namespace {
+
+constexpr size_t kMinMemberCount = 3;
+
+std::string_view get_host(const AnchorMember& node) {
+  return std::string_view(node.address).substr(0, node.address.rfind(':'));
+}
+
+size_t count_in_rack(const AnchorMembers& nodes, const AnchorMember& node) {
+  return node.rack.empty() ? 0 : std::ranges::count(nodes, node.rack, &AnchorMember::rack);
+}
+
+// Moves nodes from `pool` to `selected` until that has `count`.
+void take_spread_nodes(const AnchorMembers& members, size_t count, AnchorMembers pool, AnchorMembers& selected) {
+  const auto compute_cost = [&](const AnchorMember& node) {
+    return std::tuple(count_in_rack(selected, node), std::ranges::count(selected, get_host(node), get_host),
+                      !std::ranges::contains(members, node.name, &AnchorMember::name));
+  };
+  while (selected.size() < count && !pool.empty()) {
+    const auto best = std::ranges::min_element(pool, {}, compute_cost);
+    selected.push_back(*best);
+    pool.erase(best);
+  }
+}
+
+AnchorMembers select_with_timeout(const AnchorMembers& members, std::span<const MemberCandidate> candidates,
+                                  size_t target_count, Duration down_timeout) {
+  AnchorMembers pool;
+  AnchorMembers dead_members;
+  for (const auto& [node, down_duration] : candidates) {
+    const auto member = std::ranges::find(members, node.name, &AnchorMember::name);
+    if (node.id != 0) {
+      // Copies of one disk may run under two names.
+      if (!std::ranges::contains(pool, node.id, &AnchorMember::id)) pool.push_back(node);
+    } else if (member != members.end()) {
+      (down_duration < down_timeout ? pool : dead_members).push_back(*member);
+    }
+  }
+  AnchorMembers selected;
+  take_spread_nodes(members, target_count, std::move(pool), selected);
+  // Dropping a member from an odd number tolerates no more failures, and it may return.
+  take_spread_nodes(members, std::max(kMinMemberCount, selected.size() | 1), std::move(dead_members), selected);
+  std::ranges::sort(selected, {}, &AnchorMember::name);
+  return selected;
+}
+
+}  // namespace
+
+AnchorMembers select_members(const AnchorMembers& members, std::span<const MemberCandidate> candidates,
+                             size_t parity_count, Duration dead_node_timeout) {
+  // A lower m never shrinks the anchor, or processes with different settings would undo each other's changes.
+  const size_t target_count =
+      std::min(kMaxAnchorMemberCount, std::max({kMinMemberCount, 2 * parity_count + 1, members.size() | 1}));
+  AnchorMembers selected =
+      select_with_timeout(members, candidates, target_count, std::min(kMemberReplacementDelay, dead_node_timeout));
+  if (selected.size() < members.size() || (can_survive_rack_loss(members) && !can_survive_rack_loss(selected))) {
+    selected = select_with_timeout(members, candidates, target_count, dead_node_timeout);
+  }
+  const size_t working_count = std::ranges::count_if(selected, [&](const AnchorMember& member) {
+    return std::ranges::contains(candidates, member, &MemberCandidate::node);
+  });
+  return working_count >= compute_majority(selected.size()) ? selected : members;
+}
+
+bool can_survive_rack_loss(const AnchorMembers& members) {
+  return std::ranges::all_of(members, [&](const AnchorMember& member) {
+    return members.size() - std::max<size_t>(1, count_in_rack(members, member)) >= compute_majority(members.size());
+  });
+}
+
+}  // namespace sparsefs::store
