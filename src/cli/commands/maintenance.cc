@@ -3,6 +3,7 @@
 #include "cli/server_command.h"
 #include "etcd/member_discovery.h"
 #include "etcd/space_manager.h"
+#include "store/anchor/node_anchor.h"
 #include "store/cluster/node_monitor.h"
 
 namespace sparsefs::cli {
@@ -24,8 +25,11 @@ class MaintenanceCommand : public ServerCommand {
     const std::jthread member_discovery =
         etcd::start_member_discovery(*connection.http, {connection.etcd.get()}, config.etcd.endpoints);
     std::jthread node_monitor;
+    std::jthread anchor_maintenance;
     if (!config.store.s3) {
       node_monitor = std::jthread(store::run_node_monitor, std::ref(*http), std::ref(*connection.etcd));
+      anchor_maintenance = std::jthread(store::run_anchor_maintenance, std::ref(*http), std::ref(*connection.etcd),
+                                        config.store.parity_fragments, config.maintenance.repair.dead_node_timeout);
     }
     const auto catalog = TRY(maintenance::open_backup_catalog(config.store, *connection.http, *connection.etcd,
                                                               {make_deadline(config.connect_timeout), {}, stop_token}));
