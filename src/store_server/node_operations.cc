@@ -47,12 +47,13 @@ Result<store::FragmentId> verify_whole_record(const Buffer& record) {
 }
 
 // A backup that is restored into a second etcd cluster names this node too, and its collector knows no later commit.
-Status check_sweep_generation(etcd::KeyValueStore& etcd, const store::SweepFilter& filter, const CallContext& context) {
+Status check_sweep_generation(etcd::KeyValueStore& etcd, const store::SweepFilter& filter, bool has_seen_anchor,
+                              const CallContext& context) {
   constexpr uint64_t kMinGenerationTagFormatVersion = 4;
   const uint32_t tag = TRY(etcd::read_generation_tag(etcd, context));
   TRY(etcd.check_sequence(filter.max_upload_id(), context));
   if (filter.get_generation_tag() == store::get_logged_sweep_tag(tag)) return {};
-  if (etcd.get_format_version() >= etcd::kMinLogFormatVersion) {
+  if (has_seen_anchor || etcd.get_format_version() >= etcd::kMinLogFormatVersion) {
     return make_error(ErrorCode::kConflict,
                       "the sweep is from another etcd cluster, or from before the metadata log began");
   }
@@ -208,10 +209,12 @@ Result<net::HttpBody> NodeOperations::find_chunks(const Buffer& body) const {
   return net::HttpBody{store::encode_integer_list<uint8_t>(flags)};
 }
 
-Result<net::HttpBody> NodeOperations::sweep_groups(const Buffer& body, const std::stop_token& stop_token) {
+Result<net::HttpBody> NodeOperations::sweep_groups(const Buffer& body, bool has_seen_anchor,
+                                                   const std::stop_token& stop_token) {
   const store::SweepFilter filter = TRY(store::SweepFilter::decode(body));
   const auto check_generation = [&] {
-    return check_sweep_generation(etcd_, filter, {make_deadline(kEtcdTimeout), Priority::kMaintenance, stop_token});
+    return check_sweep_generation(etcd_, filter, has_seen_anchor,
+                                  {make_deadline(kEtcdTimeout), Priority::kMaintenance, stop_token});
   };
   TRY(check_generation());
   const Deadline deadline = make_deadline(kSweepDuration);

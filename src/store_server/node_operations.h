@@ -30,7 +30,8 @@ class NodeOperations {
   Result<net::HttpBody> list_cells(const Buffer& body) const;
   Result<net::HttpBody> verify_chunks(const Buffer& body, const std::stop_token& stop_token);
   Result<net::HttpBody> find_chunks(const Buffer& body) const;
-  Result<net::HttpBody> sweep_groups(const Buffer& body, const std::stop_token& stop_token);
+  // With `has_seen_anchor`, it refuses a collector that has not consulted the metadata log.
+  Result<net::HttpBody> sweep_groups(const Buffer& body, bool has_seen_anchor, const std::stop_token& stop_token);
   Result<net::HttpBody> repair_groups(const Buffer& body, const std::stop_token& stop_token);
 
  private:

@@ -353,7 +353,7 @@ Result<net::HttpBody> StoreService::execute_operation(store::Operation operation
     case store::Operation::kList:
       return operations_.list_fragments(body);
     case store::Operation::kSweep:
-      return operations_.sweep_groups(body, shutdown_.get_token());
+      return operations_.sweep_groups(body, acceptor_.has_seen_anchor(), shutdown_.get_token());
     case store::Operation::kRepair:
       return operations_.repair_groups(body, shutdown_.get_token());
     case store::Operation::kPlacement:
