@@ -95,25 +95,28 @@ void AnchorAcceptor::open_file() {
 
 store::AcceptorState AnchorAcceptor::catch_up(const store::AcceptorState& state, const std::stop_token& stop_token) {
   const CallContext context{make_deadline(kCatchUpTimeout), Priority::kCommit, stop_token};
-  const auto map = placement_.get_map();
-  const size_t other_node_count = std::ranges::count_if(
-      map->list_serving_nodes(), [&](store::NodeIndex node) { return map->members()[node].name != node_name_; });
   store::AcceptorCatchUp progress(state);
   store::AcceptorClient client(http_);
+  std::shared_ptr<const store::PlacementMap> map = placement_.get_map();
   client.start_round(map->cluster_id());
-  client.add_serving_nodes(*map, progress.make_query());
+  const size_t other_node_count = std::ranges::count_if(
+      map->list_serving_nodes(), [&](store::NodeIndex node) { return map->members()[node].name != node_name_; });
   for (store::VotePointer vote; !progress.is_complete(other_node_count);) {
-    if (std::exchange(vote, progress.get_state().vote) != vote) {
+    // Either can name further nodes, or new addresses.
+    if (vote != progress.get_state().vote || map != placement_.get_map()) {
+      vote = progress.get_state().vote;
+      map = placement_.get_map();
+      client.add_serving_nodes(*map, progress.make_query());
       client.add_members(vote->members, *map, progress.make_query());
       client.add_members(vote->next_members, *map, progress.make_query());
     }
-    const store::AcceptorReply* reply = client.wait_for_reply(context);
-    if (reply == nullptr) {
+    const store::AcceptorClient::Target* target = client.wait_for_attempt(context);
+    if (target == nullptr) {
       if (!stop_token.stop_requested())
         spdlog::warn("too few members of the anchor answer, so this node trusts its disk");
       break;
     }
-    progress.add_reply(*reply);
+    if (target->reply) progress.add_reply(*target->reply);
   }
   return progress.get_state();
 }

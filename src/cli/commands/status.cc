@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "cli/anchor_health.h"
 #include "cli/connection.h"
 #include "cli/metadata_health.h"
 #include "cli/output.h"
@@ -290,6 +291,7 @@ class StatusCommand : public Command {
       report_outdated_members(members, *connection.http, context, report);
     if (status) status = check_store(config, connection, members.etcd_token, context, report);
     if (!status) report.problems.push_back("Files cannot be opened or committed: " + status.error().message);
+    if (report.details.contains("has_enough_racks")) check_anchor(config, connection, stop_token, report);
     print_report(report);
     if (!report.problems.empty()) return make_error(ErrorCode::kUnavailable, "the cluster is not healthy");
     return {};

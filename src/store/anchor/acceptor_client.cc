@@ -58,11 +58,18 @@ void AcceptorClient::add_serving_nodes(const PlacementMap& map, const AcceptorRe
   }
 }
 
-const AcceptorReply* AcceptorClient::wait_for_reply(const CallContext& context) {
+const AcceptorClient::Target* AcceptorClient::wait_for_attempt(const CallContext& context) {
   while (!context.is_expired()) {
     const Deadline deadline = std::min(context.deadline, send_due_attempts());
     const std::optional<Completion> completion = wait_for_completion(deadline, context.stop_token);
-    if (const AcceptorReply* reply = completion ? record_completion(*completion) : nullptr) return reply;
+    if (const Target* target = completion ? record_completion(*completion) : nullptr) return target;
+  }
+  return nullptr;
+}
+
+const AcceptorReply* AcceptorClient::wait_for_reply(const CallContext& context) {
+  while (const Target* target = wait_for_attempt(context)) {
+    if (target->reply) return &*target->reply;
   }
   return nullptr;
 }
@@ -121,7 +128,7 @@ std::optional<AcceptorClient::Completion> AcceptorClient::wait_for_completion(De
   return completion;
 }
 
-const AcceptorReply* AcceptorClient::record_completion(const Completion& completion) {
+const AcceptorClient::Target* AcceptorClient::record_completion(const Completion& completion) {
   if (--running_counts_[completion.address] == 0) running_counts_.erase(completion.address);
   if (completion.round != round_) return nullptr;
   Target& target = targets_[completion.target_index];
@@ -131,13 +138,14 @@ const AcceptorReply* AcceptorClient::record_completion(const Completion& complet
     target.reply = *std::move(reply);
   } else {
     target.error = reply.error().message;
+    ++target.failure_count;
   }
   transmission.is_running = false;
   if (completion.has_timed_out) transmission.timeout = std::min(2 * transmission.timeout, kMaxAttemptTimeout);
   transmission.next_attempt_time =
       SteadyClock::now() +
       (target.has_usable_reply() ? kRepeatInterval : transmission.backoff.draw_delay(net::get_jitter_generator()));
-  return reply ? &*target.reply : nullptr;
+  return &target;
 }
 
 }  // namespace sparsefs::store

@@ -21,6 +21,7 @@ class AcceptorClient {
     std::string address;
     std::optional<AcceptorReply> reply;  // The latest.
     std::string error = "no reply";      // Of the latest attempt that failed.
+    size_t failure_count = 0;
 
     // Whether the node has applied the request.
     bool has_usable_reply() const { return reply && !reply->is_catching_up && reply->disk_error.empty(); }
@@ -38,7 +39,9 @@ class AcceptorClient {
   // Adds each of `members` at its recorded address, and at that in `map`: either may be outdated.
   void add_members(const AnchorMembers& members, const PlacementMap& map, const AcceptorRequest& request);
   void add_serving_nodes(const PlacementMap& map, const AcceptorRequest& request);
-  // Sends and repeats the requests until the next reply. Returns null once `context` has expired.
+  // Sends and repeats the requests until an attempt ends. Returns null once `context` has expired.
+  const Target* wait_for_attempt(const CallContext& context);
+  // The same, until it has a reply, which may be one that it has returned before.
   const AcceptorReply* wait_for_reply(const CallContext& context);
   const std::deque<Target>& get_targets() const { return targets_; }
 
@@ -69,8 +72,8 @@ class AcceptorClient {
   Deadline send_due_attempts();
   void send_attempt(size_t index);
   std::optional<Completion> wait_for_completion(Deadline deadline, const std::stop_token& stop_token);
-  // Returns the reply, if it belongs to this round.
-  const AcceptorReply* record_completion(const Completion& completion);
+  // Returns null for an attempt of an earlier round.
+  const Target* record_completion(const Completion& completion);
 
   net::HttpClient& http_;
   std::stop_source shutdown_;

@@ -136,6 +136,7 @@ AnchorHealth AnchorMembership::check_members(const AnchorMembers& members, const
 
 AnchorMembership::Targets AnchorMembership::survey_nodes(const CallContext& context) {
   client_.refresh_map(context);
+  survey_start_time_ = SteadyClock::now();
   const VotePosition previous = get_position(client_.get_newest_vote());
   const Targets targets = client_.survey_nodes(context.with_timeout(kNodeTimeout));
   const VotePointer& vote = client_.get_newest_vote();
@@ -164,7 +165,8 @@ std::vector<MemberCandidate> AnchorMembership::list_candidates(const Targets& ta
       candidate.node.id = target.reply->id;
       down_start_times_.erase(target.name);
     } else {
-      const SteadyClock::time_point start = down_start_times_.try_emplace(target.name, now).first->second;
+      const SteadyClock::time_point start =
+          down_start_times_.try_emplace(target.name, survey_start_time_).first->second;
       candidate.down_duration = std::chrono::floor<Duration>(now - start);
     }
   }

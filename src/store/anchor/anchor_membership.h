@@ -31,6 +31,7 @@ class AnchorMembership {
 
   PaxosClient& client_;
   const size_t parity_count_;
+  SteadyClock::time_point survey_start_time_;
   std::map<std::string, SteadyClock::time_point> down_start_times_;  // By name.
 };
 

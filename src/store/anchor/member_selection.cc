@@ -28,6 +28,17 @@ void take_spread_nodes(const AnchorMembers& members, size_t count, AnchorMembers
   }
 }
 
+// Lower is better: the negated size, the pairs of nodes that share a rack, and those that share a machine.
+std::tuple<ptrdiff_t, size_t, size_t> rate_spread(const AnchorMembers& nodes) {
+  size_t rack_pair_count = 0;
+  size_t machine_pair_count = 0;
+  for (const AnchorMember& node : nodes) {
+    rack_pair_count += std::max<size_t>(1, count_in_rack(nodes, node));
+    machine_pair_count += std::ranges::count(nodes, get_host(node), get_host);
+  }
+  return {-std::ssize(nodes), rack_pair_count, machine_pair_count};
+}
+
 AnchorMembers select_with_timeout(const AnchorMembers& members, std::span<const MemberCandidate> candidates,
                                   size_t target_count, Duration down_timeout) {
   AnchorMembers pool;
@@ -41,8 +52,16 @@ AnchorMembers select_with_timeout(const AnchorMembers& members, std::span<const 
       (down_duration < down_timeout ? pool : dead_members).push_back(*member);
     }
   }
-  AnchorMembers selected;
-  take_spread_nodes(members, target_count, std::move(pool), selected);
+  AnchorMembers selected = pool;
+  std::erase_if(selected,
+                [&](const auto& node) { return !std::ranges::contains(members, node.name, &AnchorMember::name); });
+  // The greedy choice depends on its start, so only an improvement replaces a working member.
+  for (;;) {
+    AnchorMembers next;
+    take_spread_nodes(selected, target_count, pool, next);
+    if (rate_spread(next) >= rate_spread(selected)) break;
+    selected = std::move(next);
+  }
   // Dropping a member from an odd number tolerates no more failures, and it may return.
   take_spread_nodes(members, std::max(kMinMemberCount, selected.size() | 1), std::move(dead_members), selected);
   std::ranges::sort(selected, {}, &AnchorMember::name);

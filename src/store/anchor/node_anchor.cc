@@ -100,9 +100,10 @@ void run_anchor_maintenance(const std::stop_token& stop_token, net::HttpClient& 
 }
 
 Status move_anchor_off_node(net::HttpClient& http, etcd::KeyValueStore& etcd, const std::string& name,
-                            size_t parity_count, const CallContext& context) {
+                            const CallContext& context) {
   PaxosClient client(http, TRY(read_placement_map(etcd, context)), make_placement_source(etcd));
-  Status status = AnchorMembership(client, parity_count).update_members(Duration::max(), context);
+  // Any parity count keeps the number of members.
+  Status status = AnchorMembership(client, 0).update_members(Duration::max(), context);
   if (has_error_code(status, ErrorCode::kNotFound)) return {};
   TRY(status);
   const VotePointer vote = TRY(client.run_operation(ReadOperation(), context));

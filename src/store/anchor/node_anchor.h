@@ -16,6 +16,6 @@ void run_anchor_maintenance(const std::stop_token& stop_token, net::HttpClient& 
 
 // Moves the anchor, if there is one, off the nodes that are not active. Fails with kNotEmpty if `name` stays a member.
 Status move_anchor_off_node(net::HttpClient& http, etcd::KeyValueStore& etcd, const std::string& name,
-                            size_t parity_count, const CallContext& context);
+                            const CallContext& context);
 
 }  // namespace sparsefs::store

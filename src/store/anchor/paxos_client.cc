@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 // After this long without a majority, a round also asks the other nodes for a later configuration.
 constexpr Duration kSearchInterval = 500ms;
 constexpr Duration kMapTimeout = 500ms;
+constexpr size_t kMaxFailureCount = 8;  // For one node in a survey. They take about half a second.
 
 std::unexpected<Error> make_expiry_error(const CallContext& context, const std::string& message) {
   return make_error(context.stop_token.stop_requested() ? ErrorCode::kCancelled : ErrorCode::kUnavailable, "{}",
@@ -104,14 +105,17 @@ std::vector<PaxosClient::Target> PaxosClient::send_to_nodes(const AnchorMembers&
 }
 
 std::vector<PaxosClient::Target> PaxosClient::collect_replies(const CallContext& context) {
-  std::set<std::string> awaited_names;
-  for (const Target& target : client_.get_targets()) awaited_names.insert(target.name);
-  while (!awaited_names.empty()) {
-    const AcceptorReply* reply = client_.wait_for_reply(context);
-    if (reply == nullptr) break;
-    proposer_.observe_reply(*reply);
-    for (const Target& target : client_.get_targets()) {
-      if (has_final_reply(target)) awaited_names.erase(target.name);
+  std::multimap<std::string, std::string> awaited_addresses;  // By name.
+  for (const Target& target : client_.get_targets()) awaited_addresses.emplace(target.name, target.address);
+  while (!awaited_addresses.empty()) {
+    const Target* target = client_.wait_for_attempt(context);
+    if (target == nullptr) break;
+    if (target->reply) proposer_.observe_reply(*target->reply);
+    if (has_final_reply(*target)) {
+      awaited_addresses.erase(target->name);
+    } else if (target->failure_count == kMaxFailureCount) {
+      std::erase_if(awaited_addresses,
+                    [&](const auto& entry) { return entry.first == target->name && entry.second == target->address; });
     }
   }
   return list_best_targets();

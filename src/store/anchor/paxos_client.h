@@ -26,7 +26,7 @@ class PaxosClient {
   // Null until a node has shown a vote. It may not be chosen.
   const VotePointer& get_newest_vote() const { return proposer_.state().newest_vote; }
 
-  // Both return once each node has answered or `context` has expired, with one entry for each name.
+  // Both return once each node has answered or keeps failing, or `context` has expired, with one entry for each name.
   // This queries the serving nodes and the known members.
   std::vector<Target> survey_nodes(const CallContext& context);
   std::vector<Target> send_to_nodes(const AnchorMembers& nodes, const AcceptorRequest& request,

@@ -1,6 +1,9 @@
 #include "store/cluster/node_lifecycle.h"
 
+#include <spdlog/spdlog.h>
+
 #include "net/retry.h"
+#include "store/anchor/node_anchor.h"
 #include "store/cluster/cluster_maintenance.h"
 #include "store/cluster/index_comparison.h"
 
@@ -61,7 +64,7 @@ Status check_drained(net::HttpClient& http, etcd::KeyValueStore& etcd, const Pla
                         map.version());
     }
   }
-  return {};
+  return move_anchor_off_node(http, etcd, member.name, context);
 }
 
 }  // namespace
@@ -131,7 +134,12 @@ Status remove_store_node(net::HttpClient& http, etcd::KeyValueStore& etcd, const
   const auto check_change = [&](const PlacementMap& map, const StoreMember& member) {
     return is_forced ? Status() : check_drained(http, etcd, map, member, context);
   };
-  return set_node_state(etcd, name, ServerState::kRemoved, check_change, context);
+  TRY(set_node_state(etcd, name, ServerState::kRemoved, check_change, context));
+  constexpr Duration kAnchorTimeout = std::chrono::seconds(6);  // Its majority may be lost.
+  const Status status =
+      is_forced ? move_anchor_off_node(http, etcd, name, context.with_timeout(kAnchorTimeout)) : Status();
+  if (!status) spdlog::warn("{} is removed, but the anchor has not left it: {}", name, status.error().message);
+  return {};
 }
 
 }  // namespace sparsefs::store

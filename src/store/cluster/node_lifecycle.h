@@ -22,6 +22,7 @@ Status check_drainable_codes(net::HttpClient& http, etcd::KeyValueStore& etcd, c
 Status activate_store_node(etcd::KeyValueStore& etcd, const std::string& name, const CallContext& context);
 
 // Makes clients forget the node. Unless `is_forced`, fails with kNotEmpty until it is draining and holds no fragment.
+// It moves the anchor off the node.
 Status remove_store_node(net::HttpClient& http, etcd::KeyValueStore& etcd, const std::string& name, bool is_forced,
                          const CallContext& context);
 

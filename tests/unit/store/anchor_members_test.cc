@@ -103,7 +103,7 @@ TEST_F(MemberSelectionTest, KeepsADrainingMemberThatTheMajorityNeeds) {
   EXPECT_EQ(update_members(), "abc");
 }
 
-TEST_F(MemberSelectionTest, SettlesAfterOneChange) {
+TEST_F(MemberSelectionTest, SettlesAfterTwoChanges) {
   std::mt19937 random(1);  // NOLINT(cert-msc51-cpp): a failure must repeat.
   for (int trial = 0; trial < 3000; ++trial) {
     candidates.clear();
@@ -114,6 +114,8 @@ TEST_F(MemberSelectionTest, SettlesAfterOneChange) {
       if (random() % 3 == 0) {
         stop_nodes(std::string(1, static_cast<char>('a' + random() % candidates.size())), 16s * (random() % 3));
       }
+      // The first change can give up the spread over racks that has kept a down member.
+      update_members(parity_count);
       const std::string names = update_members(parity_count);
       ASSERT_EQ(update_members(parity_count), names) << "trial " << trial << ", step " << step;
     }

@@ -142,8 +142,8 @@ TEST_F(AnchorTest, IsLinearizableWhileItGrowsDrainsAndLosesDisks) {
   for (size_t node = 0; node < 4; ++node) {
     add_node();
     unwrap(store::drain_store_node(etcd, nodes[node].options.name, 1, context));
-    unwrap(store::move_anchor_off_node(*server.http, etcd, nodes[node].options.name, parity_count, context));
-    unwrap(store::remove_store_node(*server.http, etcd, nodes[node].options.name, /*is_forced=*/true, context));
+    unwrap(
+        store::remove_store_node(*server.http, etcd, nodes[node].options.name, /*is_forced=*/node % 2 == 0, context));
     stop_node(node);
     workload.wait_for_updates(5);
   }
@@ -204,7 +204,7 @@ TEST_F(AnchorTest, IsFoundWithoutEtcdFromAnOutdatedMap) {
   const store::PlacementMap first_map = unwrap(store::read_placement_map(etcd, context));
   for (int count = 0; count < 3; ++count) add_node();
   unwrap(store::drain_store_node(etcd, "store-0", 1, context));
-  unwrap(store::move_anchor_off_node(*server.http, etcd, "store-0", parity_count, context));
+  unwrap(store::move_anchor_off_node(*server.http, etcd, "store-0", context));
   write_content("moved");
   const auto fail = [](const CallContext&) -> Result<store::PlacementMap> {
     return make_error(ErrorCode::kUnavailable, "etcd is down");
