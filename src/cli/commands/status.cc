@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "cli/anchor_health.h"
 #include "cli/connection.h"
 #include "cli/log_health.h"
 #include "cli/metadata_health.h"
@@ -298,6 +299,7 @@ class StatusCommand : public Command {
     if (status)
       status = check_metadata_log(connection, {make_deadline(config.connect_timeout), {}, stop_token}, report);
     if (!status) report.problems.push_back("Files cannot be opened or committed: " + status.error().message);
+    if (report.details.contains("has_enough_racks")) check_anchor(config, connection, stop_token, report);
     print_report(report);
     if (!report.problems.empty()) return make_error(ErrorCode::kUnavailable, "the cluster is not healthy");
     return {};
