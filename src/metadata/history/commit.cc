@@ -444,9 +444,9 @@ class Committer {
     if (request_.own_file_lock && !request_.is_draft && etcd_.get_format_version() >= kMinGuardLockFormatVersion)
       record.entry.head.guard_locks.push_back(*request_.own_file_lock);
     etcd::Transaction transaction{make_conditions(), {etcd::Put{get_history_key(), encode_commit(record)}}};
-    transaction.confirmed_branch = etcd::Branch::kSuccess;
     std::ranges::copy(order_conditions, std::back_inserter(transaction.conditions));
     transaction.on_success.emplace_back(etcd::Put{keys::format_change(id)});
+    transaction.confirmed_branch = etcd::Branch::kSuccess;
     std::optional<etcd::ResultHandle> location;
     if (location_condition) {
       transaction.conditions.push_back(*location_condition);
