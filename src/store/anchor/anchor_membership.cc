@@ -14,6 +14,7 @@ using Target = PaxosClient::Target;
 
 // How long a survey or a store waits for a node that does not answer.
 constexpr Duration kNodeTimeout = std::chrono::seconds(2);
+constexpr int kMaxSurveyCount = 3;
 
 std::vector<std::string> list_names(const AnchorMembers& members) {
   return members | std::views::transform(&AnchorMember::name) | std::ranges::to<std::vector>();
@@ -28,7 +29,7 @@ std::string describe_member_failure(const AnchorMember& member, std::span<const 
   const auto target = std::ranges::find(targets, member.name, &Target::name);
   if (target == targets.end()) return "it was not asked";
   if (!target->has_usable_reply()) return target->describe_failure();
-  return target->reply->id == member.id ? "" : "it has another disk";
+  return target->reply->id == member.id ? "" : kReplacedDisk;
 }
 
 void export_metrics(const AnchorMembers& members, std::span<const Target> targets) {
@@ -58,7 +59,8 @@ Status AnchorMembership::found_anchor(const CallContext& context) {
   }
   TRY(status);
   const bool has_value = TRY(client_.run_operation(ReadOperation(), context))->record.number > 0;
-  return has_value ? Status() : update_members(Duration::max(), context);
+  if (has_value) return {};
+  return net::retry_while_unavailable(context, [&] { return update_members(Duration::max(), context); });
 }
 
 Result<AnchorVersion> AnchorMembership::replace_anchor(std::string_view content, const CallContext& context) {
@@ -81,13 +83,23 @@ Result<AnchorVersion> AnchorMembership::replace_anchor(std::string_view content,
   return vote->record.get_version();
 }
 
-Status AnchorMembership::update_members(Duration dead_node_timeout, const CallContext& context) {
+Status AnchorMembership::update_members(Duration dead_node_timeout, const CallContext& context,
+                                        std::string_view lost_name) {
   static auto& changes = get_counter("anchor_membership_changes", "Changes of the anchor's members");
   const Targets targets = survey_nodes(context);
-  VotePointer vote = client_.get_newest_vote();
+  const VotePointer vote = client_.get_newest_vote();
   if (!vote) return make_error(ErrorCode::kNotFound, "no store node that answers has an anchor");
+  if (vote->configuration != surveyed_configuration_) {
+    return make_error(ErrorCode::kUnavailable, "another process keeps changing the anchor's members");
+  }
   export_metrics(vote->members, targets);
-  if (!vote->next_members.empty()) vote = TRY(client_.run_operation(ReadOperation(), context));
+  const auto seal_configuration = [&](const AnchorMembers& next_members) {
+    const bool has_lost_member = std::ranges::any_of(vote->members, [&](const AnchorMember& member) {
+      return member.name == lost_name || describe_member_failure(member, targets) == kReplacedDisk;
+    });
+    return client_.run_operation(SealOperation{vote->configuration, next_members, has_lost_member}, context);
+  };
+  if (!vote->next_members.empty()) return seal_configuration(vote->next_members).transform([](const auto& /*vote*/) {});
   std::vector<MemberCandidate> candidates = list_candidates(targets, vote->members);
   // Each repetition has one working candidate less.
   for (;;) {
@@ -101,7 +113,7 @@ Status AnchorMembership::update_members(Duration dead_node_timeout, const CallCo
       if (std::ranges::contains(failed_names, candidate.node.name)) candidate.node.id = 0;
     }
     if (!failed_names.empty()) continue;
-    const VotePointer result = TRY(client_.run_operation(SealOperation{vote->configuration, selected}, context));
+    const VotePointer result = TRY(seal_configuration(selected));
     changes.Increment();
     spdlog::info("the anchor moved from {} to {}", format_names(vote->members), format_names(result->members));
     break;
@@ -137,17 +149,14 @@ AnchorHealth AnchorMembership::check_members(const AnchorMembers& members, const
 AnchorMembership::Targets AnchorMembership::survey_nodes(const CallContext& context) {
   client_.refresh_map(context);
   survey_start_time_ = SteadyClock::now();
-  const VotePosition previous = get_position(client_.get_newest_vote());
-  const Targets targets = client_.survey_nodes(context.with_timeout(kNodeTimeout));
-  const VotePointer& vote = client_.get_newest_vote();
-  const auto was_asked = [&](const AnchorMember& member) {
-    return std::ranges::contains(targets, member.name, &Target::name);
-  };
-  // The survey may have shown members that are not in the map.
-  if (!vote || vote->configuration == previous.configuration || std::ranges::all_of(vote->members, was_asked)) {
-    return targets;
+  Targets targets;
+  // A new configuration may have members that were not asked, or that have taken their ID since they answered.
+  for (int count = 0; count < kMaxSurveyCount; ++count) {
+    surveyed_configuration_ = get_position(client_.get_newest_vote()).configuration;
+    targets = client_.survey_nodes(context.with_timeout(kNodeTimeout));
+    if (get_position(client_.get_newest_vote()).configuration == surveyed_configuration_) break;
   }
-  return client_.survey_nodes(context.with_timeout(kNodeTimeout));
+  return targets;
 }
 
 std::vector<MemberCandidate> AnchorMembership::list_candidates(const Targets& targets, const AnchorMembers& members) {

@@ -17,7 +17,8 @@ class AnchorMembership {
   Result<AnchorVersion> replace_anchor(std::string_view content, const CallContext& context);
   // Changes the members if select_members() says so, and updates the nodes that are behind. A node counts as down since
   // the first call that missed it. Fails with kNotFound if no node that answers has an anchor.
-  Status update_members(Duration dead_node_timeout, const CallContext& context);
+  // `lost_name` is a node that the operator has given up.
+  Status update_members(Duration dead_node_timeout, const CallContext& context, std::string_view lost_name = {});
   AnchorHealth check_members(const AnchorMembers& members, const CallContext& context);
 
  private:
@@ -32,6 +33,7 @@ class AnchorMembership {
   PaxosClient& client_;
   const size_t parity_count_;
   SteadyClock::time_point survey_start_time_;
+  ConfigurationId surveyed_configuration_;                           // The newest at the start of the last survey.
   std::map<std::string, SteadyClock::time_point> down_start_times_;  // By name.
 };
 

@@ -99,11 +99,13 @@ void run_anchor_maintenance(const std::stop_token& stop_token, net::HttpClient& 
   } while (sleep_unless_stopped(kMaintenanceInterval, stop_token));
 }
 
-Status move_anchor_off_node(net::HttpClient& http, etcd::KeyValueStore& etcd, const std::string& name,
+Status move_anchor_off_node(net::HttpClient& http, etcd::KeyValueStore& etcd, const std::string& name, bool is_lost,
                             const CallContext& context) {
   PaxosClient client(http, TRY(read_placement_map(etcd, context)), make_placement_source(etcd));
   // Any parity count keeps the number of members.
-  Status status = AnchorMembership(client, 0).update_members(Duration::max(), context);
+  AnchorMembership membership(client, 0);
+  const Status status = net::retry_while_unavailable(
+      context, [&] { return membership.update_members(Duration::max(), context, is_lost ? name : ""); });
   if (has_error_code(status, ErrorCode::kNotFound)) return {};
   TRY(status);
   const VotePointer vote = TRY(client.run_operation(ReadOperation(), context));

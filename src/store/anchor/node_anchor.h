@@ -15,7 +15,8 @@ void run_anchor_maintenance(const std::stop_token& stop_token, net::HttpClient& 
                             size_t parity_count, Duration dead_node_timeout);
 
 // Moves the anchor, if there is one, off the nodes that are not active. Fails with kNotEmpty if `name` stays a member.
-Status move_anchor_off_node(net::HttpClient& http, etcd::KeyValueStore& etcd, const std::string& name,
+// With `is_lost`, the caller declares that the node will not vote again.
+Status move_anchor_off_node(net::HttpClient& http, etcd::KeyValueStore& etcd, const std::string& name, bool is_lost,
                             const CallContext& context);
 
 }  // namespace sparsefs::store

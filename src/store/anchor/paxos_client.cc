@@ -141,7 +141,7 @@ std::string PaxosClient::describe_missing_members() const {
   std::erase_if(targets, [&](Target& target) {
     const auto member = std::ranges::find(members, target.name, &AnchorMember::name);
     if (member == members.end()) return true;
-    if (target.reply && target.reply->id != member->id) target.reply->disk_error = "it has another disk";
+    if (target.reply && target.reply->id != member->id) target.reply->disk_error = kReplacedDisk;
     return false;
   });
   return std::format("the anchor needs {} of its {} store nodes: {}", compute_majority(members.size()), members.size(),

@@ -7,6 +7,8 @@
 
 namespace sparsefs::store {
 
+inline constexpr const char* kReplacedDisk = "it has another disk";
+
 // Supplies the names and addresses of the store nodes. An outdated map is enough while one of its nodes answers.
 using PlacementSource = std::function<Result<PlacementMap>(const CallContext&)>;
 

@@ -48,7 +48,7 @@ Proposer::Step Proposer::handle_reply(const AcceptorReply& reply) {
     state_.oldest_position = ids.empty() ? position : std::min(position, state_.oldest_position);
   }
   ids.insert(std::ranges::upper_bound(ids, reply.id), reply.id);
-  return ids.size() < compute_majority(members.size()) ? Step::kWait : finish_round();
+  return ids.size() < compute_quorum() ? Step::kWait : finish_round();
 }
 
 void Proposer::start_round(Phase phase, VotePointer vote, Ballot promise) {
@@ -81,6 +81,13 @@ bool Proposer::is_applicable(const Vote& vote) const {
   if (const auto* swap = std::get_if<SwapOperation>(&operation_)) return vote.record.get_version() == swap->expected;
   const auto* seal = std::get_if<SealOperation>(&operation_);
   return seal != nullptr && seal->configuration == vote.configuration;
+}
+
+size_t Proposer::compute_quorum() const {
+  const Vote& vote = *state_.newest_vote;
+  const auto* seal = std::get_if<SealOperation>(&operation_);
+  const bool has_lost_member = seal != nullptr && seal->has_lost_member && seal->configuration == vote.configuration;
+  return compute_majority(vote.members.size() - (has_lost_member ? 1 : 0));
 }
 
 Proposer::Step Proposer::finish_round() {

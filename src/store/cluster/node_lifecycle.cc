@@ -64,7 +64,7 @@ Status check_drained(net::HttpClient& http, etcd::KeyValueStore& etcd, const Pla
                         map.version());
     }
   }
-  return move_anchor_off_node(http, etcd, member.name, context);
+  return move_anchor_off_node(http, etcd, member.name, /*is_lost=*/false, context);
 }
 
 }  // namespace
@@ -137,7 +137,8 @@ Status remove_store_node(net::HttpClient& http, etcd::KeyValueStore& etcd, const
   TRY(set_node_state(etcd, name, ServerState::kRemoved, check_change, context));
   constexpr Duration kAnchorTimeout = std::chrono::seconds(6);  // Its majority may be lost.
   const Status status =
-      is_forced ? move_anchor_off_node(http, etcd, name, context.with_timeout(kAnchorTimeout)) : Status();
+      is_forced ? move_anchor_off_node(http, etcd, name, /*is_lost=*/true, context.with_timeout(kAnchorTimeout))
+                : Status();
   if (!status) spdlog::warn("{} is removed, but the anchor has not left it: {}", name, status.error().message);
   return {};
 }

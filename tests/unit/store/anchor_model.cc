@@ -110,7 +110,8 @@ class Fingerprint {
     const Proposer::State& state = client.proposer.state();
     add_all(state.newest_vote, state.max_counter, std::to_underlying(state.phase), state.request, state.counted_ids,
             state.oldest_position, state.was_swap_sent, client.started_count, client.is_running, client.min_number,
-            client.version.tag, client.seal.configuration.number, client.seal.next_members, client.late_reply);
+            client.version.tag, client.seal.configuration.number, client.seal.next_members, client.seal.has_lost_member,
+            client.late_reply);
   }
   void add(const World& world) {
     add_all(world.nodes, world.clients, world.sent_requests | std::views::values, world.history, world.refused_ids,
@@ -318,7 +319,10 @@ class Model {
   void start_seal(World& world, Client& client, std::string_view node_digits) const {
     const VotePointer vote = client.proposer.state().newest_vote;
     SealOperation& seal = client.seal;
-    seal = {vote->configuration};
+    const auto is_erased = [&](const AnchorMember& member) {
+      return std::ranges::none_of(world.nodes, [&](const Node& node) { return node.state.id == member.id; });
+    };
+    seal = {vote->configuration, {}, lacks(Safeguard::kProofOfLoss) || std::ranges::any_of(vote->members, is_erased)};
     for (const char digit : node_digits) {
       Node& node = world.nodes.at(digit - '0');
       if (!node.state.vote && !lacks(Safeguard::kStateBeforeSeal)) node.state.apply_request({.vote = vote});

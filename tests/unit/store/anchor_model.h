@@ -19,6 +19,7 @@ enum class Safeguard {
   kWriteBack,            // A reader returns only a chosen vote.
   kSeal,                 // A configuration starts only after the previous one has ended,
   kChosenSeal,           // and only once its seal is chosen.
+  kProofOfLoss,          // Half of the members suffice only if another has been erased.
   kNewIdAfterErasure,    // An empty disk is a new acceptor.
   kStateBeforeSeal,      // A node gets a vote before it becomes a member, so that no copy of a member's disk is empty.
   kCatchUp,              // A restarted acceptor asks the other members before it votes,

@@ -165,6 +165,20 @@ TEST_F(AnchorTest, SurvivesTheLossOfARackAndThenOfTwoNodes) {
   finish_workload(workload);
 }
 
+TEST_F(AnchorTest, OneOfTwoMembersSufficesOnceTheOtherIsLost) {
+  create_anchor("--", 1);
+  AnchorWorkload workload = start_workload();
+  for (size_t node = 0; node < 2; ++node) {
+    const std::jthread maintenance = start_maintenance();
+    replace_disk(node);
+    EXPECT_EQ(wait_for_health(), make_names("01"));
+    workload.wait_for_updates(5);
+  }
+  stop_node(0);
+  unwrap(store::remove_store_node(*server.http, etcd, "store-0", /*is_forced=*/true, context));
+  finish_workload(workload);
+}
+
 TEST_F(AnchorTest, ErasedDiskDoesNotVote) {
   create_anchor("---", 1);
   stop_node(2);
@@ -204,7 +218,7 @@ TEST_F(AnchorTest, IsFoundWithoutEtcdFromAnOutdatedMap) {
   const store::PlacementMap first_map = unwrap(store::read_placement_map(etcd, context));
   for (int count = 0; count < 3; ++count) add_node();
   unwrap(store::drain_store_node(etcd, "store-0", 1, context));
-  unwrap(store::move_anchor_off_node(*server.http, etcd, "store-0", context));
+  unwrap(store::move_anchor_off_node(*server.http, etcd, "store-0", /*is_lost=*/false, context));
   write_content("moved");
   const auto fail = [](const CallContext&) -> Result<store::PlacementMap> {
     return make_error(ErrorCode::kUnavailable, "etcd is down");
