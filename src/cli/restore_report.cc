@@ -22,13 +22,15 @@ Status print_restore_report(const maintenance::RestoreOutcome& outcome, const co
                  fmt::format("{}", fmt::join(summary.newer_backup_ids, ", ")));
   }
   if (outcome.kind == Kind::kCopy) {
-    std::println("This etcd cluster is a copy for reading: it confirms no commit, and collects nothing. To roll the "
-                 "cluster back to it instead, {}.",
-                 config.store.s3 ? "run `sparsefs metadata claim-bucket`"
-                                 : "start the store nodes against it, and repeat this command with --overwrite");
+    std::println(
+        "This etcd cluster is a copy for reading: it confirms no commit, and collects nothing. To roll the "
+        "cluster back to it instead, {}.",
+        config.store.s3 ? "run `sparsefs metadata claim-bucket`"
+                        : "start the store nodes against it, and repeat this command with --overwrite");
   } else if (outcome.kind == Kind::kWithoutLog && config.store.s3) {
-    std::println("If this etcd cluster replaces a lost one, run `sparsefs metadata claim-bucket`: until then it neither "
-                 "collects nor takes backups.");
+    std::println(
+        "If this etcd cluster replaces a lost one, run `sparsefs metadata claim-bucket`: until then it neither "
+        "collects nor takes backups.");
   }
   if (summary.damaged_files.empty()) return {};
   std::println("Nothing retained this backup, and collection has deleted data of {} files or snapshots:",

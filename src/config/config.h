@@ -21,7 +21,7 @@ struct Config {
   maintenance::MaintenanceOptions maintenance;
   Duration connect_timeout = std::chrono::seconds(15);
 
-  std::string metrics_listen_address;      // Empty: no metrics server.
+  std::string metrics_listen_address;  // Empty: no metrics server.
 };
 
 // Fails on any invalid value or unknown key.

@@ -280,7 +280,8 @@ Status EtcdClient::check_sequence(Sequence sequence, const CallContext& context)
 }
 
 Status EtcdClient::check_no_rollback(Sequence sequence, const CallContext& context) {
-  return rollback_check_ && get_format_version() >= kMinLogFormatVersion ? rollback_check_(sequence, context) : Status();
+  return rollback_check_ && get_format_version() >= kMinLogFormatVersion ? rollback_check_(sequence, context)
+                                                                         : Status();
 }
 
 uint64_t EtcdClient::get_format_version() { return state_->get_generation().generation.min_format_version; }

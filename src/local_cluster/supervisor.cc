@@ -42,8 +42,7 @@ Status kill_node(const std::filesystem::path& directory, const ClusterProcess& n
                                    : Status();
 }
 
-Result<Daemon> start_daemon(const std::filesystem::path& directory,
-                            const ClusterProcess& node, bool takes_over) {
+Result<Daemon> start_daemon(const std::filesystem::path& directory, const ClusterProcess& node, bool takes_over) {
   const ProcessDetails details = get_process_details(directory, node);
   TRY(create_private_directory(details.log_file.parent_path()));
   // The node itself reports a directory that could not be created. A stat() would block on a mount whose killed

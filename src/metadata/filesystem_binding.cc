@@ -69,7 +69,8 @@ Result<BindingState> poll_binding_state(etcd::KeyValueStore& etcd, std::string_v
     TRY(check_no_offers(state));
     if (is_ready(state)) return state;
     if (is_first_poll) spdlog::info("waiting for {}", description);
-    if (!sleep_unless_stopped(kPollInterval, context.stop_token)) return make_error(ErrorCode::kCancelled, "interrupted");
+    if (!sleep_unless_stopped(kPollInterval, context.stop_token))
+      return make_error(ErrorCode::kCancelled, "interrupted");
     if (context.is_expired()) return state;
   }
 }
@@ -87,9 +88,10 @@ Status check_filesystem_not_replaced(etcd::KeyValueStore& etcd, const CallContex
 
 Status wait_for_filesystem(etcd::KeyValueStore& etcd, const CallContext& context) {
   if (TRY(poll_binding_state(etcd, "a filesystem", &BindingState::has_filesystem, context)).has_filesystem) return {};
-  return make_error(ErrorCode::kUnavailable,
-                    "etcd holds no filesystem after meta.connect_timeout. If it has lost its data, run `sparsefs metadata "
-                    "restore --from-store`. If the cluster is new, run `sparsefs format`");
+  return make_error(
+      ErrorCode::kUnavailable,
+      "etcd holds no filesystem after meta.connect_timeout. If it has lost its data, run `sparsefs metadata "
+      "restore --from-store`. If the cluster is new, run `sparsefs format`");
 }
 
 Status wait_for_store_nodes(etcd::KeyValueStore& etcd, uint64_t node_count, const CallContext& context) {

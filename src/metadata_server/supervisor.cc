@@ -63,7 +63,8 @@ class Supervisor {
       : environment_(environment),
         etcd_program_(options_.etcd_program.empty() ? program_directory / "etcd" : options_.etcd_program),
         etcdutl_program_(program_directory / "etcdutl"),
-        on_ready_(std::move(on_ready)), recover_from_log_(recover_from_log) {}
+        on_ready_(std::move(on_ready)),
+        recover_from_log_(recover_from_log) {}
 
   Status supervise_until_stopped() {
     for (net::Backoff backoff;;) {
@@ -318,8 +319,8 @@ class Supervisor {
     return {};
   }
 
-  // Without the metadata log, the member's own data is all there is. If the log is only unreachable, it confirms nothing
-  // for that data, and `metadata restore --from-store` completes the recovery.
+  // Without the metadata log, the member's own data is all there is. If the log is only unreachable, it confirms
+  // nothing for that data, and `metadata restore --from-store` completes the recovery.
   Status start_restore_generation(const std::string& client_address, const CallContext& context) const {
     const etcd::EtcdOptions etcd_options{{client_address}, true};
     const std::filesystem::path backup_path = directory_.get_recovery_backup_path();

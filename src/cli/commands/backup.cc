@@ -127,8 +127,10 @@ class ListBackupsCommand : public Command {
                                                         const std::stop_token& stop_token) const {
     const Connection connection = TRY(connect_to_metadata(config, stop_token));
     const ContextFactory contexts{config.maintenance.io_timeout, Priority::kMaintenance, stop_token};
-    if (is_from_store_) return maintenance::list_stored_backups({config.store, config.etcd, *connection.http, contexts});
-    return TRY(metadata::list_image_roots(*connection.etcd, metadata::kBackupRootPrefix, contexts.make_context())).roots;
+    if (is_from_store_)
+      return maintenance::list_stored_backups({config.store, config.etcd, *connection.http, contexts});
+    return TRY(metadata::list_image_roots(*connection.etcd, metadata::kBackupRootPrefix, contexts.make_context()))
+        .roots;
   }
 
   ConfigArguments config_arguments_;

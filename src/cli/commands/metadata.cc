@@ -23,7 +23,8 @@ class RecoverCommand : public Command {
 
   Status run(const std::stop_token& stop_token) override {
     if (std::ranges::count(std::array{trusts_disk_, starts_new_cluster_, replaces_anchor_}, true) != 1) {
-      return make_error(ErrorCode::kInvalidArgument, "expected exactly one of --trust-disk, --new-cluster and --new-anchor");
+      return make_error(ErrorCode::kInvalidArgument,
+                        "expected exactly one of --trust-disk, --new-cluster and --new-anchor");
     }
     const config::Config config = TRY(load_config(config_arguments_));
     if (replaces_anchor_) return replace_anchor(config, stop_token);
@@ -47,7 +48,8 @@ class RecoverCommand : public Command {
     };
     const Connection connection = TRY(create_clients(config));
     const ContextFactory contexts{config.maintenance.io_timeout, Priority::kMaintenance, stop_token};
-    if (TRY(maintenance::run_log_operation({config.store, config.etcd, *connection.http, contexts}, replace))) return {};
+    if (TRY(maintenance::run_log_operation({config.store, config.etcd, *connection.http, contexts}, replace)))
+      return {};
     return make_error(ErrorCode::kNotFound, "--new-anchor: the cluster has no metadata log");
   }
 

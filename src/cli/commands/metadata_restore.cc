@@ -24,7 +24,8 @@ class MetadataRestoreCommand : public Command {
     config.etcd.is_restorer = true;
     const Connection connection = TRY(connect_to_metadata(config, stop_token));
     const ContextFactory contexts{config.maintenance.io_timeout, Priority::kMaintenance, stop_token};
-    const auto outcome = maintenance::restore_metadata({config.store, config.etcd, *connection.http, contexts}, request_);
+    const auto outcome =
+        maintenance::restore_metadata({config.store, config.etcd, *connection.http, contexts}, request_);
     if (has_error_code(outcome, ErrorCode::kExists)) {
       return make_error(ErrorCode::kExists, "{}; --overwrite replaces it", outcome.error().message);
     }

@@ -86,10 +86,11 @@ class MountCommand : public ServerCommand {
     client_config.store.adopts_prefix = !config.mount.read_only;
     const Connection connection = TRY(connect_to_cluster(client_config, stop_token));
     TRY(metadata::wait_for_filesystem(*connection.etcd,
-                                       {make_deadline(config.connect_timeout), Priority::kDemandRead, stop_token}));
+                                      {make_deadline(config.connect_timeout), Priority::kDemandRead, stop_token}));
     // The check runs while etcd is silent, so the addresses of the anchor are read now.
     TRY(connection.log->open_writer({make_deadline(config.connect_timeout), Priority::kDemandRead, stop_token}));
-    connection.etcd->set_rollback_check(std::bind_front(&maintenance::MetadataLog::check_no_rollback, connection.log.get()));
+    connection.etcd->set_rollback_check(
+        std::bind_front(&maintenance::MetadataLog::check_no_rollback, connection.log.get()));
     TRY(connection.log->prepare_store({make_deadline(config.connect_timeout), Priority::kDemandRead, stop_token}));
     etcd::EtcdClient monitor_etcd(*connection.http, config.etcd);
     const std::jthread member_discovery =

@@ -60,7 +60,8 @@ Result<metadata::BackupContents> read_from_store(const RestoreEnvironment& envir
 Result<metadata::BackupContents> read_from_file(const RestoreEnvironment& environment, etcd::KeyValueStore& etcd,
                                                 const std::filesystem::path& path) {
   metadata::BackupContents backup = TRY(metadata::read_backup(path));
-  const auto source = read_source(environment, etcd, environment.contexts.make_context().with_timeout(2 * kNodeReportTimeout));
+  const auto source =
+      read_source(environment, etcd, environment.contexts.make_context().with_timeout(2 * kNodeReportTimeout));
   if (source) {
     TRY(add_store_state(*source, backup));
   } else {
@@ -92,21 +93,23 @@ Result<std::vector<metadata::ImageRoot>> list_catalog_backups(const RestoreEnvir
 
 Result<RestoreOutcome> restore_from_catalog(const RestoreEnvironment& environment, etcd::KeyValueStore& etcd,
                                             const RestoreRequest& request) {
-  const CallContext context{make_deadline(kRestoreTimeout), Priority::kMaintenance, environment.contexts.get_stop_token()};
+  const CallContext context{make_deadline(kRestoreTimeout), Priority::kMaintenance,
+                            environment.contexts.get_stop_token()};
   metadata::BackupContents backup = TRY(read_contents(environment, etcd, request));
   const bool was_retained = backup.root_key.has_value();
   const std::optional<bool> is_listed = backup.is_listed;
   const etcd::Sequence recorded_id = is_listed.value_or(false) ? store::kListedBackupId : backup.sequence;
   std::vector<etcd::KeyValue> deletion_records;
   if (environment.store.s3) {
-    if (!TRY(etcd.get(metadata::keys::kS3Binding, context))) TRY(store::record_unknown_deletions(etcd, recorded_id, context));
+    if (!TRY(etcd.get(metadata::keys::kS3Binding, context)))
+      TRY(store::record_unknown_deletions(etcd, recorded_id, context));
     deletion_records = TRY(store::list_unknown_deletions(etcd, context));
     // A backup that this etcd took after the previous restore shares its data with the backup of that restore.
     std::erase_if(deletion_records,
                   [&](const etcd::KeyValue& record) { return was_retained && backup.sequence > record.mod_revision; });
   }
-  metadata::BackupSummary summary =
-      TRY(metadata::restore_contents(environment.http, environment.etcd, std::move(backup), request.overwrite, context));
+  metadata::BackupSummary summary = TRY(
+      metadata::restore_contents(environment.http, environment.etcd, std::move(backup), request.overwrite, context));
   TRY(store::update_unknown_deletions(etcd, deletion_records, recorded_id, context));
   adopt_s3_prefix(environment);
   if (!was_retained) {

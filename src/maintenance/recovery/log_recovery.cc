@@ -76,7 +76,8 @@ Result<LogRecovery::Target> LogRecovery::inspect_etcd(const LogState& state) {
   const auto generation_key = read.add_get({etcd::kRestoreGenerationKey});
   const auto result = TRY(etcd_.execute(read, context));
   const etcd::KeyValue* generation = result.find_key(generation_key);
-  const bool is_restoring = generation != nullptr && TRY(etcd::decode_restore_generation(generation->value)).is_restoring;
+  const bool is_restoring =
+      generation != nullptr && TRY(etcd::decode_restore_generation(generation->value)).is_restoring;
   Target target{.has_filesystem = result.get_count(format) > 0 && !is_restoring,
                 .revision = result.revision,
                 .generation_revision = generation == nullptr ? 0 : generation->mod_revision,
@@ -130,7 +131,8 @@ Result<std::vector<etcd::Put>> LogRecovery::read_etcd_keys() {
           if (etcd::is_durable_key(key.key)) durable_keys.push_back({key.key, TRY(metadata::get_portable_value(key))});
           return {};
         };
-        const etcd::Sequence sequence = TRY(etcd_.execute({.on_success = {etcd::Get{keys::kFormat}}}, context)).revision;
+        const etcd::Sequence sequence =
+            TRY(etcd_.execute({.on_success = {etcd::Get{keys::kFormat}}}, context)).revision;
         TRY(metadata::scan_durable_prefixes(etcd_, sequence, add_key, context));
         return durable_keys;
       });
@@ -211,7 +213,8 @@ Result<std::optional<RecoverySummary>> LogRecovery::attach_detached_etcd() {
   const Target target = TRY(inspect_etcd(TRY(read_log())));
   if (target.is_current()) return std::nullopt;
   if (!target.has_filesystem || target.relation == LogRelation::kIsBehind) {
-    return make_error(ErrorCode::kConflict, "etcd lacks confirmed updates: run `sparsefs metadata restore --from-store`");
+    return make_error(ErrorCode::kConflict,
+                      "etcd lacks confirmed updates: run `sparsefs metadata restore --from-store`");
   }
   metadata::BackupContents contents{.keys = TRY(read_etcd_keys())};
   std::erase_if(contents.keys, [](const etcd::Put& key) { return !metadata::is_backup_key(key.key); });

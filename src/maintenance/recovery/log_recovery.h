@@ -22,7 +22,8 @@ class LogRecovery {
   LogRecovery(etcd::KeyValueStore& etcd, RecoveryStore& store, ContextFactory contexts)
       : etcd_(etcd), store_(store), contexts_(std::move(contexts)) {}
 
-  // Gives the newest confirmed state, and needs no space in the store. Fails with kNotFound if the log has no checkpoint.
+  // Gives the newest confirmed state, and needs no space in the store. Fails with kNotFound if the log has no
+  // checkpoint.
   Result<RecoverySummary> recover_confirmed_state(bool overwrite);
   // Gives the state of `backup`; see plan_rollback().
   Result<RecoverySummary> roll_back(metadata::BackupContents backup, bool overwrite);

@@ -1,5 +1,6 @@
 #include "maintenance/recovery/recovery_store.h"
 
+#include "maintenance/collection/mark.h"
 #include "metadata/backup/recovery_record.h"
 #include "metadata/keys.h"
 #include "metadata/log_keys.h"
@@ -18,8 +19,6 @@ using store::PlacementMap;
 constexpr Duration kPollInterval{100};
 // A running store node notices within a few seconds that etcd has lost its data.
 constexpr Duration kOfferTimeout = std::chrono::seconds(10);
-// The nodes of a cluster that never had an anchor prove that only if all of them answer.
-constexpr Duration kAnchorProbeTimeout = std::chrono::seconds(3);
 
 struct NodeOffers {
   std::optional<PlacementMap> newest_map;
@@ -74,9 +73,7 @@ Result<RecoveryStore> open_nodes(const store::StoreOptions& options, net::HttpCl
   etcd::Transaction read;
   const auto copies = read.add_get(etcd::make_prefix_get(std::string(keys::kBackupCopies)));
   const bool has_node_keys = TRY(etcd.execute(read, context)).get_count(copies) > 0;
-  const store::ErasureScheme scheme{static_cast<uint8_t>(options.data_fragments),
-                                    static_cast<uint8_t>(options.parity_fragments)};
-  return RecoveryStore{std::make_unique<store::ClusterStore>(http, etcd, map, scheme),
+  return RecoveryStore{std::make_unique<store::ClusterStore>(http, etcd, map, options.get_scheme()),
                        store::open_node_anchor(
                            http, map, [map](const CallContext&) { return map; }, options.parity_fragments),
                        {keys::kStorePlacement, map.serialize()},
@@ -108,9 +105,10 @@ Result<RecoveryStore> open_recovery_store(const store::StoreOptions& options, ne
   result.serves_etcd |= was_attached;
   result.has_log |= was_attached;
   if (result.has_log) return result;
-  const CallContext context = contexts.make_context();
-  const auto value = result.anchor->read(options.s3 ? context : context.with_timeout(kAnchorProbeTimeout));
-  result.has_log = value || (options.s3 && value.error().code != ErrorCode::kNotFound);
+  // Unlike read(), this needs no answer from every node of a cluster that never had an anchor.
+  const auto value = result.anchor->read_surviving_value(contexts.make_context());
+  if (!value && !is_loss(value.error())) return std::unexpected(value.error());
+  result.has_log = !has_error_code(value, ErrorCode::kNotFound);
   return result;
 }
 

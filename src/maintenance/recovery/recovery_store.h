@@ -12,7 +12,7 @@ struct RecoveryStore {
   std::unique_ptr<store::Anchor> anchor;
   // What metadata::get_store_identity() needs: the newest placement map of any node, or the bucket's marker.
   etcd::Put identity_key;
-  // False if the store is known to have no log, or nothing suggests one and the anchor does not answer.
+  // False if neither etcd nor any reachable store node knows of a log.
   bool has_log = false;
   // The store nodes, or the log, have worked with this etcd cluster, which is therefore no copy for a test.
   bool serves_etcd = false;

@@ -125,7 +125,7 @@ class Salvage {
   const format::UploadId upload_id_;
   const ContextFactory& contexts_;
   format::ExtentTrees trees_{make_store_loader(store_, contexts_.get_timeout()), kTreeCacheSize};
-  std::map<format::ChunkKey, bool> is_copied_;  // False for a chunk that is gone.
+  std::map<format::ChunkKey, bool> is_copied_;           // False for a chunk that is gone.
   std::map<format::ChunkKey, CopiedTree> copied_trees_;  // By the original's root node.
   std::set<metadata::InodeId> damaged_files_;
   ThreadPool pool_{"salvage", kCopyThreadCount};

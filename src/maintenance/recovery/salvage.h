@@ -9,8 +9,8 @@
 namespace sparsefs::maintenance {
 
 // Makes `keys`, those of a backup that the log does not list, safe to restore. A sweep may have condemned any chunk
-// that no image of `retained_images` references, and its deletion can arrive at any time. So this copies those chunks to
-// `upload_id`, which no earlier sweep covers, and rewrites the revisions and snapshots in `keys`.
+// that no image of `retained_images` references, and its deletion can arrive at any time. So this copies those chunks
+// to `upload_id`, which no earlier sweep covers, and rewrites the revisions and snapshots in `keys`.
 //
 // Returns the files with a revision that is already gone, in whole or in part. Such a revision stays unreadable.
 Result<std::set<metadata::InodeId>> salvage_keys(store::ChunkStore& store,

@@ -6,11 +6,11 @@
 
 namespace sparsefs::maintenance {
 
-Result<metadata::BackupContents> read_stored_backup(store::ChunkStore& store, const std::vector<metadata::ImageRoot>& backups, std::optional<etcd::Sequence> id,
-                                                    const ContextFactory& contexts) {
+Result<metadata::BackupContents> read_stored_backup(store::ChunkStore& store,
+                                                    const std::vector<metadata::ImageRoot>& backups,
+                                                    std::optional<etcd::Sequence> id, const ContextFactory& contexts) {
   if (backups.empty()) return make_error(ErrorCode::kNotFound, "the chunk store lists no backup");
-  const auto root =
-      std::ranges::find(backups, id.value_or(backups.back().sequence), &metadata::ImageRoot::sequence);
+  const auto root = std::ranges::find(backups, id.value_or(backups.back().sequence), &metadata::ImageRoot::sequence);
   if (root == backups.end()) {
     return make_error(ErrorCode::kNotFound,
                       "the chunk store lists no backup {}; `sparsefs metadata backups --from-store` shows the list",

@@ -63,8 +63,8 @@ Status begin_restore(etcd::KeyValueStore& etcd, etcd::Sequence previous_revision
   return make_error(ErrorCode::kConflict, "another metadata restore has just started");
 }
 
-Status put_restored_keys(etcd::KeyValueStore& etcd, const etcd::RestoreGeneration& generation, std::vector<etcd::Put> keys,
-                const CallContext& context) {
+Status put_restored_keys(etcd::KeyValueStore& etcd, const etcd::RestoreGeneration& generation,
+                         std::vector<etcd::Put> keys, const CallContext& context) {
   const ContextFactory contexts(context);
   etcd::Transaction batch{{require_generation(generation)}};
   size_t batch_size = 0;

@@ -44,7 +44,8 @@ etcd::Put make_unsynced_write_put(const UnsyncedWrite& write) {
 
 Status put_unsynced_write(etcd::KeyValueStore& etcd, const UnsyncedWrite& write, const CallContext& context) {
   if (!has_unsynced_write_keys(etcd)) return {};
-  TRY(etcd.execute({{etcd::require_present(keys::format_head(write.inode_id))}, {make_unsynced_write_put(write)}}, context));
+  TRY(etcd.execute({{etcd::require_present(keys::format_head(write.inode_id))}, {make_unsynced_write_put(write)}},
+                   context));
   return {};
 }
 

@@ -125,7 +125,8 @@ class Session {
                                                                     const CallContext& context) = 0;
   // Makes `pin` valid again after fencing. Fails with kFenced if its revision is neither a head nor in the history.
   virtual Status renew_pin(BasePin& pin, const CallContext& context) = 0;
-  // For a pin that etcd has failed to renew in time. Fails unless the chunk store shows that no rollback has followed it.
+  // For a pin that etcd has failed to renew in time. Fails unless the chunk store shows that no rollback has followed
+  // it.
   virtual Status check_no_rollback(BasePin& /*pin*/, const CallContext& /*context*/) { return {}; }
   virtual Result<std::shared_ptr<UploadPin>> create_upload_pin(const CallContext& context) = 0;
 

@@ -17,7 +17,7 @@ namespace {
 constexpr const char* kMarkerObjectKey = "cluster.json";
 constexpr const char* kOwnerObjectKey = "owner.json";
 constexpr uint64_t kMaxMarkerSize = 4 * kKiB;
-constexpr Duration kCounterIncrementTimeout = std::chrono::seconds(5);
+constexpr Duration kOwnerUpdateTimeout = std::chrono::seconds(5);
 
 // Returns the value that `key` has afterwards.
 Result<std::string> put_if_absent(etcd::KeyValueStore& etcd, const std::string& key, const std::string& value,
@@ -84,6 +84,18 @@ Status check_owner(S3Bucket& bucket, etcd::KeyValueStore& etcd, const std::strin
                     owner ? "another etcd cluster owns" : "another etcd cluster may own");
 }
 
+// A collector of release 0.4.0 on an old etcd disk knows no metadata log, but refuses a prefix that has another owner.
+// After a failure, as with read-only credentials, the next client tries again.
+void retire_owner(S3Bucket& bucket, const CallContext& context) {
+  const CallContext attempt = context.with_timeout(kOwnerUpdateTimeout);
+  const std::string claim = make_owner_claim("metadata-log").dump();
+  const auto owner = bucket.get_object(kOwnerObjectKey, {0, kMaxMarkerSize}, attempt);
+  if (!owner || as_string_view(owner->span()) == claim) return;
+  std::ignore = bucket.put_object(kOwnerObjectKey, Buffer::copy_from(as_byte_span(claim)), false, attempt);
+}
+
+bool has_log(etcd::KeyValueStore& etcd) { return etcd.get_format_version() >= etcd::kMinLogFormatVersion; }
+
 std::unexpected<Error> make_other_prefix_error(const std::string& location, const std::string& binding) {
   return make_error(ErrorCode::kConflict,
                     "{} does not hold this cluster's marker {}: check s3.endpoint, s3.bucket and s3.prefix", location,
@@ -103,6 +115,7 @@ Result<std::string> bind_s3_prefix(S3Bucket& bucket, const std::string& location
   if (const auto binding = TRY(read_s3_binding(etcd, context))) {
     TRY(parse_cluster_id(*binding, location));
     if (TRY(read_marker(bucket, context)) != binding) return make_other_prefix_error(location, *binding);
+    if (has_log(etcd)) retire_owner(bucket, context);
     return *binding;
   }
   const std::string cluster_id = TRY(put_if_absent(etcd, metadata::keys::kS3ClusterId, generate_random_id(), context));
@@ -132,12 +145,15 @@ Status check_s3_binding(S3Bucket& bucket, etcd::KeyValueStore& etcd, const std::
     return make_error(ErrorCode::kConflict, "etcd no longer holds the S3 marker {}: the metadata was replaced", marker);
   }
   if (TRY(read_marker(bucket, context)) != marker) return make_other_prefix_error("the bucket", marker);
-  if (etcd.get_format_version() >= etcd::kMinLogFormatVersion) return {};
+  if (has_log(etcd)) {
+    retire_owner(bucket, context);
+    return {};
+  }
   const std::string etcd_id = TRY(get_etcd_id(etcd, context));
   TRY(check_owner(bucket, etcd, etcd_id, context));
   TRY(check_owner_counter(bucket, etcd, etcd_id, context));
   // A failure is tolerated, because only a sweep can free a full bucket.
-  const Status status = increment_owner_counter(bucket, etcd, etcd_id, context.with_timeout(kCounterIncrementTimeout));
+  const Status status = increment_owner_counter(bucket, etcd, etcd_id, context.with_timeout(kOwnerUpdateTimeout));
   if (!status && !context.stop_token.stop_requested())
     spdlog::warn("cannot increment the owner counter of s3.prefix: {}", status.error().message);
   return {};
@@ -158,6 +174,7 @@ Status claim_s3_prefix(S3Bucket& bucket, const std::string& location, etcd::KeyV
   const std::optional<std::string> binding = TRY(read_s3_binding(etcd, context));
   if (!binding) return make_error(ErrorCode::kConflict, "etcd is bound to no bucket: restore its metadata first");
   if (TRY(read_marker(bucket, context)) != binding) return make_other_prefix_error(location, *binding);
+  if (has_log(etcd)) return {};
   // An outdated copy takes a new ID, so that the original no longer owns the prefix.
   const Status is_current = check_owner_counter(bucket, etcd, TRY(get_etcd_id(etcd, context)), context);
   if (has_error_code(is_current, ErrorCode::kConflict)) {
