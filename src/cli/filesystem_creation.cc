@@ -1,5 +1,7 @@
 #include "cli/filesystem_creation.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/file.h"
 #include "base/word_reader.h"
 #include "cli/connection.h"
@@ -9,6 +11,11 @@
 #include "metadata/namespace/namespace.h"
 
 namespace sparsefs::cli {
+namespace {
+
+constexpr Duration kCheckpointTimeout = std::chrono::seconds(10);
+
+}  // namespace
 
 Result<bool> create_filesystem(const config::Config& config, uint64_t store_node_count,
                                const std::stop_token& stop_token) {
@@ -31,7 +38,9 @@ Result<bool> create_filesystem(const config::Config& config, uint64_t store_node
   if (!has_error_code(log, ErrorCode::kNotFound)) TRY(log);
   TRY(connection.log->prepare_store(contexts.make_context()));
   TRY(metadata::Namespace::open(etcd, contexts.make_context()));
-  if (etcd.get_format_version() >= etcd::kMinLogFormatVersion) TRY(maintenance::ensure_checkpoint(writer, contexts));
+  if (etcd.get_format_version() < etcd::kMinLogFormatVersion) return true;
+  const Status checkpoint = maintenance::ensure_checkpoint(writer, {kCheckpointTimeout, Priority::kCommit, stop_token});
+  if (!checkpoint) spdlog::warn("the metadata log gets its first checkpoint later: {}", checkpoint.error().message);
   return true;
 }
 

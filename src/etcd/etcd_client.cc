@@ -140,6 +140,7 @@ struct EtcdClient::State {
       const KnownGeneration known = get_generation();
       TRY(check_read_sequences(transaction, known.generation));
       const TransactionCodec codec(known);
+      const Sequence seen_revision = last_revision;
       std::optional<LoggedTransaction> logged;
       if (known.generation.min_format_version >= kMinLogFormatVersion && !options.is_restorer) {
         logged.emplace(transaction, std::max(last_revision.load(), known.generation.sequence_offset));
@@ -153,6 +154,12 @@ struct EtcdClient::State {
         return make_error(ErrorCode::kNoSpace, "etcd at {}: the database has reached meta_node.quota", endpoint);
       }
       if (!reply.changed_generation) {
+        // The log's refusal reaches a mount only after seconds, in which it would show outdated files.
+        if (logged && reply.result.revision < seen_revision) {
+          return make_error(ErrorCode::kUnavailable,
+                            "etcd at {} has gone back from sequence {} to {}; waiting for `sparsefs metadata restore`",
+                            endpoint, seen_revision, reply.result.revision);
+        }
         if (logged) logged->extract_record(reply.result);
         return verify_checksums(std::move(reply.result), endpoint);
       }

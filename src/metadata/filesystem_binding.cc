@@ -103,7 +103,7 @@ Status wait_for_store_nodes(etcd::KeyValueStore& etcd, uint64_t node_count, cons
   return make_error(ErrorCode::kUnavailable,
                     "no filesystem was created, because only {} of {} store nodes have joined within "
                     "meta.connect_timeout. Start the others, which may hold the data of a lost filesystem. If the "
-                    "cluster is new, `sparsefs format` does without them",
+                    "cluster is new, `sparsefs format --stores N` does without them",
                     state.joined_node_count, node_count);
 }
 

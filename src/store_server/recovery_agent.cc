@@ -20,6 +20,10 @@ namespace keys = metadata::keys;
 constexpr Duration kPollInterval = std::chrono::seconds(1);
 constexpr Duration kRequestTimeout = std::chrono::seconds(2);
 
+bool is_later_version(const store::PlacementMap& map, const store::PlacementMap& other) {
+  return map.version() > other.version() && map.is_successor_of(other);
+}
+
 bool have_common_member(const store::PlacementMap& first, const store::PlacementMap& second) {
   return std::ranges::any_of(first.members(), [&](const store::StoreMember& member) {
     const std::optional<store::NodeIndex> index = second.find_member(member.name);
@@ -89,7 +93,7 @@ Result<std::optional<store::PlacementMap>> RecoveryAgent::offer_record_if_etcd_i
       // The restore that must be run again reads its backup from this node.
       if (TRY(etcd::read_restore_generation(unbound_etcd_, context)).is_restoring) return map;
       // An etcd from an old disk must not make the node register in a map that the log has replaced.
-      if (record_->has_log && own_map.is_successor_of(map)) return own_map;
+      if (record_->has_log && is_later_version(own_map, map)) return own_map;
       TRY(restore_lost_members(*stored_map, context));
       return std::nullopt;
     }
@@ -152,7 +156,11 @@ Result<bool> RecoveryAgent::copy_record(const std::string& cluster_id, const Cal
     const store::PlacementMap map = TRY(store::PlacementMap::parse(changed_map->value));
     if (map.cluster_id() != cluster_id) return false;
     placement_version_ = map.version();
-    if (record_ && record_->has_log && TRY(store::PlacementMap::parse(record_->placement_map)).is_successor_of(map)) {
+    if (record_ && record_->has_log && is_later_version(TRY(store::PlacementMap::parse(record_->placement_map)), map)) {
+      // Nobody waits for the log to confirm a change of the membership, so a recovery can lack the last one.
+      TRY(etcd_.execute({{etcd::require_mod_revision(keys::kStorePlacement, changed_map->mod_revision)},
+                         {etcd::Put{keys::kStorePlacement, record_->placement_map}}},
+                        context));
       return true;
     }
   }

@@ -424,7 +424,7 @@ def fork_recovery(injection: Injection) -> bool:
         _wait_for_confirmed_commit(testbed)
         with run_second_etcd(testbed.cluster, disk, is_survivor=True) as arguments:
             keep = f"--keep={testbed.options.create_config()['maintenance.keep_revisions']}"
-            testbed.cluster.run_with_config("gc", keep, *arguments)
+            testbed.cluster.run_with_config("gc", keep, *arguments, check=False)  # Only a bucket obeys it.
             return _recover_metadata(injection)
 
 

@@ -12,7 +12,6 @@
 #include "metadata/durable_keys.h"
 #include "metadata/format_version.h"
 #include "metadata/keys.h"
-#include "store/policy/placement.h"
 
 namespace sparsefs::maintenance {
 namespace {
@@ -21,16 +20,6 @@ namespace keys = metadata::keys;
 
 constexpr Duration kAnchorTimeout = std::chrono::seconds(15);
 constexpr const char* kLockPrefix = "sparsefs-lock/";
-
-// A change of the membership is not awaited, so the log may lack one that the nodes follow. Returns whether it did.
-Result<bool> adopt_newer_placement(const etcd::Put& identity_key, std::vector<etcd::Put>& durable_keys) {
-  const auto key = std::ranges::find(durable_keys, identity_key.key, &etcd::Put::key);
-  if (key == durable_keys.end() || key->key != keys::kStorePlacement) return false;
-  const auto node_map = TRY(store::PlacementMap::parse(identity_key.value));
-  if (!node_map.is_successor_of(TRY(store::PlacementMap::parse(key->value)))) return false;
-  key->value = identity_key.value;
-  return true;
-}
 
 // Lets the previous etcd go on, unless another restore has begun.
 void unseal_log(store::Anchor& anchor, VersionedLogState sealed, const std::string& generation_id) {
@@ -158,7 +147,6 @@ Result<RecoverySummary> LogRecovery::start_generation(const Target& target, cons
     return std::unexpected(contents.error());
   }
   contents->attachment.sealed = sealed;
-  contents->attachment.replaces_state |= TRY(adopt_newer_placement(store_.identity_key, contents->keys));
   contents->summary.key_count = contents->keys.size();
   const auto format = std::ranges::find(contents->keys, keys::kFormat, &etcd::Put::key);
   if (format == contents->keys.end()) return make_error(ErrorCode::kCorrupt, "the metadata log holds no filesystem");

@@ -86,7 +86,7 @@ def test_mount_that_starts_before_the_store_nodes_creates_no_filesystem(start_cl
     shutil.move(store_directory, tmp_path / "store")
     remove_filesystem_record(cluster, "mount-0")
     cluster.restart("store-0")
-    cluster.run_with_config("format")
+    cluster.run_with_config("format", "--stores=1", "--set=store.parity_fragments=0")
     cluster.restart("mount-0", is_cold=True)
     for name in ("store-1", "mount-0"):
         with pytest.raises(RuntimeError, match="another filesystem"):
@@ -119,7 +119,7 @@ def test_emptied_store_node_no_longer_blocks_the_mounts_of_a_new_filesystem(star
     shutil.rmtree(directories[0])
     remove_filesystem_record(cluster, "mount-0")
     cluster.restart("store-0")
-    cluster.run_with_config("format")
+    cluster.run_with_config("format", "--stores=1", "--set=store.parity_fragments=0")
     cluster.restart("mount-0")
     with pytest.raises(RuntimeError, match="empty data directory"):
         cluster.restart("store-1")
@@ -141,7 +141,8 @@ def test_restore_of_a_file_waits_for_the_list_of_backups(start_cluster, tmp_path
         wait([restore], timeout=1)  # The restore must find no offer at first.
         cluster.restart(*STORE_NODES)
         restore.result()
-    assert [backup["id"] for backup in reversed(list_backups(cluster))] == backup_ids
+    preserved, *manual_backups = list_backups(cluster)
+    assert (preserved["kind"], [backup["id"] for backup in reversed(manual_backups)]) == ("preserved", backup_ids)
 
 
 def test_backup_outlives_commits_compaction_and_removal_until_it_is_deleted(start_cluster, tmp_path):

@@ -23,7 +23,7 @@ from support.backups import (
     take_backup,
 )
 from support.cold_files import MIB, publish_file
-from support.etcd_members import replace_disk, request_recovery
+from support.etcd_members import replace_disk, request_recovery, run_status
 from support.file_model import get_errno
 from support.live_mounts import call_in_process
 from support.maintenance_support import assert_committed, collect_garbage, get_maintenance_metric, run_fsck
@@ -187,8 +187,10 @@ def test_old_etcd_disk_neither_collects_nor_saves_and_recovery_brings_back_later
     backup_contents = publish_file(cluster.mounts[0] / "model", 2 * MIB)
     backup_id = take_backup(cluster)
     contents = publish_file(cluster.mounts[0] / "model", MIB)
+    wait_until(lambda: run_status(cluster)["is_fully_redundant"], "the last copy of each chunk")
     objects = list_stored_objects(cluster)
     start_from_disk(cluster, old_disk)
+    assert get_errno(os.stat, cluster.mounts[0] / "model") == errno.EIO
     for _ in range(3):  # Each attempt raises etcd's revision towards the upload IDs of the later commits.
         assert cluster.run_with_config("gc", check=False).returncode == 1
     assert list_stored_objects(cluster) == objects

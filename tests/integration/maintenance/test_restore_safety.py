@@ -57,6 +57,7 @@ def test_generation_after_two_rollbacks_and_a_loss_is_the_highest(cluster):
     assert (cluster.mounts[0] / "model").read_bytes() == contents
 
 
+@pytest.mark.format_4
 def test_second_etcd_with_overlapping_sequences_deletes_nothing(cluster, tmp_path):
     """The sequences of a busy cluster reach those of an idle copy that was restored a little later."""
     take_backup(cluster, tmp_path / "backup")
