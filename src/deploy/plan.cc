@@ -1,16 +1,17 @@
 #include "deploy/plan.h"
 
-#include <charconv>
+#include <spdlog/spdlog.h>
+
 #include <ranges>
 #include <set>
 
 #include "config/config.h"
+#include "deploy/host_list.h"
 #include "net/socket.h"
 
 namespace sparsefs::deploy {
 namespace {
 
-constexpr size_t kMaxNodeCountPerRole = 10000;
 constexpr size_t kMaxInstanceCount = 100;  // Instances of one role on one machine; each takes two ports.
 // Offsets from deploy.base_port.
 constexpr uint64_t kMetaClientPort = 0;
@@ -21,16 +22,6 @@ constexpr uint64_t kFirstStorePort = 100;
 constexpr uint64_t kFirstMountPort = 300;
 constexpr uint64_t kPortCount = 500;
 
-struct HostEntry {
-  std::string host;
-  std::string rack;
-  size_t instance = 0;  // Counts the earlier entries of the same host.
-  size_t instance_count = 1;
-
-  // The nodes of one machine fail together.
-  const std::string& get_failure_domain() const { return rack.empty() ? host : rack; }
-};
-
 struct DeployOptions {
   std::map<Role, std::vector<HostEntry>> hosts_by_role;
   std::map<Role, std::string> data_directories;  // By role: the parent of each node's own directory.
@@ -40,64 +31,6 @@ struct DeployOptions {
   bool allows_machine_dependence = false;
 };
 
-std::optional<uint32_t> parse_range_bound(std::string_view text) {
-  uint32_t number = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
-  return error == std::errc() && end == text.end() ? std::optional(number) : std::nullopt;
-}
-
-// Appends "gpu-08", "gpu-09" and "gpu-10" for "gpu-[08-10]".
-Status expand_ranges(const std::string& pattern, std::vector<std::string>& output) {
-  if (output.size() == kMaxNodeCountPerRole) {
-    return make_error(ErrorCode::kTooLarge, "more than {} entries", kMaxNodeCountPerRole);
-  }
-  const size_t open = pattern.find('[');
-  if (open == std::string::npos) {
-    output.push_back(pattern);
-    return {};
-  }
-  const size_t dash = pattern.find('-', open);
-  const size_t close = pattern.find(']', dash);
-  const auto first = parse_range_bound(pattern.substr(open + 1, dash - open - 1));
-  const auto last = parse_range_bound(pattern.substr(dash + 1, close - dash - 1));
-  if (close == std::string::npos || !first || !last || *first > *last) {
-    return make_error(ErrorCode::kInvalidArgument, "'{}' has no valid range such as [01-12]", pattern);
-  }
-  for (uint64_t number = *first; number <= *last; ++number) {
-    const std::string digits = std::format("{:0{}}", number, dash - open - 1);
-    TRY(expand_ranges(pattern.substr(0, open) + digits + pattern.substr(close + 1), output));
-  }
-  return {};
-}
-
-bool is_valid_host(const std::string& host) {
-  const auto is_name_byte = [](unsigned char byte) {
-    return std::isalnum(byte) || byte == '-' || byte == '.' || byte == '_';
-  };
-  return net::is_ip_address(host) ||
-         (std::isalnum(static_cast<unsigned char>(host[0])) && std::ranges::all_of(host, is_name_byte));
-}
-
-Result<std::vector<HostEntry>> parse_host_entries(const std::vector<std::string>& patterns, size_t max_instance_count) {
-  std::vector<std::string> names;
-  for (const std::string& pattern : patterns) TRY(expand_ranges(pattern, names));
-  std::vector<HostEntry> entries;
-  std::map<std::string, size_t> instance_counts;
-  for (const std::string& name : names) {
-    const size_t slash = name.find('/');
-    const std::string host = name.substr(slash + 1);
-    if (!is_valid_host(host))
-      return make_error(ErrorCode::kInvalidArgument, "'{}' is no host name or IP address", host);
-    entries.push_back({host, slash == std::string::npos ? "" : name.substr(0, slash), instance_counts[host]++});
-    if (instance_counts[host] > max_instance_count) {
-      return make_error(ErrorCode::kInvalidArgument, "'{}' is listed {} times; the limit is {}", host,
-                        instance_counts[host], max_instance_count);
-    }
-  }
-  for (HostEntry& entry : entries) entry.instance_count = instance_counts[entry.host];
-  return entries;
-}
-
 // A mark takes many cores and gigabytes, which would delay etcd's heartbeats or a training job.
 std::vector<std::string> select_default_maintenance_hosts(const DeployOptions& options) {
   const std::vector<HostEntry>& meta_hosts = options.hosts_by_role.at(Role::kMeta);
@@ -106,6 +39,27 @@ std::vector<std::string> select_default_maintenance_hosts(const DeployOptions& o
   }
   if (meta_hosts.empty()) return {};
   return {meta_hosts.front().host};
+}
+
+// Refuses lists whose entries are valid, but together describe other machines or racks than they seem to.
+void check_host_lists(const DeployOptions& options, ConfigReader& reader) {
+  std::vector<std::string> hosts;
+  for (const auto& [role, entries] : options.hosts_by_role) {
+    std::vector<std::string> racks;
+    for (const HostEntry& entry : entries) {
+      hosts.push_back(entry.host);
+      if (!options.allows_machine_dependence) racks.push_back(entry.rack);
+    }
+    Status status = check_unique_spellings(hosts).and_then([&] { return check_unique_spellings(racks); });
+    // A second mount moves the first to MOUNTPOINT/0, and jobs would then save to the local disk under MOUNTPOINT.
+    if (status && role == Role::kMount) status = check_disjoint_patterns(entries);
+    if (!status) return reader.reject(std::format("deploy.{}_hosts", role), status.error().message);
+  }
+  // A cluster that grows or shrinks passes through an even count.
+  if (const size_t count = options.hosts_by_role.at(Role::kMeta).size(); count > 0 && count % 2 == 0) {
+    spdlog::warn("deploy.meta_hosts has {} machines, which survive no more failures than {}: list three or five", count,
+                 count - 1);
+  }
 }
 
 DeployOptions parse_deploy_options(ConfigReader& reader) {
@@ -131,6 +85,7 @@ DeployOptions parse_deploy_options(ConfigReader& reader) {
   reader.read_string("deploy.listen_host", options.listen_host);
   reader.read_integer("deploy.base_port", options.base_port, 1, UINT16_MAX - kPortCount);
   reader.read_boolean("deploy.allow_machine_dependence", options.allows_machine_dependence);
+  check_host_lists(options, reader);
   return options;
 }
 

@@ -100,6 +100,42 @@ def test_bad_host_list_is_named_and_writes_nothing(hosts, expected_message, tmp_
     assert not list(tmp_path.iterdir())
 
 
+def check_host_lists(**host_lists):
+    host_lists = {"meta_hosts": ["meta-[1-3]"], "store_hosts": ["store-[1-6]"], **host_lists}
+    settings = [f"--set=deploy.{key}={json.dumps(hosts)}" for key, hosts in host_lists.items()]
+    return run_sparsefs("check-config", "--config=/dev/null", *settings, check=False)
+
+
+@pytest.mark.parametrize(
+    ("key", "hosts", "expected_message"),
+    [
+        ("store_hosts", ["a/s[1-2]", "a /s[3-4]", "b/s[5-6]"], "the rack of 'a /s3'"),
+        ("store_hosts", ["a/s[1-2]", "A/s[3-4]", "b/s[5-6]"], "'a' and 'A'"),
+        ("store_hosts", ["s[1-5]", "S1"], "'s1' and 'S1'"),
+        ("store_hosts", ["s[1-5]", "Meta-1."], "'meta-1' and 'Meta-1.'"),
+        ("store_hosts", ["fd00::1", "fd00:0::1"], "two spellings"),
+        ("meta_hosts", ["m1", "M1", "m2"], "'m1' and 'M1'"),
+        ("store_hosts", ["10.0.0.0/29"], "in '10.0.0.0/29'"),
+        ("store_hosts", ["10.0.0.[008-013]"], "'10.0.0.008' is no host name"),
+        ("mount_hosts", ["10.0.0.[254-257]"], "'10.0.0.256' is no host name"),
+        ("mount_hosts", ["gpu-[1-2]", "gpu-[2-4]"], "'gpu-2' is in both"),
+    ],
+)
+def test_mistyped_host_list_is_refused(key, hosts, expected_message):
+    result = check_host_lists(**{key: hosts})
+    assert result.returncode == 1 and f"deploy.{key}" in result.stderr and expected_message in result.stderr
+
+
+def test_even_number_of_metadata_hosts_is_accepted_with_a_warning():
+    result = check_host_lists(meta_hosts=["m1", "m2"])
+    assert result.returncode == 0 and "survive no more failures than 1" in result.stderr
+
+
+def test_repeated_hosts_are_accepted():
+    result = check_host_lists(store_hosts=["s[1-6]", "s[1-3]"], mount_hosts=["gpu-[1-2]", "gpu-[1-2]"])
+    assert (result.returncode, result.stderr) == (0, "")
+
+
 def test_rolling_restart_under_load_causes_no_error(cluster):
     is_finished = threading.Event()
     cycle_counts = [0, 0]
