@@ -7,9 +7,6 @@
 #include <sys/sysmacros.h>
 #include <sys/vfs.h>
 #include <sys/wait.h>
-#ifdef __SANITIZE_THREAD__
-#include <sanitizer/tsan_interface.h>
-#endif
 
 #include "base/procfs.h"
 #include "base/spawn.h"
@@ -80,19 +77,11 @@ void process_request(fuse_session* session, void* request, size_t length) {
   fuse_session_process_buf(session, &buffer);
 }
 
-thread_local std::string* captured_reply = nullptr;
-
-ssize_t write_reply(int descriptor, iovec* parts, int part_count, [[maybe_unused]] void* user_data) {
-#ifdef __SANITIZE_THREAD__
-  // The kernel orders a reply before the requests that follow from it. ThreadSanitizer infers that from I/O on a
-  // descriptor whose creation it saw, but an adopted one comes from fcntl, which it does not intercept.
-  __tsan_release(user_data);
-#endif
-  if (captured_reply == nullptr) return writev(descriptor, parts, part_count);
-  for (const iovec& part : std::span(parts, part_count)) {
-    captured_reply->append(static_cast<const char*>(part.iov_base), part.iov_len);
-  }
-  return std::ssize(*captured_reply);
+Result<std::string> read_message(const File& file, std::string_view description) {
+  std::string buffer(64 * kKiB, '\0');
+  const ssize_t length = TEMP_FAILURE_RETRY(read(file.descriptor(), buffer.data(), buffer.size()));
+  if (length < 0) return make_system_error(std::format("cannot read {}", description));
+  return buffer.substr(0, length);
 }
 
 // The fields of the reply to INIT that the handlers rely on: flags, max_write and flags2.
@@ -190,15 +179,14 @@ Result<std::unique_ptr<KernelSession>> KernelSession::mount(Server& server, cons
     TRY(detach_mount(mountpoint, UMOUNT_NOFOLLOW));
     return std::unexpected(status.error());
   }
-  const int descriptor = session->get_descriptor();
+  const File device(fcntl(session->get_descriptor(), F_DUPFD_CLOEXEC, 0));
+  if (device.descriptor() < 0) return make_system_error("cannot duplicate the FUSE device");
   ConnectionState& connection = server.connection;
   connection.identity.device = get_device(mountpoint).value_or(0);
-  std::string buffer(64 * kKiB, '\0');
-  const ssize_t length = TEMP_FAILURE_RETRY(read(descriptor, buffer.data(), buffer.size()));
-  if (length < 0) return make_system_error("cannot read the INIT request");
-  connection.init_request = buffer.substr(0, length);
-  const std::string reply = session->initialize(descriptor, connection.init_request);
-  if (write(descriptor, reply.data(), reply.size()) < 0) return make_system_error("cannot answer the INIT request");
+  connection.init_request = TRY(read_message(device, "the INIT request"));
+  const std::string reply = TRY(session->initialize(device, connection.init_request));
+  if (write(device.descriptor(), reply.data(), reply.size()) < 0)
+    return make_system_error("cannot answer the INIT request");
   connection.negotiated_features = describe_features(reply);
   server.recovery_table.create_file(connection);
   return session;
@@ -214,8 +202,12 @@ Result<std::unique_ptr<KernelSession>> KernelSession::adopt(Server& server, Conn
   auto session = TRY(create(server, mountpoint));
   const int descriptor = fcntl(device.descriptor(), F_DUPFD_CLOEXEC, 0);  // libfuse closes it.
   if (descriptor < 0) return make_system_error("cannot duplicate the FUSE device");
+  if (fuse_session_mount(session->session_, std::format("/dev/fd/{}", descriptor).c_str()) != 0) {
+    close(descriptor);
+    return make_error(ErrorCode::kIo, "libfuse refused descriptor {} of the FUSE device", descriptor);
+  }
   server.allows_direct_mappings = has_direct_mappings(connection.negotiated_features);
-  const std::string features = describe_features(session->initialize(descriptor, connection.init_request));
+  const std::string features = describe_features(TRY(session->initialize(device, connection.init_request)));
   if (features != connection.negotiated_features) {
     return make_error(ErrorCode::kUnsupported,
                       "the FUSE connection has {} and this release uses {}, which needs a cold restart",
@@ -226,16 +218,17 @@ Result<std::unique_ptr<KernelSession>> KernelSession::adopt(Server& server, Conn
   return session;
 }
 
-std::string KernelSession::initialize(int descriptor, std::string init_request) {
-  // libfuse requires a read function, but only WorkerPool reads.
-  const fuse_custom_io io{.writev = write_reply, .read = [](int, void*, size_t, void*) -> ssize_t { return -1; }};
-  CHECK(fuse_session_custom_io(session_, &io, sizeof io, descriptor) == 0);
+// libfuse writes its reply to the session's descriptor, which is a pipe meanwhile.
+Result<std::string> KernelSession::initialize(const File& device, std::string init_request) {
+  std::array<int, 2> pipe_descriptors{};
+  if (pipe2(pipe_descriptors.data(), O_CLOEXEC | O_NONBLOCK) != 0) return make_system_error("pipe2");
+  const File pipe_output(pipe_descriptors[0]);
+  const File pipe_input(pipe_descriptors[1]);
+  if (dup3(pipe_input.descriptor(), get_descriptor(), O_CLOEXEC) < 0) return make_system_error("dup3");
   server_.notifier.set_session(session_, server_.connection.identity.device);
-  std::string reply;
-  captured_reply = &reply;
   process_request(session_, init_request.data(), init_request.size());
-  captured_reply = nullptr;
-  return reply;
+  if (dup3(device.descriptor(), get_descriptor(), O_CLOEXEC) < 0) return make_system_error("dup3");
+  return read_message(pipe_output, "libfuse's reply to the INIT request");
 }
 
 Status KernelSession::share_connection(const File* handover_socket) {
@@ -258,12 +251,7 @@ bool KernelSession::serve_request(MutableByteSpan buffer) {
   // A small write must not pause the one thread that serves a write sequence.
   end_request_read(length > 0 && decode_header(buffer).opcode == FUSE_WRITE &&
                    std::cmp_less_equal(length, kMaxSmallWriteSize) && !is_write_sequence_active());
-  if (length > 0) {
-#ifdef __SANITIZE_THREAD__  // See write_reply.
-    __tsan_acquire(&server_);
-#endif
-    process_request(session_, buffer.data(), length);
-  }
+  if (length > 0) process_request(session_, buffer.data(), length);
   server_.gate.finish_request();
   end_device_request();
   if (!is_connected) {

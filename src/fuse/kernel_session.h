@@ -34,8 +34,8 @@ class KernelSession {
       : server_(server), session_(session), mountpoint_(std::move(mountpoint)) {}
 
   static Result<std::unique_ptr<KernelSession>> create(Server& server, const std::filesystem::path& mountpoint);
-  // Returns libfuse's reply, which it does not send.
-  std::string initialize(int descriptor, std::string init_request);
+  // Has libfuse process `init_request`, and returns its reply unsent. `device` is a duplicate of get_descriptor().
+  Result<std::string> initialize(const File& device, std::string init_request);
   // A WorkerPool::ServeFunction.
   bool serve_request(MutableByteSpan buffer);
   void stop_serving();

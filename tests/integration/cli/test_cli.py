@@ -287,3 +287,9 @@ def test_configuration_page_lists_exactly_the_real_keys():
     documented_keys = set(re.findall(r"^\| `(\w+\.[\w.]+)` \|", page, re.MULTILINE))
     real_keys = set(get_effective_config("--config=/dev/null"))
     assert {key for key in documented_keys if not key.startswith("deploy.")} == real_keys
+
+
+def test_binary_does_not_need_the_custom_io_of_libfuse():
+    """A default build of libfuse 3.18.3 or later fails that call."""
+    contents = BINARY.read_bytes()
+    assert b"fuse_session_mount" in contents and b"fuse_session_custom_io" not in contents
