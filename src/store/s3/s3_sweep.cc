@@ -1,9 +1,11 @@
 #include "store/s3/s3_sweep.h"
 
 #include <atomic>
+#include <ranges>
 
 #include "base/thread_pool.h"
 #include "net/retry.h"
+#include "store/s3/deletion_window.h"
 #include "store/s3/s3_deletion.h"
 #include "store/s3/s3_object.h"
 
@@ -34,8 +36,11 @@ class BucketSweep {
 
   Result<SweepResult> run() {
     if (!TRY(sweep_prefix(std::string(kChunkKeyPrefix), kMaxUnshardedPageCount))) {
-      TRY(pool_.run_parallel(kShardCount, kThreadCount + 1, [&](size_t shard) -> Status {
-        TRY(sweep_prefix(std::format("{}{:02x}/", kChunkKeyPrefix, shard), SIZE_MAX));
+      // Adjacent shards share a partition of the bucket, and so its rate limit.
+      auto shards = std::views::iota(size_t{0}, kShardCount) | std::ranges::to<std::vector>();
+      std::ranges::shuffle(shards, net::get_jitter_generator());
+      TRY(pool_.run_parallel(kShardCount, kThreadCount + 1, [&](size_t index) -> Status {
+        TRY(sweep_prefix(std::format("{}{:02x}/", kChunkKeyPrefix, shards[index]), SIZE_MAX));
         return {};
       }));
     }
@@ -51,10 +56,7 @@ class BucketSweep {
       const CallContext context = context_.with_timeout(kRetryTimeout);
       const ObjectPage page = TRY(net::retry_while_unavailable(
           context, [&] { return bucket_.list_objects(key_prefix, continuation_token, context); }));
-      for (size_t index = 0; index < page.objects.size(); index += S3Bucket::kMaxDeleteCount) {
-        const size_t count = std::min(S3Bucket::kMaxDeleteCount, page.objects.size() - index);
-        TRY(delete_garbage(std::span(page.objects).subspan(index, count)));
-      }
+      TRY(delete_garbage(page.objects));
       continuation_token = page.continuation_token;
       if (continuation_token.empty()) return true;
     }
@@ -76,15 +78,27 @@ class BucketSweep {
       garbage_keys.push_back(object.key);
       garbage_bytes += object.size;
     }
-    if (garbage_keys.empty()) return {};
-    const CallContext context = context_.with_timeout(kRetryTimeout);
-    const size_t garbage_count = garbage_keys.size();
-    // A metadata restore brings back roots that the mark did not know.
-    TRY(net::retry_while_unavailable(
-        context, [&] { return delete_unless_restored(bucket_, etcd_, max_upload_id_, garbage_keys, context); }));
-    deleted_object_count_ += garbage_count;
+    for (auto next = garbage_keys.begin(); next != garbage_keys.end();) {
+      const size_t count = window_.acquire_batch(garbage_keys.end() - next);
+      const Status status = delete_batch({next, next + count});
+      window_.release_batch(count);
+      TRY(status);
+      next += count;
+    }
+    deleted_object_count_ += garbage_keys.size();
     deleted_bytes_ += garbage_bytes;
     return {};
+  }
+
+  Status delete_batch(std::vector<std::string> keys) {
+    const CallContext context = context_.with_timeout(kRetryTimeout);
+    return net::retry_while_unavailable(context, [&] {
+      const size_t key_count = keys.size();
+      // A metadata restore brings back roots that the mark did not know.
+      Status status = delete_unless_restored(bucket_, etcd_, max_upload_id_, keys, context);
+      status ? window_.record_success(key_count) : window_.record_failure();
+      return status;
+    });
   }
 
   S3Bucket& bucket_;
@@ -96,6 +110,7 @@ class BucketSweep {
   std::vector<size_t> marked_fingerprints_;  // Sorted. A fifth of the keys' size; a collision only keeps garbage.
   std::atomic<uint64_t> deleted_object_count_ = 0;
   std::atomic<uint64_t> deleted_bytes_ = 0;
+  DeletionWindow window_{S3Bucket::kMaxDeleteCount};
   ThreadPool pool_{"s3-sweep", kThreadCount};
 };
 
