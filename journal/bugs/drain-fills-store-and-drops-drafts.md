@@ -13,8 +13,8 @@ cannot fit. If no rack is spare, it counts only the space in the node's own rack
 **Not chosen.** Keeping it for every move. In a store that is nearly full, that would stop the moves which restore the spread over racks, and
 the conversions which free space.
 
-**Left.** The rebuild after `nodes remove --force` may still use all space, with the same effect. That command is the only way to
-get full redundancy back without a new node, so it cannot always keep the reserve.
+**Forced removal.** Its rebuild may use all space, since that command is the only way to get full redundancy back without a new node. Drafts now stay whatever the
+free space, and the command prints the [capacity that remains](../rebuild-reserve.md). If the data exceeds it, saves give `ENOSPC` until a node is added or data is deleted.
 
 **Failed attempt.** That rebuild kept the reserve unless the missing fragments fitted into half of the free space, and drafts stayed while they
 did not. Models that tested it found regressions from 0.3.0 in two versions, so it was undone:
@@ -30,6 +30,5 @@ only drafts retain on each node, and a record in etcd of the removals that have 
 
 **Cost.** A drain or a rise of m needs enough space below seven eighths.
 
-**Test.** `test_planned_change_leaves_the_reserve` in `tests/integration/faults/test_store_disks.py`. `test_forced_removal_leaves_the_reserve` and
-`test_forced_removal_that_does_not_fit_keeps_the_drafts` are expected failures. `test_full_store_drops_drafts_after_an_earlier_removal_was_rebuilt` and
-`test_forced_removal_drops_drafts_that_free_more_than_the_rebuild_needs` cover the first regressions.
+**Test.** `test_planned_change_leaves_the_reserve`, `test_forced_removal_that_does_not_fit_keeps_the_drafts` and `test_removal_of_a_draft_frees_a_full_store`
+in `tests/integration/faults/test_store_disks.py`.

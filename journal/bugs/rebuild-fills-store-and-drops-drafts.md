@@ -7,18 +7,16 @@ a save of 8 MiB gave `ENOSPC`, and its request for space deleted every draft.
 
 **Cause.** Repair stops only at a node that refuses puts, and keeps no reserve for the hosts.
 
-**Fix.** While a node is missing or its disk has failed, repair leaves the last eighth of each node to the hosts, as compaction does. It uses that space for one fragment of a
+**First fix.** While a node is missing or its disk has failed, repair leaves the last eighth of each node to the hosts, as compaction does. It uses that space for one fragment of a
 chunk that one more loss would destroy, and for every chunk once the node is removed. The target checks the limit with each
 put, since one batch of the workers can exceed a small node's reserve. Drafts stay until a repair pass has reached every node,
 because that pass deletes the rebuilt copies of a node that has returned.
 
-**Cost.** In a store that a rebuild would fill beyond seven eighths, chunks stay short of full redundancy until the node
-returns, is removed, or another is added. `status` fails meanwhile. With m nodes missing, a rebuild can still fill the store.
+With m nodes missing, that rebuild could still fill the store. Each node that was left had 64 MiB, the second copies needed 58 and the save needed 7, so no rule
+at that time fitted both.
 
-**Why that stays.** In the expected failure, each node that is left has 64 MiB, the second copies need 58 and the save needs 7. No rule fits both.
-Keeping the reserve would leave confirmed data with one copy, to spare an unconfirmed save its `ENOSPC`. Deleting rebuilt fragments when a save needs
-space is the same choice, made later.
+**Fix.** The hosts cannot fill [the space of a rebuild](../rebuild-reserve.md), and no process drops a draft.
 
-**Test.** `test_rebuild_leaves_space_for_a_small_save` and `test_rebuild_uses_the_reserve_of_the_hosts` in
-`tests/integration/faults/test_store_disks.py`, and `Backups.FullStoreKeepsDraftsUntilRepairHasReachedEveryNode`.
-`test_rebuild_of_last_copies_leaves_space_for_a_save` is an expected failure.
+**Test.** `test_save_that_fits_before_the_loss_of_m_nodes_fits_after_their_rebuild`,
+`test_rebuild_of_more_nodes_than_are_reserved_leaves_space_for_a_small_save` and `test_rebuild_uses_the_reserve_of_the_hosts` in
+`tests/integration/faults/test_store_disks.py`, and `Backups.FullStoreKeepsDrafts`.

@@ -1,4 +1,4 @@
-# `status` succeeds despite bit rot that nothing has read (open)
+# `status` succeeds despite bit rot that nothing has read (a limit)
 
 **Found by.** A model that tested release 0.3.0 without having written it.
 
@@ -27,5 +27,9 @@ check that finds the bit.
 The procedures for etcd emptied disks on the word of a term and an index, before anything had read the survivor. They now move those directories
 away, and delete them after `fsck`.
 
-**Test.** `test_status_finds_bit_rot` in `tests/integration/faults/test_store_disks.py` is expected to fail. The tests beside it cover
-the documented procedure, and the two `FragmentDiskTest.Scrub*` tests the scrub.
+**The age of the damage is bounded.** A node stores when it last read each sixteenth of the placement groups. `status` prints the oldest of those times, and fails at
+twice the interval. A new node counts from its first start. One time for a whole pass would not do: a pass takes the interval, so its start is two intervals old
+just before the next one ends. A node that is behind, as after a long stop, reads eight times as fast. Newer damage is a stated limit, and `fsck` its remedy.
+
+**Test.** `test_status_fails_while_the_scrub_is_overdue` in `tests/integration/faults/test_store_disks.py`. The tests beside it cover
+the documented procedure, and the `FragmentDiskTest.Scrub*` tests the scrub.

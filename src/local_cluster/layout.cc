@@ -94,6 +94,7 @@ Result<std::vector<std::string>> plan_new_cluster(ClusterState& state, uint64_t 
   settings.insert(settings.end(),
                   {"meta_node.listen_host=" + state.host, "store_node.allow_fault_injection=true",
                    "mount.data_directory=data/mount", std::format("cache.peer_listen_address={}:0", state.host)});
+  settings.emplace_back("store_node.rack=");  // Each node stands for a machine.
   // The nodes share this machine's memory and cores.
   settings.emplace_back("mount.reserved_memory_size=0");
   settings.push_back(

@@ -135,7 +135,7 @@ Status run_maintenance(const MaintenanceOptions& options, store::StoreBackend& s
   start_task("collection", options.collection_interval, [&] { return collector.collect_if_due(); });
   start_task("space", kPollInterval, [&] { return collector.serve_space_request(); });
   start_task("repair", options.interval, [&]() -> Result<bool> {
-    collector.record_repair_result(TRY(run_repair_pass(store, options.repair, contexts)));
+    TRY(run_repair_pass(store, options.repair, contexts));
     return true;
   });
   if (options.compaction) {

@@ -2,8 +2,8 @@
 
 #include "etcd/key_value_store.h"
 
-// A host whose put found the store full asks maintenance to collect now, and to release what backups and drafts
-// retain. All hosts share one key, keys::kSpaceRequest: empty while it waits, and deleted when the collection ends.
+// A host whose put found the store full asks maintenance to collect now, and to release what the automatic backup
+// retains. All hosts share one key, keys::kSpaceRequest: empty while it waits, and deleted when the collection ends.
 namespace sparsefs::metadata {
 
 // Returns true once a collection has ended that began after this call. Returns false if no maintenance process accepts

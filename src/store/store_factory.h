@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "etcd/etcd_client.h"
+#include "store/cluster/fragment.h"
 #include "store/s3/s3_options.h"
 #include "store/store_maintenance.h"
 
@@ -16,6 +17,9 @@ struct StoreOptions {
   bool keeps_connections_open = false;  // Set by a mount, and not in the config file.
   bool adopts_prefix = false;           // Set by a writable mount and by maintenance; see open_s3_store().
 
+  ErasureScheme get_scheme() const {
+    return {static_cast<uint8_t>(data_fragments), static_cast<uint8_t>(parity_fragments)};
+  }
   static StoreOptions parse(ConfigReader& reader);
 };
 

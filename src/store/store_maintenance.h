@@ -64,7 +64,6 @@ struct RepairResult {
   uint64_t degraded_chunk_count = 0;  // Readable, but still short of full redundancy after the pass.
   // Too few fragments to rebuild: an abandoned put, half-swept garbage, or a loss.
   uint64_t incomplete_chunk_count = 0;
-  bool has_missing_nodes = false;  // When they return, their rebuilt fragments are surplus until the next pass.
 };
 
 // What collection, fsck and repair do to a store. Mounts never call it. Thread-safe.

@@ -34,8 +34,8 @@ std::vector<store::NodeAvailability> classify_nodes(const store::PlacementMap& m
   return availability;
 }
 
-// A rebuild must not fail the saves of the hosts, unless one more loss would destroy data. Nor must a drain or a rise
-// of the parity count, whose chunks have lost nothing.
+// A rebuild that exceeds its reserve must not fail the saves of the hosts, unless one more loss would destroy data. Nor
+// must a drain or a rise of the parity count, whose chunks have lost nothing.
 bool must_keep_reserve(const store::PlacementMap& map, const store::RepairRequest& request,
                        std::span<const store::FragmentHolder> holders) {
   const store::Redundancy redundancy = store::assess_redundancy(holders);
@@ -226,9 +226,9 @@ Status GroupRepair::transfer_fragments(const Pass& pass, Job& job) {
       }
       record = rebuilt_records[index];
     }
+    const net::HttpHeaders headers{{job.keeps_reserve ? store::kKeepReserveHeader : store::kUseReserveHeader, "1"}};
     const Status put_status = store::call_node(
-        client_, pass.map,
-        {target, store::Operation::kPut, {record->payload, record->trailer}, 0, nullptr, job.keeps_reserve},
+        client_, pass.map, {target, store::Operation::kPut, {record->payload, record->trailer}, 0, nullptr, headers},
         pass.make_context());
     if (!put_status) {
       status = put_status;

@@ -30,6 +30,7 @@ constexpr Duration kDiskProbeInterval = 5s;
 constexpr uint64_t kMinDurableMarkFormatVersion = 3;
 constexpr uint64_t kMinMountPointFormatVersion = 4;
 constexpr size_t kMaxLabelSize = 255;
+constexpr const char* kDefaultRack = "(machine)";
 
 // These values go into HTTP headers and JSON unescaped.
 Status validate_label(std::string_view key, std::string_view value, bool is_required) {
@@ -46,7 +47,7 @@ Status validate_options(const StoreNodeOptions& options) {
   TRY(validate_label("name", options.name, true));
   TRY(validate_label("listen_address", options.listen_address, true));
   TRY(validate_label("advertise_address", options.advertise_address, false));
-  TRY(validate_label("rack", options.rack, false));
+  TRY(validate_label("rack", options.rack.value_or(""), false));
   if (options.data_directory.empty())
     return make_error(ErrorCode::kInvalidArgument, "store_node.data_directory is required");
   const std::string& address = options.advertise_address.empty() ? options.listen_address : options.advertise_address;
@@ -69,6 +70,7 @@ Status register_node(store::PlacementMap& map, store::StoreMember member, const 
   }
   if (const std::optional<store::NodeIndex> node = map.find_member(member.name)) {
     const store::StoreMember& registered = map.members()[*node];
+    if (!options.rack) member.rack = registered.rack;
     if (registered.rack != member.rack) {
       return make_error(ErrorCode::kConflict, "store node {} is registered in rack \"{}\": drain it and use a new name",
                         member.name, registered.rack);
@@ -208,7 +210,9 @@ StoreNodeOptions StoreNodeOptions::parse(ConfigReader& reader) {
   net::read_address(reader, "store_node.listen_address", options.listen_address);
   net::read_address(reader, "store_node.advertise_address", options.advertise_address);
   reader.read_path("store_node.data_directory", options.data_directory);
-  reader.read_string("store_node.rack", options.rack);
+  std::string rack = kDefaultRack;
+  reader.read_string("store_node.rack", rack);
+  if (rack != kDefaultRack) options.rack = rack;
   reader.read_boolean("store_node.allow_fault_injection", options.allow_fault_injection);
   reader.read_byte_size("store_node.capacity", options.capacity, 0, uint64_t{1} << 60);
   reader.read_byte_size("store_node.request_memory", options.request_memory, 16 * kMiB, 64 * kGiB);
@@ -227,6 +231,7 @@ Status run_store_node(const StoreNodeOptions& options, const net::TlsOptions& tl
   const std::string identity = directory.identity();
   const auto disk = TRY(FragmentDisk::open(options.data_directory, options.capacity, options.disk_timeout));
 
+  Scrubber scrubber(*disk, options.data_directory, options.scrub_interval);
   // The port is bound before the node registers, and requests are refused until the service exists.
   std::optional<store::PlacementCache> placement;
   std::optional<StoreService> service;
@@ -238,7 +243,7 @@ Status run_store_node(const StoreNodeOptions& options, const net::TlsOptions& tl
   }));
   store::StoreMember member{options.name,
                             options.advertise_address,
-                            options.rack,
+                            {},
                             store::ServerState::kActive,
                             directory.path_in_filesystem(),
                             directory.mount_point()};
@@ -246,6 +251,7 @@ Status run_store_node(const StoreNodeOptions& options, const net::TlsOptions& tl
     member.address = options.listen_address.substr(0, options.listen_address.rfind(':') + 1);
     member.address += std::to_string(server->get_port());
   }
+  member.rack = options.rack.value_or(store::get_machine_name(member));
   const CallContext context{make_deadline(kRegistrationTimeout), Priority::kCommit, stop_token};
   RecoveryAgent recovery_agent(options.name, options.data_directory, identity, http, etcd, options.meta_endpoints);
   const Result<Registration> registration =
@@ -258,15 +264,13 @@ Status run_store_node(const StoreNodeOptions& options, const net::TlsOptions& tl
                  store::get_member_state_name(map.members()[*node].state));
   }
   placement.emplace(etcd, map, kPlacementPollInterval);
-  service.emplace(options, *disk, http, etcd, *placement);
+  service.emplace(options, *disk, scrubber, http, etcd, *placement);
   if (identity.empty()) {
     TRY(directory.write_identity(store::format_node_identity(placement->get_map()->cluster_id(), options.name)));
   }
   is_serving = true;
   const std::jthread disk_monitor([&](const std::stop_token& token) { run_disk_monitor(*disk, etcd, token); });
-  const std::jthread scrubber([&](const std::stop_token& token) {
-    run_scrubber(*disk, options.data_directory, options.scrub_interval, token);
-  });
+  const std::jthread scrub_thread([&](const std::stop_token& token) { scrubber.run_until_stopped(token); });
   const std::jthread registrar([&](const std::stop_token& token) {
     if (!registration->is_final) finish_registration(http, etcd, member, options, directory, token);
   });

@@ -15,7 +15,8 @@ struct StoreNodeOptions {
   std::string listen_address;
   std::string advertise_address;  // Empty: the host of listen_address, with the bound port.
   std::filesystem::path data_directory;
-  std::string rack;  // Empty: the node is its own failure domain.
+  // Empty: the node is its own failure domain. Absent: the registered rack, or for a new node its machine.
+  std::optional<std::string> rack;
   bool allow_fault_injection = false;
   uint64_t capacity = 0;                 // Limit on stored bytes. 0: the free space of the filesystem.
   uint64_t request_memory = 128 * kMiB;  // Limit on the bodies of admitted requests.

@@ -63,10 +63,11 @@ uint64_t generate_continuity_token() {
 
 }  // namespace
 
-StoreService::StoreService(StoreNodeOptions options, FragmentDisk& disk, net::HttpClient& http,
-                           etcd::KeyValueStore& etcd, store::PlacementCache& placement)
+StoreService::StoreService(StoreNodeOptions options, FragmentDisk& disk, const Scrubber& scrubber,
+                           net::HttpClient& http, etcd::KeyValueStore& etcd, store::PlacementCache& placement)
     : options_(std::move(options)),
       disk_(disk),
+      scrubber_(scrubber),
       placement_(placement),
       continuity_token_(generate_continuity_token()),
       operations_(options_.name, disk, http, etcd, placement),
@@ -99,6 +100,8 @@ void StoreService::refresh_state() {
 
   const store::NodeStatus status = get_status();
   unreserved_capacity_ = status.get_unreserved_capacity();
+  disk_capacity_ = status.get_space().capacity_bytes;
+  disk_free_bytes_ = status.get_space().free_bytes;
   is_nearly_full_ = status.available_bytes < status.capacity_bytes / kNearlyFullDivisor;
   if (std::exchange(logged_disk_error_, status.disk_error) != status.disk_error) {
     const std::string directory = options_.data_directory.string();
@@ -107,7 +110,10 @@ void StoreService::refresh_state() {
   }
   get_gauge("node_disk_unusable", "1 if the disk has failed or is hung").Set(status.disk_error.empty() ? 0 : 1);
   get_gauge("node_used_bytes", "Disk space of the stored fragments").Set(status.used_bytes);
-  get_gauge("node_available_bytes", "Space left for fragments").Set(status.available_bytes);
+  get_gauge("node_available_bytes", "Space left for the hosts' fragments").Set(status.available_bytes);
+  get_gauge("node_rebuild_reserve_bytes", "Free space that only repair may use").Set(status.rebuild_reserve_bytes);
+  get_gauge("node_scrub_age_seconds", "Time within which every fragment was written or read")
+      .Set(status.scrub_age_seconds);
   get_gauge("node_fragments", "Stored fragments").Set(status.fragment_count);
   get_gauge("node_damaged_fragments", "Damaged fragments that await repair").Set(status.damaged_fragment_count);
   get_gauge("node_queued_requests", "Requests that wait for admission").Set(status.queued_request_count);
@@ -117,15 +123,16 @@ store::NodeStatus StoreService::get_status() const {
   // The version is read first: a drain is over only if the count is from after puts were refused.
   const uint64_t version = applied_version_;
   const DiskUsage usage = disk_.get_usage();
+  const uint64_t reserve_bytes = std::min(rebuild_reserve_bytes_.load(), usage.available_bytes);
   return {version,
-          usage.capacity_bytes,
+          usage.capacity_bytes - reserve_bytes,
           usage.used_bytes,
-          usage.available_bytes,
+          usage.available_bytes - reserve_bytes,
           usage.fragment_count,
           usage.damaged_fragment_count,
           bulk_queue_.admission->count_running() + small_queue_.admission->count_running(),
           bulk_queue_.admission->count_queued() + small_queue_.admission->count_queued(),
-          usage.is_writable,
+          usage.is_writable && usage.available_bytes - reserve_bytes >= format::kMaxChunkSize,
           faults_.get_fault_counts(),
           usage.change_token,
           usage.error,
@@ -133,7 +140,18 @@ store::NodeStatus StoreService::get_status() const {
           continuity_token_,
           usage.has_chunks_without_parity,
           true,
-          disk_.list_sweep_sequences()};
+          disk_.list_sweep_sequences(),
+          reserve_bytes,
+          static_cast<uint64_t>(scrubber_.get_age() / std::chrono::seconds(1)),
+          scrubber_.is_overdue()};
+}
+
+uint64_t StoreService::get_max_used_bytes(const net::HttpHeaders& put_headers) const {
+  if (put_headers.contains(store::kKeepReserveHeader)) return unreserved_capacity_;
+  const uint64_t reserve_bytes = rebuild_reserve_bytes_;
+  if (reserve_bytes == 0 || put_headers.contains(store::kUseReserveHeader)) return UINT64_MAX;
+  const uint64_t capacity = disk_capacity_;
+  return capacity - std::min(capacity, reserve_bytes);
 }
 
 Status StoreService::check_disk(store::Operation operation) const {
@@ -202,7 +220,7 @@ void StoreService::admit_request(store::Operation operation, std::unique_ptr<net
   // These skip the queues: they tell a busy node from a dead one.
   if (operation == kPing || operation == kHeartbeat) {
     return request->accept([this, operation](const net::HttpRequest& message, net::HttpResponder responder) {
-      responder(make_response(operation == kPing ? net::HttpBody() : answer_heartbeat(message.body)));
+      responder(make_response(operation == kPing ? net::HttpBody() : answer_heartbeat(message)));
     });
   }
   if (operation == kGet) return admit_get(std::move(request));
@@ -263,10 +281,14 @@ Status StoreService::check_presence(const Buffer& get_request) const {
   return make_error(ErrorCode::kNotFound, "no such fragment");
 }
 
-Result<net::HttpBody> StoreService::answer_heartbeat(const net::HttpBody& body) {
-  down_list_.set_list(TRY(store::DownList::parse(as_string_view(store::get_received_body(body).span()))));
+Result<net::HttpBody> StoreService::answer_heartbeat(const net::HttpRequest& request) {
+  down_list_.set_list(TRY(store::DownList::parse(as_string_view(store::get_received_body(request.body).span()))));
+  if (request.headers.contains(store::kRebuildReserveHeader))
+    rebuild_reserve_bytes_ = store::get_integer_header(request.headers, store::kRebuildReserveHeader);
   store::HeartbeatReply reply = meter_->summarize_transfers();
   reply.has_disk_error = !disk_.health().check_usable();
+  reply.capacity_bytes = disk_capacity_;
+  reply.free_bytes = disk_free_bytes_;
   return net::HttpBody{store::encode_json_message(reply)};
 }
 
@@ -290,8 +312,7 @@ void StoreService::start_put(const net::HttpRequest& request, net::HttpResponder
     ++continuity_token_;
     return finish_put({});
   }
-  const bool keeps_reserve = store::get_integer_header(request.headers, store::kKeepReserveHeader) > 0;
-  operations_.start_put(*id, record, std::move(finish_put), keeps_reserve ? unreserved_capacity_.load() : UINT64_MAX);
+  operations_.start_put(*id, record, std::move(finish_put), get_max_used_bytes(request.headers));
 }
 
 void StoreService::send_response(net::HttpResponse response, uint64_t transfer_size, net::HttpResponder responder) {

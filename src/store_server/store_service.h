@@ -7,6 +7,7 @@
 #include "store_server/fault_injector.h"
 #include "store_server/heartbeat_state.h"
 #include "store_server/node_operations.h"
+#include "store_server/scrubber.h"
 #include "store_server/store_node.h"
 
 namespace sparsefs::store_server {
@@ -15,8 +16,8 @@ namespace sparsefs::store_server {
 // that received it verifies it and starts its write. Destroy the HttpServer first.
 class StoreService {
  public:
-  StoreService(StoreNodeOptions options, FragmentDisk& disk, net::HttpClient& http, etcd::KeyValueStore& etcd,
-               store::PlacementCache& placement);
+  StoreService(StoreNodeOptions options, FragmentDisk& disk, const Scrubber& scrubber, net::HttpClient& http,
+               etcd::KeyValueStore& etcd, store::PlacementCache& placement);
   ~StoreService();
 
   void dispatch_request(std::unique_ptr<net::PendingRequest> request);
@@ -39,7 +40,8 @@ class StoreService {
   void admit_request(store::Operation operation, std::unique_ptr<net::PendingRequest> request);
   void admit_get(std::unique_ptr<net::PendingRequest> request);
   Status check_presence(const Buffer& get_request) const;
-  Result<net::HttpBody> answer_heartbeat(const net::HttpBody& body);
+  Result<net::HttpBody> answer_heartbeat(const net::HttpRequest& request);
+  uint64_t get_max_used_bytes(const net::HttpHeaders& put_headers) const;
   RequestQueue& select_queue(store::Operation operation, uint64_t size);
   void run_request(store::Operation operation, const net::HttpRequest& request, net::HttpResponder responder);
   void start_put(const net::HttpRequest& request, net::HttpResponder responder);
@@ -54,11 +56,16 @@ class StoreService {
 
   const StoreNodeOptions options_;
   FragmentDisk& disk_;
+  const Scrubber& scrubber_;
   store::PlacementCache& placement_;
   std::atomic<uint64_t> applied_version_ = 0;
   std::atomic<uint64_t> continuity_token_;
   std::atomic<bool> is_nearly_full_ = false;
+  std::atomic<uint64_t> rebuild_reserve_bytes_ = 0;  // From the last heartbeat.
+  // As of the last refresh_state().
   std::atomic<uint64_t> unreserved_capacity_ = 0;
+  std::atomic<uint64_t> disk_capacity_ = 0;
+  std::atomic<uint64_t> disk_free_bytes_ = 0;
   const std::shared_ptr<TransferMeter> meter_ = std::make_shared<TransferMeter>(get_system_clock());
   DownListRelay down_list_{get_system_clock()};
   std::string logged_disk_error_;

@@ -25,7 +25,8 @@ class MaintenanceCommand : public ServerCommand {
         etcd::start_member_discovery(*connection.http, {connection.etcd.get()}, config.etcd.endpoints);
     std::jthread node_monitor;
     if (!config.store.s3) {
-      node_monitor = std::jthread(store::run_node_monitor, std::ref(*http), std::ref(*connection.etcd));
+      node_monitor =
+          std::jthread(store::run_node_monitor, std::ref(*http), std::ref(*connection.etcd), config.store.get_scheme());
     }
     const auto catalog = TRY(maintenance::open_backup_catalog(config.store, *connection.http, *connection.etcd,
                                                               {make_deadline(config.connect_timeout), {}, stop_token}));

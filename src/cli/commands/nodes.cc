@@ -56,6 +56,7 @@ class ListCommand : public NodesCommand {
                    {"damaged_fragments", status->damaged_fragment_count},
                    {"used_bytes", status->used_bytes},
                    {"available_bytes", status->available_bytes},
+                   {"rebuild_reserve_bytes", status->rebuild_reserve_bytes},
                    {"accepts_puts", status->accepts_puts},
                    {"injected_faults", status->injected_fault_counts}});
       rows.push_back({member.name, member.address, member.rack, state, std::to_string(status->fragment_count),
@@ -85,10 +86,8 @@ class DrainCommand : public NamedNodeCommand {
                        const CallContext& context) override {
     const ContextFactory contexts(context);
     TRY(store::check_drainable_codes(*connection.http, *connection.etcd, name_, context));
-    TRY(store::check_drain_space(
-        *connection.http, *connection.etcd, name_,
-        {static_cast<uint8_t>(config.store.data_fragments), static_cast<uint8_t>(config.store.parity_fragments)},
-        contexts.make_context()));
+    TRY(store::check_drain_space(*connection.http, *connection.etcd, name_, config.store.get_scheme(),
+                                 contexts.make_context()));
     TRY(store::drain_store_node(*connection.etcd, name_, config.store.data_fragments + config.store.parity_fragments,
                                 contexts.make_context()));
     std::cout << name_ << " is draining. Remove it once `sparsefs nodes list` shows no fragments on it.\n";
@@ -110,8 +109,19 @@ class RemoveCommand : public NamedNodeCommand {
   }
 
  private:
-  Status run_connected(const config::Config&, const Connection& connection, const CallContext& context) override {
-    return store::remove_store_node(*connection.http, *connection.etcd, name_, is_forced_, context);
+  Status run_connected(const config::Config& config, const Connection& connection,
+                       const CallContext& context) override {
+    const ContextFactory contexts(context);
+    if (is_forced_) {
+      const auto [capacity_bytes, used_bytes] =
+          TRY(store::estimate_removal(*connection.http, *connection.etcd, name_, config.store.get_scheme(), context));
+      std::cout << std::format(
+                       "Without {}, the hosts can fill {}. After the rebuild, about {} are used.{}\n", name_,
+                       format_byte_size(capacity_bytes), format_byte_size(used_bytes),
+                       used_bytes < capacity_bytes ? "" : " Saves will fail until you add a node or delete data.")
+                << std::flush;
+    }
+    return store::remove_store_node(*connection.http, *connection.etcd, name_, is_forced_, contexts.make_context());
   }
 
   bool is_forced_ = false;

@@ -1,6 +1,7 @@
 #include <spdlog/fmt/ranges.h>
 
 #include <ranges>
+#include <set>
 
 #include "cli/connection.h"
 #include "cli/metadata_health.h"
@@ -35,6 +36,10 @@ Status check_diverged_members(etcd::KeyValueStore& etcd, const CallContext& cont
   return etcd.scan(prefix, 0, add_problem, context);
 }
 
+std::string format_age(uint64_t seconds) {
+  return seconds < 3600 ? std::format("{} s", seconds) : std::format("{:.1f} h", seconds / 3600.0);
+}
+
 void check_store_node(const store::NodeReport& node, HealthReport& report) {
   const std::string& name = node.member.name;
   nlohmann::json& entry =
@@ -48,6 +53,14 @@ void check_store_node(const store::NodeReport& node, HealthReport& report) {
   }
   entry["used_bytes"] = node.status->used_bytes;
   entry["available_bytes"] = node.status->available_bytes;
+  entry["rebuild_reserve_bytes"] = node.status->rebuild_reserve_bytes;
+  entry["scrub_age_seconds"] = node.status->scrub_age_seconds;
+  if (node.status->is_scrub_overdue) {
+    report.problems.push_back(std::format(
+        "Store node {} has not read some of its data for {}, over twice store_node.scrub_interval. It now scrubs "
+        "faster; `sparsefs fsck` checks the data at once.",
+        name, format_age(node.status->scrub_age_seconds)));
+  }
   if (!node.status->disk_error.empty()) {
     report.problems.push_back(std::format("Store node {} refuses writes: {}.", name, node.status->disk_error));
   } else if (!node.status->accepts_puts && node.member.state == store::ServerState::kActive) {
@@ -76,8 +89,7 @@ Result<RedundancyFindings> find_redundancy_problem(const config::Config& config,
   };
   store::PlacementCache placement(*connection.etcd, map, kRedundancyScanTimeout);
   store::NodeClient client(*connection.http, placement);
-  const store::ErasureScheme scheme{static_cast<uint8_t>(config.store.data_fragments),
-                                    static_cast<uint8_t>(config.store.parity_fragments)};
+  const store::ErasureScheme scheme = config.store.get_scheme();
   const auto store = TRY(store::open_chunk_store(config.store, *connection.http, *connection.etcd, make_context()));
   const ContextFactory contexts{config.connect_timeout, Priority::kMaintenance, stop_token};
   maintenance::GarbageClassifier classifier(*connection.etcd, *store, contexts);
@@ -95,12 +107,31 @@ Result<RedundancyFindings> find_redundancy_problem(const config::Config& config,
   return RedundancyFindings{std::move(problem), scan.has_scheme_with_too_few_racks};
 }
 
+// Finds a machine whose nodes are in several failure domains, and so can have more than `parity_count` fragments of one
+// chunk. Nodes that joined before format version 5 without a rack are each their own domain.
+std::optional<std::string> find_machine_without_rack(const store::PlacementMap& map, uint64_t parity_count) {
+  std::map<std::string, std::set<uint32_t>> domains_by_machine;
+  for (const store::NodeIndex node : map.list_serving_nodes())
+    domains_by_machine[store::get_machine_name(map.members()[node])].insert(map.get_failure_domain(node));
+  for (const auto& [machine, domains] : domains_by_machine) {
+    if (domains.size() > std::max<uint64_t>(parity_count, 1) && domains_by_machine.size() > 1) return machine;
+  }
+  return std::nullopt;
+}
+
 // Too few racks are the operator's choice, which no repair can change, so they are no problem.
 void describe_racks(const store::StoreOptions& options, const store::PlacementMap& map,
                     bool has_scheme_with_too_few_racks, HealthReport& report) {
   const bool suits_new_data = map.can_survive_rack_loss(options.data_fragments, options.parity_fragments);
   const bool has_enough_racks = suits_new_data && !has_scheme_with_too_few_racks;
-  report.details["has_enough_racks"] = has_enough_racks;
+  const std::optional<std::string> machine = find_machine_without_rack(map, options.parity_fragments);
+  report.details["has_enough_racks"] = has_enough_racks && !machine;
+  if (machine) {
+    report.summary.push_back(std::format(
+        "Racks: the store nodes on {} share no rack, so the loss of that machine can destroy data. Drain each, and add "
+        "it under a new name.",
+        *machine));
+  }
   const auto has_rack = [&](store::NodeIndex node) { return !map.members()[node].rack.empty(); };
   if (has_enough_racks || std::ranges::none_of(map.list_serving_nodes(), has_rack)) return;
   report.summary.push_back(
@@ -131,6 +162,8 @@ Status check_store(const config::Config& config, const Connection& connection, u
   size_t writable_count = 0;
   uint64_t used_bytes = 0;
   uint64_t available_bytes = 0;
+  uint64_t reserve_bytes = 0;
+  uint64_t scrub_age_seconds = 0;
   for (const store::NodeReport& node : nodes) {
     check_store_node(node, report);
     if (!node.status) continue;
@@ -138,12 +171,19 @@ Status check_store(const config::Config& config, const Connection& connection, u
     writable_count += node.status->accepts_puts;
     used_bytes += node.status->used_bytes;
     available_bytes += node.status->available_bytes;
+    reserve_bytes += node.status->rebuild_reserve_bytes;
+    scrub_age_seconds = std::max(scrub_age_seconds, node.status->scrub_age_seconds);
   }
   const uint64_t data_count = config.store.data_fragments;
   const uint64_t parity_count = config.store.parity_fragments;
   report.summary.push_back(std::format("Store: {} of {} nodes are up, with {} used and {} free. Redundancy is {}+{}.",
                                        up_count, nodes.size(), format_byte_size(used_bytes),
                                        format_byte_size(available_bytes), data_count, parity_count));
+  if (reserve_bytes > 0)
+    report.summary.back() += std::format(" Another {} are reserved for rebuilds.", format_byte_size(reserve_bytes));
+  report.details["scrub_age_seconds"] = scrub_age_seconds;
+  report.summary.push_back(
+      std::format("Scrub: damage from the last {} may be unnoticed.", format_age(scrub_age_seconds)));
   if (const uint64_t required_count = 1 + std::min<uint64_t>(parity_count, 1); writable_count < required_count) {
     report.problems.push_back(std::format("Writes are blocked: they need {} writable store nodes, and have {}.",
                                           required_count, writable_count));

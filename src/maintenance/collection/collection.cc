@@ -201,7 +201,6 @@ class Collection {
     }
     CollectionReport report;
     report.has_pending_backup = snapshot.has_pending_image_root;
-    report.has_kept_older_garbage = snapshot.min_upload_id != 0;
     report.root_count = snapshot.roots.size();
     report.marked_chunk_count = marked.keys.size();
     report.marked_bytes = marked.byte_count;

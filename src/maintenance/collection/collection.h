@@ -24,9 +24,8 @@ struct CollectionReport {
   double mark_seconds = 0;
   double sweep_seconds = 0;
   store::SweepResult sweep;
-  bool has_pending_backup = false;      // Then the garbage from before that backup was kept.
-  bool has_kept_older_garbage = false;  // For that or any other reason.
-  std::vector<MarkedFile> files;        // Those that have data.
+  bool has_pending_backup = false;  // Then the garbage from before that backup was kept.
+  std::vector<MarkedFile> files;    // Those that have data.
 };
 
 struct CollectionOptions {

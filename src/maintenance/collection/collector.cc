@@ -7,8 +7,6 @@
 namespace sparsefs::maintenance {
 namespace {
 
-// Drafts are dropped if a collection on request leaves less than this share of the store free.
-constexpr double kMinFreeRatio = 1.0 / 8;
 constexpr double kMinAvoidedMarkSeconds = 1;
 
 }  // namespace
@@ -51,10 +49,10 @@ Status Collector::process_changes() {
 Result<bool> Collector::serve_space_request() {
   const auto request = TRY(metadata::accept_space_request(services_.etcd, contexts_.make_context()));
   if (!request) return false;
-  const Status status = reclaim_space();
+  // Drafts stay, since one may be the only copy of a save.
+  const auto report = read_retention().and_then([&](const auto& retention) { return run_collection(retention, 0); });
   TRY(metadata::finish_space_request(services_.etcd, *request, contexts_.make_context()));
-  TRY(status);
-  return true;
+  return report.transform([](const CollectionReport&) { return true; });
 }
 
 Result<bool> Collector::collect_if_due() {
@@ -70,22 +68,6 @@ Result<bool> Collector::collect_if_due() {
   }
   if (!TRY(run_collection(TRY(read_retention()), CollectionPacer::kMaxGarbageRatio)).has_pending_backup) return true;
   return make_error(ErrorCode::kUnavailable, "an unfinished backup retains all older garbage");
-}
-
-Status Collector::reclaim_space() {
-  metadata::RetentionPolicy retention = TRY(read_retention());
-  // A draft may be the only copy of a save, so it goes only once no garbage is left.
-  const CollectionReport report = TRY(run_collection(retention, 0));
-  if (report.has_kept_older_garbage || !report.sweep.skipped_nodes.empty() || has_surplus_fragments_) return {};
-  const store::StoreUsage usage = TRY(services_.store.get_usage(contexts_.make_context()));
-  if (usage.available_bytes >= kMinFreeRatio * usage.capacity_bytes) return {};
-  retention.keep_drafts = 0;
-  const uint64_t draft_count =
-      TRY(metadata::trim_history(services_.etcd, retention, contexts_.make_context())).total.draft_count;
-  if (draft_count == 0) return {};
-  spdlog::warn("dropped {} drafts, because the store is full", draft_count);
-  TRY(run_collection(retention, 0));
-  return {};
 }
 
 Result<CollectionReport> Collector::run_collection(const metadata::RetentionPolicy& retention,

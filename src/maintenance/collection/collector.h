@@ -34,14 +34,12 @@ class Collector {
   // Both return whether they collected.
   Result<bool> serve_space_request() EXCLUDES(mutex_);
   Result<bool> collect_if_due() EXCLUDES(mutex_);
-  void record_repair_result(const store::RepairResult& result) { has_surplus_fragments_ = result.has_missing_nodes; }
 
  private:
   Result<metadata::RetentionPolicy> read_retention();
   // If a pending backup made it keep the older garbage, another collection is due.
   Result<CollectionReport> run_collection(const metadata::RetentionPolicy& retention, double max_automatic_backup_ratio)
       EXCLUDES(mutex_);
-  Status reclaim_space() EXCLUDES(mutex_);
 
   const Services services_;
   const MaintenanceOptions options_;
@@ -49,7 +47,6 @@ class Collector {
   metadata::ChangeReader changes_;
   std::once_flag retention_warning_flag_;
   std::atomic<double> last_mark_seconds_ = 0;
-  std::atomic<bool> has_surplus_fragments_ = false;  // The next repair pass may free space.
   Mutex mutex_;
   CollectionPacer pacer_ GUARDED_BY(mutex_);
 };

@@ -8,7 +8,7 @@
 
 namespace sparsefs::maintenance {
 
-// Reports kNoSpace only after maintenance has had the chance to free garbage, and the space that compaction, drafts and
+// Reports kNoSpace only after maintenance has had the chance to free garbage, and the space that compaction and
 // the automatic backup take.
 class ReclaimingStore final : public store::ChunkStore {
  public:

@@ -51,7 +51,7 @@ void NodeClient::send_attempt(const PlacementMap& map, const NodeRequest& reques
                             {kTimeoutHeader, std::to_string(timeout.count())},
                             {kReadSizeHeader, std::to_string(request.read_size)}},
                            request.body};
-  if (request.keeps_reserve) message.headers.emplace(kKeepReserveHeader, "1");
+  message.headers.insert(request.headers.begin(), request.headers.end());
   {
     MutexLock lock(mutex_);
     ++running_attempt_count_;

@@ -12,7 +12,7 @@ struct NodeRequest {
   uint64_t read_size = 0;
   // Runs on the thread that waits for the request. An error counts as corruption in transit, and is retried.
   std::function<Status(const Buffer&)> parse_reply;
-  bool keeps_reserve = false;  // For a put: fails with kNoSpace past NodeStatus::get_unreserved_capacity().
+  net::HttpHeaders headers;  // In addition to those of every request.
 
   RequestClass get_class(Priority priority) const;
 };

@@ -28,16 +28,26 @@ Status set_node_state(etcd::KeyValueStore& etcd, const std::string& name, Server
   return {};
 }
 
-// Whether the spread over racks can be kept only if the other nodes in the rack of `drained` take its data.
-bool must_drain_into_own_rack(PlacementMap map, StoreMember drained, ErasureScheme scheme) {
-  drained.state = ServerState::kDraining;
-  map.update_member(drained);
-  if (drained.rack.empty() || !map.can_survive_rack_loss(scheme.data_fragments, scheme.parity_fragments)) return false;
-  for (StoreMember member : std::vector(map.members().begin(), map.members().end())) {
-    member.state = ServerState::kDraining;
-    if (member.rack == drained.rack) map.update_member(member);
+PlacementMap deactivate_node(PlacementMap map, NodeIndex node) {
+  StoreMember member = map.members()[node];
+  member.state = ServerState::kDraining;
+  map.update_member(member);
+  return map;
+}
+
+// Returns, for the reachable active nodes of `map`, their statuses with the rebuild reserves that `map` implies.
+std::map<NodeIndex, NodeStatus> project_statuses(const PlacementMap& map, std::span<const NodeReport> reports,
+                                                 ErasureScheme scheme) {
+  std::map<NodeIndex, NodeSpace> spaces;
+  for (const auto& [member, status] : reports) {
+    if (const auto node = map.find_member(member.name); node && status) spaces[*node] = status->get_space();
   }
-  return !map.can_survive_rack_loss(scheme.data_fragments, scheme.parity_fragments);
+  std::map<NodeIndex, NodeStatus> statuses;
+  for (const auto& [node, reserve_bytes] : compute_rebuild_reserves(map, spaces, scheme)) {
+    const auto [capacity_bytes, free_bytes] = spaces.at(node);
+    statuses[node] = {.capacity_bytes = capacity_bytes - reserve_bytes, .used_bytes = capacity_bytes - free_bytes};
+  }
+  return statuses;
 }
 
 Status check_drained(net::HttpClient& http, etcd::KeyValueStore& etcd, const PlacementMap& map,
@@ -79,23 +89,26 @@ Status drain_store_node(etcd::KeyValueStore& etcd, const std::string& name, size
 
 Status check_drain_space(net::HttpClient& http, etcd::KeyValueStore& etcd, const std::string& name,
                          ErasureScheme scheme, const CallContext& context) {
-  PlacementCache placement(etcd, TRY(read_placement_map(etcd, context)), std::chrono::hours(1));
-  NodeClient client(http, placement);
-  const auto map = placement.get_map();
-  const StoreMember& drained = map->members()[TRY(find_node(*map, name))];
-  if (drained.state != ServerState::kActive) return {};
-  const bool needs_own_rack = must_drain_into_own_rack(*map, drained, scheme);
+  const PlacementMap current_map = TRY(read_placement_map(etcd, context));
+  const NodeIndex drained_node = TRY(find_node(current_map, name));
+  if (current_map.members()[drained_node].state != ServerState::kActive) return {};
+  const PlacementMap map = deactivate_node(current_map, drained_node);
+  const std::string& rack = map.members()[drained_node].rack;
+  const bool needs_own_rack = must_rebuild_in_rack(map, rack, scheme);
+  const std::vector<NodeReport> reports = TRY(query_store_nodes(http, etcd, context));
   uint64_t required_bytes = 0;
-  uint64_t free_bytes = 0;
-  for (const auto& [member, status] : query_node_statuses(client, map, context)) {
-    if (needs_own_rack && member.rack != drained.rack) continue;
+  for (const auto& [member, status] : reports) {
+    if (needs_own_rack && member.rack != rack) continue;
     if (member.name == name || member.state == ServerState::kDraining) {
       required_bytes += status ? status->used_bytes : 0;
-    } else if (status) {
-      free_bytes += status->get_unreserved_capacity() - std::min(status->get_unreserved_capacity(), status->used_bytes);
-    } else {
+    } else if (!status) {
       return {};  // The space of this node is unknown. Repair keeps the reserve in any case.
     }
+  }
+  uint64_t free_bytes = 0;
+  for (const auto& [node, status] : project_statuses(map, reports, scheme)) {
+    if (!needs_own_rack || map.members()[node].rack == rack)
+      free_bytes += status.get_unreserved_capacity() - std::min(status.get_unreserved_capacity(), status.used_bytes);
   }
   if (required_bytes <= free_bytes) return {};
   return make_error(
@@ -103,6 +116,25 @@ Status check_drain_space(net::HttpClient& http, etcd::KeyValueStore& etcd, const
       "draining {} needs {} bytes, and the nodes that can take them have {} free below seven eighths of their "
       "capacity: add a node, or delete data first",
       name, required_bytes, free_bytes);
+}
+
+Result<RemovalEstimate> estimate_removal(net::HttpClient& http, etcd::KeyValueStore& etcd, const std::string& name,
+                                         ErasureScheme scheme, const CallContext& context) {
+  const PlacementMap map = TRY(read_placement_map(etcd, context));
+  const NodeIndex removed_node = TRY(find_node(map, name));
+  const std::vector<NodeReport> reports = TRY(query_store_nodes(http, etcd, context));
+  RemovalEstimate estimate;
+  const std::map<NodeIndex, NodeStatus> statuses =
+      project_statuses(deactivate_node(map, removed_node), reports, scheme);
+  for (const auto& [node, status] : statuses) {
+    estimate.capacity_bytes += status.capacity_bytes;
+    estimate.used_bytes += status.used_bytes;
+  }
+  const auto report = std::ranges::find(reports, name, [](const NodeReport& other) { return other.member.name; });
+  if (report == reports.end()) return estimate;
+  estimate.used_bytes +=
+      report->status ? report->status->used_bytes : estimate.used_bytes / std::max<size_t>(1, statuses.size());
+  return estimate;
 }
 
 Status check_drainable_codes(net::HttpClient& http, etcd::KeyValueStore& etcd, const std::string& name,

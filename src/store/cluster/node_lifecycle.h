@@ -14,6 +14,16 @@ Status drain_store_node(etcd::KeyValueStore& etcd, const std::string& name, size
 // Fails if the node is active, and its data would take the other nodes into the reserve of the hosts.
 Status check_drain_space(net::HttpClient& http, etcd::KeyValueStore& etcd, const std::string& name,
                          ErasureScheme scheme, const CallContext& context);
+
+// Both count the bytes of fragments.
+struct RemovalEstimate {
+  uint64_t capacity_bytes = 0;  // Of the other reachable nodes, without their rebuild reserve.
+  uint64_t used_bytes = 0;      // After the rebuild. An unreachable node counts as an average one.
+};
+
+Result<RemovalEstimate> estimate_removal(net::HttpClient& http, etcd::KeyValueStore& etcd, const std::string& name,
+                                         ErasureScheme scheme, const CallContext& context);
+
 // Fails if the node is active and reports a chunk that needs every active node, so that its drain could not end.
 Status check_drainable_codes(net::HttpClient& http, etcd::KeyValueStore& etcd, const std::string& name,
                              const CallContext& context);

@@ -28,11 +28,33 @@ void set_list_gauge(const std::string& reason, size_t count) {
   get_gauge("store_listed_nodes", "Store nodes on the down list", {{"reason", reason}}).Set(count);
 }
 
+// The space that each node last reported. Thread-safe.
+class SpaceTable {
+ public:
+  void record_reply(NodeIndex node, const HeartbeatReply& reply) EXCLUDES(mutex_) {
+    const MutexLock lock(mutex_);
+    if (reply.capacity_bytes > 0) spaces_[node] = {reply.capacity_bytes, reply.free_bytes};
+  }
+
+  std::map<NodeIndex, NodeSpace> get_spaces_except(std::span<const NodeIndex> down_nodes) EXCLUDES(mutex_) {
+    const MutexLock lock(mutex_);
+    std::map<NodeIndex, NodeSpace> spaces = spaces_;
+    for (const NodeIndex node : down_nodes) spaces.erase(node);
+    return spaces;
+  }
+
+ private:
+  Mutex mutex_;
+  std::map<NodeIndex, NodeSpace> spaces_ GUARDED_BY(mutex_);
+};
+
 }  // namespace
 
-void run_node_monitor(const std::stop_token& stop_token, net::HttpClient& http, etcd::KeyValueStore& etcd) {
+void run_node_monitor(const std::stop_token& stop_token, net::HttpClient& http, etcd::KeyValueStore& etcd,
+                      ErasureScheme scheme) {
   PlacementCache placement(etcd, PlacementMap(), kPlacementPollInterval);
-  DownListPolicy policy(get_system_clock());  // Outlives the callbacks of `client`.
+  DownListPolicy policy(get_system_clock());  // This and `spaces` outlive the callbacks of `client`.
+  SpaceTable spaces;
   NodeClient client(http, placement);
   DownList previous_list;
   do {
@@ -47,11 +69,17 @@ void run_node_monitor(const std::stop_token& stop_token, net::HttpClient& http, 
                    format_names(*map, list.slow_nodes));
     }
     const Buffer body = Buffer::copy_from(as_byte_span(list.serialize()));
+    const std::map<NodeIndex, uint64_t> reserves =
+        compute_rebuild_reserves(*map, spaces.get_spaces_except(list.down_nodes), scheme);
     for (const NodeIndex node : nodes) {
       if (!policy.try_start_heartbeat(node)) continue;
-      client.send_attempt(
-          *map, {node, Operation::kHeartbeat, {body}}, {make_deadline(kHeartbeatTimeout)},
-          [&policy, node](const NodeReply& reply) { policy.finish_heartbeat(node, interpret_reply(reply)); });
+      NodeRequest request{node, Operation::kHeartbeat, {body}};
+      if (reserves.contains(node)) request.headers.emplace(kRebuildReserveHeader, std::to_string(reserves.at(node)));
+      client.send_attempt(*map, request, {make_deadline(kHeartbeatTimeout)}, [&, node](const NodeReply& reply) {
+        const std::optional<HeartbeatReply> heartbeat = interpret_reply(reply);
+        if (heartbeat) spaces.record_reply(node, *heartbeat);
+        policy.finish_heartbeat(node, heartbeat);
+      });
     }
   } while (sleep_unless_stopped(DownListPolicy::kHeartbeatInterval, stop_token));
 }

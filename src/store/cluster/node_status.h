@@ -1,13 +1,13 @@
 #pragma once
 
 #include "etcd/etcd_client.h"
-#include "store/policy/placement.h"
+#include "store/policy/rebuild_reserve.h"
 
 namespace sparsefs::store {
 
 struct NodeStatus {
   uint64_t placement_version = 0;
-  uint64_t capacity_bytes = 0;
+  uint64_t capacity_bytes = 0;  // Without the rebuild reserve, as are `available_bytes` and `accepts_puts`.
   uint64_t used_bytes = 0;
   uint64_t available_bytes = 0;
   uint64_t fragment_count = 0;
@@ -24,8 +24,14 @@ struct NodeStatus {
   bool has_chunks_without_parity = false;  // At any time since the node started.
   bool has_summaries = false;  // Whether it knows the operations summary and list-cells, which release 0.2.0 lacks.
   std::vector<uint64_t> sweep_sequences;  // The sweeps whose tombstones the node has.
+  uint64_t rebuild_reserve_bytes = 0;     // Free space that only repair may use.
+  uint64_t scrub_age_seconds = 0;         // Every fragment has been written or read within this time.
+  bool is_scrub_overdue = false;
 
-  // The last eighth of the capacity is reserved for the hosts while repair replaces a node that may return.
+  NodeSpace get_space() const {
+    return {capacity_bytes + rebuild_reserve_bytes, available_bytes + rebuild_reserve_bytes};
+  }
+  // A drain, a rise of the parity count, and a rebuild that exceeds its reserve leave the last eighth to the hosts.
   uint64_t get_unreserved_capacity() const { return capacity_bytes - capacity_bytes / 8; }
 };
 

@@ -61,10 +61,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, placement_version, c
                                                 active_request_count, queued_request_count, accepts_puts,
                                                 injected_fault_counts, change_token, disk_error, is_disk_hung,
                                                 continuity_token, has_chunks_without_parity, has_summaries,
-                                                sweep_sequences)
+                                                sweep_sequences, rebuild_reserve_bytes, scrub_age_seconds,
+                                                is_scrub_overdue)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeFaults, latency_ms, bandwidth_mibps, error_rate, corrupt_rate,
                                                 drop_reply_rate, stall_puts, stall_gets, discard)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HeartbeatReply, median_latency_ms, bytes_per_second, has_disk_error)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HeartbeatReply, median_latency_ms, bytes_per_second, has_disk_error,
+                                                capacity_bytes, free_bytes)
 
 template <typename Message>
 Buffer encode_json_message(const Message& message) {

@@ -42,7 +42,10 @@ inline constexpr const char* kClientHeader = "sparsefs-client";  // The unit of 
 inline constexpr const char* kPriorityHeader = "sparsefs-priority";
 inline constexpr const char* kTimeoutHeader = "sparsefs-timeout-ms";
 inline constexpr const char* kReadSizeHeader = "sparsefs-read-size";  // Fragment bytes that the node will read.
+// A put of repair has one of these two: it must stay below NodeStatus::get_unreserved_capacity(), or may use all space.
 inline constexpr const char* kKeepReserveHeader = "sparsefs-keep-reserve";
+inline constexpr const char* kUseReserveHeader = "sparsefs-use-reserve";
+inline constexpr const char* kRebuildReserveHeader = "sparsefs-rebuild-reserve";  // Of a heartbeat, in bytes.
 inline constexpr const char* kPlacementHeader = "sparsefs-placement-version";
 inline constexpr const char* kQueueLengthHeader = "sparsefs-queue-length";
 inline constexpr const char* kQueueTimeHeader = "sparsefs-queue-ms";  // How long a put waited for admission.
@@ -130,7 +133,7 @@ struct RepairRequest {
   std::vector<uint16_t> suspect_groups;
   std::vector<uint64_t> sweep_cutoffs;    // As in SummaryRequest.
   std::vector<NodeIndex> reserved_nodes;  // Those that have no unreserved capacity left.
-  bool keeps_reserve = false;             // A node is dead or its disk has failed, so its capacity is expected back.
+  bool keeps_reserve = false;             // More nodes are missing than the rebuild reserve can replace.
 };
 
 // Sweep and repair return after a few seconds; the caller continues at `next_group`.

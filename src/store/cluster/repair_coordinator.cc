@@ -189,6 +189,7 @@ Result<RepairCoordinator::ClusterSnapshot> RepairCoordinator::take_snapshot(cons
   }
   const Duration dead_node_timeout = options.compute_dead_node_timeout(max_fragment_count_);
   bool has_all_tokens = true;
+  size_t failed_disk_count = 0;
   for (size_t index = 0; index < nodes.size(); ++index) {
     const Result<NodeStatus>& status = reports[index].status;
     // A failed disk needs no case here: its node lists every fragment as damaged, and may still serve some.
@@ -203,12 +204,15 @@ Result<RepairCoordinator::ClusterSnapshot> RepairCoordinator::take_snapshot(cons
     snapshot.fingerprint += std::format("{} ", status->change_token);
     has_all_tokens = has_all_tokens && status->change_token != 0;
     request.has_summaries = request.has_summaries && status->has_summaries;
-    if (!status->accepts_puts) request.full_nodes.push_back(nodes[index]);
+    const bool has_reserve = reports[index].member.state == ServerState::kActive && status->rebuild_reserve_bytes > 0 &&
+                             status->disk_error.empty() && status->get_space().free_bytes > format::kMaxChunkSize;
+    if (!status->accepts_puts && !has_reserve) request.full_nodes.push_back(nodes[index]);
     if (status->used_bytes + format::kMaxChunkSize > status->get_unreserved_capacity())
       request.reserved_nodes.push_back(nodes[index]);
-    if (!status->disk_error.empty()) request.keeps_reserve = true;
+    failed_disk_count += !status->disk_error.empty();
   }
-  if (!request.dead_nodes.empty() || !request.absent_nodes.empty()) request.keeps_reserve = true;
+  request.keeps_reserve = failed_disk_count + request.dead_nodes.size() + request.absent_nodes.size() >
+                          count_replaceable_nodes(*snapshot.map, scheme_);
   request.options.bytes_per_second = options.compute_rate_limit(
       estimate_rebuild_bytes(reports, scheme_, request.dead_nodes.size(), snapshot.workers.size()));
   snapshot.fingerprint += as_string_view(encode_json_message(request).span());
@@ -271,7 +275,6 @@ Result<RepairResult> RepairCoordinator::run_pass(const RepairOptions& options, c
     max_spare_count = outcome.is_interrupted ? 0 : outcome.next_spare_count;
     if (outcome.is_interrupted || !is_last_scan) continue;
     rebuilt_nodes_ = snapshot.request.dead_nodes;
-    total.has_missing_nodes = !rebuilt_nodes_.empty() || !snapshot.request.absent_nodes.empty();
     if (!outcome.found_work && total.written_bytes == 0 && comparison.failed_nodes().empty()) {
       idle_fingerprint_ = snapshot.fingerprint;
       idle_result_ = total;

@@ -27,6 +27,8 @@ struct HeartbeatReply {
   uint32_t median_latency_ms = 0;  // Running transfers count with their age.
   uint64_t bytes_per_second = 0;
   bool has_disk_error = false;
+  uint64_t capacity_bytes = 0;  // Both with the rebuild reserve. 0 is unknown.
+  uint64_t free_bytes = 0;
 };
 
 }  // namespace sparsefs::store

@@ -46,6 +46,11 @@ std::vector<NodeIndex> Placement::list_candidates() const {
 
 std::string_view get_member_state_name(ServerState state) { return kServerStateNames.at(std::to_underlying(state)); }
 
+std::string get_machine_name(const StoreMember& member) {
+  std::string host = member.address.substr(0, member.address.rfind(':'));
+  return host.starts_with('[') ? host.substr(1, host.size() - 2) : host;
+}
+
 Result<PlacementMap> PlacementMap::parse(std::string_view text) {
   PlacementMap map;
   try {

@@ -43,6 +43,9 @@ struct StoreMember {
   std::string mount_point;  // Of the data directory; shows that for a bind mount too. Empty below format version 4.
 };
 
+// Returns the host of the member's address.
+std::string get_machine_name(const StoreMember& member);
+
 // A fragment is in place on either of its two candidates: its primary node and its alternate. All candidates of a chunk
 // are distinct nodes.
 struct Placement {

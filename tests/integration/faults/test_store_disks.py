@@ -1,8 +1,8 @@
 """Store disks that are missing at a start, that a rebuild fills, or that have damage which nothing has read."""
 
-import contextlib
 import errno
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -58,9 +58,19 @@ def test_status_leaves_the_erasure_of_a_disk_to_fsck_which_finds_bit_rot(rotten_
     assert run_fsck(rotten_cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="status reads no file data")
-def test_status_finds_bit_rot(rotten_cluster):
-    assert not run_status(rotten_cluster)["is_fully_redundant"]
+def test_status_fails_while_the_scrub_is_overdue(rotten_cluster):
+    """The node returns after three weeks. `status` must not succeed before the scrub has found the flipped bit."""
+    cluster = rotten_cluster
+    assert run_status(cluster)["scrub_age_seconds"] < 600
+    cluster.kill("store-0")
+    old_time = int(time.time()) - 21 * 86400
+    (get_data_directory(cluster, "store-0") / "scrub").write_text("0" + f" {old_time}" * 17)
+    cluster.restart("store-0")
+    status = run_status(cluster)
+    assert status["scrub_age_seconds"] >= 21 * 86400 and "store-0 has not read" in str(status["problems"])
+    cluster.restart("store-0", config={"store_node.scrub_interval": "2s"})
+    wait_until(lambda: run_status(cluster)["scrub_age_seconds"] < 600, "the scrub")
+    assert "store-0 has 1 damaged fragments" in str(run_status(cluster)["problems"])
 
 
 def test_file_with_bit_rot_survives_the_documented_replacement_of_two_disks(rotten_cluster):
@@ -82,6 +92,20 @@ def test_node_does_not_take_the_name_of_a_running_node(start_cluster):
     cluster.restart("store-1")
 
 
+def test_nodes_of_one_machine_share_a_rack_by_default(start_cluster):
+    cluster = start_cluster(
+        stores=2, mounts=1, meta=1, maintenance=0, backend="nodes", config={"mount.io_timeout": "5s"}
+    )
+    cluster.config_path.write_text(re.sub(r"^rack = .*$", "", cluster.config_path.read_text(), flags=re.MULTILINE))
+    names = [cluster.add_node("store")["name"] for _ in range(3)]
+    cluster.restart("mount-0", is_cold=True)
+    contents = [publish_file(cluster.mounts[0] / f"shard-{index}", MIB) for index in range(32)]
+    for name in names:
+        cluster.kill(name)
+    with cluster.open_cold_mount() as mount:
+        assert [(mount / f"shard-{index}").read_bytes() for index in range(32)] == contents
+
+
 def fill_nodes_evenly(cluster):
     """Stores 52 MiB as 39 MiB on each of four nodes. With a choice, a put prefers the faster node, and may fill it."""
     for index in range(4):
@@ -90,39 +114,64 @@ def fill_nodes_evenly(cluster):
         cluster.restart(f"store-{index}", "mount-0", is_cold=True)
 
 
-def test_rebuild_leaves_space_for_a_small_save(start_cluster):
+def list_free_bytes(cluster, names):
+    return [node["available_bytes"] for node in run_status(cluster)["store"] if node["name"] in names]
+
+
+def stop_node(cluster, name, fault):
+    if fault == "failed disk":
+        (get_data_directory(cluster, name) / "data.0").unlink()
+        wait_until(lambda: f"{name} refuses writes" in str(run_status(cluster)["problems"]), "the failure of the disk")
+    else:
+        cluster.kill(name)
+
+
+@pytest.mark.parametrize("fault", ["dead node", "failed disk"])
+def test_rebuild_of_more_nodes_than_are_reserved_leaves_space_for_a_small_save(start_cluster, fault):
     config = {"store_node.capacity": "50MiB", "mount.io_timeout": "15s", "mount.chunk_size": "512KiB"}
-    config |= {"maintenance.interval": "1s", "maintenance.dead_node_timeout": "2s"}
-    cluster = start_cluster(stores=4, mounts=1, meta=1, maintenance=0, config=config)
-    cluster.skip_test_if_store_nodes_are_absent()
-    fill_nodes_evenly(cluster)
-    cluster.kill("store-3")
-    cluster.add_node("maintenance")
-
-    def list_free_bytes():
-        return [node["available_bytes"] for node in run_status(cluster)["store"] if node["up"]]
-
-    wait_until(lambda: "repair rebuilt" in cluster.read_node_log("maintenance-0"), "the rebuild")
-    # The rebuild takes several passes, and cannot complete.
-    deadline = time.monotonic() + 120
-    while time.monotonic() < deadline:
-        assert min(list_free_bytes()) >= 2 * MIB
-        time.sleep(0.5)
-    publish_file(cluster.mounts[0] / "small", 4 * MIB)
-
-
-def test_rebuild_of_a_failed_disk_leaves_the_reserve(start_cluster):
-    config = {"store_node.capacity": "50MiB", "mount.chunk_size": "512KiB", "maintenance.repair_rate": 0}
-    cluster = start_cluster(
-        stores=4, mounts=1, meta=1, maintenance=0, backend="nodes", config=config | {"maintenance.interval": "1s"}
-    )
-    fill_nodes_evenly(cluster)
-    cluster.restart("store-0", "store-1", "store-2", "store-3")  # Repair skips fragments that were just written.
-    (get_data_directory(cluster, "store-3") / "data.0").unlink()
-    wait_until(lambda: "refuses writes" in str(run_status(cluster)["problems"]), "the failure of the disk")
+    config |= {"maintenance.interval": "1s", "maintenance.dead_node_timeout": "2s", "maintenance.repair_rate": 0}
+    cluster = start_cluster(mounts=1, meta=1, maintenance=0, backend="nodes", config=config)
+    rack_names = [cluster.add_node("store", {"store_node.rack": "a"})["name"] for _ in range(3)]
+    remaining_names = ["store-0", "store-1", "store-2"]
+    cluster.restart("mount-0", is_cold=True)
+    publish_file(cluster.mounts[0] / "checkpoint", 52 * MIB)
+    cluster.restart(*remaining_names, *rack_names)  # Repair skips fragments that were just written.
+    for name in rack_names:
+        stop_node(cluster, name, fault)
+    minimum_bytes = min(5 * MIB, *list_free_bytes(cluster, remaining_names))
     cluster.add_node("maintenance")
     wait_until(lambda: "repair rebuilt" in cluster.read_node_log("maintenance-0"), "the rebuild")
-    assert all(node["available_bytes"] >= 5 * MIB for node in run_status(cluster)["store"] if node["name"] != "store-3")
+    # The rebuild cannot complete, so each later pass could take more.
+    metric = 'maintenance_passes_total{task="repair"}'
+    pass_count = cluster.get_metric("maintenance-0", metric)
+    wait_until(lambda: cluster.get_metric("maintenance-0", metric) >= pass_count + 5, "five more passes")
+    assert min(list_free_bytes(cluster, remaining_names)) >= minimum_bytes - MIB  # Backups take some.
+    publish_file(cluster.mounts[0] / "small", 2 * MIB)
+
+
+@pytest.mark.parametrize(("parity_count", "fault"), [(1, "dead node"), (2, "dead node"), (2, "failed disk")])
+def test_save_that_fits_before_the_loss_of_m_nodes_fits_after_their_rebuild(start_cluster, parity_count, fault):
+    config = {"store_node.capacity": "64MiB", "mount.chunk_size": "512KiB", "store.parity_fragments": parity_count}
+    config |= {"maintenance.interval": "1s", "maintenance.dead_node_timeout": "2s", "maintenance.repair_rate": 0}
+    config |= {"mount.io_timeout": "5s"}
+    cluster = start_cluster(stores=2 * parity_count + 1, mounts=1, meta=1, backend="nodes", config=config)
+    wait_until(lambda: all(node["rebuild_reserve_bytes"] for node in run_status(cluster)["store"]), "the reserve")
+    contents = {}
+    with expect_errno(errno.ENOSPC):
+        for index in range(100):
+            contents[f"shard-{index}"] = publish_file(cluster.mounts[0] / f"shard-{index}", 2 * MIB)
+    assert len(contents) >= 24, "the hosts got under three quarters of the space that is not reserved"
+    for path in [cluster.mounts[0] / f"shard-{index}" for index in range(len(contents) - 4, len(contents) + 1)]:
+        path.unlink(missing_ok=True)
+        contents.pop(path.name, None)
+    cluster.restart("mount-0", is_cold=True)  # Releases the pins.
+    collect_garbage(cluster)
+    for index in range(parity_count):
+        stop_node(cluster, f"store-{index}", fault)
+    wait_until(lambda: not run_fsck(cluster), "full redundancy")
+    contents["next"] = publish_file(cluster.mounts[0] / "next", 6 * MIB)
+    with cluster.open_cold_mount() as mount:
+        assert {name: (mount / name).read_bytes() for name in contents} == contents
 
 
 @pytest.mark.parametrize("change", ["drain", "parity"])
@@ -156,27 +205,12 @@ def test_rise_of_parity_that_takes_no_more_space_may_use_the_reserve(start_clust
 
 def test_drain_needs_space_in_its_own_rack(start_cluster):
     config = {"store_node.capacity": "32MiB", "store_node.rack": "a", "store.parity_fragments": 1}
-    cluster = start_cluster(mounts=1, meta=1, maintenance=0, config=config | {"mount.chunk_size": "256KiB"})
+    cluster = start_cluster(stores=4, mounts=1, meta=1, maintenance=0, config=config | {"mount.chunk_size": "256KiB"})
     names = [cluster.add_node("store", {"store_node.rack": "b"})["name"] for _ in range(2)]
     cluster.restart("mount-0", is_cold=True)
     publish_file(cluster.mounts[0] / "checkpoint", 30 * MIB)
     assert "add a node" in cluster.run_with_config("nodes", "drain", names[0], check=False).stderr
     cluster.run_with_config("nodes", "drain", "store-0")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rebuild of a removed node may use the reserve")
-def test_forced_removal_leaves_the_reserve(start_cluster):
-    config = {"store_node.capacity": "50MiB", "mount.chunk_size": "512KiB", "maintenance.repair_rate": 0}
-    cluster = start_cluster(
-        stores=4, mounts=1, meta=1, maintenance=0, backend="nodes", config=config | {"maintenance.interval": "1s"}
-    )
-    fill_nodes_evenly(cluster)
-    cluster.kill("store-3")
-    cluster.run_with_config("nodes", "remove", "store-3", "--force")
-    cluster.restart("store-0", "store-1", "store-2")  # Repair skips fragments that were just written.
-    cluster.add_node("maintenance")
-    wait_until(lambda: "repair rebuilt" in cluster.read_node_log("maintenance-0"), "the rebuild")
-    assert all(node["available_bytes"] >= 5 * MIB for node in run_status(cluster)["store"] if node["up"])
 
 
 def publish_file_with_draft(cluster, path, size=4):
@@ -187,51 +221,6 @@ def publish_file_with_draft(cluster, path, size=4):
     wait_until(lambda: [entry["was_head"] for entry in cluster.get_log(path)] == [False, True], "the draft")
 
 
-def test_full_store_drops_drafts_after_an_earlier_removal_was_rebuilt(start_cluster):
-    config = {"store_node.capacity": "50MiB", "mount.chunk_size": "512KiB", "maintenance.repair_rate": 0}
-    config |= {"maintenance.interval": "1s", "mount.io_timeout": "10s"}
-    cluster = start_cluster(stores=4, mounts=1, meta=1, backend="nodes", config=config)
-    cluster.kill("store-3")
-    cluster.run_with_config("nodes", "remove", "store-3", "--force")
-
-    def count_repair_passes():
-        return cluster.get_metric("maintenance-0", 'maintenance_passes_total{task="repair"}')
-
-    wait_until(lambda: not run_fsck(cluster), "the rebuild")
-    pass_count = count_repair_passes()
-    wait_until(lambda: count_repair_passes() >= pass_count + 3, "the passes that confirm the rebuild")
-    path = cluster.mounts[0] / "model"
-    publish_file_with_draft(cluster, path)
-    cluster.kill("store-2")
-    publish_file(cluster.mounts[0] / "checkpoint", 40 * MIB)
-    # The copies that these nodes then lack have nothing to do with the removal.
-    cluster.restart("store-2", config={"store_node.capacity": "8MiB"})
-    cluster.restart("store-0", "store-1", config={"store_node.capacity": "42MiB"})
-
-    def has_dropped_draft():
-        with contextlib.suppress(OSError):
-            publish_file(cluster.mounts[0] / "next", 8 * MIB)
-        return len(cluster.get_log(path)) == 1
-
-    wait_until(has_dropped_draft, "the deletion of the draft")
-
-
-def test_forced_removal_drops_drafts_that_free_more_than_the_rebuild_needs(start_cluster):
-    config = {"store_node.capacity": "50MiB", "mount.chunk_size": "512KiB", "maintenance.repair_rate": 0}
-    config |= {"maintenance.interval": "1s", "mount.io_timeout": "60s"}
-    cluster = start_cluster(stores=4, mounts=1, meta=1, maintenance=0, backend="nodes", config=config)
-    for index in range(4):
-        publish_file_with_draft(cluster, cluster.mounts[0] / f"model-{index}", 13 * MIB)
-    cluster.kill("store-0")
-    cluster.run_with_config("nodes", "remove", "store-0", "--force")
-    cluster.restart("store-1", "store-2", "store-3")  # Repair skips fragments that were just written.
-    cluster.add_node("maintenance")
-    wait_until(lambda: "repair rebuilt" in cluster.read_node_log("maintenance-0"), "the rebuild")
-    publish_file(cluster.mounts[0] / "next", 16 * MIB)
-    wait_until(lambda: not run_fsck(cluster), "full redundancy")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a full store drops drafts even if no save then fits")
 @pytest.mark.parametrize(("parity_count", "size"), [(2, 52 * MIB), (1, 54 * MIB)])
 def test_forced_removal_that_does_not_fit_keeps_the_drafts(start_cluster, parity_count, size):
     config = {"store_node.capacity": "50MiB", "mount.chunk_size": "512KiB", "store.parity_fragments": parity_count}
@@ -241,7 +230,7 @@ def test_forced_removal_that_does_not_fit_keeps_the_drafts(start_cluster, parity
     publish_file_with_draft(cluster, path)
     publish_file(cluster.mounts[0] / "checkpoint", size)
     cluster.kill("store-0")
-    cluster.run_with_config("nodes", "remove", "store-0", "--force")
+    assert "Saves will fail" in cluster.run_with_config("nodes", "remove", "store-0", "--force").stdout
     cluster.restart(*(f"store-{index + 1}" for index in range(parity_count + 1)))  # Repair skips new fragments.
     cluster.add_node("maintenance")
     wait_until(lambda: "repair rebuilt" in cluster.read_node_log("maintenance-0"), "the rebuild")
@@ -250,15 +239,17 @@ def test_forced_removal_that_does_not_fit_keeps_the_drafts(start_cluster, parity
     assert [entry["was_head"] for entry in cluster.get_log(path)] == [False, True]
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="a chunk with no spare fragment may use the hosts' reserve")
-def test_rebuild_of_last_copies_leaves_space_for_a_save(start_cluster):
-    config = {"store_node.capacity": "64MiB", "mount.chunk_size": "512KiB", "store.parity_fragments": 1}
-    config |= {"maintenance.interval": "1s", "maintenance.repair_rate": 0, "mount.io_timeout": "5s"}
-    cluster = start_cluster(mounts=1, meta=1, backend="nodes", config=config)
-    publish_file(cluster.mounts[0] / "checkpoint", 58 * MIB)
-    cluster.kill("store-0")
-    wait_until(lambda: not run_fsck(cluster), "full redundancy")
-    publish_file(cluster.mounts[0] / "small", 7 * MIB)
+def test_removal_of_a_draft_frees_a_full_store(start_cluster):
+    config = {"store_node.capacity": "50MiB", "mount.chunk_size": "512KiB", "mount.io_timeout": "5s"}
+    cluster = start_cluster(mounts=1, meta=1, backend="nodes", config=config | {"maintenance.interval": "1s"})
+    path = cluster.mounts[0] / "model"
+    publish_file_with_draft(cluster, path, 36 * MIB)
+    with expect_errno(errno.ENOSPC):
+        publish_file(cluster.mounts[0] / "next", 16 * MIB)
+    assert [entry["was_head"] for entry in cluster.get_log(path)] == [False, True]
+    path.unlink()
+    cluster.restart("mount-0", is_cold=True)
+    publish_file(cluster.mounts[0] / "next", 16 * MIB)
 
 
 @pytest.mark.parametrize("reason", ["last copy", "removed node"])

@@ -172,7 +172,7 @@ TEST_F(Backups, LostImageKeepsOlderChunksUnlessTheBackupIsAutomatic) {
   EXPECT_EQ(store.sweeps.back().min_upload_id, manual.sequence);
 }
 
-TEST_F(Backups, PutThatFindsTheStoreFullGetsTheSpaceOfTheAutomaticBackupAndOfDrafts) {
+TEST_F(Backups, PutThatFindsTheStoreFullGetsTheSpaceOfTheAutomaticBackup) {
   overwrite_file(create_file("removed"), kFileSize);
   commit_writes(unwrap(session->pin_head(id, {}, context)), {{{0, kFileSize}, generate_bytes(kFileSize)}}, kFileSize,
                 true);
@@ -202,7 +202,7 @@ TEST_F(Backups, PutThatFindsTheStoreFullGetsTheSpaceOfTheAutomaticBackupAndOfDra
     const Buffer bytes = Buffer::copy_from(as_byte_span(generate_bytes(kFileSize / 4)));
     return reclaiming_store.put(pin->get_upload_id(), format::VerifiedBlocks::create_chunk(bytes), context);
   };
-  for (int index = 0; index < 11; ++index) ASSERT_TRUE(put_chunk()) << index;
+  for (int index = 0; index < 7; ++index) ASSERT_TRUE(put_chunk()) << index;  // The draft keeps the space of 4.
   EXPECT_ERROR(put_chunk(), kNoSpace);
   EXPECT_TRUE(read_from_backup(list_backups().at(0)) == first_contents);
 }
@@ -226,7 +226,7 @@ TEST_F(Backups, AcceptanceTimeoutEndsOnlyASpaceRequestThatIsNotAccepted) {
   EXPECT_TRUE(unwrap(metadata::accept_space_request(etcd, context)));
 }
 
-TEST_F(Backups, FullStoreKeepsDraftsUntilRepairHasReachedEveryNode) {
+TEST_F(Backups, FullStoreKeepsDrafts) {
   commit_writes(unwrap(session->pin_head(id, {}, context)), {{{0, kFileSize}, generate_bytes(kFileSize)}}, kFileSize,
                 true);
   wait_for_unpinning();
@@ -236,16 +236,13 @@ TEST_F(Backups, FullStoreKeepsDraftsUntilRepairHasReachedEveryNode) {
     while (sleep_unless_stopped(10ms, stop_token)) EXPECT_TRUE(collector.serve_space_request());
   });
   const auto pin = unwrap(session->create_upload_pin(context));
-  for (const bool has_missing_nodes : {true, false}) {
-    collector.record_repair_result({.has_missing_nodes = has_missing_nodes});
-    ReclaimingStore reclaiming_store(store, etcd);
-    for (Status status; status;) {
-      const Buffer bytes = Buffer::copy_from(as_byte_span(generate_bytes(kFileSize / 4)));
-      status = reclaiming_store.put(pin->get_upload_id(), format::VerifiedBlocks::create_chunk(bytes), context);
-    }
-    const auto is_draft = [](const metadata::StoredHistoryEntry& stored) { return !stored.entry.was_head; };
-    EXPECT_EQ(std::ranges::any_of(unwrap(metadata::read_history(etcd, id, 0, context)), is_draft), has_missing_nodes);
+  ReclaimingStore reclaiming_store(store, etcd);
+  for (Status status; status;) {
+    const Buffer bytes = Buffer::copy_from(as_byte_span(generate_bytes(kFileSize / 4)));
+    status = reclaiming_store.put(pin->get_upload_id(), format::VerifiedBlocks::create_chunk(bytes), context);
   }
+  const auto is_draft = [](const metadata::StoredHistoryEntry& stored) { return !stored.entry.was_head; };
+  EXPECT_TRUE(std::ranges::any_of(unwrap(metadata::read_history(etcd, id, 0, context)), is_draft));
 }
 
 TEST_F(Backups, ImageKeepsKeysAcrossPagesAndRefusesDamagedOnes) {

@@ -67,7 +67,8 @@ TEST_F(CandidatesTest, SmallReadsOfMixedCodesNeedNoSearch) {
 
 TEST_F(CandidatesTest, ClientLearnsOfADownNodeFromAnotherNodesReply) {
   start_cluster(4, {1, 2});
-  const std::jthread monitor(store::run_node_monitor, std::ref(*server.http), std::ref(etcd));
+  const std::jthread monitor(store::run_node_monitor, std::ref(*server.http), std::ref(etcd),
+                             store::ErasureScheme{1, 2});
   store::PlacementCache placement(etcd, unwrap(store::read_placement_map(etcd, context)), 1h);
   store::NodeClient client(*server.http, placement);
   const auto is_listed = [&] {

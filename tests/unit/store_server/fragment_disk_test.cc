@@ -326,16 +326,33 @@ TEST_F(FragmentDiskTest, ScrubStoresTheGroupOfItsNextFragment) {
   for (const store::StoredFragment& fragment : disk->list({}))
     groups.insert(store::get_placement_group(fragment.id.layout.chunk.key.id));
   auto& scrubbed_bytes = get_counter("node_scrubbed_bytes", "Fragment bytes read to detect bit rot");
-  // A stop between two passes stores nothing.
+  // A stop between two passes leaves the first group of a segment.
   wait_until([&] {
     const double initial_bytes = scrubbed_bytes.Value();
-    std::jthread scrubber(
-        [&](const std::stop_token& token) { run_scrubber(*disk, directory, std::chrono::seconds(1), token); });
+    std::jthread scrubber([&](const std::stop_token& token) {
+      Scrubber(*disk, directory, std::chrono::seconds(1)).run_until_stopped(token);
+    });
     wait_until([&] { return scrubbed_bytes.Value() > initial_bytes; });
     scrubber = {};
-    return exists(directory / "scrub");
+    return std::stoul(unwrap(read_file(directory / "scrub"))) % (store::kGroupCount / 16) != 0;
   });
   EXPECT_TRUE(groups.contains(std::stoul(unwrap(read_file(directory / "scrub")))));
+}
+
+TEST_F(FragmentDiskTest, ScrubAgeSurvivesARestartAndEndsWithAPass) {
+  using namespace std::chrono_literals;
+  for (uint64_t seed = 0; seed < 8; ++seed) unwrap(write_fragment({100, seed}));
+  const auto old_time = std::chrono::floor<std::chrono::seconds>(get_wall_time() - 1h).time_since_epoch().count();
+  unwrap(write_file(directory / "scrub", std::format("5000 {0} {0}", old_time)));
+  Scrubber scrubber(*disk, directory, 1s);
+  EXPECT_GE(scrubber.get_age(), 1h);
+  EXPECT_TRUE(scrubber.is_overdue());
+  EXPECT_FALSE(Scrubber(*disk, directory, 1h).is_overdue());
+  {
+    const std::jthread thread([&](const std::stop_token& token) { scrubber.run_until_stopped(token); });
+    wait_until([&] { return !scrubber.is_overdue(); });
+  }
+  EXPECT_LT(Scrubber(*disk, directory, 1s).get_age(), 1h);
 }
 
 TEST_F(FragmentDiskTest, ScrubContinuesWhereItStopped) {
@@ -348,8 +365,9 @@ TEST_F(FragmentDiskTest, ScrubContinuesWhereItStopped) {
   }
   for (int start = 0; start < 4; ++start) {
     const uint64_t expected_count = std::min(disk->get_usage().damaged_fragment_count + 4, kFragmentCount);
-    const std::jthread scrubber(
-        [&](const std::stop_token& token) { run_scrubber(*disk, directory, std::chrono::seconds(1), token); });
+    const std::jthread scrubber([&](const std::stop_token& token) {
+      Scrubber(*disk, directory, std::chrono::seconds(1)).run_until_stopped(token);
+    });
     wait_until([&] { return disk->get_usage().damaged_fragment_count >= expected_count; });
   }
   // The fragments that were read, and so marked, are one run in the cyclic order of the groups.

@@ -1,0 +1,35 @@
+# Reserving the space of a rebuild
+
+## Problem
+
+The hosts could fill every node. After the loss of a node, its rebuild and the hosts then competed for the same bytes, and no rule could serve both:
+either confirmed data stayed short of its redundancy, or saves gave `ENOSPC` and their request for space deleted every draft
+([1](bugs/rebuild-fills-store-and-drops-drafts.md), [2](bugs/drain-fills-store-and-drops-drafts.md)). The space has to be set aside before the loss.
+
+Of n nodes, r = min(m, n − k − m) can be replaced. More than m losses destroy data, and with fewer than k+m nodes a rebuild has no target.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Each node lets the hosts fill (n − r) / (n − f) of it, with f nodes missing | Worked through, and not built. It assumes evenly filled nodes. Three nodes with three copies are 90% full, and a fourth is added: the limit falls from 100% to 75%, so adding a node stops every save. A replaced, empty disk does the same until its data has moved back, which takes hours |
+| The host sends that limit with each put | The same, and hosts of the previous release send none |
+| **One budget for the cluster, divided in proportion to each node's free space** | Built. The free space of the reachable nodes must stay above the capacity of the r − f largest. In the example the hosts keep their 30% of a node |
+
+Maintenance computes the shares, because it already has every node's heartbeat, the down list and the configured code, and because no rebuild runs without it.
+A node subtracts its share from the capacity and the free space that it reports. So `df`, the pacing of collection, compaction and the alerts needed no change.
+
+The plan was to delete repair's rule that leaves the last eighth of each node to the hosts. That would have been a regression: the loss of a whole rack can exceed r
+and still be rebuilt, and would then fill the store. The rule now applies only in that case, and to drains and rises of m.
+
+Dropping drafts is deleted, with the three conditions that decided when it was safe.
+
+## Cost
+
+The hosts lose r/n of the capacity: nothing with k+m nodes, 25% with eight nodes and 4+2, and 2% with 96. With three racks of three nodes and 4+2 they lose a third.
+
+## What remains
+
+- A node's part of the reserve is released when it is listed as down, and not as its rebuild proceeds. Hosts that fill a nearly full store during the rebuild can take that part.
+- When a rebuilt node returns with its data, the surplus copies count as used until the next repair pass has deleted them.
+- After `nodes remove --force` the reserve covers r further losses, so a full store refuses saves until a node is added. The command prints that first.
