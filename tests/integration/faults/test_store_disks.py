@@ -230,7 +230,8 @@ def test_forced_removal_that_does_not_fit_keeps_the_drafts(start_cluster, parity
     publish_file_with_draft(cluster, path)
     publish_file(cluster.mounts[0] / "checkpoint", size)
     cluster.kill("store-0")
-    assert "Saves will fail" in cluster.run_with_config("nodes", "remove", "store-0", "--force").stdout
+    output = cluster.run_with_config("nodes", "remove", "store-0", "--force").stdout
+    assert f"the hosts can fill {50 * (parity_count + 1)}.0 MiB" in output
     cluster.restart(*(f"store-{index + 1}" for index in range(parity_count + 1)))  # Repair skips new fragments.
     cluster.add_node("maintenance")
     wait_until(lambda: "repair rebuilt" in cluster.read_node_log("maintenance-0"), "the rebuild")

@@ -274,7 +274,7 @@ def test_mount_compresses_only_from_format_version_3(start_cluster):
     wait_until(write_weights, "a compressed chunk")
 
 
-@pytest.mark.parametrize("restore_version", [3, 4])
+@pytest.mark.parametrize("restore_version", [3, 5])
 def test_tree_restore_supersedes_an_unsynced_first_save_at_format_version_3(start_cluster, restore_version):
     cluster = start_cluster(**LAYOUT)
     load_archive(cluster, "format-3.tar.xz", "etcd directory")
@@ -289,7 +289,7 @@ def test_tree_restore_supersedes_an_unsynced_first_save_at_format_version_3(star
         lambda: any(entry["size"] for entry in json.loads(cluster.run("log", directory / "model", "--json").stdout)),
         "the draft",
     )
-    if restore_version == 4:
+    if restore_version == 5:
         cluster.add_node("maintenance", {"maintenance.interval": "200ms"})
         wait_until(lambda: get_format_version(cluster) == 5, "format version 5")
         cluster.restart("mount-0")  # The new process reads the version at its start.
