@@ -1,6 +1,6 @@
 .PHONY: build-previous-release test-upgrade
 
-PREVIOUS_RELEASE := 0a73ec6
+PREVIOUS_RELEASE := 00aa320
 PREVIOUS_RELEASE_DIRECTORY := $(abspath $(BUILD))/release-$(PREVIOUS_RELEASE)
 PREVIOUS_BINARY ?= $(PREVIOUS_RELEASE_DIRECTORY)/build/bin/sparsefs
 
@@ -16,4 +16,4 @@ $(PREVIOUS_RELEASE_DIRECTORY)/build/bin/sparsefs: | $(DEVELOPMENT_STAMP)
 
 test-upgrade: build-previous-release
 	SPARSEFS_PREVIOUS_BINARY=$(PREVIOUS_BINARY) $(MAKE) test-integration \
-	  PYTEST_ARGUMENTS='$(patsubst %,tests/integration/maintenance/test_%.py,upgrade prefix_moves) $(PYTEST_ARGUMENTS)'
+	  PYTEST_ARGUMENTS='tests/integration/maintenance/test_upgrade.py $(PYTEST_ARGUMENTS)'

@@ -4,11 +4,11 @@ import errno
 import os
 import random
 import threading
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import contextmanager
 
 import pytest
 
-from harness.cluster import BINARY, format_overrides, wait_until
+from harness.cluster import format_overrides, wait_until
 from harness.s3_proxy import format_error_document
 from support.cold_files import KIB, MIB, publish_file
 from support.file_model import TIMEOUT_SECONDS, BackgroundCall, expect_errno
@@ -101,72 +101,6 @@ def test_handover_to_an_outdated_copy_is_refused_if_that_refuses_puts(start_s3_c
     proxy.intercept = lambda request: refusal if request.method == "PUT" and "-moved/" in request.target else None
     assert cluster.run_cluster_command("restart", "mount-0", *format_overrides(config), check=False).returncode != 0
     assert (cluster.mounts[0] / "model").read_bytes() == contents
-
-
-requires_previous_release = pytest.mark.skipif(
-    "SPARSEFS_PREVIOUS_BINARY" not in os.environ, reason="run `make test-upgrade`"
-)
-
-
-@requires_previous_release
-def test_upgrade_that_also_moves_the_prefix_confirms_no_unreadable_head(start_s3_cluster, create_destination):
-    cluster = start_s3_cluster({"mount.io_timeout": "20s"}, binary=os.environ["SPARSEFS_PREVIOUS_BINARY"])
-    cluster.binary = BINARY
-    expected, delta = publish_file(cluster.mounts[0] / "model", 16 * MIB), os.urandom(16 * MIB)
-    config = create_destination(is_copy=True)
-    with suppress(OSError), (cluster.mounts[0] / "model").open("r+b", buffering=0) as file:
-        file.write(delta)
-        wait_until(lambda: cluster.get_stats(cluster.mounts[0])["dirty_bytes"] == 0, "the upload")
-        is_moved = (
-            cluster.run_cluster_command("restart", "mount-0", *format_overrides(config), check=False).returncode == 0
-        )
-        os.fsync(file.fileno())
-        expected = delta
-    cluster.restart("mount-1", config=config if is_moved else None, is_cold=True)
-    assert (cluster.mounts[1] / "model").read_bytes() == expected
-
-
-@requires_previous_release
-@pytest.mark.parametrize("is_copy", [True, False])
-@pytest.mark.parametrize("scenario", ["one_missing_chunk", "second_handover", "fold"])
-def test_uploads_of_the_previous_release_commit_only_if_the_prefix_has_them(
-    start_s3_cluster, minio, prefix, create_destination, scenario, is_copy
-):
-    cluster = start_s3_cluster({"mount.io_timeout": "20s"}, binary=os.environ["SPARSEFS_PREVIOUS_BINARY"])
-    cluster.binary = BINARY
-    base = publish_file(cluster.mounts[0] / "model", 16 * MIB)
-    expected = bytearray(base)
-
-    def upload_range(offset, length):
-        expected[offset : offset + length] = data = os.urandom(length)
-        assert os.pwrite(file.fileno(), data, offset) == length
-        wait_until(lambda: cluster.get_stats(0)["dirty_bytes"] == 0, "the upload")
-
-    with (cluster.mounts[0] / "model").open("r+b", buffering=0) as file:
-        base_keys = minio.list_objects(f"{prefix}/chunks/").keys()
-        upload_range(0, 16 * MIB)
-        if scenario == "fold":
-            for _ in range(2):  # 32 MiB of overwritten chunks start a fold.
-                upload_range(0, 16 * MIB)
-            wait_until(lambda: cluster.get_stats(0).get("folds"), "the fold")
-            uploaded_keys = minio.list_objects(f"{prefix}/chunks/").keys() - base_keys
-            # A copy that lacks the root node with the highest upload ID is refused before the handover.
-            cluster.restart("mount-1", is_cold=True)
-            publish_file(cluster.mounts[1] / "other", KIB)
-            config = create_destination(is_copy)
-            for key in uploaded_keys:
-                minio.send_request("DELETE", key.replace(prefix, f"{prefix}-moved"))
-        else:
-            config = create_destination(is_copy)
-            upload_range(7 * MIB, KIB)
-        for _ in range(2 if scenario == "second_handover" else 1):
-            cluster.restart("mount-0", config=config)
-        with expect_errno(errno.EIO) if is_copy else nullcontext():
-            os.fsync(file.fileno())
-        with expect_errno(errno.EIO) if is_copy else nullcontext():
-            file.close()
-    cluster.restart("mount-1", config=config, is_cold=True)
-    assert (cluster.mounts[1] / "model").read_bytes() == (base if is_copy else expected)
 
 
 @pytest.mark.parametrize("is_copy", [True, False])
